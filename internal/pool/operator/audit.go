@@ -40,6 +40,7 @@ type outcomeAudit struct {
 	requestTime time.Duration
 	replica     int
 	pin         checkpointPin
+	transfer    transferTimeout
 }
 
 func (a *outcomeAudit) scheduleAudit() {
@@ -49,8 +50,7 @@ func (a *outcomeAudit) scheduleAudit() {
 			return
 		}
 		if s.node.shares.GetProgress().Cursor+1 < a.dueSize {
-			s.selectReplica(s.replica + 1)
-			s.sendRequest()
+			s.leaveStalledReplica()
 		}
 		a.dueSize = 0
 		a.sendRequest()
@@ -103,9 +103,12 @@ func (a *outcomeAudit) sendRequestIfDue() {
 	}
 }
 
-// sendRequest asks the next replica in turn, and abandons any earlier request.
+// sendRequest asks the next replica in turn, and abandons any earlier request unless its response is arriving.
 func (a *outcomeAudit) sendRequest() {
 	s := a.stream
+	if a.request != nil && a.transfer.extendWait(s.node, a.replica, a.requestTime, auditTimeout) {
+		return
+	}
 	replica, found := s.findReplica(a.replica + 1)
 	if replica == s.replica {
 		replica, found = s.findReplica(replica + 1)
@@ -160,7 +163,7 @@ func (a *outcomeAudit) handleBatch(replica int, batch *message.CertifiedOutcomeB
 		s.rewindStream(func(t *sharestore.Transaction) { t.Progress.Cursor = index - 1 })
 		return
 	}
-	a.dueSize = cmp.Or(a.dueSize, checkpoint.GetSize())
+	a.dueSize, a.transfer = cmp.Or(a.dueSize, checkpoint.GetSize()), transferTimeout{}
 	previousIndex := a.auditedIndex
 	a.recordReport(replica, batch)
 	if a.auditedIndex > previousIndex {

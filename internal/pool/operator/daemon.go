@@ -68,7 +68,7 @@ func RunWithMiddleware(
 				return identity.UpdateKeyFile(settings.KeyFile, update)
 			},
 			Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
-			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor,
+			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor, IsReceiving: process.IsReceiving,
 			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
 			MaxVersion:       protocol.Version(settings.MaxProtocolVersion),
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),

@@ -41,6 +41,8 @@ type fixture struct {
 	isSilent [protocol.RefereeCount]bool
 	// omitsOutcomes lists the replicas whose batches and lookup responses contain no outcome.
 	omitsOutcomes [protocol.RefereeCount]bool
+	// transmit, if set, receives each message of a replica, and passes it to sendToOperator.
+	transmit func(replica int, m message.Message)
 	// received holds every message of the operator.
 	received []message.Message
 	// onRegistration, if set, is called before an epoch is registered.
@@ -100,7 +102,11 @@ func (f *fixture) announceLeader() {
 }
 
 func (f *fixture) sendFromReplica(replica int, m message.Message) {
-	if !f.isSilent[replica] {
+	switch {
+	case f.isSilent[replica]:
+	case f.transmit != nil:
+		f.transmit(replica, m)
+	default:
 		f.sendToOperator(f.cluster.Genesis.Referees[replica].Key, m)
 	}
 }

@@ -50,6 +50,8 @@ type Options struct {
 	// OnFailure receives the first error after which the node must not be used: a failed read, write or sync.
 	OnFailure func(error)
 
+	// IsReceiving, if set, reports whether a message from a peer has partly arrived.
+	IsReceiving func(peer signature.PublicKey) bool
 	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
 	MeasureLoad func() int
 	// OnDirectory, if set, receives the addresses that the ledger holds.

@@ -19,7 +19,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
-// retentionRetryInterval is how long a replica has to send a page before the next one is asked.
+// retentionRetryInterval is how long a replica has to start a page before the next one is asked too.
 const retentionRetryInterval = 500 * time.Millisecond
 
 // maxReturnedRecoveryCount keeps the last page within the limit of message.RetainedRecords.
@@ -66,9 +66,12 @@ type retention struct {
 	endIndices [protocol.RefereeCount]uint64
 	// copiedIndices holds the index after the last page of each replica. Only values above nextIndex matter.
 	copiedIndices [protocol.RefereeCount]uint64
+	// isAwaited marks the replicas that were asked for a page and have not sent it. A late page still counts.
+	isAwaited [protocol.RefereeCount]bool
 	// replica was asked last.
-	replica int
-	timer   eventloop.Timer
+	replica  int
+	timer    eventloop.Timer
+	transfer transferTimeout
 }
 
 func (r *retention) loadProgress() error {
@@ -142,13 +145,14 @@ func (r *retention) requestPage(start int) {
 	for offset := range protocol.RefereeCount {
 		replica := (start + offset) % protocol.RefereeCount
 		if n.link.IsConnected(replica) && r.endIndices[replica] > r.getStartIndex(replica) {
-			r.replica = replica
+			r.replica, r.isAwaited[replica] = replica, true
 			n.options.Sender.Send(n.options.Genesis.Referees[replica].Key,
 				&message.RetainedRecordRequest{StartIndex: r.getStartIndex(replica)})
 			r.scheduleRetry()
 			return
 		}
 	}
+	r.transfer = transferTimeout{}
 }
 
 func (r *retention) getStartIndex(replica int) uint64 {
@@ -156,7 +160,8 @@ func (r *retention) getStartIndex(replica int) uint64 {
 }
 
 func (r *retention) scheduleRetry() {
-	r.timer = r.node.loop.Schedule(retentionRetryInterval, func() { r.requestPage(r.replica + 1) })
+	r.transfer.scheduleTimeout(r.node, &r.timer, r.replica, retentionRetryInterval,
+		func() { r.requestPage(r.replica + 1) })
 }
 
 func buildRetentionKey(prefix string, ledgerIndex uint64, suffix []byte) []byte {
@@ -166,10 +171,10 @@ func buildRetentionKey(prefix string, ledgerIndex uint64, suffix []byte) []byte 
 // storePage ignores a page with an invalid entry, so that the retry asks another replica.
 func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	n := r.node
-	if r.timer == nil || replica != r.replica || page.StartIndex != r.getStartIndex(replica) ||
-		page.GetNextIndex() == page.StartIndex {
+	if !r.isAwaited[replica] || page.StartIndex != r.getStartIndex(replica) || page.GetNextIndex() == page.StartIndex {
 		return
 	}
+	r.isAwaited[replica] = false
 	checkpoint, err := validity.VerifyCertifiedCheckpoint(n.options.Authority, &page.Entries[0].Checkpoint,
 		record.CertificationQuorum)
 	if err != nil {
@@ -205,11 +210,14 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 				PublicKey: string(publicKey), Generation: message.ClosingGeneration, LedgerIndex: entry.Index}))
 		}
 	}
+	previousIndex := r.nextIndex
 	r.copiedIndices[replica] = page.GetNextIndex()
 	sorted := slices.Sorted(slices.Values(r.copiedIndices[:]))
 	r.nextIndex, r.backupTime = max(r.nextIndex, sorted[len(sorted)-2]), backupTime
 	r.commitBatch(batch)
-	r.requestPage(n.stream.replica)
+	if replica == r.replica || r.nextIndex > previousIndex { // Otherwise the latest request is still useful.
+		r.requestPage(n.stream.replica)
+	}
 }
 
 // scanRows visits the values under prefix from a ledger index on. It is safe outside the loop.
@@ -267,6 +275,7 @@ func (r *retention) scanClosings(startIndex uint64, visit func(message.Inventory
 // rewindCopy copies the records of a restored ledger, whose indices repeat those of the lost one.
 func (r *retention) rewindCopy() {
 	r.nextIndex, r.copiedIndices = 0, [protocol.RefereeCount]uint64{}
+	clear(r.isAwaited[:])
 	r.commitBatch(r.node.options.Database.NewBatch())
 	r.requestPage(r.node.stream.replica)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// pollTimeout is how long a replica has to answer a request. The loss of its link ends the wait at once.
+	// pollTimeout is how long a replica has to start its answer. The loss of its link ends the wait at once.
 	pollTimeout = message.OutcomePollTimeout + time.Second
 	// minPollInterval makes a busy operator receive several outcomes per batch.
 	minPollInterval = 50 * time.Millisecond
@@ -51,6 +51,8 @@ type outcomeStream struct {
 	requestTime  time.Duration
 	isProcessing bool
 	isCaughtUp   bool
+	// isStalled makes the next request leave the current replica.
+	isStalled bool
 	// needsFullOutcomes is set from an abbreviated outcome that the member cannot expand until the stream has caught up.
 	needsFullOutcomes bool
 	// hadLeader is whether a leader was known at requestTime. Without one, no replica responds.
@@ -58,6 +60,7 @@ type outcomeStream struct {
 	// failureCount is the number of consecutive requests that timed out or whose batch was refused.
 	failureCount  int
 	timer         eventloop.Timer
+	transfer      transferTimeout
 	refusals      [protocol.RefereeCount]refusal
 	impairedUntil [protocol.RefereeCount]time.Duration
 }
@@ -136,6 +139,9 @@ func (s *outcomeStream) sendRequest() {
 	n := s.node
 	eventloop.StopTimer(s.timer)
 	s.request, s.isProcessing = nil, false
+	if s.isStalled {
+		s.selectReplica(s.replica + 1)
+	}
 	s.preferred = s.choosePreferredReplica()
 	start := s.replica
 	if s.failureCount == 0 && n.link.IsConnected(s.preferred) && n.loop.Now() >= s.preferredRetryAt {
@@ -160,7 +166,15 @@ func (s *outcomeStream) sendRequest() {
 	s.requestTime = n.loop.Now()
 	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key,
 		&message.CertifiedOutcomeRequest{OutcomeRequest: *s.request})
-	s.timer = n.loop.Schedule(pollTimeout, s.switchReplica)
+	s.transfer.scheduleTimeout(n, &s.timer, replica, pollTimeout, s.switchReplica)
+}
+
+// leaveStalledReplica switches to the next replica, but first lets a batch finish that is arriving or being processed.
+func (s *outcomeStream) leaveStalledReplica() {
+	s.isStalled = true
+	if s.request == nil || !s.isProcessing && !s.node.isReceiving(s.replica) {
+		s.sendRequest()
+	}
 }
 
 func (s *outcomeStream) switchReplica() {
@@ -178,7 +192,7 @@ func (s *outcomeStream) selectReplica(replica int) {
 			s.preferredRetryAt = s.impairedUntil[s.replica]
 		}
 	}
-	s.replica, s.streamID, s.isCaughtUp = replica%protocol.RefereeCount, 0, false
+	s.replica, s.streamID, s.isCaughtUp, s.isStalled = replica%protocol.RefereeCount, 0, false, false
 }
 
 // handleBatch processes the answer to the current request. A second copy of the operator also
@@ -278,6 +292,9 @@ func (s *outcomeStream) commitBatch(
 		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})
 	}
 	s.request, s.isCaughtUp = nil, !batch.HasMore()
+	if s.isCaughtUp {
+		s.transfer = transferTimeout{}
+	}
 	s.needsFullOutcomes = s.needsFullOutcomes && batch.HasMore()
 	if delay := s.requestTime + minPollInterval - n.loop.Now(); delay > 0 && !batch.HasMore() {
 		s.timer = n.loop.Schedule(delay, s.sendRequest)
