@@ -40,7 +40,8 @@ type AuditOptions struct {
 	// PublicKey may also be x-only, or a Taproot output key without scripts.
 	PublicKey []byte
 	Tenant    string
-	// Since omits events with an earlier time, and StartIndex those with a lower ledger index.
+	// Since omits events with an earlier time, and StartIndex those with a lower ledger index. To resume, pass the
+	// last event's Cursor. A plain index that a recovery has reused repeats the events since that recovery.
 	Since      time.Time
 	StartIndex uint64
 	// IncludeEnrollments adds the changes of the tenant's spending keys.
@@ -68,7 +69,13 @@ type auditPage struct {
 // if there are two, so that one replica cannot hide an event. An error ends the iteration.
 func (c *Client) ListAuditEvents(ctx context.Context, options AuditOptions) iter.Seq2[*AuditEvent, error] {
 	return func(yield func(*AuditEvent, error) bool) {
-		for remaining := (auditQuery{options, minKeyPageSize}); remaining.StartIndex != math.MaxUint64; {
+		branch, err := c.readAgreedBranch(ctx)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		remaining := auditQuery{options, minKeyPageSize}
+		for remaining.StartIndex = branch.FindStartIndex(options.StartIndex); remaining.StartIndex != math.MaxUint64; {
 			startTime := time.Now()
 			page, err := c.readAuditPage(ctx, &remaining)
 			if err != nil {
@@ -77,6 +84,7 @@ func (c *Client) ListAuditEvents(ctx context.Context, options AuditOptions) iter
 			}
 			remaining.pageSize = scalePageSize(remaining.pageSize, time.Since(startTime))
 			for _, event := range page.events {
+				event.Cursor = branch.NewCursor(event.LedgerIndex + 1)
 				if !yield(event, nil) {
 					return
 				}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -187,7 +186,7 @@ func (p *checkpointPin) confirmSaved(ctx context.Context, service serviceClient,
 func requestCheckpoint(
 	ctx context.Context, service serviceClient, pin *keyforgev1.Pin,
 ) (*keyforgev1.ListVerdictsResponse, error) {
-	return service.ListVerdicts(ctx, &keyforgev1.ListVerdictsRequest{AfterLedgerIndex: math.MaxUint64, Pin: pin})
+	return service.ListVerdicts(ctx, &keyforgev1.ListVerdictsRequest{AfterLedgerIndex: afterAllVerdicts, Pin: pin})
 }
 
 // fetchCheckpoint returns the checkpoint of the ledger of service, which must extend prefix. It pins nothing.

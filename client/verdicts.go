@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -16,6 +17,8 @@ import (
 )
 
 const (
+	// afterAllVerdicts is the after_ledger_index of a request for the checkpoint alone.
+	afterAllVerdicts = math.MaxUint64
 	// verdictPageSize keeps a page, with its evidence, near 1 MB.
 	verdictPageSize = 32
 	// verdictPollTimeout is how long one request of a watch waits for a verdict.
@@ -33,10 +36,14 @@ type Verdict struct {
 	Operator  string    `json:"operator"`
 	Offense   string    `json:"offense"`
 	SessionID string    `json:"session_id"`
+	// Cursor is the afterIndex that resumes after this verdict. It differs from LedgerIndex after a disaster recovery.
+	Cursor uint64 `json:"cursor,string"`
 }
 
 // ListVerdicts iterates in ledger order over the verdicts with a ledger index above afterIndex. It
 // includes every verdict that was committed before the call. An error ends the iteration.
+//
+// afterIndex may be a Verdict.Cursor. A plain index that a recovery has reused repeats the verdicts since then.
 func (c *Client) ListVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[Verdict, error] {
 	return iterateVerdicts(afterIndex, false, func(after uint64) ([]Verdict, bool, error) {
 		return c.readVerdictPage(ctx, after, 0)
@@ -44,7 +51,7 @@ func (c *Client) ListVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[
 }
 
 // WatchVerdicts is like ListVerdicts, but then yields new verdicts until ctx ends, each exactly once,
-// also across failovers. To resume later, pass the last LedgerIndex as afterIndex.
+// also across failovers. To resume later, pass the last Cursor as afterIndex.
 // It logs an outage and its end to slog.Default.
 func (c *Client) WatchVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[Verdict, error] {
 	return c.WatchVerdictsAndOutages(ctx, afterIndex, func(cause error) {
@@ -87,7 +94,7 @@ func iterateVerdicts(
 				return
 			}
 			for _, verdict := range verdicts {
-				after = verdict.LedgerIndex
+				after = verdict.Cursor
 				if !yield(verdict, nil) {
 					return
 				}
@@ -97,17 +104,33 @@ func iterateVerdicts(
 }
 
 func (c *Client) readVerdictPage(
-	ctx context.Context, afterIndex uint64, pollTimeout time.Duration,
+	ctx context.Context, cursor uint64, pollTimeout time.Duration,
 ) (verdicts []Verdict, hasMore bool, err error) {
+	var branch record.Branch
+	var afterIndex uint64
 	verdicts, err = invokeCertified(ctx, c, choosePreferred,
-		func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListVerdictsResponse, error) {
-			return service.ListVerdicts(ctx, &keyforgev1.ListVerdictsRequest{
+		func(service serviceClient, pin *keyforgev1.Pin) (page *keyforgev1.ListVerdictsResponse, err error) {
+			if cursor > 0 {
+				current, err := requestBranch(ctx, service)
+				if err != nil {
+					return nil, err
+				}
+				afterIndex = current.FindAfterIndex(cursor)
+			}
+			page, branch, err = requestVerdicts(ctx, service, &keyforgev1.ListVerdictsRequest{
 				AfterLedgerIndex: afterIndex, PageSize: verdictPageSize, WaitMs: uint32(pollTimeout.Milliseconds()), Pin: pin,
 			})
+			if err == nil && branch.FindAfterIndex(cursor) != afterIndex {
+				return nil, newVerificationError("the two responses for cursor %d name different recoveries", cursor)
+			}
+			return page, err
 		}, func(page *keyforgev1.ListVerdictsResponse, checkpoint *validity.CertifiedCheckpoint) ([]Verdict, error) {
 			hasMore = page.GetHasMore()
 			return c.verifyVerdictPage(afterIndex, page, checkpoint)
 		})
+	for index := range verdicts {
+		verdicts[index].Cursor = branch.NewCursor(verdicts[index].LedgerIndex)
+	}
 	return verdicts, hasMore && len(verdicts) > 0, err
 }
 
@@ -144,7 +167,7 @@ func (c *Client) verifyVerdict(message *keyforgev1.Verdict, checkpoint *validity
 	if admission.SigningKey != judged.Culprit.SigningKey {
 		return Verdict{}, fmt.Errorf("the evidence does not convict operator %q", admission.Name)
 	}
-	return Verdict{convict.GetIndex(), convict.GetTime().ToTime(), admission.Name, judged.Offense.String(),
-			sessionID.String()},
+	return Verdict{LedgerIndex: convict.GetIndex(), Time: convict.GetTime().ToTime(), Operator: admission.Name,
+			Offense: judged.Offense.String(), SessionID: sessionID.String()},
 		c.authority.GetAuthority().VerifyHistorical(func(a *protocol.Authority) error { return admission.Verify(a) })
 }

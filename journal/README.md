@@ -73,6 +73,7 @@ Each file records one design decision: the problem, the options with their figur
 | [lossy-recovery](lossy-recovery.md) | What a restore must not undo | [confirmation-quorum](confirmation-quorum.md) |
 | [confirmation-quorum](confirmation-quorum.md) | How many operators confirm a revocation, and how many a recovery waits for | |
 | [recovery-branches](recovery-branches.md) | How a recovery names its branch | |
+| [cursors](cursors.md) | Resuming a listing across a recovery | |
 | [pending-shares](pending-shares.md) | Shares that exist before the client has the key | |
 | [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | [confirmation-quorum](confirmation-quorum.md) |
 | [rollback-meaning](rollback-meaning.md) | Replayed requests, unconfirmed revocations and exit statuses after a restore | |

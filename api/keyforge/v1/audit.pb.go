@@ -33,7 +33,8 @@ type ListAuditEventsRequest struct {
 	Since string `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
 	// Adds the changes of the tenant's spending keys.
 	IncludeEnrollments bool `protobuf:"varint,5,opt,name=include_enrollments,json=includeEnrollments,proto3" json:"include_enrollments,omitempty"`
-	// 0, or next_index of the previous page.
+	// 0, or next_index of the previous page, which needs all 64 bits. An index that a recovery has reused repeats the
+	// events since that recovery.
 	StartIndex uint64 `protobuf:"varint,6,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	// 1 to 500. The default is 100.
 	PageSize      uint32 `protobuf:"varint,7,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`

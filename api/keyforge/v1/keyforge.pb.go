@@ -1313,8 +1313,10 @@ type Verdict struct {
 	// Hex ID of the session in which the offense was committed.
 	SessionId string `protobuf:"bytes,5,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// The verdict's record and the operator's admission, if Pin.certified is set.
-	Conviction    *ProvedEntry `protobuf:"bytes,6,opt,name=conviction,proto3" json:"conviction,omitempty"`
-	Admission     []byte       `protobuf:"bytes,7,opt,name=admission,proto3,oneof" json:"admission,omitempty"`
+	Conviction *ProvedEntry `protobuf:"bytes,6,opt,name=conviction,proto3" json:"conviction,omitempty"`
+	Admission  []byte       `protobuf:"bytes,7,opt,name=admission,proto3,oneof" json:"admission,omitempty"`
+	// The after_ledger_index that resumes after this verdict. It differs from ledger_index after a disaster recovery.
+	Cursor        uint64 `protobuf:"varint,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,9 +1400,17 @@ func (x *Verdict) GetAdmission() []byte {
 	return nil
 }
 
+func (x *Verdict) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
 type ListVerdictsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Return verdicts with a greater ledger_index. To resume, pass the last one received.
+	// Return verdicts with a greater ledger_index. To resume, pass the last cursor received. With a ledger index that a
+	// recovery has reused, the verdicts since that recovery precede the page.
 	AfterLedgerIndex uint64 `protobuf:"varint,1,opt,name=after_ledger_index,json=afterLedgerIndex,proto3" json:"after_ledger_index,omitempty"`
 	// 1 to 500. The default is 100.
 	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -2932,7 +2942,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x06Holder\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x121\n" +
-	"\x06result\x18\x03 \x01(\x0e2\x19.keyforge.v1.HolderResultR\x06result\"\x80\x02\n" +
+	"\x06result\x18\x03 \x01(\x0e2\x19.keyforge.v1.HolderResultR\x06result\"\x98\x02\n" +
 	"\aVerdict\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x1a\n" +
@@ -2943,7 +2953,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
 	"conviction\x18\x06 \x01(\v2\x18.keyforge.v1.ProvedEntryR\n" +
 	"conviction\x12!\n" +
-	"\tadmission\x18\a \x01(\fH\x00R\tadmission\x88\x01\x01B\f\n" +
+	"\tadmission\x18\a \x01(\fH\x00R\tadmission\x88\x01\x01\x12\x16\n" +
+	"\x06cursor\x18\b \x01(\x04R\x06cursorB\f\n" +
 	"\n" +
 	"_admission\"\x9d\x01\n" +
 	"\x13ListVerdictsRequest\x12,\n" +

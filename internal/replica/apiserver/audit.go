@@ -34,12 +34,24 @@ func (s *server) ListAuditEvents(
 	if filter.Tenant != "" && !view.Registry.HasTenant(filter.Tenant) {
 		return nil, refusal.New(refusal.NotFound, "no tenant has the name %.80q; see `keyforge status`", filter.Tenant)
 	}
-	events, nextIndex, err := view.ListAuditEvents(filter, request.GetStartIndex(), pageSize)
+	// A caller that verifies proofs interprets cursors itself, and passes ledger indices.
+	var branch record.Branch
+	if !request.GetPin().GetCertified() {
+		if branch, err = view.ReadBranch(); err != nil {
+			return nil, err
+		}
+	}
+	startIndex := branch.FindStartIndex(request.GetStartIndex())
+	if err := checkCursorIndex(view, "start_index", startIndex); err != nil {
+		return nil, err
+	}
+	events, nextIndex, err := view.ListAuditEvents(filter, startIndex, pageSize)
 	if err != nil {
 		return nil, err
 	}
-	response := &keyforgev1.ListAuditEventsResponse{NextIndex: nextIndex, HasMore: nextIndex < view.Size,
-		Tenant: filter.Tenant, PublicKey: hex.EncodeToString(filter.PublicKey), Ledger: proof}
+	response := &keyforgev1.ListAuditEventsResponse{NextIndex: branch.NewCursor(nextIndex),
+		HasMore: nextIndex < view.Size,
+		Tenant:  filter.Tenant, PublicKey: hex.EncodeToString(filter.PublicKey), Ledger: proof}
 	for _, event := range events {
 		listed := &keyforgev1.AuditEvent{LedgerIndex: event.LedgerIndex}
 		if !request.GetPin().GetCertified() {

@@ -36,10 +36,18 @@ func (s *server) ListVerdicts(
 		if err != nil {
 			return nil, err
 		}
-		verdicts := view.Registry.ListVerdicts(request.GetAfterLedgerIndex(), pageSize+1)
+		branch, err := reportBranch(ctx, view)
+		if err != nil {
+			return nil, err
+		}
+		afterIndex, missed, err := resolveVerdictCursor(view, branch, request)
+		if err != nil {
+			return nil, err
+		}
+		verdicts := view.Registry.ListVerdicts(afterIndex, pageSize+1)
 		if len(verdicts) == 0 && time.Now().Before(deadline) {
 			limited, cancel := context.WithTimeout(ctx, min(time.Until(deadline), leaderTimeout))
-			err := s.Backend.WaitForVerdict(limited, request.GetAfterLedgerIndex())
+			err := s.Backend.WaitForVerdict(limited, afterIndex)
 			cancel()
 			if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 				return nil, err
@@ -47,8 +55,8 @@ func (s *server) ListVerdicts(
 			continue
 		}
 		response := &keyforgev1.ListVerdictsResponse{HasMore: len(verdicts) > pageSize, Ledger: proof}
-		for _, verdict := range verdicts[:min(len(verdicts), pageSize)] {
-			listed := &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex,
+		for _, verdict := range append(missed, verdicts[:min(len(verdicts), pageSize)]...) {
+			listed := &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex, Cursor: branch.NewCursor(verdict.LedgerIndex),
 				Time:     verdict.Time.String(),
 				Operator: view.Registry.Operators[verdict.Operator].Name, Offense: verdict.Offense.String(),
 				SessionId: verdict.SessionID.String()}

@@ -46,6 +46,8 @@ type Tweak struct {
 // Event describes one ledger record. The fields that its kind lacks are zero.
 type Event struct {
 	LedgerIndex uint64 `json:"ledger_index"`
+	// Cursor is the SDK's AuditOptions.StartIndex that resumes after this event, also across a recovery.
+	Cursor uint64 `json:"-"`
 	// Time comes from the clock of the leader that proposed the record. LedgerIndex defines the order.
 	Time   time.Time `json:"time"`
 	Kind   Kind      `json:"kind"`

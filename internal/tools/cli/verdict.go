@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 func newVerdictCommand() *cobra.Command {
@@ -23,14 +24,18 @@ func newVerdictCommand() *cobra.Command {
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
 		return listVerdicts(ctx, call, after, follow)
 	})
-	list.Flags().Uint64Var(&after, "after", 0, "start after this `LEDGER_INDEX`")
+	list.Flags().Uint64Var(&after, "after", 0, "start after this `LEDGER_INDEX`, or a cursor that --json has printed")
 	list.Flags().BoolVar(&follow, "follow", false, "then print new verdicts until interrupted")
 	return newCommandGroup("verdict", "Read the referee's verdicts", list)
 }
 
 func listVerdicts(ctx context.Context, call *clientInvocation, after uint64, follow bool) error {
 	printVerdict := func(verdict client.Verdict) error {
-		after = verdict.LedgerIndex
+		if index := record.GetCursorIndex(after); verdict.LedgerIndex <= index {
+			fmt.Fprintf(call.stderr, "warning: a recovery has reused ledger index %d, so some verdicts may repeat; to "+
+				"resume exactly, pass the cursor that --json prints\n", index)
+		}
+		after = verdict.Cursor
 		if call.json {
 			return printJSONLine(call.stdout, verdict)
 		}
@@ -48,7 +53,7 @@ func listVerdicts(ctx context.Context, call *clientInvocation, after uint64, fol
 		if now := time.Now().UTC().Format(time.RFC3339); cause != nil {
 			fmt.Fprintf(call.stderr, "%s warning: the watch is interrupted; retrying: %v\n", now, cause)
 		} else {
-			fmt.Fprintf(call.stderr, "%s the watch has resumed after ledger index %d\n", now, after)
+			fmt.Fprintf(call.stderr, "%s the watch has resumed after ledger index %d\n", now, record.GetCursorIndex(after))
 		}
 	}
 	for verdict, err := range call.client.WatchVerdictsAndOutages(ctx, after, printOutage) {
