@@ -60,7 +60,15 @@ func (n *Node) CheckKey(owner ledger.Owner, done func(machine.CheckResult, error
 		done(machine.CheckResult{}, refusal.New(refusal.NotFound, "the vault has no key"))
 	default:
 		n.router.DeliverEvent(machine.CheckRequested{Requester: owner.Tenant, Generation: vault.GetCurrentGeneration(),
-			Done: done})
+			Done: func(result machine.CheckResult, err error) {
+				// Holders do not prove a superseded share. The repeated call reports a failed read.
+				latest, readErr := n.GetView().GetVault(vault.Hash)
+				if err == nil && (readErr != nil || len(latest.Generations) != len(vault.Generations)) {
+					n.CheckKey(owner, done)
+				} else {
+					done(result, err)
+				}
+			}})
 	}
 }
 

@@ -55,7 +55,9 @@ type possessionCheck struct {
 	group       group.Group
 	commitments vss.Commitments
 	// awaited lists the challenged members that have not responded.
-	awaited      protocol.IndexSet
+	awaited protocol.IndexSet
+	// unreached lists the members that were not online at the start of a foreground check, and have not connected since.
+	unreached    protocol.IndexSet
 	pendingCount int
 	result       machine.CheckResult
 	timer        eventloop.Timer
@@ -126,17 +128,43 @@ func (p *checker) startCheck(request machine.CheckRequested) error {
 	for index, member := range check.session.Members {
 		operator := p.GetView().GetRegistry().Operators[member.Operator]
 		isSelected := request.Operators == nil || slices.Contains(request.Operators, operator.ID)
-		if isSelected && !operator.IsRemoved() && p.getReachability(operator) != liveness.Offline {
+		if !isSelected || operator.IsRemoved() {
+			continue
+		}
+		reachability := p.getReachability(operator)
+		if reachability != liveness.Offline {
 			check.awaited.Add(protocol.Index(index + 1))
 			p.Send(operator.SigningKey, check.challenge)
+		}
+		if reachability != liveness.Online && request.Done != nil && request.Operators == nil {
+			check.unreached.Add(protocol.Index(index + 1))
 		}
 	}
 	check.requester, check.done, p.checks = request.Requester, request.Done, append(p.checks, check)
 	check.timer = p.Schedule(possessionTimeout, func() { p.finishCheck(check) })
-	if check.awaited == 0 {
+	p.finishCompleteCheck(check)
+	return nil
+}
+
+// challengeConnectedMember includes an operator in the checks that started without its link, as after a restart.
+func (p *checker) challengeConnectedMember(event machine.ReachabilityChanged) {
+	for _, check := range p.checks {
+		member := ledger.FindMember(check.session.Members, event.Operator)
+		if event.State == liveness.Online && member != 0 && check.unreached.Contains(member) {
+			check.unreached.Remove(member)
+			check.awaited.Add(member)
+			p.Send(p.GetView().GetRegistry().Operators[event.Operator].SigningKey, check.challenge)
+		}
+	}
+}
+
+// finishCompleteCheck ends a check before its timeout, unless a member could still respond, or connect and supply a
+// proof that the threshold lacks.
+func (p *checker) finishCompleteCheck(check *possessionCheck) {
+	if check.pendingCount == 0 && check.awaited == 0 &&
+		(check.unreached == 0 || check.result.Proved.Count() >= int(p.Genesis.Threshold)) {
 		p.finishCheck(check)
 	}
-	return nil
 }
 
 // handleProof verifies the first response of each challenged member.
@@ -151,6 +179,7 @@ func (p *checker) handleProof(from machine.Peer, proof *message.PossessionProof)
 		return
 	}
 	check.awaited.Remove(member)
+	check.unreached.Remove(member)
 	check.pendingCount++
 	var isValid bool
 	p.Offload(func() { isValid = check.challenge.VerifyProof(check.group, check.commitments, member, proof) }, func() {
@@ -160,9 +189,7 @@ func (p *checker) handleProof(from machine.Peer, proof *message.PossessionProof)
 			check.result.Failed.Add(member)
 		}
 		check.pendingCount--
-		if check.pendingCount == 0 && check.awaited == 0 {
-			p.finishCheck(check)
-		}
+		p.finishCompleteCheck(check)
 	})
 }
 

@@ -26,6 +26,7 @@ func Start(c *Context) {
 	p.getReachability = func(operator *ledger.Operator) liveness.State { return reachability[operator.ID] }
 	p.onResult = p.publishResult
 	machine.HandleEvent(c, p.handleRequest)
+	machine.HandleEvent(c, p.challengeConnectedMember)
 	machine.HandleEvent(c, p.sampleKeys)
 	machine.HandleEvent(c, func(event machine.OperatorExpired) {
 		delete(p.operators, event.Operator)
