@@ -39,6 +39,12 @@ func (n *Node) addImpairments(replica *status.Replica) {
 			replica.AddNodeProblem(party.Name, severity, remedyByCause[health.Cause], "%s is impaired: %s", party.Name,
 				health.DescribeCause())
 		}
+		// Other goroutines keep a link open while its node's event loop is blocked.
+		if n.connected[party.Key] && !n.replica.IsResponsive(getReplicaID(index)) {
+			replica.AddNodeProblem(party.Name, status.Degraded,
+				"check that its disk responds and its log output is read, or restart it; the referee needs 3 of 5",
+				"%s is connected, but does not respond", party.Name)
+		}
 	}
 }
 

@@ -119,6 +119,12 @@ func (n *Node) GetHealth(id ReplicaID) Health {
 	return Health{}
 }
 
+// IsResponsive reports whether a replica is the local one, or its event loop has recently sent an announcement.
+func (n *Node) IsResponsive(id ReplicaID) bool {
+	p := n.getPeer(id)
+	return id == n.config.ID || p != nil && n.isReachable(p)
+}
+
 func (n *Node) hasCurrentReport(p *peer) bool {
 	return n.isReachable(p) && p.phase == phaseRunning && n.tickCount < p.health.expiryTick
 }

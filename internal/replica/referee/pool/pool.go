@@ -48,6 +48,7 @@ type monitor struct {
 	reachabilityChangeTime time.Duration
 	// condition is the last one that was published.
 	condition machine.PoolCondition
+	aborts    abortStreak
 }
 
 // operatorState is what the leader has learned about an operator during its term.
@@ -82,7 +83,9 @@ func Start(c *Context) {
 	machine.HandleEvent(c, func(event machine.OperatorExpired) { p.operators[event.Operator].isExpired = true })
 	machine.HandleEvent(c, p.handleDealerChange)
 	machine.HandleEvent(c, p.checkAction)
+	machine.HandleEvent(c, p.recordAborts)
 	machine.HandleEvent(c, p.addStatus)
+	machine.HandleEvent(c, p.addReadinessProblems)
 	machine.HandleMessage(c, machine.RoleReplica, p.handleObservation)
 	machine.HandleEvent(c, func(event ownReport) { p.handleReturnReport(p.ReplicaIndex, event.ReturnReport) })
 	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, report *message.ReturnReport) {

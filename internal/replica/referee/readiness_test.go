@@ -1,0 +1,74 @@
+package referee_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+func requireReadiness(c *refereetest.Cluster, expected bool) {
+	c.Helper()
+	if replica := c.Leader.GetStatus(); replica.IsReady() != expected {
+		c.Fatalf("IsReady is not %t; the problems are %+v", expected, replica.Problems)
+	}
+}
+
+func TestStatusIsNotReadyIfMostDrawsLackOnlineMembers(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 15})
+	disconnectOperators := func(count int) {
+		c.Intercept = func(m *refereetest.Message) {
+			for _, operator := range c.Genesis.Operators[:count] {
+				m.IsDropped = m.IsDropped || m.From == operator.SigningKey
+			}
+		}
+		c.Loop.Advance(10 * time.Second)
+	}
+	disconnectOperators(11)
+	requireReadiness(c, false)
+	if !hasLeaderProblem(c, "11 operators are offline") || !hasLeaderProblem(c, "of the draws have 3 online members") {
+		t.Fatalf("the problems are %+v", c.Leader.GetStatus().Problems)
+	}
+	disconnectOperators(5)
+	requireReadiness(c, true)
+	c.CreateKeys(c.Leader, 1)
+}
+
+func TestStatusIsNotReadyWhileSessionsKeepAborting(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: 3})
+	abortSessions := func(vaultID string) {
+		c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.DealResponse](m) }
+		c.RequireRefusal(c.WaitForCall(c.StartCreate(c.Leader, vaultID), 5*time.Minute), refusal.TooFewOperators)
+		requireReadiness(c, false)
+		if !hasLeaderProblem(c, "operators did not respond: operator-1") || hasLeaderProblem(c, "offline") {
+			t.Fatalf("the problems are %+v", c.Leader.GetStatus().Problems)
+		}
+		c.Intercept = nil
+	}
+	abortSessions("first")
+	c.CreateKeys(c.Leader, 1)
+	requireReadiness(c, true)
+
+	abortSessions("second")
+	c.Loop.Advance(50 * time.Second)
+	requireReadiness(c, false)
+	c.Loop.Advance(11 * time.Second)
+	requireReadiness(c, true)
+}
+
+func TestStatusNamesAConnectedReplicaThatDoesNotRespond(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	key := c.Followers[0].GetIdentityKey()
+	description := c.Followers[0].GetStatus().Name + " is connected, but does not respond"
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == key || m.To == key }
+	c.WaitUntil("status names the replica", 3*time.Second, func() bool { return hasLeaderProblem(c, description) })
+	if !c.Leader.GetStatus().IsConnected[key] {
+		t.Fatal("the link has closed")
+	}
+	requireReadiness(c, true)
+	c.CreateKeys(c.Leader, 1)
+	c.Intercept = nil
+	c.WaitUntil("the problem ends", 3*time.Second, func() bool { return !hasLeaderProblem(c, "does not respond") })
+}
