@@ -214,5 +214,9 @@ func prepareBackup(view *View, b *record.Backup) (mutation, error) {
 	case b.Size <= recordedSize:
 		return nil, newRejection(ErrAlreadyApplied, "a backup of %d entries is recorded", recordedSize)
 	}
-	return func(t *transaction) { t.writeRow(tableBackup.newKey(nil), (*indexRow)(&b.Size)) }, nil
+	deleteRecoveries, err := view.prepareRecoveryDeletion(b.Size)
+	return func(t *transaction) {
+		t.writeRow(tableBackup.newKey(nil), (*indexRow)(&b.Size))
+		deleteRecoveries(t)
+	}, err
 }

@@ -43,6 +43,7 @@ func (v *View) prepareRecoveryRelease(issueIndex uint64) (mutation, error) {
 		return func(t *transaction) {
 			t.writer.Delete(key)
 			t.view.Counters.StoredBytes -= uint64(len(key) + size)
+			t.keepReleasedRecovery(issueIndex, recovery)
 		}, nil
 	}
 	if missing, err := v.findValue(missingKey); missing == nil {

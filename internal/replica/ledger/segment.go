@@ -24,7 +24,7 @@ type Entry struct {
 	Owner *Owner
 	// Salt proves Owner to a reader without the vault hash key. It is zero if the source lacks that key too.
 	Salt protocol.Digest
-	// Recovery is the encoded protocol.Recovery of a disputed Issue. It is empty once the source has released it.
+	// Recovery is the encoded protocol.Recovery of a disputed Issue. It is empty once the source has deleted it.
 	Recovery []byte
 }
 
@@ -130,7 +130,7 @@ func (v *View) readPrivateData(entry *Entry, index uint64) (err error) {
 		}
 	case *record.Issue:
 		if body.Key.Dispute != nil {
-			entry.Recovery, err = v.FindEncodedRecovery(index)
+			entry.Recovery, err = v.findArchivedRecovery(index)
 		}
 	}
 	return err
