@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"syscall"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -27,6 +29,7 @@ type Directory struct {
 }
 
 // OpenDirectory opens or creates the archive at path. It recomputes replayDirectory if that does not match the archive.
+// If replayDirectory is deleted before Close, the process executes its command line again.
 func OpenDirectory(
 	ctx context.Context, path, replayDirectory string, genesis *protocol.Genesis, logger *slog.Logger,
 ) (*Directory, error) {
@@ -50,7 +53,8 @@ func OpenDirectory(
 }
 
 func (d *Directory) resumeArchive(ctx context.Context, genesis *protocol.Genesis, logger *slog.Logger) (err error) {
-	d.store, err = pebblekv.Open(d.storePath, pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger})
+	d.store, err = pebblekv.Open(d.storePath, pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger,
+		OnMissingFile: sync.OnceFunc(func() { d.restartProcess(logger) })})
 	if err != nil {
 		return fmt.Errorf("%w; delete it, or pass another --replay-directory", err)
 	}
@@ -64,6 +68,17 @@ func (d *Directory) resumeArchive(ctx context.Context, genesis *protocol.Genesis
 		return errors.Join(err, d.store.Close())
 	}
 	return nil
+}
+
+// restartProcess replaces a store that has lost files, which can be neither used nor closed. To the archive, that is a
+// crash. It returns only after an error.
+func (d *Directory) restartProcess(logger *slog.Logger) {
+	logger.Warn("the replay was deleted; restarting to replay the whole archive again", "directory", d.storePath)
+	program, err := os.Executable()
+	if err = errors.Join(err, os.RemoveAll(d.storePath)); err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	logger.Error("cannot restart the process", "error", err)
 }
 
 // CheckStorage is Options.CheckStorage.

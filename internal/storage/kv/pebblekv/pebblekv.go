@@ -46,6 +46,8 @@ type Options struct {
 	Profile Profile
 	// Logger receives Pebble's errors. Nil selects slog.Default.
 	Logger *slog.Logger
+	// OnMissingFile, if set, is called before the process exits because a file or the directory has been deleted.
+	OnMissingFile func()
 	// scrubDelay replaces firstScrubDelay, unless it is zero.
 	scrubDelay time.Duration
 }
@@ -61,7 +63,7 @@ type Store struct {
 
 // Open opens the store in directory and creates it if it does not exist.
 func Open(directory string, options Options) (*Store, error) {
-	logger := pebbleLogger{logger: options.Logger, directory: directory}
+	logger := pebbleLogger{logger: options.Logger, directory: directory, onMissingFile: options.OnMissingFile}
 	if logger.logger == nil {
 		logger.logger = slog.Default()
 	}
@@ -271,8 +273,9 @@ func (b *pebbleBatch) Close() {
 }
 
 type pebbleLogger struct {
-	logger    *slog.Logger
-	directory string
+	logger        *slog.Logger
+	directory     string
+	onMissingFile func()
 }
 
 func (pebbleLogger) Infof(string, ...any) {}
@@ -282,6 +285,13 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 }
 
 func (l pebbleLogger) Fatalf(format string, args ...any) {
+	isMissingFile := func(argument any) bool {
+		err, _ := argument.(error)
+		return errors.Is(err, os.ErrNotExist)
+	}
+	if l.onMissingFile != nil && slices.ContainsFunc(args, isMissingFile) {
+		l.onMissingFile()
+	}
 	l.logger.Error("storage failed; free disk space or replace the data directory, then restart the node",
 		"directory", l.directory, "error", fmt.Sprintf(format, args...))
 	os.Exit(1)
