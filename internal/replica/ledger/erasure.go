@@ -65,6 +65,10 @@ func (v *View) ListEpochStates(operators ...*Operator) ([]EpochState, error) {
 	if err != nil {
 		return nil, err
 	}
+	return v.listEpochStates(backupSize, operators)
+}
+
+func (v *View) listEpochStates(backupSize uint64, operators []*Operator) ([]EpochState, error) {
 	states, retired := make([]EpochState, len(operators)), make(map[record.EpochID]*EpochState)
 	for index, operator := range operators {
 		progress, err := v.readEpochProgress(operator.ID)
@@ -172,16 +176,20 @@ func prepareRotatePool(view *View, r *record.RotatePool) (mutation, error) {
 	}, nil
 }
 
-// NeedsBackup reports whether the erasure of an epoch waits for a recorded backup. So does an operator that has left
+// NeedsBackup reports whether the erasure of an epoch waits for a backup of signer. So does an operator that has left
 // the pool, before it destroys its key file, and so does the selection of protocol version 4.
-func (v *View) NeedsBackup() (bool, error) {
+func (v *View) NeedsBackup(signer signature.PublicKey) (bool, error) {
 	if !v.HasVersion3Rules() {
 		return false, nil
 	}
-	if hasGap, err := v.HasRetentionGap(); hasGap || err != nil {
+	sizes, err := v.readBackupSizes(signer)
+	if err != nil {
+		return false, err
+	}
+	if hasGap, err := v.hasRetentionGap(sizes.covered); hasGap || err != nil {
 		return hasGap, err
 	}
-	states, err := v.ListEpochStates(v.Registry.Operators...)
+	states, err := v.listEpochStates(sizes.covered, v.Registry.Operators)
 	return slices.ContainsFunc(states, func(state EpochState) bool { return state.NeedsBackup }), err
 }
 
@@ -196,27 +204,30 @@ func prepareBackup(view *View, b *record.Backup) (mutation, error) {
 	if err := requireErasureRules(view, b); err != nil {
 		return nil, err
 	}
-	isPermitted := protocol.ContainsParty(view.GetAuthority().Administrators, b.Administrator) ||
-		view.Registry.HasRole(b.Administrator, RoleArchivist)
+	isPermitted := view.canRecordBackup(b.Administrator)
 	if !isPermitted || !signature.Verify(b.Administrator, b.ComputeDigest(view.Genesis.ClusterID), b.Signature) {
 		return nil, newRejection(ErrInvalid, "the backup lacks a valid signature of an administrator or an archivist")
 	}
 	if b.Size == 0 || b.Size > view.Size {
 		return nil, newRejection(ErrInvalid, "the backup has %d entries, expected 1 to %d", b.Size, view.Size)
 	}
-	recordedSize, sizeErr := view.GetBackupSize()
+	sizes, sizeErr := view.readBackupSizes(b.Administrator)
 	prefix, err := view.ComputePrefixCheckpoint(b.Size)
 	switch err := cmp.Or(sizeErr, err); {
 	case err != nil:
 		return nil, err
 	case prefix.Root != b.Root:
 		return nil, newRejection(ErrInvalid, "the backup's %d entries are not those of this ledger", b.Size)
-	case b.Size <= recordedSize:
-		return nil, newRejection(ErrAlreadyApplied, "a backup of %d entries is recorded", recordedSize)
+	case b.Size <= sizes.covered:
+		return nil, newRejection(ErrAlreadyApplied, "a backup of %d entries is recorded", sizes.covered)
 	}
-	deleteRecoveries, err := view.prepareRecoveryDeletion(b.Size)
+	recordedSize := min(b.Size, sizes.limit)
+	deleteRecoveries, err := view.prepareRecoveryDeletion(recordedSize)
 	return func(t *transaction) {
-		t.writeRow(tableBackup.newKey(nil), (*indexRow)(&b.Size))
+		t.writeRow(tableBackup.newKey(nil), (*indexRow)(&recordedSize))
+		if view.HasVersion5Rules() {
+			t.writeRow(tableBackupClaims.newKey(b.Administrator[:]), b)
+		}
 		deleteRecoveries(t)
 	}, err
 }

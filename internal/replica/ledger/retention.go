@@ -52,11 +52,15 @@ func (v *View) HasActionBefore(signed *record.SignedAction, size uint64) (bool, 
 // HasRetentionGap reports whether the latest recorded backup predates the selection of protocol version 4. A restore
 // would then lose the records in between, which no operator retains.
 func (v *View) HasRetentionGap() (hasGap bool, err error) {
-	if v.Genesis.ProtocolVersion >= protocol.Version4 {
-		return false, nil
-	}
 	backupSize, err := v.GetBackupSize()
-	if err == nil {
+	if err != nil {
+		return false, err
+	}
+	return v.hasRetentionGap(backupSize)
+}
+
+func (v *View) hasRetentionGap(backupSize uint64) (hasGap bool, err error) {
+	if v.Genesis.ProtocolVersion < protocol.Version4 {
 		err = v.ScanRetainedEntries(0, func(selection *RetainedEntry) bool {
 			hasGap = backupSize <= selection.Index
 			return false

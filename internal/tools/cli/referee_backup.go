@@ -85,10 +85,20 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 		return err
 	}
 	view, outcome := directory.GetView(), "It was not recorded, because no erasure or retirement waits for a backup."
+	effectiveSize, err := view.GetBackupSize()
+	var coveredSize uint64
+	if options.Key != nil && err == nil {
+		coveredSize, err = view.GetCoveredBackupSize(options.Key.GetPublicKey())
+	}
 	switch {
+	case err != nil:
+		return err
 	case c.json:
 		return printJSONLine(c.stdout, map[string]any{"entry_count": view.Size, "key_count": view.Counters.Keys,
 			"recorded": recordedSize > 0})
+	case coveredSize > effectiveSize:
+		outcome = fmt.Sprintf("The ledger records a backup of %d entries. Erasures count %d of them, which another "+
+			"key has recorded too.", coveredSize, effectiveSize)
 	case recordedSize > 0:
 		outcome = fmt.Sprintf("The ledger records a backup of %d entries, so operators erase secrets that "+
 			"only shorter ones need.", recordedSize)

@@ -137,10 +137,10 @@ func (a *Archiver) RecordArchive(ctx context.Context) (recordedSize uint64, err 
 	if err != nil {
 		return 0, err
 	}
-	if err := a.options.CheckStorage(ctx, view); err != nil {
+	if err := a.options.CheckStorage(ctx, view); err != nil || a.options.Key == nil {
 		return 0, err
 	}
-	if isNeeded, err := view.NeedsBackup(); err != nil || !isNeeded || a.options.Key == nil {
+	if isNeeded, err := view.NeedsBackup(a.options.Key.GetPublicKey()); err != nil || !isNeeded {
 		return 0, err
 	}
 	var submitErr error
@@ -151,8 +151,9 @@ func (a *Archiver) RecordArchive(ctx context.Context) (recordedSize uint64, err 
 		if err := a.CatchUp(ctx); err != nil {
 			return 0, fmt.Errorf("the archive is valid, but may not be recorded: %w", err)
 		}
-		if a.recordedSize >= view.Size {
-			return a.recordedSize, nil
+		coveredSize, err := a.options.Archive.GetView().GetCoveredBackupSize(a.options.Key.GetPublicKey())
+		if err != nil || coveredSize >= view.Size {
+			return coveredSize, err
 		}
 	}
 	return 0, errors.Join(fmt.Errorf("the archive is valid, but was not recorded within %s, so erasures still wait",
@@ -213,7 +214,7 @@ func (a *Archiver) recordContinuously(ctx context.Context) error {
 		if view == nil {
 			view, pause = a.options.Archive.GetView(), pollInterval
 		} else if a.options.Key != nil {
-			isNeeded, err = view.NeedsBackup()
+			isNeeded, err = view.NeedsBackup(a.options.Key.GetPublicKey())
 		}
 		if err != nil {
 			return err

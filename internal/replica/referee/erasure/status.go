@@ -55,7 +55,8 @@ func (n *notifier) addProblems(report *status.Replica) {
 		"if that lasts, bring offline operators back")
 	addOperators(withoutBackup, "has", "have",
 		"a retired epoch whose erasure is not certified until a backup covers its reshares",
-		"run `keyforge referee backup --output DIRECTORY`, and keep that archive")
+		"run `keyforge referee backup --output DIRECTORY`, and keep that archive; "+
+			"restart or revoke any archivist whose archive has stopped")
 	if len(neededKeyFiles) > 0 {
 		report.AddProblem(status.Notice, "once their keys have moved, run `keyforge referee backup --output DIRECTORY`",
 			"%s until a recorded backup covers the reshares: %s", protocol.FormatCount(len(neededKeyFiles),

@@ -266,7 +266,7 @@ func TestSelectionOfVersion4WaitsForARecordedBackup(t *testing.T) {
 		isReported := slices.ContainsFunc(f.Leader.GetStatus().Problems, func(problem status.Problem) bool {
 			return strings.Contains(problem.Description, "selection of protocol version 4")
 		})
-		isNeeded := protocoltest.Require(f.Leader.GetView().NeedsBackup())
+		isNeeded := protocoltest.Require(f.Leader.GetView().NeedsBackup(f.Genesis.Administrators[0].Key))
 		if isNeeded != expected || isReported != expected {
 			t.Fatalf("NeedsBackup is %t and isReported is %t, expected %t", isNeeded, isReported, expected)
 		}

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"math"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const tableBackupClaims table = 'C' // Signer: its latest record.Backup, from protocol version 5.
+
+func (v *View) canRecordBackup(key signature.PublicKey) bool {
+	return protocol.ContainsParty(v.GetAuthority().Administrators, key) || v.Registry.HasRole(key, RoleArchivist)
+}
+
+// needsSecondBackup reports whether a backup of signer counts only as far as another key has recorded one too. That
+// holds from protocol version 5, while another key is an archivist's.
+func (v *View) needsSecondBackup(signer signature.PublicKey) bool {
+	for key := range v.Registry.observersByKey {
+		if key != signer && v.Registry.HasRole(key, RoleArchivist) {
+			return v.HasVersion5Rules()
+		}
+	}
+	return false
+}
+
+// backupSizes describes the recorded backups for one signer.
+type backupSizes struct {
+	// recorded is the result of GetBackupSize, and limit the size up to which a record of the signer raises that.
+	recorded, limit uint64
+	// covered is the size up to which a record of the signer would change nothing.
+	covered uint64
+}
+
+func (v *View) readBackupSizes(signer signature.PublicKey) (backupSizes, error) {
+	recorded, err := v.GetBackupSize()
+	if err != nil || !v.needsSecondBackup(signer) {
+		return backupSizes{recorded: recorded, limit: math.MaxUint64, covered: recorded}, err
+	}
+	sizes := backupSizes{recorded: recorded, limit: recorded, covered: recorded}
+	var ownSize uint64
+	err = scanTable(v, tableBackupClaims, func(claim *record.Backup) {
+		if claim.Administrator == signer {
+			ownSize = claim.Size
+		} else if v.canRecordBackup(claim.Administrator) {
+			sizes.limit = max(sizes.limit, claim.Size)
+		}
+	})
+	if sizes.limit == recorded {
+		sizes.covered = max(recorded, ownSize)
+	}
+	return sizes, err
+}
+
+// GetCoveredBackupSize is GetBackupSize, but also counts a backup of signer that waits for a second one.
+func (v *View) GetCoveredBackupSize(signer signature.PublicKey) (uint64, error) {
+	sizes, err := v.readBackupSizes(signer)
+	return sizes.covered, err
+}
