@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	// headFileName sorts before the files of pages, so a copy in name order is complete even while the archive grows.
 	headFileName    = "head.json"
 	maxHeadFileSize = 4 << 10
 	pagesFilePrefix = "pages-"

@@ -122,3 +122,24 @@ func TestArchiveIsNotConfusedWithAnotherLedgerOrDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOfAGrowingArchiveIsIntactOnlyIfItsHeadPrecedesTheListing(t *testing.T) {
+	f, copyDirectory := newFixture(), t.TempDir()
+	directory, listedPaths := createDirectory(t, f)
+	readHead := func() []byte { return protocoltest.Require(os.ReadFile(filepath.Join(directory, "head.json"))) }
+	earlierHead := readHead()
+	for _, vaultID := range []string{"third", "fourth", "fifth"} {
+		f.IssueKey(vaultID, group.Ed25519)
+	}
+	requireNoError(t, extendDirectory(t, f, directory, kvtest.NewMemory()))
+	for _, path := range listedPaths {
+		content := protocoltest.Require(os.ReadFile(path))
+		requireNoError(t, os.WriteFile(filepath.Join(copyDirectory, filepath.Base(path)), content, 0o600))
+	}
+	for expected, head := range map[error][]byte{nil: earlierHead, archive.ErrDamaged: readHead()} {
+		requireNoError(t, os.WriteFile(filepath.Join(copyDirectory, "head.json"), head, 0o600))
+		if _, err := restoreDirectory(t, f, copyDirectory); !errors.Is(err, expected) {
+			t.Errorf("with the head %s, the error is %v, expected %v", head, err, expected)
+		}
+	}
+}
