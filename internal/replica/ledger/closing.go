@@ -160,7 +160,8 @@ func prepareRequestClosing(view *View, r *record.RequestClosing, command *Comman
 		err = newRejection(ErrInvalid, "the closing signature of tenant %s is invalid", identity.Name)
 	case r.Sequence != expectedSequence:
 		err = newRejection(ErrStale, "sequence is %d, expected %d", r.Sequence, expectedSequence)
-	case latest.State != requiredState:
+	// From version 5, reopening an open vault uses up the sequence, which a closing request in transit may have.
+	case latest.State != requiredState && (latest.State != VaultOpen || !view.HasVersion5Rules()):
 		err = cmp.Or(vault.CheckNotClosed(), newRejection(ErrStale, "the vault is %s already", latest.State))
 	case !r.IsReopening:
 		err = checkClosingSigners(view, r, identity)

@@ -1,0 +1,24 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func TestReopeningAnOpenVaultVoidsAClosingRequestInTransit(t *testing.T) {
+	f := newClosingFixture(t, protocol.Version4)
+	delayed, reopening := f.newClosing("identity", false), f.newClosing("identity", true)
+	f.requireRejected(reopening, "open already")
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	f.CommitBody(reopening)
+	f.requireRejected(delayed, "sequence is 1, expected 2")
+	requireEqual(t, "the state", f.GetVault("vault").Closing.State, ledger.VaultOpen)
+
+	f.CommitBody(f.newClosing("identity", false))
+	f.requireRejected(f.newClosing("identity", false), "closing already")
+	f.CommitBody(f.advanceToLastStep())
+	f.requireRejected(f.newClosing("identity", true), "was closed")
+}
