@@ -108,6 +108,18 @@ type Enrollment struct {
 	// CurrentKey is the spending key that the tenant enrolled before protocol version 4, if that is not SpendingKey.
 	// Without either, a signature by that key cancels the enrollment.
 	CurrentKey crypto.Signer
+	// KeepPending makes the call fail with ErrConflict if another recovery key is pending, instead of superseding it.
+	// Set it if each host generates its own RecoveryKey.
+	KeepPending bool
+}
+
+// checkPending enforces KeepPending. recoveryKey is the encoding of e.RecoveryKey.
+func (e Enrollment) checkPending(status *SpendingKeyStatus, recoveryKey protocol.SpendingKey) error {
+	pendingKey := status.GetPendingRecoveryKey()
+	if e.KeepPending && pendingKey != "" && pendingKey != hex.EncodeToString(recoveryKey) {
+		return newConflictError("recovery key %s is pending; enroll that one, or cancel its enrollment first", pendingKey)
+	}
+	return nil
 }
 
 // Format implements fmt.Formatter. It omits the keys.
@@ -135,9 +147,16 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 		if err := c.trustActiveChain(status, spendingKey, recoveryKey); err != nil {
 			return nil, err
 		}
-		return c.EnrollSpendingKey(ctx, enrollment.SpendingKey, nil) // The leader confirms that the key is still active.
+		if err := c.submitLink(ctx, convertHighestLink(status)); !errors.Is(err, ErrConflict) {
+			return status, err
+		}
+		// The status is stale, or the leader runs 36c4681, which rejects every repeated link.
+		return c.EnrollSpendingKey(ctx, enrollment.SpendingKey, nil)
 	case status.GetActiveKey() == hex.EncodeToString(spendingKey):
 		enrollment.CurrentKey = enrollment.SpendingKey
+	}
+	if err := enrollment.checkPending(status, recoveryKey); err != nil {
+		return nil, err
 	}
 	if status.GetSuspended() && status.GetActiveKey() == hex.EncodeToString(spendingKey) {
 		if _, err := c.EnrollSpendingKey(ctx, enrollment.SpendingKey, nil); err != nil { // Resumes signing at once.
@@ -157,6 +176,9 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 		signers = append(signers, enrollment.CurrentKey)
 	}
 	status, err = c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, sequence uint64) error {
+		if err := enrollment.checkPending(status, recoveryKey); err != nil {
+			return err
+		}
 		return c.submitEnrollment(ctx, status.GetTenant(), sequence, recoveryKey, signers...)
 	})
 	if err != nil {
@@ -185,10 +207,7 @@ func (c *Client) trustActiveChain(status *SpendingKeyStatus, spendingKey, recove
 func (c *Client) verifyHighestLink(status *SpendingKeyStatus, trusted *TrustedChain) (protocol.CredentialChain, error) {
 	chain := protocol.CredentialChain{Root: *trusted.getRoot()}
 	if status.GetLinkSequence() > 0 || status.GetActiveKey() != trusted.FirstSpendingKey.String() {
-		chain.Latest = &protocol.ChainLink{Sequence: status.GetLinkSequence()}
-		// A malformed field does not verify.
-		chain.Latest.SpendingKey, _ = hex.DecodeString(status.GetActiveKey())
-		chain.Latest.Signature, _ = hex.DecodeString(status.GetLinkSignature())
+		chain.Latest = new(convertHighestLink(status))
 	}
 	if err := chain.VerifyLink(c.getClusterID()); err != nil {
 		return chain, newVerificationError("%w", err)
@@ -196,9 +215,28 @@ func (c *Client) verifyHighestLink(status *SpendingKeyStatus, trusted *TrustedCh
 	return chain, nil
 }
 
+// convertHighestLink returns the link that status claims. A malformed field makes it invalid.
+func convertHighestLink(status *SpendingKeyStatus) protocol.ChainLink {
+	link := protocol.ChainLink{Sequence: status.GetLinkSequence()}
+	link.SpendingKey, _ = hex.DecodeString(status.GetActiveKey())
+	link.Signature, _ = hex.DecodeString(status.GetLinkSignature())
+	return link
+}
+
+// submitLink returns nil once link is the highest one and a restore cannot undo it. A repeated link adds no record.
+func (c *Client) submitLink(ctx context.Context, link protocol.ChainLink) error {
+	_, err := invokeWithRetry(ctx, c.replicas,
+		func(service serviceClient) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
+			return service.ReplaceSpendingKey(ctx, &keyforgev1.ReplaceSpendingKeyRequest{Sequence: link.Sequence,
+				SpendingKey: link.SpendingKey, Signature: link.Signature})
+		})
+	return err
+}
+
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
 // may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
 // After ErrIncomplete, repeat the call: the key may be replaced, but a restore could still undo that.
+// If spendingKey is active already, the call confirms that, without a signature or a record.
 func (c *Client) ReplaceSpendingKey(
 	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {
@@ -219,6 +257,15 @@ func (c *Client) ReplaceSpendingKey(
 	if err != nil {
 		return nil, err
 	}
+	if status.GetActiveKey() == hex.EncodeToString(key) {
+		// After a rejection the status may be stale, which must not keep a leaked key active.
+		if err := c.submitLink(ctx, chain.GetHighestLink()); err == nil {
+			_ = c.pinLedger(ctx) // The key is active, even if that cannot be pinned.
+			return status, c.chains.saveChain(trusted)
+		} else if !errors.Is(err, ErrConflict) {
+			return nil, err
+		}
+	}
 	// The time outranks any link that the tenant signed earlier, also one that this ledger has lost or never received.
 	link := protocol.ChainLink{SpendingKey: key,
 		Sequence: max(status.GetLinkSequence()+1, uint64(max(time.Now().UnixMilli(), 0)))}
@@ -226,17 +273,17 @@ func (c *Client) ReplaceSpendingKey(
 	if err != nil {
 		return nil, err
 	}
-	_, submitErr := invokeWithRetry(ctx, c.replicas,
-		func(service serviceClient) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
-			return service.ReplaceSpendingKey(ctx, &keyforgev1.ReplaceSpendingKeyRequest{Sequence: link.Sequence,
-				SpendingKey: key, Signature: signed.Value})
-		})
+	link.Signature = signed.Value
+	submitErr := c.submitLink(ctx, link)
 	// A retry conflicts with an attempt that was committed, so the status decides.
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
 		return nil, submitErr
 	}
 	if status, err = c.readSpendingKey(ctx); err != nil {
 		return nil, err
+	}
+	if status.GetLinkSequence() > link.Sequence && status.GetActiveKey() != hex.EncodeToString(key) {
+		return nil, newConflictError("a later link has made %s the spending key", status.GetActiveKey())
 	}
 	if status.GetLinkSequence() < link.Sequence || status.GetActiveKey() != hex.EncodeToString(key) {
 		return nil, cmp.Or(submitErr, newVerificationError(

@@ -173,6 +173,9 @@ func (c *Client) changeEnrollment(
 		if status, err = c.GetSpendingKey(ctx); err != nil || !proto.Equal(status, previous) {
 			continue
 		}
+		if status.GetSuspended() && status.GetActiveKey() == status.GetPendingKey() {
+			break // This certificate can end the suspension, so its enrollment does not repeat the pending one.
+		}
 		if !status.GetSupportsRecoveryKey() { // The leader may run cb8afe3, which rejects every repetition.
 			return status, nil
 		}

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -66,6 +67,11 @@ func (s *server) ReplaceSpendingKey(
 			Root:   enrollment.Chain.Root,
 			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value}}}
 		index, err := s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
+		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Rejected {
+			if isRepeated, readErr := s.Backend.GetView().IsRepeatedLink(body); isRepeated || readErr != nil {
+				index, err = 0, readErr
+			}
+		}
 		return &keyforgev1.ReplaceSpendingKeyResponse{LedgerIndex: index}, s.waitForRetention(ctx, err)
 	}, serviceClient.ReplaceSpendingKey)
 }

@@ -49,6 +49,17 @@ func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
 		checkCredentialKeys(view, root.Tenant, link.SpendingKey, root.RecoveryKey)
 }
 
+// IsRepeatedLink reports whether e holds the highest link of its tenant's chain, which may be link 0.
+func (v *View) IsRepeatedLink(e *record.ExtendChain) (bool, error) {
+	enrollment, err := v.GetEnrollment(e.Chain.Root.Tenant)
+	if err != nil || enrollment.Chain == nil {
+		return false, err
+	}
+	link, current := e.Chain.GetHighestLink(), enrollment.Chain.GetHighestLink()
+	return link.Sequence == current.Sequence && bytes.Equal(link.SpendingKey, current.SpendingKey) &&
+		(bytes.Equal(link.Signature, current.Signature) || e.Chain.VerifyLink(v.Genesis.ClusterID) == nil), nil
+}
+
 // DeriveTenantSalt returns the result of protocol.DeriveTenantSalt. The referee reveals it only to tenant.
 func (v *View) DeriveTenantSalt(tenant string) protocol.Digest {
 	return protocol.DeriveTenantSalt(v.vaultHashKey, tenant)

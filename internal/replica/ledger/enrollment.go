@@ -174,7 +174,7 @@ func (v *View) RequiresEnrollmentDelay(e *record.Enroll) (bool, error) {
 }
 
 // IsRepeatedEnrollment reports whether e has the sequence of the tenant's latest enrollment, and names keys that are
-// still pending or usable. It checks no signature.
+// still pending or usable. One that could end a suspension at once repeats nothing. It checks no signature.
 func (v *View) IsRepeatedEnrollment(e *record.Enroll) (bool, error) {
 	enrollment, err := v.GetEnrollment(e.ID.Tenant)
 	if err != nil || enrollment.ID != e.ID {
@@ -187,8 +187,15 @@ func (v *View) IsRepeatedEnrollment(e *record.Enroll) (bool, error) {
 	if enrollment.Chain != nil {
 		return hasSameKeys(enrollment.Active, enrollment.Chain.Root.RecoveryKey), nil
 	}
-	return hasSameKeys(enrollment.Pending, enrollment.PendingRecoveryKey) ||
-		hasSameKeys(enrollment.Active, nil) && !v.Registry.IsSuspended(enrollment), nil
+	if hasSameKeys(enrollment.Active, nil) {
+		if !v.Registry.IsSuspended(enrollment) {
+			return true, nil
+		}
+		if requiresDelay, err := v.RequiresEnrollmentDelay(e); !requiresDelay || err != nil {
+			return false, err
+		}
+	}
+	return hasSameKeys(enrollment.Pending, enrollment.PendingRecoveryKey), nil
 }
 
 func verifyEnrollSignatures(view *View, e *record.Enroll, active *SpendingCredential) error {

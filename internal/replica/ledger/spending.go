@@ -133,7 +133,8 @@ func newRequestKey(r *record.SpendingRequest) []byte {
 // same tenant, request ID, purpose, key, tweaks and message. It returns a rejection unless both are valid now.
 func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
 	r := command.Body.(*record.SpendingRequest)
-	if _, _, err := checkSpendingRequest(v, r, command); err != nil {
+	enrollment, _, err := checkSpendingRequest(v, r, command)
+	if err != nil {
 		return 0, err
 	}
 	index, err := v.findIndex(newRequestKey(r), "request")
@@ -153,6 +154,9 @@ func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
 		reason = "by an authorization that expired at " + record.Timestamp(first.Expiry).String()
 	case !bytes.Equal(first.Signature.Key, r.Authorization.Signature.Key):
 		reason = "by a spending key that has been replaced"
+	case first.Purpose == protocol.PurposeSign && recorded.Opening != nil && enrollment.Chain != nil &&
+		recorded.Opening.Chain.GetHighestLink().Sequence < enrollment.Chain.GetHighestLink().Sequence:
+		reason = "before the latest replacement of the spending key" // Holders refuse an earlier link for the same key too.
 	default:
 		return index, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -58,7 +59,7 @@ func (c *clientInvocation) enrollSpendingKey(
 		return nil, fmt.Errorf("tenant %s has recovery key %s, which alone replaces its spending key; pass it in "+
 			"--recovery-key", status.GetTenant(), status.GetRecoveryKey())
 	case isReplacement, status.GetRecoveryKey() != "" && keys.recovery != nil && !isOffline:
-		// A link for the active key is harmless, so a stale status cannot keep a leaked key in force.
+		// If the status is stale, this signs a link, so that a leaked key does not stay active.
 		return c.client.ReplaceSpendingKey(ctx, spendingKey.Public(), keys.recovery)
 	case keys.recovery != nil:
 		enrollment.RecoveryKey = keys.recovery.Public()
@@ -68,8 +69,13 @@ func (c *clientInvocation) enrollSpendingKey(
 		} else if enrollment.RecoveryKey == nil {
 			return c.client.EnrollSpendingKey(ctx, spendingKey, nil)
 		}
+		enrollment.KeepPending = true
 	}
-	return c.client.EnrollCredentials(ctx, enrollment)
+	status, err = c.client.EnrollCredentials(ctx, enrollment)
+	if enrollment.KeepPending && errors.Is(err, client.ErrConflict) {
+		return nil, fmt.Errorf("the recovery key in %s%s was not enrolled: %w", path, recoveryKeySuffix, err)
+	}
+	return status, err
 }
 
 // selectDefaultRecoveryKey returns the key beside spendingKeyPath, which it creates for a first enrollment. It returns

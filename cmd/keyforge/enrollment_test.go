@@ -1,0 +1,62 @@
+//go:build linux
+
+package main
+
+import "testing"
+
+// enrollmentPrelude defines the shell functions of the tests below, and adds tenant custody with first.toml.
+const enrollmentPrelude = `cd cluster
+	export KEYFORGE_PROFILE=client.toml
+	create_profile() {
+		keyforge credentials create $1
+		printf 'certificate = "%s.crt"\nprivate_key = "%s.key"\n' $1 $1 > $1.toml
+		grep -v -e ^certificate -e ^private_key -e ^checkpoint_file client.toml >> $1.toml
+	}
+	expect_failure() {
+		expected=$1; shift
+		if keyforge "$@" > output 2>&1 || ! grep -q -e "$expected" output; then
+			echo "keyforge $* did not fail with '$expected':" >&2; cat output >&2; exit 1
+		fi
+	}
+	require_event_count() { test "$(keyforge signature list --enrollments --profile $1 | grep -c " $2 ")" = $3; }
+	for name in first second; do create_profile $name; done
+	for name in spending next recovery; do keyforge spending-key create $name.pem; done
+	keyforge admin add-tenant custody first.crt
+	`
+
+func TestNewCertificateResumesSigningDuringTheEnrollmentDelay(t *testing.T) {
+	s := newShell(t)
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1 --protocol-version 3")()
+	s.runScript(enrollmentPrelude + `keyforge spending-key enroll spending.pem --profile first.toml
+		keyforge key create vault --profile first.toml
+		keyforge admin set-protocol-version 4
+		enroll="spending-key enroll spending.pem --recovery-key recovery.pem.pub"
+		keyforge $enroll --profile first.toml | grep pending
+		keyforge admin add-tenant custody second.crt --rotate
+		keyforge $enroll --profile first.toml
+		require_event_count first.toml enrollment 2
+		expect_failure "new certificate" sign vault --message 00 --spending-key spending.pem --profile second.toml
+		keyforge $enroll --profile second.toml | grep pending
+		keyforge sign vault --message 00 --spending-key spending.pem --profile second.toml
+		keyforge $enroll --profile second.toml
+		require_event_count first.toml enrollment 4
+
+		keyforge spending-key create spending.pem.recovery
+		expect_failure "was not enrolled" spending-key enroll spending.pem --profile second.toml`)
+}
+
+func TestRepeatedReplacementAddsNoRecordAndNeedsNoValidCertificate(t *testing.T) {
+	s := newShell(t)
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
+	s.runScript(enrollmentPrelude + `for key in spending spending next next; do
+			keyforge spending-key enroll $key.pem --recovery-key recovery.pem --profile first.toml
+		done
+		require_event_count first.toml replacement 1
+		keyforge admin revoke-tenant custody
+		expect_failure revoked key create vault --profile first.toml
+		keyforge spending-key enroll next.pem --recovery-key recovery.pem.pub --profile first.toml
+		keyforge admin add-tenant custody second.crt
+		require_event_count second.toml replacement 1
+		keyforge key create vault --profile second.toml
+		keyforge sign vault --message 00 --spending-key next.pem --profile second.toml`)
+}
