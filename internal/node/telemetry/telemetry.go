@@ -49,6 +49,7 @@ func New(logger *slog.Logger) *Telemetry {
 // Start returns a Telemetry that logs to logOutput, with the listener and the profiler that node
 // configures. The caller must call Close.
 func Start(node *config.Node, logOutput io.Writer) (*Telemetry, error) {
+	IgnoreBrokenPipes()
 	level, err := node.Log.ParseLevel()
 	if err != nil {
 		return nil, err

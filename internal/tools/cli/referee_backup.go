@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archiver"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -64,6 +65,9 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 			return err
 		}
 		flags.replayDirectory = absolutePath + ".replay"
+	}
+	if flags.follow {
+		telemetry.IgnoreBrokenPipes()
 	}
 	directory, err := archiver.OpenDirectory(ctx, flags.output, flags.replayDirectory, c.genesis, options.Logger)
 	if err != nil {
