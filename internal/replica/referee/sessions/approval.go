@@ -10,10 +10,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-const approvalRetryInterval = 500 * time.Millisecond
+const (
+	approvalRetryInterval = 500 * time.Millisecond
+	// approvalTimeout ends a reshare whose draw one follower refuses while two others are connected but do not answer.
+	approvalTimeout = 10 * time.Second
+)
 
 // requestApprovals asks the replicas that have not signed a reshare's descriptor, until enough have.
 func (m *manager) requestApprovals(s *session) {
+	if m.Now()-s.startTime >= approvalTimeout {
+		m.abortSession(s, "too few replicas approved the reshare within "+approvalTimeout.String())
+		return
+	}
 	request := &message.ApprovalRequest{SessionID: s.SessionID}
 	for index, party := range m.Genesis.Referees {
 		if !s.approvals.HasSigner(uint8(index)) {
