@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/quorum"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -53,6 +54,8 @@ type collection struct {
 	responses  [protocol.RefereeCount]*message.KeyVerification
 	// round is nil unless the runner waits for a final draft's signatures.
 	round *round
+	// startTimer repeats the start of the latest round, while its session is not due.
+	startTimer eventloop.Timer
 }
 
 // signerState is the part of one replica in a round.
@@ -181,8 +184,9 @@ func (c *collector) startRound(request machine.VerificationRequested) {
 	if s.round != nil {
 		c.endRound(s)
 	}
+	eventloop.StopTimer(s.startTimer)
 	if !c.attempts.IsDue(s.Descriptor) { // Another leader has opened the session.
-		c.Schedule(minRetryDelay, func() {
+		s.startTimer = c.Schedule(minRetryDelay, func() {
 			if c.collections[newAttemptID(s.Session, request.Draft)] == s {
 				c.startRound(request)
 			}
