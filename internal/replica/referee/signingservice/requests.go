@@ -24,6 +24,8 @@ import (
 const (
 	// maxJobCount keeps concurrent signatures well below the runs that a coordinator holds.
 	maxJobCount = 256
+	// maxJobsPerFreeJob limits a tenant's jobs by those that remain free: one tenant leaves 16 to the others.
+	maxJobsPerFreeJob = 15
 	// requestTimeout is the time from a request's admission to its refusal.
 	requestTimeout = 10 * time.Second
 )
@@ -70,6 +72,7 @@ type dispatcher struct {
 	signatures  *simplelru.LRU[uint64, Signature]
 	// requestCount numbers the jobs, and admittedCount counts those that are neither queued nor finished.
 	requestCount, admittedCount int
+	admittedByTenant            map[string]int
 }
 
 // job is an accepted request.
@@ -91,7 +94,7 @@ func StartDispatcher(c *Context, limiter *scheduler.Limiter) {
 	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: limiter,
 		coordinators: scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
 		jobs:         make(map[*SignRequest]*job), runs: make(map[message.RunID]*run),
-		signingJobs: make(map[uint64]*job)}
+		signingJobs: make(map[uint64]*job), admittedByTenant: make(map[string]int)}
 	d.signatures, _ = simplelru.NewLRU[uint64, Signature](maxCachedSignatureCount, nil) // Fails only for a size below 1.
 	machine.HandleEvent(c, d.handleRequest)
 	machine.HandleEvent(c, func(event SignCanceled) {
@@ -132,7 +135,9 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 	default:
 		d.requestCount++
 		j := &job{SignRequest: request, sequence: d.requestCount}
-		work := scheduler.Work{Flow: flow, Cost: jobCost, CanStart: func() bool { return d.admittedCount < maxJobCount }}
+		work := scheduler.Work{Flow: flow, Cost: jobCost, CanStart: func() bool {
+			return d.admittedByTenant[request.Record.Tenant] < maxJobsPerFreeJob*(maxJobCount-d.admittedCount)
+		}}
 		d.jobs[request], j.permit = j, d.limiter.EnqueueWork(work, scheduler.PriorityLive, func() { d.startJob(j) })
 	}
 }
@@ -142,6 +147,7 @@ func (d *dispatcher) startJob(j *job) {
 		return
 	}
 	d.admittedCount++
+	d.admittedByTenant[j.Record.Tenant]++
 	j.deadlineTimer = d.Schedule(requestTimeout, func() {
 		d.finishJob(j, Signature{}, refusal.New(refusal.InProgress,
 			"no coordinator obtained %d partial signatures within %v; see `keyforge key check` and `keyforge status`. "+
@@ -172,6 +178,7 @@ func (d *dispatcher) finishJob(j *job, result Signature, err error) {
 	if j.deadlineTimer != nil {
 		j.deadlineTimer.Stop()
 		d.admittedCount--
+		d.admittedByTenant[j.Record.Tenant]--
 	}
 	for _, r := range j.runs {
 		r.task.Finish()

@@ -1,0 +1,50 @@
+package signingservice_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// switchToNewTenant makes the fixture act for a new tenant with one vault.
+func (f *fixture) switchToNewTenant(name string) {
+	party := ledgertest.NewParty(name)
+	f.RequireSuccess(f.SubmitAction(&record.AddTenant{Party: party}))
+	f.Genesis = new(*f.Genesis)
+	f.Genesis.Tenants = []protocol.Party{party}
+	f.enrollCredential()
+	f.createVault()
+}
+
+func TestStalledSignaturesOfOneTenantLeaveJobsForAnother(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	otherKey, otherVault, otherRequest := f.Genesis.Tenants[0].Key, f.publicKey, f.newRequest(protocol.PurposeSign)
+	f.switchToNewTenant("stalled")
+	stalledVault, stalledIndices, isStalled := f.publicKey, make(map[uint64]bool), false
+	f.Intercept = func(m *refereetest.Message) {
+		m.Delay = 250 * time.Millisecond // The limiter then admits hundreds of jobs.
+		if assignment, isAssignment := m.Content.(*message.SigningAssignment); isAssignment && isStalled &&
+			bytes.Contains(assignment.Request.Request.Entry, stalledVault) {
+			m.IsDropped, stalledIndices[assignment.Request.Request.Index] = true, true
+		}
+	}
+	for range 600 {
+		f.Loop.Advance(time.Second / 100)
+		f.startSignature(f.newRequest(protocol.PurposeSign))
+	}
+	f.Loop.Advance(4 * time.Second)
+	isStalled = true
+	for range 300 {
+		f.startSignature(f.newRequest(protocol.PurposeSign))
+	}
+	f.WaitUntil("200 jobs are stalled", 10*time.Second, func() bool { return len(stalledIndices) >= 200 })
+	f.Loop.Advance(time.Second)
+	f.publicKey = otherVault
+	f.RequireSuccess(f.WaitForCall(f.startSignatureAs(otherKey, otherRequest), 5*time.Second))
+}
