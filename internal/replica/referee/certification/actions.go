@@ -16,6 +16,9 @@ import (
 // actionRepeatInterval covers lost messages, and an operator that finds a fork after its resolution.
 const actionRepeatInterval = 10 * time.Second
 
+// maxKnownStreamCount covers an operator that runs four times, with a stream and an audit each.
+const maxKnownStreamCount = 8
+
 type actionRelay struct {
 	*Context
 	// indexBySubject locates the latest address of each node by its name, the latest choice of a branch by "",
@@ -26,14 +29,14 @@ type actionRelay struct {
 	timer     eventloop.Timer
 	// revision increases with each change, which makes running work obsolete.
 	revision uint64
-	// streamIDs holds the ID of each operator's latest outcome stream.
-	streamIDs map[signature.PublicKey]uint64
+	// streamIDs holds the IDs of each operator's latest outcome streams.
+	streamIDs map[signature.PublicKey][]uint64
 }
 
 // StartActionRelay starts the machine by which every replica sends message.CertifiedAction.
 func StartActionRelay(c *Context) {
 	r := &actionRelay{Context: c, indexBySubject: make(map[string]uint64),
-		streamIDs: make(map[signature.PublicKey]uint64)}
+		streamIDs: make(map[signature.PublicKey][]uint64)}
 	machine.HandleEvent(c, r.loadActions)
 	machine.HandleEvent(c, func(event machine.Committed) {
 		for _, result := range event.Results {
@@ -51,8 +54,9 @@ func StartActionRelay(c *Context) {
 	})
 	// An operator that has missed a recovery takes the restored ledger for a fork, and starts a stream elsewhere.
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, request *message.CertifiedOutcomeRequest) {
-		if r.streamIDs[from.Key] != request.StreamID {
-			r.streamIDs[from.Key] = request.StreamID
+		if known := r.streamIDs[from.Key]; !slices.Contains(known, request.StreamID) {
+			known = append(known, request.StreamID)
+			r.streamIDs[from.Key] = known[max(len(known)-maxKnownStreamCount, 0):]
 			r.sendActions(from.Key)
 		}
 	})
