@@ -110,6 +110,7 @@ type Client struct {
 	keyChains           atomic.Pointer[[]*TrustedChain]
 	reads               *readBatcher
 	authorityWriteError atomic.Pointer[error]
+	isConflictLogged    atomic.Bool
 	// createCount and readCount are the numbers of running calls that wait for a session, and of GetKey.
 	createCount, readCount atomic.Int32
 }

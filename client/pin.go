@@ -248,7 +248,8 @@ func (p *checkpointPin) verifyCheckpoint(
 
 // ResetCheckpoint accepts a ledger that was restored from a backup: it replaces the pinned checkpoint, and that in
 // Config.CheckpointFile, with the ledger's current one. With Config.IgnoreCheckpoint, that ledger must extend the one
-// that the client has read. It waits up to 30 s for the referee, and changes nothing if it fails.
+// that the client has read. It waits up to 30 s for the referee, and keeps the checkpoint if it fails.
+// It also drops the authority changes that three replicas lack.
 // Call it while no request runs, once you know which of your keys that ledger lacks.
 func (c *Client) ResetCheckpoint() error {
 	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
@@ -256,6 +257,9 @@ func (c *Client) ResetCheckpoint() error {
 	p, file, prefix := c.pin, c.pin.file, ledgerPrefix{}
 	if c.ignoredFile != nil {
 		file, prefix = c.ignoredFile, getPrefix(p.latest.Load())
+	}
+	if err := c.dropLostAuthorityChanges(ctx, file.path); err != nil {
+		return fmt.Errorf("reset the authority changes: %w", err)
 	}
 	accepted, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*validity.CertifiedCheckpoint, error) {
 		return p.fetchCheckpoint(ctx, service, prefix)
@@ -332,5 +336,5 @@ func invokeCertified[Response pinnedResponse, Result any](
 	if errors.Is(err, ErrLedgerDiverged) {
 		err = c.pin.addResetAdvice(err)
 	}
-	return result, err
+	return result, c.reportAuthorityConflict(err)
 }

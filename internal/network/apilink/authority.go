@@ -1,11 +1,14 @@
 package apilink
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"net/http"
 	"strconv"
 	"sync"
+
+	"connectrpc.com/connect"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
@@ -16,7 +19,10 @@ import (
 const (
 	// AuthorityNumberHeader is the request header with the number of authority changes that the client knows.
 	AuthorityNumberHeader = "Keyforge-Authority-Number"
-	// AuthorityChangeHeader is the response header that is repeated for each later change, in base64.
+	// AuthorityDigestHeader is the request header with the digest of the client's authority, if that has changes.
+	AuthorityDigestHeader = "Keyforge-Authority-Digest"
+	// AuthorityChangeHeader is the response header that is repeated for each later change, in base64, or for all changes
+	// if the digest differs.
 	AuthorityChangeHeader = "Keyforge-Authority-Change"
 )
 
@@ -56,16 +62,38 @@ func (f *authorityFollower) sendRequest(connection *http.ClientConn, request *ht
 	if f == nil {
 		return connection.RoundTrip(request)
 	}
-	request.Header.Set(AuthorityNumberHeader, strconv.Itoa(int(f.tracker.GetAuthority().Number)))
+	authority := f.tracker.GetAuthority()
+	if request.Context().Value(allChangesKey{}) != nil {
+		authority = authority.FindByNumber(0)
+	}
+	request.Header.Set(AuthorityNumberHeader, strconv.Itoa(int(authority.Number)))
+	if authority.Number > 0 {
+		request.Header.Set(AuthorityDigestHeader, authority.ComputeDigest().String())
+	}
 	response, err := connection.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
-	var changes [][]byte
-	for _, value := range response.Header[AuthorityChangeHeader] {
+	validity.LearnAuthority(f.tracker, parseAuthorityChanges(response.Header))
+	return response, nil
+}
+
+// allChangesKey marks the context of a request that asks for every authority change.
+type allChangesKey struct{}
+
+// RequestAuthorityChanges returns all changes that the replica behind call follows. They are not verified.
+func RequestAuthorityChanges(ctx context.Context, call func(context.Context) error) ([][]byte, error) {
+	ctx, info := connect.NewClientContext(context.WithValue(ctx, allChangesKey{}, true))
+	if err := call(ctx); err != nil {
+		return nil, err
+	}
+	return parseAuthorityChanges(info.ResponseHeader()), nil
+}
+
+func parseAuthorityChanges(header http.Header) (changes [][]byte) {
+	for _, value := range header[AuthorityChangeHeader] {
 		change, _ := base64.StdEncoding.DecodeString(value) // A malformed change fails its verification.
 		changes = append(changes, change)
 	}
-	validity.LearnAuthority(f.tracker, changes)
-	return response, nil
+	return changes
 }

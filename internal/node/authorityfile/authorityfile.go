@@ -48,6 +48,15 @@ func LoadChanges(tracker *protocol.AuthorityTracker, path string) error {
 
 // extendFile stores the changes of authority, unless another process has stored those and more.
 func extendFile(authority *protocol.Authority, path string) error {
+	return writeFileUnless(authority, path, func(stored *protocol.Authority) bool { return stored.Extends(authority) })
+}
+
+// ReplaceFile stores the changes of authority, whatever the file at path holds.
+func ReplaceFile(authority *protocol.Authority, path string) error {
+	return writeFileUnless(authority, path, func(*protocol.Authority) bool { return false })
+}
+
+func writeFileUnless(authority *protocol.Authority, path string, isKept func(stored *protocol.Authority) bool) error {
 	var content []byte
 	for _, change := range authority.ListChanges(0) {
 		content = append(hex.AppendEncode(content, change), '\n')
@@ -57,7 +66,7 @@ func extendFile(authority *protocol.Authority, path string) error {
 		return err
 	}
 	defer lock.Close()
-	if stored, err := ReadFile(authority.FindByNumber(0), path); err == nil && stored.Extends(authority) {
+	if stored, err := ReadFile(authority.FindByNumber(0), path); err == nil && isKept(stored) {
 		return nil
 	}
 	return fileio.ReplaceFile(path, content, 0o644)

@@ -72,7 +72,8 @@ func (s *server) acceptAuthorityChange(signed *record.SignedAction, change *reco
 func (s *server) attachAuthorityChanges(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if number, err := strconv.ParseUint(request.Header.Get(apilink.AuthorityNumberHeader), 10, 32); err == nil {
-			response = &authorityResponse{ResponseWriter: response, server: s, knownNumber: uint32(number)}
+			response = &authorityResponse{ResponseWriter: response, server: s, knownNumber: uint32(number),
+				knownDigest: request.Header.Get(apilink.AuthorityDigestHeader)}
 		}
 		next.ServeHTTP(response, request)
 	})
@@ -82,13 +83,19 @@ type authorityResponse struct {
 	http.ResponseWriter
 	server      *server
 	knownNumber uint32
+	knownDigest string
 	isStarted   bool
 }
 
 func (r *authorityResponse) startResponse() {
 	if !r.isStarted {
 		r.isStarted = true
-		for _, change := range r.server.getAuthority().ListChanges(r.knownNumber) {
+		authority := r.server.getAuthority()
+		if own := authority.FindByNumber(r.knownNumber); r.knownDigest != "" &&
+			(own == nil || own.ComputeDigest().String() != r.knownDigest) {
+			r.knownNumber = 0 // The client finds the conflicting change, if there is one.
+		}
+		for _, change := range authority.ListChanges(r.knownNumber) {
 			r.Header().Add(apilink.AuthorityChangeHeader, base64.StdEncoding.EncodeToString(change))
 		}
 	}

@@ -49,6 +49,18 @@ func (t *AuthorityTracker) AdvanceTo(next *Authority) {
 	if current := t.GetAuthority(); next.Number == current.Number || !next.Extends(current) {
 		return
 	}
+	t.publishAuthority(next)
+}
+
+// ReplaceAuthority continues from next, which need not be a successor, and forgets any conflict.
+func (t *AuthorityTracker) ReplaceAuthority(next *Authority) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.publishAuthority(next)
+	t.conflictNumber.Store(0)
+}
+
+func (t *AuthorityTracker) publishAuthority(next *Authority) {
 	t.latest.Store(next)
 	for _, onChange := range t.subscribers {
 		onChange(next)

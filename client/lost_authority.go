@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+)
+
+// dropLostAuthorityChanges adopts the authority of a certification quorum of the replicas, if that lacks a change that
+// the client or the file beside checkpointPath holds. Fewer replicas must not bring a replaced key back.
+func (c *Client) dropLostAuthorityChanges(ctx context.Context, checkpointPath string) error {
+	if checkpointPath != "" {
+		if err := authorityfile.LoadChanges(c.authority, checkpointPath+authorityFileSuffix); err != nil {
+			return err
+		}
+	}
+	known := c.authority.GetAuthority()
+	if known.Number == 0 {
+		return nil
+	}
+	// This call waits until the referee serves.
+	if _, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*protocol.Authority, error) {
+		return c.requestAuthority(ctx, service)
+	}); err != nil {
+		return err
+	}
+	current := c.findQuorumAuthority(ctx)
+	if current == nil || current.Extends(known) {
+		return nil
+	}
+	if checkpointPath != "" {
+		if err := authorityfile.ReplaceFile(current, checkpointPath+authorityFileSuffix); err != nil {
+			return err
+		}
+	}
+	c.authority.ReplaceAuthority(current)
+	return nil
+}
+
+func (c *Client) requestAuthority(ctx context.Context, service serviceClient) (*protocol.Authority, error) {
+	changes, err := apilink.RequestAuthorityChanges(ctx, func(ctx context.Context) error {
+		_, err := requestCheckpoint(ctx, service, nil)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	authority, err := validity.ExtendAuthority(c.authority.GetAuthority().FindByNumber(0), changes...)
+	if err != nil {
+		return nil, newVerificationError("%w", err)
+	}
+	return authority, nil
+}
+
+// findQuorumAuthority returns nil unless a certification quorum reports one authority. It waits for every response,
+// because a late one could record a conflict with an authority that the client has dropped.
+func (c *Client) findQuorumAuthority(ctx context.Context) (agreed *protocol.Authority) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	responses, counts := callEndpoints(ctx, c, c.requestAuthority), make(map[protocol.Digest]int)
+	for range c.GetEndpointCount() {
+		if response := <-responses; response.err == nil {
+			digest := response.result.ComputeDigest()
+			if counts[digest]++; counts[digest] == record.CertificationQuorum {
+				agreed = response.result
+				cancel()
+			}
+		}
+	}
+	return agreed
+}
+
+// reportAuthorityConflict names a conflicting authority change in err, if that is an ErrVerification, and otherwise
+// logs it once.
+func (c *Client) reportAuthorityConflict(err error) error {
+	const advice = "after a disaster recovery, run `keyforge key reconcile --accept-loss` with a profile that lists " +
+		"every replica; otherwise see Conflicting changes in administration.md"
+	switch number := c.authority.GetConflictNumber(); {
+	case number == 0:
+	case errors.Is(err, ErrVerification):
+		return fmt.Errorf("%w; this client and a replica follow different authority changes with number %d; %s", err,
+			number, advice)
+	case !c.isConflictLogged.Swap(true):
+		slog.Warn("this Keyforge client and a replica follow different authority changes; "+advice, "number", number)
+	}
+	return err
+}
