@@ -131,6 +131,7 @@ func (c *Client) submitEnrollment(
 
 // CancelEnrollment discards the pending credential, if there is one. signer is the current credential, or nil for
 // the key of the client's certificate. From protocol version 4, that must not be revoked.
+// It fails with ErrConflict if the enrollment delay has ended, and the enrolled keys are active.
 func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*SpendingKeyStatus, error) {
 	if signer == nil {
 		signer = c.getIdentity()
@@ -140,7 +141,7 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 	if err != nil {
 		return nil, err
 	}
-	return c.submitChange(ctx, isCanceled, func() error {
+	result, err := c.submitChange(ctx, isCanceled, func() error {
 		id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence()}
 		if isCanceled(status) { // The status may be stale, and then hides the next enrollment.
 			id.Sequence++
@@ -155,6 +156,19 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 		})
 		return err
 	})
+	if err == nil && hasActivatedEnrollment(status, result) {
+		return nil, newConflictError("nothing was canceled: the delay of enrollment %d has ended, and spending key %s is "+
+			"active; see `keyforge spending-key status`", result.GetSequence(), result.GetActiveKey())
+	}
+	return result, err
+}
+
+// hasActivatedEnrollment reports whether the tenant's latest enrollment has taken effect after a delay. Without a
+// credential chain, it detects only an activation between the two statuses.
+func hasActivatedEnrollment(previous, current *SpendingKeyStatus) bool {
+	return current.GetChainStartIndex() > 0 ||
+		previous.GetPendingKey() != "" && current.GetActiveKey() == previous.GetPendingKey() &&
+			(previous.GetActiveKey() != current.GetActiveKey() || previous.GetSuspended() && !current.GetSuspended())
 }
 
 // changeEnrollment calls submit with the next sequence, and then requires that the status satisfies isEnrolled.

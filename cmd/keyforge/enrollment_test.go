@@ -60,3 +60,17 @@ func TestRepeatedReplacementAddsNoRecordAndNeedsNoValidCertificate(t *testing.T)
 		keyforge key create vault --profile second.toml
 		keyforge sign vault --message 00 --spending-key next.pem --profile second.toml`)
 }
+
+func TestAdaptedCommandsWorkDuringTheEnrollmentDelay(t *testing.T) {
+	s := newShell(t)
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1 --protocol-version 3")()
+	s.runScript(enrollmentPrelude + `keyforge spending-key enroll spending.pem
+		public_key=$(keyforge key create vault --json | grep -o '"public_key":"[0-9a-f]*' | head -n 1 | cut -d '"' -f 4)
+		keyforge admin set-protocol-version 4
+		keyforge spending-key enroll spending.pem --recovery-key recovery.pem.pub | grep pending
+		keyforge key reshare vault --spending-key spending.pem
+		expect_failure "not the current spending key" spending-key authorize-export vault --recovery-key recovery.pem
+		keyforge spending-key authorize-export vault --recovery-key recovery.pem --spending-key spending.pem
+		expect_failure "no recovery key yet" key close vault --confirm $public_key --recovery-key next.pem
+		keyforge key close vault --confirm $public_key --recovery-key recovery.pem | grep closing`)
+}

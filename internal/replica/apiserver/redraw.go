@@ -28,7 +28,8 @@ func (s *server) runReshare(
 		return refusal.New(refusal.InvalidArgument, "redraw.nonce has %d bytes and redraw.signature %d, expected %d and %d",
 			len(nonce), len(signed), len(redraw.Nonce), len(redraw.Signature))
 	}
-	if redraw.Approval, err = parseOptionalSignature(authorization.GetApproval(), "redraw.approval"); err != nil {
+	redraw.Approval, err = parseApproval(view, vault.Owner.Tenant, authorization.GetApproval(), "redraw.approval")
+	if err != nil {
 		return err
 	}
 	copy(redraw.Nonce[:], nonce)

@@ -110,7 +110,7 @@ func (s *server) CloseKey(
 			body.PublicKey, err = vault.readPublicKey()
 		}
 		if err == nil {
-			body.Approval, err = parseOptionalSignature(request.GetApproval(), "approval")
+			body.Approval, err = parseApproval(vault.view, vault.Owner.Tenant, request.GetApproval(), "approval")
 		}
 		if err := cmp.Or(err, copyFixedField(body.Signature[:], request.GetSignature(), "signature")); err != nil {
 			return nil, err

@@ -28,6 +28,9 @@ func prepareSignedAction(view *View, s *record.SignedAction, command *Command) (
 		return nil, newRejection(ErrStale, "the action expired at %s; sign a new one", s.Expiry)
 	}
 	applyAction, err := prepareAction(view, s, command)
+	if err == nil && view.HasVersion5Rules() {
+		err = checkActionBinding(view, s)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -35,7 +36,7 @@ func (v *View) CheckAuthorityChange(change *record.ChangeAuthority) error {
 // CheckKeyReuse refuses a submitted change that names the key of another party. The registry never drops a key, so a
 // rejection is final, also on a replica that is behind.
 func (r *Registry) CheckKeyReuse(change *record.ChangeAuthority) error {
-	return r.checkAuthorityKeys(change)
+	return cmp.Or(r.checkAuthorityKeys(change), r.checkNewAdministrators(change.Administrators))
 }
 
 func (r *Registry) checkAuthorityKeys(change *record.ChangeAuthority) error {

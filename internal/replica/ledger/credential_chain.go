@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -10,17 +11,24 @@ import (
 
 // checkCredentialKeys requires that a chain's two keys are valid, distinct, and not those of certificates.
 func checkCredentialKeys(view *View, tenant string, spendingKey, recoveryKey protocol.SpendingKey) error {
+	return cmp.Or(checkSpendingKey(view, tenant, spendingKey, recoveryKey),
+		checkTenantSigningKey(view, tenant, recoveryKey))
+}
+
+func checkSpendingKey(view *View, tenant string, spendingKey, recoveryKey protocol.SpendingKey) error {
 	if bytes.Equal(spendingKey, recoveryKey) {
 		return newRejection(ErrInvalid, "the spending key and the recovery key are both %x; create a separate one",
 			recoveryKey)
 	}
-	for _, key := range []protocol.SpendingKey{spendingKey, recoveryKey} {
-		if err := key.ValidateKey(); err != nil {
-			return newRejection(ErrInvalid, "%v", err)
-		}
-		if view.Registry.findIdentity(tenant, key) != nil {
-			return newRejection(ErrInvalid, "key %x is that of a TLS certificate; create a separate one", key)
-		}
+	return checkTenantSigningKey(view, tenant, spendingKey)
+}
+
+func checkTenantSigningKey(view *View, tenant string, key protocol.SpendingKey) error {
+	if err := key.ValidateKey(); err != nil {
+		return newRejection(ErrInvalid, "%v", err)
+	}
+	if view.Registry.findIdentity(tenant, key) != nil {
+		return newRejection(ErrInvalid, "key %x is that of a TLS certificate; create a separate one", key)
 	}
 	return nil
 }
@@ -45,8 +53,11 @@ func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
 			current.Sequence)
 	}
 	enrollment.Chain, enrollment.Active.Key = &e.Chain, link.SpendingKey
-	return func(t *transaction) { t.putEnrollment(enrollment) },
-		checkCredentialKeys(view, root.Tenant, link.SpendingKey, root.RecoveryKey)
+	err = checkSpendingKey(view, root.Tenant, link.SpendingKey, root.RecoveryKey)
+	if !view.HasVersion5Rules() { // From version 5, a certificate with the recovery key cannot block a replacement.
+		err = cmp.Or(err, checkTenantSigningKey(view, root.Tenant, root.RecoveryKey))
+	}
+	return func(t *transaction) { t.putEnrollment(enrollment) }, err
 }
 
 // IsRepeatedLink reports whether e holds the highest link of its tenant's chain, which may be link 0.

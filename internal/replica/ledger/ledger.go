@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -124,5 +125,8 @@ func (v *View) CheckCommand(command *Command) error {
 		}
 	}
 	_, err := prepareMutation(v, decoded)
+	if signed, isAction := decoded.Body.(*record.SignedAction); isAction && err == nil {
+		return checkSubmittedAction(v, signed)
+	}
 	return err
 }

@@ -3,10 +3,13 @@ package ledger_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 func TestRequestFromBeforeTheHighestLinkIsNotRepeated(t *testing.T) {
@@ -21,4 +24,34 @@ func TestRequestFromBeforeTheHighestLinkIsNotRepeated(t *testing.T) {
 		t.Errorf("the error is %v, expected the advice to use a new request ID", err)
 	}
 	f.CommitBody(f.newRequestBy("credential"))
+}
+
+func TestCertificateWithTheRecoveryKeyBlocksNoReplacement(t *testing.T) {
+	f := newChainFixture(t)
+	party := protocol.Party{Name: ledgertest.Tenant}
+	copy(party.Key[:], f.getEnrollment().Chain.Root.RecoveryKey)
+	addition := f.SignAction(&record.AddTenantKey{Party: party})
+	if err := f.GetView().CheckCommand(ledger.NewCommand(ledgertest.Now, addition)); err == nil ||
+		!strings.Contains(err.Error(), "is the recovery key") {
+		t.Errorf("the leader's check returns %v, expected a rejection of the recovery key", err)
+	}
+	f.CommitBody(addition) // As a leader of 36c4681 would.
+	f.requireRejected(f.newLink("second", recoveryName), "TLS certificate")
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	requireEqual(t, "the rejection",
+		f.SubmitCommand(ledger.NewCommand(ledgertest.Now, f.newLink("second", recoveryName))).Rejection, nil)
+	f.requireRejected(f.newLink("identity", recoveryName), "TLS certificate")
+}
+
+func TestShorterExportAuthorizationDoesNotHideALongerOne(t *testing.T) {
+	f := newChainFixture(t)
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	firstIndex := f.GetView().Size
+	for _, c := range []struct {
+		lifetime      time.Duration
+		expectedIndex uint64
+	}{{20 * time.Minute, firstIndex}, {time.Minute, firstIndex}, {30 * time.Minute, firstIndex + 2}} {
+		f.CommitBody(f.newExport(recoveryName, c.lifetime))
+		requireEqual(t, "the index", protocoltest.Require(f.GetView().FindExportRequest(f.publicKey)), c.expectedIndex)
+	}
 }

@@ -112,6 +112,10 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 	case isUsed:
 		return nil, newRejection(ErrRequestIDUsed, "%x was used at ledger index %d", authorization.RequestID, usedIndex)
 	}
+	isLongestExport, err := outlastsRecordedExport(view, authorization)
+	if err != nil {
+		return nil, err
+	}
 	return func(t *transaction) {
 		r.Opening = opening
 		t.insertIndexRow(requestKey, t.index)
@@ -119,10 +123,26 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 		if view.HasVersion4Rules() && !enrollment.IsPendingEndorsed {
 			t.cancelEnrollment(enrollment)
 		}
-		if authorization.Purpose == protocol.PurposeExport {
+		if isLongestExport {
 			t.insertIndexRow(tableExportRequests.newKey(authorization.PublicKey), t.index)
 		}
 	}, nil
+}
+
+// outlastsRecordedExport reports whether authorization is for an export, and replaces the one that holders fetch. Before
+// version 5, each does.
+func outlastsRecordedExport(view *View, authorization *protocol.Authorization) (bool, error) {
+	if isExport := authorization.Purpose == protocol.PurposeExport; !isExport || !view.HasVersion5Rules() {
+		return isExport, nil
+	}
+	index, err := view.FindExportRequest(authorization.PublicKey)
+	if errors.Is(err, ErrNotFound) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	recorded, err := getBody[*record.SpendingRequest](view, index, "spending request")
+	return err == nil && authorization.Expiry >= recorded.Authorization.Expiry, err
 }
 
 func newRequestKey(r *record.SpendingRequest) []byte {
@@ -164,8 +184,8 @@ func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
 		first.RequestID, index, reason)
 }
 
-// FindExportRequest returns the ledger index of the latest export request for a key. It returns ErrNotFound if the
-// credential that signed it can no longer spend.
+// FindExportRequest returns the ledger index of a key's export request that expires last or, before version 5, of the
+// latest. It returns ErrNotFound if the credential that signed it can no longer spend.
 func (v *View) FindExportRequest(publicKey []byte) (uint64, error) {
 	index, err := v.findIndex(tableExportRequests.newKey(publicKey), "export request for key")
 	if err != nil {

@@ -118,6 +118,11 @@ func (a *Authority) verifyCurrent(verify func(*Authority) error) error {
 	return err
 }
 
+// HasChangedAdministrators reports whether a change after the authority with number has set the administrators.
+func (a *Authority) HasChangedAdministrators(number uint32) bool {
+	return a.FindLatest(func(a *Authority) bool { return a.Number > number && a.Change.AdministratorQuorum > 0 }) != nil
+}
+
 // HasListedNodeKey reports whether key is or was that of a replica or a coordinator, or the VRF key.
 func (a *Authority) HasListedNodeKey(key signature.PublicKey) bool {
 	return a.FindLatest(func(a *Authority) bool {

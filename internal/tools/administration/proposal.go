@@ -182,5 +182,18 @@ func (p *Proposal) CountMissingSignatures() int {
 	return max(p.GetQuorum()-len(p.ListSigners()), 0)
 }
 
+// IsStale reports whether the administrators have changed between the proposal and current.
+func (p *Proposal) IsStale(current *protocol.Authority) bool {
+	return current.HasChangedAdministrators(p.authority.Number)
+}
+
+// GetAdmittedName returns the name of the operator that the change admits, or "".
+func (c *Change) GetAdmittedName() string {
+	if admit, isAdmit := c.body.(*record.Admit); isAdmit {
+		return admit.Admission.Name
+	}
+	return ""
+}
+
 // GetQuorum returns the number of signatures that the proposal needs.
 func (p *Proposal) GetQuorum() int { return int(p.authority.AdministratorQuorum) }

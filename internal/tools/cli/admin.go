@@ -77,9 +77,12 @@ func newQueryingActionCommand(
 				maxValidity)
 		}
 		actions, err := build(ctx, call)
+		authorityNumber := call.getAuthority().Number
 		var changes []*administration.Change
 		for _, action := range actions {
-			changes = append(changes, newActionChange(action, *validity))
+			change := newActionChange(action, *validity)
+			change.GetSignedAction().BindToAuthority(authorityNumber)
+			changes = append(changes, change)
 		}
 		return changes, err
 	})

@@ -183,7 +183,13 @@ func newShowProposalCommand() *cobra.Command {
 
 func newApproveProposalCommand() *cobra.Command {
 	return newProposalCommand("approve", "Add the profile's signatures to a proposal file; works offline",
-		func(_ context.Context, call *adminInvocation, proposal *administration.Proposal) error {
+		func(ctx context.Context, call *adminInvocation, proposal *administration.Proposal) error {
+			if !isRecoveryProposal(proposal) { // A restored ledger may have earlier administrators.
+				call.probeReplicas(ctx) // The responses carry the authority changes.
+				if proposal.IsStale(call.getAuthority()) {
+					return errStaleProposal
+				}
+			}
 			return call.approveAndWrite(proposal, func(content []byte) error {
 				return fileio.ReplaceFile(call.arguments[0], content, 0o644)
 			})
@@ -199,6 +205,9 @@ func newSubmitProposalCommand() *cobra.Command {
 			}
 			if isRecoveryProposal(proposal) {
 				return command.NewUsageError("%s authorizes a recovery: %s", call.arguments[0], recoveryInstruction)
+			}
+			if err := call.checkAdmissions(ctx, proposal); err != nil {
+				return err
 			}
 			return call.submitAndRelease(ctx, proposal)
 		})

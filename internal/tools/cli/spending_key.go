@@ -123,6 +123,15 @@ With --public-key, this command needs none either, on a host that has enrolled.`
 				return command.WithExitStatus(command.ExitUsage, err)
 			}
 		}
+		if keys.recovery != nil && keys.spending != nil {
+			status, err := call.client.GetSpendingKey(ctx)
+			if err != nil {
+				return err
+			}
+			if status.GetRecoveryKey() == "" {
+				keys.recovery = nil
+			}
+		}
 		grant := new(client.ExportGrant)
 		if keys.recovery != nil {
 			grant, err = call.client.GrantExport(ctx, call.arguments[0], keys.recovery, options)
