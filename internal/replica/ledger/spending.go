@@ -129,8 +129,8 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 	}, nil
 }
 
-// outlastsRecordedExport reports whether authorization is for an export, and replaces the one that holders fetch. Before
-// version 5, each does.
+// outlastsRecordedExport reports whether authorization is for an export, and replaces the one that holders fetch.
+// Before version 5, each does.
 func outlastsRecordedExport(view *View, authorization *protocol.Authorization) (bool, error) {
 	if isExport := authorization.Purpose == protocol.PurposeExport; !isExport || !view.HasVersion5Rules() {
 		return isExport, nil
