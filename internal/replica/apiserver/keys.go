@@ -93,7 +93,7 @@ func (s *server) explainWait(ctx context.Context, owner ledger.Owner) error {
 func (s *server) CreateKey(
 	ctx context.Context, request *keyforgev1.CreateKeyRequest,
 ) (*keyforgev1.CreateKeyResponse, error) {
-	return serveOnLeader(ctx, s, request, s.createKey, serviceClient.CreateKey)
+	return serveSessionRequest(ctx, s, request, s.createKey, serviceClient.CreateKey)
 }
 
 func (s *server) createKey(
@@ -196,7 +196,7 @@ func (s *server) GetKeys(
 func (s *server) ReshareKey(
 	ctx context.Context, request *keyforgev1.ReshareKeyRequest,
 ) (*keyforgev1.ReshareKeyResponse, error) {
-	return serveOnLeader(ctx, s, request,
+	return serveSessionRequest(ctx, s, request,
 		func(ctx context.Context, request *keyforgev1.ReshareKeyRequest) (*keyforgev1.ReshareKeyResponse, error) {
 			vault, err := s.readVault(ctx, request.GetVaultId(), request.GetPin())
 			if err != nil {

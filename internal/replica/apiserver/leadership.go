@@ -28,7 +28,11 @@ func (s *server) transferOwnLeadership(
 ) (*keyforgev1.TransferLeaderResponse, error) {
 	name, ownName := request.GetTarget(), s.getReplicaName(s.ownIndex)
 	target := slices.IndexFunc(s.Genesis.Referees, func(party protocol.Party) bool { return party.Name == name })
-	switch leader, isKnown := s.Backend.GetLeader(); {
+	leader, isKnown := s.Backend.GetLeader()
+	if isKnown && name == "" && request.GetSource() == "" {
+		request.Source = s.getReplicaName(leader) // serveOnLeader repeats request after the transfer that it causes.
+	}
+	switch {
 	case target < 0 && name != "":
 		return nil, refusal.New(refusal.InvalidArgument, "target is %q, which is not a referee of the genesis", name)
 	case !isKnown || leader != s.ownIndex:

@@ -92,9 +92,30 @@ func (m *manager) submitRequest(event machine.KeyRequested) {
 	m.waiters[event.KeyRequest] = waiter{m.waiterCount, func() {
 		removeWaiter()
 		r.expiry = m.Now() + abandonedRequestTimeout
+		m.Schedule(abandonedRequestTimeout, func() { m.dequeueIfAbandoned(r) })
 	}}
 	if !slices.Contains(r.callerKeys, event.TenantKey) {
 		r.callerKeys = append(r.callerKeys, event.TenantKey)
+	}
+}
+
+func (m *manager) isAbandoned(r *request) bool {
+	return r.waiters.CountWaiters() == 0 && m.Now() >= r.expiry
+}
+
+// dequeueIfAbandoned keeps a request without a caller from using a start of its priority, and its tenant's queue limit.
+func (m *manager) dequeueIfAbandoned(r *request) {
+	if m.isAbandoned(r) {
+		m.finishIfQueued(r, nil)
+	}
+}
+
+// finishIfQueued is finishRequest for a request that waits for the permit to open a session.
+func (m *manager) finishIfQueued(r *request, err error) {
+	if r.isQueued && r.permit.IsQueued() {
+		m.queuedCount--
+		r.isQueued = false
+		m.finishRequest(r, err)
 	}
 }
 
@@ -214,6 +235,7 @@ func (m *manager) refuseWaitersIfUnavailable() {
 		m.Logger.Info("no session can open", "reason", refused.Message)
 		for _, r := range m.listRequests() {
 			m.notifyWaiters(r, refused)
+			m.Schedule(abandonedRequestTimeout, func() { m.dequeueIfAbandoned(r) })
 		}
 	}
 	m.wasRefusing = refused != nil

@@ -41,10 +41,8 @@ func (m *manager) endRevokedRequests(event machine.Committed) {
 		m.Respond(submitted.Done, machine.CheckCertificate(registry, submitted.TenantKey))
 	}
 	for _, r := range m.listRequests() {
-		if _, err := m.selectCallerKey(r); err != nil && r.isQueued && r.permit.IsQueued() {
-			m.queuedCount--
-			r.isQueued = false
-			m.finishRequest(r, err)
+		if _, err := m.selectCallerKey(r); err != nil {
+			m.finishIfQueued(r, err)
 		}
 	}
 }
