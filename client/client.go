@@ -85,6 +85,8 @@ func LoadProfile(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
+	key := credentials.Certificate.PrivateKey.(crypto.Signer)
+	credentials.Certificate.PrivateKey = &closureSigner{key.Public, key.Sign}
 	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: credentials.Certificate,
 		CheckpointFile: profile.CheckpointFile, ChainFile: path + chainFileSuffix}, nil
 }

@@ -269,7 +269,7 @@ func (c *Client) ReplaceSpendingKey(
 	// The time outranks any link that the tenant signed earlier, also one that this ledger has lost or never received.
 	link := protocol.ChainLink{SpendingKey: key,
 		Sequence: max(status.GetLinkSequence()+1, uint64(max(time.Now().UnixMilli(), 0)))}
-	signed, err := c.signStatement(recoveryKey, &linkStatement{Chain: chain, Link: link})
+	signed, err := c.signStatement(ctx, recoveryKey, &linkStatement{Chain: chain, Link: link})
 	if err != nil {
 		return nil, err
 	}

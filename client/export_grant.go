@@ -48,7 +48,7 @@ func (c *Client) GrantExport(
 	rand.Read(authorization.RequestID[:])
 	expiry := computeExpiry(recoveryKey, authorizationLifetime)
 	authorization.Expiry = uint64(expiry)
-	if authorization.Signature, err = c.signStatement(recoveryKey, &exportStatement{authorization}); err != nil {
+	if authorization.Signature, err = c.signStatement(ctx, recoveryKey, &exportStatement{authorization}); err != nil {
 		return nil, err
 	}
 	if len(options.PublicKey) == 0 {

@@ -95,7 +95,7 @@ func (c *Client) ReshareKeyWithSigner(ctx context.Context, vaultID string, spend
 	if err != nil {
 		return nil, err
 	}
-	redraw, err := c.signRedraw(previous, spendingKey)
+	redraw, err := c.signRedraw(previous, bindSigner(ctx, spendingKey))
 	if err != nil {
 		return nil, err
 	}
@@ -158,22 +158,27 @@ func (c *Client) startKeyPage(ctx context.Context, afterVaultID string, pageSize
 	result := make(chan keyPage, 1)
 	go func() {
 		startTime := time.Now()
-		keys, hasMore, err := c.readKeyPage(ctx, afterVaultID, pageSize)
+		keys, hasMore, err := c.readKeyPage(ctx, afterVaultID, &pageSize)
 		result <- keyPage{keys, hasMore, scalePageSize(pageSize, time.Since(startTime)), err}
 	}()
 	return result
 }
 
+// readKeyPage lowers pageSize after a failed attempt, because the link or the replica may carry only smaller pages.
 func (c *Client) readKeyPage(
-	ctx context.Context, afterVaultID string, pageSize uint32,
+	ctx context.Context, afterVaultID string, pageSize *uint32,
 ) (keys []*Key, hasMore bool, err error) {
 	if len(afterVaultID) > protocol.MaxVaultIDSize || !utf8.ValidString(afterVaultID) {
 		return nil, false, newArgumentError(protocol.ValidateVaultID(afterVaultID))
 	}
 	keys, err = invokeCertified(ctx, c, choosePreferred,
 		func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListKeysResponse, error) {
-			return service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: pageSize,
+			page, err := service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: *pageSize,
 				Certificate: c.verifier != nil, Pin: pin})
+			if err != nil {
+				*pageSize = max(*pageSize/maxPageGrowth, minKeyPageSize)
+			}
+			return page, err
 		}, func(page *keyforgev1.ListKeysResponse, checkpoint *validity.CertifiedCheckpoint) ([]*Key, error) {
 			hasMore = page.GetHasMore()
 			return c.acceptKeyPage(ctx, afterVaultID, page, checkpoint)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto"
 	"encoding/hex"
 	"errors"
@@ -163,11 +164,13 @@ func (r *RecoveryRequest) SignRequest(recoveryKey crypto.Signer) (Hex, error) {
 }
 
 // signStatement returns the verified signature of recoveryKey.
-func (c *Client) signStatement(recoveryKey crypto.Signer, s statement) (signed protocol.SpendingSignature, err error) {
+func (c *Client) signStatement(
+	ctx context.Context, recoveryKey crypto.Signer, s statement,
+) (signed protocol.SpendingSignature, err error) {
 	digest := s.ComputeDigest(c.getClusterID())
 	offline, isOffline := recoveryKey.(*OfflineSigner)
 	if !isOffline {
-		return protocol.NewSpendingSignature(recoveryKey, digest)
+		return protocol.NewSpendingSignature(bindSigner(ctx, recoveryKey), digest)
 	}
 	if signed.Key, err = protocol.NewSpendingKey(offline.PublicKey); err != nil {
 		return signed, newArgumentError(err)

@@ -111,7 +111,8 @@ func (c *Client) Sign(
 			}
 			return signed, nil
 		})
-	if hasVersion4 && (errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)) {
+	if hasVersion4 && (errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) ||
+		err != nil && ctx.Err() != nil) {
 		return nil, fmt.Errorf("%w; a retry with request ID %s adds no second record", err, signed.RequestID)
 	}
 	return result, err
@@ -217,7 +218,7 @@ func invokeAuthorized[Response any](
 	defer cancel()
 	for {
 		digest := authorization.ComputeDigest(c.getClusterID())
-		authorization.Signature, err = protocol.NewSpendingSignature(credential, digest)
+		authorization.Signature, err = protocol.NewSpendingSignature(bindSigner(ctx, credential), digest)
 		if err != nil {
 			return response, err
 		}

@@ -124,7 +124,7 @@ func (c *Client) requestClosing(
 	}
 	var approval *keyforgev1.SpendingSignature
 	if recoveryKey != nil {
-		approved, err := c.signStatement(recoveryKey, &closingStatement{*body})
+		approved, err := c.signStatement(ctx, recoveryKey, &closingStatement{*body})
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/load"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
@@ -19,11 +21,15 @@ import (
 // the same cluster has it too. That suits only a tenant without funds.
 func enrollTenant(tenant *load.Tenant, profile string) error {
 	connection := tenant.Service.(*client.Client)
-	settings, err := client.LoadProfile(profile)
+	settings, err := config.LoadProfile(profile)
 	if err != nil {
 		return err
 	}
-	seed := protocol.ComputeDigest("testbed-spending-key", settings.Certificate.PrivateKey.(ed25519.PrivateKey))
+	credentials, err := identity.LoadClientCredentials(settings.Certificate, settings.PrivateKey)
+	if err != nil {
+		return err
+	}
+	seed := protocol.ComputeDigest("testbed-spending-key", credentials.Certificate.PrivateKey.(ed25519.PrivateKey))
 	credential := signature.NewPrivateKey(seed).GetSigner()
 	ctx, cancel := context.WithTimeout(context.Background(), refereeTimeout)
 	defer cancel()

@@ -117,7 +117,7 @@ func annotateExitStatus(err error) error {
 		return command.WithExitStatus(command.ExitUsage, err)
 	case errors.Is(err, client.ErrNotFound):
 		return command.WithExitStatus(command.ExitNotFound, err)
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrIncomplete):
 		return command.WithExitStatus(command.ExitUnavailable, err)
 	default:
 		return err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/subtle"
@@ -83,7 +84,7 @@ func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
 	}
 	tracker := protocol.NewAuthorityTracker(genesis)
 	validity.LearnAuthority(tracker, call.client.ListAuthorityChanges())
-	key := signature.PublicKey(profile.Certificate.PrivateKey.(ed25519.PrivateKey).Public().(ed25519.PublicKey))
+	key := signature.PublicKey(profile.Certificate.PrivateKey.(crypto.Signer).Public().(ed25519.PublicKey))
 	// Only a replica knows the roles of keys that the genesis lacks.
 	if protocol.ContainsParty(genesis.Tenants, key) && !tracker.GetAuthority().HasListedAdministratorKey(key) {
 		return nil, fmt.Errorf("%w: the console needs an administrator's profile, or an auditor's", client.ErrAccessDenied)

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+)
+
+type blockingSigner struct{ crypto.Signer }
+
+func (s blockingSigner) Sign(random io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+	time.Sleep(8 * time.Second)
+	return s.Signer.Sign(random, digest, options)
+}
+
+func TestBlockingSignerDoesNotOutlastTheContext(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c, _ := startStubReplicas(t, "")
+		c.keys.Add("vault", &Key{Curve: Ed25519, PublicKey: Hex(stubVaultKey.Public().(ed25519.PublicKey))})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		startTime := time.Now()
+		_, err := c.Sign(ctx, "vault", nil, blockingSigner{stubVaultKey}, SignOptions{})
+		if time.Since(startTime) > time.Second || !errors.Is(err, context.DeadlineExceeded) ||
+			errors.Is(err, ErrUnavailable) {
+			t.Errorf("the error is %v after %s, expected the signer's timeout after 1s", err, time.Since(startTime))
+		}
+		requireErrorText(t, getError(c.Sign(t.Context(), "vault", nil, blockingSigner{stubVaultKey}, SignOptions{})), "")
+	})
+}
+
+func TestCanceledSignNamesItsRequestID(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c, replicas := startStubReplicas(t, "")
+		c.keys.Add("vault", &Key{Curve: Ed25519, PublicKey: Hex(stubVaultKey.Public().(ed25519.PublicKey))})
+		c.tenantSalt.Store(new(make(Hex, SaltSize)))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		replicas[0].setRefusal(func() error {
+			cancel()
+			time.Sleep(time.Millisecond)
+			return newWireRefusal(keyforgev1.Reason_REASON_IN_PROGRESS, "in progress", 0)
+		})
+		_, err := c.Sign(ctx, "vault", nil, stubVaultKey, SignOptions{})
+		requireErrorText(t, err, "context canceled; a retry with request ID")
+	})
+}
