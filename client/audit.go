@@ -175,13 +175,16 @@ func (c *Client) readAuditPage(ctx context.Context, query *auditQuery) (*auditPa
 func (c *Client) findJoinedPage(ctx context.Context, query auditQuery) *auditPage {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
+	// All of the client's calls wait for this one, so it must hedge, which callEndpoints does not.
+	pinned, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*record.Checkpoint, error) {
+		return c.pin.getPinned(ctx, service)
+	})
+	if err != nil {
+		return nil
+	}
 	var received []*auditPage
 	refusalCount := 0
 	responses := callEndpoints(ctx, c, func(ctx context.Context, service serviceClient) (*auditPage, error) {
-		pinned, err := c.pin.getPinned(ctx, service)
-		if err != nil {
-			return nil, err
-		}
 		response, err := query.requestPage(ctx, service, c.pin.newPin(pinned))
 		if err != nil {
 			return nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -28,9 +29,10 @@ func (c *Client) ExportEvidence(ctx context.Context, ledgerIndex uint64) ([]byte
 
 // ExportKey returns the self-contained file of the vault's key. Package verify checks it.
 func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) {
-	for {
+	// Another replica can start again. The timeout grows for a link whose outages would restart every attempt.
+	for timeout := time.Second; ; timeout = min(4*timeout, apilink.StreamRetention) {
 		var file bytes.Buffer
-		err := c.StreamKeyFile(ctx, vaultID, &file)
+		err := c.StreamKeyFile(context.WithValue(ctx, resumeTimeoutKey{}, timeout), vaultID, &file)
 		if err == nil {
 			return file.Bytes(), nil
 		}

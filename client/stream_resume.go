@@ -7,10 +7,14 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
+
+// resumeTimeoutKey is the context key of a time.Duration that replaces apilink.StreamRetention in resumeStream.
+type resumeTimeoutKey struct{}
 
 // resumableBody is the body of a streaming response, which continues on a new connection if its own breaks.
 type resumableBody struct {
@@ -57,7 +61,11 @@ func (b *resumableBody) Close() error {
 // behind a load balancer the client reconnects until it reaches that replica.
 func (b *resumableBody) resumeStream(cause error) error {
 	_ = b.current.Body.Close()
-	ctx, cancel := context.WithTimeout(b.request.Context(), apilink.StreamRetention)
+	timeout, isSet := b.request.Context().Value(resumeTimeoutKey{}).(time.Duration)
+	if !isSet {
+		timeout = apilink.StreamRetention
+	}
+	ctx, cancel := context.WithTimeout(b.request.Context(), timeout)
 	defer cancel()
 	b.request.Header.Set(apilink.StreamOffsetHeader, strconv.FormatInt(b.offset, 10))
 	b.request.Header.Set(apilink.StreamIDHeader, b.current.Header.Get(apilink.StreamIDHeader))

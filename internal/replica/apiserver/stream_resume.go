@@ -2,15 +2,18 @@ package apiserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,6 +37,8 @@ type resumableStream struct {
 	response *http.Response
 	// memory covers blocks.
 	memory *reservation
+	// completeSize is 0 until the last byte has been written, which does not show that the caller has received it.
+	completeSize atomic.Uint64
 
 	// streamTable.mutex guards these two. reader is the request that is being served, or nil.
 	reader      *http.ResponseController
@@ -77,7 +82,19 @@ type streamTable struct {
 	streamsByCaller map[signature.PublicKey][]*resumableStream
 }
 
-// addStream discards the caller's oldest stream without a reader if it has as many as it may read at once.
+// selectDiscardable returns the stream without a reader whose loss costs least: the smallest that was written
+// completely, or else the oldest. It returns nil if all have readers.
+func selectDiscardable(streams []*resumableStream) (selected *resumableStream) {
+	getCost := func(s *resumableStream) uint64 { return cmp.Or(s.completeSize.Load(), math.MaxUint64) }
+	for _, stream := range streams {
+		if stream.reader == nil && (selected == nil || getCost(stream) < getCost(selected)) {
+			selected = stream
+		}
+	}
+	return selected
+}
+
+// addStream discards one of the caller's streams if it has as many as it may read at once.
 func (t *streamTable) addStream(key signature.PublicKey, stream *resumableStream) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -85,8 +102,8 @@ func (t *streamTable) addStream(key signature.PublicKey, stream *resumableStream
 		t.streamsByCaller = make(map[signature.PublicKey][]*resumableStream)
 	}
 	if streams := t.streamsByCaller[key]; len(streams) >= requestClasses[classBulk].maxCount {
-		if index := slices.IndexFunc(streams, func(s *resumableStream) bool { return s.reader == nil }); index >= 0 {
-			t.discardStream(key, streams[index])
+		if selected := selectDiscardable(streams); selected != nil {
+			t.discardStream(key, selected)
 		}
 	}
 	t.streamsByCaller[key] = append(t.streamsByCaller[key], stream)
@@ -199,4 +216,5 @@ func (c localClient) serveResumableStream(response http.ResponseWriter, request 
 	if !errors.Is(err, io.EOF) {
 		panic(http.ErrAbortHandler)
 	}
+	stream.completeSize.Store(offset)
 }
