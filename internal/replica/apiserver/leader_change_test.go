@@ -92,6 +92,7 @@ func runElectingService(t *testing.T, test func(*testing.T, *virtualService, *at
 			}()
 		}
 		test(t, s, term)
+		time.Sleep(time.Minute) // Virtual time stops while Serve waits for a handler, so the handlers must end first.
 	})
 }
 
