@@ -64,14 +64,12 @@ With --template, DIR becomes a bundle that "keyforge up" runs.`,
 			if err := initializeOperator(name, *failureDomain, keyPath, requestPath); err != nil {
 				return err
 			}
-			if *templatePath != "" {
-				if err := cluster.AddOperator(*directory, name, filepath.Base(keyPath), *templatePath); err != nil {
-					return err
-				}
-			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: keep %s secret; send %s to the administrators\n", name, keyPath, requestPath)
 		}
 		if *templatePath != "" {
+			if err := cluster.AddOperators(*directory, names, *templatePath); err != nil {
+				return err
+			}
 			fmt.Fprintf(cmd.OutOrStdout(), "After the admission, run \"keyforge up %s\".\n", *directory)
 		}
 		return nil

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -25,9 +26,11 @@ const (
 var probeClient = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // CheckReadiness asks the node's /readyz, and returns the reason if waiting for the node is useful.
-// That excludes a node without a telemetry listener, and an ejected or retired operator.
+// That excludes a replica or coordinator without a telemetry listener, and an ejected or retired operator.
 func (n *Node) CheckReadiness(ctx context.Context) error {
-	if n.TelemetryAddress == "" {
+	if n.TelemetryAddress == "" && n.Role == RoleOperator {
+		return n.checkOperatorStatus(ctx)
+	} else if n.TelemetryAddress == "" {
 		return nil
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.TelemetryAddress+"/readyz", nil)
@@ -47,6 +50,17 @@ func (n *Node) CheckReadiness(ctx context.Context) error {
 		return err
 	}
 	return errors.New(strings.TrimSpace(string(reason)))
+}
+
+// checkOperatorStatus is CheckReadiness through an operator's control socket.
+func (n *Node) checkOperatorStatus(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	status, err := control.NewClient(n.DataDirectory).GetStatus(ctx)
+	if err != nil || status.Ready || status.Membership == "retired" || status.Membership == "ejected" {
+		return err
+	}
+	return errors.New(status.Reason)
 }
 
 // WaitUntilReady returns once each of nodes is ready, ejected or retired. It fails if one of them
