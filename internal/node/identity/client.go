@@ -91,7 +91,7 @@ func ReadPrivateKey(path string) (*signature.PrivateKey, error) {
 	}
 	parsed, err := x509.ParsePKCS8PrivateKey(der)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s holds an unsupported or damaged key, expected Ed25519 (%w)", path, err)
 	}
 	key, ok := parsed.(ed25519.PrivateKey)
 	if !ok {
@@ -131,6 +131,11 @@ func readPEMBlock(path, blockType string) ([]byte, error) {
 		return nil, err
 	}
 	block, _ := pem.Decode(content)
+	if block != nil {
+		if err := checkUnencrypted(path, block); err != nil {
+			return nil, err
+		}
+	}
 	if block == nil || block.Type != blockType {
 		return nil, fmt.Errorf("%s does not start with a PEM block of type %q", path, blockType)
 	}

@@ -45,7 +45,12 @@ func ReadKeyOrPublicKey(path string) (_ crypto.Signer, publicKey crypto.PublicKe
 		return nil, nil, err
 	}
 	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	var encryptionErr error
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if err := checkUnencrypted(path, block); err != nil {
+			encryptionErr = err
+			continue
+		}
 		var parsed any
 		switch block.Type {
 		case "OPENSSH PRIVATE KEY":
@@ -59,7 +64,7 @@ func ReadKeyOrPublicKey(path string) (_ crypto.Signer, publicKey crypto.PublicKe
 			parsed, err = x509.ParseECPrivateKey(block.Bytes)
 		}
 		if err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", path, err)
+			return nil, nil, newSpendingKeyError(path, err)
 		}
 		if key, isSigner := parsed.(crypto.Signer); isSigner {
 			return key, key.Public(), nil
@@ -67,6 +72,9 @@ func ReadKeyOrPublicKey(path string) (_ crypto.Signer, publicKey crypto.PublicKe
 	}
 	if publicKey != nil {
 		return nil, publicKey, nil
+	}
+	if encryptionErr != nil {
+		return nil, nil, encryptionErr
 	}
 	return nil, nil, fmt.Errorf("%s holds no unencrypted Ed25519 or P-256 private key in PEM form", path)
 }
