@@ -68,6 +68,7 @@ type server struct {
 	certifiedView atomic.Pointer[signedView]
 	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
 	taprootIndex  ledger.TaprootIndex
+	unpinnedKeys  unpinnedKeyCounter
 	quotas        requestQuotas
 	memory        *memoryBudget
 	connections   *connectionTable
@@ -101,9 +102,11 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	s.identity.SetAuthority(s.Authority)
 	routes := http.NewServeMux()
 	path, service := keyforgev1.NewKeyforgeServiceHandler(s,
-		connect.WithInterceptors(errorInterceptor{s}, memoryInterceptor{s}, refusalConfirmer{s}, reauthenticator{s}),
+		connect.WithInterceptors(errorInterceptor{s}, requestChecker{}, memoryInterceptor{s},
+			refusalConfirmer{s}, reauthenticator{s}),
 		connect.WithReadMaxBytes(maxRequestSize),
-		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithCodec(requestCodec{binaryCodec{}}), connect.WithCodec(requestCodec{jsonCodec{"json"}}),
+		connect.WithCodec(requestCodec{jsonCodec{"json; charset=utf-8"}}),
 		connect.WithCompression("gzip", nil, nil))
 	routes.Handle(path, service)
 	local := localClient{s, ctx, service}

@@ -56,9 +56,7 @@ func (s *server) GetStatus(
 		uint32(s.Genesis.CommitteeSize), uint32(s.Genesis.Threshold)
 	response.LedgerSize, response.KeyCount, response.VerdictCount = view.Size, view.Counters.Keys,
 		uint64(len(view.Registry.Verdicts))
-	if view.HasVersion4Rules() {
-		response.UnpinnedKeyCount = view.Counters.Keys - view.Counters.PinnedKeys
-	}
+	response.UnpinnedKeyCount, _ = s.unpinnedKeys.countKeys(view) // An upper bound after a storage error.
 	response.ArchiveSize = replica.ArchiveSize
 	response.RecordedBackupSize, _ = view.GetBackupSize() // The status must answer despite a storage error.
 	for index, referee := range response.GetReferees() {
