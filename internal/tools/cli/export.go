@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -32,7 +34,14 @@ func newKeyExportCommand() *cobra.Command {
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
 		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
 		defer cancel()
-		return call.client.StreamKeyFile(ctx, call.arguments[0], progressWriter{call.stdout, progress})
+		if !call.json {
+			return call.client.StreamKeyFile(ctx, call.arguments[0], progressWriter{call.stdout, progress})
+		}
+		var file bytes.Buffer
+		if err := call.client.StreamKeyFile(ctx, call.arguments[0], progressWriter{&file, progress}); err != nil {
+			return err
+		}
+		return printJSONLine(call.stdout, json.RawMessage(file.Bytes()))
 	})
 }
 

@@ -59,7 +59,10 @@ func (f *addressFlags) newDeriver() (addressDeriver, error) {
 func (c *clientInvocation) warnWithoutSpendingKey(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	if status, err := c.client.GetSpendingKey(ctx); err == nil && status.GetActiveKey() == "" {
+	if status, err := c.client.GetSpendingKey(ctx); err != nil {
+		fmt.Fprintf(c.stderr, "warning: could not check for an active spending key, without which a deposit cannot be "+
+			"spent: %v\n", err)
+	} else if status.GetActiveKey() == "" {
 		fmt.Fprintf(c.stderr, "warning: tenant %s has no active spending key, so it cannot spend a deposit yet; "+
 			"see `keyforge spending-key status`\n", status.GetTenant())
 	}
