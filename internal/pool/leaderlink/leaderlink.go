@@ -31,6 +31,8 @@ type Options struct {
 	HeartbeatOffset time.Duration
 	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
 	MeasureLoad func() int
+	// WallClock, if set, supplies the response to the leader's message.ClockSample.
+	WallClock func() time.Time
 	// OnLeader, if set, is called when the leader or its term changes, and when the leader reconnects.
 	// The leader may have lost every earlier message by then.
 	OnLeader func()
@@ -155,6 +157,10 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 	case *message.HeartbeatRequest:
 		if l.FindReplica(from) >= 0 {
 			l.options.Sender.Send(from, new(l.heartbeat))
+		}
+	case *message.ClockSample:
+		if l.IsLeader(from) && l.options.WallClock != nil {
+			l.SendToLeader(&message.ClockSample{Time: record.NewTimestamp(l.options.WallClock())})
 		}
 	case *message.LoadRequest:
 		if l.IsLeader(from) {

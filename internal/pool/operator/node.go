@@ -132,6 +132,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
 		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory, OnBranch: n.followBranch,
 		MeasureLoad: options.MeasureLoad, HeartbeatOffset: message.ComputeOffset(n.signingKey, message.HeartbeatInterval),
+		WallClock: options.WallClock,
 	})
 	n.member = member.New(member.Config{
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,

@@ -66,6 +66,7 @@ type operatorState struct {
 	isExpired bool
 	// isDealerBlocked is the last value of dealerChanged.
 	isDealerBlocked bool
+	clock           operatorClock
 	absenceLimit    liveness.AbsenceLimit
 }
 
@@ -86,6 +87,8 @@ func Start(c *Context) {
 	machine.HandleEvent(c, p.recordAborts)
 	machine.HandleEvent(c, p.addStatus)
 	machine.HandleEvent(c, p.addReadinessProblems)
+	machine.HandleEvent(c, p.addClockProblem)
+	machine.HandleMessage(c, machine.RoleOperator, p.recordClockSample)
 	machine.HandleMessage(c, machine.RoleReplica, p.handleObservation)
 	machine.HandleEvent(c, func(event ownReport) { p.handleReturnReport(p.ReplicaIndex, event.ReturnReport) })
 	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, report *message.ReturnReport) {
@@ -195,6 +198,7 @@ func (p *monitor) handleOperatorHeartbeat(from machine.Peer, heartbeat *message.
 		p.publishCondition()
 	}
 	p.operators[operator.ID].latestVersion = heartbeat.LatestVersion
+	p.requestClockSample(operator)
 	if registration := newRegistration(operator); registration != heartbeat.Registration {
 		p.Send(operator.SigningKey, &registration)
 	}
