@@ -4,8 +4,8 @@ package main
 
 import "testing"
 
-// enrollmentPrelude defines the shell functions of the tests below, and adds tenant custody with first.toml.
-const enrollmentPrelude = `cd cluster
+// shellFunctions enters the cluster's directory, and defines the functions that scripts share.
+const shellFunctions = `cd cluster
 	export KEYFORGE_PROFILE=client.toml
 	create_profile() {
 		keyforge credentials create $1
@@ -19,7 +19,10 @@ const enrollmentPrelude = `cd cluster
 		fi
 	}
 	require_event_count() { test "$(keyforge signature list --enrollments --profile $1 | grep -c " $2 ")" = $3; }
-	for name in first second; do create_profile $name; done
+	`
+
+// enrollmentPrelude adds tenant custody with first.toml.
+const enrollmentPrelude = shellFunctions + `for name in first second; do create_profile $name; done
 	for name in spending next recovery; do keyforge spending-key create $name.pem; done
 	keyforge admin add-tenant custody first.crt
 	`

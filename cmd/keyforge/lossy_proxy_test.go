@@ -1,0 +1,89 @@
+//go:build linux
+
+package main
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+var mutationPattern = regexp.MustCompile(`/(CreateKey|ReshareKey|CloseKey|Sign|AuthorizeExport|EnrollSpendingKey|` +
+	`CancelEnrollment|ReplaceSpendingKey|SubmitAdminAction)$`)
+
+// lossyProxy terminates the clients' TLS connections with the replicas' keys, so that it can drop single responses.
+type lossyProxy struct {
+	// dropsResponse makes the proxy drop the next successful response of a method that changes the ledger.
+	dropsResponse atomic.Bool
+}
+
+// startLossyProxy replaces the endpoints in cluster/client.toml. A certificate's key must be in cluster/NAME.key.
+func (s *shell) startLossyProxy() *lossyProxy {
+	proxy, directory := new(lossyProxy), filepath.Join(s.directory, "cluster")
+	profilePath := filepath.Join(directory, "client.toml")
+	profile := protocoltest.Require(config.LoadProfile(profilePath))
+	content := string(protocoltest.Require(os.ReadFile(profilePath)))
+	var manifest struct {
+		Nodes []struct {
+			Name    string
+			KeyFile string `json:"key_file"`
+		}
+	}
+	s.requireNoError(json.Unmarshal(protocoltest.Require(os.ReadFile(filepath.Join(directory, "cluster.json"))), &manifest))
+	endpoints := profile.Endpoints
+	for _, node := range manifest.Nodes {
+		if !strings.HasPrefix(node.Name, "referee") {
+			continue
+		}
+		if !filepath.IsAbs(node.KeyFile) {
+			node.KeyFile = filepath.Join(directory, node.KeyFile)
+		}
+		key := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).SigningKey
+		settings := protocoltest.Require(identity.New(key)).NewServerConfig()
+		settings.NextProtos = []string{"h2"}
+		listener := protocoltest.Require(tls.Listen("tcp", "127.0.0.1:0", settings))
+		server := &http.Server{Handler: proxy.newHandler(directory, endpoints[0], key.GetPublicKey()),
+			ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: testTimeout}
+		go func() { _ = server.Serve(listener) }()
+		s.Cleanup(func() { _ = server.Close() })
+		content, endpoints = strings.Replace(content, endpoints[0], listener.Addr().String(), 1), endpoints[1:]
+	}
+	s.requireNoError(os.WriteFile(profilePath, []byte(content), 0o600))
+	s.runScript("cp cluster/clients/admin.key cluster/clients/admin.crt cluster")
+	return proxy
+}
+
+func (p *lossyProxy) newHandler(directory, endpoint string, replicaKey signature.PublicKey) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		prefix := filepath.Join(directory, request.TLS.PeerCertificates[0].Subject.CommonName)
+		credentials := protocoltest.Require(identity.LoadClientCredentials(prefix+".crt", prefix+".key"))
+		transport := &http.Transport{ForceAttemptHTTP2: true, DisableKeepAlives: true,
+			TLSClientConfig: identity.NewClientConfig(credentials.Certificate, []signature.PublicKey{replicaKey})}
+		forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: endpoint})
+		forwarder.Transport, forwarder.ErrorLog = transport, log.New(io.Discard, "", 0)
+		forwarder.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+		forwarder.ModifyResponse = func(result *http.Response) error {
+			if result.StatusCode == http.StatusOK && mutationPattern.MatchString(request.URL.Path) &&
+				p.dropsResponse.CompareAndSwap(true, false) {
+				return errors.New("the response is dropped")
+			}
+			return nil
+		}
+		forwarder.ServeHTTP(response, request)
+	}
+}
