@@ -44,7 +44,8 @@ func (c *Client) followPendingChain(status *SpendingKeyStatus) error {
 	if claimed == nil || claimed.IsPending || !claimed.hasSameRoot(trusted) {
 		return err
 	}
-	return c.chains.saveChain(claimed)
+	logUnsavedChain(c.chains.saveChain(claimed))
+	return nil
 }
 
 // reloadChains adopts the chains that other processes have saved, and forgets the keys that earlier ones accepted.
@@ -69,9 +70,10 @@ func (c *Client) updateChains(
 		certificate.GetLedgerIndex() < c.chains.pendingSize.Load() {
 		return nil
 	}
-	// With a status, the error is that of saving the chain, which is in effect nevertheless.
-	if status, err := c.readSpendingKey(ctx); status == nil || errors.Is(err, ErrVerification) {
-		return err
+	if !c.confirmInactiveChain(ctx) {
+		if _, err := c.readSpendingKey(ctx); err != nil {
+			return err
+		}
 	}
 	c.chains.pendingSize.Store(checkpoint.GetSize())
 	return c.reloadChains()
@@ -261,7 +263,8 @@ func (c *Client) ReplaceSpendingKey(
 		// After a rejection the status may be stale, which must not keep a leaked key active.
 		if err := c.submitLink(ctx, chain.GetHighestLink()); err == nil {
 			_ = c.pinLedger(ctx) // The key is active, even if that cannot be pinned.
-			return status, c.chains.saveChain(trusted)
+			logUnsavedChain(c.chains.saveChain(trusted))
+			return status, nil
 		} else if !errors.Is(err, ErrConflict) {
 			return nil, err
 		}
@@ -290,5 +293,6 @@ func (c *Client) ReplaceSpendingKey(
 			"a replica confirmed the new spending key, but two others show key %s", status.GetActiveKey()))
 	}
 	_ = c.pinLedger(ctx) // The key is replaced, even if that cannot be pinned.
-	return status, c.chains.saveChain(trusted)
+	logUnsavedChain(c.chains.saveChain(trusted))
+	return status, nil
 }

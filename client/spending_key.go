@@ -35,19 +35,15 @@ func (c *Client) GetSpendingKey(ctx context.Context) (*SpendingKeyStatus, error)
 
 // readSpendingKey is GetSpendingKey on any ledger. A tenant must be able to stop a leaked key before it reconciles.
 func (c *Client) readSpendingKey(ctx context.Context) (*SpendingKeyStatus, error) {
-	status, err := readAgreed(ctx, c, "spending keys",
-		func(ctx context.Context, service serviceClient) (*SpendingKeyStatus, error) {
-			return service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest))
-		}, func(a, b *SpendingKeyStatus) bool { return proto.Equal(a, b) })
+	status, err := readAgreed(ctx, c, "spending keys", requestSpendingKey,
+		func(a, b *SpendingKeyStatus) bool { return proto.Equal(a, b) })
 	if err != nil {
 		return nil, err
 	}
 	if err := c.reloadChains(); err != nil {
 		return status, err
 	}
-	if err := c.chains.bindCertificate(status.GetTenant()); err != nil {
-		return status, err
-	}
+	logUnsavedChain(c.chains.bindCertificate(status.GetTenant()))
 	return status, c.followPendingChain(status)
 }
 

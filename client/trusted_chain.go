@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -195,6 +196,13 @@ func (s *chainStore) saveChain(chain *TrustedChain) error {
 		return err
 	}
 	return fileio.ReplaceFile(s.path, data, 0o600)
+}
+
+// logUnsavedChain logs an error of saveChain that must not fail the call. The client uses the chain nevertheless.
+func logUnsavedChain(err error) {
+	if err != nil {
+		slog.Warn("the Keyforge credential chain is not saved for later processes", "error", err)
+	}
 }
 
 // verifyPin accepts any pin if the client has never enrolled.

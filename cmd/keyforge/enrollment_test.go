@@ -77,3 +77,36 @@ func TestAdaptedCommandsWorkDuringTheEnrollmentDelay(t *testing.T) {
 		expect_failure "no recovery key yet" key close vault --confirm $public_key --recovery-key next.pem
 		keyforge key close vault --confirm $public_key --recovery-key recovery.pem | grep closing`)
 }
+
+func TestReplacementNeedsNoWritableChainFile(t *testing.T) {
+	s := newShell(t)
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
+	s.runScript(enrollmentPrelude + `export KEYFORGE_PROFILE=first.toml
+		keyforge spending-key enroll spending.pem --recovery-key recovery.pem
+		keyforge key create vault
+		rm -f first.toml.chain.lock; ln -s missing/lock first.toml.chain.lock
+		for run in replacement repeat; do
+			keyforge spending-key enroll next.pem --recovery-key recovery.pem 2> warning
+			grep "not saved" warning
+		done
+		keyforge sign vault --message 00 --spending-key next.pem`)
+}
+
+func TestReplacementWorksOnALedgerThatHasLostTheCheckpoint(t *testing.T) {
+	const startCommand = "keyforge dev --dir cluster --operators 31 --coordinators 1"
+	s := newShell(t)
+	stop := s.startServers(startCommand)
+	s.runScript(enrollmentPrelude + "keyforge spending-key enroll spending.pem --recovery-key recovery.pem")
+	stop()
+	s.runScript("cp -a cluster snapshot")
+	stop = s.startServers(startCommand)
+	s.runScript(shellFunctions + "keyforge key create lost")
+	stop()
+	s.runScript("cp cluster/clients/admin.checkpoint snapshot/clients; rm -r cluster; mv snapshot cluster")
+	defer s.startServers(startCommand)()
+	s.runScript(shellFunctions + `expect_failure "does not extend" spending-key status
+		keyforge spending-key enroll next.pem --recovery-key recovery.pem
+		expect_failure "does not extend" key create lost
+		rm clients/admin.checkpoint
+		require_event_count client.toml replacement 1`)
+}

@@ -18,6 +18,10 @@ type ledgerCommand struct {
 	effect string
 	// isCumulative is set if each run is a new request, and not a repeat.
 	isCumulative bool
+	// mayRecordTwins is set if each of two concurrent runs can take effect.
+	mayRecordTwins bool
+	// repeatRefusal matches the error of a command that refuses a repeat, as the manual says.
+	repeatRefusal string
 	// reversal undoes the command. isFinal is set if the command must fail after that.
 	reversal string
 	isFinal  bool
@@ -55,7 +59,7 @@ var ledgerCommands = map[string]ledgerCommand{
 		reversal: cancelEnrollment},
 	"cancel": {setup: addTenant + createVault + enrollFirst, command: cancelEnrollment, state: listEvents,
 		effect: "Z +cancellation ", reversal: enrollFirst},
-	"replace": {setup: addTenant + enrollFirst, reversal: enrollFirst, effect: "Z +replacement ",
+	"replace": {setup: addTenant + enrollFirst, reversal: enrollFirst, effect: "Z +replacement ", mayRecordTwins: true,
 		command: tenantCommand + "spending-key enroll $n.next --recovery-key $n.recovery >> $n.status",
 		state:   listEvents + ` | grep "$(awk '/^active/ { print $2; exit }' $n.status)"`},
 	"add-tenant": {setup: createCertificate, command: "keyforge admin add-tenant $n $n.crt", effect: "added tenant $n",
@@ -64,7 +68,8 @@ var ledgerCommands = map[string]ledgerCommand{
 		command:  "keyforge admin add-tenant $n $n-next.crt --rotate",
 		reversal: "keyforge admin revoke-tenant $n --certificate $n-next.crt", isFinal: true},
 	"revoke-tenant": {setup: addTenant, command: "keyforge admin revoke-tenant $n", effect: "revoked tenant $n",
-		reversal: "create_profile $n-next; keyforge admin add-tenant $n $n-next.crt"},
+		repeatRefusal: "no active tenant|already revoked",
+		reversal:      "create_profile $n-next; keyforge admin add-tenant $n $n-next.crt"},
 	"add-auditor": {setup: createCertificate, command: "keyforge admin add-auditor $n $n.crt",
 		effect: "added auditor $n", reversal: "keyforge admin revoke-auditor $n", isFinal: true},
 	"revoke-auditor": {setup: createCertificate + "keyforge admin add-auditor $n $n.crt",
@@ -73,6 +78,13 @@ var ledgerCommands = map[string]ledgerCommand{
 		effect: "added archivist $n", reversal: "keyforge admin revoke-archivist $n", isFinal: true},
 	"revoke-archivist": {setup: createCertificate + "keyforge admin add-archivist $n $n.crt",
 		command: "keyforge admin revoke-archivist $n", effect: "revoked archivist $n"},
+	"rotate-pool": {command: "keyforge admin rotate-pool", effect: "started the rotation", isCumulative: true},
+	"add-administrator": {setup: createCertificate, effect: "administrators.*$n",
+		command:       "keyforge admin change-administrators --add $n=$n.crt",
+		repeatRefusal: "sign a new one|twice|duplicate|has been used", isFinal: true,
+		reversal: "keyforge admin change-administrators --remove $n"},
+	"submit": {setup: createCertificate + "keyforge admin add-auditor $n $n.crt --output $n.proposal",
+		command: "keyforge admin submit $n.proposal", effect: "added auditor $n"},
 	"admit": {command: "keyforge admin admit $n.json", effect: "admitted operator $n",
 		reversal: "keyforge admin retire --immediate $n", isFinal: true},
 	"retire": {setup: "keyforge admin admit $n.json", command: "keyforge admin retire --immediate $n",
@@ -111,6 +123,15 @@ func (r *commandRun) expandScript(script string) string {
 		shellFunctions, r.name, script)
 }
 
+// getRepeatScript returns the command, with repeatRefusal counting as a success.
+func (r *commandRun) getRepeatScript() string {
+	if r.repeatRefusal == "" {
+		return r.command
+	}
+	return fmt.Sprintf(`output=$(%s 2>&1) || { echo "$output" >&2; echo "$output" | grep -E '%s'; }`,
+		r.command, r.repeatRefusal)
+}
+
 func (r *commandRun) countEffects() int {
 	script := reportLedger
 	if r.state != "" {
@@ -118,6 +139,14 @@ func (r *commandRun) countEffects() int {
 	}
 	pattern := regexp.MustCompile(strings.ReplaceAll(r.effect, "$n", r.name))
 	return len(pattern.FindAllString(r.runScript(r.expandScript(script)), -1))
+}
+
+// countEarlierEffects counts the records of earlier scenarios, which only a cumulative command's effect can match.
+func (r *commandRun) countEarlierEffects() int {
+	if !r.isCumulative {
+		return 0
+	}
+	return r.countEffects()
 }
 
 func (r *commandRun) requireEffectCount(step string, expected int) {
@@ -128,27 +157,28 @@ func (r *commandRun) requireEffectCount(step string, expected int) {
 }
 
 func (r *commandRun) checkLostResponse(proxy *lossyProxy) {
+	expected := r.countEarlierEffects() + 1
 	proxy.dropsResponse.Store(true)
 	defer proxy.dropsResponse.Store(false)
 	r.runScript(r.expandScript(r.command))
 	if proxy.dropsResponse.Load() {
 		r.Fatal("the proxy dropped no response")
 	}
-	r.requireEffectCount("a lost response", 1)
+	r.requireEffectCount("a lost response", expected)
 }
 
 func (r *commandRun) checkConcurrentTwins() {
-	r.runScript(r.expandScript(fmt.Sprintf("(%s) & twin=$!; (%[1]s); wait $twin", r.command)))
-	expected := 1
-	if r.isCumulative {
-		expected = 2
+	expected := r.countEarlierEffects() + 1
+	r.runScript(r.expandScript(fmt.Sprintf("(%s) & twin=$!; (%[1]s); wait $twin", r.getRepeatScript())))
+	if r.isCumulative || r.mayRecordTwins && r.countEffects() > expected {
+		expected++
 	}
 	r.requireEffectCount("concurrent twins", expected)
 }
 
 func (r *commandRun) checkRepeatAndReversal() {
 	expected := r.countEffects()
-	r.runScript(r.expandScript(r.command))
+	r.runScript(r.expandScript(r.getRepeatScript()))
 	if r.isCumulative {
 		expected++
 	}

@@ -44,7 +44,8 @@ func (s *shell) startLossyProxy() *lossyProxy {
 			KeyFile string `json:"key_file"`
 		}
 	}
-	s.requireNoError(json.Unmarshal(protocoltest.Require(os.ReadFile(filepath.Join(directory, "cluster.json"))), &manifest))
+	s.requireNoError(json.Unmarshal(protocoltest.Require(os.ReadFile(filepath.Join(directory, "cluster.json"))),
+		&manifest))
 	endpoints := profile.Endpoints
 	for _, node := range manifest.Nodes {
 		if !strings.HasPrefix(node.Name, "referee") {

@@ -14,7 +14,7 @@ A new administrator's key was compared only with operators' keys, and a new iden
 
 ## Fix
 
-Replicas refuse both before the proposal, so stored ledgers replay unchanged. A current administrator that is revoked as a tenant stays listed. A removed administrator can still be added again as one, which reverts its removal.
+Replicas refuse both before the proposal, so stored ledgers replay unchanged. A current administrator that is revoked as a tenant stays listed.
 
 ## Test
 

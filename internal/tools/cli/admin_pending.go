@@ -98,7 +98,9 @@ func (c *adminInvocation) submitAndRelease(ctx context.Context, proposal *admini
 	// checkPendingChange reports an unreadable file.
 	if retained, readErr := c.readProposal(c.pendingPath); readErr == nil && !isUndecided(err) &&
 		bytes.Equal(retained.Changes[0].Encode(), proposal.Changes[0].Encode()) {
-		return errors.Join(err, os.Remove(c.pendingPath))
+		if removeErr := os.Remove(c.pendingPath); !errors.Is(removeErr, fs.ErrNotExist) { // Processes share the file.
+			return errors.Join(err, removeErr)
+		}
 	}
 	return err
 }
@@ -119,10 +121,10 @@ func (c *adminInvocation) submitAndRetain(ctx context.Context, proposal *adminis
 	if err != nil {
 		return fmt.Errorf("save the signed change before its submission, or pass --output: %w", err)
 	}
-	if err = c.submitProposal(ctx, proposal); isUndecided(err) {
+	if err = c.submitAndRelease(ctx, proposal); isUndecided(err) {
 		return fmt.Errorf("%w; repeating the command resubmits the signed change in %s", err, c.pendingPath)
 	}
-	return errors.Join(err, os.Remove(c.pendingPath))
+	return err
 }
 
 // getAuthorityChange returns nil for any other proposal.

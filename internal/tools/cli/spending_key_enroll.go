@@ -46,6 +46,13 @@ func (c *clientInvocation) enrollSpendingKey(
 		return nil, err
 	}
 	status, err := c.client.GetSpendingKey(ctx)
+	if errors.Is(err, client.ErrLedgerDiverged) && keys.recovery != nil { // A leak cannot wait for `key reconcile`.
+		replaced, replaceErr := c.client.ReplaceSpendingKey(ctx, spendingKey.Public(), keys.recovery)
+		if errors.Is(replaceErr, client.ErrConflict) || errors.Is(replaceErr, client.ErrVerification) {
+			return nil, errors.Join(err, replaceErr)
+		}
+		return replaced, replaceErr
+	}
 	if err != nil {
 		return nil, err
 	}
