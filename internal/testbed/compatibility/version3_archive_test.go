@@ -3,7 +3,6 @@
 package compatibility
 
 import (
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -117,13 +116,7 @@ func TestVersion3ClusterOpensWholeAndSignsBeforeAndAfterTheUpgrade(t *testing.T)
 	f.startThreshold()
 	f.requireVersion3Signatures()
 	f.startReadyNodes(currentBuild, f.listVersion3Operators()[f.Genesis.Threshold:]...)
-	// Too few of the archived pool's operators run for a confirmation.
-	f.waitUntil("the selection is in effect", func() bool {
-		_, err := f.runKeyforge("admin", "set-protocol-version", fmt.Sprint(latestVersion), "--timeout", "5s")
-		return strings.Contains(fmt.Sprint(err), "the latest change is in effect")
-	})
-	f.requireNoError(compareOutput("status", f.waitForOutput("status", "--json"),
-		fmt.Appendf(nil, `{"protocol_version": %d}`, latestVersion)))
+	f.selectProtocolVersion(latestVersion)
 	f.requireOutput("key", "create", "latest")
 	f.requireVersion3Signatures()
 	f.verifyLedger()

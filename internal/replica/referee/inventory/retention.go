@@ -64,13 +64,13 @@ func (s *retentionServer) countConfirmations(query *RetentionQuery) {
 	admissionCount, err := s.countRecentAdmissions()
 	if err != nil {
 		s.ReportFailure(err)
-		query.RequiredCount = s.Genesis.ComputePoolQuorum(len(operators))
+		query.RequiredCount = computeQuorum(s.Genesis, len(operators))
 		return
 	}
 	var earlier *RetentionQuery
 	poolSize := 0
 	for index, operator := range operators { // They are in order of admission.
-		requiredCount := min(s.Genesis.ComputePoolQuorum(poolSize), poolSize)
+		requiredCount := min(computeQuorum(s.Genesis, poolSize), poolSize)
 		if index >= len(operators)-admissionCount && query.ConfirmedCount < requiredCount {
 			earlier = &RetentionQuery{query.EndIndex, query.ConfirmedCount, requiredCount, true}
 		}
@@ -83,7 +83,7 @@ func (s *retentionServer) countConfirmations(query *RetentionQuery) {
 			query.ConfirmedCount++
 		}
 	}
-	query.RequiredCount = s.Genesis.ComputePoolQuorum(poolSize)
+	query.RequiredCount = computeQuorum(s.Genesis, poolSize)
 	if earlier != nil && query.ConfirmedCount >= query.RequiredCount {
 		*query = *earlier
 	}
@@ -99,12 +99,22 @@ func (s *retentionServer) countRecentAdmissions() (int, error) {
 	if recent.backupSize != backupSize {
 		*recent = admissionScan{backupSize: backupSize, nextIndex: backupSize}
 	}
-	admissionCount, err := view.CountRetainedAdmissions(recent.nextIndex)
-	if err != nil {
-		return 0, err
+	var indices []uint64
+	err = view.ScanRetainedEntries(recent.nextIndex, func(retained *ledger.RetainedEntry) bool {
+		indices = append(indices, retained.Index)
+		return true
+	})
+	for _, index := range indices {
+		entry, err := view.GetRecord(index)
+		if err != nil {
+			return 0, err
+		}
+		if _, isAdmit := entry.Body.(*record.Admit); isAdmit {
+			recent.count++
+		}
+		recent.nextIndex = index + 1
 	}
-	recent.count, recent.nextIndex = recent.count+admissionCount, max(recent.nextIndex, view.GetSize())
-	return recent.count, nil
+	return recent.count, err
 }
 
 func (s *retentionServer) broadcastChange() {
