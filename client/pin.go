@@ -250,6 +250,7 @@ func (p *checkpointPin) verifyCheckpoint(
 // Config.CheckpointFile, with the ledger's current one. With Config.IgnoreCheckpoint, that ledger must extend the one
 // that the client has read. It waits up to 30 s for the referee, and keeps the checkpoint if it fails.
 // It also drops the authority changes that three replicas lack.
+// It also lets all clients of the tenant create keys again, which a recovery suspends.
 // Call it while no request runs, once you know which of your keys that ledger lacks.
 func (c *Client) ResetCheckpoint() error {
 	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
@@ -264,6 +265,9 @@ func (c *Client) ResetCheckpoint() error {
 	accepted, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*validity.CertifiedCheckpoint, error) {
 		return p.fetchCheckpoint(ctx, service, prefix)
 	})
+	if err == nil {
+		err = c.acceptLoss(ctx, accepted.GetSigned())
+	}
 	if err != nil {
 		return fmt.Errorf("reset the pinned checkpoint: %w", err)
 	}

@@ -8,22 +8,18 @@ import (
 	"fmt"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // signRedraw signs a request for a new committee with the private key of the client's certificate.
 func (c *Client) signRedraw(key *Key, spendingKey crypto.Signer) (*keyforgev1.RedrawAuthorization, error) {
-	var tenantKey ed25519.PublicKey
-	signer := c.getIdentity()
-	if signer != nil {
-		tenantKey, _ = signer.Public().(ed25519.PublicKey)
+	signer, tenantKey, err := c.getTenantSigner()
+	if err != nil {
+		return nil, err
 	}
-	if tenantKey == nil {
-		return nil, newArgumentError(errors.New("the client's certificate has no Ed25519 private key"))
-	}
-	request := &record.RequestRedraw{PublicKey: key.PublicKey, Generation: key.Generation}
-	copy(request.TenantKey[:], tenantKey)
+	request := &record.RequestRedraw{PublicKey: key.PublicKey, Generation: key.Generation, TenantKey: tenantKey}
 	rand.Read(request.Nonce[:])
 	digest := request.ComputeDigest(c.getClusterID())
 	signed, err := signer.Sign(rand.Reader, digest[:], crypto.Hash(0))
@@ -39,4 +35,14 @@ func (c *Client) signRedraw(key *Key, spendingKey crypto.Signer) (*keyforgev1.Re
 		authorization.Approval = convertSpendingSignature(approval)
 	}
 	return authorization, nil
+}
+
+// getTenantSigner returns the key pair of the client's certificate.
+func (c *Client) getTenantSigner() (crypto.Signer, signature.PublicKey, error) {
+	if signer := c.getIdentity(); signer != nil {
+		if tenantKey, isEd25519 := signer.Public().(ed25519.PublicKey); isEd25519 {
+			return signer, signature.PublicKey(tenantKey), nil
+		}
+	}
+	return nil, signature.PublicKey{}, newArgumentError(errors.New("the client's certificate has no Ed25519 private key"))
 }

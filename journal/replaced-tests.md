@@ -306,3 +306,12 @@ Each file in [bugs/](bugs) names the tests that its fix replaced. These changes 
 |---|---|---|
 | The simulation's rule that an operator erases only retired epochs | It fired in 4 of 600 seeds after the [final erasure](final-erasure.md), for an epoch that a removed operator had never registered. Such an epoch cannot be retired, so the rule demanded the bug that kept its key file needed for ever. It now allows exactly that case: no branch has registered the epoch, and the ledger holds the operator's final erasure | Pending |
 | `TestLyingLeaderCannotDeleteEvidence` | Further messages changed the schedule of seed 0, in which the liar no longer receives the evidence. It still checks that seed, and then up to two more until the attack has occurred | As strict, by a model that did not write it: the attack must still occur in a run whose promises are checked |
+| `TestSelfRemovalAndRecoveryNeedTwentyOneOperatorsOrAnOverride` | It expected step 3 to start with 20 responses, which [can miss a recorded backup](bugs/stale-responders-bypass-backup-check.md). It now expects a refusal, and makes its other checks with `--accept-erased-secrets` | Pending |
+
+## Creates after a recovery
+
+Review: Pending. A recovery now [suspends creates](bugs/known-3-archive-lag-second-key.md), so the tenant accepts the loss in `refereetest.Cluster.AcceptLoss`, `acceptLossWithClockOffset`, the simulation, `TestRestoreFromBeforeARotationKeepsKeysUsable`, `TestBackupRestoresARefereeThatLostEveryDisk` and `TestStaleResponsesHideNoClosingAndAForkEndsByTheManual`. `TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex` adds a record to keep its indices equal. The simulation counts a revoked certificate as accepted if its create meets the suspension. No assertion was removed.
+
+## Actions without a quorum of operators
+
+Review: Pending. `TestRetirementWaitsForAKeyUntilItIsExempt` and `TestVersion3ClusterOpensWholeAndSignsBeforeAndAfterTheUpgrade` expected an action to succeed while too few operators ran to [confirm it](bugs/known-5-last-action-lost-unlisted.md). They now expect that it is reported as in effect but unconfirmed, and check its effect as before.

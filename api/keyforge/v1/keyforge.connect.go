@@ -119,6 +119,9 @@ const (
 	// KeyforgeServiceListMissingKeysProcedure is the fully-qualified name of the KeyforgeService's
 	// ListMissingKeys RPC.
 	KeyforgeServiceListMissingKeysProcedure = "/keyforge.v1.KeyforgeService/ListMissingKeys"
+	// KeyforgeServiceAcceptLossProcedure is the fully-qualified name of the KeyforgeService's
+	// AcceptLoss RPC.
+	KeyforgeServiceAcceptLossProcedure = "/keyforge.v1.KeyforgeService/AcceptLoss"
 )
 
 // KeyforgeServiceClient is a client for the keyforge.v1.KeyforgeService service.
@@ -185,6 +188,8 @@ type KeyforgeServiceClient interface {
 	// Asks the operators for the keys that were issued or reshared after the last record of the replica
 	// that is called. It needs no quorum, and shows what a restored backup lacks. Administrators only.
 	ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error)
+	// Lets the caller's tenant create keys again after a restore from a backup. Otherwise it has no effect.
+	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 }
 
 // NewKeyforgeServiceClient constructs a client for the keyforge.v1.KeyforgeService service. By
@@ -378,6 +383,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("ListMissingKeys")),
 			connect.WithClientOptions(opts...),
 		),
+		acceptLoss: connect.NewClient[AcceptLossRequest, AcceptLossResponse](
+			httpClient,
+			baseURL+KeyforgeServiceAcceptLossProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("AcceptLoss")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -413,6 +424,7 @@ type keyforgeServiceClient struct {
 	recoverReplica     *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
 	transferLeader     *connect.Client[TransferLeaderRequest, TransferLeaderResponse]
 	listMissingKeys    *connect.Client[ListMissingKeysRequest, ListMissingKeysResponse]
+	acceptLoss         *connect.Client[AcceptLossRequest, AcceptLossResponse]
 }
 
 // CreateKey calls keyforge.v1.KeyforgeService.CreateKey.
@@ -673,6 +685,15 @@ func (c *keyforgeServiceClient) ListMissingKeys(ctx context.Context, req *ListMi
 	return nil, err
 }
 
+// AcceptLoss calls keyforge.v1.KeyforgeService.AcceptLoss.
+func (c *keyforgeServiceClient) AcceptLoss(ctx context.Context, req *AcceptLossRequest) (*AcceptLossResponse, error) {
+	response, err := c.acceptLoss.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // KeyforgeServiceHandler is an implementation of the keyforge.v1.KeyforgeService service.
 type KeyforgeServiceHandler interface {
 	// Waits until the vault has a key. Idempotent on (tenant, vault_id).
@@ -737,6 +758,8 @@ type KeyforgeServiceHandler interface {
 	// Asks the operators for the keys that were issued or reshared after the last record of the replica
 	// that is called. It needs no quorum, and shows what a restored backup lacks. Administrators only.
 	ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error)
+	// Lets the caller's tenant create keys again after a restore from a backup. Otherwise it has no effect.
+	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 }
 
 // NewKeyforgeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -926,6 +949,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("ListMissingKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyforgeServiceAcceptLossHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceAcceptLossProcedure,
+		svc.AcceptLoss,
+		connect.WithSchema(keyforgeServiceMethods.ByName("AcceptLoss")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keyforge.v1.KeyforgeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case KeyforgeServiceCreateKeyProcedure:
@@ -988,6 +1017,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceTransferLeaderHandler.ServeHTTP(w, r)
 		case KeyforgeServiceListMissingKeysProcedure:
 			keyforgeServiceListMissingKeysHandler.ServeHTTP(w, r)
+		case KeyforgeServiceAcceptLossProcedure:
+			keyforgeServiceAcceptLossHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1115,4 +1146,8 @@ func (UnimplementedKeyforgeServiceHandler) TransferLeader(context.Context, *Tran
 
 func (UnimplementedKeyforgeServiceHandler) ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ListMissingKeys is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.AcceptLoss is not implemented"))
 }

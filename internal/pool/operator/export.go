@@ -1,23 +1,20 @@
 package operator
 
-import (
-	"errors"
-	"slices"
-)
+import "slices"
 
 // confirmationQuorum is the number of replicas that must answer before a generation counts as current.
 // A certified outcome can be stale, but one of two replicas is honest.
 const confirmationQuorum = 2
 
-// ExportShare reports the share of the current generation of a key, or an unrecorded share if the ledger has no usable
-// generation. If the referee does not answer, it reports the stored share as unconfirmed.
+// ExportShare reports the share of the current generation of a key, or else an unrecorded share: an operator cannot
+// tell whether enough holders of the current one remain. If the referee does not answer, the share is unconfirmed.
 func (n *Node) ExportShare(publicKey []byte, callback ShareCallback) {
 	l := &lookup{publicKey: publicKey, requiredCount: confirmationQuorum,
 		hasFallback: n.readShare(publicKey) != nil || len(n.listUnrecorded(publicKey)) > 0}
 	l.done = func() {
 		n.resolveLookup(l, func(share *Share, err error) {
 			unrecorded := n.listUnrecorded(publicKey)
-			if err != nil && len(unrecorded) > 0 && n.needsUnrecorded(l, err) {
+			if err != nil && len(unrecorded) > 0 {
 				share, err = selectUnrecorded(unrecorded), nil
 			}
 			if err == nil {
@@ -30,17 +27,6 @@ func (n *Node) ExportShare(publicKey []byte, callback ShareCallback) {
 		})
 	}
 	n.startLookup(l)
-}
-
-// needsUnrecorded reports whether the ledger lacks the key, or was restored from before an erasure, which can have
-// destroyed the generation that it names. cause is why that generation yields no share.
-func (n *Node) needsUnrecorded(l *lookup, cause error) bool {
-	recordedIndex, err := n.shares.GetRecordedIndex(l.publicKey)
-	if err != nil {
-		n.stopOnError(err)
-	}
-	return l.outcome == nil && recordedIndex == 0 || errors.Is(cause, errMissingEpoch) ||
-		len(n.epochs.listMissingEpochs()) > 0
 }
 
 // selectUnrecorded returns the latest share whose outcome arrived, or else the earliest.

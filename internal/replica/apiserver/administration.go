@@ -70,7 +70,7 @@ func (s *server) SubmitAdminAction(
 					}
 				}
 				index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
-				if change == nil && record.RemovesAuthority(decoded.Body) {
+				if change == nil && record.IsReinstated(decoded.Body) {
 					err = s.waitForRetention(ctx, err)
 				}
 				return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err

@@ -15,7 +15,7 @@ const (
 	retentionPollInterval = 10 * time.Millisecond
 )
 
-// waitForRetention returns submitErr, the result of a record for which record.RemovesAuthority holds, once a restore
+// waitForRetention returns submitErr, the result of a record for which record.IsReinstated holds, once a restore
 // could no longer undo the local ledger's retained records. A rejection waits too, because a client takes it as a sign
 // that its earlier attempt was committed.
 func (s *server) waitForRetention(ctx context.Context, submitErr error) error {

@@ -1,14 +1,18 @@
 package apiserver_test
 
 import (
+	"context"
 	"encoding/base64"
 	"testing"
+	"time"
 
+	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 func (b fixtureBackend) CheckRetention(uint64) error {
@@ -45,4 +49,21 @@ func TestRejectionIsReportedWhileThePoolIsUnreachable(t *testing.T) {
 	s.isPoolUnreachable.Store(true)
 	s.requireResponse(t, "EnrollSpendingKey", `{"sequence":1,"credential":{"key":`+formatZeroBytes(32)+`}}`,
 		"this attempt was rejected (the signature is invalid)")
+}
+
+func TestActionThatRevokesNothingIsConfirmedOnlyOnceItIsRetained(t *testing.T) {
+	s := startService(t)
+	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
+	signed := ledgertest.SignCurrentAction(s.fixture.GetView().GetAuthority(),
+		&record.AddAuditor{Party: ledgertest.NewParty("added")})
+	action := wire.Encode(&record.Record{Time: signed.Expiry, Body: signed})
+	administrator := s.openClient(t, s.fixture.GetView().GetAuthority().Administrators[0].Name, client.Config{})
+	s.isPoolUnreachable.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := administrator.SubmitAdminAction(ctx, action)
+	requireErrorText(t, err, "not stored")
+	s.isPoolUnreachable.Store(false)
+	_, err = administrator.SubmitAdminAction(t.Context(), action)
+	requireSuccess(t, err)
 }

@@ -59,6 +59,8 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 		return prepareRequestClosing(view, body, command)
 	case *record.AdvanceClosing:
 		return prepareAdvanceClosing(view, body, command)
+	case *record.AcceptLoss:
+		return prepareAcceptLoss(view, body)
 	case *record.ConvictSigner:
 		return prepareConvictSigner(view, body, command)
 	}

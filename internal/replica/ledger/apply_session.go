@@ -29,6 +29,11 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 			return nil, err
 		}
 	}
+	if o.Generation == 0 && !command.isReplay { // A replay has no verified owners.
+		if err := view.checkLossAccepted(vault.Owner.Tenant); err != nil {
+			return nil, err
+		}
+	}
 	pin, err := selectPin(view, o, vault, command)
 	if err != nil {
 		return nil, err

@@ -75,6 +75,7 @@ func prepareRecovery(view *View, signed *record.SignedAction, r *record.RecoverR
 	return func(t *transaction) {
 		cancelEnrollments(t)
 		cancelClosings(t)
+		t.suspendCreates()
 		t.view.retention.latestRecovery = LossyRecovery{Index: t.index, Size: r.Size, RestartTerm: r.RestartTerm,
 			scope: protocol.ClusterID(digest[:len(protocol.ClusterID{})])}
 	}, errors.Join(enrollmentErr, closingErr)

@@ -49,6 +49,7 @@ const (
 	tableSummary           table = 'S' // summary.
 	tableTenants           table = 'T' // Identity key: Tenant. Absent for an unchanged genesis tenant.
 	tableUnconfirmed       table = 'U' // Open index: unconfirmedRow.
+	tableUnacceptedLosses  table = 'V' // Tenant name: ledger index of the recovery that suspends its creates.
 	tableEpochProgress     table = 'W' // Operator ID: epochProgress.
 	tableMissingRecoveries table = 'Y' // Issue index: the same index. Written only by a Rebuilder.
 	tableSessionIDs        table = 'a' // Session ID: open index.

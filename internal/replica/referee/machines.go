@@ -50,7 +50,7 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		authority:     authority.NewContext(scope, signingKey.GetPublicKey(), tracker, n.vrfKeys),
 		certification: certification.NewContext(scope, signingKey, n.options.Keys.DeriveVaultHashKey()),
 		closing:       closing.NewContext(scope, signingKey),
-		erasure:       erasure.NewContext(scope),
+		erasure:       erasure.NewContext(scope, n.CheckRetention),
 		outcomes:      outcomes.NewContext(scope),
 		recovery:      shareconfirmation.NewContext(scope),
 		relay:         relay.NewContext(scope, n.getVRFKey, n.computeVaultHash),

@@ -42,6 +42,8 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	50: (*RequestClosing)(nil),
 	51: (*AdvanceClosing)(nil),
 	52: (*approvedClosing)(nil),
+
+	60: (*AcceptLoss)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes.

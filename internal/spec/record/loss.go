@@ -84,6 +84,7 @@ var prototypesByLossRule = map[LossRule][]any{
 		(*LateHeader)(nil),
 		(*RequestRedraw)(nil),
 		(*SpendingRequest)(nil),
+		(*AcceptLoss)(nil), // Each recovery needs its own.
 	},
 	LossImpossible: {
 		(*Genesis)(nil),
@@ -114,23 +115,6 @@ func IsReinstated(body Body) bool {
 		return registration.Keys.Epoch == 1
 	}
 	return GetLossRule(body) == LossReinstated
-}
-
-// RemovesAuthority reports whether the loss of body could return a right to a revoked or replaced key.
-// Every such record is reinstated, and the API confirms it only once a quorum of operators has stored it.
-func RemovesAuthority(body Body) bool {
-	switch body := body.(type) {
-	case *Enroll, *ExtendChain:
-		return true
-	case *SignedAction:
-		switch action := body.Action.(type) {
-		case *RevokeTenant, *RevokeTenantKey, *RevokeAuditor, *RevokeArchivist, *ChangeAuthority:
-			return true
-		case *Retire:
-			return action.Immediate
-		}
-	}
-	return false
 }
 
 // GetClosedKey returns the public key of the vault that body closes permanently, or nil.

@@ -127,6 +127,7 @@ func TestRestoreFromBeforeARotationKeepsKeysUsable(t *testing.T) {
 	f.restoreReferee(backup)
 	f.requireErasureAfterBackup()
 	f.requireNoError(checkSuccessor(f.runKeyCommand("reshare", "vault"), key, 1))
+	f.requireOutput("key", "reconcile", "--accept-loss")
 	f.runKeyCommand("create", "after-restore")
 }
 

@@ -3,6 +3,7 @@
 package compatibility
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -116,7 +117,13 @@ func TestVersion3ClusterOpensWholeAndSignsBeforeAndAfterTheUpgrade(t *testing.T)
 	f.startThreshold()
 	f.requireVersion3Signatures()
 	f.startReadyNodes(currentBuild, f.listVersion3Operators()[f.Genesis.Threshold:]...)
-	f.selectProtocolVersion(latestVersion)
+	// Too few of the archived pool's operators run for a confirmation.
+	f.waitUntil("the selection is in effect", func() bool {
+		_, err := f.runKeyforge("admin", "set-protocol-version", fmt.Sprint(latestVersion), "--timeout", "5s")
+		return strings.Contains(fmt.Sprint(err), "the latest change is in effect")
+	})
+	f.requireNoError(compareOutput("status", f.waitForOutput("status", "--json"),
+		fmt.Appendf(nil, `{"protocol_version": %d}`, latestVersion)))
 	f.requireOutput("key", "create", "latest")
 	f.requireVersion3Signatures()
 	f.verifyLedger()

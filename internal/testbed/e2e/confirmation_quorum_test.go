@@ -37,7 +37,9 @@ func TestSelfRemovalAndRecoveryNeedTwentyOneOperatorsOrAnOverride(t *testing.T) 
 	// A listing waits a third of the timeout for the stopped operators.
 	recovery := []string{"referee", "recover", "--from-backup", "--timeout", "9s"}
 	waitForOutput(t, ctx, c, "20 of 31 operators responded", recovery...)
-	waitForOutput(t, ctx, c, "replicas are rejoining", append(recovery, "--accept-loss")...)
+	l.requireExitStatus(command.ExitFailure, "expected at least 21",
+		append(recovery, "--accept-loss", "--profile", c.GetProfilePath())...)
+	waitForOutput(t, ctx, c, "replicas are rejoining", append(recovery, "--accept-loss", "--accept-erased-secrets")...)
 	waitForOutput(t, ctx, c, "20 of 31 operators have returned theirs; it needs 21", "status", "--timeout", "5s")
 	waitForOutput(t, ctx, c, "The referee serves", append(recovery, "--accept-loss", "--accept-responses", "20")...)
 	l.requireExitStatus(command.ExitFailure, "is not that of a tenant or an administrator", "status", "--profile", profile)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -129,10 +130,18 @@ func TestRetirementWaitsForAKeyUntilItIsExempt(t *testing.T) {
 	}
 	l.joinOperators("successor", 1)
 	l.stopOperators(operators[1:12])
-	requireNoError(t, l.runAdmin("retire", operators[0].Name))
+	// The 20 remaining active operators are too few for a confirmation.
+	submitUnconfirmedAction := func(arguments ...string) {
+		t.Helper()
+		err := l.runAdmin(append(arguments, "--timeout", "5s")...)
+		if !strings.Contains(fmt.Sprint(err), "the latest change is in effect") {
+			t.Fatalf("%v yields %v, expected an unconfirmed change", arguments, err)
+		}
+	}
+	submitUnconfirmedAction("retire", operators[0].Name)
 	waitForOutput(t, ctx, c, fmt.Sprint("retirements wait for 1 key that does not move: ledger indices ", key.LedgerIndex),
 		"status")
-	requireNoError(t, l.runAdmin("exempt-keys", fmt.Sprint(key.LedgerIndex)))
+	submitUnconfirmedAction("exempt-keys", fmt.Sprint(key.LedgerIndex))
 	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_RETIRED, operators[0])
 	var exported bytes.Buffer
 	requireNoError(t, c.Administrator.ExportLedger(ctx, &exported))

@@ -108,6 +108,7 @@ func TestStaleResponsesHideNoClosingAndAForkEndsByTheManual(t *testing.T) {
 	requireNoError(t, c.WaitUntilReady(ctx, referees))
 	requireNoError(t, l.runAdmin("choose-branch", l.saveOutput("ledger", "export")))
 	requireNoError(t, c.WaitUntilReady(ctx, c.Nodes))
+	l.runClient("key", "reconcile", "--accept-loss")
 	protocoltest.Require(l.createKey(1))
 	l.requireUsableKey(key, 31)
 }

@@ -94,6 +94,8 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 	requireNoError(t, c.RestartNodes(referees))
 	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup")
 	waitForOutput(t, ctx, c, "5 replicas are rejoining", "referee", "recover", "--from-backup", "--accept-loss")
+	waitForOutput(t, ctx, c, "creates are suspended", "key", "create", "after-recovery")
+	waitForOutput(t, ctx, c, key.VaultID, "key", "reconcile", "--accept-loss")
 	requireServiceResumes(t, ctx, c, key)
 }
 

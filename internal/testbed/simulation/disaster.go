@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -182,6 +183,12 @@ func (s *simulation) checkLeader() error {
 // useEveryKey signs with each key of the ledger whose vault was not closed in lost, and creates another key.
 func (s *simulation) useEveryKey(lost *ledger.View) {
 	for _, t := range s.tenants {
+		s.commitTenantRecord("accept the loss for "+t.name, func(view *ledger.View) record.Body {
+			if protocoltest.Require(view.FindUnacceptedLoss(t.name)) == 0 {
+				return nil
+			}
+			return ledgertest.NewLossAcceptance(view, t.getCertificate())
+		}, nil)
 		for _, vault := range listVaults(s.history.view, t.name) {
 			if getVaultState(lost, vault.Owner) != ledger.VaultClosed {
 				s.startSignature(vault.Owner)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
@@ -41,7 +42,8 @@ func (s *simulation) useRevokedCredentials() {
 func (s *simulation) presentRevokedCredentials(leader *referee.Node) {
 	requireRefusal := func(description string) func(error) {
 		return func(err error) {
-			if err == nil {
+			// A create that meets the suspension has passed the check of its certificate.
+			if err == nil || strings.Contains(err.Error(), ledger.ErrLossNotAccepted.Error()) {
 				s.reportViolation(fmt.Errorf("the referee accepted %s", description))
 			}
 		}

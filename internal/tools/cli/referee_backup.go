@@ -28,8 +28,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Create or extend the referee's archive, or write a backup file to standard output",
 		Long: `Append the certified ledger entries that the archive in DIRECTORY lacks, sync them, and verify them by replay.
 
-If an erasure or a retirement waits for a backup, the command then records how far the archive reaches. Operators
-erase secrets that only shorter backups need, so keep the archive.
+If an erasure, admission or retirement waits for a backup, the command then records how far the archive reaches.
+Operators erase secrets that only shorter backups need, so keep the archive.
 
 Without --output, it writes a backup file to standard output, which is never recorded.
 The profile must be an archivist's or an administrator's. --timeout limits the time without progress.`,

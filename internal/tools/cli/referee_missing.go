@@ -43,16 +43,25 @@ func checkRecordedBackup(missing *keyforgev1.ListMissingKeysResponse, ledgerSize
 		"one; if none survives, add --accept-erased-secrets to --accept-loss", ledgerSize, missing.GetMissingBackupSize())
 }
 
-// checkResponseCount returns an error if only faulty operators may have responded, which can hide a recorded backup.
-func checkResponseCount(missing *keyforgev1.ListMissingKeysResponse, genesis *protocol.Genesis) error {
-	requiredCount := uint32(genesis.CommitteeSize-genesis.Threshold) + 1
-	if missing.GetRespondingOperatorCount() >= requiredCount {
+// checkResponseCount returns an error if every operator that holds the record of the latest backup may be silent.
+// An override lowers the quorum, but only so far that one response is honest.
+func checkResponseCount(
+	missing *keyforgev1.ListMissingKeysResponse, genesis *protocol.Genesis, flags *recoverFlags,
+) error {
+	poolSize, minimumCount := int(missing.GetOperatorCount()), int(genesis.CommitteeSize-genesis.Threshold)+1
+	requiredCount := min(genesis.ComputePoolQuorum(poolSize), poolSize)
+	if flags.acceptsErasedSecrets {
+		requiredCount = 0
+	} else if flags.acceptedResponseCount > 0 {
+		requiredCount = min(requiredCount, int(flags.acceptedResponseCount))
+	}
+	requiredCount = max(requiredCount, minimumCount)
+	if int(missing.GetRespondingOperatorCount()) >= requiredCount {
 		return nil
 	}
-	return fmt.Errorf("%s responded, expected at least %d to rule out that a longer backup was recorded; "+
-		"start the operators, since the referee does not serve without them",
-		protocol.FormatCount(missing.GetRespondingOperatorCount(), "operator", "operators"),
-		requiredCount)
+	return fmt.Errorf("%s responded, expected at least %d to rule out that a longer backup was recorded; start the "+
+		"operators, since the referee does not serve without them, or pass --accept-responses with at least %d",
+		protocol.FormatCount(missing.GetRespondingOperatorCount(), "operator", "operators"), requiredCount, minimumCount)
 }
 
 // mergeMissingRecords adds the records that only other lists.

@@ -25,9 +25,32 @@ func TestRecordThatOnlyTheSecondReplicaListsIsAdded(t *testing.T) {
 func TestRecoveryNeedsTheResponseOfAnHonestOperator(t *testing.T) {
 	genesis := &protocol.Genesis{CommitteeSize: 31, Threshold: 21}
 	for responseCount, isAccepted := range map[uint32]bool{0: false, 10: false, 11: true} {
-		err := checkResponseCount(&keyforgev1.ListMissingKeysResponse{RespondingOperatorCount: responseCount}, genesis)
+		err := checkResponseCount(&keyforgev1.ListMissingKeysResponse{RespondingOperatorCount: responseCount}, genesis,
+			new(recoverFlags))
 		if (err == nil) != isAccepted {
 			t.Errorf("the error for %d responses is %v, expected isAccepted = %t", responseCount, err, isAccepted)
+		}
+	}
+}
+
+func TestRecoveryNeedsAQuorumOfResponsesOrAnOverride(t *testing.T) {
+	genesis := &protocol.Genesis{CommitteeSize: 31, Threshold: 21}
+	for _, test := range []struct {
+		flags         recoverFlags
+		requiredCount uint32
+	}{
+		{recoverFlags{}, 28},
+		{recoverFlags{acceptedResponseCount: 40}, 28},
+		{recoverFlags{acceptedResponseCount: 18}, 18},
+		{recoverFlags{acceptedResponseCount: 5}, 11},
+		{recoverFlags{acceptsErasedSecrets: true}, 11},
+	} {
+		for responseCount, isAccepted := range map[uint32]bool{test.requiredCount - 1: false, test.requiredCount: true} {
+			missing := &keyforgev1.ListMissingKeysResponse{OperatorCount: 45, RespondingOperatorCount: responseCount}
+			if err := checkResponseCount(missing, genesis, &test.flags); (err == nil) != isAccepted {
+				t.Errorf("the error for %d responses and %+v is %v, expected isAccepted = %t", responseCount, test.flags,
+					err, isAccepted)
+			}
 		}
 	}
 }

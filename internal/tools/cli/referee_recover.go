@@ -183,7 +183,7 @@ func recoverFromBackup(
 		var administrator *adminInvocation
 		administrator, err = newAdminInvocation(call)
 		if err == nil {
-			err = checkResponseCount(missing, administrator.genesis)
+			err = checkResponseCount(missing, administrator.genesis, flags)
 		}
 	}
 	if err != nil || !flags.acceptsLoss {
@@ -197,7 +197,8 @@ func recoverFromBackup(
 	}
 	if flags.acceptedResponseCount > 0 {
 		fmt.Fprintln(call.stderr, "warning: with --accept-responses, revoked certificates, replaced keys and removed "+
-			"administrators or operators may return. Repeat every revocation and replacement since the backup.")
+			"administrators or operators may return. Repeat every revocation and replacement since the backup. A longer "+
+			"backup may have been recorded: `keyforge key check` finds the keys whose secrets are erased.")
 	}
 	return reportRecovery(ctx, call, chosen.endpoint, restoredVersion)
 }

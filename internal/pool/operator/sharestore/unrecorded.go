@@ -89,11 +89,6 @@ func (s *Store) HasIrreplaceableShares() bool {
 	return err != nil || stored.hasUnrecorded || stored.hasPending
 }
 
-// GetRecordedIndex returns the argument of the last SetRecordedIndex for publicKey, or 0.
-func (s *Store) GetRecordedIndex(publicKey []byte) (uint64, error) {
-	return readRecordedIndex(s.database, publicKey)
-}
-
 // SetRecordedIndex notes the ledger index of the current generation of a key that also has unrecorded shares.
 // An increase shows that the ledger's sharing was usable, so it drops them.
 func (t *Transaction) SetRecordedIndex(publicKey []byte, ledgerIndex uint64) error {

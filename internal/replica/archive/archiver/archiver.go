@@ -125,7 +125,7 @@ func (a *Archiver) getRecordableView() (*ledger.View, error) {
 	return a.options.Archive.FindRecordableView(a.settledSize.Load())
 }
 
-// RecordArchive checks the stored archive, and records it if an erasure or a retirement waits. It follows CatchUp.
+// RecordArchive checks the stored archive, and records it if the ledger needs a backup. It follows CatchUp.
 // It returns the recorded size once the archive itself holds that record, or 0 if nothing waits.
 func (a *Archiver) RecordArchive(ctx context.Context) (recordedSize uint64, err error) {
 	view, err := a.getRecordableView()

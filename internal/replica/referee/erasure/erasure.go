@@ -31,6 +31,7 @@ type notifier struct {
 	// proposedIndex is the ledger index of the latest erasure that this replica has proposed, and certifiedIndex that of
 	// the latest that it has seen certified.
 	proposedIndex, certifiedIndex uint64
+	backup                        backupConfirmation
 }
 
 // Start starts the machine of every replica.
@@ -55,8 +56,13 @@ func (n *notifier) refreshStates() {
 	}
 	view := n.GetView()
 	var states []ledger.EpochState
+	var backupSize uint64
 	var err error
-	n.Offload(func() { states, err = view.ListEpochStates(view.GetRegistry().Operators...) }, func() {
+	n.Offload(func() {
+		if states, err = view.ListEpochStates(view.GetRegistry().Operators...); err == nil {
+			backupSize, err = view.GetBackupSize()
+		}
+	}, func() {
 		n.Schedule(refreshInterval, n.refreshStates)
 		if err != nil {
 			// A state transfer can replace the store during the read.
@@ -69,6 +75,7 @@ func (n *notifier) refreshStates() {
 				n.sendStatus(key, state)
 			}
 		}
+		n.updateBackupConfirmation(backupSize)
 		n.proposeErasures()
 	})
 }
@@ -92,7 +99,7 @@ func (n *notifier) sendStatus(operator signature.PublicKey, state ledger.EpochSt
 }
 
 func (n *notifier) proposeErasures() {
-	if !n.IsLeader(n.ReplicaIndex) || n.proposalCount > 0 {
+	if !n.IsLeader(n.ReplicaIndex) || n.proposalCount > 0 || !n.backup.isConfirmed {
 		return
 	}
 	for id, state := range n.states {

@@ -20,6 +20,7 @@ func (f fixture) acceptLossWithClockOffset(offset time.Duration) {
 	f.WaitForLeader()
 	f.Loop.Advance(10 * time.Second)
 	f.RequireEqual("the recorded restart term", int(f.Leader.GetView().GetLatestRecovery().RestartTerm), int(term))
+	f.AcceptLossAsTenant()
 }
 
 func TestRecoveryWithAFastClockKeepsTheBackupCheck(t *testing.T) {

@@ -216,23 +216,20 @@ func (c *collection) addPage(operator signature.PublicKey, page *message.Retaine
 	}
 }
 
-// verifyNextPage ends an operator's responses at its first invalid entry. That bounds the work of a faulty operator.
-// The last page is verified to its end, because it also holds records that replaced keys may have certified.
+// verifyNextPage skips invalid entries, and continues with the next page. An honest operator also returns the records
+// of abandoned branches, which replaced replica keys may have certified.
 func (c *collection) verifyNextPage() {
 	page, authority := c.queue[0], c.Authority.GetAuthority()
 	var verified []*returnedRecord
 	var restartTerm uint64
-	isValid := true
 	c.Offload(func() { // Only this continuation writes c.records.
-		for index := 0; index < len(page.Entries) && (isValid || !page.HasMore); index++ {
+		for index := range page.Entries {
 			entry := &page.Entries[index]
 			restartTerm = max(restartTerm, decodeRestartTerm(entry))
 			if known := c.records[record.ComputeEntryDigest(entry.Entry)]; known != nil && known.index <= entry.Index {
 				continue
 			}
-			returned := c.verifyEntry(authority, entry)
-			isValid = returned != nil
-			if isValid {
+			if returned := c.verifyEntry(authority, entry); returned != nil {
 				verified = append(verified, returned)
 			}
 		}
@@ -246,7 +243,7 @@ func (c *collection) verifyNextPage() {
 			}
 		}
 		s := c.sources[page.operator]
-		s.isVerifying, s.isComplete = false, !isValid || !page.HasMore || page.GetNextIndex() <= s.nextIndex
+		s.isVerifying, s.isComplete = false, !page.HasMore || page.GetNextIndex() <= s.nextIndex
 		s.nextIndex = page.GetNextIndex()
 		s.restartTerm = max(s.restartTerm, restartTerm)
 		if !s.isComplete {

@@ -1,16 +1,6 @@
 package inventory
 
-import (
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-)
-
-// computeQuorum returns how many operators of a pool confirm a record, and how many a recovery waits for. Two such sets
-// share more than CommitteeSize - Threshold operators, which bounds those that lie or have lost their records.
-// journal/confirmation-quorum.md has the argument for pools that change.
-func computeQuorum(genesis *protocol.Genesis, poolSize int) int {
-	return (poolSize+int(genesis.CommitteeSize-genesis.Threshold))/2 + 1
-}
+import "github.com/fuller-keyforge/keyforge/internal/spec/record"
 
 // responseTally compares the operators of one pool that have returned all their records with its quorum.
 type responseTally struct {
@@ -46,13 +36,13 @@ func (c *collection) countResponses() (tally responseTally, totalResponseCount i
 	return latest, latest.responseCount
 }
 
-// computeResponseQuorum is computeQuorum from protocol version 4. Until a response shows that version, it only exceeds
-// the number of faulty operators, because a cluster that has never selected it has no records to wait for.
+// computeResponseQuorum is ComputePoolQuorum from protocol version 4. Until a response shows that version, it only
+// exceeds the number of faulty operators, because a cluster that has never selected it has no records to wait for.
 func (c *collection) computeResponseQuorum(poolSize int) int {
 	if c.isBeforeVersion4() {
 		return int(c.Genesis.CommitteeSize-c.Genesis.Threshold) + 1
 	}
-	return computeQuorum(c.Genesis, poolSize)
+	return c.Genesis.ComputePoolQuorum(poolSize)
 }
 
 func (t *responseTally) addOperator(hasResponded bool) {

@@ -28,6 +28,7 @@ func (f fixture) signAction(action record.Action) *record.SignedAction {
 func TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	backup := f.TakeBackup()
+	f.TakeBackup() // This record has the ledger index that the recovery's records use up.
 	f.createKey("lost")
 	index := f.GetKey(f.Leader, "lost").Session.CloseIndex
 	exemption := ledgertest.NewExemption(f.Leader.GetView(), index)

@@ -64,13 +64,13 @@ func (s *retentionServer) countConfirmations(query *RetentionQuery) {
 	admissionCount, err := s.countRecentAdmissions()
 	if err != nil {
 		s.ReportFailure(err)
-		query.RequiredCount = computeQuorum(s.Genesis, len(operators))
+		query.RequiredCount = s.Genesis.ComputePoolQuorum(len(operators))
 		return
 	}
 	var earlier *RetentionQuery
 	poolSize := 0
 	for index, operator := range operators { // They are in order of admission.
-		requiredCount := min(computeQuorum(s.Genesis, poolSize), poolSize)
+		requiredCount := min(s.Genesis.ComputePoolQuorum(poolSize), poolSize)
 		if index >= len(operators)-admissionCount && query.ConfirmedCount < requiredCount {
 			earlier = &RetentionQuery{query.EndIndex, query.ConfirmedCount, requiredCount, true}
 		}
@@ -83,7 +83,7 @@ func (s *retentionServer) countConfirmations(query *RetentionQuery) {
 			query.ConfirmedCount++
 		}
 	}
-	query.RequiredCount = computeQuorum(s.Genesis, poolSize)
+	query.RequiredCount = s.Genesis.ComputePoolQuorum(poolSize)
 	if earlier != nil && query.ConfirmedCount >= query.RequiredCount {
 		*query = *earlier
 	}
@@ -99,22 +99,12 @@ func (s *retentionServer) countRecentAdmissions() (int, error) {
 	if recent.backupSize != backupSize {
 		*recent = admissionScan{backupSize: backupSize, nextIndex: backupSize}
 	}
-	var indices []uint64
-	err = view.ScanRetainedEntries(recent.nextIndex, func(retained *ledger.RetainedEntry) bool {
-		indices = append(indices, retained.Index)
-		return true
-	})
-	for _, index := range indices {
-		entry, err := view.GetRecord(index)
-		if err != nil {
-			return 0, err
-		}
-		if _, isAdmit := entry.Body.(*record.Admit); isAdmit {
-			recent.count++
-		}
-		recent.nextIndex = index + 1
+	admissionCount, err := view.CountRetainedAdmissions(recent.nextIndex)
+	if err != nil {
+		return 0, err
 	}
-	return recent.count, err
+	recent.count, recent.nextIndex = recent.count+admissionCount, max(recent.nextIndex, view.GetSize())
+	return recent.count, nil
 }
 
 func (s *retentionServer) broadcastChange() {

@@ -75,8 +75,25 @@ func (c *Cluster) ListMissingKeys(n *referee.Node) (missing *status.MissingKeys)
 	return missing
 }
 
-// AcceptLoss completes RestoreBackup on the replicas and, before protocol version 4, on the operators.
+// AcceptLoss is AcceptLossAsAdministrators, after which the first tenant resumes its creates.
 func (c *Cluster) AcceptLoss() {
+	c.Helper()
+	c.AcceptLossAsAdministrators()
+	c.AcceptLossAsTenant()
+}
+
+// AcceptLossAsTenant ends the suspension of the first tenant's creates.
+func (c *Cluster) AcceptLossAsTenant() {
+	c.Helper()
+	acceptance := ledgertest.NewLossAcceptance(c.Leader.GetView(), protocoltest.NewKey(c.Genesis.Tenants[0].Name))
+	isFinished := false
+	// The ledger rejects it before protocol version 5, and from a revoked tenant.
+	c.Leader.SubmitTenantRecord(acceptance, func(uint64, error) { isFinished = true })
+	c.WaitUntil("the tenant has accepted the loss", 5*time.Second, func() bool { return isFinished })
+}
+
+// AcceptLossAsAdministrators completes RestoreBackup on the replicas and, before protocol version 4, on the operators.
+func (c *Cluster) AcceptLossAsAdministrators() {
 	c.Helper()
 	c.AuthorizeRecovery(slices.MaxFunc(c.Replicas, func(a, b *referee.Node) int {
 		return cmp.Compare(a.GetView().Size, b.GetView().Size)

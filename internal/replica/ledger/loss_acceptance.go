@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// A restored ledger cannot tell a new vault from one whose key it has lost. So from protocol version 5, a lossy
+// recovery suspends the creates of every tenant until its record.AcceptLoss.
+
+func newUnacceptedLossKey(tenant string) []byte { return tableUnacceptedLosses.newKey([]byte(tenant)) }
+
+// suspendCreates includes revoked tenants, which keep their vaults if they get another certificate.
+func (t *transaction) suspendCreates() {
+	if !t.view.HasVersion5Rules() {
+		return
+	}
+	for _, tenant := range t.view.Registry.ListTenants() {
+		t.writeRow(newUnacceptedLossKey(tenant.Name), new(indexRow(t.index)))
+	}
+}
+
+// FindUnacceptedLoss returns the ledger index of the recovery that suspends the creates of tenant, or 0.
+func (v *View) FindUnacceptedLoss(tenant string) (uint64, error) {
+	if v.GetLatestRecovery().Index == 0 {
+		return 0, nil
+	}
+	var recoveryIndex indexRow
+	_, err := v.findRow(newUnacceptedLossKey(tenant), &recoveryIndex)
+	return uint64(recoveryIndex), err
+}
+
+func (v *View) checkLossAccepted(tenant string) error {
+	recoveryIndex, err := v.FindUnacceptedLoss(tenant)
+	if recoveryIndex == 0 {
+		return err
+	}
+	return newRejection(ErrLossNotAccepted, "the referee was restored from a backup (ledger index %d), so this vault may "+
+		"already have a key that the ledger lacks; tenant %s creates no key until it has found its lost keys with "+
+		"`keyforge key reconcile`, and repeated that with --accept-loss", recoveryIndex, tenant)
+}
+
+func prepareAcceptLoss(view *View, a *record.AcceptLoss) (mutation, error) {
+	tenant := view.Registry.FindTenantByKey(a.TenantKey)
+	if tenant == nil || tenant.IsRevoked {
+		return nil, newRejection(ErrInvalid, "key %s is not a current key of a tenant", a.TenantKey)
+	}
+	recoveryIndex, err := view.FindUnacceptedLoss(tenant.Name)
+	switch {
+	case err != nil:
+	case !signature.Verify(a.TenantKey, a.ComputeDigest(view.Genesis.ClusterID), a.Signature):
+		err = newRejection(ErrInvalid, "the signature of tenant %s is invalid", tenant.Name)
+	case a.Size <= view.GetLatestRecovery().Index:
+		err = newRejection(ErrStale, "the %d accepted ledger entries lack the recovery at ledger index %d", a.Size,
+			view.GetLatestRecovery().Index)
+	case recoveryIndex == 0:
+		err = newRejection(ErrAlreadyApplied, "tenant %s has no loss to accept", tenant.Name)
+	default:
+		err = view.requirePrefix(a.Size, a.Root, "repeat `keyforge key reconcile`")
+	}
+	return func(t *transaction) { t.writer.Delete(newUnacceptedLossKey(tenant.Name)) }, err
+}
