@@ -304,7 +304,7 @@ Each file in [bugs/](bugs) names the tests that its fix replaced. These changes 
 
 | test | change | review |
 |---|---|---|
-| The simulation's rule that an operator erases only retired epochs | It fired in 4 of 600 seeds after the [final erasure](final-erasure.md), for an epoch that a removed operator had never registered. Such an epoch cannot be retired, so the rule demanded the bug that kept its key file needed for ever. It now allows exactly that case: no branch has registered the epoch, and the ledger holds the operator's final erasure | Pending |
+| The simulation's rule that an operator erases only retired epochs | It fired in 4 of 600 seeds after the [final erasure](final-erasure.md), for an epoch that a removed operator had never registered. Such an epoch cannot be retired, so the rule demanded the bug that kept its key file needed for ever. It now allows exactly that case: no branch has registered the epoch, and the ledger holds the operator's final erasure | Looser in exactly that case, and accepted: such an epoch has no share. A registered epoch still needs its retirement |
 | `TestLyingLeaderCannotDeleteEvidence` | Further messages changed the schedule of seed 0, in which the liar no longer receives the evidence. It still checks that seed, and then up to two more until the attack has occurred | As strict, by a model that did not write it: the attack must still occur in a run whose promises are checked |
 | `TestSelfRemovalAndRecoveryNeedTwentyOneOperatorsOrAnOverride` | It expected step 3 to start with 20 responses, which [can miss a recorded backup](bugs/stale-responders-bypass-backup-check.md). It now expects a refusal, and makes its other checks with `--accept-erased-secrets` | Pending |
 
@@ -315,3 +315,15 @@ Review: Pending. A recovery now [suspends creates](bugs/known-3-archive-lag-seco
 ## Actions without a quorum of operators
 
 Review: Pending. `TestRetirementWaitsForAKeyUntilItIsExempt` and `TestVersion3ClusterOpensWholeAndSignsBeforeAndAfterTheUpgrade` expected an action to succeed while too few operators ran to [confirm it](bugs/known-5-last-action-lost-unlisted.md). They now expect that it is reported as in effect but unconfirmed, and check its effect as before.
+| The scenario `one-faulty-saturated` | `honest_exclusion_fraction` may be 0.002 instead of 0.302. `late_exclusion_fraction` is removed, also from the report | Stricter: the removed fraction had the same limit and was never the larger one |
+| The simulation's disaster | A power loss no longer waits 5 s for shares to be synced | Stricter |
+| The simulation's cheaters | In even seeds, coordinators collude with two more behaviors, and an equivocation's witness restarts | More faults under the same rules |
+| `TestBusyRunnerAsksOnlyThresholdDealersUnlessOneFails` | Replaced by `TestBusyRunnerAsksEveryDealer` | Stricter, as are `requireKey` and `requireNoExclusion`, which excuse no unasked dealer |
+| `TestRecoveryDoesNotWaitForLostOperators` | Replaced by `TestRecoveryWithoutLostOperatorsNeedsASignedOverride` | **The product changed.** Its three assertions remain, with the override |
+| `TestUnsupportedVersionsNeverMakeReplicasDiverge` | Replaced by `TestUnknownVersionHaltsAtItsSelectionAndAtItsState`. `FuzzApply` allows no fatal error | **The product changed.** Both refusals remain. It no longer checks that an open session keeps its version after a selection |
+| `TestUnresponsiveOperatorsCostNoTimer`, `TestConcurrentDisputesWithUnresponsiveOperatorsCostNoTimer`, `newHarnessWithUnresponsiveMember` | The silent operators are also disconnected | **Looser, because the product changed:** a connected member keeps its complaint window. The latency limits no longer cover silent operators that stay connected |
+| `TestStaleBackupsDoNotOutvoteSurvivingDisk` | The crash waits until the surviving state is synced | **Looser:** it no longer covers a survivor with unsynced state |
+| `TestAgreedReadTakesTheHighestSequenceOfTwoEndpoints` | It calls `readVaultStatus` instead of `GetVault` | Narrower, with the same assertion |
+| `TestFlowBelowItsFairShareDoesNotWait`, `TestMemberAnswersABoundedNumberOfProposals`, `TestStatusAndMetricShowAnArchiveThatFallsBehind` | Bulk work gets a turn, replicas get the first refusal, and an archive repeats its report | **The product changed.** The counts and bounds are as exact |
+
+A model that wrote none of the changes reviewed them up to a4b185d, by reading only. It read the diffs of existing scenarios, of existing files in `internal/testbed`, and of each test file with a changed or deleted line. It did not read test files that only gained more than ten lines, fixture packages such as `refereetest`, or new files, except the tests named here.
