@@ -224,6 +224,9 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
   });
 
   test('the header of every page counts the keys that cannot sign, and a list has them all', async () => {
+    // The layout test lists this operator. Its admission is confirmed only while a quorum of the pool runs.
+    runKeyforge('client', 'operator', 'init', '--name', `o${LONG_NAME.slice(1)}`, '--failure-domain', `d${LONG_NAME.slice(1)}`, '--dir', 'joiner');
+    runKeyforge('client', 'admin', 'admit', join('joiner', `o${LONG_NAME.slice(1)}.join.json`));
     await page.goto(`${link}operators`);
     const online = await page.getByRole('row', { name: /online/ }).getByRole('link').allInnerTexts();
     for (const node of await cluster.listNodes()) if (online.slice(20).includes(node.name)) process.kill(node.pid, 'SIGKILL');
@@ -236,8 +239,6 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
   });
 
   test('a phone and a desktop show every cell without horizontal scrolling, also with the longest names', async () => {
-    runKeyforge('client', 'operator', 'init', '--name', `o${LONG_NAME.slice(1)}`, '--failure-domain', `d${LONG_NAME.slice(1)}`, '--dir', 'joiner');
-    runKeyforge('client', 'admin', 'admit', join('joiner', `o${LONG_NAME.slice(1)}.join.json`));
     const paths = ['', 'keys', 'operators', 'tenants', `audit?tenant=${LONG_NAME}`, 'closings?state=closing',
       ...[publicKey, culprit, `o${LONG_NAME.slice(1)}`].map((text) => `search?query=${text}`)];
     await page.emulateMedia({ colorScheme: 'dark' });
