@@ -61,6 +61,15 @@ func TestFilesThatMayNameAnotherVaultOrCurveAreRefusedWithTheLine(t *testing.T) 
 		"vault_id\tnotes\n1\tv-1\t\n2\tv-2\t\n":                    2,
 		"client-1    ed25519    7ab9\nclient-2    ed25519    7c\n": 1,
 		"vault_id,curve,owner\nv-1,,A\nv-2;secp256k1;B\n":          3,
+		"client,vault_id,notes\nDoe, John,v-1\nRoe, Jane,v-2\n":    2,
+		"vault_id,owner,notes\nAcme, Inc.,Doe\n":                   2,
+		"vault_id,curve\nv-1,ed25519\nv-2;ETH\n":                   3,
+		"vault_id;curve\nv-1;ed25519\nv-2,ETH\n":                   3,
+		"vault_id,deposit_currency\nv-3,ETH (Sepolia)\n":           2,
+		"vault_id,Deposit Token\nv-3,DOGE\n":                       2,
+		"vault_id,deposit_currency\nv-3,USDT\n":                    2,
+		"vault_id,Währung\nv-3,ETH (Sepolia)\n":                    2,
+		"vault_id,Netz\nv-3,Ethereum Mainnet\n":                    2,
 		"vault_id,crypto_asset\na,ETH\n":                           2,
 		"vault_id,crypto_asset\na,USDC\n":                          2,
 		"vault_id,Blockchain Network\na,BTC\n":                     2,
@@ -81,6 +90,17 @@ func TestFilesThatMayNameAnotherVaultOrCurveAreRefusedWithTheLine(t *testing.T) 
 func TestTitleThatIsShapedLikeTheVaultIDs(t *testing.T) {
 	knownissue.Bug{Name: "title-shaped-like-ids"}.ExpectFailure(t, func() error {
 		if vaults, err := Parse([]byte("onboarding\nalpha\nbeta\n"), group.Ed25519); err == nil && len(vaults) == 3 {
+			return fmt.Errorf("the vaults are %s", formatVaults(vaults))
+		}
+		return nil
+	})
+}
+
+// The same bytes are a valid file of the vaults John and Jane.
+func TestRowsThatAreAllShiftedAlike(t *testing.T) {
+	knownissue.Bug{Name: "rows-shifted-alike"}.ExpectFailure(t, func() error {
+		vaults, err := Parse([]byte("client,vault_id,notes\nDoe,John,v-1\nRoe,Jane,v-2\n"), group.Ed25519)
+		if err == nil && vaults[0].ID == "John" {
 			return fmt.Errorf("the vaults are %s", formatVaults(vaults))
 		}
 		return nil
@@ -119,6 +139,12 @@ func TestSimilarUnambiguousFilesAreAccepted(t *testing.T) {
 		"vault_id,curve,chain\na,secp256k1,Bitcoin\n":                 1,
 		"client,vault_id,notes,,\n\"Acme, Inc.\",v-1,,,\n":            1,
 		"client,vault_id,notes\nBase,v-1\nDash,v-2\n":                 2,
+		"client, vault_id, notes\nDoe, v-1, new\nRoe,v-2,new\n":       2,
+		"client,vault_id,notes\nDoe, v-1, new\nRoe, v-2,\n":           2,
+		"client,vault_id,notes\n\"Doe\", v-1,new\nRoe, \"v-2\",new\n": 2,
+		"vault_id,curve,notes\nv-1, ed25519,new\nv-2,ed25519, new\n":  2,
+		"vault_id,curve\n\"a;b\"\nc;d,ed25519\n":                      2,
+		"vault_id,deposit_currency\nv-1,SOL\nv-2,EUR\n":               2,
 		"vault_id,total_assets,billing currency\na,5,EUR\n":           1,
 		"vault_id\ntotal-1\nTotal Energies\nsummit\n":                 3,
 		"vault_id\nVaults for May 2026\nvault-1\nvault-2\n":           3,

@@ -27,7 +27,12 @@ var (
 	chainColumnPattern = compileLazily(`(^((block)?chain|network|asset|coin|token|(crypto)?currency|ticker|symbol)s?|` +
 		`chain|network|asset|coin|ticker)(id|name|type|code|symbol|ticker)?$`)
 	// tickerPattern matches the cells that name a chain in a column of any name.
-	tickerPattern = compileLazily(`(?i)^(eth|ethereum|btc|bitcoin|solana)([-_ ]?test(net)?)?$`)
+	tickerPattern = compileLazily(`(?i)^(eth|ethereum|btc|bitcoin|solana)` +
+		`([-_ (]*(test(net)?\d?|mainnet|devnet|signet|sepolia|holesky|hoodi|goerli)\)?)?$`)
+	// currencyColumnPattern matches the normalized names of columns in which only a known asset selects a chain.
+	currencyColumnPattern = compileLazily(`currenc|token|symbol`)
+	// stablecoinPattern matches the common assets that exist on several chains.
+	stablecoinPattern = compileLazily(`(?i)^(usd[ct]|dai)(\PL|$)`)
 	// chainPatterns matches the names and tickers of common chains, also with a suffix such as _TEST.
 	chainPatterns = map[group.ID]func() *regexp.Regexp{
 		group.Ed25519: compileLazily(
@@ -45,7 +50,8 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 	// chainColumn is the last one that names a chain. Its row needs a cell that implies curve.
 	chainColumn, isImplied := -1, false
 	for column, cell := range current.cells {
-		isChain := l.isChainColumn[column] || tickerPattern().MatchString(cell)
+		isChain := l.isChainColumn[column] || tickerPattern().MatchString(cell) ||
+			l.isCurrencyColumn[column] && (len(listImpliedCurves(cell, true)) > 0 || stablecoinPattern().MatchString(cell))
 		if column == l.vaultColumn || column == l.publicKeyColumn || column == l.curveColumn ||
 			cell == "" || isExplicit && !l.isAlgorithmColumn[column] && !isChain {
 			continue

@@ -20,6 +20,8 @@ type layout struct {
 	isAlgorithmColumn []bool
 	// isChainColumn says whether its name suggests a chain or an asset.
 	isChainColumn []bool
+	// isCurrencyColumn says whether its name suggests an asset that may also be a national currency.
+	isCurrencyColumn []bool
 	// headerFieldCount is the header's row.fieldCount. firstRow is the first row after the header, without its cells.
 	headerFieldCount int
 	firstRow         row
@@ -44,7 +46,8 @@ func parseHeader(header row) (*layout, error) {
 	columns := &layout{
 		header: slices.Clone(header.cells), vaultColumn: -1, curveColumn: -1,
 		publicKeyColumn: slices.Index(header.cells, "public_key"), isAlgorithmColumn: make([]bool, len(header.cells)),
-		isChainColumn: make([]bool, len(header.cells)), headerFieldCount: header.fieldCount,
+		isChainColumn: make([]bool, len(header.cells)), isCurrencyColumn: make([]bool, len(header.cells)),
+		headerFieldCount: header.fieldCount,
 	}
 	for index, name := range header.cells {
 		column := &columns.curveColumn
@@ -53,6 +56,7 @@ func parseHeader(header row) (*layout, error) {
 		} else if normalized := normalizeColumnName(name); normalized != "curve" {
 			columns.isAlgorithmColumn[index] = algorithmColumnPattern().MatchString(normalized)
 			columns.isChainColumn[index] = chainColumnPattern().MatchString(normalized)
+			columns.isCurrencyColumn[index] = currencyColumnPattern().MatchString(normalized)
 			continue
 		}
 		if *column >= 0 {
@@ -85,6 +89,10 @@ func (l *layout) checkWidth(current row) error {
 		return fmt.Errorf("%d columns %.64q, expected at most %d; %s",
 			len(current.cells), current.cells[:columnCount+1], columnCount, quotingHint)
 	}
+	if l.headerFieldCount > 1 && current.fieldCount == 1 && !current.isQuoted(0) &&
+		strings.ContainsAny(current.cells[0], delimiters) {
+		return fmt.Errorf("%.64q has another delimiter than the header; %s", current.cells[0], quotingHint)
+	}
 	// A moved cell is no curve, so only further columns can hide it.
 	if len(l.header) <= 1 || len(l.header) == 2 && l.curveColumn >= 0 {
 		return nil
@@ -100,7 +108,28 @@ func (l *layout) checkWidth(current row) error {
 		return fmt.Errorf("%d columns, but line %d has %d; %s", current.fieldCount, l.firstRow.line,
 			l.firstRow.fieldCount, hint)
 	}
-	return nil
+	return l.checkSpacing(current)
+}
+
+// checkSpacing refuses a row such as `Doe, John,v-1`, in which a space follows only some delimiters, if one of those
+// may be part of a value and would then change the vault ID.
+func (l *layout) checkSpacing(current row) error {
+	suspectColumn, hasBareDelimiter := 0, false
+	for column := 1; column < len(current.cells); column++ {
+		switch {
+		case current.cells[column] == "":
+		case !current.isAfterSpace(column):
+			hasBareDelimiter = true
+		case column <= l.vaultColumn+1 && column != l.curveColumn &&
+			!current.isQuoted(column-1) && !current.isQuoted(column):
+			suspectColumn = column
+		}
+	}
+	if suspectColumn == 0 || !hasBareDelimiter {
+		return nil
+	}
+	return fmt.Errorf("%.64q and %.64q may be one value, because a space follows only some delimiters; "+
+		"quote the value, or delete the space", current.cells[suspectColumn-1], current.cells[suspectColumn])
 }
 
 func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err error) {

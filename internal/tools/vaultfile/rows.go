@@ -22,6 +22,17 @@ type row struct {
 	cells []string
 	// fieldCount includes the empty cells at the end.
 	fieldCount int
+	// text is the row as the file has it, and offsets has the start of each field that begins on its first line.
+	text    []byte
+	offsets []int
+}
+
+func (r row) isQuoted(column int) bool {
+	return column < len(r.offsets) && bytes.HasPrefix(r.text[r.offsets[column]:], []byte(`"`))
+}
+
+func (r row) isAfterSpace(column int) bool {
+	return column < len(r.offsets) && bytes.HasSuffix(r.text[:r.offsets[column]], []byte(" "))
 }
 
 // visitRows calls visit for each row that has a non-empty cell. Lines of text end with a line feed.
@@ -42,6 +53,7 @@ func visitRows(text []byte, visit func(row) error) error {
 	reader := csv.NewReader(input)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
 	reader.TrimLeadingSpace = delimiter != '\t' // Trimming would also remove the delimiter after an empty cell.
+	var offsets []int
 	for {
 		rowOffset := int64(len(text) - len(bytes.TrimLeft(text[reader.InputOffset():], "\n")))
 		input.N = rowOffset - reader.InputOffset() + maxRowSize + readAheadSize
@@ -60,7 +72,14 @@ func visitRows(text []byte, visit func(row) error) error {
 			return fmt.Errorf("line 1: %w", err)
 		}
 		line, _ := reader.FieldPos(0)
-		if current := (row{line, trimCells(cells), len(cells)}); len(current.cells) > 0 {
+		offsets = offsets[:0]
+		for index := range cells {
+			if fieldLine, column := reader.FieldPos(index); fieldLine == line {
+				offsets = append(offsets, column-1)
+			}
+		}
+		current := row{line, trimCells(cells), len(cells), text[rowOffset:reader.InputOffset()], offsets}
+		if len(current.cells) > 0 {
 			if err := visit(current); err != nil {
 				return err
 			}
