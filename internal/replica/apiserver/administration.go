@@ -8,6 +8,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -40,7 +41,7 @@ func (s *server) SubmitAdminAction(
 	if err := requireAdministrator(ctx); err != nil && !isArchivist {
 		return nil, err
 	}
-	var decoded record.Record
+	var decoded record.Submission
 	if err := wire.Decode(request.GetAction(), &decoded); err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "action: %v", err)
 	}
@@ -62,6 +63,9 @@ func (s *server) SubmitAdminAction(
 				// An action whose effect the local ledger has succeeds without a proposal.
 				if err := s.confirmLeadership(ctx); err != nil {
 					return nil, err
+				}
+				if err := s.Backend.GetView().CheckSubmissionBinding(&decoded); err != nil {
+					return nil, machine.ConvertRejection(err)
 				}
 				selection := ledger.GetVersionSelection(decoded.Body)
 				if selection != nil && !request.GetAllowUnreachableReplicas() {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -157,10 +158,12 @@ func (r *Registry) checkNewIdentity(key signature.PublicKey) error {
 }
 
 func (r *Registry) checkAdmission(admission *protocol.Admission) error {
-	if err := admission.Verify(r.authority); err != nil {
+	operator := r.FindOperatorByName(admission.Name)
+	// An applied admission may be resubmitted after its signers were replaced.
+	if err := admission.Verify(r.authority); err != nil && (operator == nil || !errors.Is(err, protocol.ErrReplacedKey)) {
 		return newRejection(ErrInvalid, "%v", err)
 	}
-	switch operator := r.FindOperatorByName(admission.Name); {
+	switch {
 	case operator == nil:
 	case operator.JoinRequest == admission.JoinRequest && operator.Status == StatusActive:
 		return newRejection(ErrAlreadyApplied, "operator %s is admitted", admission.Name)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"errors"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -30,6 +31,32 @@ func checkActionBinding(view *View, signed *record.SignedAction) error {
 	if isBound && signed.CanExpire() && view.GetAuthority().HasChangedAdministrators(number) {
 		return newRejection(ErrInvalid, "the administrators have changed since authority %d, under which the action was "+
 			"proposed; sign a new one", number)
+	}
+	return nil
+}
+
+// CheckSubmissionBinding refuses a new admission, or a new action without an authority's number, whose signatures may
+// precede the latest change of the administrators. CheckCommand does not, because a recovery reinstates such records.
+func (v *View) CheckSubmissionBinding(submission *record.Submission) error {
+	const advice = "write a new proposal with the current `keyforge admin`"
+	authority := v.GetAuthority()
+	switch body := submission.Body.(type) {
+	case *record.Admit:
+		digest, isRequired := body.ComputeBindingDigest(authority)
+		if isRequired && v.Registry.FindOperatorByName(body.Admission.Name) == nil &&
+			authority.VerifyAdministratorQuorum(digest, submission.BindingApprovals) != nil {
+			return newRejection(ErrInvalid, "the administrators have changed, and a quorum has not signed the admission of "+
+				"operator %q under authority %d; %s", body.Admission.Name, authority.FindAdministratorChange().Number, advice)
+		}
+	case *record.SignedAction:
+		if _, isBound := body.GetAuthorityNumber(); isBound || !body.CanExpire() || !authority.HasChangedAdministrators(0) {
+			return nil
+		}
+		if _, err := v.FindActionIndex(body); !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		return newRejection(ErrInvalid, "the administrators have changed, and the action names no authority, so its "+
+			"signatures may precede that change; %s", advice)
 	}
 	return nil
 }

@@ -118,9 +118,15 @@ func (a *Authority) verifyCurrent(verify func(*Authority) error) error {
 	return err
 }
 
+// FindAdministratorChange returns the latest authority whose change has set the administrators, or nil.
+func (a *Authority) FindAdministratorChange() *Authority {
+	return a.FindLatest(func(a *Authority) bool { return a.Change != nil && a.Change.AdministratorQuorum > 0 })
+}
+
 // HasChangedAdministrators reports whether a change after the authority with number has set the administrators.
 func (a *Authority) HasChangedAdministrators(number uint32) bool {
-	return a.FindLatest(func(a *Authority) bool { return a.Number > number && a.Change.AdministratorQuorum > 0 }) != nil
+	changed := a.FindAdministratorChange()
+	return changed != nil && changed.Number > number
 }
 
 // HasListedNodeKey reports whether key is or was that of a replica or a coordinator, or the VRF key.

@@ -32,6 +32,24 @@ type Change struct {
 	approvals     *[]protocol.Approval
 	computeDigest func(protocol.ClusterID) protocol.Digest
 	description   string
+	// bindingApprovals is the field of record.Submission.
+	bindingApprovals []protocol.Approval
+}
+
+// approvalList is a list of signatures of digest that a change needs.
+type approvalList struct {
+	digest    protocol.Digest
+	approvals *[]protocol.Approval
+}
+
+func (c *Change) listApprovals(authority *protocol.Authority) []approvalList {
+	lists := []approvalList{{c.computeDigest(authority.Genesis.ClusterID), c.approvals}}
+	if admit, isAdmit := c.body.(*record.Admit); isAdmit {
+		if digest, isRequired := admit.ComputeBindingDigest(authority); isRequired {
+			lists = append(lists, approvalList{digest, &c.bindingApprovals})
+		}
+	}
+	return lists
 }
 
 // NewAdmission returns the unsigned admission of an operator.
@@ -66,14 +84,16 @@ func (c *Change) GetSignedAction() *record.SignedAction {
 }
 
 // Encode returns the argument of the API's SubmitAdminAction.
-func (c *Change) Encode() []byte { return wire.Encode(&record.Record{Body: c.body}) }
+func (c *Change) Encode() []byte {
+	return wire.Encode(&record.Submission{Record: record.Record{Body: c.body}, BindingApprovals: c.bindingApprovals})
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (c *Change) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, c.Encode()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (c *Change) UnmarshalText(text []byte) error {
-	var decoded record.Record
+	var decoded record.Submission
 	encoded, err := hex.AppendDecode(nil, text)
 	if err == nil {
 		err = wire.Decode(encoded, &decoded)
@@ -84,6 +104,7 @@ func (c *Change) UnmarshalText(text []byte) error {
 	switch body := decoded.Body.(type) {
 	case *record.Admit:
 		*c = *newAdmissionChange(body)
+		c.bindingApprovals = decoded.BindingApprovals
 		return body.Admission.JoinRequest.Verify()
 	case *record.SignedAction:
 		*c = *NewAction(body)
@@ -128,9 +149,10 @@ func ParseProposal(genesis *protocol.Genesis, content []byte) (*Proposal, error)
 		return nil, fmt.Errorf("invalid proposal: %w", err)
 	}
 	for index, change := range p.Changes {
-		if err := protocol.VerifyApprovals(p.authority.Administrators, 0, change.computeDigest(p.ClusterID),
-			*change.approvals); err != nil {
-			return nil, fmt.Errorf("change %d: %w", index+1, err)
+		for _, list := range change.listApprovals(p.authority) {
+			if err := protocol.VerifyApprovals(p.authority.Administrators, 0, list.digest, *list.approvals); err != nil {
+				return nil, fmt.Errorf("change %d: %w", index+1, err)
+			}
 		}
 	}
 	return p, nil
@@ -148,27 +170,34 @@ func (p *Proposal) Approve(key *signature.PrivateKey) error {
 	if signer < 0 {
 		return fmt.Errorf("key %s is not an administrator's key", key.GetPublicKey())
 	}
-	for _, change := range p.Changes {
-		if index, found := change.findApproval(signer); !found {
-			approval := protocol.Approval{Signer: uint8(signer), Signature: key.Sign(change.computeDigest(p.ClusterID))}
-			*change.approvals = slices.Insert(*change.approvals, index, approval)
+	for _, list := range p.listApprovals() {
+		if index, found := list.findApproval(signer); !found {
+			approval := protocol.Approval{Signer: uint8(signer), Signature: key.Sign(list.digest)}
+			*list.approvals = slices.Insert(*list.approvals, index, approval)
 		}
 	}
 	return nil
 }
 
-func (c *Change) findApproval(signer int) (index int, found bool) {
-	return slices.BinarySearchFunc(*c.approvals, signer, func(approval protocol.Approval, signer int) int {
+func (p *Proposal) listApprovals() (lists []approvalList) {
+	for _, change := range p.Changes {
+		lists = append(lists, change.listApprovals(p.authority)...)
+	}
+	return lists
+}
+
+func (l approvalList) findApproval(signer int) (index int, found bool) {
+	return slices.BinarySearchFunc(*l.approvals, signer, func(approval protocol.Approval, signer int) int {
 		return cmp.Compare(int(approval.Signer), signer)
 	})
 }
 
 // ListSigners returns the names of the administrators who have signed every change.
 func (p *Proposal) ListSigners() []string {
-	names := []string{}
+	names, lists := []string{}, p.listApprovals()
 	for signer, administrator := range p.authority.Administrators {
-		if !slices.ContainsFunc(p.Changes, func(change *Change) bool {
-			_, found := change.findApproval(signer)
+		if !slices.ContainsFunc(lists, func(list approvalList) bool {
+			_, found := list.findApproval(signer)
 			return !found
 		}) {
 			names = append(names, administrator.Name)
@@ -185,14 +214,6 @@ func (p *Proposal) CountMissingSignatures() int {
 // IsStale reports whether the administrators have changed between the proposal and current.
 func (p *Proposal) IsStale(current *protocol.Authority) bool {
 	return current.HasChangedAdministrators(p.authority.Number)
-}
-
-// GetAdmittedName returns the name of the operator that the change admits, or "".
-func (c *Change) GetAdmittedName() string {
-	if admit, isAdmit := c.body.(*record.Admit); isAdmit {
-		return admit.Admission.Name
-	}
-	return ""
 }
 
 // GetQuorum returns the number of signatures that the proposal needs.

@@ -187,7 +187,7 @@ func newApproveProposalCommand() *cobra.Command {
 			if !isRecoveryProposal(proposal) { // A restored ledger may have earlier administrators.
 				call.probeReplicas(ctx) // The responses carry the authority changes.
 				if proposal.IsStale(call.getAuthority()) {
-					return errStaleProposal
+					return errors.New("the administrators have changed since this proposal was written; write a new one")
 				}
 			}
 			return call.approveAndWrite(proposal, func(content []byte) error {
@@ -205,9 +205,6 @@ func newSubmitProposalCommand() *cobra.Command {
 			}
 			if isRecoveryProposal(proposal) {
 				return command.NewUsageError("%s authorizes a recovery: %s", call.arguments[0], recoveryInstruction)
-			}
-			if err := call.checkAdmissions(ctx, proposal); err != nil {
-				return err
 			}
 			return call.submitAndRelease(ctx, proposal)
 		})
@@ -278,14 +275,6 @@ func (c *adminInvocation) printProposal(proposal *administration.Proposal) error
 	return err
 }
 
-// annotateUnretainedChange asks for a retry of a committed change that too few operators have stored.
-func annotateUnretainedChange(err error) error {
-	if errors.Is(err, client.ErrIncomplete) {
-		return command.WithExitStatus(command.ExitUnavailable, err)
-	}
-	return err
-}
-
 // submitProposal commits the changes in order, and stops at the first uncommitted one. The timeout applies to each.
 func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administration.Proposal) error {
 	submit := c.client.SubmitAdminAction
@@ -314,5 +303,5 @@ func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administ
 			return errors.Join(retentionErr, err)
 		}
 	}
-	return annotateUnretainedChange(retentionErr)
+	return retentionErr
 }

@@ -30,7 +30,7 @@ Every later enrollment needs a signature by the recovery key, and takes effect a
 Repeat the command on each of the tenant's hosts. From then on that host refuses keys that pin other credentials.`,
 		Args: cobra.ExactArgs(1),
 	}, true, func(ctx context.Context, call *clientInvocation, keys tenantKeys) error {
-		return annotateUnretainedChange(call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys)))
+		return call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys))
 	})
 }
 
