@@ -278,7 +278,7 @@ A model that wrote none of them read every changed test up to 7888876, and the l
 | `TestTransferLeaderFailsNoRequest` | **Looser, and restored.** Its repetition would hide a handover that sometimes bounces back. The original passed 12 of 12 runs on two cores of a loaded machine |
 | `TestConcurrentReadsShareOneRequest` | **Looser, and tightened.** Counting distinct requests allowed any number of copies. It counts messages again: one query per peer, and at most one ReadIndex |
 | `TestSilentLinkClosesAndIdleOrBlockedLinkStays` | The product changed for operators, but nothing tested the four intervals of other links any more. `TestSilentLinkClosesAfterItsIntervalCount` now tests both |
-| `TestStatusNamesAnOperatorThatDealsLate` | Looser, and accepted: it may pause more than three times, because an offline operator is not drawn and a new term resets the count. It still requires exactly three, and the test in virtual time covers the number of creates |
+| `TestStatusNamesAnOperatorThatDealsLate` | Looser, and accepted: it may pause more than three times, because an offline operator is not drawn and a new term resets the count. It still requires exactly three, and the test in virtual time covers the number of creates. **Since tightened:** three creates must suffice if the operator is online throughout them in one term. It passed 25 of 25 runs on two busy cores |
 | `TestLeaderOfASmallPoolStaysWithinTheQuotaOfMembers` | As strict. A waiting session now keeps its weight, so 1,300 keys first raise the limit. Both exact counts are unchanged, and without the quota it fails with 1,100 open sessions |
 | `TestLimitConvergesToPeakRateWithBoundedLatency` | Stricter: every case has the original bound of 1 s again |
 | `TestSpeculationNeedsIdleCoresAndAnEmptyQueueUnlessItsFlowIsSmall` | **The product changed:** speculation may fill the whole limit, not a quarter of it. `speculation_test.go` has exact counts for an idle cluster, a busy one, a queue and a small flow |
@@ -291,7 +291,7 @@ A model that wrote none of them read every changed test up to 7888876, and the l
 
 ## Two later corrections
 
-Neither has had a second reviewer.
+A model that wrote neither has reviewed them. The first was **looser, and is undone:** it adapted the cheater to a runner that asked too few dealers, which was a bug. Runners now ask every dealer, and `cheaters-cpu-starved` passed its one run with the original behavior. The second is as strict: a store that keeps its files open still fails, only ten seconds later.
 
 | test | change | strictness |
 |---|---|---|
@@ -306,24 +306,28 @@ Each file in [bugs/](bugs) names the tests that its fix replaced. These changes 
 |---|---|---|
 | The simulation's rule that an operator erases only retired epochs | It fired in 4 of 600 seeds after the [final erasure](final-erasure.md), for an epoch that a removed operator had never registered. Such an epoch cannot be retired, so the rule demanded the bug that kept its key file needed for ever. It now allows exactly that case: no branch has registered the epoch, and the ledger holds the operator's final erasure | Looser in exactly that case, and accepted: such an epoch has no share. A registered epoch still needs its retirement |
 | `TestLyingLeaderCannotDeleteEvidence` | Further messages changed the schedule of seed 0, in which the liar no longer receives the evidence. It still checks that seed, and then up to two more until the attack has occurred | As strict, by a model that did not write it: the attack must still occur in a run whose promises are checked |
-| `TestSelfRemovalAndRecoveryNeedTwentyOneOperatorsOrAnOverride` | It expected step 3 to start with 20 responses, which [can miss a recorded backup](bugs/stale-responders-bypass-backup-check.md). It now expects a refusal, and makes its other checks with `--accept-erased-secrets` | Pending |
-
-## Creates after a recovery
-
-Review: Pending. A recovery now [suspends creates](bugs/known-3-archive-lag-second-key.md), so the tenant accepts the loss in `refereetest.Cluster.AcceptLoss`, `acceptLossWithClockOffset`, the simulation, `TestRestoreFromBeforeARotationKeepsKeysUsable`, `TestBackupRestoresARefereeThatLostEveryDisk` and `TestStaleResponsesHideNoClosingAndAForkEndsByTheManual`. `TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex` adds a record to keep its indices equal. The simulation counts a revoked certificate as accepted if its create meets the suspension. No assertion was removed.
-
-## Actions without a quorum of operators
-
-Review: Pending. `TestRetirementWaitsForAKeyUntilItIsExempt` and `TestVersion3ClusterOpensWholeAndSignsBeforeAndAfterTheUpgrade` expected an action to succeed while too few operators ran to [confirm it](bugs/known-5-last-action-lost-unlisted.md). They now expect that it is reported as in effect but unconfirmed, and check its effect as before.
+| `TestSelfRemovalAndRecoveryNeedTwentyOneOperatorsOrAnOverride` | It expected step 3 to start with 20 responses, which [can miss a recorded backup](bugs/stale-responders-bypass-backup-check.md). It now expects a refusal, and makes its other checks with `--accept-erased-secrets` | Stricter: one more refusal, and every earlier assertion remains |
 | The scenario `one-faulty-saturated` | `honest_exclusion_fraction` may be 0.002 instead of 0.302. `late_exclusion_fraction` is removed, also from the report | Stricter: the removed fraction had the same limit and was never the larger one |
 | The simulation's disaster | A power loss no longer waits 5 s for shares to be synced | Stricter |
 | The simulation's cheaters | In even seeds, coordinators collude with two more behaviors, and an equivocation's witness restarts | More faults under the same rules |
 | `TestBusyRunnerAsksOnlyThresholdDealersUnlessOneFails` | Replaced by `TestBusyRunnerAsksEveryDealer` | Stricter, as are `requireKey` and `requireNoExclusion`, which excuse no unasked dealer |
 | `TestRecoveryDoesNotWaitForLostOperators` | Replaced by `TestRecoveryWithoutLostOperatorsNeedsASignedOverride` | **The product changed.** Its three assertions remain, with the override |
-| `TestUnsupportedVersionsNeverMakeReplicasDiverge` | Replaced by `TestUnknownVersionHaltsAtItsSelectionAndAtItsState`. `FuzzApply` allows no fatal error | **The product changed.** Both refusals remain. It no longer checks that an open session keeps its version after a selection |
-| `TestUnresponsiveOperatorsCostNoTimer`, `TestConcurrentDisputesWithUnresponsiveOperatorsCostNoTimer`, `newHarnessWithUnresponsiveMember` | The silent operators are also disconnected | **Looser, because the product changed:** a connected member keeps its complaint window. The latency limits no longer cover silent operators that stay connected |
+| `TestUnsupportedVersionsNeverMakeReplicasDiverge` | Replaced by `TestUnknownVersionHaltsAtItsSelectionAndAtItsState`. `FuzzApply` allows no fatal error | **The product changed.** Both refusals remain. `TestOpenSessionKeepsItsVersionAfterASelection` restores the dropped check, for every version |
+| `TestUnresponsiveOperatorsCostNoTimer`, `TestConcurrentDisputesWithUnresponsiveOperatorsCostNoTimer`, `newHarnessWithUnresponsiveMember` | The silent operators are also disconnected | **Looser, because the product changed:** a connected member keeps its complaint window. `TestSilentConnectedOperatorsCostAtMostOneDeadline` has both workloads with connected operators, and limits each key to one deadline |
 | `TestStaleBackupsDoNotOutvoteSurvivingDisk` | The crash waits until the surviving state is synced | **Looser:** it no longer covers a survivor with unsynced state |
-| `TestAgreedReadTakesTheHighestSequenceOfTwoEndpoints` | It calls `readVaultStatus` instead of `GetVault` | Narrower, with the same assertion |
+| `TestAgreedReadTakesTheHighestSequenceOfTwoEndpoints` | It calls `readVaultStatus` instead of `GetVault` | **Narrower, and restored:** it calls `GetVault` again |
 | `TestFlowBelowItsFairShareDoesNotWait`, `TestMemberAnswersABoundedNumberOfProposals`, `TestStatusAndMetricShowAnArchiveThatFallsBehind` | Bulk work gets a turn, replicas get the first refusal, and an archive repeats its report | **The product changed.** The counts and bounds are as exact |
 
 A model that wrote none of the changes reviewed them up to a4b185d, by reading only. It read the diffs of existing scenarios, of existing files in `internal/testbed`, and of each test file with a changed or deleted line. It did not read test files that only gained more than ten lines, fixture packages such as `refereetest`, or new files, except the tests named here.
+
+## Creates after a recovery
+
+A recovery now [suspends creates](bugs/known-3-archive-lag-second-key.md), so the tenant accepts the loss in `refereetest.Cluster.AcceptLoss`, `acceptLossWithClockOffset`, the simulation, `TestRestoreFromBeforeARotationKeepsKeysUsable`, `TestBackupRestoresARefereeThatLostEveryDisk` and `TestStaleResponsesHideNoClosingAndAForkEndsByTheManual`. `TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex` adds a record to keep its indices equal. The simulation counts a revoked certificate as accepted if its create meets the suspension. No assertion was removed.
+
+Review, by a model that wrote none of them: as strict. `AcceptLossAsTenant` ignores a rejection, but the next create then fails. A suspension could pass for the refusal of a revoked certificate, but these tests read the revocation from the registry, and the simulation tells the two apart. The exemption's test still requires equal indices. The simulation did not check the suspension itself.
+
+## Actions without a quorum of operators
+
+`TestRetirementWaitsForAKeyUntilItIsExempt` and `TestVersion3ClusterOpensWholeAndSignsBeforeAndAfterTheUpgrade` expected an action to succeed while too few operators ran to [confirm it](bugs/known-5-last-action-lost-unlisted.md). They now expect that it is reported as in effect but unconfirmed, and check its effect as before. For the same reason, the console's test admits its operator before it kills eleven others (ac9eb00).
+
+Review, by a model that wrote none of them: **the product changed,** and the tests are as strict. Both Go tests require that specific error, and fail on a success. The console's test has the same commands, pages and assertions.

@@ -108,6 +108,25 @@ func TestStateThatAnEarlierBuildExtendedAfterTheSelectionIsRefused(t *testing.T)
 	})
 }
 
+func TestOpenSessionKeepsItsVersionAfterASelection(t *testing.T) {
+	f := newFixture(4, 4, 3)
+	sessions := make(map[protocol.Version]*protocoltest.Session)
+	for version := f.Genesis.ProtocolVersion; version <= protocol.LatestVersion; version++ {
+		if version > f.Genesis.ProtocolVersion {
+			f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: version}))
+		}
+		sessions[version] = f.OpenSession(fmt.Sprint("vault-", version), group.Ed25519)
+	}
+	requireEqual(t, "number of versions", len(sessions), int(protocol.LatestVersion))
+	for version, opened := range sessions {
+		session := protocoltest.Require(f.GetView().FindSession(opened.SessionID))
+		requireEqual(t, "state of the session", session.State, ledger.SessionOpen)
+		requireEqual(t, "version of the session", session.Version, version)
+		descriptor := protocoltest.Require(f.GetView().GetDescriptor(session))
+		requireEqual(t, "version of its descriptor", descriptor.Version, version)
+	}
+}
+
 func TestUnknownVersionHaltsAtItsSelectionAndAtItsState(t *testing.T) {
 	const futureVersion = protocol.LatestVersion + 1
 	f := newFixture(4, 4, 3)

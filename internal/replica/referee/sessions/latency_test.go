@@ -154,6 +154,14 @@ func TestUnresponsiveOperatorsCostNoTimer(t *testing.T) {
 	requireLatency(c, 2, time.Second, 25*refereetest.NetworkDelay)
 }
 
+func TestSilentConnectedOperatorsCostAtMostOneDeadline(t *testing.T) {
+	c := startCluster(t)
+	c.Intercept = delayAnswers(c, silent, silent)
+	requireLatency(c, 10, time.Second, oneDeadline)
+	c.RequireEqual("the number of disputed keys", requireLatency(c, 2, time.Second, oneDeadline), 2)
+	c.RequireEqual("the number of concurrent disputed keys", requireLatency(c, 3, 0, oneDeadline), 3)
+}
+
 func TestDisputeWithOneLateDealingEndsWithTheLastAcknowledgement(t *testing.T) {
 	for _, delay := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
