@@ -78,7 +78,8 @@ Each file records one design decision: the problem, the options with their figur
 | [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | [confirmation-quorum](confirmation-quorum.md) |
 | [rollback-meaning](rollback-meaning.md) | Replayed requests, unconfirmed revocations and exit statuses after a restore | |
 | [restore-speed](restore-speed.md) | Which checks a restore repeats | |
-| [rebuild-from-entries](rebuild-from-entries.md) | Trusting no table of one replica | |
+| [rebuild-from-entries](rebuild-from-entries.md) | Trusting no table of one replica | [unapplied-log](unapplied-log.md) |
+| [unapplied-log](unapplied-log.md) | A recovery uses a surviving Raft log | |
 | [operator-shares](operator-shares.md) | Share storage | [disaster-recovery](disaster-recovery.md) |
 | [operator-epochs](operator-epochs.md) | Epoch secrets | [disaster-recovery](disaster-recovery.md) |
 | [final-erasure](final-erasure.md) | The proof that a key file may be destroyed | |

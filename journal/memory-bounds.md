@@ -28,6 +28,7 @@ These are the largest answers for committees of 31. They are calculated from the
 | `GetKeys` | 64 such certificates | By element |
 | `ListVerdicts` | 500 records of evidence, each up to 256 KiB | By element |
 | `ListAuditEvents` | 500 proved records of about 1 KB | By element |
+| `ListUnappliedEntries` | 2.5 MB. A waiting replica also applies up to 64 MiB of its log in memory, for one call at a time | 1 MiB in advance |
 | `ListMissingKeys`, the console | About 1 MiB, growing with the pool | In advance |
 | `GetCredentials` | 256 credentials of about 600 bytes | In advance |
 | `ExportEvidence` | 1 MiB; usually under 128 KiB | In advance |

@@ -1,5 +1,7 @@
 # Rebuilding a replica from its entries
 
+> **Superseded in part** by [unapplied-log](unapplied-log.md): a recovery now keeps the keys of a surviving Raft log.
+
 ## Problem
 
 The Merkle root covers the entries, but replicas act on the tables that derive from them. At cb8afe3 three paths took

@@ -331,3 +331,7 @@ Review, by a model that wrote none of them: as strict. `AcceptLossAsTenant` igno
 `TestRetirementWaitsForAKeyUntilItIsExempt` and `TestVersion3ClusterOpensWholeAndSignsBeforeAndAfterTheUpgrade` expected an action to succeed while too few operators ran to [confirm it](bugs/known-5-last-action-lost-unlisted.md). They now expect that it is reported as in effect but unconfirmed, and check its effect as before. For the same reason, the console's test admits its operator before it kills eleven others (ac9eb00).
 
 Review, by a model that wrote none of them: **the product changed,** and the tests are as strict. Both Go tests require that specific error, and fail on a success. The console's test has the same commands, pages and assertions.
+
+## A survivor with unsynced state
+
+Review: Pending. `TestStaleBackupsDoNotOutvoteSurvivingDisk` again covers a survivor whose state is not synced, as a second case that asserts the loss of those writes. The fixture's `acceptLoss` names the last unapplied entry, as a [recovery](unapplied-log.md) now does.

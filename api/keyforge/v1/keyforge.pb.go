@@ -2862,6 +2862,168 @@ func (x *MissingRecord) GetDescription() string {
 	return ""
 }
 
+type ListUnappliedEntriesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnappliedEntriesRequest) Reset() {
+	*x = ListUnappliedEntriesRequest{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnappliedEntriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnappliedEntriesRequest) ProtoMessage() {}
+
+func (x *ListUnappliedEntriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnappliedEntriesRequest.ProtoReflect.Descriptor instead.
+func (*ListUnappliedEntriesRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{45}
+}
+
+type ListUnappliedEntriesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 16,384, in ledger order. The first follows the replica's ledger.
+	Entries       []*UnappliedEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnappliedEntriesResponse) Reset() {
+	*x = ListUnappliedEntriesResponse{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnappliedEntriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnappliedEntriesResponse) ProtoMessage() {}
+
+func (x *ListUnappliedEntriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnappliedEntriesResponse.ProtoReflect.Descriptor instead.
+func (*ListUnappliedEntriesResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ListUnappliedEntriesResponse) GetEntries() []*UnappliedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// UnappliedEntry is a ledger entry that may not have been committed.
+type UnappliedEntry struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	LedgerIndex uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
+	// Of the ledger that ends with this entry, in hex.
+	LedgerRoot string `protobuf:"bytes,2,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
+	// RFC 3339.
+	Time string `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// Set if the entry issues a generation of this key, or closes its vault.
+	PublicKey string `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// 2^32 - 1 for a closing.
+	Generation    uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnappliedEntry) Reset() {
+	*x = UnappliedEntry{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnappliedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnappliedEntry) ProtoMessage() {}
+
+func (x *UnappliedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnappliedEntry.ProtoReflect.Descriptor instead.
+func (*UnappliedEntry) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *UnappliedEntry) GetLedgerIndex() uint64 {
+	if x != nil {
+		return x.LedgerIndex
+	}
+	return 0
+}
+
+func (x *UnappliedEntry) GetLedgerRoot() string {
+	if x != nil {
+		return x.LedgerRoot
+	}
+	return ""
+}
+
+func (x *UnappliedEntry) GetTime() string {
+	if x != nil {
+		return x.Time
+	}
+	return ""
+}
+
+func (x *UnappliedEntry) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
+func (x *UnappliedEntry) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // MissingKey is a generation of a key that the operators hold and the ledger lacks.
 type MissingKey struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2879,7 +3041,7 @@ type MissingKey struct {
 
 func (x *MissingKey) Reset() {
 	*x = MissingKey{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3053,7 @@ func (x *MissingKey) String() string {
 func (*MissingKey) ProtoMessage() {}
 
 func (x *MissingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3066,7 @@ func (x *MissingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
 func (*MissingKey) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{45}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MissingKey) GetPublicKey() string {
@@ -3145,7 +3307,20 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\rMissingRecord\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xab\x01\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\x1d\n" +
+	"\x1bListUnappliedEntriesRequest\"U\n" +
+	"\x1cListUnappliedEntriesResponse\x125\n" +
+	"\aentries\x18\x01 \x03(\v2\x1b.keyforge.v1.UnappliedEntryR\aentries\"\xa7\x01\n" +
+	"\x0eUnappliedEntry\x12!\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x1f\n" +
+	"\vledger_root\x18\x02 \x01(\tR\n" +
+	"ledgerRoot\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\tR\x04time\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x04 \x01(\tR\tpublicKey\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\rR\n" +
+	"generation\"\xab\x01\n" +
 	"\n" +
 	"MissingKey\x12\x1d\n" +
 	"\n" +
@@ -3162,7 +3337,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xca\x14\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xb7\x15\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -3196,7 +3371,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x0fReadArchivePage\x12#.keyforge.v1.ReadArchivePageRequest\x1a$.keyforge.v1.ReadArchivePageResponse\x12Y\n" +
 	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponse\x12Y\n" +
 	"\x0eTransferLeader\x12\".keyforge.v1.TransferLeaderRequest\x1a#.keyforge.v1.TransferLeaderResponse\x12\\\n" +
-	"\x0fListMissingKeys\x12#.keyforge.v1.ListMissingKeysRequest\x1a$.keyforge.v1.ListMissingKeysResponse\x12M\n" +
+	"\x0fListMissingKeys\x12#.keyforge.v1.ListMissingKeysRequest\x1a$.keyforge.v1.ListMissingKeysResponse\x12k\n" +
+	"\x14ListUnappliedEntries\x12(.keyforge.v1.ListUnappliedEntriesRequest\x1a).keyforge.v1.ListUnappliedEntriesResponse\x12M\n" +
 	"\n" +
 	"AcceptLoss\x12\x1e.keyforge.v1.AcceptLossRequest\x1a\x1f.keyforge.v1.AcceptLossResponseB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
@@ -3213,203 +3389,209 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
-	(HolderResult)(0),                  // 0: keyforge.v1.HolderResult
-	(*Key)(nil),                        // 1: keyforge.v1.Key
-	(*KeyQuery)(nil),                   // 2: keyforge.v1.KeyQuery
-	(*CreateKeyRequest)(nil),           // 3: keyforge.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil),          // 4: keyforge.v1.CreateKeyResponse
-	(*GetKeyRequest)(nil),              // 5: keyforge.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),             // 6: keyforge.v1.GetKeyResponse
-	(*GetKeysRequest)(nil),             // 7: keyforge.v1.GetKeysRequest
-	(*KeyLookup)(nil),                  // 8: keyforge.v1.KeyLookup
-	(*GetKeysResponse)(nil),            // 9: keyforge.v1.GetKeysResponse
-	(*KeyResult)(nil),                  // 10: keyforge.v1.KeyResult
-	(*ListKeysRequest)(nil),            // 11: keyforge.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),           // 12: keyforge.v1.ListKeysResponse
-	(*ReshareKeyRequest)(nil),          // 13: keyforge.v1.ReshareKeyRequest
-	(*RedrawAuthorization)(nil),        // 14: keyforge.v1.RedrawAuthorization
-	(*ReshareKeyResponse)(nil),         // 15: keyforge.v1.ReshareKeyResponse
-	(*CheckKeyRequest)(nil),            // 16: keyforge.v1.CheckKeyRequest
-	(*CheckKeyResponse)(nil),           // 17: keyforge.v1.CheckKeyResponse
-	(*Holder)(nil),                     // 18: keyforge.v1.Holder
-	(*Verdict)(nil),                    // 19: keyforge.v1.Verdict
-	(*ListVerdictsRequest)(nil),        // 20: keyforge.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil),       // 21: keyforge.v1.ListVerdictsResponse
-	(*CredentialID)(nil),               // 22: keyforge.v1.CredentialID
-	(*GetCredentialsRequest)(nil),      // 23: keyforge.v1.GetCredentialsRequest
-	(*GetCredentialsResponse)(nil),     // 24: keyforge.v1.GetCredentialsResponse
-	(*ExportEvidenceRequest)(nil),      // 25: keyforge.v1.ExportEvidenceRequest
-	(*ExportEvidenceResponse)(nil),     // 26: keyforge.v1.ExportEvidenceResponse
-	(*ExportKeyRequest)(nil),           // 27: keyforge.v1.ExportKeyRequest
-	(*ExportKeyResponse)(nil),          // 28: keyforge.v1.ExportKeyResponse
-	(*StreamKeyFileRequest)(nil),       // 29: keyforge.v1.StreamKeyFileRequest
-	(*StreamKeyFileResponse)(nil),      // 30: keyforge.v1.StreamKeyFileResponse
-	(*ExportLedgerRequest)(nil),        // 31: keyforge.v1.ExportLedgerRequest
-	(*ExportLedgerResponse)(nil),       // 32: keyforge.v1.ExportLedgerResponse
-	(*SubmitAdminActionRequest)(nil),   // 33: keyforge.v1.SubmitAdminActionRequest
-	(*SubmitAdminActionResponse)(nil),  // 34: keyforge.v1.SubmitAdminActionResponse
-	(*BackUpRefereeRequest)(nil),       // 35: keyforge.v1.BackUpRefereeRequest
-	(*BackUpRefereeResponse)(nil),      // 36: keyforge.v1.BackUpRefereeResponse
-	(*RecoverReplicaRequest)(nil),      // 37: keyforge.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),     // 38: keyforge.v1.RecoverReplicaResponse
-	(*AcceptLossRequest)(nil),          // 39: keyforge.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),         // 40: keyforge.v1.AcceptLossResponse
-	(*TransferLeaderRequest)(nil),      // 41: keyforge.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),     // 42: keyforge.v1.TransferLeaderResponse
-	(*ListMissingKeysRequest)(nil),     // 43: keyforge.v1.ListMissingKeysRequest
-	(*ListMissingKeysResponse)(nil),    // 44: keyforge.v1.ListMissingKeysResponse
-	(*MissingRecord)(nil),              // 45: keyforge.v1.MissingRecord
-	(*MissingKey)(nil),                 // 46: keyforge.v1.MissingKey
-	(*Pin)(nil),                        // 47: keyforge.v1.Pin
-	(*KeyCertificate)(nil),             // 48: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),                // 49: keyforge.v1.LedgerProof
-	(*SpendingSignature)(nil),          // 50: keyforge.v1.SpendingSignature
-	(*ProvedEntry)(nil),                // 51: keyforge.v1.ProvedEntry
-	(*GetVaultRequest)(nil),            // 52: keyforge.v1.GetVaultRequest
-	(*GetAddressRequest)(nil),          // 53: keyforge.v1.GetAddressRequest
-	(*CloseKeyRequest)(nil),            // 54: keyforge.v1.CloseKeyRequest
-	(*SignRequest)(nil),                // 55: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),     // 56: keyforge.v1.AuthorizeExportRequest
-	(*ListAuditEventsRequest)(nil),     // 57: keyforge.v1.ListAuditEventsRequest
-	(*GetSpendingKeyRequest)(nil),      // 58: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),   // 59: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),    // 60: keyforge.v1.CancelEnrollmentRequest
-	(*ReplaceSpendingKeyRequest)(nil),  // 61: keyforge.v1.ReplaceSpendingKeyRequest
-	(*GetStatusRequest)(nil),           // 62: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),          // 63: keyforge.v1.GetSessionRequest
-	(*ReadArchivePageRequest)(nil),     // 64: keyforge.v1.ReadArchivePageRequest
-	(*GetVaultResponse)(nil),           // 65: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),         // 66: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),           // 67: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),               // 68: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),    // 69: keyforge.v1.AuthorizeExportResponse
-	(*ListAuditEventsResponse)(nil),    // 70: keyforge.v1.ListAuditEventsResponse
-	(*GetSpendingKeyResponse)(nil),     // 71: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil),  // 72: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),   // 73: keyforge.v1.CancelEnrollmentResponse
-	(*ReplaceSpendingKeyResponse)(nil), // 74: keyforge.v1.ReplaceSpendingKeyResponse
-	(*GetStatusResponse)(nil),          // 75: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),         // 76: keyforge.v1.GetSessionResponse
-	(*ReadArchivePageResponse)(nil),    // 77: keyforge.v1.ReadArchivePageResponse
+	(HolderResult)(0),                    // 0: keyforge.v1.HolderResult
+	(*Key)(nil),                          // 1: keyforge.v1.Key
+	(*KeyQuery)(nil),                     // 2: keyforge.v1.KeyQuery
+	(*CreateKeyRequest)(nil),             // 3: keyforge.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil),            // 4: keyforge.v1.CreateKeyResponse
+	(*GetKeyRequest)(nil),                // 5: keyforge.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),               // 6: keyforge.v1.GetKeyResponse
+	(*GetKeysRequest)(nil),               // 7: keyforge.v1.GetKeysRequest
+	(*KeyLookup)(nil),                    // 8: keyforge.v1.KeyLookup
+	(*GetKeysResponse)(nil),              // 9: keyforge.v1.GetKeysResponse
+	(*KeyResult)(nil),                    // 10: keyforge.v1.KeyResult
+	(*ListKeysRequest)(nil),              // 11: keyforge.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),             // 12: keyforge.v1.ListKeysResponse
+	(*ReshareKeyRequest)(nil),            // 13: keyforge.v1.ReshareKeyRequest
+	(*RedrawAuthorization)(nil),          // 14: keyforge.v1.RedrawAuthorization
+	(*ReshareKeyResponse)(nil),           // 15: keyforge.v1.ReshareKeyResponse
+	(*CheckKeyRequest)(nil),              // 16: keyforge.v1.CheckKeyRequest
+	(*CheckKeyResponse)(nil),             // 17: keyforge.v1.CheckKeyResponse
+	(*Holder)(nil),                       // 18: keyforge.v1.Holder
+	(*Verdict)(nil),                      // 19: keyforge.v1.Verdict
+	(*ListVerdictsRequest)(nil),          // 20: keyforge.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil),         // 21: keyforge.v1.ListVerdictsResponse
+	(*CredentialID)(nil),                 // 22: keyforge.v1.CredentialID
+	(*GetCredentialsRequest)(nil),        // 23: keyforge.v1.GetCredentialsRequest
+	(*GetCredentialsResponse)(nil),       // 24: keyforge.v1.GetCredentialsResponse
+	(*ExportEvidenceRequest)(nil),        // 25: keyforge.v1.ExportEvidenceRequest
+	(*ExportEvidenceResponse)(nil),       // 26: keyforge.v1.ExportEvidenceResponse
+	(*ExportKeyRequest)(nil),             // 27: keyforge.v1.ExportKeyRequest
+	(*ExportKeyResponse)(nil),            // 28: keyforge.v1.ExportKeyResponse
+	(*StreamKeyFileRequest)(nil),         // 29: keyforge.v1.StreamKeyFileRequest
+	(*StreamKeyFileResponse)(nil),        // 30: keyforge.v1.StreamKeyFileResponse
+	(*ExportLedgerRequest)(nil),          // 31: keyforge.v1.ExportLedgerRequest
+	(*ExportLedgerResponse)(nil),         // 32: keyforge.v1.ExportLedgerResponse
+	(*SubmitAdminActionRequest)(nil),     // 33: keyforge.v1.SubmitAdminActionRequest
+	(*SubmitAdminActionResponse)(nil),    // 34: keyforge.v1.SubmitAdminActionResponse
+	(*BackUpRefereeRequest)(nil),         // 35: keyforge.v1.BackUpRefereeRequest
+	(*BackUpRefereeResponse)(nil),        // 36: keyforge.v1.BackUpRefereeResponse
+	(*RecoverReplicaRequest)(nil),        // 37: keyforge.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),       // 38: keyforge.v1.RecoverReplicaResponse
+	(*AcceptLossRequest)(nil),            // 39: keyforge.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),           // 40: keyforge.v1.AcceptLossResponse
+	(*TransferLeaderRequest)(nil),        // 41: keyforge.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),       // 42: keyforge.v1.TransferLeaderResponse
+	(*ListMissingKeysRequest)(nil),       // 43: keyforge.v1.ListMissingKeysRequest
+	(*ListMissingKeysResponse)(nil),      // 44: keyforge.v1.ListMissingKeysResponse
+	(*MissingRecord)(nil),                // 45: keyforge.v1.MissingRecord
+	(*ListUnappliedEntriesRequest)(nil),  // 46: keyforge.v1.ListUnappliedEntriesRequest
+	(*ListUnappliedEntriesResponse)(nil), // 47: keyforge.v1.ListUnappliedEntriesResponse
+	(*UnappliedEntry)(nil),               // 48: keyforge.v1.UnappliedEntry
+	(*MissingKey)(nil),                   // 49: keyforge.v1.MissingKey
+	(*Pin)(nil),                          // 50: keyforge.v1.Pin
+	(*KeyCertificate)(nil),               // 51: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),                  // 52: keyforge.v1.LedgerProof
+	(*SpendingSignature)(nil),            // 53: keyforge.v1.SpendingSignature
+	(*ProvedEntry)(nil),                  // 54: keyforge.v1.ProvedEntry
+	(*GetVaultRequest)(nil),              // 55: keyforge.v1.GetVaultRequest
+	(*GetAddressRequest)(nil),            // 56: keyforge.v1.GetAddressRequest
+	(*CloseKeyRequest)(nil),              // 57: keyforge.v1.CloseKeyRequest
+	(*SignRequest)(nil),                  // 58: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),       // 59: keyforge.v1.AuthorizeExportRequest
+	(*ListAuditEventsRequest)(nil),       // 60: keyforge.v1.ListAuditEventsRequest
+	(*GetSpendingKeyRequest)(nil),        // 61: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),     // 62: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),      // 63: keyforge.v1.CancelEnrollmentRequest
+	(*ReplaceSpendingKeyRequest)(nil),    // 64: keyforge.v1.ReplaceSpendingKeyRequest
+	(*GetStatusRequest)(nil),             // 65: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),            // 66: keyforge.v1.GetSessionRequest
+	(*ReadArchivePageRequest)(nil),       // 67: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),             // 68: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),           // 69: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),             // 70: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),                 // 71: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),      // 72: keyforge.v1.AuthorizeExportResponse
+	(*ListAuditEventsResponse)(nil),      // 73: keyforge.v1.ListAuditEventsResponse
+	(*GetSpendingKeyResponse)(nil),       // 74: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil),    // 75: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),     // 76: keyforge.v1.CancelEnrollmentResponse
+	(*ReplaceSpendingKeyResponse)(nil),   // 77: keyforge.v1.ReplaceSpendingKeyResponse
+	(*GetStatusResponse)(nil),            // 78: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),           // 79: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),      // 80: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	47, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	50, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	48, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	49, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	51, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	52, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	47, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	50, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	48, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	49, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	51, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	52, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	8,  // 10: keyforge.v1.GetKeysRequest.lookups:type_name -> keyforge.v1.KeyLookup
-	47, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
+	50, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
 	2,  // 12: keyforge.v1.KeyLookup.query:type_name -> keyforge.v1.KeyQuery
 	10, // 13: keyforge.v1.GetKeysResponse.results:type_name -> keyforge.v1.KeyResult
-	49, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	52, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	1,  // 15: keyforge.v1.KeyResult.key:type_name -> keyforge.v1.Key
-	48, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
-	47, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	51, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
+	50, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 18: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	48, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	49, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	51, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	52, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 21: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	47, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	50, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
 	14, // 23: keyforge.v1.ReshareKeyRequest.redraw:type_name -> keyforge.v1.RedrawAuthorization
-	50, // 24: keyforge.v1.RedrawAuthorization.approval:type_name -> keyforge.v1.SpendingSignature
+	53, // 24: keyforge.v1.RedrawAuthorization.approval:type_name -> keyforge.v1.SpendingSignature
 	1,  // 25: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	48, // 26: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	49, // 27: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	51, // 26: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	52, // 27: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	18, // 28: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
 	0,  // 29: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	51, // 30: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
-	47, // 31: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	54, // 30: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
+	50, // 31: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
 	19, // 32: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	49, // 33: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	52, // 33: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	22, // 34: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	47, // 35: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	49, // 36: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	47, // 37: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	49, // 38: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	47, // 39: keyforge.v1.StreamKeyFileRequest.pin:type_name -> keyforge.v1.Pin
-	49, // 40: keyforge.v1.StreamKeyFileResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	47, // 41: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	49, // 42: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	47, // 43: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	49, // 44: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	46, // 45: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
-	46, // 46: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
+	50, // 35: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	52, // 36: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	50, // 37: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	52, // 38: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	50, // 39: keyforge.v1.StreamKeyFileRequest.pin:type_name -> keyforge.v1.Pin
+	52, // 40: keyforge.v1.StreamKeyFileResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	50, // 41: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	52, // 42: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	50, // 43: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	52, // 44: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	49, // 45: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	49, // 46: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
 	45, // 47: keyforge.v1.ListMissingKeysResponse.records:type_name -> keyforge.v1.MissingRecord
-	3,  // 48: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 49: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 50: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
-	11, // 51: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	13, // 52: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	16, // 53: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	52, // 54: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
-	53, // 55: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
-	54, // 56: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
-	55, // 57: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	56, // 58: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	57, // 59: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
-	58, // 60: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	59, // 61: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	60, // 62: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	61, // 63: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
-	20, // 64: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 65: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 66: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 67: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 68: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
-	31, // 69: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	62, // 70: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	63, // 71: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	33, // 72: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	35, // 73: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	64, // 74: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
-	37, // 75: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	41, // 76: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	43, // 77: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	39, // 78: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
-	4,  // 79: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 80: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 81: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 82: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 83: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 84: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	65, // 85: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	66, // 86: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	67, // 87: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	68, // 88: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	69, // 89: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	70, // 90: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
-	71, // 91: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	72, // 92: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	73, // 93: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	74, // 94: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
-	21, // 95: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 96: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 97: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 98: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 99: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
-	32, // 100: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	75, // 101: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	76, // 102: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	34, // 103: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	36, // 104: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	77, // 105: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
-	38, // 106: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	42, // 107: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	44, // 108: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	40, // 109: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
-	79, // [79:110] is the sub-list for method output_type
-	48, // [48:79] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	48, // 48: keyforge.v1.ListUnappliedEntriesResponse.entries:type_name -> keyforge.v1.UnappliedEntry
+	3,  // 49: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 50: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 51: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
+	11, // 52: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	13, // 53: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	16, // 54: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	55, // 55: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
+	56, // 56: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
+	57, // 57: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
+	58, // 58: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	59, // 59: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	60, // 60: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
+	61, // 61: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	62, // 62: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	63, // 63: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	64, // 64: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
+	20, // 65: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 66: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 67: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 68: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 69: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
+	31, // 70: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	65, // 71: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	66, // 72: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	33, // 73: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	35, // 74: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	67, // 75: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	37, // 76: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	41, // 77: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	43, // 78: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	46, // 79: keyforge.v1.KeyforgeService.ListUnappliedEntries:input_type -> keyforge.v1.ListUnappliedEntriesRequest
+	39, // 80: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
+	4,  // 81: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 82: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 83: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 84: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 85: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 86: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	68, // 87: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	69, // 88: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	70, // 89: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	71, // 90: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	72, // 91: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	73, // 92: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
+	74, // 93: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	75, // 94: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	76, // 95: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	77, // 96: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
+	21, // 97: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 98: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 99: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 100: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 101: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
+	32, // 102: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	78, // 103: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	79, // 104: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	34, // 105: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	36, // 106: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	80, // 107: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	38, // 108: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	42, // 109: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	44, // 110: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	47, // 111: keyforge.v1.KeyforgeService.ListUnappliedEntries:output_type -> keyforge.v1.ListUnappliedEntriesResponse
+	40, // 112: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
+	81, // [81:113] is the sub-list for method output_type
+	49, // [49:81] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -3430,7 +3612,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

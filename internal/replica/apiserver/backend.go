@@ -49,6 +49,8 @@ type Backend interface {
 	RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) error
 	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.
 	ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
+	// ListUnappliedEntries returns the ledger entries that a waiting replica holds only in its Raft log.
+	ListUnappliedEntries(ctx context.Context) ([]status.UnappliedEntry, error)
 
 	CertificationBackend
 	LeaderBackend

@@ -82,6 +82,26 @@ func (s *server) ListMissingKeys(
 	return response, nil
 }
 
+// ListUnappliedEntries implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ListUnappliedEntries(
+	ctx context.Context, _ *keyforgev1.ListUnappliedEntriesRequest,
+) (*keyforgev1.ListUnappliedEntriesResponse, error) {
+	if err := requireDirectAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	entries, err := s.Backend.ListUnappliedEntries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := new(keyforgev1.ListUnappliedEntriesResponse)
+	for _, entry := range entries {
+		response.Entries = append(response.Entries, &keyforgev1.UnappliedEntry{LedgerIndex: entry.LedgerIndex,
+			LedgerRoot: entry.Root.String(), Time: entry.Time.String(),
+			PublicKey: hex.EncodeToString([]byte(entry.PublicKey)), Generation: entry.Generation})
+	}
+	return response, nil
+}
+
 func convertMissingKey(key status.MissingKey) *keyforgev1.MissingKey {
 	return &keyforgev1.MissingKey{PublicKey: hex.EncodeToString([]byte(key.PublicKey)), Generation: key.Generation,
 		LedgerIndex: key.LedgerIndex, HolderCount: key.HolderCount, Reshare: key.IsReshare}

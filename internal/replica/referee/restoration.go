@@ -24,6 +24,9 @@ type restoration struct {
 	returnedOperators sync.Map
 	// unregisteredPeers holds those that connected in that role, in order.
 	unregisteredPeers []signature.PublicKey
+	// unappliedLog is the last result of ListUnappliedEntries, and isListingLog is set during that call.
+	unappliedLog unappliedLog
+	isListingLog bool
 }
 
 func (h host) IsQuorumRejoining() bool { return h.replica.IsQuorumRejoining() }
@@ -44,6 +47,7 @@ func (n *Node) Recover(recovery replication.Recovery, authorization *record.Sign
 		return fmt.Errorf("the restart term is %d, expected more than %d, that of the recovery at ledger index %d; "+
 			"check the clock", recovery.RestartTerm, latest.RestartTerm, latest.Index)
 	}
+	recovery.LastEntry = n.restoration.unappliedLog.findEntryID(recovery.Checkpoint)
 	if err := n.replica.Recover(recovery); err != nil {
 		return err
 	}

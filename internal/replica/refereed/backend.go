@@ -216,4 +216,11 @@ func (b *backend) ListMissingKeys(ctx context.Context, timeout time.Duration) (*
 	})
 }
 
+func (b *backend) ListUnappliedEntries(ctx context.Context) ([]status.UnappliedEntry, error) {
+	return waitForResult(ctx, b.loop, func(done func([]status.UnappliedEntry, error)) func() {
+		b.node.ListUnappliedEntries(done)
+		return nil
+	})
+}
+
 var _ apiserver.Backend = (*backend)(nil)

@@ -100,7 +100,11 @@ func (n *Node) startRebuild() {
 	}
 	n.rebuild = &rebuild{Rebuild: machineRebuild, recovery: recovery, source: n.peers[0], timeoutTicks: retransmitTicks}
 	n.enterPhase(phaseCatchingUp)
-	n.continueRebuild()
+	if recovery.LastEntry.Index > n.applied.Index && n.log.containsEntryID(recovery.LastEntry) {
+		n.applyLogBeforeRebuild()
+	} else {
+		n.continueRebuild()
+	}
 }
 
 func (n *Node) continueRebuild() {

@@ -17,6 +17,8 @@ type Recovery struct {
 	// It must exceed every term that the cluster has used. Intact must be empty.
 	RestartTerm uint64
 	Checkpoint  Checkpoint
+	// LastEntry, if the local log contains it, is the unapplied entry after which the state has Checkpoint.
+	LastEntry EntryID
 }
 
 // rejoinState is the progress of phaseRejoining.

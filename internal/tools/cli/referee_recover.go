@@ -172,11 +172,15 @@ func recoverFromBackup(
 		return fmt.Errorf("the disk of %s holds no ledger: stop that replica, empty its data directory, run `keyforge "+
 			"referee restore`, and start it again", statuses[chosen.endpoint].GetReplica())
 	}
+	appliedSize := chosen.Size
+	if err == nil {
+		err = extendLedgerFromLogs(ctx, call, statuses, flags.source, chosen, missing)
+	}
 	if err == nil {
 		err = printMissingKeys(call, missing)
 	}
 	if err == nil && !flags.acceptsErasedSecrets {
-		err = checkRecordedBackup(missing, chosen.Size)
+		err = checkRecordedBackup(missing, appliedSize)
 	}
 	restoredVersion := protocol.Version(statuses[chosen.endpoint].GetProtocolVersion())
 	if err == nil && restoredVersion >= protocol.Version4 {
