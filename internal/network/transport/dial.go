@@ -37,9 +37,17 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 	logger := e.logger.With("peer", target.Name, "address", target.Address)
 	failureLog := &rate.Sometimes{Interval: dialFailureLogInterval}
 	relayTime := time.Now().Add(relayDelay)
+	mayRelay := e.options.DialRelay != nil && target.FallbackAddress == "" // Otherwise the fallback's loop does.
+	var fallback fallbackDialer
+	defer fallback.stopDialing()
 	for delay := minRedialDelay; ; delay *= 2 {
 		l, err := e.dialLink(ctx, target, peer)
-		if err != nil && !errors.Is(err, ErrRefused) && e.options.DialRelay != nil && time.Now().After(relayTime) {
+		if err == nil {
+			fallback.stopDialing()
+		} else {
+			fallback.startDialing(ctx, e, target, peer)
+		}
+		if err != nil && !errors.Is(err, ErrRefused) && mayRelay && time.Now().After(relayTime) {
 			if l = e.serveRelayedLink(ctx, target, peer, logger.With("error", err)); l != nil {
 				err = nil
 			}
@@ -78,7 +86,11 @@ func (e *Endpoint) dialLink(ctx context.Context, target Peer, peer *peerState) (
 	if err != nil {
 		return nil, err
 	}
-	return e.secureDialedLink(ctx, tcpConn, target, peer)
+	l, err := e.secureDialedLink(ctx, tcpConn, target, peer)
+	if err == nil {
+		l.address = target.Address
+	}
+	return l, err
 }
 
 func (e *Endpoint) secureDialedLink(ctx context.Context, conn net.Conn, target Peer, peer *peerState) (*link, error) {

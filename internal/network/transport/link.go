@@ -23,10 +23,12 @@ type link struct {
 	endpoint *Endpoint
 	peer     *peerState
 	isDialed bool
-	conn     *tls.Conn
-	socket   *socket
-	reader   frameReader
-	limits   Limits
+	// address is empty unless the link was dialed without a relay.
+	address string
+	conn    *tls.Conn
+	socket  *socket
+	reader  frameReader
+	limits  Limits
 	// maxSendSize is the frame size limit that the peer announced.
 	maxSendSize int
 

@@ -62,6 +62,8 @@ type Peer struct {
 	Key     signature.PublicKey
 	Role    Role
 	Address string
+	// FallbackAddress, if not empty, is dialed while Address fails.
+	FallbackAddress string
 }
 
 // Options configures an Endpoint.

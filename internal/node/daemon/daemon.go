@@ -74,9 +74,10 @@ type Process struct {
 	Sender     message.Sender
 	Endpoint   *transport.Endpoint
 	middleware Middleware
-	// peers is keyed by node ID.
-	peers    map[signature.PublicKey]transport.Peer
-	nodeKeys atomic.Pointer[nodeKeys]
+	// peers holds the configured addresses, and recordedAddresses those of the ledger. Both are keyed by node ID.
+	peers             map[signature.PublicKey]transport.Peer
+	recordedAddresses map[signature.PublicKey]string
+	nodeKeys          atomic.Pointer[nodeKeys]
 
 	tunnels     *tunnel.Multiplexer
 	connectAPI  func(context.Context) (net.Conn, error)
@@ -88,7 +89,8 @@ type Process struct {
 
 // Open reads the genesis and the key file, and binds options.Listen. The caller must call Close.
 func Open(options Options) (*Process, error) {
-	s := &Process{middleware: options.Middleware, peers: make(map[signature.PublicKey]transport.Peer)}
+	s := &Process{middleware: options.Middleware, peers: make(map[signature.PublicKey]transport.Peer),
+		recordedAddresses: make(map[signature.PublicKey]string)}
 	s.Loop, s.Logger = eventloop.NewReal(), options.Telemetry.Logger
 	s.tunnels, s.connectAPI = tunnel.NewMultiplexer(translatingSender{s}, s.acceptTunnel), options.ConnectAPI
 	s.relayDialer.SourceHost, s.relayIndices = options.Node.SourceHost, make(map[string]int)
@@ -155,19 +157,24 @@ func (s *Process) addPeers(configured []config.Peer, parties []protocol.Party, r
 // called inside the loop, and may precede Run.
 func (s *Process) ApplyDirectory(directory *message.Directory) {
 	for _, endpoint := range directory.Endpoints {
-		if peer, found := s.peers[endpoint.Key]; found {
-			peer.Address = endpoint.Address
-			s.peers[endpoint.Key] = peer
-			s.dialPeer(endpoint.Key)
-		}
+		s.recordedAddresses[endpoint.Key] = endpoint.Address
+		s.dialPeer(endpoint.Key)
 	}
 }
 
+// dialPeer uses the configured address while the recorded one fails, because only a leader can record another.
 func (s *Process) dialPeer(id signature.PublicKey) {
 	if peer, found := s.peers[id]; found {
+		if recorded, hasMoved := s.recordedAddresses[id]; hasMoved && recorded != peer.Address {
+			peer.Address, peer.FallbackAddress = recorded, peer.Address
+		}
 		peer.Key = s.getNodeKeys().getKey(id)
 		s.Endpoint.Dial(peer)
 	}
+}
+
+func (s *Process) getDialedAddress(id signature.PublicKey) string {
+	return s.Endpoint.GetDialedAddress(s.getNodeKeys().getKey(id))
 }
 
 // Run dials the peers and delivers link events to node, inside the loop, until ctx ends.

@@ -53,12 +53,10 @@ func (s *Process) acceptTunnel(ctx context.Context, from signature.PublicKey, de
 		return s.connectAPI(ctx)
 	case index >= 0 && protocol.ContainsParty(s.Genesis.Coordinators, from):
 		id := s.Genesis.Referees[index].Key
-		var address string
-		s.Loop.Do(func() { address = s.peers[id].Address })
 		if err := s.CheckLink(id); err != nil {
 			return nil, err
 		}
-		return s.relayDialer.DialContext(ctx, "tcp", address)
+		return s.relayDialer.DialContext(ctx, "tcp", s.getDialedAddress(id))
 	}
 	return nil, fmt.Errorf("node %s may not open a tunnel to %.64q", from, destination)
 }
