@@ -218,6 +218,9 @@ func TestFollowerObtainsNeitherJustificationsNorADecryptionOracle(t *testing.T) 
 		descriptor := f.issued.Descriptor
 		update := &message.DisputeUpdate{Recipients: protocol.NewIndexRange(1), Signed: &protocol.SignedDescriptor{
 			Descriptor: *descriptor, Approvals: f.signAlone(protocol.ComputeApprovalDigest(descriptor.ComputeContext()))}}
+		// The follower has kept the approval of a dispute that it ran.
+		update.Approval = protocoltest.ApproveRunner(f.Genesis, descriptor,
+			protocol.FindParty(f.Genesis.Referees, f.identityKey))
 		for _, dealer := range descriptor.Members {
 			f.SendMessage(f.identityKey, dealer.SigningKey, &message.LeaderAnnouncement{Term: f.Leader.GetLeadership().Term})
 			f.SendMessage(f.identityKey, dealer.SigningKey, update)

@@ -115,7 +115,7 @@ func TestRunnerTakesADealingOnlyFromItsDealer(t *testing.T) {
 		e.Message = nil
 	}
 	runner := dispute.NewRunner(dispute.RunnerConfig{Genesis: cluster.Genesis, Loop: &h.loop,
-		Sender:    endpoint{h, h.leader},
+		Sender: endpoint{h, h.leader}, GetAuthority: cluster.Genesis.GetAuthority,
 		GetLeader: func() (int, bool) { return 0, true }, IsEjected: h.IsEjected, OnStart: func(*protocol.Session) {}})
 	runner.HandleMessage(h.leader, &message.DisputeAssignment{Signed: s.Signed})
 	for _, sender := range []protocol.Index{2, 1} {

@@ -42,7 +42,8 @@ func newDealResponse(s *protocoltest.Session, dealer protocol.Index) *message.De
 func TestMemberTakesDisputeMessagesOnlyFromReplicas(t *testing.T) {
 	h, s, sent := startRecording(t)
 	handleMessage, genesis := h.handlers[s.GetMember(1).SigningKey], h.cluster.Genesis
-	update := &message.DisputeUpdate{Signed: s.Signed, NeedDealing: true, Recipients: 0b1000}
+	update := &message.DisputeUpdate{Signed: s.Signed, NeedDealing: true, Recipients: 0b1000,
+		Approval: protocoltest.ApproveRunner(genesis, s.Descriptor, 0)}
 	for expectedCount, from := range []protocol.Party{genesis.Coordinators[0], genesis.Referees[0]} {
 		handleMessage(from.Key, update)
 		requireSentCount[*message.DealResponse](h, sent, expectedCount)

@@ -15,7 +15,8 @@ func (h *harness) requestJustification(s *protocoltest.Session) (isJustified boo
 		isJustified = isJustified || isJustification
 	}
 	leader, dealer := endpoint{h, h.leader}, s.GetDealer(1).SigningKey
-	leader.Send(dealer, &message.DisputeUpdate{Signed: s.Signed, Recipients: 0b10})
+	leader.Send(dealer, &message.DisputeUpdate{Signed: s.Signed, Recipients: 0b10,
+		Approval: protocoltest.ApproveRunner(h.cluster.Genesis, s.Descriptor, 0)})
 	leader.Send(dealer,
 		&message.SessionConfirmation{SessionQuery: message.SessionQuery{SessionID: s.SessionID, OpenIndex: s.OpenIndex}})
 	h.loop.Advance(10 * linkDelay)

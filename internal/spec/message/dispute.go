@@ -30,6 +30,8 @@ func (m *DelayReport) Transcode(c *wire.Codec) {
 type DisputeAssignment struct {
 	Signed   *protocol.SignedDescriptor
 	Dealings []protocol.Dealing
+	// Approval, from protocol version 5, is the leader's signature of protocol.ComputeRunnerDigest for a follower, or nil.
+	Approval *protocol.Approval
 	// reserved is sent as zeros, and ignored.
 	reserved [32]byte
 }
@@ -39,6 +41,33 @@ func (m *DisputeAssignment) Transcode(c *wire.Codec) {
 	transcodeSigned(c, &m.Signed)
 	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
 	c.Fixed(m.reserved[:])
+	if m.Signed.Descriptor.Version >= protocol.Version5 {
+		wire.Optional(c, &m.Approval)
+	}
+}
+
+// RunnerApprovalRequest (from a leader that runs a dispute itself) asks a follower to approve it as the runner.
+type RunnerApprovalRequest struct {
+	SessionID protocol.SessionID
+	Context   protocol.Digest
+}
+
+// Transcode implements wire.Value.
+func (m *RunnerApprovalRequest) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	c.Fixed(m.Context[:])
+}
+
+// RunnerApprovalResponse responds to a RunnerApprovalRequest.
+type RunnerApprovalResponse struct {
+	SessionID protocol.SessionID
+	Approval  protocol.Approval
+}
+
+// Transcode implements wire.Value.
+func (m *RunnerApprovalResponse) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Approval.Transcode(c)
 }
 
 // DisputeProgress is a runner's heartbeat to the leader.

@@ -61,6 +61,8 @@ var prototypes = map[byte]Message{
 	31: (*DealingRejection)(nil),
 	48: (*AnswerNotice)(nil),
 	49: (*EarlyDealRequest)(nil),
+	50: (*RunnerApprovalRequest)(nil),
+	51: (*RunnerApprovalResponse)(nil),
 
 	32: (*LeaderAnnouncement)(nil),
 	33: (*Directory)(nil),

@@ -213,6 +213,9 @@ type DisputeUpdate struct {
 	Recipients protocol.IndexSet
 	// AllowUnsigned permits a justification of which only the receipt is signed.
 	AllowUnsigned bool
+	// Approval is nil, or another replica's signature of protocol.ComputeRunnerDigest. From protocol version 5, a dealer
+	// ignores Recipients without it.
+	Approval *protocol.Approval
 }
 
 // Transcode implements wire.Value.
@@ -225,6 +228,9 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Recipients)
 	if m.Signed.Descriptor.Version >= protocol.Version4 {
 		wire.List(c, &m.Headers, protocol.MaxCommitteeSize)
+	}
+	if m.Signed.Descriptor.Version >= protocol.Version5 {
+		wire.Optional(c, &m.Approval)
 	}
 }
 

@@ -68,6 +68,8 @@ func (p *port) ReserveRecipients(s *protocol.Session, recipients protocol.IndexS
 
 func (p *port) SaveShare(_ *protocol.Receiver, _ *protocol.Transcript, done func()) { done() }
 
+func (p *port) SyncRecipients(done func()) { done() }
+
 func (p *port) HasCurrentOutcomes() bool { return true }
 
 func (p *port) SendToLeader(m message.Message) {

@@ -138,6 +138,7 @@ func (r *Replica) handleTick() {
 	if t == nil || !r.drawAttack(1) {
 		return
 	}
+	r.exhaustRecipients(view)
 	r.tickCount++
 	if next := attacks[r.tickCount/ticksPerAttack%len(attacks)]; r.tickCount%ticksPerAttack == 0 && next.start(r, t) {
 		r.reportAttack(next.name, cheat.StageInjected)

@@ -176,7 +176,7 @@ func (m *manager) addDealings(s *session, dealings []protocol.Dealing) {
 	s.dealings = append(s.dealings, dealings...)
 	if len(dealings) > 0 && !s.hasDisputeResult {
 		for _, runner := range s.runners {
-			m.Send(m.Genesis.Referees[runner.Worker].Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings})
+			m.assignDispute(s, runner.Worker, dealings)
 		}
 	}
 }

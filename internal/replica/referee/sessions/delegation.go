@@ -58,7 +58,15 @@ func (m *manager) addRunner(s *session) {
 		}
 		s.runners = append(s.runners, m.runners.StartTask(runner, len(s.runners), onStall))
 	}
-	m.Send(m.Genesis.Referees[runner].Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: s.dealings})
+	m.assignDispute(s, runner, s.dealings)
+}
+
+func (m *manager) assignDispute(s *session, runner int, dealings []protocol.Dealing) {
+	assignment := &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings}
+	if s.Version >= protocol.Version5 && runner != m.ReplicaIndex {
+		assignment.Approval = new(m.approveRunner(s.Context, runner))
+	}
+	m.Send(m.Genesis.Referees[runner].Key, assignment)
 }
 
 func (m *manager) handleProgress(from machine.Peer, progress *message.DisputeProgress) {

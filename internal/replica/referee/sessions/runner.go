@@ -29,8 +29,9 @@ func StartRunner(c *Context) {
 	var runner *dispute.Runner
 	runner = dispute.NewRunner(dispute.RunnerConfig{
 		Genesis: c.Genesis, Loop: c, Sender: c, Verifier: keyVerifier{c}, Logger: c.Logger,
-		GetLeader: c.GetLeader, IsBusy: c.IsBusy,
-		IsConnected: c.IsConnected, GetRoundTrip: c.GetRoundTrip,
+		GetLeader: c.GetLeader, IsBusy: c.IsBusy, ReplicaIndex: c.ReplicaIndex, ApproveRunner: c.approveRunner,
+		GetAuthority: func() *protocol.Authority { return c.GetView().GetAuthority() },
+		IsConnected:  c.IsConnected, GetRoundTrip: c.GetRoundTrip,
 		IsEjected: func(operator signature.PublicKey) bool { return c.GetView().GetRegistry().IsEjected(operator) },
 		OnStart: func(session *protocol.Session) {
 			c.Publish(machine.SessionStarted{Session: session})
@@ -43,6 +44,8 @@ func StartRunner(c *Context) {
 		ReportAbort: func(session *protocol.Session, abort dispute.Abort) { c.Publish(disputeAborted{session, abort}) },
 	})
 	routeMessage[*message.DisputeAssignment](c, machine.RoleReplica, runner.HandleMessage)
+	routeMessage[*message.RunnerApprovalRequest](c, machine.RoleReplica, runner.HandleMessage)
+	routeMessage[*message.RunnerApprovalResponse](c, machine.RoleReplica, runner.HandleMessage)
 	routeMessage[*message.AnswerNotice](c, machine.RoleReplica, runner.HandleMessage)
 	routeMessage[*message.DealResponse](c, machine.RoleOperator, runner.HandleMessage)
 	routeMessage[*message.AcknowledgementSubmission](c, machine.RoleOperator, runner.HandleMessage)
@@ -71,6 +74,11 @@ func StartRunner(c *Context) {
 		query.Values.RecordValue(machine.AccusationsMetric, statistics.Accusations)
 		query.Values.RecordValue(justificationsMetric, statistics.Justifications)
 	})
+}
+
+func (c *Context) approveRunner(context protocol.Digest, runner int) protocol.Approval {
+	return protocol.Approval{Signer: uint8(c.ReplicaIndex),
+		Signature: c.SigningKey.Sign(protocol.ComputeRunnerDigest(context, runner))}
 }
 
 func routeMessage[M message.Message](

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 // Three replica keys can learn whatever is encrypted for a member, by observing its decryptions of forged records. So
@@ -26,7 +27,8 @@ func TestFiveReplicaKeysCollectEncryptionsOfAtMostFSharesOfADealing(t *testing.T
 		recipients.Add(recipient)
 		for _, dealer := range descriptor.Members {
 			f.SendMessage(f.Genesis.Referees[0].Key, dealer.SigningKey,
-				&message.DisputeUpdate{Signed: signed, Recipients: recipients})
+				&message.DisputeUpdate{Signed: signed, Recipients: recipients,
+					Approval: protocoltest.ApproveRunner(f.Genesis, descriptor, 0)})
 			f.SendMessage(f.Genesis.Referees[1].Key, dealer.SigningKey,
 				&message.SessionConfirmation{SessionQuery: message.SessionQuery{SessionID: descriptor.SessionID,
 					OpenIndex: descriptor.OpenIndex}})

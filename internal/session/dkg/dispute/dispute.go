@@ -26,7 +26,9 @@ type dispute struct {
 	session dkg.SignedSession
 	// withoutProofs is the signed descriptor for messages that can cause no complaint.
 	withoutProofs *protocol.SignedDescriptor
-	round         round
+	// approval is nil until another replica has approved the runner.
+	approval *protocol.Approval
+	round    round
 	// isClosing is set once the draft is final, and isFinished once the runner has dropped the dispute.
 	isClosing, isFinished bool
 	// draft is the latest one, or nil.
@@ -106,8 +108,6 @@ type dealerState struct {
 	// recipients is set when the justification is requested. That is nil until it arrives, and if it is invalid.
 	recipients    protocol.IndexSet
 	justification *protocol.JustificationCheck
-	// earlyJustification answers a request that preceded stageRequested. It is verified only if the recipients stay.
-	earlyJustification *protocol.Justification
 	// substitute is the answer of a dealer whose earlier recipients leave no room for the requested ones, or nil.
 	substitute *protocol.Justification
 	// hasOwnRecipients is set once the runner has followed a substitute.

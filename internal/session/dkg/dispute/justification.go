@@ -87,22 +87,16 @@ func (d *dispute) selectCooperative(dealers protocol.IndexSet) protocol.IndexSet
 	return dealers
 }
 
-// requestJustification sends no request if the early one has named the same recipients.
 func (d *dispute) requestJustification(dealer protocol.Index, recipients protocol.IndexSet) {
 	s, state := d.session, &d.dealers[dealer-1]
-	isRequested := state.stage == stageAccepted && state.recipients == recipients
 	state.stage, state.recipients, state.justification, state.substitute = stageRequested, recipients, nil, nil
 	if !state.hasOwnRecipients {
 		d.recipients = recipients
 	}
-	if !isRequested {
-		operator := s.GetDealer(dealer).SigningKey
-		update := d.newUpdate(operator)
-		update.Recipients, state.requestTime = recipients, d.runner.config.Loop.Now()
-		d.runner.config.Sender.Send(operator, update)
-	} else if state.earlyJustification != nil {
-		d.queueJustification(state.earlyJustification)
-	}
+	operator := s.GetDealer(dealer).SigningKey
+	update := d.newUpdate(operator)
+	update.Recipients, state.requestTime = recipients, d.runner.config.Loop.Now()
+	d.runner.config.Sender.Send(operator, update)
 }
 
 // repeatJustifications is for t or more justifications that exceed the size limit, because more than f members were
@@ -145,8 +139,6 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 			state.substitute = justification
 			d.evaluateRounds()
 		}
-	case state.stage < stageRequested && state.recipients != 0:
-		state.earlyJustification = justification
 	case state.stage == stageRequested:
 		d.queueJustification(justification)
 		d.evaluateRounds()

@@ -30,7 +30,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	}
 	d.updateProofDeadline(candidates)
 	d.requestJustifications(candidates)
-	d.updateProofDeadline(candidates) // A request may have found its early answer.
+	d.updateProofDeadline(candidates) // The runner may have followed a substitute.
 
 	// timely lists the dealers whose answers and complaint windows the deadline covers, and pending those of them that
 	// are still proving, being verified, or in a complaint window.

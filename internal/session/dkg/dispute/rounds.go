@@ -138,6 +138,7 @@ func (d *dispute) evaluateRounds() {
 		d.updateDraft(result.expected)
 	}
 	for d.hasPassed(d.retransmitTime) {
+		d.requestApproval()
 		d.broadcastUpdate(d.served)
 		d.retransmitInterval = min(2*d.retransmitInterval, maxRetransmitInterval)
 		d.lastRetransmitTime, d.retransmitTime = d.now, d.now+d.retransmitInterval

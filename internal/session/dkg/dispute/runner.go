@@ -28,6 +28,11 @@ type RunnerConfig struct {
 	// Sender also delivers messages to the runner's own replica.
 	Sender   message.Sender
 	Verifier KeyVerifier
+	// ReplicaIndex is the index of the runner's replica in Genesis.Referees.
+	ReplicaIndex int
+	GetAuthority func() *protocol.Authority
+	// ApproveRunner returns the replica's signature of protocol.ComputeRunnerDigest.
+	ApproveRunner func(context protocol.Digest, runner int) protocol.Approval
 	// GetLeader returns the leader's index in Genesis.Referees, if one is known.
 	GetLeader func() (index int, isKnown bool)
 	// IsEjected reports whether the replica has applied a verdict against the operator.
@@ -86,6 +91,13 @@ func (r *Runner) HandleMessage(from signature.PublicKey, received message.Messag
 		if leader, isKnown := r.config.GetLeader(); isKnown && from == r.config.Genesis.Referees[leader].Key {
 			r.handleAssignment(received)
 		}
+	case *message.RunnerApprovalRequest:
+		r.handleApprovalRequest(from, received)
+	case *message.RunnerApprovalResponse:
+		if d := r.disputes[received.SessionID]; d != nil && d.messageCounts[from] < disputeMessageBudget {
+			d.messageCounts[from]++
+			d.addApproval(&received.Approval)
+		}
 	case *message.AnswerNotice:
 		r.responses.RecordAnswer(received.Operator)
 	case *message.DealResponse:
@@ -124,6 +136,8 @@ func (r *Runner) handleAssignment(assignment *message.DisputeAssignment) {
 		d.startRounds()
 		r.sendProgress(d)
 	}
+	d.addApproval(assignment.Approval)
+	d.requestApproval()
 	// The leader's own runner shares the message, and verification replaces the dealings' hints.
 	d.addDealings(slices.Clone(assignment.Dealings))
 	r.sendResult(d)

@@ -36,10 +36,7 @@ func (d *dispute) collectDealings() {
 	if !s.IsReshare() {
 		d.dealtInTime = d.served
 	}
-	if !d.isBusy && missing&^d.unresponsiveDealers == 0 {
-		// The recipients are all but certain, so the dealings carry an early request for justifications.
-		d.recipients = d.unresponsiveMembers &^ d.ejectedMembers
-	} else if d.isBusy && s.Version >= protocol.Version4 {
+	if d.isBusy && s.Version >= protocol.Version4 {
 		d.serveHeaders()
 	}
 }
@@ -97,7 +94,8 @@ func (d *dispute) serveDealings() {
 }
 
 func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate {
-	return &message.DisputeUpdate{Signed: d.withoutProofs, Held: d.served, AllowUnsigned: !d.runner.mustSign[operator]}
+	return &message.DisputeUpdate{Signed: d.withoutProofs, Held: d.served, AllowUnsigned: !d.runner.mustSign[operator],
+		Approval: d.approval}
 }
 
 // sendUpdate sends an operator those of the offered dealings that it has neither accepted nor rejected.
@@ -109,9 +107,7 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 	if dealer != 0 && !d.ejectedDealers.Contains(dealer) {
 		state := &d.dealers[dealer-1]
 		update.NeedDealing = repeatRequests && state.header == nil
-		if d.round == roundAcknowledging && d.served.Contains(dealer) && state.recipients != d.recipients {
-			update.Recipients, state.recipients, state.requestTime = d.recipients, d.recipients, d.now
-		} else if repeatRequests && state.stage == stageRequested {
+		if repeatRequests && state.stage == stageRequested {
 			update.Recipients = state.recipients
 		}
 	}

@@ -37,7 +37,7 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 	if dealer, _ := s.FindRoles(m.config.SigningKey); dealer == 0 || m.replayFilter.isClosed(s.Descriptor) {
 		return
 	}
-	if update.Recipients != 0 {
+	if update.Recipients != 0 && m.checkRunner(s, runner, update.Approval) {
 		s.requested = &justificationRequest{runner, update.Recipients, update.AllowUnsigned}
 	}
 	if m.isKnownOpen(s, runner) {
@@ -52,6 +52,14 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 			m.config.Sender.Send(replica.Key, &message.SessionQuery{SessionID: s.SessionID, OpenIndex: s.OpenIndex})
 		}
 	}
+}
+
+// checkRunner reports whether runner may request justifications, which use up the dealer's recipients.
+func (m *Member) checkRunner(s *session, runner signature.PublicKey, approval *protocol.Approval) bool {
+	replica := protocol.FindParty(m.config.Genesis.Referees, runner)
+	s.isApproved[replica] = s.isApproved[replica] || s.Version < protocol.Version5 ||
+		s.IsRunnerApproved(m.config.Authority.GetAuthority(), replica, approval)
+	return s.isApproved[replica]
 }
 
 // isKnownOpen reports whether the member has a source other than runner for a session's being open: it would
@@ -99,8 +107,8 @@ func (m *Member) sendJustification(s *session) {
 		}
 		s.justification = justification
 	}
-	m.config.Sender.Send(request.runner,
-		&message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.justification})
+	submission := &message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.justification}
+	m.config.Host.SyncRecipients(func() { m.config.Sender.Send(request.runner, submission) })
 }
 
 // acceptHeaders replaces the combination of state with that of headers, and returns their dealers.

@@ -27,11 +27,12 @@ type Host interface {
 	// It may be called repeatedly for one culprit.
 	ReportEvidence(submission *message.EvidenceSubmission)
 	// ReserveRecipients adds recipients to those for which the operator has justified in session, if the union has at
-	// most f members. It returns recipients then, and otherwise the earlier ones, or 0 after a failure. The next periodic
-	// sync makes the set durable.
+	// most f members. It returns recipients then, and otherwise the earlier ones, or 0 after a failure.
 	ReserveRecipients(session *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet
 	// SaveShare calls done once the receiver's share of transcript survives a power loss, and never after a failure.
 	SaveShare(receiver *protocol.Receiver, transcript *protocol.Transcript, done func())
+	// SyncRecipients calls done inside the loop, once all reservations so far are durable.
+	SyncRecipients(done func())
 	// HasCurrentOutcomes reports whether the operator has read its outcome stream to the end.
 	HasCurrentOutcomes() bool
 	// SendToLeader sends a message to the referee leader, if one is known.
@@ -99,6 +100,7 @@ type session struct {
 	// for another.
 	acceptances  [protocol.RefereeCount]*acceptance
 	updateCounts [protocol.RefereeCount]int
+	isApproved   [protocol.RefereeCount]bool
 	// evidence holds what this member has found against each dealer. It is nil until there is any.
 	evidence      map[protocol.Index]*message.EvidenceSubmission
 	justification *protocol.Justification

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 // coordinatorTimeout is how long the leader waits for a coordinator's first message.
@@ -74,6 +75,7 @@ func NewLeader(config Config) *Leader {
 		IsBusy:       func() bool { return l.IsBusy },
 		IsConnected:  func(operator signature.PublicKey) bool { return !l.IsDisconnected[operator] },
 		GetRoundTrip: func(operator signature.PublicKey) time.Duration { return l.RoundTrips[operator] },
+		GetAuthority: config.Genesis.GetAuthority,
 		OnStart:      l.Judge.StartSession, OnFinish: func(protocol.SessionID) {}, ReportEvidence: l.ProposeVerdict,
 		ReportAbort: func(s *protocol.Session, abort dispute.Abort) { config.Ledger.ProposeAbort(s, abort, func(error) {}) },
 	})
@@ -114,7 +116,8 @@ func (l *Leader) assignDispute(id protocol.SessionID, dealings []protocol.Dealin
 		s.timer.StopTimer()
 		l.Send(l.config.Genesis.Coordinators[0].Key, &message.Release{SessionID: id, Disputed: true})
 	}
-	l.Send(l.config.Genesis.Referees[0].Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings})
+	l.Send(l.config.Genesis.Referees[0].Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings,
+		Approval: protocoltest.ApproveRunner(l.config.Genesis, s.Descriptor, 0)})
 }
 
 func (l *Leader) verifyCertificate(submission *message.CertificateSubmission) {
