@@ -120,7 +120,7 @@ func TestChoiceOfABranchResolvesOneFork(t *testing.T) {
 	p := f.startProcess(kvtest.NewMemory())
 	for _, isResolved := range []bool{true, false} {
 		p.forks.isUnresolved = true
-		p.stream.refusals[1] = refusal{errors.New("forked"), time.Hour}
+		p.stream.refusals[1] = refusal{cause: errors.New("forked"), until: time.Hour, retryAt: time.Hour}
 		p.HandleMessage(f.cluster.Genesis.Referees[1].Key, &message.CertifiedAction{CertifiedEntry: *entry})
 		if (p.checkBranch() == nil) != isResolved || p.shares.GetProgress().PinnedRoot != entry.Checkpoint.Root {
 			t.Fatalf("checkBranch returns %v with progress %+v", p.checkBranch(), p.shares.GetProgress())

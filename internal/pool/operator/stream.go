@@ -24,12 +24,16 @@ const (
 	// refusalDelay is the pause after a refused batch, and refusalDuration how long that replica is ignored.
 	refusalDelay    = time.Second
 	refusalDuration = time.Minute
+	// minRefusalRetryDelay precedes the first request to an ignored replica. A valid batch ends the refusal.
+	minRefusalRetryDelay = 5 * time.Second
 )
 
 // refusal records that a replica's ledger does not extend the pinned checkpoint.
 type refusal struct {
 	cause error
 	until time.Duration
+	// retryAt is when the stream asks the replica again. retryDelay doubles with each such request.
+	retryAt, retryDelay time.Duration
 }
 
 // outcomeStream long-polls one replica at a time for the outcomes of the operator's sessions, and
@@ -124,6 +128,20 @@ func (s *outcomeStream) checkReplica(replica int) error {
 	return nil
 }
 
+// takeRefusalRetry returns an ignored replica whose retry is due, and schedules its next one.
+func (s *outcomeStream) takeRefusalRetry() (replica int, found bool) {
+	now := s.node.loop.Now()
+	for replica := range s.refusals {
+		if r := &s.refusals[replica]; r.retryAt <= now && now < r.until && s.failureCount == 0 &&
+			s.node.link.IsConnected(replica) {
+			r.retryDelay = min(2*r.retryDelay, 2*refusalDuration)
+			r.retryAt = now + r.retryDelay
+			return replica, true
+		}
+	}
+	return 0, false
+}
+
 // handleLinkChange repeats a request that the change of a replica's link may have lost or made possible.
 func (s *outcomeStream) handleLinkChange(replica int) {
 	if replica == s.replica {
@@ -150,6 +168,9 @@ func (s *outcomeStream) sendRequest() {
 	replica, found := s.findConnectedReplica(start, 1)
 	if !found {
 		return
+	}
+	if refused, isDue := s.takeRefusalRetry(); isDue {
+		replica = refused
 	}
 	if replica != s.replica || s.streamID == 0 {
 		var random [8]byte
@@ -247,10 +268,12 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcome
 func (s *outcomeStream) refuseBatch(cause error) {
 	n, referee := s.node, s.node.options.Genesis.Referees[s.replica]
 	cause = fmt.Errorf("refused the ledger of %s: %w", referee.Name, cause)
+	r := &s.refusals[s.replica]
 	if s.checkReplica(s.replica) == nil {
+		r.retryAt, r.retryDelay = n.loop.Now()+minRefusalRetryDelay, minRefusalRetryDelay
 		n.logger.Error("ignoring a referee replica", "error", cause)
 	}
-	s.refusals[s.replica] = refusal{cause: cause, until: n.loop.Now() + refusalDuration}
+	r.cause, r.until = cause, n.loop.Now()+refusalDuration
 	n.link.ForgetLeader(referee.Key)
 	s.request, s.isCaughtUp = nil, false
 	s.timer = n.loop.Schedule(refusalDelay, s.switchReplica)
