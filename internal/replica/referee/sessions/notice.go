@@ -72,6 +72,15 @@ func (m *manager) sendNotices(s *session) {
 	}
 }
 
+// sendDescriptors opens the session at each member without a receipt. One that has restarted, or has missed the whole
+// dispute, ignores a notice otherwise.
+func (m *manager) sendDescriptors(s *session) {
+	update := &message.DisputeUpdate{Signed: s.Signed}
+	for index := range (s.GetAllIndices() &^ s.announced.synced).All() {
+		m.Send(s.GetMember(index).SigningKey, update)
+	}
+}
+
 // proposeDisputedKey checks key, which a follower may have sent, announces its transcript, and then calls propose.
 func (m *manager) proposeDisputedKey(
 	s *session, key *protocol.VerifiedKey, propose func(done func(error)), done func(error),
@@ -106,6 +115,7 @@ func (m *manager) repeatNotices(s *session, announced *announcement, remainingCo
 		switch {
 		case announced.propose == nil || s.phase == phaseFinished:
 		case remainingCount > 0:
+			m.sendDescriptors(s)
 			m.sendNotices(s)
 			m.repeatNotices(s, announced, remainingCount-1, done)
 		default:
