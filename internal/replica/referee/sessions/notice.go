@@ -102,7 +102,7 @@ func (m *manager) proposeDisputedKey(
 		}
 		m.announceTranscript(s, &transcript)
 		if !s.AwaitsTranscriptReceipts() || s.announced.synced.Count() >= int(s.Threshold) {
-			propose(done)
+			m.proposeAnnouncedKey(s, propose)
 			return
 		}
 		s.announced.propose = propose
@@ -136,7 +136,12 @@ func (m *manager) handleReceipt(from machine.Peer, receipt *message.TranscriptRe
 	}
 	announced.synced.Add(index)
 	if announced.propose != nil && announced.synced.Count() >= int(s.Threshold) {
-		s.closing, announced.propose, s.isProposing = announced.propose, nil, false
-		m.proposeClosing(s) // It also waits for evidence that has arrived meanwhile.
+		m.proposeAnnouncedKey(s, announced.propose)
 	}
+}
+
+// proposeAnnouncedKey first waits for evidence that has arrived during the key's check, or the wait for receipts.
+func (m *manager) proposeAnnouncedKey(s *session, propose func(done func(error))) {
+	s.closing, s.announced.propose, s.isProposing = propose, nil, false
+	m.proposeClosing(s)
 }

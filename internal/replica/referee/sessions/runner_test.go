@@ -49,6 +49,39 @@ func TestEvidenceThatOnlyAFollowerReceivesDisqualifies(t *testing.T) {
 	}
 }
 
+// The leader receives the evidence while it checks the runner's key, whose shares the members have already synced.
+func TestEvidenceDuringTheCheckOfADisputedKeyDisqualifies(t *testing.T) {
+	c := startCluster(t)
+	dropAnswers := delayAnswers(c, silent)
+	var delayed *refereetest.Message
+	c.Intercept = func(m *refereetest.Message) {
+		dropAnswers(m)
+		if refereetest.HasType[*message.DisputeResult](m) && delayed == nil {
+			m.IsDropped, delayed = true, m
+		}
+	}
+	call := startTwoDisputes(c)[1]
+	c.WaitUntil("a follower sends a result", 5*time.Second, func() bool { return delayed != nil })
+	c.Loop.Advance(10 * refereetest.NetworkDelay)
+	assignments := refereetest.ListSent[*message.DisputeAssignment](c)
+	session := protocoltest.Require(protocol.NewSession(&assignments[len(assignments)-1].Signed.Descriptor))
+	headers := delayed.Content.(*message.DisputeResult).Record.Headers
+	second, culprit := headers[0], session.GetDealer(headers[0].Dealer)
+	second.BodyDigest[0] ^= 1
+	second.Signature = protocoltest.NewKey(c.Genesis.Operators[culprit.Operator].Name).
+		Sign(session.ComputeHeaderDigest(&second))
+	c.Leader.HandleMessage(delayed.From, delayed.Content)
+	c.Leader.HandleMessage(session.GetMember(headers[1].Dealer).SigningKey, &message.EvidenceSubmission{
+		Culprit: culprit.SigningKey, Evidence: *session.NewEquivocationEvidence(headers[0], second)})
+	c.RequireSuccess(c.WaitForCall(call, 10*time.Second))
+	c.WaitUntil("the equivocator is ejected", time.Second, func() bool {
+		return c.Leader.GetView().Registry.IsEjected(culprit.SigningKey)
+	})
+	if c.GetKey(c.Leader, "second").Record.GetQualified().Contains(second.Dealer) {
+		t.Fatal("the equivocator qualified")
+	}
+}
+
 func TestDisputeSurvivesALeaderChange(t *testing.T) {
 	c := startCluster(t)
 	dropAnswers, oldLeader := delayAnswers(c, silent), c.Leader.GetIdentityKey()
