@@ -127,6 +127,10 @@ func (r *Replica) forkLedger() {
 	} else if r.forkIndex == 0 {
 		r.forkIndex = r.node.GetReplica().GetStatus().LastIndex + 1
 		r.reportAttack(cheat.ForkAttack, cheat.StageInjected, r.drawFollowers()...)
+		// A victim that still holds a false signature would withdraw before it signs its branch, and no fork would arise.
+		for _, follower := range r.followers {
+			r.sendCheckpointSignature(follower, *r.node.GetView().ComputeCheckpoint())
+		}
 	}
 }
 
@@ -169,8 +173,11 @@ func changeCommandTime(entry []byte) []byte {
 // certifyOtherBranch adds the third signature to a checkpoint of the two victims.
 func (r *Replica) certifyOtherBranch(follower signature.PublicKey, signed *message.CheckpointSignature) {
 	if r.forkIndex > 0 && slices.Contains(r.followers, follower) {
-		checkpoint := record.Checkpoint{Size: signed.Size, Root: signed.Root}
-		r.Network.Send(follower, &message.CheckpointSignature{Size: signed.Size, Root: signed.Root,
-			Signature: r.keys.SigningKey.Sign(checkpoint.ComputeDigest(r.Genesis.ClusterID))})
+		r.sendCheckpointSignature(follower, record.Checkpoint{Size: signed.Size, Root: signed.Root})
 	}
+}
+
+func (r *Replica) sendCheckpointSignature(follower signature.PublicKey, checkpoint record.Checkpoint) {
+	r.Network.Send(follower, &message.CheckpointSignature{Size: checkpoint.Size, Root: checkpoint.Root,
+		Signature: r.keys.SigningKey.Sign(checkpoint.ComputeDigest(r.Genesis.ClusterID))})
 }
