@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their figur
 | [endorsement-basis](endorsement-basis.md) | Replicas check every share of a unanimous key | |
 | [stored-headers](stored-headers.md) | Members store the headers that they see | |
 | [withheld-dealings](withheld-dealings.md) | Dealings that never reach their victim | |
+| [runner-approval](runner-approval.md) | Dealers justify only for an approved runner | |
 | [complaint-windows](complaint-windows.md) | Who gets a complaint window | |
 | [evidence-delivery](evidence-delivery.md) | Evidence under rate limits | |
 | [complaint-races](complaint-races.md) | Races between a complaint and the closing | |

@@ -70,6 +70,7 @@ f different members were named in one session. Three cases needed work.
   runner now waits for a common set until half the time to the abort, and that case takes 21 proofs instead of more.
 - Not solved: an early request names a member that has just returned, and ten liars then complain. That session aborts.
   So does one with an absent member, if a compromised follower has used up the dealers' sets.
+  [runner-approval](runner-approval.md) has since solved both.
 
 ## Tenants that already have vaults
 
