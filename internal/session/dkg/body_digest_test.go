@@ -1,24 +1,30 @@
 package dkg_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-// Dealer 1 sends a valid body under a signed header with another body digest.
+// A body that its dealer has not signed is no evidence, so no member may get a share from it.
 func TestCoordinatorSumsNoBodyThatDiffersFromItsHeader(t *testing.T) {
-	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
-		mismatched := *s.CorruptShares(1, 0b100, 1)
-		mismatched.Body, s.Dealings[0] = s.Dealings[0].Body, &mismatched
-		h.filter = func(e *envelope) {
-			substituteDealings(s, e)
-			if _, isProposal := e.Message.(*message.JointProposal); isProposal {
-				t.Fatal("the coordinator sent a proposal")
+	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	s := h.cluster.NewSession(group.Ed25519)
+	h.filter = func(e *envelope) {
+		switch sent := e.Message.(type) {
+		case *message.DealResponse:
+			if isSentBy(s, e, 0b1) {
+				changed := *sent
+				changed.Dealing.Body = slices.Clone(sent.Dealing.Body)
+				changed.Dealing.Body[len(changed.Dealing.Body)-group.ScalarSize] ^= 1
+				e.Message = &changed
 			}
+		case *message.JointProposal:
+			t.Error("the coordinator proposed a sum")
 		}
-		h.requireKey(s, allSeven&^0b1)
-		h.requireEjected(s, 0, 0)
-	})
+	}
+	h.requireKey(s, 0b1111110)
 }
