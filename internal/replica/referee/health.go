@@ -52,10 +52,21 @@ func (n *Node) addImpairments(replica *status.Replica) {
 func (n *Node) watchProblems() {
 	n.problemTimer = n.options.Loop.Schedule(problemCheckInterval, func() {
 		n.compareClocks()
+		n.forgetRemovedOperators()
 		n.GetStatus()
 		n.announceImpairment()
 		n.watchProblems()
 	})
+}
+
+// forgetRemovedOperators keeps those operators, of which any number may be faulty, from impairing a replica.
+func (n *Node) forgetRemovedOperators() {
+	for _, operator := range n.GetView().Registry.Operators {
+		if operator.IsRemoved() {
+			delete(n.connectedOperators, operator.SigningKey)
+		}
+	}
+	n.replica.SetOperatorCount(len(n.connectedOperators))
 }
 
 func (n *Node) announceImpairment() {

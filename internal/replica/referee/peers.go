@@ -36,7 +36,7 @@ func (n *Node) HandleConnect(key signature.PublicKey) {
 	if peer.Role == machine.RoleReplica {
 		n.replica.HandleConnect(getReplicaID(peer.Index))
 	}
-	if peer.Role == machine.RoleOperator || peer.Role == machine.RoleReturnedOperator {
+	if peer.Role == machine.RoleOperator && !peer.Operator.IsRemoved() || peer.Role == machine.RoleReturnedOperator {
 		n.connectedOperators[key] = true
 		n.replica.SetOperatorCount(len(n.connectedOperators))
 	}

@@ -242,6 +242,13 @@ func (n *Node) isMoreDistant(baseRoundTrip, reference time.Duration) bool {
 	return baseRoundTrip > reference+reference/4+n.computeTolerance()
 }
 
+// lacksOperators reports whether the replica reaches a quarter fewer operators than peerCount. It ignores a shortfall
+// that faulty operators can cause at every leader, unless that leaves too few for a session.
+func (n *Node) lacksOperators(peerCount uint32) bool {
+	count := n.health.OperatorCount
+	return count < peerCount/4*3 && (peerCount-count > n.config.FaultLimit || count < n.config.Threshold)
+}
+
 // findCause compares the local measurement with the second best of the peers.
 func (n *Node) findCause() Cause {
 	h, base := &n.health, n.computeBaseRoundTrip()
@@ -253,7 +260,7 @@ func (n *Node) findCause() Cause {
 		return 0
 	case h.hasWrongClock:
 		return CauseClock
-	case h.OperatorCount < counts[len(counts)-2]/4*3:
+	case n.lacksOperators(counts[len(counts)-2]):
 		return CauseOperators
 	case !n.isSlower(h.getCommitLatency(), max(latency, base)) && !n.isMoreDistant(base, latency):
 		return 0
