@@ -47,6 +47,9 @@ type Options struct {
 type Link struct {
 	options     Options
 	isConnected []bool // By index in options.Referees.
+	claims      []claim
+	// reportedLeaders holds each replica's latest message.LeaderReport.
+	reportedLeaders map[signature.PublicKey]signature.PublicKey
 
 	leader           signature.PublicKey
 	hasLeader        bool
@@ -84,6 +87,9 @@ func New(options Options) *Link {
 		options:     options,
 		isConnected: make([]bool, len(options.Referees)),
 		heartbeat:   message.Heartbeat{LatestVersion: options.LatestVersion},
+		claims:      make([]claim, len(options.Referees)),
+
+		reportedLeaders: make(map[signature.PublicKey]signature.PublicKey),
 	}
 }
 
@@ -134,6 +140,9 @@ func (l *Link) HandleDisconnect(peer signature.PublicKey) {
 
 // ForgetLeader stops following peer, if it is the leader, until its next announcement.
 func (l *Link) ForgetLeader(peer signature.PublicKey) {
+	if index := l.FindReplica(peer); index >= 0 {
+		l.claims[index].expiry = 0
+	}
 	if l.IsLeader(peer) {
 		l.hasLeader = false
 		eventloop.StopTimer(l.heartbeatTimer)
@@ -146,6 +155,10 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 	case *message.LeaderAnnouncement:
 		if l.FindReplica(from) >= 0 {
 			l.handleAnnouncement(from, m.Term)
+		}
+	case *message.LeaderReport:
+		if l.FindReplica(from) >= 0 {
+			l.handleLeaderReport(from, m.Leader)
 		}
 	case *message.AuthorityChanges:
 		validity.LearnAuthority(l.options.Authority, m.Changes)
@@ -187,19 +200,6 @@ func (l *Link) shareAuthority(newIndex int) {
 		}
 	}
 	l.sharedNumber = authority.Number
-}
-
-func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {
-	now := l.options.Loop.Now()
-	if term < l.term && now-l.lastAnnouncement < announcementTimeout {
-		return
-	}
-	isUnchanged := l.IsLeader(from) && term == l.term
-	l.leader, l.hasLeader, l.term, l.lastAnnouncement = from, true, term, now
-	if !isUnchanged {
-		l.sendHeartbeat(message.HeartbeatInterval - l.options.HeartbeatOffset)
-		l.options.OnLeader()
-	}
 }
 
 func (l *Link) sendHeartbeat(nextDelay time.Duration) {

@@ -20,7 +20,9 @@ type fixture struct {
 }
 
 func (f *fixture) Send(to signature.PublicKey, m message.Message) {
-	f.heartbeats[to] = append(f.heartbeats[to], *m.(*message.Heartbeat))
+	if _, isQuery := m.(*message.LeaderQuery); !isQuery {
+		f.heartbeats[to] = append(f.heartbeats[to], *m.(*message.Heartbeat))
+	}
 }
 
 func newFixture() *fixture {

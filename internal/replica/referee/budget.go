@@ -55,7 +55,7 @@ func (n *Node) chargeBudget(peer machine.Peer, received message.Message) (isAdmi
 		return limiters[peer.Key].AllowN(eventloop.ConvertLoopTime(now), 1)
 	}
 	switch received.(type) {
-	case *message.Heartbeat:
+	case *message.Heartbeat, *message.LeaderQuery:
 		isAdmitted = takeToken(n.budgets.heartbeats, 20, 40)
 	case *message.EpochRegistration:
 		isAdmitted = takeToken(n.budgets.registrations, 1, 10)

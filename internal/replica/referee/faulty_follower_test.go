@@ -246,6 +246,8 @@ func TestFollowerErasesNothingWithAForgedReshareAndRegistration(t *testing.T) {
 		reshare := f.forgeReshare()
 		for _, holder := range f.Genesis.Operators {
 			f.sendOutcome(holder.SigningKey, reshare, f.signAlone)
+			// Without the other replicas' reports, the holder follows each false announcement.
+			f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.LeaderReport](m) }
 			for range 2 {
 				f.SendMessage(f.identityKey, holder.SigningKey, &message.LeaderAnnouncement{Term: f.Leader.GetLeadership().Term})
 				f.SendMessage(f.identityKey, holder.SigningKey,

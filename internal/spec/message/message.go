@@ -66,6 +66,8 @@ var prototypes = map[byte]Message{
 
 	32: (*LeaderAnnouncement)(nil),
 	33: (*Directory)(nil),
+	52: (*LeaderQuery)(nil),
+	53: (*LeaderReport)(nil),
 	34: (*Heartbeat)(nil),
 	35: (*Registration)(nil),
 	36: (*EpochRegistration)(nil),

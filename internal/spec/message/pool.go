@@ -20,13 +20,28 @@ const (
 const maxEndpointCount = 10_000
 
 // LeaderAnnouncement tells a peer that the sender leads the referee. Peers follow the highest
-// term, and send a Heartbeat at once when it increases.
+// term, unless LeaderReports contradict it, and send a Heartbeat at once when it increases.
 type LeaderAnnouncement struct {
 	Term uint64
 }
 
 // Transcode implements wire.Value.
 func (m *LeaderAnnouncement) Transcode(c *wire.Codec) { wire.Uint(c, &m.Term) }
+
+// LeaderQuery asks a replica for its leader. An operator or coordinator sends it if two replicas announce themselves.
+type LeaderQuery struct{}
+
+// Transcode implements wire.Value.
+func (*LeaderQuery) Transcode(*wire.Codec) {}
+
+// LeaderReport responds to a LeaderQuery.
+type LeaderReport struct {
+	// Leader is a key of the genesis, or zero if the replica knows no leader.
+	Leader signature.PublicKey
+}
+
+// Transcode implements wire.Value.
+func (m *LeaderReport) Transcode(c *wire.Codec) { c.Fixed(m.Leader[:]) }
 
 // Endpoint is the address at which a node accepts links.
 type Endpoint struct {

@@ -1,0 +1,66 @@
+package leaderlink
+
+import (
+	"maps"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+// minQueryInterval separates the queries that one replica's announcements cause.
+const minQueryInterval = message.AnnouncementInterval / 2
+
+// claim is a replica's latest announcement.
+type claim struct {
+	term                  uint64
+	expiry, nextQueryTime time.Duration
+}
+
+// handleAnnouncement follows the replica that more of its peers report as their leader, and otherwise the higher term,
+// which any replica can forge. It asks for reports only while announcements contradict each other or those reports.
+func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {
+	now, received := l.options.Loop.Now(), &l.claims[l.FindReplica(from)]
+	received.term, received.expiry = term, now+announcementTimeout
+	if l.term > 0 && now-l.lastAnnouncement < announcementTimeout {
+		margin := l.countReports(from) - l.countReports(l.leader)
+		if from != l.leader && (term <= l.term || margin < 0) && now >= received.nextQueryTime {
+			received.nextQueryTime = now + minQueryInterval
+			for _, replica := range l.options.Referees {
+				l.options.Sender.Send(replica.Key, new(message.LeaderQuery))
+			}
+		}
+		if margin < 0 && l.hasLeader || margin <= 0 && term < l.term {
+			return
+		}
+	}
+	l.followLeader(from, term)
+}
+
+func (l *Link) handleLeaderReport(from, leader signature.PublicKey) {
+	l.reportedLeaders[from] = leader
+	if index := l.FindReplica(leader); index >= 0 && l.options.Loop.Now() < l.claims[index].expiry &&
+		l.countReports(leader) > l.countReports(l.leader) {
+		l.followLeader(leader, l.claims[index].term)
+	}
+}
+
+// countReports returns the number of other replicas that have named replica as their leader.
+func (l *Link) countReports(replica signature.PublicKey) (count int) {
+	for reporter, leader := range l.reportedLeaders {
+		if leader == replica && reporter != replica {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *Link) followLeader(replica signature.PublicKey, term uint64) {
+	isUnchanged := l.IsLeader(replica) && term == l.term
+	l.leader, l.hasLeader, l.term, l.lastAnnouncement = replica, true, term, l.options.Loop.Now()
+	if !isUnchanged {
+		maps.DeleteFunc(l.reportedLeaders, func(_, leader signature.PublicKey) bool { return leader != replica })
+		l.sendHeartbeat(message.HeartbeatInterval - l.options.HeartbeatOffset)
+		l.options.OnLeader()
+	}
+}
