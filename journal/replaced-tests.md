@@ -335,3 +335,9 @@ Review, by a model that wrote none of them: **the product changed,** and the tes
 ## A survivor with unsynced state
 
 Review: Pending. `TestStaleBackupsDoNotOutvoteSurvivingDisk` again covers a survivor whose state is not synced, as a second case that asserts the loss of those writes. The fixture's `acceptLoss` names the last unapplied entry, as a [recovery](unapplied-log.md) now does.
+
+## Approvals of runners and reports of the leader
+
+Review: Pending. No assertion changed. Four tests that request a justification now carry [a runner's approval](runner-approval.md), so that they still reach their checks. `TestFollowerErasesNothingWithAForgedReshareAndRegistration` drops [the reports of the leader](bugs/follower-announces-a-term.md), so that its holders still follow the liar, and the fixture of `leaderlink` ignores queries.
+
+The simulation's lying replica now signs the true checkpoint for its victims before it forks. In 1 of 600 seeds, a victim still held its false signature, withdrew before it had signed its own branch, and left no fork for an operator to detect.
