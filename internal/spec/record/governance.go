@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -89,8 +90,8 @@ func (r *RevokeAuditor) Describe() string { return "revoked auditor " + r.Name }
 // RecoverReferee authorizes one `keyforge referee recover`. It is addressed to replicas that cannot commit.
 // From protocol version 4, the ledger then records one that accepts a loss.
 type RecoverReferee struct {
-	// Intact names the replicas whose disks have lost no write. If RestartTerm is set, it is empty or holds the
-	// override of SetAcceptedResponseCount.
+	// Intact names the replicas whose disks have lost no write. If RestartTerm is set, it names none. It also
+	// holds the arguments of AddOverride.
 	Intact []string
 	// RestartTerm is the Raft term from which replicas continue after a restore from a backup.
 	RestartTerm uint64
@@ -124,9 +125,17 @@ func (r *RecoverReferee) Describe() string {
 				"replaced spending, node and VRF keys, and removed administrators and operators may return, although their "+
 				"removal was confirmed", protocol.FormatCount(count, "operator", "operators"))
 		}
+		if slices.Contains(r.Intact, ErasedSecretsOverride) {
+			description += "; they also accepted that this ledger may lack the latest recorded backup, and that its keys " +
+				"may never sign, because operators have erased their secrets"
+		}
 		return description
 	}
-	return "let the referee continue from the intact disks of " + strings.Join(r.Intact, ", ")
+	description := "let the referee continue from the intact disks of " + strings.Join(r.ListIntactReplicas(), ", ")
+	if slices.Contains(r.Intact, LostEntriesOverride) {
+		description += ", and accepted the loss of any keys and records that operators have seen and those disks lack"
+	}
+	return description
 }
 
 // CanExpire reports whether Expiry applies.

@@ -30,9 +30,15 @@ func authorizeRecovery(
 		return err
 	}
 	expected := &record.RecoverReferee{Intact: request.GetIntact(), RestartTerm: request.GetRestartTerm(), Nonces: nonces}
+	if expected.RestartTerm == 0 && flags.acceptsLoss {
+		expected.AddOverride(record.LostEntriesOverride)
+	}
 	if expected.RestartTerm != 0 {
 		if flags.acceptedResponseCount > 0 {
 			expected.SetAcceptedResponseCount(flags.acceptedResponseCount)
+		}
+		if flags.acceptsErasedSecrets {
+			expected.AddOverride(record.ErasedSecretsOverride)
 		}
 		expected.Size = request.GetLedgerSize()
 		if err := expected.Root.UnmarshalText([]byte(request.GetLedgerRoot())); err != nil {

@@ -72,6 +72,10 @@ without --accept-loss. docs/disaster-recovery.md has an example.`}
 			(flags.acceptedResponseCount == 0 || !flags.fromBackup || !flags.acceptsLoss) {
 			return command.NewUsageError("--accept-responses needs a positive COUNT, --from-backup and --accept-loss")
 		}
+		if flags.acceptsLoss && len(flags.intact) >= protocol.RefereeCount {
+			return command.NewUsageError("with --accept-loss, --intact takes at most %d replicas; all five rejoin by "+
+				"themselves", protocol.RefereeCount-1)
+		}
 		statuses, err := probeReplicas(ctx, call, flags.intact)
 		if flags.fromBackup {
 			return recoverFromBackup(ctx, call, &flags, statuses, err)
