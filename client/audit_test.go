@@ -145,7 +145,7 @@ func TestFailingSignatureCallsTheSpendingKeyOnce(t *testing.T) {
 
 func TestKeyThatEnrollsAndEndorsesItselfIsCalledOnce(t *testing.T) {
 	credential := &countingSigner{Signer: protocoltest.NewKey("credential").GetSigner()}
-	signatures, err := collectSignatures(protocol.Digest{}, stubVaultKey, credential, credential)
+	signatures, err := collectSignatures(t.Context(), protocol.Digest{}, stubVaultKey, credential, credential)
 	if err != nil || len(signatures) != 3 || signatures[1] != signatures[2] || credential.callCount != 1 {
 		t.Errorf("%d calls returned %v and error %v, expected one call for the last two", credential.callCount, signatures,
 			err)

@@ -29,7 +29,8 @@ type CreateOptions struct {
 }
 
 // CreateKey waits until the vault has a key, and returns it. A vault has one key forever: repeated and
-// concurrent calls return the same key, and a call with another curve fails with ErrConflict.
+// concurrent calls return the same key, and a call with another curve fails with ErrConflict. Only a vault whose key a
+// disaster recovery has lost can get another (docs/disaster-recovery.md).
 func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOptions) (*Key, error) {
 	if options.Curve == "" {
 		options.Curve = Ed25519
@@ -95,7 +96,7 @@ func (c *Client) ReshareKeyWithSigner(ctx context.Context, vaultID string, spend
 	if err != nil {
 		return nil, err
 	}
-	redraw, err := c.signRedraw(previous, bindSigner(ctx, spendingKey))
+	redraw, err := c.signRedraw(ctx, previous, spendingKey)
 	if err != nil {
 		return nil, err
 	}

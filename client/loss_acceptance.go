@@ -20,7 +20,7 @@ func (c *Client) acceptLoss(ctx context.Context, accepted *record.Checkpoint) er
 	}
 	acceptance := &record.AcceptLoss{Size: accepted.Size, Root: accepted.Root, TenantKey: tenantKey}
 	digest := acceptance.ComputeDigest(c.getClusterID())
-	signed, err := signer.Sign(rand.Reader, digest[:], crypto.Hash(0))
+	signed, err := bindSigner(ctx, signer).Sign(rand.Reader, digest[:], crypto.Hash(0))
 	if err != nil {
 		return fmt.Errorf("sign the acceptance of the loss: %w", err)
 	}

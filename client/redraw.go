@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -14,7 +15,9 @@ import (
 )
 
 // signRedraw signs a request for a new committee with the private key of the client's certificate.
-func (c *Client) signRedraw(key *Key, spendingKey crypto.Signer) (*keyforgev1.RedrawAuthorization, error) {
+func (c *Client) signRedraw(
+	ctx context.Context, key *Key, spendingKey crypto.Signer,
+) (*keyforgev1.RedrawAuthorization, error) {
 	signer, tenantKey, err := c.getTenantSigner()
 	if err != nil {
 		return nil, err
@@ -22,13 +25,13 @@ func (c *Client) signRedraw(key *Key, spendingKey crypto.Signer) (*keyforgev1.Re
 	request := &record.RequestRedraw{PublicKey: key.PublicKey, Generation: key.Generation, TenantKey: tenantKey}
 	rand.Read(request.Nonce[:])
 	digest := request.ComputeDigest(c.getClusterID())
-	signed, err := signer.Sign(rand.Reader, digest[:], crypto.Hash(0))
+	signed, err := bindSigner(ctx, signer).Sign(rand.Reader, digest[:], crypto.Hash(0))
 	if err != nil {
 		return nil, fmt.Errorf("sign the reshare request: %w", err)
 	}
 	authorization := &keyforgev1.RedrawAuthorization{Nonce: request.Nonce[:], Signature: signed}
 	if spendingKey != nil {
-		approval, err := protocol.NewSpendingSignature(spendingKey, digest)
+		approval, err := protocol.NewSpendingSignature(bindSigner(ctx, spendingKey), digest)
 		if err != nil {
 			return nil, err
 		}

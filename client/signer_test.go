@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +34,44 @@ func TestBlockingSignerDoesNotOutlastTheContext(t *testing.T) {
 		}
 		requireErrorText(t, getError(c.Sign(t.Context(), "vault", nil, blockingSigner{stubVaultKey}, SignOptions{})), "")
 	})
+}
+
+// cancelingSigner cancels the caller's context, and then blocks.
+type cancelingSigner struct {
+	blockingSigner
+	cancel context.CancelFunc
+}
+
+func (s *cancelingSigner) Sign(random io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+	s.cancel()
+	return s.blockingSigner.Sign(random, digest, options)
+}
+
+func TestBlockingSignerDoesNotOutlastTheContextOfAnEnrollment(t *testing.T) {
+	signer := &cancelingSigner{blockingSigner: blockingSigner{stubVaultKey}}
+	for name, call := range map[string]func(context.Context, *Client) (*SpendingKeyStatus, error){
+		"enrollment": func(ctx context.Context, c *Client) (*SpendingKeyStatus, error) {
+			return c.EnrollSpendingKey(ctx, signer, nil)
+		},
+		"approval": func(ctx context.Context, c *Client) (*SpendingKeyStatus, error) {
+			return c.ApproveCertificate(ctx, signer, signer)
+		},
+		"cancellation": func(ctx context.Context, c *Client) (*SpendingKeyStatus, error) {
+			return c.CancelEnrollment(ctx, signer)
+		},
+	} {
+		f := newForgeryFixture(t)
+		service := &chainService{&f.scriptedService, &SpendingKeyStatus{Sequence: 1, PendingKey: "02"}}
+		for _, link := range f.client.replicas.links {
+			link.Service, link.hedgedService = service, service
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		signer.cancel = cancel
+		if _, err := call(ctx, f.client); !errors.Is(err, context.Canceled) ||
+			!strings.Contains(err.Error(), "the crypto.Signer has not returned") {
+			t.Errorf("the %s returned %v, expected that it stops waiting for the signer", name, err)
+		}
+	}
 }
 
 func TestCanceledSignNamesItsRequestID(t *testing.T) {

@@ -74,7 +74,7 @@ func (c *Client) EnrollSpendingKey(ctx context.Context, credential, current cryp
 
 // ApproveCertificate lets administrators add the certificate with certificateKey without suspending the tenant's
 // current credential. It discards a pending credential. The next enrollment or approval withdraws an unused approval.
-// A tenant with a recovery key needs no approval, so the call then changes nothing.
+// A tenant with a recovery key needs no approval, so the call then changes nothing. Nor does a repetition.
 func (c *Client) ApproveCertificate(
 	ctx context.Context, certificateKey, current crypto.Signer,
 ) (*SpendingKeyStatus, error) {
@@ -85,17 +85,18 @@ func (c *Client) ApproveCertificate(
 	var submittedSequence uint64
 	isApproved := func(status *SpendingKeyStatus) bool {
 		// If administrators added the certificate first, the record is an ordinary enrollment by it.
-		return status.GetRecoveryKey() != "" || status.GetApprovedCertificateKey() == hex.EncodeToString(key) ||
+		return status.GetRecoveryKey() != "" ||
+			status.GetApprovedCertificateKey() == hex.EncodeToString(key) && status.GetPendingKey() == "" ||
 			status.GetApprovedCertificateKey() == "" && submittedSequence != 0 && status.GetSequence() == submittedSequence
 	}
 	status, err := c.GetSpendingKey(ctx)
 	if err != nil || status.GetRecoveryKey() != "" { // A recovery key is permanent, so even a stale status proves it.
 		return status, err
 	}
-	return c.submitChange(ctx, isApproved, func() error {
-		err := c.submitEnrollment(ctx, status.GetTenant(), status.GetSequence()+1, nil, certificateKey, current, current)
+	return c.changeEnrollment(ctx, isApproved, func(status *SpendingKeyStatus, sequence uint64) error {
+		err := c.submitEnrollment(ctx, status.GetTenant(), sequence, nil, certificateKey, current, current)
 		if err == nil {
-			submittedSequence = status.GetSequence() + 1
+			submittedSequence = sequence
 		}
 		return err
 	})
@@ -113,7 +114,7 @@ func (c *Client) submitEnrollment(
 	}
 	id := record.EnrollmentID{Tenant: tenant, Sequence: sequence}
 	digest := id.ComputeEnrollmentDigest(c.getClusterID(), identityKey, key, recoveryKey)
-	signatures, err := collectSignatures(digest, signers...)
+	signatures, err := collectSignatures(ctx, digest, signers...)
 	if err != nil {
 		return err
 	}
@@ -137,26 +138,49 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 	if err != nil {
 		return nil, err
 	}
-	result, err := c.submitChange(ctx, isCanceled, func() error {
-		id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence()}
-		if isCanceled(status) { // The status may be stale, and then hides the next enrollment.
-			id.Sequence++
+	var canceledSequence uint64
+	submit := func(sequence uint64) error {
+		err := c.submitCancellation(ctx, record.EnrollmentID{Tenant: status.GetTenant(), Sequence: sequence}, signer)
+		if err == nil {
+			canceledSequence = sequence
 		}
-		signatures, err := collectSignatures(id.ComputeCancellationDigest(c.getClusterID()), signer)
-		if err != nil {
-			return err
-		}
-		_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CancelEnrollmentResponse, error) {
-			return service.CancelEnrollment(ctx,
-				&keyforgev1.CancelEnrollmentRequest{Sequence: id.Sequence, Signature: signatures[0]})
-		})
 		return err
-	})
-	if err == nil && hasActivatedEnrollment(status, result) {
-		return nil, newConflictError("nothing was canceled: the delay of enrollment %d has ended, and spending key %s is "+
-			"active; see `keyforge spending-key status`", result.GetSequence(), result.GetActiveKey())
 	}
-	return result, err
+	result, err := c.submitChange(ctx, isCanceled, func() error {
+		if isCanceled(status) { // The status may be stale, and then hides the next enrollment.
+			return submit(status.GetSequence() + 1)
+		}
+		return submit(status.GetSequence())
+	})
+	if err != nil {
+		return result, err
+	}
+	isActivated := hasActivatedEnrollment(status, result)
+	if !isActivated && result.GetActivatedAfterDelay() && canceledSequence != result.GetSequence() {
+		// The leader accepts this only if the latest enrollment was discarded.
+		err = submit(result.GetSequence())
+		isActivated = errors.Is(err, ErrConflict)
+	}
+	if isActivated {
+		err = newConflictError("nothing was canceled: the enrollment delay has ended, and spending key %s is active; see "+
+			"`keyforge spending-key status`", result.GetActiveKey())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (c *Client) submitCancellation(ctx context.Context, id record.EnrollmentID, signer crypto.Signer) error {
+	signatures, err := collectSignatures(ctx, id.ComputeCancellationDigest(c.getClusterID()), signer)
+	if err != nil {
+		return err
+	}
+	_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CancelEnrollmentResponse, error) {
+		return service.CancelEnrollment(ctx,
+			&keyforgev1.CancelEnrollmentRequest{Sequence: id.Sequence, Signature: signatures[0]})
+	})
+	return err
 }
 
 // hasActivatedEnrollment reports whether the tenant's latest enrollment has taken effect after a delay. Without a
@@ -218,7 +242,9 @@ func (c *Client) submitChange(
 }
 
 // collectSignatures calls a key once, also if several of signers have it.
-func collectSignatures(digest protocol.Digest, signers ...crypto.Signer) ([]*keyforgev1.SpendingSignature, error) {
+func collectSignatures(
+	ctx context.Context, digest protocol.Digest, signers ...crypto.Signer,
+) ([]*keyforgev1.SpendingSignature, error) {
 	var signatures []*keyforgev1.SpendingSignature
 	for _, signer := range signers {
 		key, _ := protocol.NewSpendingKey(signer.Public()) // NewSpendingSignature reports the error.
@@ -227,7 +253,7 @@ func collectSignatures(digest protocol.Digest, signers ...crypto.Signer) ([]*key
 			signatures = append(signatures, signatures[index])
 			continue
 		}
-		signed, err := protocol.NewSpendingSignature(signer, digest)
+		signed, err := protocol.NewSpendingSignature(bindSigner(ctx, signer), digest)
 		if err != nil {
 			return nil, err
 		}

@@ -118,7 +118,7 @@ func (c *Client) requestClosing(
 	body.IsReopening, body.Expiry = isReopening, computeExpiry(recoveryKey, protocol.MaxAuthorizationLifetime)
 	copy(body.TenantKey[:], identityKey)
 	digest := body.ComputeDigest(c.getClusterID())
-	signed, err := protocol.NewSpendingSignature(c.getIdentity(), digest)
+	signed, err := protocol.NewSpendingSignature(bindSigner(ctx, c.getIdentity()), digest)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		test ! -s warnings
 
 		address=$(grep -m 1 ^listen coordinators/coordinator-1/config.toml | grep -o '127[0-9.:]*')
-		keyforge admin set-address coordinator-1 $address --output earlier.json
+		keyforge admin set-address coordinator-1 127.0.0.1:1 --output earlier.json
 		keyforge admin set-address coordinator-1 $address
 		expect_failure "proposed later" admin submit earlier.json
 

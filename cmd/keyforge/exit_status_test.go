@@ -20,8 +20,10 @@ type ledgerCommand struct {
 	isCumulative bool
 	// mayRecordTwins is set if each of two concurrent runs can take effect.
 	mayRecordTwins bool
-	// repeatRefusal matches the error of a command that refuses a repeat, as the manual says.
-	repeatRefusal string
+	// mayMergeTwins is set if two concurrent runs of a cumulative command can share one record.
+	mayMergeTwins bool
+	// hasNoTwin is set if the manual forbids concurrent runs.
+	hasNoTwin bool
 	// reversal undoes the command. isFinal is set if the command must fail after that.
 	reversal string
 	isFinal  bool
@@ -68,8 +70,7 @@ var ledgerCommands = map[string]ledgerCommand{
 		command:  "keyforge admin add-tenant $n $n-next.crt --rotate",
 		reversal: "keyforge admin revoke-tenant $n --certificate $n-next.crt", isFinal: true},
 	"revoke-tenant": {setup: addTenant, command: "keyforge admin revoke-tenant $n", effect: "revoked tenant $n",
-		repeatRefusal: "no active tenant|already revoked",
-		reversal:      "create_profile $n-next; keyforge admin add-tenant $n $n-next.crt"},
+		reversal: "create_profile $n-next; keyforge admin add-tenant $n $n-next.crt"},
 	"add-auditor": {setup: createCertificate, command: "keyforge admin add-auditor $n $n.crt",
 		effect: "added auditor $n", reversal: "keyforge admin revoke-auditor $n", isFinal: true},
 	"revoke-auditor": {setup: createCertificate + "keyforge admin add-auditor $n $n.crt",
@@ -80,8 +81,7 @@ var ledgerCommands = map[string]ledgerCommand{
 		command: "keyforge admin revoke-archivist $n", effect: "revoked archivist $n"},
 	"rotate-pool": {command: "keyforge admin rotate-pool", effect: "started the rotation", isCumulative: true},
 	"add-administrator": {setup: createCertificate, effect: "administrators.*$n",
-		command:       "keyforge admin change-administrators --add $n=$n.crt",
-		repeatRefusal: "sign a new one|twice|duplicate|has been used", isFinal: true,
+		command: "keyforge admin change-administrators --add $n=$n.crt", isFinal: true,
 		reversal: "keyforge admin change-administrators --remove $n"},
 	"submit": {setup: createCertificate + "keyforge admin add-auditor $n $n.crt --output $n.proposal",
 		command: "keyforge admin submit $n.proposal", effect: "added auditor $n"},
@@ -91,12 +91,75 @@ var ledgerCommands = map[string]ledgerCommand{
 		effect: "retired operator $n"},
 }
 
+const (
+	addAdministrator = createCertificate + "keyforge admin change-administrators --add $n=$n.crt\n"
+	listGenerations  = tenantCommand + "key export vault"
+	moveCoordinator  = "keyforge admin set-address coordinator-2 127.0.0.1:"
+	replaceNodeKey   = "keyforge admin replace-node-key coordinator-2 "
+)
+
+// commandsWithoutRotation run in a cluster without rotate-pool, which would reshare their keys.
+var commandsWithoutRotation = map[string]ledgerCommand{
+	"create-file": {setup: addTenant + `printf "vault_id\nvault\n" > $n.txt`,
+		command: tenantCommand + "key create --file $n.txt", state: showVault, effect: `"vault_id"`},
+	"reshare": {setup: addTenant + createVault, command: tenantCommand + "key reshare vault", state: listGenerations,
+		effect: `"descriptor"`, isCumulative: true, mayMergeTwins: true},
+	"redraw": {setup: addPinnedVault, command: tenantCommand + "key reshare vault --spending-key $n.first",
+		state: listGenerations, effect: `"descriptor"`, isCumulative: true, mayMergeTwins: true},
+	"revoke-certificate": {setup: addTenant, command: "keyforge admin revoke-tenant $n --certificate $n.crt",
+		effect: "revoked tenant $n"},
+	"remove-administrator": {setup: addAdministrator, command: "keyforge admin change-administrators --remove $n",
+		state:  reportLedger + ` | sed -n "/administrators.*$n/,\$p" | grep -v $n || true`,
+		effect: "set the quorum", reversal: "keyforge credentials create $n-next\n" +
+			"keyforge admin change-administrators --add $n=$n-next.crt"},
+	"replace-node-key": {setup: "keyforge coordinator new-key $n; keyforge coordinator new-key $n-next",
+		command: replaceNodeKey + "$n.crt", reversal: replaceNodeKey + "$n-next.crt", isFinal: true,
+		effect: "replaced the key of node coordinator-2"},
+	"replace-vrf-key": {command: "keyforge admin replace-vrf-key", effect: "replaced the VRF key", isCumulative: true,
+		hasNoTwin: true},
+	"set-address": {command: moveCoordinator + "1", effect: `moved node coordinator-2 to .?"127.0.0.1:1`,
+		isCumulative: true, mayMergeTwins: true, reversal: moveCoordinator + "2"},
+	"set-protocol-version": {command: "keyforge admin set-protocol-version 5", effect: "selected protocol version 5",
+		isCumulative: true},
+	"choose-branch": {setup: "keyforge ledger export > $n.ledger", command: "keyforge admin choose-branch $n.ledger",
+		effect: "chose the ledger branch", isCumulative: true},
+	"exempt-keys": {setup: addTenant + createVault, effect: "let operators retire", isCumulative: true,
+		command: `keyforge admin exempt-keys \
+			$(keyforge_as $n key get vault --json | grep -o '"ledger_index":[0-9]*' | head -n 1 | cut -d : -f 2)`},
+	"start-retirement": {setup: "keyforge admin admit $n.json", command: "keyforge admin retire $n",
+		effect: "started the retirement of operator $n"},
+}
+
+const enrollAtVersion3 = tenantCommand + "spending-key enroll $n.first\n"
+
+// version3Commands are those of a tenant without a recovery key.
+var version3Commands = map[string]ledgerCommand{
+	"enroll": {setup: addTenant, command: enrollAtVersion3, state: listEvents, effect: "Z +enrollment "},
+	"cancel": {setup: addTenant + createVault + enrollAtVersion3, command: cancelEnrollment, state: listEvents,
+		effect: "Z +cancellation ", reversal: enrollAtVersion3},
+	"approve-certificate": {setup: addTenant + enrollAtVersion3 + "create_profile $n-next", state: listEvents,
+		command: tenantCommand + "spending-key approve-certificate $n-next.key --spending-key $n.first",
+		effect:  "Z +enrollment ", reversal: tenantCommand + "spending-key enroll $n.next --spending-key $n.first; " +
+			tenantCommand + "spending-key enroll $n.first --spending-key $n.next"},
+}
+
 func TestExitStatusMatchesTheLedger(t *testing.T) {
+	t.Run("rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 1", ledgerCommands) })
+	t.Run("no-rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 2", commandsWithoutRotation) })
+	t.Run("version-3", func(t *testing.T) {
+		checkLedgerCommands(t, "--coordinators 1 --protocol-version 3", version3Commands)
+	})
+}
+
+func checkLedgerCommands(t *testing.T, clusterFlags string, commands map[string]ledgerCommand) {
 	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
+	defer s.startServers("keyforge dev --dir cluster --operators 31 " + clusterFlags)()
 	proxy := s.startLossyProxy()
-	for name, c := range ledgerCommands {
+	for name, c := range commands {
 		for _, scenario := range []string{"lost", "twin"} {
+			if scenario == "twin" && c.hasNoTwin {
+				continue
+			}
 			t.Run(name+"-"+scenario, func(t *testing.T) {
 				run := &commandRun{&shell{t, s.directory}, c, name + "-" + scenario}
 				run.writeJoinRequest(run.name)
@@ -123,15 +186,6 @@ func (r *commandRun) expandScript(script string) string {
 		shellFunctions, r.name, script)
 }
 
-// getRepeatScript returns the command, with repeatRefusal counting as a success.
-func (r *commandRun) getRepeatScript() string {
-	if r.repeatRefusal == "" {
-		return r.command
-	}
-	return fmt.Sprintf(`output=$(%s 2>&1) || { echo "$output" >&2; echo "$output" | grep -E '%s'; }`,
-		r.command, r.repeatRefusal)
-}
-
 func (r *commandRun) countEffects() int {
 	script := reportLedger
 	if r.state != "" {
@@ -139,14 +193,6 @@ func (r *commandRun) countEffects() int {
 	}
 	pattern := regexp.MustCompile(strings.ReplaceAll(r.effect, "$n", r.name))
 	return len(pattern.FindAllString(r.runScript(r.expandScript(script)), -1))
-}
-
-// countEarlierEffects counts the records of earlier scenarios, which only a cumulative command's effect can match.
-func (r *commandRun) countEarlierEffects() int {
-	if !r.isCumulative {
-		return 0
-	}
-	return r.countEffects()
 }
 
 func (r *commandRun) requireEffectCount(step string, expected int) {
@@ -157,7 +203,7 @@ func (r *commandRun) requireEffectCount(step string, expected int) {
 }
 
 func (r *commandRun) checkLostResponse(proxy *lossyProxy) {
-	expected := r.countEarlierEffects() + 1
+	expected := r.countEffects() + 1
 	proxy.dropsResponse.Store(true)
 	defer proxy.dropsResponse.Store(false)
 	r.runScript(r.expandScript(r.command))
@@ -168,9 +214,9 @@ func (r *commandRun) checkLostResponse(proxy *lossyProxy) {
 }
 
 func (r *commandRun) checkConcurrentTwins() {
-	expected := r.countEarlierEffects() + 1
-	r.runScript(r.expandScript(fmt.Sprintf("(%s) & twin=$!; (%[1]s); wait $twin", r.getRepeatScript())))
-	if r.isCumulative || r.mayRecordTwins && r.countEffects() > expected {
+	expected := r.countEffects() + 1
+	r.runScript(r.expandScript(fmt.Sprintf("(%s) & twin=$!; (%[1]s); wait $twin", r.command)))
+	if r.isCumulative && !r.mayMergeTwins || (r.mayRecordTwins || r.mayMergeTwins) && r.countEffects() > expected {
 		expected++
 	}
 	r.requireEffectCount("concurrent twins", expected)
@@ -178,7 +224,7 @@ func (r *commandRun) checkConcurrentTwins() {
 
 func (r *commandRun) checkRepeatAndReversal() {
 	expected := r.countEffects()
-	r.runScript(r.expandScript(r.getRepeatScript()))
+	r.runScript(r.expandScript(r.command))
 	if r.isCumulative {
 		expected++
 	}

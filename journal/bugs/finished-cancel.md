@@ -14,12 +14,14 @@ The SDK took the absence of a pending key for its own result.
 
 ## Fix
 
-It fails with `ErrConflict` if the tenant has a chain that a delay started, or if the key that it saw pending has become active. For a tenant without a chain, the status does not show an earlier activation; the command then prints the active key and succeeds.
+It fails with `ErrConflict` if the tenant has a chain that a delay started, or if the key that it saw pending has become active.
+
+For a tenant without a chain, the status now has `activated_after_delay`. With that set, the SDK succeeds only if the leader confirms that the latest enrollment was discarded, as it does for a [repeated cancellation](repeated-request-is-refused.md). Storing each enrollment's outcome was rejected: replicas of two builds would write different rows.
 
 ## Test
 
-`TestCancellationFailsOnceTheEnrollmentIsActive`.
+`TestCancellationFailsOnceTheEnrollmentIsActive` and `TestCancellationWithoutARecoveryKeyFailsAfterTheDelay`.
 
 ## Cost
 
-A script that cancels unconditionally fails after a delayed enrollment.
+A script that cancels unconditionally fails after a delayed enrollment. Such a tenant's key signs twice if nothing is pending.

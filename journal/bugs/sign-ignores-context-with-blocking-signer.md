@@ -14,11 +14,11 @@ With a `crypto.Signer` that blocks for 8 s, `Sign` ignored its 1 s context, and 
 
 ## Fix
 
-A spending or recovery key signs in its own goroutine, and the error names the signer. An `OfflineSigner` still waits for its person.
+A spending or recovery key, and a certificate's key outside TLS, signs in its own goroutine, and the error names the signer. An `OfflineSigner` still waits for its person.
 
 ## Test
 
-`TestBlockingSignerDoesNotOutlastTheContext` in `client`.
+`TestBlockingSignerDoesNotOutlastTheContext` and `TestBlockingSignerDoesNotOutlastTheContextOfAnEnrollment` in `client`.
 
 ## Cost
 

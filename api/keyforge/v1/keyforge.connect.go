@@ -137,7 +137,8 @@ type KeyforgeServiceClient interface {
 	GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error)
 	// Returns one page of the tenant's keys, in byte order of vault_id.
 	ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error)
-	// Moves the key to a new committee and waits. The public key does not change.
+	// Issues the key's next generation and waits. The public key does not change. Only with redraw is a whole new
+	// committee drawn.
 	ReshareKey(context.Context, *ReshareKeyRequest) (*ReshareKeyResponse, error)
 	// Asks the current committee to prove possession of its shares.
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
@@ -145,7 +146,8 @@ type KeyforgeServiceClient interface {
 	GetVault(context.Context, *GetVaultRequest) (*GetVaultResponse, error)
 	// Returns the deposit address of an open vault. Chains that need ECDSA are refused.
 	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
-	// Starts or cancels the delay after which a key is neither repaired nor signs. A recorded sequence is refused.
+	// Starts or cancels the delay after which a key is neither repaired nor signs. A retry of a request that is in
+	// effect returns ledger index 0. Any other request with a recorded sequence is refused.
 	CloseKey(context.Context, *CloseKeyRequest) (*CloseKeyResponse, error)
 	// Logs an authorization and has the key's holders sign. A repeated request ID adds no record.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)
@@ -726,7 +728,8 @@ type KeyforgeServiceHandler interface {
 	GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error)
 	// Returns one page of the tenant's keys, in byte order of vault_id.
 	ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error)
-	// Moves the key to a new committee and waits. The public key does not change.
+	// Issues the key's next generation and waits. The public key does not change. Only with redraw is a whole new
+	// committee drawn.
 	ReshareKey(context.Context, *ReshareKeyRequest) (*ReshareKeyResponse, error)
 	// Asks the current committee to prove possession of its shares.
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
@@ -734,7 +737,8 @@ type KeyforgeServiceHandler interface {
 	GetVault(context.Context, *GetVaultRequest) (*GetVaultResponse, error)
 	// Returns the deposit address of an open vault. Chains that need ECDSA are refused.
 	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
-	// Starts or cancels the delay after which a key is neither repaired nor signs. A recorded sequence is refused.
+	// Starts or cancels the delay after which a key is neither repaired nor signs. A retry of a request that is in
+	// effect returns ledger index 0. Any other request with a recorded sequence is refused.
 	CloseKey(context.Context, *CloseKeyRequest) (*CloseKeyResponse, error)
 	// Logs an authorization and has the key's holders sign. A repeated request ID adds no record.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)

@@ -924,7 +924,7 @@ type ReshareKeyRequest struct {
 	Generation uint32    `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Query      *KeyQuery `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
 	Pin        *Pin      `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
-	// Draws a whole new committee. Without it, the current members get new shares.
+	// Draws a whole new committee. Without it, the current members get new shares, and only vacancies are filled.
 	Redraw        *RedrawAuthorization `protobuf:"bytes,5,opt,name=redraw,proto3" json:"redraw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -141,7 +141,7 @@ type Authorization struct {
 	// 16 random bytes. The ledger records an ID once. Until that record expires, a request with the same ID, key,
 	// tweaks, message and salt succeeds without another record.
 	RequestId []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Milliseconds since the Unix epoch, at most ten minutes ahead.
+	// Milliseconds since the Unix epoch, at most ten minutes ahead, or an hour for an export that the recovery key signs.
 	ExpiryMs      uint64             `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	Signature     *SpendingSignature `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -486,6 +486,8 @@ type GetSpendingKeyResponse struct {
 	PendingSince string `protobuf:"bytes,6,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
 	// Hex key of a certificate that administrators can add without suspending active_key, or empty.
 	ApprovedCertificateKey string `protobuf:"bytes,7,opt,name=approved_certificate_key,json=approvedCertificateKey,proto3" json:"approved_certificate_key,omitempty"`
+	// The tenant has no recovery key, and active_key or one of its predecessors took effect at the end of a delay.
+	ActivatedAfterDelay bool `protobuf:"varint,17,opt,name=activated_after_delay,json=activatedAfterDelay,proto3" json:"activated_after_delay,omitempty"`
 	// The cluster has selected protocol version 4. The remaining fields are empty before that.
 	SupportsRecoveryKey bool `protobuf:"varint,8,opt,name=supports_recovery_key,json=supportsRecoveryKey,proto3" json:"supports_recovery_key,omitempty"`
 	// Hex public keys of link 0 of the tenant's credential chain, or empty.
@@ -583,6 +585,13 @@ func (x *GetSpendingKeyResponse) GetApprovedCertificateKey() string {
 		return x.ApprovedCertificateKey
 	}
 	return ""
+}
+
+func (x *GetSpendingKeyResponse) GetActivatedAfterDelay() bool {
+	if x != nil {
+		return x.ActivatedAfterDelay
+	}
+	return false
 }
 
 func (x *GetSpendingKeyResponse) GetSupportsRecoveryKey() bool {
@@ -885,7 +894,8 @@ func (x *ReplaceSpendingKeyResponse) GetLedgerIndex() uint64 {
 
 type CancelEnrollmentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// GetSpendingKeyResponse.sequence.
+	// GetSpendingKeyResponse.sequence. If that enrollment was discarded already, the request changes nothing, and
+	// returns ledger index 0.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// By the current credential, or by the key of one of the tenant's certificates.
 	Signature     *SpendingSignature `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
@@ -1014,7 +1024,7 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\"<\n" +
 	"\x17AuthorizeExportResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"\x17\n" +
-	"\x15GetSpendingKeyRequest\"\x84\x05\n" +
+	"\x15GetSpendingKeyRequest\"\xb8\x05\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1025,6 +1035,7 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"pendingKey\x12#\n" +
 	"\rpending_since\x18\x06 \x01(\tR\fpendingSince\x128\n" +
 	"\x18approved_certificate_key\x18\a \x01(\tR\x16approvedCertificateKey\x122\n" +
+	"\x15activated_after_delay\x18\x11 \x01(\bR\x13activatedAfterDelay\x122\n" +
 	"\x15supports_recovery_key\x18\b \x01(\bR\x13supportsRecoveryKey\x12!\n" +
 	"\frecovery_key\x18\t \x01(\tR\vrecoveryKey\x12,\n" +
 	"\x12first_spending_key\x18\n" +

@@ -121,13 +121,13 @@ const (
 	// Admitted, but has registered no epoch keys, so it cannot be drawn.
 	OperatorState_OPERATOR_STATE_UNREGISTERED OperatorState = 1
 	OperatorState_OPERATOR_STATE_ONLINE       OperatorState = 2
-	// Sends no heartbeats. Not a verdict: it ends with the next heartbeat.
+	// Three replicas get no answer from it, and draws skip it. Not a verdict: it ends once it answers.
 	OperatorState_OPERATOR_STATE_OFFLINE OperatorState = 3
 	// Removed by the administrators. Not a verdict.
 	OperatorState_OPERATOR_STATE_RETIRED OperatorState = 4
 	// Removed permanently by a verdict.
 	OperatorState_OPERATOR_STATE_EJECTED OperatorState = 5
-	// No longer drawn. It becomes retired once no key's margin depends on its shares.
+	// No longer drawn. It becomes retired once all of its keys are reshared, closed or exempt.
 	OperatorState_OPERATOR_STATE_RETIRING OperatorState = 6
 	// Offline for repair.lost_after, or failed a possession check. Its shares do not count as live. Not a verdict.
 	OperatorState_OPERATOR_STATE_LOST OperatorState = 7

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -41,6 +42,7 @@ type connectionEntry struct {
 	element *list.Element
 	// authenticationTimer closes the connection of an unknown peer. TLS accepts any self-signed certificate.
 	authenticationTimer *time.Timer
+	isReservedSlotInUse atomic.Bool
 }
 
 type connectionKey struct{}

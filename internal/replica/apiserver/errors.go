@@ -40,7 +40,7 @@ func (s *server) encodeError(procedure string, err error) *connect.Error {
 	case errors.Is(err, context.DeadlineExceeded):
 		return connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
 	case errors.Is(err, context.Canceled):
-		return connect.NewError(connect.CodeUnavailable, errors.New("the request was canceled, or the replica is stopping"))
+		return encodeRefusal(refusal.New(refusal.NoQuorum, "the request was canceled, or the replica is stopping"))
 	default:
 		if errors.Is(err, ledger.ErrRow) {
 			s.Backend.RecordRowError()
@@ -49,6 +49,11 @@ func (s *server) encodeError(procedure string, err error) *connect.Error {
 		return connect.NewError(connect.CodeInternal, fmt.Errorf("internal error; see the log of %s",
 			s.getReplicaName(s.ownIndex)))
 	}
+}
+
+func isRejection(err error) bool {
+	refused, isRefusal := errors.AsType[*refusal.Error](err)
+	return isRefusal && refused.Reason == refusal.Rejected
 }
 
 func encodeRefusal(refused *refusal.Error) *connect.Error {

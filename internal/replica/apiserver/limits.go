@@ -103,9 +103,8 @@ func (q *requestQuotas) releaseSlot(key quotaKey) {
 	q.counts[key]--
 }
 
-// admitRequest charges the request and its connection to origin. After success, the caller calls
-// releaseRequest.
-func (s *server) admitRequest(request *http.Request, origin caller) (*callMemory, error) {
+// admitRequest charges the request and its connection to origin. After success, the caller calls release.
+func (s *server) admitRequest(request *http.Request, origin caller) (call *callMemory, release func(), err error) {
 	key := quotaKey{origin.getAccountName(), classifyRequest(request.URL.Path)}
 	owner := key.account
 	if origin.isForwarded {
@@ -113,6 +112,16 @@ func (s *server) admitRequest(request *http.Request, origin caller) (*callMemory
 		owner = "replica " + peerKey.String()
 	}
 	s.connections.recordUse(request.Context(), owner)
+	if call, err = s.chargeRequest(request, key); err == nil {
+		return call, func() { s.releaseRequest(call) }, nil
+	}
+	if reserved, release := s.acquireReservedSlot(request, key); reserved != nil {
+		return reserved, release, nil
+	}
+	return nil, nil, err
+}
+
+func (s *server) chargeRequest(request *http.Request, key quotaKey) (*callMemory, error) {
 	if err := s.quotas.acquireSlot(key); err != nil {
 		s.refusals.recordRefusal(requestClasses[key.class].name, key.account)
 		return nil, err

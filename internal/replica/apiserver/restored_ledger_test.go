@@ -3,6 +3,7 @@ package apiserver_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"reflect"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -44,13 +47,33 @@ var methodsWithoutCheckpoint = map[string]string{
 }
 
 func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) { checkEverySDKMethod(t, version) })
+	}
+}
+
+// liftCreateSuspension commits alice's acceptance of the loss, as another of her hosts would.
+func (s *restorableService) liftCreateSuspension(t *testing.T) {
+	view, owner := s.fixture.GetView(), ledger.Owner{Tenant: "alice", VaultID: "lost"}
+	open := protocoltest.Require(view.GetVault(protocoltest.Require(view.ComputeVaultHash(owner)))).PlanOpen(group.Ed25519)
+	open.ProveDraw(view.Genesis.ClusterID, s.fixture.VRFKey)
+	command := ledger.NewCommand(time.Now(), open)
+	command.Owner = &owner
+	if err := view.CheckCommand(command); !errors.Is(err, ledger.ErrLossNotAccepted) {
+		t.Fatalf("the check of a create returned %v, expected ErrLossNotAccepted", err)
+	}
+	s.fixture.CommitBody(ledgertest.NewLossAcceptance(view, protocoltest.NewKey("alice")))
+	requireSuccess(t, s.fixture.GetView().CheckCommand(command))
+}
+
+func checkEverySDKMethod(t *testing.T, version protocol.Version) {
 	s := startRestorableService(t)
 	c := s.openProcess(t, client.Config{})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	spendingKey, recoveryKey := protocoltest.NewKey("spending").GetSigner(), ledgertest.GetRecoveryKey("alice")
 	enrollChain := func() {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: version})
 		s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", protocoltest.NewKey("alice").GetSigner(),
 			spendingKey, nil))
 	}
@@ -62,6 +85,9 @@ func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
 	s.restoreLedger(t)
 	enrollChain()
 	s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: 5, Size: s.fixture.GetView().Size})
+	if version >= protocol.Version5 {
+		s.liftCreateSuspension(t)
+	}
 	s.issueKeys("kept", "other")
 	s.rejectsTenantRecords.Store(true)
 	s.isPoolUnreachable.Store(true)

@@ -173,7 +173,7 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if !s.handlers.TryRLock() {
-			response.WriteHeader(http.StatusServiceUnavailable)
+			_ = errorWriter.Write(response, request, s.encodeError(request.URL.Path, context.Canceled)) // Serve has returned.
 			return
 		}
 		defer s.handlers.RUnlock()
@@ -188,8 +188,9 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 			err = errArchivistRestricted
 		}
 		var call *callMemory
+		var release func()
 		if err == nil {
-			call, err = s.admitRequest(request, authenticated)
+			call, release, err = s.admitRequest(request, authenticated)
 		} else {
 			s.refusals.recordRefusal(limitAuthentication, request.RemoteAddr)
 		}
@@ -198,7 +199,7 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 			_ = errorWriter.Write(deadlineWriter{response, refusalWriteTimeout}, request, s.encodeError(request.URL.Path, err))
 			return
 		}
-		defer s.releaseRequest(call)
+		defer release()
 		ctx := context.WithValue(request.Context(), callMemoryContextKey{}, call)
 		next.ServeHTTP(deadlineWriter{response, writeTimeout},
 			request.WithContext(context.WithValue(ctx, callerContextKey{}, authenticated)))

@@ -126,7 +126,7 @@ func (s *server) AuthorizeExport(
 			return nil, err
 		}
 		index, err := s.Backend.SubmitTenantRecord(ctx, getCaller(ctx).key, body)
-		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Rejected {
+		if isRejection(err) {
 			// A retry finds its own record, and so needs no second signature.
 			recorded, findErr := s.Backend.GetView().FindRepeatedRequest(ledger.NewCommand(time.Now(), body))
 			if findErr == nil {
@@ -173,6 +173,7 @@ func (s *server) GetSpendingKey(
 	if active := enrollment.Active; active != nil {
 		response.ActiveKey = hex.EncodeToString(active.Key)
 		registry := s.Backend.GetView().Registry
+		response.ActivatedAfterDelay = enrollment.Chain == nil && active.DelayStart != 0
 		response.Suspended = registry.IsSuspended(enrollment)
 		response.ApprovedCertificateKey = hex.EncodeToString(registry.FindApprovedKey(enrollment))
 	}
@@ -238,6 +239,22 @@ func (s *server) CancelEnrollment(
 			return nil, err
 		}
 		index, err := s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
+		if isRejection(err) {
+			if isRepeated, readErr := s.isRepeatedCancellation(ctx, body); isRepeated || readErr != nil {
+				index, err = 0, readErr
+			}
+		}
 		return &keyforgev1.CancelEnrollmentResponse{LedgerIndex: index}, err
 	}, serviceClient.CancelEnrollment)
+}
+
+// isRepeatedCancellation confirms a positive result after a read barrier. refusalConfirmer confirms a negative one.
+func (s *server) isRepeatedCancellation(ctx context.Context, body *record.CancelEnrollment) (bool, error) {
+	if isRepeated, err := s.Backend.GetView().IsRepeatedCancellation(body); !isRepeated || err != nil {
+		return false, err
+	}
+	if err := s.waitForReadBarrier(ctx); err != nil {
+		return false, err
+	}
+	return s.Backend.GetView().IsRepeatedCancellation(body)
 }

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -12,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // searchVault returns any tenant's vault with a hex public key, or ledger.ErrNotFound.
@@ -46,6 +48,13 @@ func (v issuedVault) readPublicKey() ([]byte, error) {
 		return nil, err
 	}
 	return key.PublicKey, nil
+}
+
+// hasClosingRequestInEffect reports whether request is the vault's latest, and no expiry, revocation or recovery has
+// canceled it.
+func (v issuedVault) hasClosingRequestInEffect(request *record.RequestClosing) bool {
+	return bytes.Equal(wire.Encode(request), wire.Encode(&v.Closing.Request)) &&
+		request.IsReopening == (v.view.GetVaultState(v.Vault) == ledger.VaultOpen)
 }
 
 // GetVault implements keyforgev1.KeyforgeServiceHandler.
@@ -121,6 +130,13 @@ func (s *server) CloseKey(
 				vault.Owner.VaultID)
 		}
 		index, err := s.Backend.SubmitTenantRecord(ctx, body.TenantKey, body)
+		if isRejection(err) {
+			if vault, readErr := s.readVault(ctx, request.GetVaultId(), nil); readErr != nil {
+				return nil, readErr
+			} else if vault.hasClosingRequestInEffect(body) {
+				index, err = 0, nil
+			}
+		}
 		return &keyforgev1.CloseKeyResponse{LedgerIndex: index}, err
 	}, serviceClient.CloseKey)
 }

@@ -66,7 +66,7 @@ func TestRevocationByKeyRevokesOnlyThatKey(t *testing.T) {
 	f.requireRejection(t, signRevocation(newTenantParty("other", "first")), ledger.ErrUnknownTarget)
 	f.CommitBody(signRevocation(first))
 	f.CommitBody(f.SignAction(&record.AddTenant{Party: second}))
-	f.requireRejection(t, signRevocation(first), ledger.ErrStale)
+	f.requireRejection(t, signRevocation(first), ledger.ErrAlreadyApplied)
 	f.CommitBody(signRevocation(second))
 	requireEqual(t, "revocation", f.GetView().Registry.FindTenantByKey(second.Key).IsRevoked, true)
 }

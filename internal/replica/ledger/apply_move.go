@@ -18,6 +18,8 @@ func prepareMoveNode(view *View, m *record.MoveNode, command *Command) (mutation
 		return nil, err
 	case !view.HasVersion3Rules():
 		return nil, newRejection(ErrInvalid, "an address with a proposal time needs protocol version 3")
+	case m.ProposalTime <= record.Timestamp(latestTime) && slices.Contains(view.Registry.Addresses, m.SetAddress):
+		return nil, newRejection(ErrAlreadyApplied, "node %s has this address", m.Node)
 	case m.ProposalTime <= record.Timestamp(latestTime):
 		return nil, newRejection(ErrStale, "node %s has an address that was proposed later, at %s; sign a new one",
 			m.Node, record.Timestamp(latestTime))

@@ -9,7 +9,9 @@ import (
 // prepareRevokeTenant accepts a name in place of a key, from protocol version 3, only if it has had one key.
 func prepareRevokeTenant(view *View, r *record.RevokeTenant) (mutation, error) {
 	active := view.Registry.listActiveTenantKeys(r.Name)
-	if len(active) == 0 {
+	if len(active) == 0 && view.Registry.HasTenant(r.Name) {
+		return nil, newRejection(ErrAlreadyApplied, "every key of tenant %s is already revoked", r.Name)
+	} else if len(active) == 0 {
 		return nil, newRejection(ErrUnknownTarget, "no active tenant is named %q", r.Name)
 	}
 	tenant := view.Registry.FindTenantByKey(active[0])
@@ -28,7 +30,7 @@ func prepareRevokeTenantKey(view *View, r *record.RevokeTenantKey) (mutation, er
 	case tenant == nil || tenant.Name != r.Name:
 		return nil, newRejection(ErrUnknownTarget, "no tenant named %q has key %s", r.Name, r.Key)
 	case tenant.IsRevoked:
-		return nil, newRejection(ErrStale, "key %s of tenant %s is already revoked; nothing changed", r.Key, r.Name)
+		return nil, newRejection(ErrAlreadyApplied, "key %s of tenant %s is already revoked", r.Key, r.Name)
 	default:
 		return prepareRevocation(view, tenant)
 	}

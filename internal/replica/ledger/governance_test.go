@@ -122,7 +122,9 @@ func TestEarlierAddressProposalCannotOverrideALaterOne(t *testing.T) {
 	f, now := newGovernanceFixture(t, protocol.Version3), record.NewTimestamp(ledgertest.Now)
 	address := record.SetAddress{Node: "coordinator-1", Address: "a:1"}
 	f.requireActionResult(&record.MoveNode{SetAddress: address, ProposalTime: now - 1}, nil)
-	f.requireActionResult(&record.MoveNode{SetAddress: address, ProposalTime: now - 2}, ledger.ErrStale)
+	f.requireActionResult(&record.MoveNode{SetAddress: address, ProposalTime: now - 2}, ledger.ErrAlreadyApplied)
+	other := record.SetAddress{Node: address.Node, Address: "b:1"}
+	f.requireActionResult(&record.MoveNode{SetAddress: other, ProposalTime: now - 2}, ledger.ErrStale)
 	f.requireActionResult(&address, ledger.ErrStale)
 	f.requireActionResult(&record.MoveNode{SetAddress: address, ProposalTime: 2 * now}, ledger.ErrInvalid)
 	f.requireActionResult(&record.MoveNode{SetAddress: address, ProposalTime: now}, nil)

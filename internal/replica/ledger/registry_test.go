@@ -63,7 +63,8 @@ func TestActionsApplyOnceAndOnlyWithAQuorum(t *testing.T) {
 	f.requireRejection(t, f.SignAction(&record.AddTenant{Party: second}), ledger.ErrDuplicate)
 	f.CommitBody(revoke)
 	f.requireRejection(t, f.SignAction(&record.AddTenant{Party: first}), ledger.ErrDuplicate)
-	f.requireRejection(t, f.SignAction(&record.RevokeTenant{Name: "acme"}), ledger.ErrUnknownTarget)
+	f.requireRejection(t, f.SignAction(&record.RevokeTenant{Name: "acme"}), ledger.ErrAlreadyApplied)
+	f.requireRejection(t, f.SignAction(&record.RevokeTenant{Name: "unknown"}), ledger.ErrUnknownTarget)
 	f.CommitBody(f.SignAction(&record.AddTenant{Party: second}))
 	f.requireRejection(t, revoke, ledger.ErrAlreadyApplied)
 

@@ -34,7 +34,9 @@ func TestAdminCommandsDecideNothingFromAStaleReplica(t *testing.T) {
 	requireNoError(t, c.RestartNodes(referees[1:]))
 	requireNoError(t, c.WaitUntilReady(ctx, referees))
 	requireNoError(t, l.runAdmin("submit", filepath.Join(directory, "revoke-tenant")))
-	if err := l.runAdmin("revoke-tenant", "acme"); err == nil || !strings.Contains(err.Error(), "no active tenant") {
-		t.Fatalf("a second revocation has error %v, expected that the tenant is no longer active", err)
+	output, err := exec.CommandContext(ctx, programs.Keyforge, "admin", "revoke-tenant", "acme", "--profile",
+		c.GetProfilePath()).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "already in effect: revoked tenant acme") {
+		t.Fatalf("a second revocation ended with %v, expected that the first is in effect; output:\n%s", err, output)
 	}
 }

@@ -41,7 +41,7 @@ func newAdmitCommand() *cobra.Command {
 	return newChangeCommand(&cobra.Command{
 		Use: "admit JOIN_REQUEST...", Short: `Admit operators, by the files that "keyforge operator init" wrote`,
 		Args: cobra.MinimumNArgs(1),
-	}, func(_ context.Context, call *adminInvocation) (changes []*administration.Change, err error) {
+	}, nil, func(_ context.Context, call *adminInvocation) (changes []*administration.Change, err error) {
 		for _, path := range call.arguments {
 			if _, err := identity.ReadKeyFile(path); err == nil {
 				return nil,
@@ -71,7 +71,7 @@ func newQueryingActionCommand(
 	cmd *cobra.Command, build func(context.Context, *adminInvocation) ([]record.Action, error),
 ) *cobra.Command {
 	validity := cmd.Flags().Duration("valid-for", 7*24*time.Hour, "time within which the change must be submitted")
-	return newChangeCommand(cmd, func(ctx context.Context, call *adminInvocation) ([]*administration.Change, error) {
+	return newChangeCommand(cmd, nil, func(ctx context.Context, call *adminInvocation) ([]*administration.Change, error) {
 		if *validity <= 0 || *validity > maxValidity {
 			return nil, command.NewUsageError("--valid-for is %s, expected a positive duration of at most %s", *validity,
 				maxValidity)

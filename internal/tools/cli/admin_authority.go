@@ -58,9 +58,9 @@ func (c *adminInvocation) hasVersion3Rules() bool {
 // authorityEditor completes the change after current from a command's arguments.
 type authorityEditor func(arguments []string, current *protocol.Authority, change *protocol.AuthorityChange) error
 
-// newAuthorityCommand makes cmd sign the next authority change.
-func newAuthorityCommand(cmd *cobra.Command, edit authorityEditor) *cobra.Command {
-	return newChangeCommand(cmd, func(_ context.Context, call *adminInvocation) ([]*administration.Change, error) {
+// newAuthorityCommand makes cmd sign the next authority change. find is nil if each run is a new request.
+func newAuthorityCommand(cmd *cobra.Command, find authorityFinder, edit authorityEditor) *cobra.Command {
+	return newChangeCommand(cmd, find, func(_ context.Context, call *adminInvocation) ([]*administration.Change, error) {
 		if err := call.checkPendingChange(edit); err != nil {
 			return nil, err
 		}
@@ -86,7 +86,7 @@ func newReplaceNodeKeyCommand() *cobra.Command {
 		Long: `Replace a node's key with that of a certificate from "keyforge referee new-key" or "keyforge
 coordinator new-key". The old key loses its links at once: restart the node with the new key file.
 A replica's key is replaced together with the VRF key.`,
-	}, func(arguments []string, current *protocol.Authority, change *protocol.AuthorityChange) error {
+	}, findNodeKeyChange, func(arguments []string, current *protocol.Authority, change *protocol.AuthorityChange) error {
 		key, err := identity.ReadCertificateKey(arguments[1])
 		change.Nodes = []protocol.Party{{Name: arguments[0], Key: key}}
 		if err != nil || protocol.FindPartyByName(current.Referees, arguments[0]) < 0 {
@@ -96,11 +96,22 @@ A replica's key is replaced together with the VRF key.`,
 	})
 }
 
+// findNodeKeyChange is the authorityFinder of replace-node-key.
+func findNodeKeyChange(arguments []string, current *protocol.Authority) *protocol.Authority {
+	node, err := readParty(arguments[0], arguments[1])
+	if err != nil || !slices.Contains(slices.Concat(current.Referees, current.Coordinators), node) {
+		return nil
+	}
+	return current.FindLatest(func(a *protocol.Authority) bool {
+		return a.Change != nil && slices.Contains(a.Change.Nodes, node)
+	})
+}
+
 func newReplaceVRFKeyCommand() *cobra.Command {
 	return newAuthorityCommand(&cobra.Command{
 		Use: "replace-vrf-key", Short: "Generate a new key for committee draws, encrypted for each replica",
 		Args: cobra.NoArgs,
-	}, func(_ []string, current *protocol.Authority, change *protocol.AuthorityChange) error {
+	}, nil, func(_ []string, current *protocol.Authority, change *protocol.AuthorityChange) error {
 		return identity.AddVRFKey(change, current, identity.GenerateSecret())
 	})
 }
@@ -110,35 +121,69 @@ func newChangeAdministratorsCommand() *cobra.Command {
 		Use: "change-administrators", Short: "Remove or add administrators, or change their quorum", Args: cobra.NoArgs,
 		Example: "  keyforge admin change-administrators --remove alice --add dana=dana.crt",
 	}
-	removed := cmd.Flags().StringArray("remove", nil, "`NAME` of an administrator (repeatable)")
-	added := cmd.Flags().StringArray("add", nil, "`NAME=CERTIFICATE` of a new administrator (repeatable)")
-	quorum := cmd.Flags().Uint8("quorum", 0, "signatures that later changes need (default: unchanged)")
-	return newAuthorityCommand(cmd, func(_ []string, current *protocol.Authority, change *protocol.AuthorityChange) error {
-		if len(*removed) == 0 && len(*added) == 0 && *quorum == 0 {
-			return command.NewUsageError("expected --remove, --add or a positive --quorum")
+	flags := new(administratorFlags)
+	cmd.Flags().StringArrayVar(&flags.removed, "remove", nil, "`NAME` of an administrator (repeatable)")
+	cmd.Flags().StringArrayVar(&flags.added, "add", nil, "`NAME=CERTIFICATE` of a new administrator (repeatable)")
+	cmd.Flags().Uint8Var(&flags.quorum, "quorum", 0, "signatures that later changes need (default: unchanged)")
+	return newAuthorityCommand(cmd, flags.findChange, flags.editChange)
+}
+
+// administratorFlags holds the flags of change-administrators.
+type administratorFlags struct {
+	removed, added []string
+	quorum         uint8
+}
+
+// readAddedParties also refuses flags that ask for nothing.
+func (f *administratorFlags) readAddedParties() (parties []protocol.Party, err error) {
+	if len(f.removed) == 0 && len(f.added) == 0 && f.quorum == 0 {
+		return nil, command.NewUsageError("expected --remove, --add or a positive --quorum")
+	}
+	for _, entry := range f.added {
+		name, path, hasPath := strings.Cut(entry, "=")
+		if !hasPath {
+			return nil, command.NewUsageError("--add is %q, expected NAME=CERTIFICATE", entry)
 		}
-		administrators := slices.Clone(current.Administrators)
-		for _, name := range *removed {
-			index := protocol.FindPartyByName(administrators, name)
-			if index < 0 {
-				return command.NewUsageError("no administrator is named %q", name)
-			}
-			administrators = slices.Delete(administrators, index, index+1)
+		party, err := readParty(name, path)
+		if err != nil {
+			return nil, err
 		}
-		for _, entry := range *added {
-			name, path, hasPath := strings.Cut(entry, "=")
-			if !hasPath {
-				return command.NewUsageError("--add is %q, expected NAME=CERTIFICATE", entry)
-			}
-			party, err := readParty(name, path)
-			if err != nil {
-				return err
-			}
-			administrators = append(administrators, party)
+		parties = append(parties, party)
+	}
+	return parties, nil
+}
+
+// editChange is an authorityEditor.
+func (f *administratorFlags) editChange(
+	_ []string, current *protocol.Authority, change *protocol.AuthorityChange,
+) error {
+	administrators := slices.Clone(current.Administrators)
+	for _, name := range f.removed {
+		index := protocol.FindPartyByName(administrators, name)
+		if index < 0 {
+			return command.NewUsageError("no administrator is named %q", name)
 		}
-		change.Administrators, change.AdministratorQuorum = administrators, cmp.Or(*quorum, current.AdministratorQuorum)
+		administrators = slices.Delete(administrators, index, index+1)
+	}
+	added, err := f.readAddedParties()
+	change.Administrators = append(administrators, added...)
+	change.AdministratorQuorum = cmp.Or(f.quorum, current.AdministratorQuorum)
+	return err
+}
+
+// findChange is an authorityFinder. A removed name must have been an administrator's, so that a misspelling fails.
+func (f *administratorFlags) findChange(_ []string, current *protocol.Authority) *protocol.Authority {
+	added, err := f.readAddedParties()
+	isMissing := func(party protocol.Party) bool { return !slices.Contains(current.Administrators, party) }
+	isNotRemoved := func(name string) bool {
+		hasName := func(a *protocol.Authority) bool { return protocol.FindPartyByName(a.Administrators, name) >= 0 }
+		return current.FindLatest(hasName) == nil || hasName(current) && protocol.FindPartyByName(added, name) < 0
+	}
+	if err != nil || f.quorum != 0 && f.quorum != current.AdministratorQuorum || slices.ContainsFunc(added, isMissing) ||
+		slices.ContainsFunc(f.removed, isNotRemoved) {
 		return nil
-	})
+	}
+	return current.FindAdministratorChange()
 }
 
 func newAddAuditorCommand() *cobra.Command {

@@ -63,44 +63,50 @@ func newAdminSubcommand(cmd *cobra.Command, run func(context.Context, *adminInvo
 	})
 }
 
+// changeBuilder returns the unsigned changes of a command.
+type changeBuilder func(context.Context, *adminInvocation) ([]*administration.Change, error)
+
 // newChangeCommand makes cmd sign the changes that build returns, and submit them or write them to --output.
-func newChangeCommand(
-	cmd *cobra.Command, build func(context.Context, *adminInvocation) ([]*administration.Change, error),
-) *cobra.Command {
+// findRepeated is nil if the ledger detects a repetition.
+func newChangeCommand(cmd *cobra.Command, findRepeated authorityFinder, build changeBuilder) *cobra.Command {
 	outputPath := cmd.Flags().String("output", "",
 		"write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
 	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
 		call.status, call.writesProposal = call.probeReplicas(ctx), *outputPath != ""
-		changes, err := build(ctx, call)
-		if pending, isRepetition := errors.AsType[*pendingChangeError](err); isRepetition && !call.writesProposal {
-			if isFulfilled, err := call.finishPendingChange(ctx, pending.proposal); isFulfilled || err != nil {
-				return err
-			}
-			changes, err = build(ctx, call)
-		}
-		if err != nil {
-			return err
-		}
-		proposal := administration.NewProposal(call.getAuthority(), changes)
-		if call.writesProposal {
-			if err := call.checkTargets(ctx, changes); err != nil {
-				return command.WithExitStatus(command.ExitUsage, err)
-			}
-			return call.approveAndWrite(proposal, func(content []byte) error {
-				return fileio.CreateFile(*outputPath, content, 0o644)
-			})
-		}
-		if err := call.approveProposal(proposal); err != nil {
-			return err
-		}
-		if proposal.CountMissingSignatures() > 0 {
-			return command.NewUsageError(
-				`the profile holds %d of the %d administrator keys that a change needs: pass `+
-					`--output FILE and collect the others with "keyforge admin approve"`,
-				len(proposal.ListSigners()), proposal.GetQuorum())
-		}
-		return call.submitAndRetain(ctx, proposal)
+		return call.runUnlessRepeated(ctx, findRepeated, func() error { return call.signChanges(ctx, build, *outputPath) })
 	})
+}
+
+func (c *adminInvocation) signChanges(ctx context.Context, build changeBuilder, outputPath string) error {
+	changes, err := build(ctx, c)
+	if pending, isRepetition := errors.AsType[*pendingChangeError](err); isRepetition && !c.writesProposal {
+		if isFulfilled, err := c.finishPendingChange(ctx, pending.proposal); isFulfilled || err != nil {
+			return err
+		}
+		changes, err = build(ctx, c)
+	}
+	if err != nil {
+		return err
+	}
+	proposal := administration.NewProposal(c.getAuthority(), changes)
+	if c.writesProposal {
+		if err := c.checkTargets(ctx, changes); err != nil {
+			return command.WithExitStatus(command.ExitUsage, err)
+		}
+		return c.approveAndWrite(proposal, func(content []byte) error {
+			return fileio.CreateFile(outputPath, content, 0o644)
+		})
+	}
+	if err := c.approveProposal(proposal); err != nil {
+		return err
+	}
+	if proposal.CountMissingSignatures() > 0 {
+		return command.NewUsageError(
+			`the profile holds %d of the %d administrator keys that a change needs: pass `+
+				`--output FILE and collect the others with "keyforge admin approve"`,
+			len(proposal.ListSigners()), proposal.GetQuorum())
+	}
+	return c.submitAndRetain(ctx, proposal)
 }
 
 // getCurrentStatus returns the leader's status, which follows a read barrier.

@@ -3,10 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -24,6 +26,9 @@ func newRevokeTenantCommand() *cobra.Command {
 		name := call.arguments[0]
 		if *certificatePath != "" {
 			party, err := readParty(name, *certificatePath)
+			if err == nil {
+				call.warnOfRemainingKeys(party)
+			}
 			return []record.Action{&record.RevokeTenantKey{Party: party}}, err
 		}
 		err := validateNameArgument("NAME", name)
@@ -37,8 +42,29 @@ func newRevokeTenantCommand() *cobra.Command {
 		if err := action.Key.UnmarshalText([]byte(*key)); err != nil {
 			return nil, command.NewUsageError("--key: %w", err)
 		}
+		call.warnOfRemainingKeys(action.Party)
 		return []record.Action{action}, nil
 	})
+}
+
+// listActiveTenantKeys returns the hex keys of the tenant name that are not revoked, and whether it has had any key.
+func listActiveTenantKeys(status *keyforgev1.GetStatusResponse, name string) (keys []string, isKnown bool) {
+	for _, tenant := range status.GetTenants() {
+		isKnown = isKnown || tenant.GetName() == name
+		if tenant.GetName() == name && !tenant.GetRevoked() {
+			keys = append(keys, tenant.GetPublicKey())
+		}
+	}
+	return keys, isKnown
+}
+
+// warnOfRemainingKeys names a tenant's active keys if revoked is not among them: it may be the wrong certificate.
+func (c *adminInvocation) warnOfRemainingKeys(revoked protocol.Party) {
+	if keys, _ := listActiveTenantKeys(c.status, revoked.Name); len(keys) > 0 &&
+		!slices.Contains(keys, revoked.Key.String()) {
+		fmt.Fprintf(c.stderr, "warning: key %s is not active; tenant %s keeps its access with key %s\n", revoked.Key,
+			revoked.Name, strings.Join(keys, " and "))
+	}
 }
 
 // findRevocableKey returns the current key of the tenant name. It returns "" before protocol version 3, and for an
@@ -52,16 +78,13 @@ func (c *adminInvocation) findRevocableKey(ctx context.Context, name string) (st
 	if status.GetProtocolVersion() < uint32(protocol.Version3) {
 		return "", nil
 	}
-	var keys []string
-	for _, tenant := range status.GetTenants() {
-		if tenant.GetName() == name && !tenant.GetRevoked() {
-			keys = append(keys, tenant.GetPublicKey())
-		}
-	}
-	switch len(keys) {
-	case 0:
+	keys, isKnown := listActiveTenantKeys(status, name)
+	switch {
+	case !isKnown:
 		return "", fmt.Errorf("no active tenant is named %q", name)
-	case 1:
+	case len(keys) == 0: // The command is a repetition, which the ledger confirms by the name.
+		return "", nil
+	case len(keys) == 1:
 		return keys[0], nil
 	}
 	return "", command.NewUsageError("tenant %s has the keys %s: select one with --key or --certificate", name,
