@@ -23,4 +23,4 @@ A test passes a PEM key and a node's key file, as content and as a file, to ever
 
 ## Left alone
 
-Revoking a revoked certificate exits with 1 and says that nothing changed. That is deliberate, since the usual cause is that the administrator named the wrong one of two certificates.
+Revoking a revoked certificate exited with 1, since the administrator may have named the wrong one of two certificates. It now [succeeds with a warning](bugs/repeated-request-is-refused.md).
