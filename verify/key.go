@@ -165,7 +165,7 @@ func (k *keyChain) decodeSession(source *export.KeyGeneration, open *record.Open
 		SessionID: open.DeriveSessionID(),
 		OpenIndex: source.Open.Index, VaultHash: open.VaultHash, Generation: open.Generation, Curve: open.Curve,
 		Threshold: k.genesis.Threshold, Members: claimed.Members, Previous: k.previous, Pin: open.Pin,
-		Branch: claimed.Branch}
+		Branch: claimed.Branch, VRFKey: claimed.VRFKey}
 	if claimed.Pin != open.Pin || !bytes.Equal(wire.Encode(expected), source.Descriptor) {
 		return nil, errors.New("the descriptor does not match the genesis, the opening record or the previous generation")
 	}

@@ -81,6 +81,9 @@ export function decodeDescriptor(encoded: Uint8Array): Descriptor {
   if (version >= 5 && reader.readUint(1) === 1) {
     refuseUnless(reader.readFixed(16).some((byte) => byte !== 0), 'descriptor has a branch of zeros');
   }
+  if (version >= 5 && !isReshare) {
+    reader.readFixed(32); // VRF key
+  }
   reader.requireEnd();
   return descriptor;
 }

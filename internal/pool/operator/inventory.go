@@ -47,12 +47,21 @@ func (i *inventory) requestOffsets() {
 		i.sendEntries()
 		return
 	}
-	request := &message.OffsetRequest{Request: i.request}
+	i.node.options.Sender.Send(i.replica, i.buildOffsetRequest())
+}
+
+func (i *inventory) buildOffsetRequest() *message.OffsetRequest {
+	request, hasVRFKey := &message.OffsetRequest{Request: i.request}, false
 	for _, pending := range i.getPage() {
 		request.Inputs = append(request.Inputs, pending.Input)
 		request.SessionIDs = append(request.SessionIDs, pending.SessionID)
+		request.VRFKeys = append(request.VRFKeys, pending.VRFKey)
+		hasVRFKey = hasVRFKey || pending.VRFKey != signature.PublicKey{}
 	}
-	i.node.options.Sender.Send(i.replica, request)
+	if !hasVRFKey { // A replica without protocol version 5 cannot decode the list.
+		request.VRFKeys = nil
+	}
+	return request
 }
 
 // handleOffsets keeps a share pending unless its proof is valid.
@@ -61,12 +70,13 @@ func (i *inventory) handleOffsets(replica signature.PublicKey, response *message
 	if i.isBusy || len(page) == 0 || replica != i.replica || response.Request != i.request {
 		return
 	}
+	request, authority := i.buildOffsetRequest(), n.options.Authority.GetAuthority()
 	i.pending, i.isBusy = i.pending[len(page):], true
-	authority := n.options.Authority.GetAuthority()
 	var validIndices []int
 	n.loop.Offload(func() {
 		for index := range min(len(page), len(response.Proofs)) {
-			if signature.VerifyVRF(authority.VRFKey, page[index].Input.ComputeDigest(), response.Proofs[index]) {
+			vrfKey := request.GetVRFKey(index, authority)
+			if signature.VerifyVRF(vrfKey, page[index].Input.ComputeDigest(), response.Proofs[index]) {
 				validIndices = append(validIndices, index)
 			}
 		}

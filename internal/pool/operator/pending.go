@@ -110,7 +110,7 @@ func derivePending(receiver *protocol.Receiver, excerpt *protocol.Excerpt) (*sha
 	}
 	s := receiver.Session
 	input := protocol.OffsetInput{Context: s.Context, HeaderDigests: excerpt.HeaderDigests}
-	return &sharestore.Pending{Input: input, Entry: sharestore.Entry{
+	return &sharestore.Pending{Input: input, VRFKey: s.VRFKey, Entry: sharestore.Entry{
 		PublicKey: constant, Curve: s.Curve, Generation: s.Generation, SessionID: s.SessionID,
 		Index: receiver.Index, Epoch: s.GetMember(receiver.Index).Epoch, Pin: s.Pin,
 	}}, share

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -99,6 +100,16 @@ type OffsetRequest struct {
 	Inputs  []protocol.OffsetInput
 	// SessionIDs has one element per input.
 	SessionIDs []protocol.SessionID
+	// VRFKeys holds each input's protocol.Descriptor.VRFKey. It is empty if all are zero, as before protocol version 5.
+	VRFKeys []signature.PublicKey
+}
+
+// GetVRFKey returns the key that proves the offset of Inputs[index], which is latest's if the session names none.
+func (m *OffsetRequest) GetVRFKey(index int, latest *protocol.Authority) signature.PublicKey {
+	if index < len(m.VRFKeys) {
+		return cmp.Or(m.VRFKeys[index], latest.VRFKey)
+	}
+	return latest.VRFKey
 }
 
 // Transcode implements wire.Value.
@@ -106,6 +117,12 @@ func (m *OffsetRequest) Transcode(c *wire.Codec) {
 	m.Request.Transcode(c)
 	wire.List(c, &m.Inputs, MaxOffsetCount)
 	wire.ListFunc(c, &m.SessionIDs, MaxOffsetCount, func(id *protocol.SessionID, c *wire.Codec) { c.Fixed(id[:]) })
+	if c.HasSuffix(len(m.VRFKeys) > 0) {
+		wire.ListFunc(c, &m.VRFKeys, MaxOffsetCount, func(key *signature.PublicKey, c *wire.Codec) { c.Fixed(key[:]) })
+		if len(m.VRFKeys) == 0 {
+			c.Fail("an offset request has an empty list of VRF keys")
+		}
+	}
 }
 
 // OffsetResponse responds to an OffsetRequest.

@@ -65,6 +65,8 @@ type Descriptor struct {
 	Pin Digest
 	// Branch keeps a session after a recovery from repeating a lost one's context. It is zero before Version5.
 	Branch BranchID
+	// VRFKey proves a new key's offset, also after a later authority change. It is zero unless HasVRFKey.
+	VRFKey signature.PublicKey
 }
 
 // Transcode implements wire.Value.
@@ -85,7 +87,13 @@ func (d *Descriptor) Transcode(c *wire.Codec) {
 	if d.Version >= Version5 {
 		d.Branch.Transcode(c)
 	}
+	if d.HasVRFKey() {
+		c.Fixed(d.VRFKey[:])
+	}
 }
+
+// HasVRFKey reports whether the descriptor has the field VRFKey. A reshare has no offset.
+func (d *Descriptor) HasVRFKey() bool { return d.Version >= Version5 && d.Generation == 0 }
 
 // ComputeContext returns the session context, which every signature, proof and pad of the session binds.
 func (d *Descriptor) ComputeContext() Digest {

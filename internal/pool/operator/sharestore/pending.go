@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -17,6 +18,8 @@ type Pending struct {
 	Input protocol.OffsetInput
 	// IsDisputed tells apart the two transcripts with which a session may have closed.
 	IsDisputed bool
+	// VRFKey is that of the session's descriptor.
+	VRFKey signature.PublicKey
 }
 
 // Transcode implements wire.Value.
@@ -25,6 +28,9 @@ func (p *Pending) Transcode(c *wire.Codec) {
 	p.Entry.Transcode(c)
 	p.Input.Transcode(c)
 	c.Bool(&p.IsDisputed)
+	if c.HasSuffix(p.VRFKey != signature.PublicKey{}) {
+		c.Fixed(p.VRFKey[:])
+	}
 }
 
 func buildPendingKey(context protocol.Digest, isDisputed bool) []byte {

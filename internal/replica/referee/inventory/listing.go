@@ -47,6 +47,8 @@ type listing struct {
 	responded map[signature.PublicKey]bool
 	// proving holds the operators whose offsets are being computed.
 	proving map[signature.PublicKey]bool
+	// unproven holds the contexts of the pending shares whose VRF key this replica lacks.
+	unproven map[protocol.Digest]bool
 	// holderCounts counts the operators that report each generation, by the ledger index that they report.
 	holderCounts map[generation]map[uint64]uint32
 	result       status.MissingKeys
@@ -81,7 +83,7 @@ func (r *restorer) requestInventories() {
 	l := &listing{request: message.InventoryRequest{StartIndex: startIndex}, deadline: r.listing.deadline,
 		done: r.listing.done, awaited: make(map[signature.PublicKey]bool),
 		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
-		holderCounts: make(map[generation]map[uint64]uint32)}
+		unproven: make(map[protocol.Digest]bool), holderCounts: make(map[generation]map[uint64]uint32)}
 	r.listing = l
 	for _, member := range r.collection.listPool() {
 		if r.IsConnected(member.key) {
@@ -148,6 +150,7 @@ func (r *restorer) finishListingIfComplete() {
 		}
 	}
 	l.result.OperatorCount = l.result.RespondingOperatorCount + uint32(len(l.result.SilentOperators))
+	l.result.UnconfirmedKeyCount = uint32(len(l.unproven))
 	_, hasLeader := r.GetLeader()
 	l.result.IsServing = hasLeader && r.pending == nil
 	l.result.LatestRestartTerm = r.findLatestRestartTerm()

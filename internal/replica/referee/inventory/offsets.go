@@ -19,16 +19,25 @@ func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetReques
 	}
 	l.proving[from.Key] = true
 	response := &message.OffsetResponse{Request: l.request, Proofs: make([]signature.VRFProof, len(request.Inputs))}
+	vrfKeys := r.findVRFKeys(request)
+	var unproven []protocol.Digest
 	sendResponse := func() {
+		for _, context := range unproven {
+			if len(l.unproven) < maxMissingKeyCount {
+				l.unproven[context] = true
+			}
+		}
 		delete(l.proving, from.Key)
 		r.Send(from.Key, response)
 	}
-	// The lost sessions are the latest ones, and the restored ledger may lack the change to their VRF key.
-	vrfKey := r.VRFKeys.FindKey(r.Authority.GetAuthority())
 	computeProofs := func(isRecorded map[protocol.Digest]bool) {
 		for index, input := range request.Inputs {
-			if vrfKey != nil && !isRecorded[input.Context] {
-				response.Proofs[index] = vrfKey.ProveVRF(input.ComputeDigest())
+			switch {
+			case isRecorded[input.Context]:
+			case vrfKeys[index] == nil:
+				unproven = append(unproven, input.Context)
+			default:
+				response.Proofs[index] = vrfKeys[index].ProveVRF(input.ComputeDigest())
 			}
 		}
 	}
@@ -50,6 +59,20 @@ func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetReques
 			return err
 		}, sendResponse)
 	})
+}
+
+// findVRFKeys returns the private VRF key of each input, or nil if it was sealed for a replaced key of this replica.
+// It searches the tracker, because the restored ledger may lack authority changes.
+func (r *restorer) findVRFKeys(request *message.OffsetRequest) []*signature.PrivateKey {
+	latest, keys := r.Authority.GetAuthority(), make([]*signature.PrivateKey, len(request.Inputs))
+	for index := range keys {
+		publicKey := request.GetVRFKey(index, latest)
+		authority := latest.FindLatest(func(a *protocol.Authority) bool { return a.VRFKey == publicKey })
+		if authority != nil {
+			keys[index] = r.VRFKeys.FindKey(authority)
+		}
+	}
+	return keys
 }
 
 // collectContexts returns the contexts of the open sessions, and of the closed ones among sessionIDs. It omits those

@@ -113,7 +113,11 @@ func (c *Cluster) newDescriptor(curve group.ID, firstOperator int) *protocol.Des
 
 // NewSession opens a session for a new vault. Its committee is the first operators.
 func (c *Cluster) NewSession(curve group.ID) *Session {
-	return c.LoadSession(c.newDescriptor(curve, 0), nil)
+	descriptor := c.newDescriptor(curve, 0)
+	if descriptor.HasVRFKey() {
+		descriptor.VRFKey = c.VRFKey.GetPublicKey()
+	}
+	return c.LoadSession(descriptor, nil)
 }
 
 // NewReshare opens a session that moves record to the consecutive operators from firstOperator.
