@@ -41,7 +41,7 @@ func (s *server) ReadArchivePage(
 	}
 	start := max(request.GetPin().GetSize(), 1)
 	if request.GetFollow() {
-		s.Backend.ReportArchive(start)
+		s.Backend.ReportArchive(getCaller(ctx).key, start)
 	}
 	log, err := s.Backend.WaitForCertification(ctx, max(view.Size, start))
 	if err != nil {

@@ -39,8 +39,8 @@ type Backend interface {
 	CheckRetention(endIndex uint64) error
 	// RecordRowError notes that a request has failed with ledger.ErrRow.
 	RecordRowError()
-	// ReportArchive notes that a following archive has synced the first size entries.
-	ReportArchive(size uint64)
+	// ReportArchive notes that the following archive of the caller with key has synced the first size entries.
+	ReportArchive(key signature.PublicKey, size uint64)
 	// TransferLeadership starts a handover to the replica at an index in the genesis, or to the fastest one if target
 	// is -1, and returns that index.
 	TransferLeadership(target int) (int, error)

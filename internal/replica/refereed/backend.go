@@ -130,7 +130,9 @@ func (b *backend) CheckRetention(endIndex uint64) (err error) {
 
 func (b *backend) RecordRowError() { b.loop.Do(b.node.RecordRowError) }
 
-func (b *backend) ReportArchive(size uint64) { b.loop.Do(func() { b.node.ReportArchive(size) }) }
+func (b *backend) ReportArchive(key signature.PublicKey, size uint64) {
+	b.loop.Do(func() { b.node.ReportArchive(key, size) })
+}
 
 func (b *backend) RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) (err error) {
 	if !b.loop.Do(func() { err = b.node.Recover(recovery, authorization) }) {

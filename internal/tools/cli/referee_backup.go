@@ -99,7 +99,7 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 		return err
 	case c.json:
 		return printJSONLine(c.stdout, map[string]any{"entry_count": view.Size, "key_count": view.Counters.Keys,
-			"recorded": recordedSize > 0})
+			"recorded": recordedSize > 0 && effectiveSize >= recordedSize})
 	case coveredSize > effectiveSize:
 		outcome = fmt.Sprintf("The ledger records a backup of %d entries. Erasures count %d of them, which another "+
 			"key has recorded too.", coveredSize, effectiveSize)

@@ -1,8 +1,12 @@
 package erasure
 
 import (
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 )
@@ -11,8 +15,11 @@ import (
 // report, because an archive that has stopped reporting may be damaged or destroyed.
 const maxArchiveLag = 30 * time.Second
 
-// ArchiveReport says that a following archive has synced the first Size entries.
-type ArchiveReport struct{ Size uint64 }
+// ArchiveReport says that the following archive of the caller with Key has synced the first Size entries.
+type ArchiveReport struct {
+	Key  signature.PublicKey
+	Size uint64
+}
 
 // archiveMonitor reports what a disaster would lose now. Its state is in memory, because an archive repeats its report.
 type archiveMonitor struct {
@@ -21,10 +28,12 @@ type archiveMonitor struct {
 	// size is the largest reported one, or 0. A smaller one replaces it once the report of reportTime has expired.
 	size       uint64
 	reportTime time.Duration
+	// reportTimes holds the time of each caller's latest report.
+	reportTimes map[signature.PublicKey]time.Duration
 }
 
 func startArchiveMonitor(c *Context) {
-	m := &archiveMonitor{Context: c, startTime: c.Now()}
+	m := &archiveMonitor{Context: c, startTime: c.Now(), reportTimes: make(map[signature.PublicKey]time.Duration)}
 	machine.HandleEvent(c, m.recordReport)
 	machine.HandleEvent(c, m.addStatus)
 	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
@@ -41,6 +50,7 @@ func startArchiveMonitor(c *Context) {
 }
 
 func (m *archiveMonitor) recordReport(report ArchiveReport) {
+	m.reportTimes[report.Key] = m.Now()
 	if report.Size >= m.size || m.isReportExpired() {
 		m.size, m.reportTime = report.Size, m.Now()
 	}
@@ -48,6 +58,19 @@ func (m *archiveMonitor) recordReport(report ArchiveReport) {
 
 func (m *archiveMonitor) isReportExpired() bool {
 	return m.size > 0 && m.Now()-m.reportTime >= maxArchiveLag
+}
+
+// listStoppedArchivists returns the names of the current archivists whose reports have expired. From version 5,
+// no backup may be recorded without them.
+func (m *archiveMonitor) listStoppedArchivists() (names []string) {
+	registry := m.GetView().GetRegistry()
+	for key, reportTime := range m.reportTimes {
+		if m.Now()-reportTime >= maxArchiveLag && registry.HasRole(key, ledger.RoleArchivist) {
+			names = append(names, registry.FindObserverByKey(key).Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // computeLag returns the age of the oldest unarchived entry, but at most the time since the replica started.
@@ -73,6 +96,10 @@ func (m *archiveMonitor) addStatus(report *status.Replica) {
 		return
 	}
 	report.ArchiveSize = m.size
+	if names := m.listStoppedArchivists(); len(names) > 0 {
+		report.AddProblem(status.Degraded, "restart its archive, or run `keyforge admin revoke-archivist NAME`",
+			"another archive is running, but these archivists have stopped following the ledger: %s", strings.Join(names, ", "))
+	}
 	if lag := m.computeLag(); lag >= maxArchiveLag && (m.size > 0 || view.GetRegistry().HasArchivist()) {
 		report.AddProblem(status.Degraded, remedy,
 			"the archive is %s behind: it has reported %d of %d ledger entries, and a disaster would lose the rest",

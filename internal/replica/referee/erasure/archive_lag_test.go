@@ -38,7 +38,7 @@ func TestStatusAndMetricShowAnArchiveThatFallsBehind(t *testing.T) {
 func repeatReports(c *refereetest.Cluster, duration time.Duration, sizes ...uint64) {
 	for range duration / time.Second {
 		for _, size := range sizes {
-			c.Leader.ReportArchive(size)
+			c.Leader.ReportArchive(ledgertest.NewParty("archivist").Key, size)
 		}
 		c.Loop.Advance(time.Second)
 	}
@@ -66,4 +66,28 @@ func TestStoppedOrEmptiedArchiveOfAnIdleLedgerIsNotCurrent(t *testing.T) {
 	requireStatus(size, "")
 	repeatReports(c, 31*time.Second, 1)
 	requireStatus(1, "it has reported 1 of")
+}
+
+func TestStoppedArchivistOutOfTwoIsAProblemUntilItIsRevoked(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	requireProblem := func(expected bool) {
+		t.Helper()
+		problems := fmt.Sprint(c.Leader.GetStatus().Problems)
+		if strings.Contains(problems, "stopped following the ledger: second") != expected {
+			t.Fatalf("the problems are %s, expected one about the second archivist: %t", problems, expected)
+		}
+	}
+	second := ledgertest.NewParty("second")
+	c.RequireSuccess(c.SubmitAction(&record.AddArchivist{Party: ledgertest.NewParty("archivist")}))
+	c.RequireSuccess(c.SubmitAction(&record.AddArchivist{Party: second}))
+	size := c.Leader.GetView().Size
+	for range 2 {
+		c.Leader.ReportArchive(second.Key, size)
+		repeatReports(c, 20*time.Second, size)
+		requireProblem(false)
+		repeatReports(c, 20*time.Second, size)
+		requireProblem(true)
+	}
+	c.RequireSuccess(c.SubmitAction(&record.RevokeArchivist{Name: second.Name}))
+	requireProblem(false)
 }
