@@ -14,7 +14,7 @@ Only revocations waited for the operators to store their record.
 
 ## Fix
 
-Every administrator action and admission waits for that [quorum](../confirmation-quorum.md), and otherwise exits with status 3. A record that no operator has stored, such as a verdict of the last moment, has no copy from which a recovery could list it.
+Every administrator action and admission waits for that [quorum](../confirmation-quorum.md), and otherwise exits with status 3. A record that no operator has stored has no copy from which a recovery could list it, so [verdicts wait too](verdict-lost-unlisted.md).
 
 ## Test
 

@@ -55,7 +55,13 @@ func (s *server) ListVerdicts(
 			continue
 		}
 		response := &keyforgev1.ListVerdictsResponse{HasMore: len(verdicts) > pageSize, Ledger: proof}
-		for _, verdict := range append(missed, verdicts[:min(len(verdicts), pageSize)]...) {
+		page := append(missed, verdicts[:min(len(verdicts), pageSize)]...)
+		if len(page) > 0 {
+			if err := s.waitForVerdictRetention(ctx, view, page[len(page)-1].LedgerIndex); err != nil {
+				return nil, err
+			}
+		}
+		for _, verdict := range page {
 			listed := &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex, Cursor: branch.NewCursor(verdict.LedgerIndex),
 				Time:     verdict.Time.String(),
 				Operator: view.Registry.Operators[verdict.Operator].Name, Offense: verdict.Offense.String(),
@@ -85,6 +91,9 @@ func (s *server) ExportEvidence(
 	}
 	var file strings.Builder
 	err = export.WriteEvidence(&file, view, request.GetLedgerIndex())
+	if err == nil {
+		err = s.waitForVerdictRetention(ctx, view, request.GetLedgerIndex())
+	}
 	return &keyforgev1.ExportEvidenceResponse{File: file.String(), Ledger: proof},
 		convertNotFound(err, "ledger index %d is not that of a verdict; see `keyforge verdict list`",
 			request.GetLedgerIndex())

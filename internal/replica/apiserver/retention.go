@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
@@ -24,20 +25,40 @@ func (s *server) waitForRetention(ctx context.Context, submitErr error) error {
 	if endIndex == 0 || submitErr != nil && (!isRefusal || refused.Reason != refusal.Rejected) {
 		return submitErr
 	}
+	err := s.pollRetention(ctx, endIndex)
+	if err == nil {
+		return submitErr
+	}
+	if submitErr != nil { // err would say that the change is in effect.
+		err = refusal.New(refusal.TooFewOperators, "this attempt was rejected (%s); if an earlier one was committed, a "+
+			"restore could still undo it; repeat the request once more operators are connected", refused.Message)
+	}
+	return err
+}
+
+// waitForVerdictRetention returns nil once a restore could no longer lose the verdicts up to ledgerIndex.
+func (s *server) waitForVerdictRetention(ctx context.Context, view *ledger.View, ledgerIndex uint64) error {
+	backupSize, err := view.GetBackupSize()
+	if err != nil || ledgerIndex < backupSize || !view.HasVersion4Rules() {
+		return err
+	}
+	err = s.pollRetention(ctx, ledgerIndex+1)
+	if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.TooFewOperators {
+		return refusal.New(refusal.TooFewOperators, "a restore could still lose the verdict at ledger index %d, because "+
+			"too few operators have stored it; repeat the request once more are connected, or once `keyforge referee "+
+			"backup` has recorded a backup", ledgerIndex)
+	}
+	return err
+}
+
+// pollRetention returns the last result of Backend.CheckRetention within retentionTimeout.
+func (s *server) pollRetention(ctx context.Context, endIndex uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, retentionTimeout))
 	defer cancel()
 	for {
 		err := s.Backend.CheckRetention(endIndex)
-		if err == nil {
-			return submitErr
+		if err == nil || !eventloop.SleepUnlessDone(ctx, retentionPollInterval) {
+			return err
 		}
-		if eventloop.SleepUnlessDone(ctx, retentionPollInterval) {
-			continue
-		}
-		if submitErr != nil { // err would say that the change is in effect.
-			err = refusal.New(refusal.TooFewOperators, "this attempt was rejected (%s); if an earlier one was committed, a "+
-				"restore could still undo it; repeat the request once more operators are connected", refused.Message)
-		}
-		return err
 	}
 }
