@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ const (
 	// retainedRecordPrefix is followed by the ledger index and the entry's digest, so that no branch overwrites
 	// another's record. The value is a record.CertifiedEntry.
 	retainedRecordPrefix = "Retention/record/"
+	// certifiedClosingPrefix is retainedRecordPrefix for closings, which stay only until a recorded backup covers them.
+	certifiedClosingPrefix = "Retention/certified-closing/"
 	// retainedClosingPrefix is followed by the ledger index and the public key. The value is a message.InventoryEntry.
 	retainedClosingPrefix = "Retention/closing/"
 	// retainedRecoveryPrefix is followed by the complement of the restart term, so that the latest recovery is first.
@@ -182,7 +185,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	}
 	batch := n.options.Database.NewBatch()
 	defer batch.Close()
-	backupTime := r.backupTime
+	backupTime, backupSize := r.backupTime, uint64(0)
 	for _, entry := range page.Entries {
 		certified, err := validity.VerifyInclusion[record.Body](checkpoint, entry.Index, entry.Entry, entry.Proof)
 		if err != nil {
@@ -195,20 +198,30 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 		if recovery := record.GetRecovery(certified.GetBody()); recovery != nil {
 			batch.Set(buildRetentionKey(retainedRecoveryPrefix, ^recovery.RestartTerm, nil), wire.Encode(&entry))
 		}
-		if _, isBackup := certified.GetBody().(*record.Backup); isBackup {
+		publicKey := record.GetClosedKey(certified.GetBody())
+		if backup, isBackup := certified.GetBody().(*record.Backup); isBackup {
+			backupSize = max(backupSize, backup.Size)
 			if certified.GetTime() >= backupTime { // After a restore, the copy repeats earlier records.
 				backupTime = certified.GetTime()
 				batch.Set([]byte(retainedBackupKey), wire.Encode(&entry))
 			}
 		} else if record.IsReinstated(certified.GetBody()) {
-			digest := record.ComputeEntryDigest(entry.Entry)
-			batch.Set(buildRetentionKey(retainedRecordPrefix, entry.Index, digest[:]), wire.Encode(&entry))
-		} else if publicKey := record.GetClosedKey(certified.GetBody()); publicKey == nil {
+			prefix, digest := retainedRecordPrefix, record.ComputeEntryDigest(entry.Entry)
+			if publicKey != nil {
+				prefix = certifiedClosingPrefix
+			}
+			batch.Set(buildRetentionKey(prefix, entry.Index, digest[:]), wire.Encode(&entry))
+		} else {
 			return
-		} else if n.readShare(publicKey) != nil {
+		}
+		// An operator that is behind may be a holder whose share has yet to arrive.
+		if publicKey != nil && (!n.stream.isCaughtUp || n.readShare(publicKey) != nil) {
 			batch.Set(buildRetentionKey(retainedClosingPrefix, entry.Index, publicKey), wire.Encode(&message.InventoryEntry{
 				PublicKey: string(publicKey), Generation: message.ClosingGeneration, LedgerIndex: entry.Index}))
 		}
+	}
+	if backupSize > 0 { // Holders keep the rows under retainedClosingPrefix, for the restore of a shorter backup.
+		batch.DeleteRange([]byte(certifiedClosingPrefix), buildRetentionKey(certifiedClosingPrefix, backupSize, nil))
 	}
 	previousIndex := r.nextIndex
 	r.copiedIndices[replica] = page.GetNextIndex()
@@ -226,13 +239,37 @@ func (r *retention) scanRows(prefix string, startIndex uint64, visit func(value 
 		func(_, value []byte) (bool, error) { return visit(bytes.Clone(value)) })
 }
 
-func (r *retention) returnPage(replica signature.PublicKey, startIndex uint64) {
+// readPage merges the first page of the closings with that of the other records.
+func (r *retention) readPage(startIndex uint64) (*message.RetainedRecords, error) {
+	var entries []record.CertifiedEntry
+	endIndex := uint64(math.MaxUint64)
+	for _, prefix := range []string{retainedRecordPrefix, certifiedClosingPrefix} {
+		part := &message.RetainedRecords{StartIndex: startIndex}
+		if err := r.scanRows(prefix, startIndex, func(value []byte) (bool, error) {
+			entry := new(record.CertifiedEntry)
+			err := wire.Decode(value, entry)
+			return err == nil && part.AddEntry(entry), err
+		}); err != nil {
+			return nil, err
+		}
+		entries = append(entries, part.Entries...)
+		if part.HasMore {
+			endIndex = min(endIndex, part.GetNextIndex())
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b record.CertifiedEntry) int { return cmp.Compare(a.Index, b.Index) })
 	page := &message.RetainedRecords{StartIndex: startIndex}
-	err := r.scanRows(retainedRecordPrefix, startIndex, func(value []byte) (bool, error) {
-		entry := new(record.CertifiedEntry)
-		err := wire.Decode(value, entry)
-		return err == nil && page.AddEntry(entry), err
-	})
+	for _, entry := range entries {
+		if entry.Index >= endIndex || !page.AddEntry(&entry) {
+			break
+		}
+	}
+	page.HasMore = page.HasMore || endIndex < math.MaxUint64
+	return page, nil
+}
+
+func (r *retention) returnPage(replica signature.PublicKey, startIndex uint64) {
+	page, err := r.readPage(startIndex)
 	if err == nil && !page.HasMore {
 		err = r.appendBackupAndRecoveries(page)
 	}

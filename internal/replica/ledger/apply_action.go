@@ -59,12 +59,25 @@ func prepareRetire(view *View, r *record.Retire) (mutation, error) {
 	if !r.Immediate && operator.IsDrawable() {
 		remaining := view.Registry.clone()
 		remaining.Operators[operator.ID] = &updated
-		if err := remaining.CheckPool(); err != nil {
+		if err := remaining.CheckPool(); err != nil && !view.isPoolAwaitingGenesisEpochs(remaining) {
 			return nil, newRejection(ErrNoCommittee,
 				"retiring operator %s leaves too few to draw from; admit a replacement first (%v)", r.Operator, err)
 		}
 	}
 	return func(t *transaction) { t.putOperator(&updated) }, nil
+}
+
+// isPoolAwaitingGenesisEpochs reports whether remaining fills a committee once all genesis operators have an epoch.
+// Nobody retains those registrations before the first key, so a reinstated retirement must not depend on them.
+func (v *View) isPoolAwaitingGenesisEpochs(remaining *Registry) bool {
+	sizes := domainSizes{}
+	for _, operator := range remaining.Operators {
+		if operator.IsDrawable() || operator.Status == StatusActive && int(operator.ID) < len(v.Genesis.Operators) {
+			sizes[operator.FailureDomain]++
+		}
+	}
+	return v.HasVersion5Rules() && v.Counters.Keys == 0 &&
+		sizes.computeCapacity(getMaxDomainLimit(v.Genesis)) >= int(v.Genesis.CommitteeSize)
 }
 
 func prepareAddTenant(view *View, a *record.AddTenant) (mutation, error) {

@@ -173,14 +173,28 @@ func prepareRequestClosing(view *View, r *record.RequestClosing, command *Comman
 	return func(t *transaction) { t.putClosing(vault, closing) }, err
 }
 
+// skipLostSteps returns the state of vault before the last step of closing id, unless the ledger has ended it.
+// Replicas sign a step only once their ledger holds the previous one, so this changes the result only of a restored
+// ledger. The record of the recovery changes the scope of those signatures, and a lost closing is void after it.
+func (v *View) skipLostSteps(vault *Vault, id record.ClosingID) Closing {
+	closing := vault.Closing
+	if closing.State != VaultClosed && id.Sequence > v.GetClosingSequence(vault) {
+		closing = Closing{Request: record.RequestClosing{ClosingID: id}, State: VaultClosing}
+	}
+	closing.NextStep = record.LastClosingStep
+	return closing
+}
+
 func prepareAdvanceClosing(view *View, a *record.AdvanceClosing, command *Command) (mutation, error) {
 	vault, err := view.loadVaultToClose(a.PublicKey)
 	if err != nil {
 		return nil, err
 	}
 	closing := vault.Closing
-	if !closing.IsNextStep(&a.ClosingStep) ||
-		a.IsRevoked != view.Registry.FindTenantByKey(closing.Request.TenantKey).IsRevoked {
+	if view.HasVersion5Rules() && a.ClosesVault() {
+		closing = view.skipLostSteps(vault, a.ClosingID)
+	}
+	if !closing.IsNextStep(&a.ClosingStep) || a.IsRevoked != view.Registry.IsClosingCanceled(&closing) {
 		return nil, newRejection(ErrStale, "step %d of closing %d does not follow the vault's state", a.Number, a.Sequence)
 	}
 	digest := a.ComputeDigest(view.GetStatementScope())

@@ -98,7 +98,7 @@ func (v *View) isRetained(body record.Body) bool {
 		return false
 	}
 	_, isBackup := body.(*record.Backup)
-	return v.HasVersion4Rules() && (isBackup || record.IsReinstated(body) || record.GetClosedKey(body) != nil)
+	return v.HasVersion4Rules() && (isBackup || record.IsReinstated(body))
 }
 
 // indexRetainedEntry follows the record's mutation, so that the selection of version 4 is retained too.

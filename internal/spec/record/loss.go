@@ -40,6 +40,9 @@ var prototypesByLossRule = map[LossRule][]any{
 		(*ExtendChain)(nil),
 		(*CancelEnrollment)(nil),
 		(*AdvanceEnrollment)(nil),
+		// Only the step that closes the vault, until a recorded backup covers it. It is rejected before protocol version 5,
+		// and then listed. Earlier steps are canceled with their request.
+		(*AdvanceClosing)(nil),
 
 		(*Retire)(nil),
 		(*AddTenant)(nil),
@@ -62,7 +65,6 @@ var prototypesByLossRule = map[LossRule][]any{
 	},
 	LossListed: {
 		(*Issue)(nil),
-		(*AdvanceClosing)(nil), // If it closed the vault. Earlier steps are canceled with their request.
 	},
 	LossCanceled: {
 		(*RequestClosing)(nil),
@@ -111,8 +113,11 @@ func GetLossRule(body Body) LossRule {
 
 // IsReinstated reports whether a recovery proposes body again.
 func IsReinstated(body Body) bool {
-	if registration, isRegistration := body.(*RegisterEpoch); isRegistration {
-		return registration.Keys.Epoch == 1
+	switch body := body.(type) {
+	case *RegisterEpoch:
+		return body.Keys.Epoch == 1
+	case *AdvanceClosing:
+		return body.ClosesVault()
 	}
 	return GetLossRule(body) == LossReinstated
 }

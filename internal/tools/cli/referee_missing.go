@@ -24,7 +24,8 @@ func printMissingKeys(call *clientInvocation, missing *keyforgev1.ListMissingKey
 				key.GetGeneration(), key.GetLedgerIndex(), key.GetHolderCount(), kind)
 		}
 		if len(missing.GetClosedVaults()) > 0 {
-			text.WriteString("The replicas lack the closings of these vaults, which their tenants must repeat:\n")
+			text.WriteString("The replicas lack the closings of these vaults; tenants must repeat those that the recovery " +
+				"does not reinstate:\n")
 		}
 		for _, key := range missing.GetClosedVaults() {
 			fmt.Fprintf(&text, "  %s  closed at ledger index %d\n", key.GetPublicKey(), key.GetLedgerIndex())

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -15,6 +16,49 @@ import (
 // overlapSize is the number of the ledger's own entries that every inventory covers. It finds the lost keys of a
 // recovery before protocol version 4, which no record names.
 const overlapSize = 1 << 12
+
+// overlapRecordCount is the number of the ledger's own retained records that every collection covers.
+const overlapRecordCount = 1 << 10
+
+// findOverlapIndex returns the ledger index from which a collection covers the first size entries. No record names a
+// fork by a compromised replica, and its abandoned branch can be the shorter one. The overlap ends at a recovery, which
+// has collected the earlier records, and at a change of node keys, because replaced keys must certify nothing.
+func findOverlapIndex(view Ledger, size uint64) (uint64, error) {
+	var indices []uint64
+	for span, startIndex := uint64(overlapSize), size; startIndex > 0 && len(indices) <= overlapRecordCount; span *= 2 {
+		startIndex, indices = size-min(size, span), nil
+		if err := view.ScanRetainedEntries(startIndex, func(retained *ledger.RetainedEntry) bool {
+			if retained.Index < size {
+				indices = append(indices, retained.Index)
+			}
+			return retained.Index < size
+		}); err != nil {
+			return 0, err
+		}
+	}
+	for position, index := range slices.Backward(indices) {
+		entry, err := view.GetRecord(index)
+		if err != nil {
+			return 0, err
+		}
+		if len(indices)-position > overlapRecordCount || record.GetRecovery(entry.Body) != nil ||
+			replacesNodeKeys(entry.Body) {
+			return index + 1, nil
+		}
+	}
+	if view.GetGenesis().ProtocolVersion < protocol.Version4 { // The first retained record selects that version.
+		return slices.Min(append(indices, size)), nil
+	}
+	return 1, nil
+}
+
+func replacesNodeKeys(body record.Body) bool {
+	if signed, isAction := body.(*record.SignedAction); isAction {
+		change, isChange := signed.Action.(*record.ChangeAuthority)
+		return isChange && len(change.Nodes) > 0
+	}
+	return false
+}
 
 // listRecoveries returns the recoveries that any operator has returned.
 func (c *collection) listRecoveries() (recoveries []*record.RecoverReferee) {

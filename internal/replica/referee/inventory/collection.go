@@ -62,9 +62,10 @@ type collection struct {
 	sources         map[signature.PublicKey]*source
 	// queue holds the unverified pages. They are verified one at a time, so that each record is verified once.
 	queue []receivedPage
-	// baseSize is the result of findBaseSize for the ledger whose first restoredSize entries have restoredRoot.
-	baseSize     uint64
-	restoredRoot protocol.Digest
+	// baseSize and overlapIndex are the results of findBaseSize and findOverlapIndex for the ledger whose first
+	// restoredSize entries have restoredRoot.
+	baseSize, overlapIndex uint64
+	restoredRoot           protocol.Digest
 }
 
 func newCollection(c *Context, startIndex uint64) *collection {
@@ -73,11 +74,12 @@ func newCollection(c *Context, startIndex uint64) *collection {
 		records:         make(map[protocol.Digest]*returnedRecord), sources: make(map[signature.PublicKey]*source)}
 }
 
-// findBaseSize returns the size of the restored ledger without the records of reinstated kinds at its end. An
+// findBaseSize returns the size of the restored ledger without the aborts and reinstated kinds at its end. An
 // interrupted recovery may have appended those, at other indices than the operators hold them and their successors.
 func (c *collection) findBaseSize() (uint64, error) {
 	view, size := c.GetView(), c.restoredSize
 	if size <= 1 { // A replica with an empty disk cannot read tables.
+		c.overlapIndex = size
 		return size, nil
 	}
 	restored, err := view.ComputePrefixCheckpoint(size)
@@ -89,15 +91,18 @@ func (c *collection) findBaseSize() (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if !record.IsReinstated(last.Body) {
+		if _, isAbort := last.Body.(*record.Abort); !isAbort && !record.IsReinstated(last.Body) {
 			break
 		}
+	}
+	if c.overlapIndex, err = findOverlapIndex(view, size); err != nil {
+		return 0, err
 	}
 	c.baseSize, c.restoredRoot = size, restored.Root
 	return size, nil
 }
 
-// findForkIndex returns the lowest of startIndex, the base size, and the ledger sizes from which a recovery continued
+// findForkIndex returns the lowest of startIndex, overlapIndex, and the ledger sizes from which a recovery continued
 // that the base lacks. The records after such a recovery can have any index from that size on.
 func (c *collection) findForkIndex() (uint64, error) {
 	view, forkIndex := c.GetView(), c.startIndex
@@ -108,7 +113,7 @@ func (c *collection) findForkIndex() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	forkIndex = min(forkIndex, baseSize)
+	forkIndex = min(forkIndex, c.overlapIndex)
 	for _, returned := range c.records {
 		if recovery := record.GetRecovery(returned.Body); recovery != nil && recovery.Size < forkIndex {
 			isRestored, err := view.HasActionBefore(returned.Body.(*record.SignedAction), baseSize)

@@ -157,7 +157,9 @@ func (r *restorer) finishListingIfComplete() {
 	view, records := r.GetView(), r.collection.listRecords()
 	var err error
 	l.result.MissingBackupSize, err = r.collection.findMissingBackupSize()
-	r.Offload(func() { err = errors.Join(err, l.addMissingKeys(view), l.addMissingRecords(view, records)) }, func() {
+	r.Offload(func() {
+		err = errors.Join(err, l.addMissingKeys(view, records), l.addMissingRecords(view, records))
+	}, func() {
 		if err != nil {
 			r.ReportFailure(err)
 		}
@@ -167,7 +169,8 @@ func (r *restorer) finishListingIfComplete() {
 
 // addMissingKeys adds the generations and closings that the ledger lacks. A key whose outcome reached no operator has
 // ledger index 0, and is listed last.
-func (l *listing) addMissingKeys(view Ledger) error {
+func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord) error {
+	isCertified := l.addCertifiedClosings(records)
 	// At most this many operators may report one key falsely.
 	faultLimit := uint32(view.GetGenesis().CommitteeSize - view.GetGenesis().Threshold)
 	var keys, unconfirmed []status.MissingKey
@@ -188,8 +191,10 @@ func (l *listing) addMissingKeys(view Ledger) error {
 		key.IsReshare = err == nil
 		isMissing := !key.IsReshare || isMissingFromVault(vault, reported.number)
 		switch {
-		case isMissing && key.HolderCount > faultLimit:
+		case isMissing && (key.HolderCount > faultLimit || isCertified[reported]):
 			keys, isListed[key.PublicKey] = append(keys, key), true
+		case isMissing && key.IsReshare && reported.number == message.ClosingGeneration:
+			l.result.UnconfirmedKeyCount++
 		case isMissing && key.LedgerIndex > 0 && !key.IsReshare:
 			unconfirmed = append(unconfirmed, key)
 		}
@@ -214,6 +219,21 @@ func (l *listing) addMissingKeys(view Ledger) error {
 	return nil
 }
 
+// addCertifiedClosings adds the closings among records to holderCounts, and returns them. They need no report.
+func (l *listing) addCertifiedClosings(records []*returnedRecord) map[generation]bool {
+	isCertified := make(map[generation]bool)
+	for _, returned := range records {
+		if publicKey := record.GetClosedKey(returned.Body); publicKey != nil {
+			closing := generation{string(publicKey), message.ClosingGeneration}
+			isCertified[closing] = true
+			if l.holderCounts[closing] == nil {
+				l.holderCounts[closing] = map[uint64]uint32{returned.index: 0}
+			}
+		}
+	}
+	return isCertified
+}
+
 func isMissingFromVault(vault *ledger.Vault, generationNumber uint32) bool {
 	if generationNumber == message.ClosingGeneration {
 		return vault.Closing.State != ledger.VaultClosed
@@ -221,12 +241,13 @@ func isMissingFromVault(vault *ledger.Vault, generationNumber uint32) bool {
 	return len(vault.Generations) <= int(generationNumber)
 }
 
-// addMissingRecords adds the returned records that the ledger lacks, except for the epochs that accompany admissions.
+// addMissingRecords adds the returned records that the ledger lacks, except for closings, and for the epochs that
+// accompany admissions.
 func (l *listing) addMissingRecords(view Ledger, records []*returnedRecord) error {
 	isMissing := make(map[protocol.Digest]bool)
 	for _, returned := range records {
 		_, isEpoch := returned.Body.(*record.RegisterEpoch)
-		isMissing[returned.digest] = !isEpoch
+		isMissing[returned.digest] = !isEpoch && record.GetClosedKey(returned.Body) == nil
 	}
 	err := view.ScanRetainedEntries(0, func(retained *ledger.RetainedEntry) bool {
 		delete(isMissing, retained.Digest)
@@ -256,6 +277,8 @@ func describeRecord(returned *returnedRecord) string {
 		return "the referee ejected the operator with key " + returned.culprit.String()
 	case *record.RegisterEpoch:
 		return fmt.Sprintf("operator %d registered epoch %d", body.Operator, body.Keys.Epoch)
+	case *record.AdvanceClosing:
+		return fmt.Sprintf("the vault of key %x was closed", body.PublicKey)
 	case *record.Enroll:
 		return fmt.Sprintf("tenant %s enrolled spending key %x", body.ID.Tenant, body.Credential.Key)
 	case *record.ExtendChain:

@@ -78,12 +78,32 @@ func (r *reinstatement) proposeNext() {
 		return
 	}
 	next := r.queue[0]
-	r.queue = r.queue[1:]
 	r.proposeRecord(next.Record, func(rejection error) {
+		if publicKey := record.GetClosedKey(next.Body); publicKey != nil && errors.Is(rejection, ledger.ErrSessionOpen) {
+			r.abortReshare(publicKey)
+			return
+		}
+		r.queue = r.queue[1:]
 		if rejection == nil {
 			r.hasProgress = true
 		} else if !errors.Is(rejection, ledger.ErrAlreadyApplied) {
 			r.rejected = append(r.rejected, next)
+		}
+		r.proposeNext()
+	})
+}
+
+// abortReshare ends the open session of a vault whose closing is next. The lost ledger held that session's outcome.
+func (r *reinstatement) abortReshare(publicKey []byte) {
+	vault, err := r.GetView().FindVaultByPublicKey(publicKey)
+	if err != nil {
+		r.ReportFailure(err)
+		return
+	}
+	abort := &record.Abort{SessionID: vault.PlanOpen(vault.Curve).DeriveSessionID(), Reason: "the vault is closed"}
+	r.proposeRecord(r.NewCommand(abort).Record, func(rejection error) {
+		if rejection != nil {
+			r.queue, r.rejected = r.queue[1:], append(r.rejected, r.queue[0])
 		}
 		r.proposeNext()
 	})

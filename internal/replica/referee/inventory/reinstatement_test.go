@@ -103,7 +103,8 @@ func TestRestoreDoesNotActivateACanceledSpendingKey(t *testing.T) {
 
 func TestReopenedVaultStaysOpenAndAClosedOneIsListed(t *testing.T) {
 	const closingDelay = 7 * time.Second
-	f := startFixture(t, refereetest.Options{Settings: machine.Settings{ClosingDelay: closingDelay}})
+	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4,
+		Settings: machine.Settings{ClosingDelay: closingDelay}})
 	reopened, closed := f.createKey("reopened"), f.createKey("closed")
 	f.requestClosing(reopened, false)
 	backup := f.TakeBackup()

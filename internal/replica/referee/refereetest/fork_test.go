@@ -59,8 +59,9 @@ func (s branchSender) Send(to signature.PublicKey, content message.Message) {
 	}
 }
 
-func startForkedCluster(t *testing.T) *forkedCluster {
-	c := startEnrolledCluster(t)
+func startForkedCluster(t *testing.T) *forkedCluster { return forkCluster(startEnrolledCluster(t)) }
+
+func forkCluster(c enrolledCluster) *forkedCluster {
 	f := &forkedCluster{enrolledCluster: c, compromised: slices.Index(c.Replicas, c.Leader)}
 	for _, follower := range c.Followers {
 		f.chosen = append(f.chosen, slices.Index(c.Replicas, follower))
