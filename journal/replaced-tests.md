@@ -341,3 +341,11 @@ Review: Pending. `TestStaleBackupsDoNotOutvoteSurvivingDisk` again covers a surv
 Review: Pending. No assertion changed. Four tests that request a justification now carry [a runner's approval](runner-approval.md), so that they still reach their checks. `TestFollowerErasesNothingWithAForgedReshareAndRegistration` drops [the reports of the leader](bugs/follower-announces-a-term.md), so that its holders still follow the liar, and the fixture of `leaderlink` ignores queries.
 
 The simulation's lying replica now signs the true checkpoint for its victims before it forks. In 1 of 600 seeds, a victim still held its false signature, withdrew before it had signed its own branch, and left no fork for an operator to detect.
+
+## A closing that a recovery reinstates
+
+Review: Pending. `TestReopenedVaultStaysOpenAndAClosedOneIsListed` required that a lost closing stays listed and can be repeated. It now runs at version 4, with the same assertions, and `TestClosedVaultStaysClosedAcrossRecoveries` covers [version 5](bugs/known-5-closed-vault-reopens.md).
+
+## A descriptor with a VRF key
+
+Review: Pending. The [new field](bugs/known-7-vrf-key-change-during-session.md) changes every seeded session. With a zero key in the fixture, `TestOffsetRemovesBiasOver10000Keys` counted 7,366 for its control, 3.1 standard deviations below 7,500. The same inputs gave 75,026 of 100,000, so that was chance. The fixture now names its VRF key, as the ledger does, and the count is 7,543. No limit changed.
