@@ -291,10 +291,11 @@ func (c *Client) ResetCheckpoint() error {
 func (p *checkpointPin) addResetAdvice(err error) error {
 	reset := "open a new client"
 	if p.file.path != "" {
-		reset = "repeat that with --accept-loss, or delete " + p.file.path + ", and restart the programs that use that file"
+		reset = "restart the programs that use " + p.file.path +
+			"; without a tenant's certificate, delete that file instead"
 	}
 	return fmt.Errorf("%w; if the administrators confirm the restore, find the keys that the ledger lacks with "+
-		"`keyforge key reconcile`, then %s", err, reset)
+		"`keyforge key reconcile`, repeat that with --accept-loss, and %s", err, reset)
 }
 
 type pinnedResponse interface {

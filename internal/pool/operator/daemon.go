@@ -74,8 +74,8 @@ func RunWithMiddleware(
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
 			RotationInterval: time.Duration(settings.EpochRotationInterval),
 			OnFailure: func(cause error) {
-				failure = fmt.Errorf(
-					"%w; the operator stopped: repair the disk and restart it, with an empty data_directory if that is damaged", cause)
+				failure = fmt.Errorf("%w; the operator stopped: repair the disk and restart it; if data_directory is damaged, "+
+					"move it away and keep it, because it may hold the only shares of keys that the referee has lost", cause)
 				stop()
 			},
 		})

@@ -105,6 +105,7 @@ func (n *Node) GetStatus() *control.Status {
 		ShareCount: counts.stored, RecoveringShareCount: counts.recovering, LostShareCount: counts.lost,
 		OpenSessionCount: n.member.GetSessionCount(), PendingEvidenceCount: len(n.outbox.culprits),
 		KeyFileNeeded: n.isKeyFileNeeded(), FinalErasureCertified: n.erasure.isFinal(), Forks: n.forks.proofs,
+		HasUnrecordedShares: n.shares.HasUnrecordedShares(),
 	}
 	if err := n.CheckReadiness(); err != nil {
 		status.Ready, status.Reason = false, err.Error()

@@ -209,6 +209,10 @@ evidence      %d pending
 		status.CurrentEpoch, status.StoredEpochs, status.LedgerIndex, progress,
 		status.ShareCount, status.RecoveringShareCount, status.LostShareCount, status.OpenSessionCount,
 		status.PendingEvidenceCount)
+	if status.HasUnrecordedShares {
+		text += "warning: keep the data directory: it holds shares of keys or reshares that a recovery has lost, which the " +
+			"key file and the ledger cannot reproduce\n"
+	}
 	for _, warning := range status.Warnings {
 		text += "warning: " + warning + "\n"
 	}

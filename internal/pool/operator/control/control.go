@@ -108,6 +108,9 @@ type Status struct {
 	// FinalErasureCertified is set once four replicas have certified that the operator has left the pool, and that a
 	// recorded backup covers the reshares of all its epochs. Daemons of earlier releases never set it.
 	FinalErasureCertified bool `json:"final_erasure_certified"`
+	// HasUnrecordedShares is set if the data directory holds shares of keys or reshares that a recovery has lost. No
+	// action of the operator's owner clears it, so it is not among Warnings, which raise an alert.
+	HasUnrecordedShares bool `json:"has_unrecorded_shares,omitempty"`
 	// Warnings describe conditions that need a person, each with the next step.
 	Warnings           []string `json:"warnings,omitempty"`
 	MaxProtocolVersion int      `json:"max_protocol_version"`

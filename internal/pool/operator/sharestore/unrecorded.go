@@ -89,6 +89,15 @@ func (s *Store) HasIrreplaceableShares() bool {
 	return err != nil || stored.hasUnrecorded || stored.hasPending
 }
 
+// HasUnrecordedShares is HasIrreplaceableShares without the pending shares, which every session has for a moment.
+func (s *Store) HasUnrecordedShares() bool {
+	if !s.restore.hasUnrecorded {
+		return false
+	}
+	stored, err := readRestoreState(s.database)
+	return err != nil || stored.hasUnrecorded
+}
+
 // SetRecordedIndex notes the ledger index of the current generation of a key that also has unrecorded shares.
 // An increase shows that the ledger's sharing was usable, so it drops them.
 func (t *Transaction) SetRecordedIndex(publicKey []byte, ledgerIndex uint64) error {

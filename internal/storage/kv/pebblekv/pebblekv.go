@@ -87,8 +87,8 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("store %s is locked by another process; stop that process first: %w", directory, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open store %s: %w; if it is corrupt, move the data directory away and restart the node",
-			directory, err)
+		return nil, fmt.Errorf("open store %s: %w; if it is corrupt, move the data directory away, keep it, and restart "+
+			"the node", directory, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	store := &Store{pebbleReader: pebbleReader{db, logger}, db: db, stopScrub: cancel}
@@ -292,7 +292,7 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	if l.onMissingFile != nil && slices.ContainsFunc(args, isMissingFile) {
 		l.onMissingFile()
 	}
-	l.logger.Error("storage failed; free disk space or replace the data directory, then restart the node",
+	l.logger.Error("storage failed; free disk space, or move the data directory away and keep it, then restart the node",
 		"directory", l.directory, "error", fmt.Sprintf(format, args...))
 	os.Exit(1)
 }
