@@ -34,17 +34,17 @@ func (d *fallbackDialer) stopDialing() {
 }
 
 // GetDialedAddress returns the address at which a link to the peer is open or, without one, Peer.Address.
-func (e *Endpoint) GetDialedAddress(key signature.PublicKey) string {
+func (e *Endpoint) GetDialedAddress(key signature.PublicKey) (address string, isFallback bool) {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
 	peer := e.peers[key]
 	if peer == nil {
-		return ""
+		return "", false
 	}
 	for _, l := range peer.links {
 		if l.address != "" {
-			return l.address
+			return l.address, l.address != peer.address
 		}
 	}
-	return peer.address
+	return peer.address, false
 }

@@ -173,7 +173,14 @@ func (s *Process) dialPeer(id signature.PublicKey) {
 	}
 }
 
-func (s *Process) getDialedAddress(id signature.PublicKey) string {
+// UsesConfiguredAddress reports whether the link to the replica at index in the genesis is at its configured address,
+// although the ledger has another. It is safe outside the loop.
+func (s *Process) UsesConfiguredAddress(index int) bool {
+	_, isFallback := s.getDialedAddress(s.Genesis.Referees[index].Key)
+	return isFallback
+}
+
+func (s *Process) getDialedAddress(id signature.PublicKey) (address string, isFallback bool) {
 	return s.Endpoint.GetDialedAddress(s.getNodeKeys().getKey(id))
 }
 

@@ -56,7 +56,8 @@ func (s *Process) acceptTunnel(ctx context.Context, from signature.PublicKey, de
 		if err := s.CheckLink(id); err != nil {
 			return nil, err
 		}
-		return s.relayDialer.DialContext(ctx, "tcp", s.getDialedAddress(id))
+		address, _ := s.getDialedAddress(id)
+		return s.relayDialer.DialContext(ctx, "tcp", address)
 	}
 	return nil, fmt.Errorf("node %s may not open a tunnel to %.64q", from, destination)
 }

@@ -54,6 +54,8 @@ type Options struct {
 	Tunnels net.Listener
 	// DialTunnel, if set, connects to the API of the replica at index without its API port.
 	DialTunnel func(ctx context.Context, index int) (net.Conn, error)
+	// UsesConfiguredAddress, if set, reports whether the replica at index is reachable only at its configured address.
+	UsesConfiguredAddress func(index int) bool
 }
 
 // server implements keyforgev1.KeyforgeServiceHandler.
@@ -152,11 +154,11 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 
 func (s *server) getReplicaName(index int) string { return s.Genesis.Referees[index].Name }
 
-// getAPIAddress prefers the ledger's address of a replica to the configured one.
+// getAPIAddress prefers the ledger's address of a replica to the configured one, as the links do.
 func (s *server) getAPIAddress(index int) (string, error) {
 	name := s.getReplicaName(index)
 	for _, moved := range s.Backend.GetView().Registry.Addresses {
-		if moved.Node == name {
+		if moved.Node == name && (s.UsesConfiguredAddress == nil || !s.UsesConfiguredAddress(index)) {
 			return moved.APIAddress, nil
 		}
 	}

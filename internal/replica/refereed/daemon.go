@@ -120,7 +120,8 @@ func RunWithMiddleware(
 	tasks.Go(func() error {
 		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
 			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
-			IsImpaired: node.GetReplica().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI})
+			IsImpaired: node.GetReplica().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI,
+			UsesConfiguredAddress: process.UsesConfiguredAddress})
 	})
 	tasks.Go(func() error {
 		for ticks := time.Tick(diskCheckInterval); ; {

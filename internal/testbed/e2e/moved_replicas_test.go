@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -56,6 +57,13 @@ func TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail(t *testing.T) {
 	waitForOutput(t, ctx, c, key.VaultID, "key", "reconcile", "--accept-loss")
 	requireServiceResumes(t, ctx, c, key)
 	l.requireUsableKey(key, 31)
+	l.waitUntil(func() error {
+		status, err := c.Administrator.GetReplicaStatus(ctx, 0)
+		if err == nil && status.GetReferees()[1].GetAddress() != referees[1].APIAddress {
+			return fmt.Errorf("the status has %v, expected the address %s", status.GetReferees()[1], referees[1].APIAddress)
+		}
+		return err
+	})
 	for _, node := range referees {
 		requireNoError(t, l.runAdmin("set-address", node.Name, node.Address, "--api-address", node.APIAddress))
 	}
