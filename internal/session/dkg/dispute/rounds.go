@@ -100,9 +100,16 @@ func (d *dispute) startRounds() {
 	expectedDelay := d.runner.acknowledgementDelay.GetUpperBound()
 	d.startTime = d.runner.config.Loop.Now()
 	d.isBusy = d.runner.config.IsBusy != nil && d.runner.config.IsBusy()
-	d.abortTime = d.startTime + dkg.ClampDuration(16*expectedDelay, minAbortTimeout, maxAbortTimeout)
+	d.postponeAbort(d.startTime)
 	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)
 	d.retransmitTime = d.startTime + d.retransmitInterval
+}
+
+// postponeAbort gives the round that starts at startTime a whole timeout. Only t acknowledgements update the estimate,
+// so a timeout that covered two rounds would abort every dispute of a pool that has become slow.
+func (d *dispute) postponeAbort(startTime time.Duration) {
+	timeout := dkg.ClampDuration(16*d.runner.acknowledgementDelay.GetUpperBound(), minAbortTimeout, maxAbortTimeout)
+	d.abortTime = max(d.abortTime, startTime+timeout)
 }
 
 // evaluateRounds sends what is due, closes the dispute if it can, and otherwise sets its timer.

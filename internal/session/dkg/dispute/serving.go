@@ -25,12 +25,14 @@ func (d *dispute) collectDealings() {
 		d.broadcastUpdate(0)
 	} else if hasQuorum && d.collectionDeadline == 0 {
 		d.collectionDeadline = d.now + max(dkg.MinGracePeriod, d.now-d.startTime)
+		d.postponeAbort(d.collectionDeadline)
 	}
 	missing, _ := d.findMissing()
 	if !hasQuorum || missing&^d.unresponsiveDealers != 0 && !d.hasPassed(d.collectionDeadline) {
 		return
 	}
 	d.round, d.firstServeTime = roundAcknowledging, d.now
+	d.postponeAbort(d.now)
 	d.markServed()
 	d.firstServed = d.served
 	if !s.IsReshare() {
