@@ -20,7 +20,7 @@ From version 5, a request needs [another replica's approval](../runner-approval.
 
 `TestUnassignedFollowerUsesUpNoRecipients`, `TestReturningMemberAndLiarsUseUpNoRecipients` and `TestPowerLossAfterAJustificationKeepsItsRecipients`. The lying replica of the testbed and the simulation has the new attack `exhaust-recipients`.
 
-Each fails without its fix, and the script `sessions/known-19-recipient-limit` passes without an abort. No test has an assigned follower that uses up the recipients.
+Each fails without its fix, and the script `sessions/known-19-recipient-limit` passes without an abort. `TestKeysAreIssuedAlthoughAnAssignedFollowerUsesUpRecipients` covers what remains: such a session aborts, and another draw issues the key.
 
 Four tests that request a justification directly now carry an approval, so that they still reach the checks that they test.
 
