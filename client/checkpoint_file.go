@@ -56,7 +56,8 @@ func (s *savedCheckpoint) listPrefixes() []ledgerPrefix {
 
 // checkpointFile is shared by the processes of a profile. It is safe for concurrent use.
 type checkpointFile struct {
-	authority *protocol.AuthorityTracker
+	authority      *protocol.AuthorityTracker
+	authorityStore *authorityStore
 	// path is empty if the pin is not kept between runs.
 	path     string
 	lastRead atomic.Pointer[savedCheckpoint]
@@ -143,6 +144,10 @@ func (f *checkpointFile) replaceCheckpoint(accepted *record.Checkpoint) (resetID
 }
 
 func (f *checkpointFile) writeCheckpoint(saved *savedCheckpoint) (err error) {
+	// No other process could verify a checkpoint whose signers' keys are not stored.
+	if err := f.authorityStore.saveChanges(); err != nil {
+		return err
+	}
 	if saved.encoded, err = json.Marshal(saved); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/tls"
@@ -109,10 +110,10 @@ type Client struct {
 	verifier *keyVerifier
 	keys     *lru.Cache[string, *Key]
 	// keyChains is the value of chainStore.chains against which the pins in keys were verified.
-	keyChains           atomic.Pointer[[]*TrustedChain]
-	reads               *readBatcher
-	authorityWriteError atomic.Pointer[error]
-	isConflictLogged    atomic.Bool
+	keyChains        atomic.Pointer[[]*TrustedChain]
+	reads            *readBatcher
+	authorityStore   *authorityStore
+	isConflictLogged atomic.Bool
 	// createCount and readCount are the numbers of running calls that wait for a session, and of GetKey.
 	createCount, readCount atomic.Int32
 }
@@ -139,7 +140,9 @@ func New(settings Config) (*Client, error) {
 		settings.KeyCacheSize = DefaultKeyCacheSize
 	}
 	client := &Client{replicas: &replicaSet{endpointCount: len(settings.Endpoints), closing: make(chan struct{})}}
-	if client.authority, err = client.openAuthority(genesis, settings.CheckpointFile); err != nil {
+	client.authority = protocol.NewAuthorityTracker(genesis)
+	client.authorityStore, err = openAuthorityStore(client.authority, settings.CheckpointFile, client.replicas.closing)
+	if err != nil {
 		return nil, err
 	}
 	signer, _ := settings.Certificate.PrivateKey.(crypto.Signer) // TLS refuses any other key.
@@ -153,12 +156,14 @@ func New(settings Config) (*Client, error) {
 	}
 	client.keyChains.Store(client.chains.chains.Load())
 	if settings.IgnoreCheckpoint {
-		client.ignoredFile = &checkpointFile{authority: client.authority, path: settings.CheckpointFile}
+		client.ignoredFile = &checkpointFile{authority: client.authority, authorityStore: client.authorityStore,
+			path: settings.CheckpointFile}
 		settings.CheckpointFile = ""
 	}
 	if client.pin, err = loadCheckpointPin(client.authority, tenant, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
+	client.pin.file.authorityStore = client.authorityStore
 	client.reads = &readBatcher{replicas: client.replicas, pin: client.pin}
 	if !settings.SkipKeyVerification {
 		client.verifier = newKeyVerifier(client.authority, tenant, client.chains, client.replicas)
@@ -185,7 +190,7 @@ func New(settings Config) (*Client, error) {
 // Close fails pending requests, closes the connections and saves the pinned checkpoint.
 func (c *Client) Close() error {
 	c.replicas.closeLinks()
-	return errors.Join(c.pin.closePin(), c.getAuthorityWriteError())
+	return cmp.Or(c.pin.closePin(), c.authorityStore.saveChanges())
 }
 
 func (c *Client) getClusterID() protocol.ClusterID {

@@ -54,11 +54,9 @@ func (chainService) EnrollSpendingKey(
 	return new(keyforgev1.EnrollSpendingKeyResponse), nil
 }
 
-// CancelEnrollment shows the sequence that it received in the status.
-func (s chainService) CancelEnrollment(
-	_ context.Context, request *keyforgev1.CancelEnrollmentRequest,
+func (chainService) CancelEnrollment(
+	context.Context, *keyforgev1.CancelEnrollmentRequest,
 ) (*keyforgev1.CancelEnrollmentResponse, error) {
-	s.status.Sequence = request.GetSequence()
 	return new(keyforgev1.CancelEnrollmentResponse), nil
 }
 
@@ -157,14 +155,6 @@ func TestClientRequiresPinsOnceItSeesTheEndOfTheDelay(t *testing.T) {
 	f.certificates = nil
 	f.addResponse("later", 0)
 	requireErrorText(t, getError(f.client.GetKey(t.Context(), "later")), "has no pin")
-}
-
-func TestCancellationIsSentAlthoughTheStatusShowsNoPendingKey(t *testing.T) {
-	f := newForgeryFixture(t)
-	f.reportOwnChain().Sequence = 4
-	if status, err := f.client.CancelEnrollment(t.Context(), nil); status.GetSequence() != 5 {
-		t.Errorf("the status is %v with error %v, expected a cancellation of enrollment 5", status, err)
-	}
 }
 
 func TestChainFileKeepsEachTenantsChain(t *testing.T) {

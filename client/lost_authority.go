@@ -46,7 +46,8 @@ func (c *Client) dropLostAuthorityChanges(ctx context.Context, checkpointPath st
 
 func (c *Client) requestAuthority(ctx context.Context, service serviceClient) (*protocol.Authority, error) {
 	changes, err := apilink.RequestAuthorityChanges(ctx, func(ctx context.Context) error {
-		_, err := requestCheckpoint(ctx, service, nil)
+		// Without a pin the response is empty, and a replica of an earlier release then omits the changes.
+		_, err := requestCheckpoint(ctx, service, c.pin.newPin(new(record.Checkpoint)))
 		return err
 	})
 	if err != nil {

@@ -138,37 +138,19 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 	if err != nil {
 		return nil, err
 	}
-	var canceledSequence uint64
-	submit := func(sequence uint64) error {
-		err := c.submitCancellation(ctx, record.EnrollmentID{Tenant: status.GetTenant(), Sequence: sequence}, signer)
-		if err == nil {
-			canceledSequence = sequence
-		}
-		return err
-	}
+	// The request is sent even if nothing is pending, because only the leader knows how that enrollment ended. It never
+	// names the next sequence, since a delayed copy would cancel the tenant's next enrollment.
+	id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence()}
+	var submitErr error
 	result, err := c.submitChange(ctx, isCanceled, func() error {
-		if isCanceled(status) { // The status may be stale, and then hides the next enrollment.
-			return submit(status.GetSequence() + 1)
-		}
-		return submit(status.GetSequence())
+		submitErr = c.submitCancellation(ctx, id, signer)
+		return submitErr
 	})
-	if err != nil {
-		return result, err
+	if err == nil && (hasActivatedEnrollment(status, result) || result.GetActivatedAfterDelay() && submitErr != nil) {
+		return nil, newConflictError("nothing was canceled: the enrollment delay has ended, and spending key %s is "+
+			"active; see `keyforge spending-key status`", result.GetActiveKey())
 	}
-	isActivated := hasActivatedEnrollment(status, result)
-	if !isActivated && result.GetActivatedAfterDelay() && canceledSequence != result.GetSequence() {
-		// The leader accepts this only if the latest enrollment was discarded.
-		err = submit(result.GetSequence())
-		isActivated = errors.Is(err, ErrConflict)
-	}
-	if isActivated {
-		err = newConflictError("nothing was canceled: the enrollment delay has ended, and spending key %s is active; see "+
-			"`keyforge spending-key status`", result.GetActiveKey())
-	}
-	if err != nil {
-		return nil, err
-	}
-	return result, nil
+	return result, err
 }
 
 func (c *Client) submitCancellation(ctx context.Context, id record.EnrollmentID, signer crypto.Signer) error {

@@ -24,4 +24,4 @@ For a tenant without a chain, the status now has `activated_after_delay`. With t
 
 ## Cost
 
-A script that cancels unconditionally fails after a delayed enrollment. Such a tenant's key signs twice if nothing is pending.
+A script that cancels unconditionally fails after a delayed enrollment.

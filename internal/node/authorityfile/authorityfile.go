@@ -28,7 +28,7 @@ func OpenTracker(genesis *protocol.Genesis, path string, onWriteError func(error
 		return nil, err
 	}
 	tracker.AddSubscriber(func(authority *protocol.Authority) {
-		if err := extendFile(authority, path); err != nil {
+		if err := ExtendFile(authority, path); err != nil {
 			onWriteError(fmt.Errorf("store authority change %d: %w", authority.Number, err))
 		}
 	})
@@ -46,8 +46,8 @@ func LoadChanges(tracker *protocol.AuthorityTracker, path string) error {
 	return nil
 }
 
-// extendFile stores the changes of authority, unless another process has stored those and more.
-func extendFile(authority *protocol.Authority, path string) error {
+// ExtendFile stores the changes of authority, unless another process has stored those and more.
+func ExtendFile(authority *protocol.Authority, path string) error {
 	return writeFileUnless(authority, path, func(stored *protocol.Authority) bool { return stored.Extends(authority) })
 }
 

@@ -72,8 +72,10 @@ func (s *server) acceptAuthorityChange(signed *record.SignedAction, change *reco
 func (s *server) attachAuthorityChanges(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if number, err := strconv.ParseUint(request.Header.Get(apilink.AuthorityNumberHeader), 10, 32); err == nil {
-			response = &authorityResponse{ResponseWriter: response, server: s, knownNumber: uint32(number),
+			attaching := &authorityResponse{ResponseWriter: response, server: s, knownNumber: uint32(number),
 				knownDigest: request.Header.Get(apilink.AuthorityDigestHeader)}
+			defer attaching.startResponse() // A handler writes nothing for an empty message.
+			response = attaching
 		}
 		next.ServeHTTP(response, request)
 	})

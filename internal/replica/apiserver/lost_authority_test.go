@@ -2,10 +2,15 @@ package apiserver_test
 
 import (
 	"errors"
+	"net/http"
+	"os"
 	"slices"
 	"testing"
+	"time"
 
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -42,5 +47,61 @@ func TestResetDropsAnAuthorityChangeThatARestoreHasLost(t *testing.T) {
 		if resetCheckpoint(5) {
 			t.Error("the reset has dropped an authority change that the ledger holds")
 		}
+	}
+}
+
+func TestResetKeepsTheAuthorityFileIfTheReplicasHoldItsChanges(t *testing.T) {
+	s := startRestorableService(t)
+	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+	s.fixture.CommitAction(ledgertest.NewAdministratorChange(s.fixture.GetView().GetAuthority(), "dana", "erin"))
+	requireSuccess(t, s.runCreateCommand(t, "vault"))
+	// A link keeps the file's inode from being reused.
+	path := s.checkpointPath + ".authority"
+	requireSuccess(t, os.Link(path, path+".link"))
+	requireSuccess(t, s.openProcess(t, client.Config{Endpoints: s.endpoints}).ResetCheckpoint())
+	if !os.SameFile(protocoltest.Require(os.Stat(path)), protocoltest.Require(os.Stat(path+".link"))) {
+		t.Error("the reset has replaced the authority file")
+	}
+}
+
+func TestEmptyResponseCarriesTheAuthorityChanges(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+		s.fixture.CommitAction(ledgertest.NewAdministratorChange(s.fixture.GetView().GetAuthority(), "dana", "erin"))
+		request := protocoltest.Require(http.NewRequestWithContext(t.Context(), http.MethodPost,
+			"https://"+s.endpoints[0]+keyforgev1.KeyforgeServiceListVerdictsProcedure, nil))
+		request.Header = http.Header{"Content-Type": {"application/proto"}, apilink.AuthorityNumberHeader: {"0"}}
+		response, err := s.newHTTPClient("alice", true).Do(request)
+		requireSuccess(t, err)
+		defer response.Body.Close()
+		if count := len(response.Header[apilink.AuthorityChangeHeader]); response.ContentLength != 0 || count != 1 {
+			t.Errorf("the response has %d bytes and %d changes, expected 0 and 1", response.ContentLength, count)
+		}
+	})
+}
+
+func TestFailedAuthoritySavePrecedesTheCheckpointAndIsRepeated(t *testing.T) {
+	for _, isClosedAtOnce := range []bool{true, false} {
+		s := startRestorableService(t)
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+		s.fixture.CommitAction(ledgertest.NewAdministratorChange(s.fixture.GetView().GetAuthority(), "dana", "erin"))
+		lockPath := s.checkpointPath + ".authority.lock"
+		requireSuccess(t, os.Symlink("missing/lock", lockPath))
+		process := s.openProcess(t, client.Config{})
+		protocoltest.Require(process.CreateKey(t.Context(), "vault", client.CreateOptions{}))
+		if isClosedAtOnce {
+			if err := process.Close(); err == nil || s.readSavedSize() != 0 {
+				t.Errorf("Close returned %v at saved size %d, expected an error and no checkpoint", err, s.readSavedSize())
+			}
+			continue
+		}
+		requireSuccess(t, os.Remove(lockPath))
+		for deadline := time.Now().Add(time.Minute); s.readSavedSize() == 0 && time.Now().Before(deadline); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if count := len(s.openProcess(t, client.Config{}).ListAuthorityChanges()); count != 1 || s.readSavedSize() == 0 {
+			t.Errorf("the files hold %d changes and size %d, expected 1 and a checkpoint", count, s.readSavedSize())
+		}
+		requireSuccess(t, process.Close())
 	}
 }

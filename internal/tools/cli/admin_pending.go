@@ -123,6 +123,9 @@ func (c *adminInvocation) submitAndRetain(ctx context.Context, proposal *adminis
 	}
 	if err = c.submitAndRelease(ctx, proposal); isUndecided(err) {
 		return fmt.Errorf("%w; repeating the command resubmits the signed change in %s", err, c.pendingPath)
+	} else if errors.Is(err, client.ErrConflict) {
+		return fmt.Errorf("%w; if a disaster recovery has lost a change that this profile knows, first run "+
+			"`keyforge key reconcile --accept-loss`", err)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -46,7 +47,8 @@ FILE holds your own records, as "key create" and "key list" print them with --js
 prints each key that the ledger has lost, and each closing or closed vault that is open again. Its exit
 status is then 1. Without FILE it prints the tenant's keys in the ledger, like "key list".
 
-With --accept-loss it then pins that ledger in place of the lost one, so that other commands accept it.`,
+With --accept-loss it then pins that ledger in place of the lost one, so that other commands accept it,
+and drops the profile's lost authority changes. Administrators and auditors run it too, without FILE.`,
 		Args: cobra.MaximumNArgs(1),
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) (err error) {
 		settings := call.settings
@@ -60,6 +62,11 @@ With --accept-loss it then pins that ledger in place of the lost one, so that ot
 			err = visitUnpinnedKeys(ctx, call, call.newKeyRowPrinter(false, nil))
 		} else {
 			differenceCount, err = printKeyDifferences(ctx, call, call.arguments[0])
+		}
+		refused, _ := errors.AsType[*client.Error](err)
+		if acceptsLoss && len(call.arguments) == 0 && refused != nil &&
+			refused.Reason == keyforgev1.Reason_REASON_PERMISSION_DENIED { // The caller is no tenant, and has no keys.
+			err = nil
 		}
 		switch {
 		case err != nil:
