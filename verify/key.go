@@ -67,34 +67,20 @@ func (r *KeyReport) String() string {
 // admissions, its pin, and its inclusion in a signed checkpoint.
 // Only VerifyLedger recomputes committees and ejections.
 func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
-	file, err := export.ReadKey(input)
+	chain := keyChain{Checker: c}
+	file, err := export.ScanKey(input, chain.appendGeneration)
 	if err != nil {
 		return nil, err
 	}
-	if c, err = c.followChanges(file.Authority); err != nil {
-		return nil, err
-	}
-	if len(file.Generations) == 0 {
+	report := chain.report
+	if report == nil {
 		return nil, errors.New("the file has no generations")
 	}
-	report := &KeyReport{VaultID: file.VaultID, Tenant: file.Tenant,
-		Curve: file.Curve.String(), PublicKey: hex.EncodeToString(file.PublicKey),
-		Threshold: int(c.genesis.Threshold)}
-	chain := keyChain{Checker: c, file: file}
-	if chain.checkpoint, report.Checkpoint, err = c.verifyCheckpoint(&file.Checkpoint); err != nil {
-		return nil, err
-	}
-	for number := range file.Generations {
-		generation, err := chain.verifyGeneration(number)
-		if err != nil {
-			return nil, fmt.Errorf("generation %d: %w", number, err)
-		}
-		report.Generations = append(report.Generations, *generation)
-	}
+	chain.file = file
 	if report.Pin, err = chain.verifyPin(); err != nil {
 		return nil, err
 	}
-	if err := c.checkCertification(report.Checkpoint, chain.highestVersion >= protocol.Version3); err != nil {
+	if err := chain.checkCertification(report.Checkpoint, chain.highestVersion >= protocol.Version3); err != nil {
 		return nil, err
 	}
 	return report, nil
@@ -104,6 +90,7 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 type keyChain struct {
 	*Checker
 	file       *export.KeyFile
+	report     *KeyReport
 	checkpoint *validity.Checkpoint
 	// previous describes the last verified generation, or is nil.
 	previous       *protocol.PreviousGeneration
@@ -113,8 +100,34 @@ type keyChain struct {
 	firstPinnedGeneration int
 }
 
-func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
-	source := &k.file.Generations[number]
+// verifyHeader starts the report.
+func (k *keyChain) verifyHeader(file *export.KeyFile) (err error) {
+	if k.Checker, err = k.followChanges(file.Authority); err != nil {
+		return err
+	}
+	k.file, k.report = file, &KeyReport{VaultID: file.VaultID, Tenant: file.Tenant, Curve: file.Curve.String(),
+		PublicKey: hex.EncodeToString(file.PublicKey), Threshold: int(k.genesis.Threshold)}
+	k.checkpoint, k.report.Checkpoint, err = k.verifyCheckpoint(&file.Checkpoint)
+	return err
+}
+
+// appendGeneration is an export.GenerationVisitor.
+func (k *keyChain) appendGeneration(header *export.KeyFile, source *export.KeyGeneration) error {
+	if k.report == nil {
+		if err := k.verifyHeader(header); err != nil {
+			return err
+		}
+	}
+	number := len(k.report.Generations)
+	generation, err := k.verifyGeneration(number, source)
+	if err != nil {
+		return fmt.Errorf("generation %d: %w", number, err)
+	}
+	k.report.Generations = append(k.report.Generations, *generation)
+	return nil
+}
+
+func (k *keyChain) verifyGeneration(number int, source *export.KeyGeneration) (*Generation, error) {
 	openEntry, err := verifyEntry[*record.Open](k.checkpoint, &source.Open)
 	if err != nil {
 		return nil, err

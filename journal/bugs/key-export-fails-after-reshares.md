@@ -16,11 +16,11 @@ The file grows by 68 KB per generation, and was one message.
 
 `StreamKeyFile` streams the same bytes, one generation at a time. The SDK uses it, and calls `ExportKey` at a replica that lacks it. `ExportKey` remains for other clients, and refuses a file above 48 MiB with a message that names the stream.
 
-`keyforge-verify` still reads at most 128 MiB, which is about 1,980 generations.
+`keyforge-verify` refused a file above 128 MiB, which is about 1,980 generations. It now verifies a larger one by generation. That needs the other fields first, as `key export` writes them; a smaller file may still have any order.
 
 ## Test
 
-`TestKeyFileAboveTheSizeOfAResponseIsExported`, which fails without the fix. `TestKeyFileIsTheSameInEveryForm` and `TestKeyIsExportedFromReplicasWithoutTheStream` cover compatibility.
+`TestKeyFileAboveTheSizeOfAResponseIsExported`, which fails without the fix, and `TestKeyFileAboveTheSizeLimitIsVerifiedByGeneration`, whose file is padded with spaces. `TestKeyFileIsTheSameInEveryForm` and `TestKeyIsExportedFromReplicasWithoutTheStream` cover compatibility.
 
 ## Cost
 

@@ -45,7 +45,7 @@ func readJSON(input io.Reader, sizeLimit int, format string, file any) error {
 
 // decodeStrictJSON accepts only what file encodes back to, up to white space, field order and string escapes.
 // encoding/json alone ignores the case of names, repeated and missing fields and null, so a reader of the
-// file could see another value than the one that was verified.
+// file could see another value than the one that was verified. format is empty for a part of a file.
 func decodeStrictJSON(data []byte, format string, file any) error {
 	if err := wire.CheckJSONLimits(data, minBytesPerValue); err != nil {
 		return fmt.Errorf("the file is not valid JSON of format %s: %w", format, err)
@@ -54,7 +54,7 @@ func decodeStrictJSON(data []byte, format string, file any) error {
 	if err != nil {
 		return fmt.Errorf("the file is not valid JSON of format %s: %w", format, err)
 	}
-	if fields, _ := actual.(map[string]any); fields["format"] != format {
+	if fields, _ := actual.(map[string]any); format != "" && fields["format"] != format {
 		return fmt.Errorf("field format is %.64q, expected %q; check the kind of file and the version of this program",
 			fmt.Sprint(fields["format"]), format)
 	}

@@ -16,7 +16,8 @@ import (
 
 // Constants of the key file. A generation of 31 members takes about 80 KB.
 const (
-	KeyFormat      = "keyforge-key/1"
+	KeyFormat = "keyforge-key/1"
+	// MaxKeyFileSize limits the part of a file that ScanKey decodes at once.
 	MaxKeyFileSize = 128 << 20
 )
 
@@ -61,10 +62,17 @@ type ProvedEntry struct {
 	Proof Hex    `json:"proof"`
 }
 
-// ReadKey parses a key file.
+// ReadKey parses a key file, and keeps all of its generations.
 func ReadKey(input io.Reader) (*KeyFile, error) {
-	file := new(KeyFile)
-	return file, readJSON(input, MaxKeyFileSize, KeyFormat, file)
+	generations := []KeyGeneration{}
+	file, err := ScanKey(input, func(_ *KeyFile, generation *KeyGeneration) error {
+		generations = append(generations, *generation)
+		return nil
+	})
+	if err == nil {
+		file.Generations = generations
+	}
+	return file, err
 }
 
 // WriteKey writes the file of a vault of view. view must extend checkpoint, and salt be the vault's.
