@@ -349,3 +349,16 @@ Review: Pending. `TestReopenedVaultStaysOpenAndAClosedOneIsListed` required that
 ## A descriptor with a VRF key
 
 Review: Pending. The [new field](bugs/known-7-vrf-key-change-during-session.md) changes every seeded session. With a zero key in the fixture, `TestOffsetRemovesBiasOver10000Keys` counted 7,366 for its control, 3.1 standard deviations below 7,500. The same inputs gave 75,026 of 100,000, so that was chance. The fixture now names its VRF key, as the ledger does, and the count is 7,543. No limit changed.
+
+## Repeats that are in effect
+
+Review: Pending. A [repeat now succeeds](bugs/repeated-request-is-refused.md), so these tests expect that in place of its refusal:
+
+- `TestExitStatusMatchesTheLedger` no longer excuses any refusal of a repeat. It counts each effect from before the command, and has two more clusters.
+- `TestAdminCommandsDecideNothingFromAStaleReplica` requires "already in effect" from the second revocation.
+- `TestRevocationByKeyRevokesOnlyThatKey` and `TestActionsApplyOnceAndOnlyWithAQuorum` expect `ErrAlreadyApplied`. The second has a new case for `ErrUnknownTarget`.
+- `TestEarlierAddressProposalCannotOverrideALaterOne` and `TestRotationAuditorAndRecoveryCommands` give the earlier proposal another address, and require the same refusal.
+
+## A cancellation of the next sequence
+
+Review: Pending. `TestCancellationIsSentAlthoughTheStatusShowsNoPendingKey` required the signature that [canceled later enrollments](bugs/stale-cancel-discards-next-enrollment.md). `TestCancellationNeverNamesTheNextEnrollment` replaces it, and still requires one request. A new case of `TestCancellationFailsOnceTheEnrollmentIsActive` requires a failure if a stale status hid a pending key.
