@@ -42,6 +42,8 @@ type checkpointPin struct {
 	// confirmationSlot lets one request at a time confirm saved checkpoints.
 	confirmationSlot chan struct{}
 	isSaveScheduled  atomic.Bool
+	// pinLedger is that method of the client.
+	pinLedger func(context.Context) error
 
 	saveMutex sync.Mutex
 	// lastSaved is the last value of latest that was loaded or saved.
@@ -86,7 +88,10 @@ func (p *checkpointPin) scheduleSave() {
 			return
 		}
 		p.isSaveScheduled.Store(false)
-		err := p.saveCheckpoint()
+		err := p.confirmReset()
+		if err == nil {
+			err = p.saveCheckpoint()
+		}
 		if err != nil {
 			p.scheduleSave()
 		}
@@ -97,6 +102,24 @@ func (p *checkpointPin) scheduleSave() {
 		}
 		p.isSaveFailing = err != nil
 	})
+}
+
+// confirmReset precedes a save. If another process has reset the file, saveCheckpoint discards latest unless a request
+// has shown that one ledger extends both. The error is nil once the referee has answered. The caller holds saveMutex.
+func (p *checkpointPin) confirmReset() error {
+	if p.file.path == "" || p.latest.Load() == p.lastSaved {
+		return nil
+	}
+	saved, err := p.file.readCheckpoint()
+	if err != nil || saved.ResetID == "" || saved.ResetID == *p.resetID.Load() {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
+	defer cancel()
+	if err := p.pinLedger(ctx); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("compare the pinned checkpoint with the one that another process has reset: %w", err)
+	}
+	return nil
 }
 
 // closePin saves for the last time.
@@ -291,8 +314,7 @@ func (c *Client) ResetCheckpoint() error {
 func (p *checkpointPin) addResetAdvice(err error) error {
 	reset := "open a new client"
 	if p.file.path != "" {
-		reset = "restart the programs that use " + p.file.path +
-			"; without a tenant's certificate, delete that file instead"
+		reset = "restart the programs that use " + p.file.path
 	}
 	return fmt.Errorf("%w; if the administrators confirm the restore, find the keys that the ledger lacks with "+
 		"`keyforge key reconcile`, repeat that with --accept-loss, and %s", err, reset)

@@ -177,3 +177,33 @@ func TestClientWithNothingToSaveNeedsNoLock(t *testing.T) {
 	defer protocoltest.Require(fileio.LockFile(s.checkpointPath + ".lock")).Close()
 	requireSuccess(t, s.runCreateCommand(t, "vault"))
 }
+
+func TestResetByAnotherProcessDropsNoCheckpointOfTheAcceptedLedger(t *testing.T) {
+	for _, isClosed := range []bool{true, false} {
+		s := startRestorableService(t)
+		resetting, running := s.openProcess(t, client.Config{}), s.openProcess(t, client.Config{})
+		resetOnce := sync.OnceFunc(func() {
+			s.onReadBarrier.Store(nil)
+			if err := resetting.ResetCheckpoint(); err != nil {
+				t.Error(err)
+			}
+			s.issueKeys("concurrent")
+		})
+		s.onReadBarrier.Store(new(func(context.Context, int) error {
+			resetOnce()
+			return nil
+		}))
+		key := protocoltest.Require(running.GetKey(t.Context(), "concurrent"))
+		if size := resetting.GetPinnedSize(); size == 0 || size > key.LedgerIndex {
+			t.Fatalf("the reset has pinned size %d, expected one that lacks index %d", size, key.LedgerIndex)
+		}
+		if isClosed {
+			requireSuccess(t, running.Close())
+		}
+		for deadline := time.Now().Add(30 * time.Second); s.readSavedSize() <= key.LedgerIndex; {
+			if time.Sleep(10 * time.Millisecond); isClosed || time.Now().After(deadline) {
+				t.Fatalf("the saved size is %d, expected more than %d", s.readSavedSize(), key.LedgerIndex)
+			}
+		}
+	}
+}
