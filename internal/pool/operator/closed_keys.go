@@ -15,31 +15,39 @@ const closedKeyQueriesPerSecond = 100
 // sweepClosedKeys asks about each share that remains in an erasable epoch. No reshare replaces that of a closed vault.
 func (n *Node) sweepClosedKeys() {
 	usage, erasableEpoch := n.shares.ListEpochUsage(), n.erasure.erasableEpoch
-	if n.erasure.isSweeping || !n.stream.isCaughtUp || len(usage) == 0 || usage[0].Epoch > erasableEpoch {
+	hasErasableEntries := len(usage) > 0 && usage[0].Epoch <= erasableEpoch
+	if n.erasure.isSweeping || !n.stream.isCaughtUp || !hasErasableEntries && !n.shares.HasUnrecordedShares() {
 		return
 	}
 	var publicKeys [][]byte
 	var err error
 	n.erasure.isSweeping = true
 	n.loop.Offload(func() {
-		err = n.shares.ScanEntries(func(entry *sharestore.Entry) error {
+		collectKey := func(entry *sharestore.Entry) error {
 			if entry.Epoch <= erasableEpoch {
 				publicKeys = append(publicKeys, entry.PublicKey)
 			}
 			return nil
-		})
+		}
+		if err = n.shares.ScanUnrecorded(nil, collectKey); err == nil && hasErasableEntries {
+			err = n.shares.ScanEntries(collectKey)
+		}
 	}, func() {
 		if err != nil {
 			n.stopOnError(err)
 			return
 		}
-		n.queryClosedKeys(publicKeys)
+		n.queryClosedKeys(publicKeys, erasableEpoch)
 	})
 }
 
-func (n *Node) queryClosedKeys(publicKeys [][]byte) {
+func (n *Node) queryClosedKeys(publicKeys [][]byte, erasableEpoch uint32) {
 	leader, hasLeader := n.link.GetLeader()
 	n.erasure.isSweeping = hasLeader && len(publicKeys) > 0
+	if len(publicKeys) == 0 {
+		n.erasure.sweptEpoch = min(erasableEpoch, n.erasure.erasableEpoch) // A restore may have reset the latter.
+		n.epochs.reconcileEpochs()
+	}
 	if !n.erasure.isSweeping {
 		return
 	}
@@ -47,7 +55,7 @@ func (n *Node) queryClosedKeys(publicKeys [][]byte) {
 	for _, publicKey := range publicKeys[:queryCount] {
 		n.options.Sender.Send(leader, &message.ClosedKeyQuery{PublicKey: publicKey})
 	}
-	n.loop.Schedule(time.Second, func() { n.queryClosedKeys(publicKeys[queryCount:]) })
+	n.loop.Schedule(time.Second, func() { n.queryClosedKeys(publicKeys[queryCount:], erasableEpoch) })
 }
 
 // handleClosedKeyProof deletes the share of a closed vault, if its epoch may be erased.
@@ -58,11 +66,7 @@ func (n *Node) handleClosedKeyProof(proof *message.ClosedKeyProof) {
 		return
 	}
 	if n.updateShares(func(t *sharestore.Transaction) error {
-		entry, err := n.shares.GetEntry(certified.GetBody().PublicKey)
-		if entry == nil || entry.Epoch > n.erasure.erasableEpoch {
-			return err
-		}
-		return t.DeleteSuperseded(entry.PublicKey, entry.Generation+1)
+		return n.shares.DeleteClosed(t, certified.GetBody().PublicKey, n.erasure.erasableEpoch)
 	}) {
 		n.epochs.reconcileEpochs()
 	}

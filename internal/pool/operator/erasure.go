@@ -17,6 +17,8 @@ type erasureState struct {
 	erasableEpoch uint32
 	// isSweeping is set while sweepClosedKeys runs.
 	isSweeping bool
+	// sweptEpoch is the erasableEpoch of its last complete run.
+	sweptEpoch uint32
 }
 
 func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {
@@ -54,8 +56,12 @@ func (m *epochManager) listErasableEpochs() (erasable []uint32) {
 	if !n.isShareStoreCurrent() {
 		return nil
 	}
+	maxEpoch := min(m.registration.RetiredEpoch, n.erasure.erasableEpoch)
+	if n.erasure.sweptEpoch < maxEpoch && n.shares.HasUnrecordedShares() { // Those of closed vaults are not re-encrypted.
+		maxEpoch = n.erasure.sweptEpoch
+	}
 	for index, e := range m.set {
-		if number := e.getNumber(); number <= min(m.registration.RetiredEpoch, n.erasure.erasableEpoch) &&
+		if number := e.getNumber(); number <= maxEpoch &&
 			!n.hasSharesOfEpoch(number) && (index < len(m.set)-1 || !n.shares.HasIrreplaceableShares()) {
 			erasable = append(erasable, number)
 		}

@@ -24,7 +24,7 @@ const (
 	prefixMark       = 'c' // Followed by the public key.
 	prefixUnrecorded = 'd' // See buildUnrecordedKey.
 	prefixSuperseded = 'o' // See supersedeEntry.
-	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index.
+	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index. See replayEndKey.
 	prefixPending    = 'n' // Followed by the session's context.
 	prefixClosed     = 'q' // Followed by the session's context.
 	prefixPin        = 'p' // Followed by the public key.

@@ -81,9 +81,12 @@ func (s *Store) FindRecovery() (outcome *protocol.Outcome, err error) {
 // Update commits the changes that update makes, atomically and without a sync, unless update fails.
 func (s *Store) Update(update func(*Transaction) error) error {
 	t := &Transaction{Progress: s.metadata.progress, batch: s.database.NewBatch(), epochs: slices.Clone(s.metadata.epochs),
-		restore: s.restore}
+		restore: s.restore, startCursor: s.metadata.progress.Cursor}
 	defer t.batch.Close()
 	if err := update(t); err != nil {
+		return err
+	}
+	if err := t.recordRewind(); err != nil {
 		return err
 	}
 	updated := metadata{owner: s.metadata.owner, progress: t.Progress}
@@ -105,6 +108,8 @@ type Transaction struct {
 	batch    kv.Batch
 	epochs   []EpochUsage
 	restore  restoreState
+	// startCursor is the committed Progress.Cursor.
+	startCursor uint64
 }
 
 // GetEpochUsage returns the modifiable usage of epoch. It is valid until the next call on t.

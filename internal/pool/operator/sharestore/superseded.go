@@ -25,8 +25,12 @@ func (t *Transaction) supersedeEntry(entry *Entry) error {
 		prefix := binary.BigEndian.AppendUint32(buildSupersededPrefix(t.Progress.Cursor), entry.Generation)
 		t.batch.Set(append(prefix, entry.PublicKey...), wire.Encode(entry))
 	}
-	if t.restore.hasUnrecorded { // The replay may not have derived the share that RestoreSuperseded has moved.
-		t.batch.Delete(buildUnrecordedKey(entry))
+	if !t.restore.hasUnrecorded {
+		return nil
+	}
+	t.batch.Delete(buildUnrecordedKey(entry)) // The replay may not have derived a share that RestoreSuperseded has moved.
+	if isReplaying, err := t.isReplaying(); isReplaying || err != nil {
+		return err
 	}
 	return t.deleteUnrecorded(entry.PublicKey)
 }
