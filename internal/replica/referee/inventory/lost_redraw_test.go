@@ -31,9 +31,10 @@ func (f fixture) redrawKey(vaultID string) map[protocol.OperatorID]bool {
 	return members
 }
 
-// loseRedraw restores a key whose lost committee has an operator that the ledger's last one lacks, and an earlier one has.
+// loseRedraw restores a key whose lost committee has an operator that only an earlier committee of the ledger has.
 func loseRedraw(t *testing.T) (f fixture, publicKey []byte, lostGeneration uint32) {
-	f = startFixture(t, refereetest.Options{OperatorCount: 7, Settings: machine.Settings{ClosingDelay: redrawClosingDelay}})
+	f = startFixture(t, refereetest.Options{OperatorCount: 7,
+		Settings: machine.Settings{ClosingDelay: redrawClosingDelay}})
 	publicKey = f.createKey("vault")
 	var recorded map[protocol.OperatorID]bool
 	for everMembers := make(map[protocol.OperatorID]bool); len(everMembers) < len(f.Operators); {
