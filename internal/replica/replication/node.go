@@ -250,6 +250,9 @@ func (n *Node) handleTick() {
 	if n.detectDivergence() && n.phase == phaseRunning {
 		n.withdrawReplica()
 	}
+	if n.phase == phaseRunning {
+		n.abandonUnusedLog()
+	}
 	if n.tickCount%announcementTicks == 0 {
 		for _, p := range n.peers {
 			n.sendAnnouncement(p)

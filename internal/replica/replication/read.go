@@ -136,6 +136,9 @@ func (q *readQueue) confirmBarriers(sequence, commitIndex uint64) {
 }
 
 func (n *Node) completeReads() {
+	if n.isLogUnused() { // The read index can be that of an earlier log.
+		return
+	}
 	for q := &n.reads; n.phase == phaseRunning && q.confirmedCount > 0 && q.barriers[0].index <= n.applied.Index; {
 		q.removeOldest().done(nil)
 	}

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -165,7 +164,7 @@ func (n *Node) tickRebuild() {
 	}
 	r.requestID, r.remainingTicks, r.source = 0, 0, n.listPeersFrom(r.source)[1]
 	r.ChangeSource()
-	if !r.IsConsistent() && n.countRunningPeers() >= QuorumSize {
+	if !r.IsConsistent() && n.hasRunningQuorum() {
 		n.cancelRebuild()
 	} else {
 		n.continueRebuild()
@@ -221,11 +220,8 @@ func (n *Node) endRebuild() bool {
 
 func (n *Node) finishRebuild() {
 	start, genesisDigest := n.rebuild.recovery.getRestartEntryID(), n.config.GenesisDigest
-	continuesEarlierLog := func(p *peer) bool {
-		return n.isReachable(p) && p.phase == phaseRunning && p.appliedIndex < start.Index
-	}
 	// A quorum that has rejoined by itself may have committed records beyond the checkpoint.
-	if len(slices.DeleteFunc(slices.Clone(n.peers), continuesEarlierLog)) <= len(n.peers)-QuorumSize {
+	if n.hasRunningQuorumBefore(start.Index) {
 		n.rejoin = rejoinState{}
 		n.cancelRebuild()
 		return

@@ -160,14 +160,14 @@ func (n *Node) retryRejoin() {
 			absent |= 1 << p.id
 		}
 	}
+	if n.phase == phaseRejoining && n.rejoin.recovery.RestartTerm != 0 && absent == 0 && !n.hasRunningQuorum() {
+		n.rejoin.poll = nil
+		n.startRebuild()
+		return
+	}
 	if runningCount := n.countRunningPeers(); n.phase != phaseRejoining || runningCount >= QuorumSize ||
 		absent != 0 && runningCount < witnessCount {
 		n.rejoin.poll = nil
-		return
-	}
-	if n.rejoin.recovery.RestartTerm != 0 && absent == 0 {
-		n.rejoin.poll = nil
-		n.startRebuild()
 		return
 	}
 	if n.hasWithdrawn() {

@@ -24,9 +24,14 @@ func (n *Node) SetConflictingPeers(ids []ReplicaID, restartTerm uint64) {
 // recovery, which may hold the abandoned branch.
 func (n *Node) detectDivergence() bool {
 	d := &n.divergence
+	restartTerm := d.restartTerm
+	if logTerm := n.applied.Index >> restartIndexShift; logTerm > 0 {
+		// A recovery that is repeated on running replicas records a later term than the one in which their log started.
+		restartTerm = min(restartTerm, logTerm)
+	}
 	var names []string
 	for _, id := range d.conflicting {
-		if p := n.getPeer(id); p != nil && p.appliedIndex >= d.restartTerm<<restartIndexShift {
+		if p := n.getPeer(id); p != nil && p.appliedIndex >= restartTerm<<restartIndexShift {
 			names = append(names, n.getName(id))
 		}
 	}
