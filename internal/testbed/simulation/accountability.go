@@ -48,6 +48,9 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 			}
 		}
 	case *message.DealResponse:
+		if _, isKnown := s.dealtConstants[string(m.Dealing.Header.Constant)]; !isKnown && !sender.isCheater {
+			s.dealtConstants[string(m.Dealing.Header.Constant)] = s.restoreCount
+		}
 		if s.isNextDealingInvalid {
 			s.invalidBodies, s.isNextDealingInvalid = append(s.invalidBodies, m.Dealing.Header.BodyDigest), false
 		}

@@ -132,6 +132,11 @@ func (s *simulation) callLeader(done func(error), call func(*referee.Node)) {
 // submitFunction is referee.Node.SubmitAdminAction or referee.Node.SubmitTenantRecord.
 type submitFunction func(*referee.Node, record.Body, func(uint64, error))
 
+// submitOnce makes one attempt to commit an administrator's record.
+func (s *simulation) submitOnce(body record.Body) {
+	s.callLeader(func(error) {}, func(leader *referee.Node) { leader.SubmitAdminAction(body, func(uint64, error) {}) })
+}
+
 // commitRecord submits the result of create until a leader acknowledges it, or until create returns nil.
 func (s *simulation) commitRecord(
 	name string, submit submitFunction, create func(*ledger.View) record.Body, next func(),

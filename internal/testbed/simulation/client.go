@@ -29,6 +29,8 @@ type request struct {
 	curve group.ID
 	// minGeneration is 0 for a create. A reshare requests that generation.
 	minGeneration uint32
+	// restoreCount is that of the ledger whose key a reshare names. Its client stops after the next restore.
+	restoreCount int
 }
 
 func (s *simulation) scheduleClients() {
@@ -51,7 +53,8 @@ func (s *simulation) startRequest(r request) {
 }
 
 func (s *simulation) attemptRequest(r request) {
-	if getVaultState(s.history.view, r.owner) == ledger.VaultClosed {
+	if getVaultState(s.history.view, r.owner) == ledger.VaultClosed ||
+		r.minGeneration > 0 && r.restoreCount != s.restoreCount {
 		s.pendingRequestCount--
 		return
 	}
@@ -117,6 +120,9 @@ func (s *simulation) requestReshare(r request, p *process, done func(error)) (ca
 func (s *simulation) finishRequest(r request, p *process) {
 	s.monitorReferee(p.node)
 	s.reportViolation(s.history.acknowledgeKey(p.getView(), r.owner, r.minGeneration))
+	if vault, err := p.getView().FindVault(r.owner); err == nil && vault.IsIssued() {
+		s.addIssuedKey(p.getView(), vault, false)
+	}
 	if keys := s.history.acknowledged.keys; len(keys) > 0 {
 		s.scheduleSignatures(keys[len(keys)-1])
 	}
@@ -127,7 +133,7 @@ func (s *simulation) finishRequest(r request, p *process) {
 		s.pendingRequestCount--
 		return
 	}
-	r.minGeneration++
+	r.minGeneration, r.restoreCount = r.minGeneration+1, s.restoreCount
 	s.clock.Schedule(s.drawDuration(time.Second), func() { s.attemptRequest(r) })
 }
 

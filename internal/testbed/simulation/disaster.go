@@ -10,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -25,38 +24,50 @@ func (s *simulation) scheduleFirstBackup() {
 	s.clock.Schedule(s.drawDuration(faultDuration), s.takeBackup)
 }
 
-// runDisaster destroys at least three disks of the replicas of a converged cluster, and usually all five. It recovers
-// from the latest recorded backup, as docs/disaster-recovery.md describes.
+// runDisaster destroys at least three disks of the replicas of a cluster under load, and usually all five. It recovers
+// as docs/disaster-recovery.md describes.
 func (s *simulation) runDisaster() {
-	settled := s.history.view // A repair can add a generation that no operator has synced at the disaster.
+	s.disasterCount++
+	s.addSettledKeys(s.history.view)
 	s.advanceBy(propagationDelay)
-	hasPowerLoss := s.drawBool(0.3)
-	lost, source := s.history.view, s.backups.latestRecorded
-	s.startUnfinishedCreates()
-	s.logger.Info("disaster", "ledger_size", lost.Size, "backup_size", source.size)
-	s.isRecovering = true
-	replicas := slices.Clone(s.referees)
-	s.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	survivorCount, areMachinesRebuilt := drawElement(s, []int{0, 0, 0, 0, 1, 2}), s.drawBool(0.5)
-	for index, n := range replicas {
-		s.crashNode(n)
-		if index < survivorCount {
-			// The copies predate the first recovery. A run without faults has none.
-			if s.result.Disasters == 0 && s.drawBool(0.7) && len(n.oldDisks) > 0 {
-				n.disk = drawElement(s, n.oldDisks).cloneStores()
-			}
-			continue
-		}
-		n.disk = newEmptyDisk(len(n.disk))
-		if areMachinesRebuilt {
-			n.authority = protocol.NewAuthorityTracker(s.genesis)
-		}
+	lost := s.history.view // The operators may never receive the later records.
+	s.runLoadUntilDisaster()
+	s.isRecovering, s.onLeadership, s.result.Disasters = true, nil, 1
+	survivorCount := drawElement(s, []int{0, 0, 0, 0, 1, 2})
+	if s.losesAllDisks {
+		survivorCount = 0
 	}
-	s.result.Disasters = 1
-	for _, n := range slices.Concat(s.coordinators, s.operators) {
-		if hasPowerLoss && s.drawBool(0.7) {
-			s.restartNode(n, s.drawDuration(2*time.Second))
-		}
+	replicas := s.destroyReplicas(survivorCount)
+	s.damagePool()
+	if survivorCount == 0 && s.drawBool(0.2) { // Administrators try any backup first, and do not accept its loss.
+		s.restoreReferee(drawElement(s, s.backups.taken), replicas, 0)
+		_, _ = s.listMissingKeys(replicas[0])
+		replicas = s.destroyReplicas(0)
+	}
+	s.recoverReferee(lost, replicas, survivorCount)
+	if s.drawBool(0.15) { // The disks are lost again during the recovery.
+		s.advanceBy(s.drawDuration(4 * time.Second))
+		s.clock.Advance(s.drawDuration(monitorInterval))
+		s.recoverReferee(lost, s.destroyReplicas(0), 0)
+	}
+	s.scheduleRecoveryFaults()
+	s.useRevokedCredentials()
+	s.waitForLeader(lost.GetAuthority())
+	s.finishRecovery(lost)
+	s.waitUntil("the lost keys are listed", func() error { return s.checkFullListing(drawElement(s, s.referees)) })
+	s.rescueLostKeys()
+}
+
+// restoreReferee runs step 1 on stopped replicas, of which the first survivorCount have kept their disks. It returns
+// the one with the longest ledger.
+func (s *simulation) restoreReferee(source *backup, replicas []*node, survivorCount int) *node {
+	s.logger.Info("disaster", "ledger_size", len(s.history.entries), "backup_size", source.size,
+		"survivor_count", survivorCount)
+	s.restoreCount++
+	s.result.Restores++
+	s.backups.archive = nil
+	for _, t := range s.tenants {
+		t.hasUnacceptedLoss = true
 	}
 	s.restoreBackup(source, replicas[survivorCount])
 	for _, n := range s.referees {
@@ -64,20 +75,47 @@ func (s *simulation) runDisaster() {
 	}
 	s.advanceBy(3 * time.Second)
 	// An empty disk is as long as a backup of the genesis, and the first of equal ledgers is chosen.
-	longest := findLongestLedger(append([]*node{replicas[survivorCount]}, replicas...))
-	checkpoint := longest.process.getView().ComputeCheckpoint()
+	return findLongestLedger(append([]*node{replicas[survivorCount]}, replicas...))
+}
+
+// recoverReferee runs steps 1 to 3. It waits for all operators, or only for those that step 3 requires.
+func (s *simulation) recoverReferee(lost *ledger.View, replicas []*node, survivorCount int) {
+	longest := s.restoreReferee(s.drawBackup(survivorCount == 0), replicas, survivorCount)
+	view := longest.process.getView()
+	checkpoint := view.ComputeCheckpoint()
+	s.selectBranch(view)
 	s.truncateHistory(checkpoint.Size)
-	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(longest, settled, checkpoint.Size) })
+	if s.drawBool(0.4) {
+		s.waitUntil("the lost keys are listed", func() error { return s.checkFullListing(longest) })
+	}
+	s.waitUntil("a quorum of the operators responds", func() error { return s.checkResponseCount(longest) })
+	s.restoredClosings = listClosedVaults(view, s.tenants)
 	s.acceptLoss(lost.GetAuthority(), checkpoint)
-	s.scheduleRecoveryFaults()
-	s.useRevokedCredentials()
-	s.waitForLeader(lost.GetAuthority())
-	s.finishRecovery(lost)
+	s.acceptedRestoreCount = s.restoreCount
+	s.requestLostVaults(view)
+}
+
+// checkResponseCount applies the conditions of step 3. Every restored backup extends the latest recorded one.
+func (s *simulation) checkResponseCount(replica *node) error {
+	missing, err := s.listMissingKeys(replica)
+	if err != nil {
+		return err
+	}
+	if missing.MissingBackupSize > 0 {
+		s.reportViolation(fmt.Errorf("%s misses a recorded backup of %d entries", replica.name, missing.MissingBackupSize))
+	}
+	s.latestRestartTerm = max(s.latestRestartTerm, missing.LatestRestartTerm)
+	poolSize := int(missing.OperatorCount)
+	if int(missing.RespondingOperatorCount) < min(s.genesis.ComputePoolQuorum(poolSize), poolSize) {
+		return fmt.Errorf("%v have not responded", missing.SilentOperators)
+	}
+	return nil
 }
 
 // finishRecovery checks the recovered ledger against lost, the last one before the recovery.
 func (s *simulation) finishRecovery(lost *ledger.View) {
 	s.waitUntil("the restored ledger has every revocation", func() error { return s.checkRevocations(lost) })
+	s.advanceBy(s.drawDuration(2 * time.Second)) // Clients request keys before their tenants accept the loss.
 	s.isRecovering = false
 	for _, n := range s.nodes {
 		n.markImpaired(s.clock.Now())
@@ -90,43 +128,19 @@ func (s *simulation) finishRecovery(lost *ledger.View) {
 // startUnfinishedCreates starts sessions that the disaster interrupts. No client waits for them.
 func (s *simulation) startUnfinishedCreates() {
 	t, p := drawElement(s, s.tenants), s.findLeader().process
-	for range s.random.IntN(3) {
+	for count := s.random.IntN(3); p != nil && count > 0; count-- {
 		p.referee.CreateKey(t.getCertificate().GetPublicKey(), ledger.Owner{Tenant: t.name, VaultID: s.allocateName("vault")},
 			drawElement(s, protocoltest.Curves), scheduler.PriorityLive, func(error) {})
 	}
 	s.clock.Advance(s.drawDuration(60 * time.Millisecond))
 }
 
-// checkLostKeys requires that replica lists the current generation of each open vault in lost that is not among
-// the first restoredSize entries.
-func (s *simulation) checkLostKeys(replica *node, lost *ledger.View, restoredSize uint64) error {
-	var missing *status.MissingKeys
-	err := errors.New("the replica does not respond")
-	replica.process.referee.ListMissingKeys(time.Second, func(result *status.MissingKeys, listError error) {
-		missing, err = result, listError
-	})
-	for deadline := s.clock.Now() + attemptTimeout; missing == nil && s.clock.Now() < deadline; {
-		s.advanceClock()
-	}
-	if err != nil {
-		return err
-	}
-	if len(missing.SilentOperators) > 0 {
-		return fmt.Errorf("%v have not responded", missing.SilentOperators)
-	}
-	return s.visitCurrentKeys(lost, func(key *ledger.Key) error {
-		if key.Session.CloseIndex >= restoredSize && !slices.ContainsFunc(missing.Keys, func(listed status.MissingKey) bool {
-			return listed.PublicKey == string(key.Record.PublicKey)
-		}) {
-			return errors.New("the key is not listed")
-		}
-		return nil
-	})
-}
-
 // acceptLoss has the administrators of authority sign the recovery.
 func (s *simulation) acceptLoss(authority *protocol.Authority, checkpoint *record.Checkpoint) {
-	recovery, authorization := refereetest.SignRecovery(authority, checkpoint, s.coalition.GetTime())
+	term := record.ChooseRestartTerm(s.coalition.GetTime(), s.latestRestartTerm)
+	recovery, authorization := refereetest.SignRecovery(authority, checkpoint, time.Unix(int64(term), 0))
+	s.latestRestartTerm = term
+	s.logger.Info("accept the loss", "size", checkpoint.Size, "term", term)
 	for _, n := range s.referees {
 		err := n.process.referee.Recover(recovery, authorization)
 		if !n.hasOtherLedger { // A forged disk can contradict checkpoint.
@@ -138,13 +152,8 @@ func (s *simulation) acceptLoss(authority *protocol.Authority, checkpoint *recor
 // scheduleRecoveryFaults interrupts a recovery that has just been accepted, and lets a lying replica attack it.
 func (s *simulation) scheduleRecoveryFaults() {
 	for range s.random.IntN(4) {
-		inject := drawElement(s, []func(*node, time.Duration){s.restartNode, s.pauseProcess, s.partitionNetwork,
-			s.degradeNetwork, s.delayOffloads})
 		s.clock.Schedule(s.drawDuration(drawElement(s, []time.Duration{50 * time.Millisecond, time.Second})), func() {
-			target, duration := s.drawTarget(), s.drawDuration(2*time.Second)
-			s.logger.Info("fault during the recovery", "node", target.name, "duration", duration)
-			s.result.Faults++
-			inject(target, duration)
+			s.injectRecoveryFault(s.restartNode, s.pauseProcess, s.partitionNetwork, s.degradeNetwork, s.delayOffloads)
 		})
 	}
 	if group := s.findLyingGroup(); group != nil && s.drawBool(0.5) {
@@ -153,8 +162,9 @@ func (s *simulation) scheduleRecoveryFaults() {
 }
 
 // waitForLeader repeats the recovery from the longest ledger, because a replica that restarts can forget it.
+// Administrators sometimes repeat it without need.
 func (s *simulation) waitForLeader(authority *protocol.Authority) {
-	nextAttemptTime := s.clock.Now() + attemptTimeout
+	nextAttemptTime := s.clock.Now() + drawElement(s, []time.Duration{s.drawDuration(time.Second), attemptTimeout})
 	s.waitUntil("a replica leads", func() error {
 		err := s.checkLeader()
 		isDown := func(n *node) bool { return n.process == nil }
@@ -184,9 +194,10 @@ func (s *simulation) checkLeader() error {
 func (s *simulation) useEveryKey(lost *ledger.View) {
 	for _, t := range s.tenants {
 		s.commitTenantRecord("accept the loss for "+t.name, func(view *ledger.View) record.Body {
-			if protocoltest.Require(view.FindUnacceptedLoss(t.name)) == 0 {
+			if protocoltest.Require(view.FindUnacceptedLoss(t.name)) == 0 && !t.hasUnacceptedLoss {
 				return nil
 			}
+			t.hasUnacceptedLoss = false
 			return ledgertest.NewLossAcceptance(view, t.getCertificate())
 		}, nil)
 		for _, vault := range listVaults(s.history.view, t.name) {
@@ -199,14 +210,26 @@ func (s *simulation) useEveryKey(lost *ledger.View) {
 		curve: drawElement(s, protocoltest.Curves)})
 }
 
-// checkReopenedVaults requires that no vault is closed that was open in lost.
+// checkReopenedVaults requires that no vault is closed that was open in lost, unless the restored ledger had closed it.
 func (s *simulation) checkReopenedVaults(lost *ledger.View) error {
 	for _, t := range s.tenants {
 		for _, vault := range listVaults(s.history.view, t.name) {
-			if vault.Closing.State != ledger.VaultOpen && getVaultState(lost, vault.Owner) == ledger.VaultOpen {
+			if vault.Closing.State != ledger.VaultOpen && getVaultState(lost, vault.Owner) == ledger.VaultOpen &&
+				!slices.Contains(s.restoredClosings, vault.Owner) {
 				return fmt.Errorf("vault %v was open before the restore, and is %v", vault.Owner, vault.Closing.State)
 			}
 		}
 	}
 	return nil
+}
+
+func listClosedVaults(view *ledger.View, tenants []*tenant) (owners []ledger.Owner) {
+	for _, t := range tenants {
+		for _, vault := range listVaults(view, t.name) {
+			if vault.Closing.State == ledger.VaultClosed {
+				owners = append(owners, vault.Owner)
+			}
+		}
+	}
+	return owners
 }

@@ -32,6 +32,7 @@ type acknowledgedKey struct {
 	owner      ledger.Owner
 	generation uint32
 	publicKey  []byte
+	issueIndex uint64
 }
 
 func (p *process) getView() *ledger.View { return p.referee.GetView() }
@@ -73,6 +74,25 @@ func (s *simulation) monitorReferee(n *node) {
 	}
 }
 
+// selectBranch continues the history of a branch that holds every entry of the restored view. It keeps the current one
+// for a later return.
+func (s *simulation) selectBranch(view *ledger.View) {
+	s.scanAuthorizations()
+	s.branches = append(s.branches, s.history)
+	for index, branch := range slices.Backward(s.branches) {
+		branch.entries, branch.verdicts = slices.Clone(branch.entries), slices.Clone(branch.verdicts)
+		if view.Size <= uint64(len(branch.entries)) && branch.compareEntries(view, 0) == nil {
+			s.history, s.signingHistory.scannedCount = branch, len(branch.entries)
+			if index < len(s.branches)-1 {
+				s.result.Returns++
+			}
+			return
+		}
+	}
+	s.reportViolation(fmt.Errorf("no branch has the %d restored entries", view.Size))
+	panic(errViolation)
+}
+
 // truncateHistory forgets the entries from ledger index size on, and what depends on them.
 func (s *simulation) truncateHistory(size uint64) {
 	h := &s.history
@@ -80,7 +100,7 @@ func (s *simulation) truncateHistory(size uint64) {
 	h.verdicts = slices.DeleteFunc(h.verdicts, func(verdict ledger.Verdict) bool { return verdict.LedgerIndex >= size })
 	h.acknowledged = acknowledgedState{ledgerSize: size, verdictCount: len(h.verdicts),
 		keys: slices.DeleteFunc(slices.Clone(h.acknowledged.keys), func(key acknowledgedKey) bool {
-			return protocoltest.Require(h.view.FindVault(key.owner)).Generations[key.generation].IssueIndex >= size
+			return key.issueIndex >= size
 		})}
 	h.entries, h.view = h.entries[:size], newGenesisView(s.genesis)
 	s.signingHistory.scannedCount = int(size)
@@ -162,7 +182,8 @@ func (h *history) acknowledgeKey(view *ledger.View, owner ledger.Owner, generati
 	if err != nil {
 		return fmt.Errorf("acknowledged request: %w", err)
 	}
-	h.acknowledged.keys = append(h.acknowledged.keys, acknowledgedKey{owner, generation, publicKey})
+	issueIndex := protocoltest.Require(view.FindVault(owner)).Generations[generation].IssueIndex
+	h.acknowledged.keys = append(h.acknowledged.keys, acknowledgedKey{owner, generation, publicKey, issueIndex})
 	h.acknowledgeView(view)
 	return nil
 }

@@ -102,6 +102,11 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 		if err := s.checkChosenDraw(body); err != nil {
 			return err
 		}
+		if session.Generation == 0 {
+			if err := s.checkNewKey(protocoltest.Require(view.GetVault(session.VaultHash)).Owner, &body.Key); err != nil {
+				return err
+			}
+		}
 		descriptor := protocoltest.Require(view.GetDescriptor(session))
 		return errors.Join(s.checkQualifiedDealers(descriptor, &body.Key, entry.Time),
 			protocoltest.Require(protocol.NewSession(descriptor)).VerifyKeyRecord(&body.Key,
@@ -115,7 +120,7 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 	case *record.RetireEpoch:
 		s.retiredEpochs[operatorEpoch{view.Registry.Operators[body.Operator].SigningKey, body.Epoch}] = true
 	case *record.Backup:
-		if !s.backups.markRecorded(body.Size) {
+		if !s.backups.markRecorded(body.Size, body.Root) {
 			return fmt.Errorf("no backup of %d entries was taken", body.Size)
 		}
 	case *record.RequestRedraw:

@@ -15,7 +15,7 @@ import (
 // newDisasterSimulation has no faults or cheaters. It runs each action after its only backup, in order.
 func newDisasterSimulation(t *testing.T, kinds ...actionKind) *simulation {
 	s := newHonestSimulation(t)
-	s.ending = endingDisaster
+	s.ending, s.losesAllDisks = endingDisaster, true
 	s.clock.Schedule(0, s.selectLatestVersion)
 	s.clock.Schedule(15*time.Second, func() {
 		s.takeBackup()
@@ -76,12 +76,49 @@ func TestChecksDetectPlantedFaultsOfARecovery(t *testing.T) {
 			s.revoked.quorums = append(s.revoked.quorums, s.history.view.GetAuthority())
 		},
 		"accepted a revoked certificate": func(s *simulation) { s.revoked.certificates = s.genesis.Tenants },
+		"is not listed":                  addUnheldKey,
+		"before its tenant accepted the loss": func(s *simulation) {
+			for _, t := range s.tenants {
+				t.hasUnacceptedLoss = true
+			}
+			s.startRequest(request{owner: ledger.Owner{Tenant: s.tenants[0].name, VaultID: "early"}, curve: group.Ed25519})
+		},
+		"repeats a constant term": func(s *simulation) {
+			s.startRequest(request{owner: ledger.Owner{Tenant: s.tenants[0].name, VaultID: "related"}, curve: group.Ed25519})
+			for delay := time.Duration(0); delay < time.Second; delay += minMessageDelay {
+				s.clock.Schedule(delay, func() {
+					for constant := range s.dealtConstants {
+						s.dealtConstants[constant] = -1
+					}
+				})
+			}
+		},
 	} {
 		t.Run(expectedError, func(t *testing.T) {
 			s := newDisasterSimulation(t)
 			s.clock.Schedule(faultDuration-time.Second, func() { plantFault(s) })
 			s.requireViolation(t, expectedError)
 		})
+	}
+}
+
+// addUnheldKey adds an issued key of which no operator has a share.
+func addUnheldKey(s *simulation) {
+	key := s.issuedKeys[0]
+	key.publicKey, key.isDisputed = slices.Clone(key.publicKey), false
+	key.publicKey[1]++
+	s.issuedKeys = append(s.issuedKeys, key)
+}
+
+func TestCheckDetectsALostKeyThatNoSharesYield(t *testing.T) {
+	s := newDisasterSimulation(t)
+	if result := s.requirePromises(t); result.RescuedKeys == 0 {
+		t.Fatal("no lost key was rescued")
+	}
+	addUnheldKey(s)
+	s.rescueLostKeys()
+	if err := s.result.Violation; err == nil || !strings.Contains(err.Error(), "rescue generation") {
+		t.Fatalf("violation is %v, expected a failed rescue", err)
 	}
 }
 

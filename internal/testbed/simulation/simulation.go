@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -52,6 +53,9 @@ type Counters struct {
 	Recoveries, Erasures, AuthorityChanges, Attacks uint64
 	// Actions counts the acknowledged records of administrators and tenants, and Retirements the destroyed key files.
 	Actions, Retirements uint64
+	// Restores counts the restored backups, Returns those of an abandoned branch, and RescuedKeys the lost keys that
+	// exported shares have yielded.
+	Restores, Returns, RescuedKeys uint64
 	// Each of these is at most 1 per run.
 	LyingReplicas, Upgrades, Disasters, Forks uint64
 }
@@ -92,6 +96,7 @@ type simulation struct {
 	history        history
 	signingHistory signingHistory
 	recordHistory
+	keyHistory
 	triggers
 	accountability
 	// attackCounts is keyed by cheat.Event.Attack.
@@ -109,6 +114,14 @@ type simulation struct {
 	isChangingAuthority, isReplacingNodeKey, isMovingNode bool
 	// isRecovering is set while a restored ledger may lack revocations.
 	isRecovering bool
+	// branches holds the history before each recovery.
+	branches          []history
+	latestRestartTerm uint64
+	disasterCount     int
+	// losesAllDisks prevents surviving disks in a disaster.
+	losesAllDisks bool
+	// restoredClosings holds the closed vaults of the latest restored ledger.
+	restoredClosings []ledger.Owner
 	// earliestConvergence is the time before which the run does not end.
 	earliestConvergence time.Duration
 }
@@ -148,6 +161,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 	s.logger = s.newLogger(options.LogOutput)
 	s.signingHistory = signingHistory{requests: make(map[protocol.Digest]*signingRequest),
 		usedNonces: make(map[string]bool)}
+	s.keyHistory = keyHistory{closedKeys: make(map[string]bool), dealtConstants: make(map[string]int)}
 	if options.HasDisaster {
 		s.ending = endingDisaster
 		s.scheduleFirstBackup()
@@ -194,7 +208,7 @@ func (s *simulation) runToCompletion() (result Result) {
 	case endingNone:
 	case endingDisaster:
 		s.runDisaster()
-		if s.drawBool(0.2) { // The backup then lacks the first recovery too.
+		if s.drawBool(0.3) { // The backup can then lack the first recovery, or be of the branch that it abandoned.
 			s.runDisaster()
 		}
 	case endingFork:
@@ -204,9 +218,12 @@ func (s *simulation) runToCompletion() (result Result) {
 }
 
 // advanceClock ends the run, by a panic with errViolation, once a check has failed.
-func (s *simulation) advanceClock() {
+func (s *simulation) advanceClock() { s.advanceClockWith(s.clock.Advance) }
+
+// advanceClockWith is advanceClock with a function that may advance the clock by less than its argument.
+func (s *simulation) advanceClockWith(advance func(time.Duration)) {
 	s.updateLinks()
-	s.clock.Advance(monitorInterval)
+	advance(monitorInterval)
 	s.markDurableAccusations()
 	s.monitorReferees()
 	s.monitorReturns()

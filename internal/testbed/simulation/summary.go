@@ -38,6 +38,9 @@ func (s *Summary) AddResult(result Result) {
 	s.LyingReplicas += result.LyingReplicas
 	s.Upgrades += result.Upgrades
 	s.Disasters += result.Disasters
+	s.Restores += result.Restores
+	s.Returns += result.Returns
+	s.RescuedKeys += result.RescuedKeys
 	s.Forks += result.Forks
 	s.Relayed += result.Relayed
 	s.Delegated += result.Delegated

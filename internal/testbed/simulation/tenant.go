@@ -29,6 +29,8 @@ type tenant struct {
 	spendingKeys []*spendingKey
 	// isChanging is set during a change of the certificate or the spending key.
 	isChanging bool
+	// hasUnacceptedLoss is set from a restore until the tenant first submits its acceptance.
+	hasUnacceptedLoss bool
 }
 
 type spendingKey struct {
