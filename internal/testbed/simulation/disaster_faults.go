@@ -17,7 +17,7 @@ const (
 	maxLateness = 40 * time.Second
 )
 
-// runLoadUntilDisaster starts requests, rotations, backups and faults. It returns at a random instant among them, or at
+// runLoadUntilDisaster starts requests, actions, backups and faults. It returns at a random instant among them, or at
 // the instant at which a client receives a key.
 func (s *simulation) runLoadUntilDisaster() {
 	duration := drawElement(s, []time.Duration{0, 60 * time.Millisecond, time.Second, 4 * time.Second})
@@ -37,10 +37,8 @@ func (s *simulation) runLoadUntilDisaster() {
 			s.delayOffloads, s.slowDisk, s.rotateEpoch)
 	})
 	schedule(2, s.extendArchive)
-	if s.drawBool(0.2) {
-		schedule(1, func() {
-			s.submitOnce(signAction(s.history.view.GetAuthority(), s.random.Uint64(), new(record.RotatePool)))
-		})
+	if s.drawBool(0.5) {
+		schedule(2, s.submitRandomAction)
 	}
 	s.advanceBy(duration - monitorInterval)
 	s.clock.Advance(max(end-s.clock.Now(), 0))
@@ -67,6 +65,20 @@ func (s *simulation) runLoadUntilDisaster() {
 		})
 	}
 	s.onAcknowledgement = nil
+}
+
+// submitRandomAction makes one attempt to rotate the pool, replace the VRF key or retire an operator.
+func (s *simulation) submitRandomAction() {
+	authority := s.history.view.GetAuthority()
+	var action record.Action = new(record.RotatePool)
+	switch n := drawElement(s, s.operators); s.random.IntN(3) {
+	case 0:
+		action = s.newVRFKeyChange(authority)
+	case 1:
+		n.isRetiring, action = true, &record.Retire{Operator: n.name}
+	}
+	s.logger.Info("action before the disaster", "action", action.Describe())
+	s.submitOnce(signAction(authority, s.random.Uint64(), action))
 }
 
 // startRandomRequest creates a key for a new vault, or reshares an acknowledged one.
