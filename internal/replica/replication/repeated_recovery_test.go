@@ -76,6 +76,7 @@ func TestReplicaThatAloneFinishesARepeatedRecoveryJoinsTheEarlierLog(t *testing.
 		c.intercept, c.allowsForks = nil, true
 		c.waitUntil("the later replicas leave their log", 5*time.Second, func() bool {
 			c.readState(later[0])
+			c.getReplica(later[0]).node.GetStatus() // The status must be readable in every phase.
 			return !slices.ContainsFunc(later, func(id ReplicaID) bool { return c.getReplica(id).node.isLogUnused() })
 		})
 		c.lastCommit, c.allowsForks = EntryID{}, false

@@ -42,7 +42,7 @@ func (n *Node) abandonUnusedLog() {
 	}
 	n.config.Logger.Warn("a quorum continues an earlier log, so this replica rejoins", "term", n.applied.Term)
 	n.withdrawReplica()
-	n.rejoin, n.rebuild = rejoinState{}, &rebuild{isDetached: true}
+	n.rejoin, n.rebuild = rejoinState{}, &rebuild{isDetached: true, source: n.peers[0]}
 	n.enterPhase(phaseCatchingUp)
 	n.detachState(n.cancelRebuild)
 }
