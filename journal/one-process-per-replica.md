@@ -25,7 +25,7 @@ An incarnation that was signed with a replaced key is void, so a thief cannot us
 | Unsigned numbers, adopted from one peer | One replica could stop the others |
 | Unsigned numbers, adopted from two peers | A replica that missed the replacement may hear only one peer and the old process. That is a quorum |
 | Marking the superseded data directory | A second process that was started by mistake would cost the real one its disk |
-| Sending challenges on every link | A supervisor restarts the old process, which would then supersede the replacement. Now it gets a challenge only from a peer that cannot reach the published address |
+| Sending challenges on every link | A supervisor restarts the old process, which would then supersede the replacement. Now it gets a challenge only from a peer that cannot reach the published address, and answers only if two send one |
 
 ## Older builds
 

@@ -16,11 +16,11 @@ Different roots only produced a line in `status`, and only for a size that both 
 
 Each replica compares every signature that a peer sends with its own root for that size, and answers the first conflict with its own signature. It signs its ledger once after each start, and again each second while it stays behind two peers, because a shorter branch may never reach their sizes.
 
-With three conflicting peers, it leaves Raft until it restarts or completes a lossy recovery. It still answers polls and serves its log, which may hold the only copy of a commit, but confirms no state for a transfer. A conflict counts only if the peer has signed it and sent it itself, has not disconnected since, and has applied the latest recovery. Certified checkpoints never count, because an abandoned branch stays certified.
+With three conflicting peers, it leaves Raft until it completes a lossy recovery. It still answers polls and serves its log, which may hold the only copy of a commit, but confirms no state for a transfer. A conflict counts only if the peer has signed it and sent it itself, has not disconnected since, and has applied the latest recovery. Certified checkpoints never count, because an abandoned branch stays certified.
 
 The first version trusted the link without verifying the signature, and `TestMutatedMessagesStopNoNode` then withdrew every replica.
 
-The withdrawal is not stored: the peers repeat their signatures on each new link. So a diverged replica can answer for a round trip, or a second on a shorter branch, before it has the evidence. With only two peers running, it never has it.
+The withdrawal [is stored](withdrawn-replica-serves-after-restart.md), and the peers repeat their signatures on each new link. A newly diverged replica can answer for a round trip, or a second on a shorter branch, before it has the evidence. With only two peers running, it never has it.
 
 ## Test
 

@@ -300,3 +300,46 @@ func TestInheritedFenceProvesNothingToLaggingWitnesses(t *testing.T) {
 		t.Fatalf("the witness holds the fence %+v, expected one of %b that is bounded by %v", held, absent, committed)
 	}
 }
+
+// The returning replica stopped first, so its previous boot has no fence of the lost one.
+func TestReturningReplicaDoesNotBlockRejoinByFence(t *testing.T) {
+	for _, wipesDisk := range []bool{false, true} {
+		t.Run(fmt.Sprintf("wiped=%v", wipesDisk), func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			c.closesLinks = true
+			restarted, returning, lost := ids[2], ids[3], ids[4]
+			for _, id := range []ReplicaID{returning, lost, restarted} {
+				c.crashReplicas(id)
+				c.runUnderLoad(3 * time.Second)
+			}
+			if wipesDisk {
+				c.replaceDisk(restarted, newEmptyDisk())
+			}
+			c.startReplicas(returning)
+			c.requireWaiting(returning, "all five must compare")
+			c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() == kindPollResponse }
+			c.startReplicas(restarted)
+			c.requireWaiting(restarted, "waiting for "+testNames[lost-1]+":")
+			c.intercept = nil
+			c.waitForConvergence(ids[:4]...)
+		})
+	}
+}
+
+// The restarted replica has fenced the lost one, and has committed with it through the returning one.
+func TestFenceMustCoverReturningReplica(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	returning, restarted, lost, witnesses := ids[0], ids[1], ids[2], ids[3:]
+	c.blocked[lost][restarted] = true
+	c.getReplica(restarted).node.HandleDisconnect(lost)
+	c.runUnderLoad(time.Second)
+	c.partitionNetwork(witnesses...)
+	c.commitCommands(returning, 3)
+	c.partitionNetwork(lost)
+	c.replaceDisk(restarted, newEmptyDisk())
+	c.replaceDisk(returning, newEmptyDisk())
+	c.startReplicas(restarted, returning)
+	c.requireWaiting(restarted, "all five must compare")
+	c.removePartition()
+	c.waitForConvergence(ids...)
+}

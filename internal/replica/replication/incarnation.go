@@ -15,6 +15,10 @@ import (
 // message only once it has merged the sender's table. So whoever holds a boot's rejoin entry, or has answered its poll,
 // drops the messages of all earlier boots. See journal/one-process-per-replica.md.
 
+// minChallengerCount is the number of peers that must reach a process before it lets any of them confirm its boot.
+// Every rejoin needs that many.
+const minChallengerCount = 2
+
 var (
 	incarnationsKey = []byte{'i'}
 	errSuperseded   = errors.New("a second process with this replica's key has superseded this one; run exactly one")
@@ -90,6 +94,33 @@ func (n *Node) startBoot(previous incarnation) {
 	own.signature = n.config.SigningKey.Sign(n.computeIncarnationDigest(n.config.ID, &own))
 	n.incarnations[n.config.ID-1] = own
 	n.incarnationsVersion++
+}
+
+// recordChallenge reports whether the process may answer the challenge of from. The first answer supersedes all earlier
+// boots. A peer sends to a replaced machine only while it cannot dial the replacement, and one such peer must not stop
+// the replacement.
+func (n *Node) recordChallenge(from *peer) bool {
+	from.challengeExpiryTick = n.tickCount + reachabilityTicks
+	if !n.answersChallenges && n.countChallengers() >= minChallengerCount {
+		n.answersChallenges = true
+		for _, p := range n.peers {
+			if p != from && n.isChallenger(p) {
+				n.sendAnnouncement(p) // The response repeats the challenge.
+			}
+		}
+	}
+	return n.answersChallenges
+}
+
+func (n *Node) isChallenger(p *peer) bool { return n.tickCount < p.challengeExpiryTick }
+
+func (n *Node) countChallengers() (count int) {
+	for _, p := range n.peers {
+		if n.isChallenger(p) {
+			count++
+		}
+	}
+	return count
 }
 
 // storeIncarnations queues the table before any later entry, term or vote, so it is durable whenever those are.

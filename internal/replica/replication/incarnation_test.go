@@ -182,3 +182,55 @@ func TestIncarnationOfReplacedKeyIsVoid(t *testing.T) {
 	}
 	c.waitForConvergence(ids...)
 }
+
+// A peer that cannot dial the replacement sends on its accepted links, of which one leads to the old machine.
+func TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	id, peers := ids[2], subtractElements(ids, ids[2:3])
+	old := c.replaceMachine(id, 0)
+	c.waitForConvergence(ids...)
+	replacement := c.getReplica(id)
+	old.node.Stop()
+	c.replicas[id-1] = old.testReplica
+	c.startReplicas(id)
+	c.replicas[id-1] = replacement
+	old.node.config.Send = func(to ReplicaID, message []byte) {
+		c.clock.Schedule(c.delay, func() { c.getReplica(to).node.HandleMessage(id, message) })
+	}
+	var undialing []ReplicaID
+	receivedCount := 0
+	for _, from := range peers {
+		c.getReplica(from).node.config.Send = func(to ReplicaID, message []byte) {
+			c.sendMessage(from, to, message)
+			if to == id && slices.Contains(undialing, from) {
+				receivedCount++
+				c.clock.Schedule(c.delay, func() { old.node.HandleMessage(from, message) })
+			}
+		}
+	}
+	for _, from := range peers {
+		undialing, receivedCount = []ReplicaID{from}, 0
+		c.clock.Advance(9 * time.Second)
+		undialing = nil
+		c.clock.Advance(3 * time.Second)
+		if receivedCount == 0 || replacement.failure != nil || old.node.GetStatus().Running {
+			t.Fatalf("after %d messages of replica %d, the old machine has status %+v and the replacement error %v",
+				receivedCount, from, old.node.GetStatus(), replacement.failure)
+		}
+		c.waitForConvergence(ids...)
+	}
+
+	undialing = peers[:2]
+	c.waitUntil("the replacement stops", 5*time.Second, func() bool {
+		return errors.Is(replacement.failure, errSuperseded)
+	})
+	c.waitForConvergence(peers...)
+}
+
+func TestStatusOfTwoReplicasNamesOnlyTheOtherThree(t *testing.T) {
+	c, _ := startCluster(t, 1, Limits{})
+	c.crashReplicas(2, 3, 4, 5)
+	c.startReplicas(2)
+	c.requireWaiting(1, "unreachable: referee-3, referee-4, referee-5")
+	c.requireWaiting(2, "waiting for referee-3, referee-4, referee-5:")
+}

@@ -48,6 +48,8 @@ type Node struct {
 	incarnationsVersion uint64
 	// hasStartedCatchUp is set once the boot has left phaseRejoining. Its incarnation is final from then on.
 	hasStartedCatchUp bool
+	// answersChallenges is set once minChallengerCount peers have challenged the process at the same time.
+	answersChallenges bool
 	// tickCount is the node's clock. requestCount numbers its polls and catch-up requests.
 	tickCount, requestCount uint64
 	startTime, uptime       time.Duration
@@ -128,7 +130,7 @@ func (n *Node) loadStorage() (err error) {
 		// The state comes from a backup, or from a transfer that was interrupted at its last step.
 		n.log.resetEntries(n.applied)
 	}
-	return nil
+	return n.loadWithdrawal()
 }
 
 // Start loads the state machine, if the disk holds a state, and begins to rejoin.

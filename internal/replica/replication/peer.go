@@ -26,6 +26,8 @@ type peer struct {
 	challenge nonce
 	// echo is the last challenge received from the peer.
 	echo nonce
+	// challengeExpiryTick is reachabilityTicks after the last challenge from any boot that is not superseded.
+	challengeExpiryTick uint64
 
 	// incarnationsVersion is the latest version of the table of boot that has been merged.
 	incarnationsVersion uint64
@@ -132,6 +134,9 @@ func (n *Node) confirmSender(p *peer, e *envelope, m *announcement) bool {
 	isLater := hasTable && e.incarnations[p.id-1].boot == e.senderBoot && n.supersedesStored(p.id, &e.incarnations[p.id-1])
 	if slices.Contains(p.supersededBoots, e.senderBoot) || hasTable && !isLatest && !isLater {
 		n.config.SendOnAllLinks(p.id, n.newEnvelope(e.senderBoot, &announcement{superseded: true}).encode())
+		return false
+	}
+	if !n.recordChallenge(p) {
 		return false
 	}
 	p.echo = m.challenge

@@ -129,7 +129,7 @@ func (n *Node) parseRejoinEntry(data []byte) (p *peer, boot nonce) {
 // continueRejoin reacts to an announcement of p, which may grant a warm rejoin.
 func (n *Node) continueRejoin(p *peer, grant EntryID) {
 	switch {
-	case n.phase != phaseRejoining || n.hasWithdrawn():
+	case n.phase != phaseRejoining || n.hasWithdrawn() && !n.mayCopyRecoveredState(grant):
 	case grant.Index == 0:
 		if n.rejoin.poll == nil && !n.rejoin.refused {
 			n.retryRejoin()
@@ -217,29 +217,46 @@ func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
 		return
 	}
 	current.responses[from.id-1] = m
-	var tally pollTally
-	tally.addResponse(n.describeLog(m.id))
-	next := &catchUp{cold: true, absent: current.absent}
+	if slices.ContainsFunc(n.listPolledPeers(), func(p *peer) bool {
+		return current.responses[p.id-1] == nil && !current.absent.containsReplica(p.id)
+	}) {
+		return
+	}
+	next, tally := n.evaluatePoll(current)
+	if next == nil && current.absent != 0 {
+		// A peer that has returned may have no fence. This is the poll that would complete if it were still down.
+		for _, p := range n.peers {
+			if current.fenceReports[p.id-1] == nil {
+				current.absent |= 1 << p.id
+			}
+		}
+		next, _ = n.evaluatePoll(current)
+	}
+	n.rejoin.poll, n.rejoin.initializedCount, n.rejoin.refused = nil, tally.initializedCount, next == nil
+	if next == nil {
+		return
+	}
+	n.config.Logger.Info("cold rejoin", "term", next.term, "last_term", next.target.Term, "last_index", next.target.Index)
+	n.startCatchUp(next)
+}
+
+// evaluatePoll returns the catch-up that the complete poll current allows, or nil.
+func (n *Node) evaluatePoll(current *poll) (next *catchUp, tally pollTally) {
+	tally.addResponse(n.describeLog(current.id))
+	var source *peer
 	for _, p := range n.listPolledPeers() {
-		switch response := current.responses[p.id-1]; {
-		case current.absent.containsReplica(p.id):
-		case response == nil:
-			return
-		case tally.addResponse(response):
-			next.source = p
+		if !current.absent.containsReplica(p.id) && tally.addResponse(current.responses[p.id-1]) {
+			source = p
 		}
 	}
 	term, isAllowed := tally.decideTerm(QuorumSize)
 	if current.absent != 0 {
 		isAllowed = n.checkFences(current, tally)
 	}
-	n.rejoin.poll, n.rejoin.initializedCount, n.rejoin.refused = nil, tally.initializedCount, !isAllowed
 	if !isAllowed {
-		return
+		return nil, tally
 	}
-	next.target, next.term = tally.last, term
-	n.config.Logger.Info("cold rejoin", "term", next.term, "last_term", next.target.Term, "last_index", next.target.Index)
-	n.startCatchUp(next)
+	return &catchUp{cold: true, absent: current.absent, source: source, target: tally.last, term: term}, tally
 }
 
 func newDivergenceError(applied EntryID) error {

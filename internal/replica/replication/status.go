@@ -99,7 +99,8 @@ func (n *Node) describeRejoin() string {
 func (n *Node) describeUnreachable(peers []*peer, format string) string {
 	var names []string
 	for _, p := range peers {
-		if !n.isReachable(p) {
+		// Two replicas alone complete no handshake. See recordChallenge.
+		if !n.isReachable(p) && (!n.isChallenger(p) || n.countChallengers() >= minChallengerCount) {
 			names = append(names, n.getName(p.id))
 		}
 	}

@@ -1,8 +1,11 @@
 package replication
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
 func TestPeersOfAnAbandonedBranchCauseNoWithdrawal(t *testing.T) {
@@ -36,4 +39,65 @@ func TestWithdrawnReplicasConfirmNoState(t *testing.T) {
 	c.replaceDisk(ids[2], newEmptyDisk())
 	c.startReplicas(ids[2])
 	c.waitForConvergence(ids[:3]...)
+}
+
+func TestWithdrawalSurvivesRestartsUntilALossyRecovery(t *testing.T) {
+	for _, missesRecovery := range []bool{false, true} {
+		t.Run(fmt.Sprintf("missed=%v", missesRecovery), func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			withdrawn := ids[1]
+			c.getReplica(withdrawn).node.SetConflictingPeers(ids[2:], 0)
+			c.clock.Advance(time.Second)
+			for _, restarted := range [][]ReplicaID{{withdrawn}, ids} {
+				c.crashReplicas(restarted...)
+				c.startReplicas(restarted...)
+				c.requireWaiting(withdrawn, "has withdrawn")
+				c.waitForConvergence(subtractElements(ids, ids[1:2])...)
+			}
+
+			c.clock.Advance(time.Second)
+			c.crashReplicas(ids...)
+			for _, id := range ids[2:] {
+				c.replaceDisk(id, newEmptyDisk())
+			}
+			c.startReplicas(ids...)
+			if !missesRecovery {
+				c.clock.Advance(time.Second)
+			}
+			c.acceptLoss(1000)
+			node := c.getReplica(withdrawn).node
+			if missesRecovery {
+				node.rejoin = rejoinState{}
+			}
+			c.waitForConvergence(ids...)
+			if (node.transferCount > 0) != missesRecovery {
+				t.Fatalf("the withdrawn replica has made %d state transfers", node.transferCount)
+			}
+			c.crashReplicas(withdrawn)
+			c.startReplicas(withdrawn)
+			c.waitForConvergence(ids...)
+		})
+	}
+}
+
+func TestWithdrawnReplicaRefusesRecoveredStateOfAnotherBranch(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	withdrawn := ids[1]
+	c.getReplica(withdrawn).node.SetConflictingPeers(ids[2:], 0)
+	c.clock.Advance(time.Second)
+	c.crashReplicas(ids...)
+	batch := c.getReplica(withdrawn).disk.state.NewBatch()
+	batch.Set(encodeListKey(0), []byte("another branch"))
+	if err := batch.Commit(kv.Sync); err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range ids[2:] {
+		c.replaceDisk(id, newEmptyDisk())
+	}
+	c.startReplicas(ids...)
+	c.acceptLoss(1000)
+	node := c.getReplica(withdrawn).node
+	node.rejoin = rejoinState{}
+	c.waitUntil("the copy is refused", time.Minute, func() bool { return node.sourceError != nil })
+	c.requireWaiting(withdrawn, "has withdrawn")
 }

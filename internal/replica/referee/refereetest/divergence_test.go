@@ -82,6 +82,24 @@ func TestDivergedLeaderOnShorterBranchWithdraws(t *testing.T) {
 	})
 }
 
+func TestWithdrawnReplicaNeverServesAfterRestart(t *testing.T) {
+	c := StartCluster(t, Options{})
+	c.withholdRecord(c.Followers[:1])
+	c.RequireSuccess(c.SubmitAction(&record.AddAuditor{Party: ledgertest.NewParty("later")}))
+	c.requireWithdrawal(c.Followers[0])
+
+	key := c.Followers[0].GetIdentityKey()
+	c.Intercept = func(m *Message) { m.IsDropped = m.To == key && HasType[*message.CheckpointSignature](m) }
+	restarted := c.RestartReplica(c.Followers[0])
+	for range 3000 {
+		if c.Loop.Advance(time.Millisecond); restarted.GetReplica().GetStatus().Running {
+			t.Fatal("the diverged replica has rejoined before its peers repeated their signatures")
+		}
+	}
+	c.requireWithdrawal(restarted)
+	c.CreateKeys(c.Leader, 1)
+}
+
 func TestIdleClusterDetectsDivergenceAfterRestart(t *testing.T) {
 	c := StartCluster(t, Options{})
 	index := slices.Index(c.Replicas, c.Followers[0])
