@@ -45,11 +45,11 @@ func (s *handshakeSlot) acquireSlot(parent context.Context) (context.Context, co
 	return ctx, cancel
 }
 
-func (e *Endpoint) acceptLinks() {
+func (e *Endpoint) acceptLinks(listener net.Listener) {
 	config := configureLinkTLS(e.options.Identity.NewServerConfig())
 	slots := make([]handshakeSlot, maxPendingHandshakes)
 	for index := 0; ; index = (index + 1) % len(slots) {
-		tcpConn, err := e.listener.Accept()
+		tcpConn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {

@@ -100,23 +100,27 @@ func (e *Endpoint) GetAddress() string { return e.listener.Addr().String() }
 func (e *Endpoint) Run(ctx context.Context, handler message.Handler) {
 	e.handler = handler
 	close(e.started)
-	if e.listener != nil {
-		e.mutex.Lock()
-		e.startGoroutine(e.acceptLinks)
-		e.mutex.Unlock()
+	e.mutex.Lock()
+	for _, listener := range []net.Listener{e.listener, e.options.RelayListener} {
+		if listener != nil {
+			e.startGoroutine(func() { e.acceptLinks(listener) })
+		}
 	}
+	e.mutex.Unlock()
 	defer context.AfterFunc(ctx, e.cancel)()
 	e.monitorLinks()
 	e.Close()
 }
 
-// Close closes the listener and all links, and waits for running calls to the handler.
+// Close closes the listeners and all links, and waits for running calls to the handler.
 func (e *Endpoint) Close() {
 	e.mutex.Lock()
 	e.cancel()
 	e.mutex.Unlock()
-	if e.listener != nil {
-		e.listener.Close()
+	for _, listener := range []net.Listener{e.listener, e.options.RelayListener} {
+		if listener != nil {
+			listener.Close()
+		}
 	}
 	e.goroutines.Wait()
 }

@@ -82,6 +82,8 @@ type Options struct {
 	IsOperator bool
 	// DialRelay, if set, connects to the link port of a peer through another node. It is used while direct dials fail.
 	DialRelay func(context.Context, Peer) (net.Conn, error)
+	// RelayListener, if set, accepts the connections that other nodes relay to this one.
+	RelayListener net.Listener
 	// Logger and Metrics may be nil.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

@@ -15,7 +15,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/network/netdial"
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
 	"github.com/fuller-keyforge/keyforge/internal/network/tunnel"
 	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
@@ -79,12 +78,14 @@ type Process struct {
 	recordedAddresses map[signature.PublicKey]string
 	nodeKeys          atomic.Pointer[nodeKeys]
 
-	tunnels     *tunnel.Multiplexer
-	connectAPI  func(context.Context) (net.Conn, error)
-	relayDialer netdial.Dialer
-	// relayMutex guards relayIndices, which holds the index of the last relay by the name of its target.
+	tunnels       *tunnel.Multiplexer
+	connectAPI    func(context.Context) (net.Conn, error)
+	relayListener *tunnel.Listener
+	// relayMutex guards relayIndices, which holds the index of the last relay by the name of its target, and relayed,
+	// which holds a replica's last onward connection by coordinator and target.
 	relayMutex   sync.Mutex
 	relayIndices map[string]int
+	relayed      map[[2]signature.PublicKey]net.Conn
 }
 
 // Open reads the genesis and the key file, and binds options.Listen. The caller must call Close.
@@ -93,7 +94,8 @@ func Open(options Options) (*Process, error) {
 		recordedAddresses: make(map[signature.PublicKey]string)}
 	s.Loop, s.Logger = eventloop.NewReal(), options.Telemetry.Logger
 	s.tunnels, s.connectAPI = tunnel.NewMultiplexer(translatingSender{s}, s.acceptTunnel), options.ConnectAPI
-	s.relayDialer.SourceHost, s.relayIndices = options.Node.SourceHost, make(map[string]int)
+	s.relayListener, s.relayIndices = tunnel.NewListener(), make(map[string]int)
+	s.relayed = make(map[[2]signature.PublicKey]net.Conn)
 	var dialRelay func(context.Context, transport.Peer) (net.Conn, error)
 	if options.UsesRelays {
 		dialRelay = s.dialRelay
@@ -127,6 +129,7 @@ func Open(options Options) (*Process, error) {
 		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
 		Authorize: s.translateAuthorization(options.Authorize), Logger: s.Logger, Metrics: options.Telemetry.Registry,
 		KeepaliveInterval: time.Second, IsOperator: options.Listen == "", DialRelay: dialRelay,
+		RelayListener: s.relayListener,
 	})
 	if err != nil {
 		return nil, err

@@ -12,9 +12,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// A replica accepts two kinds of tunnel: from another replica to its own API, and from a coordinator to the link port
-// of the replica whose name is the destination.
-const apiDestination = "/api"
+// A replica accepts tunnels from another replica to its own API and links, and from a coordinator to the links of the
+// replica whose name is the destination.
+const (
+	apiDestination  = "/api"
+	linkDestination = "/link"
+)
 
 // DialAPI connects to the API of the replica at index in the genesis, over the link to that replica.
 func (s *Process) DialAPI(ctx context.Context, index int) (net.Conn, error) {
@@ -51,15 +54,32 @@ func (s *Process) acceptTunnel(ctx context.Context, from signature.PublicKey, de
 	case s.connectAPI == nil:
 	case destination == apiDestination && protocol.ContainsParty(s.Genesis.Referees, from):
 		return s.connectAPI(ctx)
+	case destination == linkDestination && protocol.ContainsParty(s.Genesis.Referees, from):
+		return s.relayListener.Connect(ctx)
 	case index >= 0 && protocol.ContainsParty(s.Genesis.Coordinators, from):
-		id := s.Genesis.Referees[index].Key
-		if err := s.CheckLink(id); err != nil {
-			return nil, err
-		}
-		address, _ := s.getDialedAddress(id)
-		return s.relayDialer.DialContext(ctx, "tcp", address)
+		return s.relayLink(ctx, from, s.Genesis.Referees[index].Key)
 	}
 	return nil, fmt.Errorf("node %s may not open a tunnel to %.64q", from, destination)
+}
+
+// relayLink continues a coordinator's tunnel over the link to target, whose port may accept no new connection. It
+// closes the coordinator's previous one, so that one coordinator cannot use up this replica's tunnels to target.
+func (s *Process) relayLink(ctx context.Context, coordinator, target signature.PublicKey) (net.Conn, error) {
+	if err := s.CheckLink(target); err != nil {
+		return nil, err
+	}
+	connection, err := s.tunnels.Dial(ctx, target, linkDestination)
+	if err != nil {
+		return nil, err
+	}
+	s.relayMutex.Lock()
+	defer s.relayMutex.Unlock()
+	key := [2]signature.PublicKey{coordinator, target}
+	if previous := s.relayed[key]; previous != nil {
+		_ = previous.Close() // Its tunnel may have closed it.
+	}
+	s.relayed[key] = connection
+	return connection, nil
 }
 
 // tunnelHandler takes the frames of tunnels out of a node's link events.

@@ -49,7 +49,14 @@ func TestBlockedPathsToTheLeaderStopNoSignature(t *testing.T) {
 	silent := protocoltest.Require(net.Listen("tcp", blocked.APIAddress))
 	defer silent.Close()
 	l.restartNodes(blocked)
-	// The coordinators know an address at which connections are refused.
+	// The other replicas and the coordinators know an address at which connections are refused.
+	for _, replica := range replicas[1:] {
+		settings := protocoltest.Require(config.LoadReferee(replica.Config, nil))
+		index := slices.IndexFunc(settings.Referees, func(peer config.Peer) bool { return peer.Name == blocked.Name })
+		settings.Referees[index].Address = moveAddress(blocked.Address)
+		requireNoError(t, config.WriteFile(replica.Config, settings))
+		l.restartNodes(replica)
+	}
 	for _, coordinator := range coordinators {
 		settings := protocoltest.Require(config.LoadCoordinator(coordinator.Config, nil))
 		index := slices.IndexFunc(settings.Referees, func(peer config.Peer) bool { return peer.Name == blocked.Name })
