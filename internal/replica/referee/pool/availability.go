@@ -49,7 +49,7 @@ func (p *monitor) publishReachability(id protocol.OperatorID) bool {
 		return false
 	}
 	p.reachableCount -= p.countReachable(id)
-	p.operators[id].reachability, p.reachabilityChangeTime = state, p.Now()
+	p.operators[id].reachability, p.operators[id].reachabilityTime, p.reachabilityChangeTime = state, p.Now(), p.Now()
 	p.reachableCount += p.countReachable(id)
 	p.Publish(machine.ReachabilityChanged{Operator: id, State: state})
 	return true

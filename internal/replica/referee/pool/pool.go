@@ -59,9 +59,10 @@ type operatorState struct {
 	// the replica at that index is. No sender can thereby keep the leader from the registration of another.
 	isRegistering bool
 	isForwarding  [protocol.RefereeCount]bool
-	// reachability is the last state that was published.
-	reachability liveness.State
-	possession   machine.PossessionStatus
+	// reachability is the last state that was published, at reachabilityTime.
+	reachability     liveness.State
+	reachabilityTime time.Duration
+	possession       machine.PossessionStatus
 	// isExpired is set if the operator has been silent for Settings.LostAfter.
 	isExpired bool
 	// isDealerBlocked is the last value of dealerChanged.
@@ -86,6 +87,7 @@ func Start(c *Context) {
 	machine.HandleEvent(c, p.checkAction)
 	machine.HandleEvent(c, p.recordAborts)
 	machine.HandleEvent(c, p.addStatus)
+	machine.HandleEvent(c, p.addLinkProblem)
 	machine.HandleEvent(c, p.addReadinessProblems)
 	machine.HandleEvent(c, p.addClockProblem)
 	machine.HandleMessage(c, machine.RoleOperator, p.recordClockSample)

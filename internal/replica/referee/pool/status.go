@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
+
+// linkProblemDelay exceeds the time in which the ledger records an absence.
+const linkProblemDelay = 10 * time.Second
 
 func (p *monitor) addStatus(replica *status.Replica) {
 	if offlineCount, domains := describeOfflineDomains(p.registry); offlineCount > 0 {
@@ -17,6 +22,27 @@ func (p *monitor) addStatus(replica *status.Replica) {
 			"but their keys have fewer signers; `keyforge console` shows the margins",
 			"%s offline, by failure domain: %s", protocol.FormatCount(offlineCount, "operator is", "operators are"),
 			protocol.FormatNames(domains))
+	}
+}
+
+// addLinkProblem names the operators that the leader lacks and that the other replicas do not find absent. Faulty
+// operators can choose that, so up to f of them are only a notice.
+func (p *monitor) addLinkProblem(replica *status.Replica) {
+	var names []string
+	for _, operator := range p.registry.Operators {
+		if state := p.operators[operator.ID]; operator.IsDrawable() && !operator.IsUnavailable() &&
+			state.reachability == liveness.Offline && p.Now()-state.reachabilityTime >= linkProblemDelay {
+			names = append(names, operator.Name)
+		}
+	}
+	severity := status.Notice
+	if len(names) > int(p.Genesis.CommitteeSize-p.Genesis.Threshold) {
+		severity = status.Degraded
+	}
+	if len(names) > 0 {
+		replica.AddProblem(severity, "check the leader's firewall, or run `keyforge referee transfer-leader`; "+
+			"`keyforge key check` does not count them", "%s not reach the leader: %s",
+			protocol.FormatCount(len(names), "online operator does", "online operators do"), protocol.FormatNames(names))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -66,11 +65,10 @@ func (m *manager) checkDealers(vault *ledger.Vault) error {
 	return nil
 }
 
-// listUnreachable returns the names of the operators of a committee that are removed or that the leader does not reach.
+// listUnreachable returns the names of the operators of a committee that are removed or absent.
 func (m *manager) listUnreachable(committee []record.EpochID) (names []string) {
 	for _, member := range committee {
-		if operator := m.GetView().GetRegistry().Operators[member.Operator]; operator.IsRemoved() ||
-			m.reachability[operator.ID] == liveness.Offline {
+		if operator := m.GetView().GetRegistry().Operators[member.Operator]; m.reachability.IsUnreachable(operator) {
 			names = append(names, operator.Name)
 		}
 	}

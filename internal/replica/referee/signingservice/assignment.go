@@ -6,7 +6,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -81,7 +80,7 @@ func (d *dispatcher) listHolders(members []record.EpochID) ([]signature.PublicKe
 		if !operator.IsRemoved() {
 			holders[offset] = operator.SigningKey
 		}
-		if operator.IsRemoved() || d.reachability[operator.ID] == liveness.Offline {
+		if d.reachability.IsUnreachable(operator) {
 			unreachable = append(unreachable, operator.Name)
 		}
 	}
