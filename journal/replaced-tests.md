@@ -338,7 +338,7 @@ Review: Pending. `TestStaleBackupsDoNotOutvoteSurvivingDisk` again covers a surv
 
 ## Approvals of runners and reports of the leader
 
-Review: Pending. No assertion changed. Four tests that request a justification now carry [a runner's approval](runner-approval.md), so that they still reach their checks. `TestFollowerErasesNothingWithAForgedReshareAndRegistration` drops [the reports of the leader](bugs/follower-announces-a-term.md), so that its holders still follow the liar, and the fixture of `leaderlink` ignores queries.
+Review: Pending. No assertion changed. Four tests that request a justification now carry [a runner's approval](runner-approval.md), so that they still reach their checks. `TestFollowerErasesNothingWithAForgedReshareAndRegistration` drops [the reports of the leader](bugs/follower-announces-a-term.md), so that its holders still follow the liar, and the fixture of `leaderlink` ignores queries. `TestBlockedPathsToTheLeaderStopNoSignature` is stricter: it also blocks the other replicas' dials.
 
 The simulation's lying replica now signs the true checkpoint for its victims before it forks. In 1 of 600 seeds, a victim still held its false signature, withdrew before it had signed its own branch, and left no fork for an operator to detect.
 
