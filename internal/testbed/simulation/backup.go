@@ -48,7 +48,9 @@ func (s *simulation) takeBackupBefore(next func()) {
 	var view *ledger.View
 	s.repeatAttempt("take a backup", func(done func(error)) {
 		s.copyCertifiedLedger(func(copied *ledger.View, err error) {
-			view = copied
+			if err == nil {
+				view = copied
+			}
 			done(err)
 		})
 	}, func() {

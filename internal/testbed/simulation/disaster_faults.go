@@ -75,7 +75,12 @@ func (s *simulation) submitRandomAction() {
 	case 0:
 		action = s.newVRFKeyChange(authority)
 	case 1:
-		n.isRetiring, action = true, &record.Retire{Operator: n.name}
+		remaining := slices.DeleteFunc(slices.Clone(s.operators), func(other *node) bool {
+			return other == n || other.isCheater || other.isRetiring
+		})
+		if len(remaining) >= int(s.genesis.CommitteeSize) {
+			n.isRetiring, action = true, &record.Retire{Operator: n.name}
+		}
 	}
 	s.logger.Info("action before the disaster", "action", action.Describe())
 	s.submitOnce(signAction(authority, s.random.Uint64(), action))

@@ -196,9 +196,26 @@ func (s *simulation) checkErasure(n *node, before, after *identity.KeyFile) erro
 		}
 		s.result.Erasures++
 		erased := operatorEpoch{n.key, epoch.Epoch}
-		if !s.retiredEpochs[erased] && (s.registeredEpochs[erased] || !s.finallyErasedOperators[n.key]) {
+		if !s.retiredEpochs[erased] && !s.isEpochAbandoned(erased) &&
+			(s.registeredEpochs[erased] || !s.finallyErasedOperators[n.key]) {
 			return fmt.Errorf("%s erased the secret of epoch %d, which the ledger has not retired", n.name, epoch.Epoch)
 		}
 	}
 	return nil
+}
+
+// isEpochAbandoned reports whether only an abandoned branch has registered id, and the current one a later epoch.
+func (s *simulation) isEpochAbandoned(id operatorEpoch) bool {
+	operator := s.history.view.Registry.FindOperatorByKey(id.operator)
+	if operator == nil || !s.registeredEpochs[id] {
+		return false
+	}
+	hasLaterEpoch := false
+	for _, epoch := range operator.Epochs {
+		if epoch.Keys.Epoch == id.epoch {
+			return false
+		}
+		hasLaterEpoch = hasLaterEpoch || epoch.Keys.Epoch > id.epoch
+	}
+	return s.restoreCount > 0 && hasLaterEpoch
 }
