@@ -1,4 +1,4 @@
-# An empty flag of an `admin` command committed another change
+# An empty flag was taken for an absent one
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model that tested the clients.
 
 ## Symptom
 
-`revoke-tenant --certificate ""` revoked the current certificate, and `--output ""` committed at once.
+With an unset shell variable, `admin revoke-tenant --certificate ""` revoked the current certificate, and `--output ""` committed a change instead of writing a proposal. Likewise `sign --merkle-root ""` signed under the BIP 86 key, and `--profile ""` used the environment's profile.
 
 ## Cause
 
-An empty value, as from an unset shell variable, counted as an absent flag.
+Commands tested a flag's value, and only two tested whether it was given.
 
 ## Fix
 
-An empty `--output`, `--key` or `--certificate` is a usage error.
+The three programs refuse an empty or blank flag value, and an empty argument, before any command runs. A hexadecimal flag other than `--message` also refuses `0x`. Two kinds of flag stay exempt, because their empty value has its literal meaning: `key list --after`, and a daemon's settings.
 
 ## Test
 
-The end of `TestAdministratorThatIsNoTenantDropsALostAuthorityChange`.
+`TestEveryCommandRefusesEmptyValues` in `internal/tools/cli` visits every flag of every command. `TestOnlyAMessageMayHaveZeroBytes` covers `0x`.
 
 ## Cost
 
-None.
+A script that passes an empty flag to get the default must omit the flag.

@@ -63,6 +63,7 @@ Each flag except --config overrides a key of the file and has an environment var
 		if flag := cmd.Flags().VarPF(override, override.Name, "", override.Usage); override.IsBoolean {
 			flag.NoOptDefVal = "true"
 		}
+		command.AllowEmptyValue(cmd, override.Name) // It clears the file's setting.
 	}
 	return cmd
 }

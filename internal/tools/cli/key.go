@@ -155,6 +155,7 @@ func newKeyListCommand() *cobra.Command {
 	})
 	format = addAddressFlags(cmd, "add each open vault's address on `CHAIN`")
 	cmd.Flags().StringVar(&after, "after", "", "start after this `VAULT_ID`")
+	command.AllowEmptyValue(cmd, "after") // The empty ID precedes all others.
 	addCSVFlag(cmd, &useCSV)
 	return cmd
 }

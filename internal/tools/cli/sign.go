@@ -43,11 +43,15 @@ func newAuthorizedCommand(
 	})
 }
 
-// parseHexFlag accepts a 0x prefix, and the white space that tools such as xxd insert.
+// parseHexFlag accepts a 0x prefix, and the white space that tools such as xxd insert. Only --message may have
+// zero bytes. text is empty if the flag is absent.
 func parseHexFlag(name, text string) ([]byte, error) {
 	decoded, err := hex.DecodeString(strings.TrimPrefix(strings.Join(strings.Fields(text), ""), "0x"))
 	if err != nil {
 		return nil, command.NewUsageError("--%s is %.40q, expected an even number of hexadecimal digits", name, text)
+	}
+	if len(decoded) == 0 && text != "" && name != "message" {
+		return nil, command.NewUsageError("--%s has no hexadecimal digits", name)
 	}
 	return decoded, nil
 }
@@ -68,9 +72,6 @@ after a failure without a second record, pass the same --request-id and message 
 		Args: cobra.ExactArgs(1),
 	}
 	newAuthorizedCommand(cmd, true, func(ctx context.Context, call *clientInvocation, credential crypto.Signer) error {
-		if strings.TrimSpace(messageText) == "" { // Usually an unset shell variable.
-			return command.NewUsageError("--message is empty; pass 0x to sign a message of zero bytes")
-		}
 		message, err := parseHexFlag("message", messageText)
 		if err != nil {
 			return err
@@ -95,7 +96,7 @@ after a failure without a second record, pass the same --request-id and message 
 			signed.Signature, signed.PublicKey, signed.RequestID, signed.Salt, signed.LedgerIndex)
 		return err
 	})
-	cmd.Flags().StringVar(&messageText, "message", "", "the message in `HEX`, at most 16384 bytes")
+	cmd.Flags().StringVar(&messageText, "message", "", "the message in `HEX`, at most 16384 bytes; 0x for zero bytes")
 	cmd.Flags().BoolVar(&options.Taproot, "taproot", false, "sign under the Taproot output key (BIP 86)")
 	cmd.Flags().StringVar(&merkleRootText, "merkle-root", "", "with --taproot, the root of a script tree in `HEX`")
 	cmd.Flags().StringVar(&requestIDText, "request-id", "",

@@ -32,11 +32,6 @@ only the matching record is printed, and the exit status is 4 if there is none.`
 		Args: cobra.MaximumNArgs(1),
 	}
 	newClientCommand(list, readTimeout, func(ctx context.Context, call *clientInvocation) error {
-		for _, name := range []string{"public-key", "tenant", "since", "message", "salt"} {
-			if flag := list.Flag(name); flag.Changed && flag.Value.String() == "" { // Usually an unset shell variable.
-				return command.NewUsageError("--%s is empty", name)
-			}
-		}
 		return listSignatures(ctx, call, &f)
 	})
 	list.Flags().StringVar(&f.publicKey, "public-key", "", "list the key with this public key in `HEX`")
@@ -69,9 +64,6 @@ func listSignatures(ctx context.Context, call *clientInvocation, f *signatureLis
 	options := f.options
 	if len(call.arguments) > 0 {
 		options.VaultID = call.arguments[0]
-		if options.VaultID == "" {
-			return command.NewUsageError("VAULT_ID is empty")
-		}
 	}
 	var keyErr, sinceErr error
 	options.PublicKey, keyErr = parseHexFlag("public-key", f.publicKey)
