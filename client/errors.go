@@ -30,6 +30,9 @@ var (
 	ErrVerification = errors.New("verification failed")
 	// ErrLedgerDiverged means that the ledger does not extend the pinned checkpoint.
 	ErrLedgerDiverged = errors.New("the ledger does not extend the pinned checkpoint")
+	// ErrCreatesSuspended means that the tenant has yet to accept a disaster recovery with ResetCheckpoint. It says
+	// nothing about the vault.
+	ErrCreatesSuspended = errors.New("creates are suspended")
 )
 
 var classByReason = map[keyforgev1.Reason]error{
@@ -46,6 +49,7 @@ var classByReason = map[keyforgev1.Reason]error{
 	keyforgev1.Reason_REASON_TOO_FEW_OPERATORS: ErrIncomplete,
 	keyforgev1.Reason_REASON_IN_PROGRESS:       ErrIncomplete,
 	keyforgev1.Reason_REASON_LEDGER_BEHIND:     ErrLedgerDiverged,
+	keyforgev1.Reason_REASON_CREATES_SUSPENDED: ErrCreatesSuspended,
 }
 
 // Error is a refusal by the referee. It wraps the class that corresponds to its Reason.

@@ -49,6 +49,8 @@ const (
 	Reason_REASON_DISK_FULL Reason = 13
 	// The ledger is shorter than the caller's pinned checkpoint.
 	Reason_REASON_LEDGER_BEHIND Reason = 14
+	// A disaster recovery suspends the tenant's creates until it calls AcceptLoss.
+	Reason_REASON_CREATES_SUSPENDED Reason = 15
 )
 
 // Enum value maps for Reason.
@@ -68,6 +70,7 @@ var (
 		12: "REASON_IN_PROGRESS",
 		13: "REASON_DISK_FULL",
 		14: "REASON_LEDGER_BEHIND",
+		15: "REASON_CREATES_SUSPENDED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":       0,
@@ -84,6 +87,7 @@ var (
 		"REASON_IN_PROGRESS":       12,
 		"REASON_DISK_FULL":         13,
 		"REASON_LEDGER_BEHIND":     14,
+		"REASON_CREATES_SUSPENDED": 15,
 	}
 )
 
@@ -442,7 +446,7 @@ type GetStatusResponse struct {
 	// Name of the leader. Empty if there is none.
 	Leader string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	// The cluster can issue keys now.
+	// The cluster can issue keys now. For a tenant that is not an administrator, its creates are not suspended either.
 	Ready bool `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Conditions that need attention, most severe first.
 	Problems        []*Problem `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
@@ -914,10 +918,12 @@ type TenantStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Hex identity key.
-	PublicKey     string `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Revoked       bool   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PublicKey string `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Revoked   bool   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The tenant has yet to accept a disaster recovery. False for a revoked key.
+	CreatesSuspended bool `protobuf:"varint,4,opt,name=creates_suspended,json=createsSuspended,proto3" json:"creates_suspended,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TenantStatus) Reset() {
@@ -967,6 +973,13 @@ func (x *TenantStatus) GetPublicKey() string {
 func (x *TenantStatus) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *TenantStatus) GetCreatesSuspended() bool {
+	if x != nil {
+		return x.CreatesSuspended
 	}
 	return false
 }
@@ -1322,12 +1335,13 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.keyforge.v1.OperatorStateR\x05state\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12'\n" +
 	"\x0fexclusion_count\x18\x05 \x01(\x04R\x0eexclusionCount\x12,\n" +
-	"\x12late_dealing_count\x18\x06 \x01(\x04R\x10lateDealingCount\"[\n" +
+	"\x12late_dealing_count\x18\x06 \x01(\x04R\x10lateDealingCount\"\x88\x01\n" +
 	"\fTenantStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\tR\tpublicKey\x12\x18\n" +
-	"\arevoked\x18\x03 \x01(\bR\arevoked\"M\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\x12+\n" +
+	"\x11creates_suspended\x18\x04 \x01(\bR\x10createsSuspended\"M\n" +
 	"\x11GetSessionRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x19\n" +
@@ -1354,7 +1368,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\rSessionMember\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12.\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x18.keyforge.v1.MemberStateR\x05state*\xe3\x02\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x18.keyforge.v1.MemberStateR\x05state*\x81\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -1370,7 +1384,8 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x12\x16\n" +
 	"\x12REASON_IN_PROGRESS\x10\f\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\r\x12\x18\n" +
-	"\x14REASON_LEDGER_BEHIND\x10\x0e*\xf5\x01\n" +
+	"\x14REASON_LEDGER_BEHIND\x10\x0e\x12\x1c\n" +
+	"\x18REASON_CREATES_SUSPENDED\x10\x0f*\xf5\x01\n" +
 	"\rOperatorState\x12\x1e\n" +
 	"\x1aOPERATOR_STATE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bOPERATOR_STATE_UNREGISTERED\x10\x01\x12\x19\n" +

@@ -29,6 +29,7 @@ var codeByReason = map[refusal.Reason]connect.Code{
 	refusal.InProgress:       connect.CodeUnavailable,
 	refusal.DiskFull:         connect.CodeResourceExhausted,
 	refusal.LedgerBehind:     connect.CodeDataLoss,
+	refusal.CreatesSuspended: connect.CodeFailedPrecondition,
 }
 
 // encodeError converts a handler's error to its form on the wire. Only a refusal.Error reveals its text.

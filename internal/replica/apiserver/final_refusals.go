@@ -15,7 +15,7 @@ import (
 // ledgerReasons are the reasons that end a client's retries, and that a later record can make wrong. A revocation is
 // permanent, and authenticateRequest passes a read barrier before it refuses an unknown certificate.
 var ledgerReasons = []refusal.Reason{refusal.PermissionDenied, refusal.NotFound, refusal.CurveConflict,
-	refusal.Rejected, refusal.LedgerBehind}
+	refusal.Rejected, refusal.LedgerBehind, refusal.CreatesSuspended}
 
 // localProcedures concern one replica's own state, and must answer without a quorum.
 var localProcedures = []string{keyforgev1.KeyforgeServiceRecoverReplicaProcedure,

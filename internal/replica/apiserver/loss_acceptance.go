@@ -2,8 +2,13 @@ package apiserver
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -46,4 +51,38 @@ func (s *server) hasUnacceptedLoss(ctx context.Context) (bool, error) {
 	}
 	recoveryIndex, err := s.Backend.GetView().FindUnacceptedLoss(getCaller(ctx).tenant)
 	return recoveryIndex != 0, err
+}
+
+// isSuspended is false for a revoked key, and after a storage error, despite which the status must answer.
+func isSuspended(view *ledger.View, tenant *ledger.Tenant) bool {
+	recoveryIndex, _ := view.FindUnacceptedLoss(tenant.Name)
+	return recoveryIndex != 0 && !tenant.IsRevoked
+}
+
+// addSuspensionProblem names the tenants whose creates are suspended. A tenant learns only of itself. For an
+// administrator the cluster stays ready: that marks the end of the recovery, after which the tenants reconcile.
+func addSuspensionProblem(ctx context.Context, replica *status.Replica, view *ledger.View) {
+	origin, isAuditor := getCaller(ctx), requireAuditor(ctx) == nil
+	var names []string
+	for _, tenant := range view.Registry.ListTenants() {
+		if (isAuditor || tenant.Name == origin.tenant) && isSuspended(view, tenant) {
+			names = append(names, tenant.Name)
+		}
+	}
+	if len(names) == 0 {
+		return
+	}
+	slices.Sort(names)
+	names = slices.Compact(names) // A tenant has two keys during a rotation.
+	severity, startTime := status.Degraded, time.Now()
+	if !origin.isAdministrator && slices.Contains(names, origin.tenant) {
+		severity = status.Blocking
+	}
+	if recovery, err := view.GetRecord(view.GetLatestRecovery().Index); err == nil {
+		startTime = recovery.Time.ToTime()
+	}
+	replica.AddRecordedProblem(startTime, severity,
+		"with the tenant's profile, find its lost keys with `keyforge key reconcile`, and repeat that with --accept-loss",
+		"a disaster recovery suspends the creates of %s: %s", protocol.FormatCount(len(names), "tenant", "tenants"),
+		protocol.FormatNames(names))
 }

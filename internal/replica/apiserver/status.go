@@ -35,6 +35,7 @@ func (s *server) GetStatus(
 		replica.AddRecordedProblem(time.Now(), status.Blocking, "start or reconnect the replicas",
 			"%s cannot confirm that it still leads", s.getReplicaName(s.ownIndex))
 	}
+	addSuspensionProblem(ctx, replica, view)
 	response := &keyforgev1.GetStatusResponse{
 		Term: replica.Term, Ready: replica.IsReady(),
 		Referees: convertNodes(replica, s.Genesis.Referees), Coordinators: convertNodes(replica, s.Genesis.Coordinators),
@@ -81,7 +82,7 @@ func (s *server) GetStatus(
 		}
 		for _, tenant := range view.Registry.ListTenants() {
 			response.Tenants = append(response.Tenants, &keyforgev1.TenantStatus{Name: tenant.Name,
-				PublicKey: tenant.Key.String(), Revoked: tenant.IsRevoked})
+				PublicKey: tenant.Key.String(), Revoked: tenant.IsRevoked, CreatesSuspended: isSuspended(view, tenant)})
 		}
 	}
 	return response, nil

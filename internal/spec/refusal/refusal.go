@@ -26,6 +26,7 @@ const (
 	InProgress       Reason = 12
 	DiskFull         Reason = 13
 	LedgerBehind     Reason = 14
+	CreatesSuspended Reason = 15
 )
 
 // Delays that refusals ask clients to wait.

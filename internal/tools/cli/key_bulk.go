@@ -94,8 +94,8 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 	fmt.Fprintf(call.stderr, "%s a key, after %s\n", formatVaultFraction(progress.keyCount, len(vaults), "has", "have"),
 		time.Since(startTime).Round(time.Millisecond))
 	if progress.conflictCount > 0 {
-		return fmt.Errorf("%s a key on another curve", formatVaultFraction(progress.conflictCount, len(vaults),
-			"is closed or already has", "are closed or already have"))
+		return fmt.Errorf("%s refused, for the causes above", formatVaultFraction(progress.conflictCount, len(vaults),
+			"was", "were"))
 	}
 	return nil
 }

@@ -171,6 +171,8 @@ func ConvertRejection(err error) error {
 		return err
 	case errors.Is(err, ledger.ErrInvalid): // Users would read "invalid command" as an error in their command line.
 		return refusal.New(refusal.Rejected, "%s", rejection.Detail)
+	case errors.Is(err, ledger.ErrLossNotAccepted):
+		return refusal.New(refusal.CreatesSuspended, "%v", err)
 	default:
 		return refusal.New(refusal.Rejected, "%v", err)
 	}

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
+	acquireClusterSlot(t)
+	ctx, c := startCluster(t)
+	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
+	certificate, profile := l.createAdministrator("acme")
+	l.runClient("admin", "add-tenant", "acme", certificate)
+	certificate, _ = l.createAdministrator("revoked")
+	l.runClient("admin", "add-tenant", "revoked", certificate)
+	l.runClient("admin", "revoke-tenant", "revoked")
+	directory, vaultPath := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "vaults")
+	requireNoError(t, os.WriteFile(vaultPath, []byte("new-1\nnew-2\nnew-3\n"), 0o600))
+	l.runClient("referee", "backup", "--output", directory)
+	requireNoError(t, c.KillNodes(referees))
+	for _, node := range referees {
+		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
+	}
+	l.requireExitStatus(command.ExitSuccess, "valid", "referee", "restore", directory, "--config", referees[0].Config)
+	requireNoError(t, c.RestartNodes(referees))
+	waitForOutput(t, ctx, c, "replicas are rejoining", "referee", "recover", "--from-backup", "--accept-loss")
+	requireNoError(t, c.WaitUntilReady(ctx, referees))
+	l.waitUntil(func() error {
+		_, err := runProgram(ctx, programs.Keyforge, "status", "--profile", c.GetProfilePath())
+		return err
+	})
+
+	requireClientOutput(t, ctx, c, command.ExitSuccess, "suspends the creates of 3 tenants: acme, admin, tenant-1\n", "status")
+	for _, entry := range protocoltest.Require(c.Administrator.GetStatus(ctx)).GetTenants() {
+		if entry.GetCreatesSuspended() == entry.GetRevoked() {
+			t.Errorf("the tenant's status is %v, expected either revoked or suspended", entry)
+		}
+	}
+	l.requireExitStatus(command.ExitFailure, "suspends the creates of 1 tenant: acme\n", "status", "--profile", profile)
+	bulkCreate := []string{"key", "create", "--file", vaultPath, "--profile", profile}
+	l.requireExitStatus(command.ExitFailure, "stopped after 0 of 3 vaults, at line 1: creates are suspended", bulkCreate...)
+	tenant := protocoltest.Require(client.Open(profile))
+	defer tenant.Close()
+	if _, err := tenant.CreateKey(ctx, "vault", client.CreateOptions{}); !errors.Is(err, client.ErrCreatesSuspended) ||
+		errors.Is(err, client.ErrConflict) {
+		t.Fatalf("CreateKey returned %v, expected only ErrCreatesSuspended", err)
+	}
+
+	l.requireExitStatus(command.ExitSuccess, "", "key", "reconcile", "--accept-loss", "--profile", profile)
+	l.requireExitStatus(command.ExitSuccess, "new-3", bulkCreate...)
+	l.requireExitStatus(command.ExitSuccess, "ready", "status", "--profile", profile)
+	requireClientOutput(t, ctx, c, command.ExitSuccess, "suspends the creates of 2 tenants: admin, tenant-1\n", "status")
+	if output := protocoltest.Require(tenant.GetStatus(ctx)).String(); strings.Contains(output, "suspends") {
+		t.Fatalf("the tenant's status is %s, expected no suspension", output)
+	}
+}
