@@ -200,7 +200,7 @@ func (c *Client) findJoinedPage(ctx context.Context, query auditQuery) *auditPag
 		if page := response.result; response.err == nil {
 			for _, other := range received {
 				if other.tenant == page.tenant && other.publicKey == page.publicKey {
-					return joinPages(other, page)
+					return c.confirmJoinedPage(ctx, joinPages(other, page))
 				}
 			}
 			received = append(received, page)
@@ -212,4 +212,14 @@ func (c *Client) findJoinedPage(ctx context.Context, query auditQuery) *auditPag
 		}
 	}
 	return nil
+}
+
+// confirmJoinedPage returns page, or nil if checkpointPin.ensureSavable fails.
+func (c *Client) confirmJoinedPage(ctx context.Context, page *auditPage) *auditPage {
+	if _, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (any, error) {
+		return nil, c.pin.ensureSavable(ctx, service)
+	}); err != nil {
+		return nil
+	}
+	return page
 }

@@ -129,18 +129,26 @@ func (f *checkpointFile) advanceCheckpoint(
 		Unconfirmed: unconfirmed[max(len(unconfirmed)-maxUnconfirmedCount, 0):]})
 }
 
-// replaceCheckpoint saves accepted whatever the file holds, and returns the new ResetID.
-func (f *checkpointFile) replaceCheckpoint(accepted *record.Checkpoint) (resetID string, _ error) {
-	if f.path == "" {
-		return "", nil
+// replaceCheckpoint saves the result of fetchCurrent with a new ResetID, whatever the file holds. It calls that under
+// the lock, so the result covers each saved checkpoint that its ledger extends.
+func (f *checkpointFile) replaceCheckpoint(fetchCurrent func() (*record.Checkpoint, error)) (*savedCheckpoint, error) {
+	if f.path != "" {
+		lock, err := fileio.LockFileWithTimeout(f.path + ".lock")
+		if err != nil {
+			return nil, err
+		}
+		defer lock.Close()
 	}
-	lock, err := fileio.LockFileWithTimeout(f.path + ".lock")
+	current, err := fetchCurrent()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	defer lock.Close()
-	resetID = rand.Text()
-	return resetID, f.writeCheckpoint(&savedCheckpoint{Checkpoint: *accepted, ResetID: resetID})
+	saved := &savedCheckpoint{Checkpoint: *current}
+	if f.path == "" {
+		return saved, nil
+	}
+	saved.ResetID = rand.Text()
+	return saved, f.writeCheckpoint(saved)
 }
 
 func (f *checkpointFile) writeCheckpoint(saved *savedCheckpoint) (err error) {

@@ -163,7 +163,7 @@ func New(settings Config) (*Client, error) {
 	if client.pin, err = loadCheckpointPin(client.authority, tenant, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
-	client.pin.file.authorityStore, client.pin.pinLedger = client.authorityStore, client.pinLedger
+	client.pin.file.authorityStore = client.authorityStore
 	client.reads = &readBatcher{replicas: client.replicas, pin: client.pin}
 	if !settings.SkipKeyVerification {
 		client.verifier = newKeyVerifier(client.authority, tenant, client.chains, client.replicas)
@@ -189,11 +189,8 @@ func New(settings Config) (*Client, error) {
 
 // Close fails pending requests, closes the connections and saves the pinned checkpoint.
 func (c *Client) Close() error {
-	c.pin.saveMutex.Lock()
-	confirmErr := c.pin.confirmReset()
-	c.pin.saveMutex.Unlock()
 	c.replicas.closeLinks()
-	return cmp.Or(c.pin.closePin(), c.authorityStore.saveChanges(), confirmErr)
+	return cmp.Or(c.pin.closePin(), c.authorityStore.saveChanges())
 }
 
 func (c *Client) getClusterID() protocol.ClusterID {

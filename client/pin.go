@@ -24,7 +24,6 @@ const (
 	checkpointCacheSize = 256
 	// checkpointSaveDelay bounds how much of the pin a process loses if it ends without Close.
 	checkpointSaveDelay = time.Second
-	resetTimeout        = 30 * time.Second
 )
 
 // checkpointPin holds the largest verified checkpoint. It is safe for concurrent use.
@@ -40,15 +39,13 @@ type checkpointPin struct {
 	// resetID is the savedCheckpoint.ResetID of the last file that latest is known to extend.
 	resetID atomic.Pointer[string]
 	// confirmationSlot lets one request at a time confirm saved checkpoints.
-	confirmationSlot chan struct{}
-	isSaveScheduled  atomic.Bool
-	// pinLedger is that method of the client.
-	pinLedger func(context.Context) error
+	confirmationSlot          chan struct{}
+	isSaveScheduled, isClosed atomic.Bool
 
 	saveMutex sync.Mutex
 	// lastSaved is the last value of latest that was loaded or saved.
-	lastSaved               *record.Checkpoint
-	isClosed, isSaveFailing bool
+	lastSaved     *record.Checkpoint
+	isSaveFailing bool
 }
 
 func loadCheckpointPin(
@@ -84,14 +81,11 @@ func (p *checkpointPin) scheduleSave() {
 	time.AfterFunc(checkpointSaveDelay, func() {
 		p.saveMutex.Lock()
 		defer p.saveMutex.Unlock()
-		if p.isClosed {
+		if p.isClosed.Load() {
 			return
 		}
 		p.isSaveScheduled.Store(false)
-		err := p.confirmReset()
-		if err == nil {
-			err = p.saveCheckpoint()
-		}
+		err := p.saveCheckpoint()
 		if err != nil {
 			p.scheduleSave()
 		}
@@ -104,29 +98,11 @@ func (p *checkpointPin) scheduleSave() {
 	})
 }
 
-// confirmReset precedes a save. If another process has reset the file, saveCheckpoint discards latest unless a request
-// has shown that one ledger extends both. The error is nil once the referee has answered. The caller holds saveMutex.
-func (p *checkpointPin) confirmReset() error {
-	if p.file.path == "" || p.latest.Load() == p.lastSaved {
-		return nil
-	}
-	saved, err := p.file.readCheckpoint()
-	if err != nil || saved.ResetID == "" || saved.ResetID == *p.resetID.Load() {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
-	defer cancel()
-	if err := p.pinLedger(ctx); errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("compare the pinned checkpoint with the one that another process has reset: %w", err)
-	}
-	return nil
-}
-
 // closePin saves for the last time.
 func (p *checkpointPin) closePin() error {
 	p.saveMutex.Lock()
 	defer p.saveMutex.Unlock()
-	p.isClosed = true
+	p.isClosed.Store(true)
 	if err := p.saveCheckpoint(); err != nil {
 		return fmt.Errorf("save the pinned checkpoint: %w", err)
 	}
@@ -235,6 +211,19 @@ func (p *checkpointPin) advanceCheckpoint(
 	return verified, err
 }
 
+// ensureSavable follows advanceCheckpoint, before a call returns, and fails unless a later save will include latest.
+// If another process has reset the file during the call, it confirms that file.
+func (p *checkpointPin) ensureSavable(ctx context.Context, service serviceClient) error {
+	saved, err := p.file.readCheckpoint()
+	if err == nil && saved.ResetID != "" && saved.ResetID != *p.resetID.Load() {
+		err = p.confirmSaved(ctx, service, saved)
+	}
+	if p.isClosed.Load() {
+		return ErrClosed
+	}
+	return err
+}
+
 func (p *checkpointPin) raiseLatest(verified *validity.CertifiedCheckpoint) {
 	for latest := p.latest.Load(); latest.Size < verified.GetSize(); latest = p.latest.Load() {
 		if p.latest.CompareAndSwap(latest, verified.GetSigned()) {
@@ -267,47 +256,6 @@ func (p *checkpointPin) verifyCheckpoint(
 		}
 	}
 	return verified, nil
-}
-
-// ResetCheckpoint accepts a ledger that was restored from a backup: it replaces the pinned checkpoint, and that in
-// Config.CheckpointFile, with the ledger's current one. With Config.IgnoreCheckpoint, that ledger must extend the one
-// that the client has read. It waits up to 30 s for the referee, and keeps the checkpoint if it fails.
-// It also drops the authority changes that three replicas lack.
-// It also lets all clients of the tenant create keys again, which a recovery suspends.
-// Call it while no request runs, once you know which of your keys that ledger lacks.
-func (c *Client) ResetCheckpoint() error {
-	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
-	defer cancel()
-	p, file, prefix := c.pin, c.pin.file, ledgerPrefix{}
-	if c.ignoredFile != nil {
-		file, prefix = c.ignoredFile, getPrefix(p.latest.Load())
-	}
-	if err := c.dropLostAuthorityChanges(ctx, file.path); err != nil {
-		return fmt.Errorf("reset the authority changes: %w", err)
-	}
-	accepted, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*validity.CertifiedCheckpoint, error) {
-		return p.fetchCheckpoint(ctx, service, prefix)
-	})
-	if err == nil {
-		err = c.acceptLoss(ctx, accepted.GetSigned())
-	}
-	if err != nil {
-		return fmt.Errorf("reset the pinned checkpoint: %w", err)
-	}
-	p.saveMutex.Lock()
-	defer p.saveMutex.Unlock()
-	resetID, err := file.replaceCheckpoint(accepted.GetSigned())
-	if err != nil {
-		return fmt.Errorf("reset the pinned checkpoint: %w", err)
-	}
-	p.restartFrom(accepted.GetSigned(), resetID)
-	// A restored ledger repeats the ledger indices and operator IDs that identify cached keys and credentials.
-	c.keys.Purge()
-	c.chains.pendingSize.Store(0)
-	if c.verifier != nil {
-		c.verifier.credentials.Purge()
-	}
-	return nil
 }
 
 // addResetAdvice appends the next step to an ErrLedgerDiverged.
@@ -354,6 +302,9 @@ func invokeCertified[Response pinnedResponse, Result any](
 				return zero, err
 			}
 			checkpoint, err := c.pin.advanceCheckpoint(pinned, response.GetLedger())
+			if err == nil {
+				err = c.pin.ensureSavable(ctx, service)
+			}
 			if err != nil {
 				return zero, err
 			}

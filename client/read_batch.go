@@ -8,7 +8,6 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
@@ -86,21 +85,22 @@ func (b *readBatcher) sendBatch(batch *readBatch) {
 	defer func() { b.lastDuration.Store(int64(time.Since(startTime))) }()
 	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout+time.Duration(b.lastDuration.Load()))
 	defer cancel()
-	var pinned *record.Checkpoint
-	response, index, err := callReplica(b.replicas, chooseFollower,
-		func(service serviceClient) (_ *keyforgev1.GetKeysResponse, err error) {
-			if pinned, err = b.pin.getPinned(ctx, service); err != nil {
+	batch.results, batch.replicaIndex, batch.callError = callReplica(b.replicas, chooseFollower,
+		func(service serviceClient) ([]*keyforgev1.KeyResult, error) {
+			pinned, err := b.pin.getPinned(ctx, service)
+			if err != nil {
 				return nil, err
 			}
-			return service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: b.pin.newPin(pinned)})
+			response, err := service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: b.pin.newPin(pinned)})
+			if err != nil {
+				return nil, err
+			}
+			if count := len(response.GetResults()); count != len(batch.lookups) {
+				return nil, newVerificationError("requested %d keys, received %d results", len(batch.lookups), count)
+			}
+			if batch.checkpoint, err = b.pin.advanceCheckpoint(pinned, response.GetLedger()); err != nil {
+				return nil, err
+			}
+			return response.GetResults(), b.pin.ensureSavable(ctx, service)
 		})
-	batch.results, batch.replicaIndex, batch.callError = response.GetResults(), index, err
-	switch {
-	case err != nil:
-	case len(batch.results) != len(batch.lookups):
-		batch.callError = newVerificationError("requested %d keys, received %d results", len(batch.lookups),
-			len(batch.results))
-	default:
-		batch.checkpoint, batch.callError = b.pin.advanceCheckpoint(pinned, response.GetLedger())
-	}
 }

@@ -37,8 +37,8 @@ var methodsWithoutCheckpoint = map[string]string{
 	"GetTrustedChain": "local", "ListAuthorityChanges": "local", "Format": "local", "LogValue": "local",
 
 	"ResetCheckpoint": "recovery", "RecoverReplica": "recovery", "ListMissingKeys": "recovery",
-	"ListUnappliedEntries": "recovery",
-	"GetStatus":            "diagnosis", "GetReplicaStatus": "diagnosis", "GetReplicaConsistencyProof": "diagnosis",
+	"ListUnappliedEntries": "recovery", "ResetCheckpointWithContext": "recovery",
+	"GetStatus": "diagnosis", "GetReplicaStatus": "diagnosis", "GetReplicaConsistencyProof": "diagnosis",
 	"ReadArchivePage": "the archive is the pin", "SubmitBackupRecord": "the archive is the pin",
 	"TransferLeader": "no ledger",
 

@@ -72,12 +72,6 @@ func newChangeCommand(cmd *cobra.Command, findRepeated authorityFinder, build ch
 	outputPath := cmd.Flags().String("output", "",
 		"write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
 	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
-		// Without these flags a command commits at once, or revokes the current certificate.
-		for _, name := range []string{"output", "key", "certificate"} {
-			if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
-				return command.NewUsageError("--%s is empty", name)
-			}
-		}
 		call.status, call.writesProposal = call.probeReplicas(ctx), *outputPath != ""
 		return call.runUnlessRepeated(ctx, findRepeated, func() error { return call.signChanges(ctx, build, *outputPath) })
 	})

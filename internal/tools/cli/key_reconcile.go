@@ -72,7 +72,9 @@ and drops the profile's lost authority changes. Administrators and auditors run 
 		case err != nil:
 			return err
 		case acceptsLoss:
-			return call.client.ResetCheckpoint()
+			ctx, cancel := context.WithTimeout(ctx, call.timeout)
+			defer cancel()
+			return call.client.ResetCheckpointWithContext(ctx)
 		case differenceCount > 0:
 			return errors.New("stop deposits to the lost keys, keep this list, and repeat with --accept-loss")
 		}
