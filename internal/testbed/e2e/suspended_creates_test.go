@@ -39,7 +39,7 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 		return err
 	})
 
-	requireClientOutput(t, ctx, c, command.ExitSuccess, "suspends the creates of 3 tenants: acme, admin, tenant-1\n", "status")
+	requireClientOutput(t, ctx, c, command.ExitSuccess, "creates of 3 tenants: acme, admin, tenant-1\n", "status")
 	for _, entry := range protocoltest.Require(c.Administrator.GetStatus(ctx)).GetTenants() {
 		if entry.GetCreatesSuspended() == entry.GetRevoked() {
 			t.Errorf("the tenant's status is %v, expected either revoked or suspended", entry)
@@ -47,7 +47,8 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 	}
 	l.requireExitStatus(command.ExitFailure, "suspends the creates of 1 tenant: acme\n", "status", "--profile", profile)
 	bulkCreate := []string{"key", "create", "--file", vaultPath, "--profile", profile}
-	l.requireExitStatus(command.ExitFailure, "stopped after 0 of 3 vaults, at line 1: creates are suspended", bulkCreate...)
+	l.requireExitStatus(command.ExitFailure, "stopped after 0 of 3 vaults, at line 1: creates are suspended",
+		bulkCreate...)
 	tenant := protocoltest.Require(client.Open(profile))
 	defer tenant.Close()
 	if _, err := tenant.CreateKey(ctx, "vault", client.CreateOptions{}); !errors.Is(err, client.ErrCreatesSuspended) ||

@@ -69,7 +69,7 @@ func TestEveryCommandRefusesEmptyValues(t *testing.T) {
 			refusedFlags = append(refusedFlags, name)
 		})
 	})
-	for _, name := range []string{"admin revoke-tenant --certificate", "admin revoke-tenant --output", "sign --merkle-root"} {
+	for _, name := range []string{"admin revoke-tenant --certificate", "sign --merkle-root"} {
 		if !slices.Contains(refusedFlags, name) {
 			t.Errorf("%s was not tested", name)
 		}

@@ -35,5 +35,6 @@ func hasEmptyValue(flag *pflag.Flag) bool {
 	if list, isList := flag.Value.(pflag.SliceValue); isList {
 		values = list.GetSlice()
 	}
-	return len(values) == 0 || slices.ContainsFunc(values, func(value string) bool { return strings.TrimSpace(value) == "" })
+	isBlank := func(value string) bool { return strings.TrimSpace(value) == "" }
+	return len(values) == 0 || slices.ContainsFunc(values, isBlank)
 }
