@@ -35,7 +35,8 @@ type Result struct {
 
 // CombineShares returns the private key of publicKey from the newest generation that yields it. No field of shares is
 // trusted: a share goes to reportInvalid, and is not used, if it names another key or curve, or if commitments is not
-// nil and the share is of its generation and does not match.
+// nil and the share is of its sharing and does not match. Commitments of another sharing still give the threshold, with
+// which a few invalid shares are omitted by trial.
 func CombineShares(
 	publicKey []byte, shares []control.Share, commitments *Commitments, reportInvalid func(control.Share),
 ) (_ *Result, err error) {
@@ -60,15 +61,32 @@ func CombineShares(
 	if len(sharesByGeneration) == 0 {
 		return nil, fmt.Errorf("no share names the key %x and its curve %s", publicKey, g.GetID())
 	}
+	isCommitted := func(share control.Share) bool {
+		_, isValid := decodeShare(g, share, points)
+		return isValid
+	}
 	var failures []error
 	for _, generation := range slices.Backward(slices.Sorted(maps.Keys(sharesByGeneration))) {
+		own := sharesByGeneration[generation]
 		var ownPoints vss.Commitments
-		if commitments != nil && commitments.Generation == generation {
+		// If no share matches, a restore may have given the generation's number to another sharing.
+		if commitments != nil && commitments.Generation == generation && slices.ContainsFunc(own, isCommitted) {
 			ownPoints = points
 		}
-		result, err := interpolateSharing(g, publicKey, sharesByGeneration[generation], ownPoints, reportInvalid)
-		if err != nil && ownPoints == nil {
-			result = interpolateByRecord(g, publicKey, sharesByGeneration[generation])
+		var invalid []control.Share
+		result, err := interpolateSharing(g, publicKey, own, ownPoints, func(share control.Share) {
+			invalid = append(invalid, share)
+		})
+		if err != nil {
+			result = interpolateByRecord(g, publicKey, own)
+		}
+		if result == nil && commitments != nil {
+			result = searchSubsets(g, publicKey, own, len(points))
+		}
+		if err == nil || result == nil || ownPoints == nil { // Otherwise they may belong to the sharing that yields the key.
+			for _, share := range invalid {
+				reportInvalid(share)
+			}
 		}
 		if result != nil {
 			return result, nil
@@ -110,6 +128,13 @@ func decodeCommitments(g group.Group, encoded []wire.Hex, publicKey []byte) (poi
 	return points, nil
 }
 
+// decodeShare also checks share against commitments, unless that is nil.
+func decodeShare(g group.Group, share control.Share, commitments vss.Commitments) (_ group.Scalar, isValid bool) {
+	value, err := g.DecodeScalar(share.Share)
+	return value, err == nil && share.Index >= 1 && share.Index <= protocol.MaxCommitteeSize &&
+		(commitments == nil || commitments.VerifyShare(g, share.Index, value))
+}
+
 func interpolateSharing(
 	g group.Group, publicKey []byte, shares []control.Share, commitments vss.Commitments,
 	reportInvalid func(control.Share),
@@ -117,9 +142,7 @@ func interpolateSharing(
 	var indices []int
 	var values []group.Scalar
 	for _, share := range shares {
-		value, err := g.DecodeScalar(share.Share)
-		if err != nil || share.Index < 1 || share.Index > protocol.MaxCommitteeSize ||
-			commitments != nil && !commitments.VerifyShare(g, share.Index, value) {
+		if value, isValid := decodeShare(g, share, commitments); !isValid {
 			reportInvalid(share)
 		} else if position := slices.Index(indices, share.Index); position < 0 {
 			indices, values = append(indices, share.Index), append(values, value)
