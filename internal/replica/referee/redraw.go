@@ -27,11 +27,18 @@ func (n *Node) RedrawKey(request *record.RequestRedraw, done func(error)) (cance
 		done(refusal.ErrNotLeader)
 		return call.cancelCall
 	}
-	// The ledger accepts a new request that it cannot draw for. A repeated one still gets its result.
+	// The ledger accepts a new request that it cannot draw for, and one for a closed vault. A repeated one still gets
+	// its result.
 	view, command := n.GetView(), n.config.NewCommand(request)
 	if err := view.Registry.CheckRedrawCommittee(); err != nil && view.CheckCommand(command) == nil {
 		done(refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay, "%v", err))
 		return call.cancelCall
+	}
+	if vault, err := view.FindVaultByPublicKey(request.PublicKey); err == nil {
+		if err := vault.CheckNotClosed(); err != nil && view.CheckCommand(command) == nil {
+			done(machine.ConvertRejection(err))
+			return call.cancelCall
+		}
 	}
 	n.router.RunStep(func() {
 		n.process.CheckAndPropose(command, func(_ uint64, err error) {
