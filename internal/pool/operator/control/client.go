@@ -73,7 +73,7 @@ func (c *Client) ListShares(ctx context.Context, visit func(Share) error) error 
 		var item listItem
 		switch err := decoder.Decode(&item); {
 		case err != nil:
-			return fmt.Errorf("the share listing is truncated: %w", err)
+			return fmt.Errorf("the share listing is truncated: %w", markInterruption(err))
 		case item.Error != "":
 			return errors.New(item.Error)
 		case item.Share == nil:
@@ -108,9 +108,18 @@ func fetchValue[T any](ctx context.Context, c *Client, method, path string) (*T,
 	defer body.Close()
 	value := new(T)
 	if err := json.NewDecoder(body).Decode(value); err != nil {
-		return nil, fmt.Errorf("decode the response to %s: %w", path, err)
+		return nil, fmt.Errorf("decode the response to %s: %w", path, markInterruption(err))
 	}
 	return value, nil
+}
+
+// markInterruption wraps ErrUnavailable around the error of a connection that the daemon has closed, as in a restart.
+func markInterruption(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) ||
+		errors.Is(err, syscall.EPIPE) {
+		return fmt.Errorf("%w: the daemon has closed the connection: %w", ErrUnavailable, err)
+	}
+	return err
 }
 
 // remoteError is an error of the daemon.
@@ -133,7 +142,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string) (io.ReadC
 			c.dataDirectory)
 	}
 	if requestErr, found := errors.AsType[*url.Error](err); found {
-		return nil, fmt.Errorf("control socket in %s: %w", c.dataDirectory, requestErr.Err)
+		return nil, fmt.Errorf("control socket in %s: %w", c.dataDirectory, markInterruption(requestErr.Err))
 	}
 	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
