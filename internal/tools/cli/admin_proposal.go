@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -195,6 +197,9 @@ func newApproveProposalCommand() *cobra.Command {
 				if proposal.IsStale(call.getAuthority()) {
 					return errors.New("the administrators have changed since this proposal was written; write a new one")
 				}
+				if err := call.checkChangeNumber(proposal); err != nil {
+					return err
+				}
 			}
 			return call.approveAndWrite(proposal, func(content []byte) error {
 				return fileio.ReplaceFile(call.arguments[0], content, 0o644)
@@ -281,8 +286,27 @@ func (c *adminInvocation) printProposal(proposal *administration.Proposal) error
 	return err
 }
 
+// checkChangeNumber refuses an authority change whose number the client knows to be another's. A replica that has
+// missed that one could adopt it.
+func (c *adminInvocation) checkChangeNumber(proposal *administration.Proposal) error {
+	change := getAuthorityChange(proposal)
+	if change == nil {
+		return nil
+	}
+	known := c.getAuthority().FindByNumber(change.Number)
+	if known == nil || known.Change == nil ||
+		bytes.Equal(wire.Encode(known.Change), wire.Encode(&change.AuthorityChange)) {
+		return nil
+	}
+	return fmt.Errorf("%w: another authority change has number %d; sign a new one, or first run `keyforge key reconcile "+
+		"--accept-loss` if a disaster recovery has lost the other", client.ErrConflict, change.Number)
+}
+
 // submitProposal commits the changes in order, and stops at the first uncommitted one. The timeout applies to each.
 func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administration.Proposal) error {
+	if err := c.checkChangeNumber(proposal); err != nil {
+		return err
+	}
 	submit := c.client.SubmitAdminAction
 	if c.hasOverride {
 		submit = c.client.SubmitAdminActionWithOverride

@@ -26,13 +26,15 @@ type knownKey struct {
 	VaultID   string     `json:"vault_id"`
 	PublicKey client.Hex `json:"public_key"`
 	State     string     `json:"state"`
+	// Pinned is false in CSV, which has no such column.
+	Pinned bool `json:"pinned"`
 }
 
-// keyDifference is a known key that the ledger lacks, or whose closing it lacks.
+// keyDifference is a known key that the ledger lacks, or whose closing or pin it lacks.
 type keyDifference struct {
 	VaultID   string     `json:"vault_id"`
 	PublicKey client.Hex `json:"public_key"`
-	// Difference is "lost" or "reopened".
+	// Difference is "lost", "reopened" or "unpinned".
 	Difference string `json:"difference"`
 }
 
@@ -44,8 +46,9 @@ func newKeyReconcileCommand() *cobra.Command {
 		Long: `Read the ledger although it does not extend the profile's pinned checkpoint.
 
 FILE holds your own records, as "key create" and "key list" print them with --json or --csv. The command
-prints each key that the ledger has lost, and each closing or closed vault that is open again. Its exit
-status is then 1. Without FILE it prints the tenant's keys in the ledger, like "key list".
+prints each key that the ledger has lost, each closing or closed vault that is open again and, from JSON,
+each key that is no longer pinned. Its exit status is then 1. Without FILE it prints
+the tenant's keys in the ledger, like "key list".
 
 With --accept-loss it then pins that ledger in place of the lost one, so that other commands accept it,
 and drops the profile's lost authority changes. Administrators and auditors run it too, without FILE.`,
@@ -98,20 +101,23 @@ func printKeyDifferences(ctx context.Context, call *clientInvocation, path strin
 	if err != nil {
 		return 0, command.NewUsageError("%s: %w", path, err)
 	}
-	stateByKey := make(map[string]string)
+	currentByKey := make(map[string]knownKey)
 	if err := visitUnpinnedKeys(ctx, call, func(key *client.Key) error {
-		stateByKey[string(key.PublicKey)] = key.State
+		currentByKey[string(key.PublicKey)] = knownKey{State: key.State, Pinned: key.Pinned}
 		return nil
 	}); err != nil {
 		return 0, err
 	}
 	for _, key := range known {
 		difference := keyDifference{key.VaultID, key.PublicKey, "lost"}
-		if state, found := stateByKey[string(key.PublicKey)]; found {
-			if state != client.StateOpen || key.State != client.StateClosing && key.State != client.StateClosed {
-				continue
-			}
+		switch current, found := currentByKey[string(key.PublicKey)]; {
+		case !found:
+		case current.State == client.StateOpen && (key.State == client.StateClosing || key.State == client.StateClosed):
 			difference.Difference = "reopened"
+		case key.Pinned && !current.Pinned:
+			difference.Difference = "unpinned"
+		default:
+			continue
 		}
 		differenceCount++
 		if call.json {

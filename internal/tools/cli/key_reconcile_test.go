@@ -11,7 +11,7 @@ import (
 )
 
 func TestKnownKeysAreReadFromJSONAndCSV(t *testing.T) {
-	expected := []knownKey{{"a,b", []byte{1, 2}, "closed"}, {"", []byte{3}, ""}}
+	expected := []knownKey{{"a,b", []byte{1, 2}, "closed", false}, {"", []byte{3}, "", false}}
 	for _, content := range []string{
 		`{"vault_id":"a,b","public_key":"0102","state":"closed","threshold":21}` + "\n" + `{"public_key":"03"}`,
 		"\ufeffvault_id,curve,public_key,state\r\n\"a,b\",ed25519,0102,closed\r\n,,03,\r\n",
@@ -23,7 +23,8 @@ func TestKnownKeysAreReadFromJSONAndCSV(t *testing.T) {
 }
 
 func TestKnownKeysNameTheVaultsThatTheCSVOutputHad(t *testing.T) {
-	expected := []knownKey{{"1003", []byte{1}, "open"}, {"'a", []byte{2}, "open"}, {"client-7", []byte{3}, "open"}}
+	expected := []knownKey{{"1003", []byte{1}, "open", false}, {"'a", []byte{2}, "open", false},
+		{"client-7", []byte{3}, "open", false}}
 	var output strings.Builder
 	for _, key := range expected { // Each has its own header, like appended outputs.
 		printKey := (&clientInvocation{clientFlags: new(clientFlags), stdout: &output}).newKeyRowPrinter(true, nil)
