@@ -138,7 +138,7 @@ Each file records one design decision: the problem, the options with their figur
 | [lying-replica](lying-replica.md) | A replica as adversary | |
 | [guard-mutation](guard-mutation.md) | Mutation testing | |
 | [replaced-tests](replaced-tests.md) | Replaced tests compared with their originals | |
-| [unreproduced-leads](unreproduced-leads.md) | Suspected faults of sessions that did not reproduce | |
+| [unreproduced-leads](unreproduced-leads.md) | Suspected faults that did not reproduce | |
 | [promise-check](promise-check.md) | Independent check of the promises | |
 | [protocol-review](protocol-review.md) | Review of the protocol | [two-verifiers](two-verifiers.md) |
 | [one-replica-review](one-replica-review.md) | Review against one compromised replica | |
