@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -30,6 +31,10 @@ var mutationPattern = regexp.MustCompile(`/(CreateKey|ReshareKey|CloseKey|Sign|A
 type lossyProxy struct {
 	// dropsResponse makes the proxy drop the next successful response of a method that changes the ledger.
 	dropsResponse atomic.Bool
+	// hiddenChangeCount counts the authority changes that hidesChanges has removed from replicas' own statuses, as if
+	// those replicas were behind.
+	hidesChanges      atomic.Bool
+	hiddenChangeCount atomic.Int64
 }
 
 // startLossyProxy replaces the endpoints in cluster/client.toml. A certificate's key must be in cluster/NAME.key.
@@ -78,7 +83,12 @@ func (p *lossyProxy) newHandler(directory, endpoint string, replicaKey signature
 		forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: endpoint})
 		forwarder.Transport, forwarder.ErrorLog = transport, log.New(io.Discard, "", 0)
 		forwarder.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+		isHidden := p.hidesChanges.Load() && isLocalStatusRequest(request)
 		forwarder.ModifyResponse = func(result *http.Response) error {
+			if isHidden {
+				p.hiddenChangeCount.Add(int64(len(result.Header.Values(apilink.AuthorityChangeHeader))))
+				result.Header.Del(apilink.AuthorityChangeHeader)
+			}
 			if result.StatusCode == http.StatusOK && mutationPattern.MatchString(request.URL.Path) &&
 				p.dropsResponse.CompareAndSwap(true, false) {
 				return errors.New("the response is dropped")

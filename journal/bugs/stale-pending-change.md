@@ -16,7 +16,7 @@ After one timeout, a later `change-administrators --remove` or `replace-vrf-key`
 
 `admin submit` deletes the file once its change is decided. A command that matches the file resubmits it, and then checks the result against the latest authority, which the responses carry. If the effect no longer holds, it signs a new change. The check follows the submission because the earlier probe can fail.
 
-A repeated `replace-vrf-key` cannot be told from a new one after a leak. It counts as a repetition only if the probe showed the change uncommitted. Otherwise it signs a new change, but only after the old one is confirmed, so that retries during an outage do not use up the 240 KiB of changes. A limit on the file's age was rejected: a key can leak within any limit.
+A repeated `replace-vrf-key` cannot be told from a new one after a leak. It counts as a repetition only if the leader shows the change uncommitted; a probe can reach [only replicas that are behind](stale-probe-voids-vrf-replacement.md). Otherwise it signs a new change, but only after the old one is confirmed, so that retries during an outage do not use up the 240 KiB of changes. A limit on the file's age was rejected: a key can leak within any limit.
 
 ## Test
 

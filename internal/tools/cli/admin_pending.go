@@ -71,11 +71,15 @@ func (c *adminInvocation) finishPendingChange(
 	ctx context.Context, proposal *administration.Proposal,
 ) (isFulfilled bool, err error) {
 	pending := getAuthorityChange(proposal)
+	replacesOnlyVRFKey := pending.ReplacesVRFKey() && len(pending.Nodes) == 0
 	wasUndecided := c.status != nil && c.getAuthority().Number < pending.Number
+	if wasUndecided && replacesOnlyVRFKey { // The probe may have reached only replicas that are behind.
+		_, err := c.getCurrentStatus(ctx)
+		wasUndecided = err == nil && c.getAuthority().Number < pending.Number
+	}
 	if err := c.submitAndRetain(ctx, proposal); err != nil {
 		return false, err
 	}
-	replacesOnlyVRFKey := pending.ReplacesVRFKey() && len(pending.Nodes) == 0
 	if isInEffect(pending, c.getAuthority()) && (wasUndecided || !replacesOnlyVRFKey) {
 		return true, nil
 	}
