@@ -96,7 +96,7 @@ func prepareAddTenant(view *View, a *record.AddTenant) (mutation, error) {
 	if err := view.Registry.checkNewIdentity(a.Key); err != nil {
 		return nil, err
 	}
-	return func(t *transaction) { t.putTenant(&Tenant{Party: a.Party}) }, nil
+	return prepareTenantAddition(view, a.Party)
 }
 
 // ValidateAddress checks the node name and the addresses.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -18,6 +19,32 @@ func (t *transaction) suspendCreates() {
 	for _, tenant := range t.view.Registry.ListTenants() {
 		t.writeRow(newUnacceptedLossKey(tenant.Name), new(indexRow(t.index)))
 	}
+}
+
+// anyNewTenant is no valid name. Its row suspends each tenant that is added after a recovery which may have lost it.
+const anyNewTenant = ""
+
+// prepareNewTenantSuspension writes that row if r continues with too few responses, or from before protocol version 4.
+func prepareNewTenantSuspension(view *View, r *record.RecoverReferee) (mutation, error) {
+	_, hasOverride := r.GetAcceptedResponseCount()
+	hasGap, err := view.hasRetentionGap(r.Size)
+	return func(t *transaction) {
+		if view.HasVersion5Rules() && (hasOverride || hasGap) {
+			t.writeRow(newUnacceptedLossKey(anyNewTenant), new(indexRow(t.index)))
+		}
+	}, err
+}
+
+// prepareTenantAddition adds the certificate of a tenant that has no current one.
+func prepareTenantAddition(view *View, party protocol.Party) (mutation, error) {
+	recoveryIndex, err := view.FindUnacceptedLoss(anyNewTenant)
+	isSuspended := recoveryIndex > 0 && len(view.Registry.listIdentities(party.Name)) == 0
+	return func(t *transaction) {
+		t.putTenant(&Tenant{Party: party})
+		if isSuspended {
+			t.writeRow(newUnacceptedLossKey(party.Name), new(indexRow(recoveryIndex)))
+		}
+	}, err
 }
 
 // FindUnacceptedLoss returns the ledger index of the recovery that suspends the creates of tenant, or 0.

@@ -71,14 +71,16 @@ func prepareRecovery(view *View, signed *record.SignedAction, r *record.RecoverR
 	}
 	cancelEnrollments, enrollmentErr := prepareCancelEnrollments(view)
 	cancelClosings, closingErr := prepareCancelClosings(view)
+	suspendNewTenants, suspensionErr := prepareNewTenantSuspension(view, r)
 	digest := signed.ComputeDigest(view.Genesis.ClusterID)
 	return func(t *transaction) {
 		cancelEnrollments(t)
 		cancelClosings(t)
 		t.suspendCreates()
+		suspendNewTenants(t)
 		t.view.retention.latestRecovery = LossyRecovery{Index: t.index, Size: r.Size, RestartTerm: r.RestartTerm,
 			scope: protocol.ClusterID(digest[:len(protocol.ClusterID{})])}
-	}, errors.Join(enrollmentErr, closingErr)
+	}, errors.Join(enrollmentErr, closingErr, suspensionErr)
 }
 
 func prepareCancelEnrollments(view *View) (mutation, error) {
