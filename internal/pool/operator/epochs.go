@@ -99,11 +99,17 @@ type epochManager struct {
 	replacementDelay time.Duration
 	isUpdating       bool
 	timer            eventloop.Timer
+	// hasNewSecret is set if this process has created a secret since the registered epoch last changed.
+	hasNewSecret bool
+	lost         lostRegistration
 }
 
 func (m *epochManager) handleRegistration(registration message.Registration) {
 	previous := m.registration
 	m.registration = registration
+	if registration.Epoch != previous.Epoch {
+		m.hasNewSecret = false
+	}
 	m.node.link.SetRegistration(registration)
 	if registration.Epoch != previous.Epoch && registration.Epoch > 0 {
 		m.node.logger.Info("epoch registered", "epoch", registration.Epoch)
@@ -129,7 +135,7 @@ func (m *epochManager) requestRotation() (uint32, error) {
 }
 
 func (m *epochManager) isRotationDue() bool {
-	if max(m.requestedEpoch, m.node.erasure.getRequiredEpoch()) > m.registration.Epoch {
+	if max(m.requestedEpoch, m.node.erasure.getRequiredEpoch()) > m.registration.Epoch || m.isLostRotationDue() {
 		return true
 	}
 	interval := m.node.options.RotationInterval
@@ -153,6 +159,12 @@ func (m *epochManager) reconcileEpochs() {
 	// Another copy of the operator may have added the missing epoch, or crashed before it synced the unregistered one.
 	mustReload := (isMissing || unregistered != nil) && m.reloadedFor != m.registration
 	erasable := m.listErasableEpochs()
+	if unregistered != nil && !m.hasNewSecret {
+		m.storeLostRegistration(unregistered.getNumber())
+	}
+	if mustRotate && m.isLostRotationDue() {
+		m.lost.restartTerm, m.lost.requiredEpoch = m.node.retention.restartTerm, m.node.erasure.getRequiredEpoch()
+	}
 	switch {
 	case mustReplace || mustRotate || mustReload || len(erasable) > 0:
 		m.updateKeyFile(erasable, mustReplace, mustRotate)
@@ -191,7 +203,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 	}
 	// No share may be encrypted under these secrets while they are being erased.
 	m.set = slices.DeleteFunc(slices.Clone(set), func(e *epoch) bool { return slices.Contains(erasable, e.getNumber()) })
-	var isReplacement bool
+	var isCreated, isReplacement bool
 	update := func(keys *identity.KeyFile) error {
 		if keys.SigningKey.GetPublicKey() != options.Keys.SigningKey.GetPublicKey() {
 			return errors.New("its signing key has changed since the daemon started")
@@ -200,7 +212,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		isMissing := !stored.hasEpoch(registration.Epoch, registration.ExchangeKey)
 		if stored.findUnregistered(registration.Epoch) == nil && (mustRotate || mustReplace && isMissing) {
 			keys.Epochs = append(keys.Epochs, next)
-			isReplacement = isMissing && registration.Epoch > 0
+			isCreated, isReplacement = true, isMissing && registration.Epoch > 0
 		}
 		keys.Epochs = slices.DeleteFunc(keys.Epochs, func(e identity.EpochSecret) bool {
 			return slices.Contains(erasable, e.Epoch)
@@ -208,6 +220,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		return nil
 	}
 	var err error
+	rotationCount := len(m.lost.rotations)
 	m.isUpdating, m.erasing = true, erasable
 	m.node.loop.Offload(func() {
 		if len(erasable) > 0 {
@@ -225,6 +238,10 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 			return
 		}
 		m.set, m.reloadedFor, m.isUpdating, m.erasing = set, registration, false, nil
+		if isCreated && rotationCount == len(m.lost.rotations) {
+			m.lost.freshEpoch = next.Epoch
+		}
+		m.hasNewSecret = m.hasNewSecret || isCreated && registration.Epoch == m.registration.Epoch
 		if len(erasable) > 0 {
 			m.node.logger.Info("erased the secrets of retired epochs", "epochs", erasable)
 			m.node.reviewUnrecorded()

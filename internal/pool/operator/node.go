@@ -149,7 +149,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		return nil, err
 	}
 	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.retention.loadProgress(),
-		n.stream.loadCertification(), headerStore{n}.restoreHeaders()); err != nil {
+		n.stream.loadCertification(), headerStore{n}.restoreHeaders(), n.epochs.loadLostRegistration()); err != nil {
 		return nil, err
 	}
 	n.stream.rewindForRestoredEpochs()

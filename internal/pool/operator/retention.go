@@ -47,7 +47,7 @@ type retentionProgress struct {
 	nextIndex uint64
 	// restartTerm and restoredSize are those of the last lossy recovery that the operator has followed, or 0.
 	restartTerm, restoredSize uint64
-	// backupTime is that of the record under retainedBackupKey, or 0.
+	// backupTime is that of the record under retainedBackupKey, or 0. Only release 36c4681 compares it.
 	backupTime record.Timestamp
 }
 
@@ -118,6 +118,9 @@ func (r *retention) commitBatch(batch kv.Batch) {
 		return
 	}
 	r.node.syncer.syncNow()
+	if r.node.epochs.isLostRotationDue() {
+		r.node.epochs.reconcileEpochs()
+	}
 }
 
 func (r *retention) handleMessage(replica int, from signature.PublicKey, received message.Message) {
@@ -194,16 +197,21 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 		if link, isLink := certified.GetBody().(*record.ExtendChain); isLink {
 			n.rememberChain(&link.Chain)
 		}
+		n.epochs.lost.noteRotation(certified.GetBody(), entry.Entry)
 		entry.Checkpoint = *checkpoint.GetSigned()
 		if recovery := record.GetRecovery(certified.GetBody()); recovery != nil {
 			batch.Set(buildRetentionKey(retainedRecoveryPrefix, ^recovery.RestartTerm, nil), wire.Encode(&entry))
 		}
 		publicKey := record.GetClosedKey(certified.GetBody())
 		if backup, isBackup := certified.GetBody().(*record.Backup); isBackup {
-			backupSize = max(backupSize, backup.Size)
-			if certified.GetTime() >= backupTime { // After a restore, the copy repeats earlier records.
+			backupSize = max(backupSize, backup.GetRecordedPrefix().Size)
+			isLatest, err := r.storeBackup(batch, &entry)
+			if err != nil {
+				n.stopOnError(fmt.Errorf("read the retained backup record: %w", err))
+				return
+			}
+			if isLatest {
 				backupTime = certified.GetTime()
-				batch.Set([]byte(retainedBackupKey), wire.Encode(&entry))
 			}
 		} else if record.IsReinstated(certified.GetBody()) {
 			prefix, digest := retainedRecordPrefix, record.ComputeEntryDigest(entry.Entry)

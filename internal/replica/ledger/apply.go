@@ -40,7 +40,7 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 	case *record.ConfirmShares:
 		return prepareConfirmShares(view, body, command)
 	case *record.Backup:
-		return prepareBackup(view, body)
+		return prepareBackup(view, body, command)
 	case *record.EraseEpoch:
 		return prepareEraseEpoch(view, body)
 	case *record.ReleaseRecovery:

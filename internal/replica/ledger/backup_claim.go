@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"reflect"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -51,6 +52,26 @@ func (v *View) readBackupSizes(signer signature.PublicKey) (backupSizes, error) 
 		sizes.covered = max(recorded, ownSize)
 	}
 	return sizes, err
+}
+
+// selectCountedPrefix returns the Counted field of the record of b. Like a pin, a proposal needs none.
+func selectCountedPrefix(
+	view *View, b *record.Backup, recordedSize uint64, command *Command,
+) (counted *record.BackupPrefix, _ error) {
+	if recordedSize < b.Size {
+		counted = &record.BackupPrefix{Size: recordedSize}
+	}
+	if counted != nil && recordedSize > 0 {
+		prefix, err := view.ComputePrefixCheckpoint(recordedSize)
+		if err != nil {
+			return nil, err
+		}
+		counted.Root = prefix.Root
+	}
+	if (command.isReplay || b.Counted != nil) && !reflect.DeepEqual(b.Counted, counted) {
+		return nil, newRejection(ErrInvalid, "the backup's counted prefix is %v, expected %v", b.Counted, counted)
+	}
+	return counted, nil
 }
 
 // GetCoveredBackupSize is GetBackupSize, but also counts a backup of signer that waits for a second one.

@@ -206,7 +206,7 @@ func (v *View) GetBackupSize() (uint64, error) {
 	return uint64(size), err
 }
 
-func prepareBackup(view *View, b *record.Backup) (mutation, error) {
+func prepareBackup(view *View, b *record.Backup, command *Command) (mutation, error) {
 	if err := requireErasureRules(view, b); err != nil {
 		return nil, err
 	}
@@ -228,8 +228,13 @@ func prepareBackup(view *View, b *record.Backup) (mutation, error) {
 		return nil, newRejection(ErrAlreadyApplied, "a backup of %d entries is recorded", sizes.covered)
 	}
 	recordedSize := min(b.Size, sizes.limit)
+	counted, err := selectCountedPrefix(view, b, recordedSize, command)
+	if err != nil {
+		return nil, err
+	}
 	deleteRecoveries, err := view.prepareRecoveryDeletion(recordedSize)
 	return func(t *transaction) {
+		b.Counted = counted
 		t.writeRow(tableBackup.newKey(nil), (*indexRow)(&recordedSize))
 		if view.HasVersion5Rules() {
 			t.writeRow(tableBackupClaims.newKey(b.Administrator[:]), b)

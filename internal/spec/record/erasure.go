@@ -63,9 +63,32 @@ type Backup struct {
 	// Signature is that of ComputeDigest by the key Administrator.
 	Administrator signature.PublicKey
 	Signature     signature.Signature
+	// Counted is set if fewer entries count, for lack of a second key's record. The ledger sets it when it applies the
+	// record, from protocol version 5.
+	Counted *BackupPrefix
+}
+
+// BackupPrefix names the first Size entries of a ledger. It is zero for none.
+type BackupPrefix struct {
+	Size uint64
+	Root protocol.Digest
 }
 
 // Transcode implements wire.Value.
+func (p *BackupPrefix) Transcode(c *wire.Codec) {
+	wire.Uint(c, &p.Size)
+	c.Fixed(p.Root[:])
+}
+
+// GetRecordedPrefix returns the entries of the latest recorded backup after the ledger has applied b.
+func (b *Backup) GetRecordedPrefix() BackupPrefix {
+	if b.Counted != nil {
+		return *b.Counted
+	}
+	return BackupPrefix{b.Size, b.Root}
+}
+
+// Transcode implements wire.Value. It omits Counted.
 func (b *Backup) Transcode(c *wire.Codec) {
 	wire.Uint(c, &b.Size)
 	c.Fixed(b.Root[:])

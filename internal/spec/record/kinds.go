@@ -44,6 +44,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	52: (*approvedClosing)(nil),
 
 	60: (*AcceptLoss)(nil),
+	61: (*limitedBackup)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes.

@@ -29,6 +29,8 @@ func selectVariant(body Body) Body {
 		return chooseBody(body.Approval != nil, (*approvedClosing)(body), body)
 	case *RequestRedraw:
 		return chooseBody(body.Approval != nil, (*approvedRedraw)(body), body)
+	case *Backup:
+		return chooseBody(body.Counted != nil, (*limitedBackup)(body), body)
 	}
 	return body
 }
@@ -54,6 +56,7 @@ type (
 	openedRequest   SpendingRequest
 	approvedClosing RequestClosing
 	approvedRedraw  RequestRedraw
+	limitedBackup   Backup
 )
 
 func (i *verifiedIssue) getBase() Body   { return (*Issue)(i) }
@@ -63,6 +66,7 @@ func (e *chainEnroll) getBase() Body     { return (*Enroll)(e) }
 func (r *openedRequest) getBase() Body   { return (*SpendingRequest)(r) }
 func (r *approvedClosing) getBase() Body { return (*RequestClosing)(r) }
 func (r *approvedRedraw) getBase() Body  { return (*RequestRedraw)(r) }
+func (b *limitedBackup) getBase() Body   { return (*Backup)(b) }
 
 // Transcode implements wire.Value.
 func (o *pinnedOpen) Transcode(c *wire.Codec) {
@@ -98,4 +102,10 @@ func (r *approvedClosing) Transcode(c *wire.Codec) {
 func (r *approvedRedraw) Transcode(c *wire.Codec) {
 	r.getBase().Transcode(c)
 	transcodeRequired(c, &r.Approval)
+}
+
+// Transcode implements wire.Value.
+func (b *limitedBackup) Transcode(c *wire.Codec) {
+	b.getBase().Transcode(c)
+	transcodeRequired(c, &b.Counted)
 }

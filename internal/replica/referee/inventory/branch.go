@@ -148,12 +148,13 @@ func (c *collection) findMissingBackupSize() (missingSize uint64, err error) {
 		if !isBackup || returned.Time < recoveryTime {
 			continue
 		}
-		isExtended, err := extendsCheckpoint(view, backup.Size, backup.Root)
+		recorded := backup.GetRecordedPrefix()
+		isExtended, err := extendsCheckpoint(view, recorded.Size, recorded.Root)
 		if err != nil {
 			return 0, err
 		}
 		if !isExtended {
-			missingSize = max(missingSize, backup.Size)
+			missingSize = max(missingSize, recorded.Size)
 		}
 	}
 	return missingSize, nil

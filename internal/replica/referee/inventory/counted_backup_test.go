@@ -1,0 +1,50 @@
+package inventory_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func (f fixture) recordArchivistBackup() {
+	backup, key := ledgertest.NewBackup(f.Leader.GetView()), protocoltest.NewKey("archivist")
+	backup.Administrator = key.GetPublicKey()
+	backup.Signature = key.Sign(backup.ComputeDigest(f.Genesis.ClusterID))
+	f.commitWith(f.Leader.SubmitAdminAction, backup)
+}
+
+func TestRecoveryNeedsOnlyTheBackupThatASecondKeyHasRecorded(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	shortBackup := f.TakeBackup()
+	for _, name := range []string{"archivist", "stopped"} {
+		f.commitAction(&record.AddArchivist{Party: ledgertest.NewParty(name)})
+	}
+	publicKey := f.createKey("vault")
+	countedBackup, countedSize := f.takeRetainedBackup()
+	f.recordArchivistBackup()
+	f.closeVault(publicKey)
+	f.recordArchivistBackup()
+	f.RequireEqual("the recorded size", int(protocoltest.Require(f.Leader.GetView().GetBackupSize())), countedSize)
+	f.CutOperatorPower()
+	f.RequireEqual("MissingBackupSize for a shorter backup", int(f.RestoreBackup(shortBackup).MissingBackupSize),
+		countedSize)
+	f.RequireEqual("MissingBackupSize for the recorded one", int(f.RestoreBackup(countedBackup).MissingBackupSize), 0)
+	f.requireReinstatedClosing(countedBackup, publicKey)
+}
+
+func TestBackupRecordOfAFastClockHidesNoLaterOne(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.WallClockOffset = 24 * time.Hour
+	shortBackup, _ := f.takeRetainedBackup()
+	f.WallClockOffset = 0
+	f.createKey("vault")
+	f.CutOperatorPower()
+	f.Loop.Advance(time.Second)
+	_, longSize := f.takeRetainedBackup()
+	f.RequireEqual("MissingBackupSize", int(f.RestoreBackup(shortBackup).MissingBackupSize), longSize)
+}
