@@ -20,6 +20,16 @@ func (f ownerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 	return file, inheritOwnerOrClose(name, file)
 }
 
+func (f ownerFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return file, inheritOwnerOrClose(name, file)
+}
+
 func (f ownerFS) Lock(name string) (io.Closer, error) {
 	lock, err := f.FS.Lock(name)
 	if err != nil {

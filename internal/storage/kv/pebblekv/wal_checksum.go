@@ -20,8 +20,8 @@ const (
 // walChecksumFS saves the checksum of the synced prefix of the newest write-ahead log (WAL). Without
 // it, Pebble cannot tell a damaged end of that file from a torn write, and drops synced commits.
 //
-// The checksum file is never synced, which would double the latency of a commit. After a power loss
-// it therefore covers a shorter prefix, or is empty or absent.
+// A commit returns only after the checksum is synced too. The file is overwritten and never truncated, so it
+// covers the previous WAL until the first sync of the next one.
 type walChecksumFS struct{ vfs.FS }
 
 func (f walChecksumFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -48,7 +48,7 @@ func (f walChecksumFS) wrapWAL(path string, file vfs.File) (vfs.File, error) {
 	if _, _, isWAL := wal.ParseLogFilename(name); !isWAL {
 		return file, nil
 	}
-	checksumFile, err := f.FS.Create(filepath.Join(directory, walChecksumFileName), vfs.WriteCategoryUnspecified)
+	checksumFile, err := f.OpenReadWrite(filepath.Join(directory, walChecksumFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -56,6 +56,9 @@ func (f walChecksumFS) wrapWAL(path string, file vfs.File) (vfs.File, error) {
 		encoded, err := json.Marshal(checksum)
 		if err == nil {
 			_, err = checksumFile.WriteAt(fmt.Appendf(nil, "%-*s", walChecksumFileSize, encoded), 0)
+		}
+		if err == nil {
+			err = checksumFile.SyncData()
 		}
 		return err
 	}
@@ -77,7 +80,7 @@ func verifyWALChecksum(fileSystem vfs.FS, directory string, firstUnflushed wal.N
 		return err
 	}
 	var expected prefixChecksum
-	isDecoded := json.Unmarshal(encoded, &expected) == nil
+	isDecoded := json.Unmarshal(encoded[:min(len(encoded), walChecksumFileSize)], &expected) == nil
 	if number, _, isWAL := wal.ParseLogFilename(expected.Name); !isDecoded || !isWAL || number < firstUnflushed {
 		return nil
 	}

@@ -257,3 +257,36 @@ func TestStoreOpensAfterACrashAtAnyOperation(t *testing.T) {
 	}
 	t.Logf("opened %d crash images", 4*len(images))
 }
+
+func TestTruncatedWALAfterAPowerLossIsRefusedOrLosesNoSyncedRow(t *testing.T) {
+	refusalCount := 0
+	for _, image := range collectCrashImages(t, crashImage{disk: vfs.NewCrashableMem()}, 40, rand.New(rand.NewPCG(1, 2))) {
+		logs, err := wal.Scan(wal.Dir{FS: image.disk, Dirname: "/"})
+		requireNoError(t, err)
+		if len(logs) == 0 {
+			continue
+		}
+		_, path := logs[len(logs)-1].SegmentLocation(0)
+		content, err := readFile(image.disk, path)
+		requireNoError(t, err)
+		file, err := image.disk.Create(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = file.Write(content[:len(content)/2])
+		requireNoError(t, errors.Join(err, file.Close()))
+
+		db, err := openDatabase("/", buildQuietSettings(image.disk))
+		if err != nil && strings.Contains(err.Error(), filepath.Base(path)) {
+			refusalCount++
+			continue
+		}
+		requireNoError(t, err)
+		rowCount, err := countRows(pebbleReader{source: db})
+		requireNoError(t, errors.Join(err, db.Close()))
+		if rowCount < image.syncedRowCount {
+			t.Fatalf("the store opened with %d of its %d synced rows", rowCount, image.syncedRowCount)
+		}
+	}
+	if refusalCount == 0 {
+		t.Fatal("no truncation removed a synced row")
+	}
+}
