@@ -20,7 +20,7 @@ The store relied on Pebble's corruption event. Pebble does not raise it for a va
 - An absent or invalid row is `ledger.ErrRow`. It fails its request or task, and shows in `status` and in `keyforge_referee_row_errors_total`.
 - The SDK tries each replica once after `internal`. A read that shared a failed batch is repeated alone.
 
-A row error while a committed record is applied still stops the replica. It cannot know whether its peers share the error, and would fork if it alone skipped the record. The leader checks each command from outside before it proposes it, so there such an error fails only the request.
+A row error while a committed record is applied stops the replica, [unless a quorum shares it](shared-row-error-stops-quorum.md). The leader checks each command from outside before it proposes it, so there such an error fails only the request.
 
 ## Test
 

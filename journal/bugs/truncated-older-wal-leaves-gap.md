@@ -26,7 +26,7 @@ Pebble replays the WALs that it finds. It takes the end of a file, or a header w
 
 The first four need no new file, so they also protect the directories of earlier releases. They decode the first fields of the manifest's records, because Pebble exports no decoder.
 
-The checksum is overwritten after each sync of the WAL, and is never synced itself. It is exact after a process ends, and covers less or nothing after a power loss. Damage beyond it gives an old disk without a gap, which the rejoin repairs.
+The checksum is overwritten after each sync of the WAL, and [is synced too](damaged-wal-end-passes-as-old-disk.md).
 
 Rejected without being built: a durable list of all WALs with their checksums. It costs a sync per rotation and deletion, protects no directory of an earlier release, and is wrong after a rollback has deleted the files that it lists.
 
@@ -36,4 +36,4 @@ Rejected without being built: a durable list of all WALs with their checksums. I
 
 ## Cost
 
-A start reads the unflushed WALs once more, and the newest twice. Each sync adds an unsynced write of 128 bytes, and each store holds one more file open. Neither was measured. A node whose newest WAL is damaged now stops, where it used to continue as an old disk. No format changes.
+A start reads the unflushed WALs once more, and the newest twice. Each sync adds a write of 128 bytes, and each store holds one more file open. Neither was measured. A node whose newest WAL is damaged now stops, where it used to continue as an old disk. No format changes.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
@@ -54,6 +55,9 @@ func (t *transaction) extendAuditIndex(entry *record.Record) error {
 	}
 	for end := min(view.auditIndexSize+maxBackfillCount, t.index); view.auditIndexSize < end; view.auditIndexSize++ {
 		earlier, err := view.GetRecord(view.auditIndexSize)
+		if errors.Is(err, ErrRow) { // No rule depends on the index. The queries that read this entry report the error.
+			return nil
+		}
 		if err != nil {
 			return err
 		}

@@ -78,7 +78,8 @@ func (l *Ledger) Publish() {
 func (l *Ledger) GetView() *View { return l.published.Load() }
 
 // Apply runs one encoded Command. The batch must show the writes of all earlier commands.
-// A refusal is reported in the result. After an error the caller must discard the batch and stop.
+// A refusal is reported in the result. After an error other than ErrUnchanged, the caller must discard the batch
+// and stop.
 func (l *Ledger) Apply(batch Batch, encoded []byte) (Result, error) {
 	if err := l.applied.completeSelection(batch); err != nil {
 		return Result{}, err
@@ -99,6 +100,9 @@ func (l *Ledger) applyCommand(batch Batch, command *Command) (Result, error) {
 	applyBody, err := prepareMutation(view, command)
 	if _, isRejection := errors.AsType[*Rejection](err); isRejection {
 		return Result{Command: command, Rejection: err}, nil
+	}
+	if errors.Is(err, ErrRow) {
+		err = fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
 	t := transaction{view: view, writer: batch, index: view.Size, result: Result{Command: command, Index: view.Size}}
 	if err == nil {

@@ -15,6 +15,9 @@ var ErrStorage = errors.New("storage failure")
 // damage, so every replica may have the same error, and a query's caller must not stop the replica for it.
 var ErrRow = errors.New("inconsistent ledger")
 
+// ErrUnchanged is wrapped, besides ErrRow, by an error of Apply that has changed neither the ledger nor the batch.
+var ErrUnchanged = errors.New("the record was not applied")
+
 // The causes of a Rejection, for errors.Is.
 var (
 	// ErrInvalid means that the command is malformed, or that a signature or proof in it is invalid.

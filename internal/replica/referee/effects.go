@@ -76,6 +76,8 @@ func convertReplicationError(err error) error {
 		return refusal.ErrNotLeader
 	case errors.Is(err, replication.ErrUnavailable):
 		return refusal.New(refusal.NoQuorum, "%v", err)
+	case errors.Is(err, replication.ErrCommandFailed):
+		return fmt.Errorf("%w: %w", ledger.ErrRow, err)
 	case errors.Is(err, replication.ErrOverloaded):
 		return refusal.NewWithDelay(refusal.Overloaded, refusal.MinRetryDelay, "%v", err)
 	}

@@ -141,6 +141,10 @@ func (n *Node) verifyInAdvance(commands [][]byte) {
 // Apply implements replication.StateMachine.
 func (m *replicatedLedger) Apply(batch kv.ReadWriter, command []byte) (any, error) {
 	result, err := m.ledger.Apply(batch, command)
+	if errors.Is(err, ledger.ErrUnchanged) {
+		(*Node)(m).RecordRowError()
+		return nil, fmt.Errorf("%w: %w", replication.ErrCommandFailed, err)
+	}
 	if err == nil && result.Rejection == nil {
 		m.applied = append(m.applied, result)
 	}

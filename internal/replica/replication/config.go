@@ -42,6 +42,9 @@ var (
 	ErrOverloaded = errors.New("too many outstanding replication requests")
 	// ErrLeadershipLost means that the command may or may not be committed by a later leader.
 	ErrLeadershipLost = errors.New("leadership was lost before the command was applied")
+	// ErrCommandFailed is wrapped by an error of Apply that has changed nothing, and that all replicas may share. If a
+	// quorum shares it, they skip the command, and its proposal ends with this error.
+	ErrCommandFailed = errors.New("the command has failed without an effect")
 	// ErrUnavailable means that this replica is rejoining or cannot reach a leader with a quorum.
 	ErrUnavailable = errors.New("this replica cannot confirm that its state is current")
 )
@@ -63,7 +66,8 @@ type StateMachine interface {
 	ServeRebuild(request []byte, maxBytes int) []byte
 	// Apply executes a committed command. It must be deterministic. Consecutive commands
 	// may share one batch. It may retain but not modify command. result goes to the
-	// callback of Propose; a refused command is a result, because an error stops the node.
+	// callback of Propose; a refused command is a result, because an error stops the node, unless it
+	// is an ErrCommandFailed that a quorum shares.
 	Apply(batch kv.ReadWriter, command []byte) (result any, err error)
 	// HandleCommit announces that the writes of all earlier Apply calls are visible in the
 	// store. It runs in the same loop callback as they did, before any Propose callback.

@@ -7,5 +7,5 @@ import (
 )
 
 func FuzzDecodeStoredRecords(f *testing.F) {
-	wiretest.FuzzDecoders(f, new(logMetadata), new(segment), new(entry), new(stateMarker))
+	wiretest.FuzzDecoders(f, new(logMetadata), new(segment), new(entry), new(stateMarker), new(storedWithdrawal))
 }

@@ -50,6 +50,8 @@ type listMachine struct {
 	// onApply observes each command with its zero-based index in the list.
 	onApply   func(index uint64, command []byte)
 	loadCount int
+	// rejectsCommand selects the commands that fail with ErrCommandFailed.
+	rejectsCommand func(command []byte) bool
 }
 
 func encodeListKey(index uint64) []byte { return encodeLogKey('l', index) }
@@ -82,6 +84,9 @@ func (m *listMachine) HandleCommit() {}
 func (m *listMachine) Apply(batch kv.ReadWriter, command []byte) (any, error) {
 	if !m.loaded {
 		return nil, errors.New("Apply was called before Load")
+	}
+	if m.rejectsCommand != nil && m.rejectsCommand(command) {
+		return nil, ErrCommandFailed
 	}
 	m.onApply(m.count, command)
 	batch.Set(encodeListKey(m.count), command)

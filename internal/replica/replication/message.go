@@ -34,6 +34,7 @@ const (
 	kindSummaryResponse
 	kindRebuildRequest
 	kindRebuildResponse
+	kindFailureReport
 )
 
 // body is the content of a message between replicas.
@@ -74,6 +75,8 @@ func newBody(kind messageKind) body {
 		return &rebuildRequest{}
 	case kindRebuildResponse:
 		return &rebuildResponse{}
+	case kindFailureReport:
+		return &failureReport{}
 	default:
 		return nil
 	}

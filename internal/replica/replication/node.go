@@ -61,6 +61,9 @@ type Node struct {
 	applied EntryID
 	// syncedIndex is an applied index that is durable in the state.
 	syncedIndex uint64
+	// failedEntry is nil unless applying is suspended. skippedEntries holds those that have failed at a quorum.
+	failedEntry    *failedEntry
+	skippedEntries map[EntryID]bool
 
 	// peers holds the other four replicas.
 	peers  []*peer
@@ -117,6 +120,9 @@ func (n *Node) loadStorage() (err error) {
 		return err
 	}
 	if err := readRecord(config.Storage.Log, incarnationsKey, &n.incarnations); err != nil {
+		return err
+	}
+	if err := n.loadSkippedEntries(); err != nil {
 		return err
 	}
 	if n.applied, err = readAppliedEntryID(config.Storage.State, config.GenesisDigest); err != nil {
@@ -228,6 +234,8 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 		n.handleRebuildRequest(p, m)
 	case *rebuildResponse:
 		n.handleRebuildResponse(p, m)
+	case *failureReport:
+		n.handleFailureReport(p, m)
 	}
 }
 
@@ -277,6 +285,7 @@ func (n *Node) handleTick() {
 	if n.tickCount%probeTicks == 0 && n.phase != phaseStopped {
 		n.tickHealth()
 	}
+	n.tickFailedEntry()
 	n.tickReads()
 }
 

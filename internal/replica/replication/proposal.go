@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -29,6 +30,9 @@ type proposal struct {
 	done func(result any, err error)
 }
 
+// skippedResult is the result of an entry that has failed at a quorum.
+type skippedResult struct{}
+
 // proposalQueue holds the leader's unapplied proposals of the current term, in log order.
 type proposalQueue struct {
 	pending []proposal
@@ -38,8 +42,8 @@ type proposalQueue struct {
 }
 
 // Propose replicates command. Unless it returns an error, it calls done once: with the
-// result of Apply, after a quorum has synced the command, or with ErrLeadershipLost.
-// Commands apply in the order of the calls.
+// result of Apply, after a quorum has synced the command, or with ErrLeadershipLost or
+// ErrCommandFailed. Commands apply in the order of the calls.
 func (n *Node) Propose(command []byte, done func(result any, err error)) error {
 	switch {
 	case len(command) > MaxCommandSize:
@@ -96,9 +100,13 @@ func (n *Node) announceCommands(entries []*raftpb.Entry) {
 
 // applyEntries ends a batch at each index whose snapshot a peer awaits.
 func (n *Node) applyEntries(entries []*raftpb.Entry) {
+	for len(entries) > 0 && entries[0].GetIndex() <= n.applied.Index { // They precede an entry that has failed.
+		entries = entries[1:]
+	}
 	start := 0
 	for offset, e := range entries {
-		if n.phase != phaseStopped && (offset == len(entries)-1 || n.isSnapshotAwaited(e.GetIndex())) {
+		if n.phase != phaseStopped && n.failedEntry == nil &&
+			(offset == len(entries)-1 || n.isSnapshotAwaited(e.GetIndex())) {
 			n.applyBatch(entries[start : offset+1])
 			start = offset + 1
 		}
@@ -113,22 +121,26 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 func (n *Node) applyBatch(entries []*raftpb.Entry) {
 	batch := n.config.Storage.State.NewBatch()
 	defer batch.Close()
-	results := make([]any, len(entries))
-	var entryID EntryID
-	for offset, e := range entries {
-		entryID = EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
-		var err error
-		if results[offset], err = n.applyEntry(batch, entryID, e.GetData()); err != nil {
+	results, applied := make([]any, 0, len(entries)), n.applied
+	for _, e := range entries {
+		entryID := EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
+		result, err := n.applyEntry(batch, entryID, e.GetData())
+		if errors.Is(err, ErrCommandFailed) && n.phase == phaseRunning {
+			n.suspendApplying(entryID, err)
+			break
+		}
+		if err != nil {
 			n.stopOnError(fmt.Errorf("apply log entry %d: %w", entryID.Index, err))
 			return
 		}
+		results, applied = append(results, result), entryID
 	}
-	writeStateMarker(batch, n.config.GenesisDigest, entryID)
+	writeStateMarker(batch, n.config.GenesisDigest, applied)
 	if err := batch.Commit(kv.NoSync); err != nil {
 		n.stopOnError(fmt.Errorf("write the state to disk: %w", err))
 		return
 	}
-	n.applied = entryID
+	n.applied = applied
 	n.takeAwaitedSnapshots()
 	n.config.StateMachine.HandleCommit()
 	// A ready leader has applied the first entry of its term, so the rest are its proposals.
@@ -138,7 +150,11 @@ func (n *Node) applyBatch(entries []*raftpb.Entry) {
 			q.pending[0] = proposal{}
 			q.pending, q.submittedCount, q.byteCount = q.pending[1:], q.submittedCount-1,
 				q.byteCount-len(p.data)-entryOverheadBytes
-			p.done(result, nil)
+			if _, isSkipped := result.(skippedResult); isSkipped {
+				p.done(nil, ErrCommandFailed)
+			} else {
+				p.done(result, nil)
+			}
 		}
 	}
 }
@@ -146,6 +162,9 @@ func (n *Node) applyBatch(entries []*raftpb.Entry) {
 func (n *Node) applyEntry(batch kv.ReadWriter, entryID EntryID, data []byte) (any, error) {
 	if len(data) == 0 || data[0] != entryCommand {
 		return entryID, nil
+	}
+	if n.skippedEntries[entryID] {
+		return skippedResult{}, nil
 	}
 	return n.config.StateMachine.Apply(batch, data[1:])
 }

@@ -50,6 +50,7 @@ func (n *Node) startRaft() {
 		n.log.lastIndex)
 	n.acknowledgeGrant()
 	n.raft, n.catchUp, n.rejoin, n.sourceError = node, nil, rejoinState{}, nil
+	n.failedEntry = nil // The new instance releases that entry again.
 	n.election = electionState{scale: 1}
 	n.postponeCampaign()
 	n.expediteCampaign()
@@ -170,20 +171,31 @@ func (n *Node) processReady(ready raft.Ready, mayContinue bool) {
 	n.sendHeartbeats()
 	n.confirmReads(ready.ReadStates)
 	n.updateLeadership()
-	if committed != nil && n.raft == node {
-		n.applyEntries(committed.GetEntries())
-		if mayContinue {
-			n.deliverMessages(node, committed.GetResponses()...)
-		} else {
-			// Raft releases more entries only after this response, which lets other callbacks run.
-			n.config.Loop.Schedule(0, func() {
-				n.deliverMessages(node, committed.GetResponses()...)
-				n.advanceRaft()
-			})
-		}
-		n.updateLeadership()
+	if committed != nil {
+		n.applyCommitted(node, committed, mayContinue)
 	}
 	n.completeReads()
+}
+
+// applyCommitted applies and acknowledges the entries that node has released, unless that instance has been replaced.
+func (n *Node) applyCommitted(node *raft.RawNode, committed *raftpb.Message, mayContinue bool) {
+	if n.raft != node {
+		return
+	}
+	n.applyEntries(committed.GetEntries())
+	switch {
+	case n.failedEntry != nil:
+		n.failedEntry.unapplied = append(n.failedEntry.unapplied, committed)
+	case mayContinue:
+		n.deliverMessages(node, committed.GetResponses()...)
+	default:
+		// Raft releases more entries only after this response, which lets other callbacks run.
+		n.config.Loop.Schedule(0, func() {
+			n.deliverMessages(node, committed.GetResponses()...)
+			n.advanceRaft()
+		})
+	}
+	n.updateLeadership()
 }
 
 // deliverMessages routes the output of node, unless that Raft instance has been replaced.

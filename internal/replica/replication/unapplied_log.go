@@ -18,8 +18,9 @@ func (n *Node) ReadUnappliedCommands(maxBytes uint64) ([]UnappliedCommand, error
 	entries, err := n.log.readEntries(start, n.log.lastIndex+1, maxBytes)
 	var commands []UnappliedCommand
 	for offset, e := range entries {
-		if len(e.data) > 0 && e.data[0] == entryCommand {
-			commands = append(commands, UnappliedCommand{EntryID{Term: e.term, Index: start + uint64(offset)}, e.data[1:]})
+		entryID := EntryID{Term: e.term, Index: start + uint64(offset)}
+		if len(e.data) > 0 && e.data[0] == entryCommand && !n.skippedEntries[entryID] {
+			commands = append(commands, UnappliedCommand{entryID, e.data[1:]})
 		}
 	}
 	return commands, err

@@ -1,6 +1,7 @@
 package refereetest
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
@@ -41,6 +44,33 @@ func TestSharedRowErrorFailsOnlyItsRequest(t *testing.T) {
 	}
 	c.CreateKeys(c.Leader, 1)
 	requireRowProblem(c)
+}
+
+// The row becomes invalid after the leader has read it, so the replicas first meet it in a committed record.
+func TestSharedRowErrorInARecordStopsNoReplica(t *testing.T) {
+	c := StartCluster(t, Options{})
+	c.Intercept = func(m *Message) {
+		content, isReplication := m.Content.(*message.Replication)
+		if isReplication && bytes.Contains(content.Payload, []byte("invalid")) {
+			storeInvalidVaultRow(c, "invalid")
+		}
+	}
+	err := c.WaitForCall(c.StartCreate(c.Leader, "invalid"), time.Second)
+	if !errors.Is(err, ledger.ErrRow) || !errors.Is(err, replication.ErrCommandFailed) {
+		t.Fatalf("the create has error %v, expected %v in a committed record", err, ledger.ErrRow)
+	}
+	c.CreateKeys(c.Leader, 1)
+	requireRowProblem(c)
+
+	c.RestartAllReplicas()
+	c.WaitForLeader()
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "valid"), 10*time.Second))
+	c.Loop.Advance(time.Second)
+	for _, n := range c.Replicas {
+		if n.GetView().ComputeCheckpoint().Root != c.Leader.GetView().ComputeCheckpoint().Root {
+			t.Fatal("the replicas have different ledgers")
+		}
+	}
 }
 
 // The possession check scans the vaults.

@@ -1,0 +1,83 @@
+package ledger_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+)
+
+func storeInvalidRow(t *testing.T, store kv.Store, table byte, index uint64) {
+	t.Helper()
+	batch := store.NewBatch()
+	batch.Set(binary.BigEndian.AppendUint64([]byte{ledger.KeyPrefix, table}, index), []byte{0xff})
+	if err := batch.Commit(kv.NoSync); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// applyBody commits the batch after success, and after ledger.ErrUnchanged.
+func (f fixture) applyBody(t *testing.T, body record.Body) error {
+	t.Helper()
+	batch := f.Store.NewBatch()
+	defer batch.Close()
+	result, err := f.Apply(batch, wire.Encode(ledger.NewCommand(ledgertest.Now, body)))
+	if err == nil || errors.Is(err, ledger.ErrUnchanged) {
+		if err := errors.Join(result.Rejection, batch.Commit(kv.NoSync)); err != nil {
+			t.Fatal(err)
+		}
+		f.Publish()
+	}
+	return err
+}
+
+func TestRowErrorInTheCheckOfARecordChangesNothing(t *testing.T) {
+	f := newFixture(5, 3, 2)
+	session := f.commitOpen("vault")
+	storeInvalidRow(t, f.Store, 'x', session.OpenIndex)
+	rows, size := listRows(f.Store), f.GetView().Size
+	err := f.applyBody(t, &record.Abort{SessionID: session.ID, Reason: "test"})
+	if !errors.Is(err, ledger.ErrUnchanged) || !errors.Is(err, ledger.ErrRow) || f.GetView().Size != size ||
+		!slices.Equal(listRows(f.Store), rows) {
+		t.Fatalf("Apply returned %v at size %d, expected a row error and no change", err, f.GetView().Size)
+	}
+	f.commitUnsignedKey("other")
+}
+
+func TestRowErrorInTheAuditBackfillFailsOnlyListings(t *testing.T) {
+	f := newSpendingFixture(t, protocol.Version3)
+	storeInvalidRow(t, f.Store, 'z', 2)
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
+	f.CommitBody(f.newEnroll("identity", "credential", ""))
+	_, _, err := f.GetView().ListAuditEvents(&auditlog.Filter{Tenant: ledgertest.Tenant}, 0, 10)
+	if !errors.Is(err, ledger.ErrRow) {
+		t.Fatalf("the listing has error %v, expected %v", err, ledger.ErrRow)
+	}
+}
+
+func TestRowErrorInARecentSessionStopsNoReplica(t *testing.T) {
+	f := newFixture(5, 3, 2)
+	storeInvalidRow(t, f.Store, 'x', f.commitOpen("vault").OpenIndex)
+	availabilities := []record.Availability{record.AvailabilityOffline, record.AvailabilityOnline}
+	knownissue.Bug{Name: "shared-row-error-stops-quorum"}.ExpectFailure(t, func() error {
+		for index := range 1024 {
+			transition := record.Transition{Availability: availabilities[index%2]}
+			switch err := f.applyBody(t, &record.SetAvailability{Transitions: []record.Transition{transition}}); {
+			case errors.Is(err, ledger.ErrRow) && !errors.Is(err, ledger.ErrUnchanged):
+				return err
+			case err != nil:
+				t.Fatal(err)
+			}
+		}
+		return nil
+	})
+}
