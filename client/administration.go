@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -61,6 +63,22 @@ func (c *Client) hasAuthorityChange(signed *record.SignedAction) bool {
 		return wire.Decode(encoded, &applied) == nil &&
 			applied.ComputeDigest(authority.Genesis.ClusterID) == signed.ComputeDigest(authority.Genesis.ClusterID)
 	})
+}
+
+// ValidateRecovery returns the error that RecoverReplica would, and changes nothing. It returns nil for a replica of an
+// earlier release, which cannot tell.
+func (c *Client) ValidateRecovery(
+	ctx context.Context, endpointIndex int, request *keyforgev1.RecoverReplicaRequest,
+) error {
+	service, err := c.getEndpointService(endpointIndex)
+	if err != nil {
+		return err
+	}
+	_, err = service.ValidateRecovery(ctx, &keyforgev1.ValidateRecoveryRequest{Recovery: request})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil
+	}
+	return unwrapRefusal(err)
 }
 
 // RecoverReplica sends an administrator's recovery to the replica at an index in Config.Endpoints. It does not retry.

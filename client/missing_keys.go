@@ -9,11 +9,25 @@ import (
 // ListMissingKeys returns the keys that operators hold and that the replica at an index in
 // Config.Endpoints lacks. It is for administrators, needs no quorum, and does not retry.
 func (c *Client) ListMissingKeys(ctx context.Context, endpointIndex int) (*keyforgev1.ListMissingKeysResponse, error) {
+	return c.requestMissingKeys(ctx, endpointIndex, new(keyforgev1.ListMissingKeysRequest))
+}
+
+// ListMissingKeysOfEndedSessions is ListMissingKeys without the pending keys of the sessions that are open in the
+// replica's ledger, so that their members do not learn their results.
+func (c *Client) ListMissingKeysOfEndedSessions(
+	ctx context.Context, endpointIndex int,
+) (*keyforgev1.ListMissingKeysResponse, error) {
+	return c.requestMissingKeys(ctx, endpointIndex, &keyforgev1.ListMissingKeysRequest{OmitOpenSessions: true})
+}
+
+func (c *Client) requestMissingKeys(
+	ctx context.Context, endpointIndex int, request *keyforgev1.ListMissingKeysRequest,
+) (*keyforgev1.ListMissingKeysResponse, error) {
 	service, err := c.getEndpointService(endpointIndex)
 	if err != nil {
 		return nil, err
 	}
-	response, err := service.ListMissingKeys(ctx, new(keyforgev1.ListMissingKeysRequest))
+	response, err := service.ListMissingKeys(ctx, request)
 	return response, unwrapRefusal(err)
 }
 

@@ -368,3 +368,7 @@ Review: Pending. `TestCancellationIsSentAlthoughTheStatusShowsNoPendingKey` requ
 Review: Pending. `checkLostKeys` required the keys of the converged ledger in one list, before step 3. `checkKeysAreListed` adds every acknowledged key, and applies to each list that is called complete. In three of five recoveries, step 3 no longer waits for all operators; the full list is then required afterwards, without lost reshares. A vault may be closed after a recovery if the restored ledger had closed it, which a return to another branch needs. Two cases are exempt from the new checks: the listing of a disputed reshare from the last seconds, and the rescue of a disputed key with a wiped member.
 
 Two rules fired in the first 3,000 seeds, and were then narrowed. Both changes are pending review too. A list from a version 3 backup that lacks unretained records may be called complete: that is a small open bug, and step 3 refuses such a backup because a longer one is recorded. An operator may erase an epoch that only an abandoned branch has registered, once the current branch has a later one: no ledger can retire that epoch, and the lost keys must still be rescued.
+
+## Using up a recovery's authorization
+
+Review: Pending. `TestRecoveryNeedsAQuorumForExactlyThatRequest` calls `consumeAuthorization` before it checks for a replay, because [verifying no longer uses it up](bugs/refused-recovery-starts-partly.md). Its assertions are unchanged.

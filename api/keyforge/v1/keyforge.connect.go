@@ -113,6 +113,9 @@ const (
 	// KeyforgeServiceRecoverReplicaProcedure is the fully-qualified name of the KeyforgeService's
 	// RecoverReplica RPC.
 	KeyforgeServiceRecoverReplicaProcedure = "/keyforge.v1.KeyforgeService/RecoverReplica"
+	// KeyforgeServiceValidateRecoveryProcedure is the fully-qualified name of the KeyforgeService's
+	// ValidateRecovery RPC.
+	KeyforgeServiceValidateRecoveryProcedure = "/keyforge.v1.KeyforgeService/ValidateRecovery"
 	// KeyforgeServiceTransferLeaderProcedure is the fully-qualified name of the KeyforgeService's
 	// TransferLeader RPC.
 	KeyforgeServiceTransferLeaderProcedure = "/keyforge.v1.KeyforgeService/TransferLeader"
@@ -187,7 +190,10 @@ type KeyforgeServiceClient interface {
 	// Administrators and archivists only.
 	ReadArchivePage(context.Context, *ReadArchivePageRequest) (*ReadArchivePageResponse, error)
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
+	// A refusal leaves the authorization valid. Repeating the last accepted one succeeds, and has no effect.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
+	// Fails if RecoverReplica would, and changes nothing. Administrators only.
+	ValidateRecovery(context.Context, *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
 	// Asks the operators for the keys that were issued or reshared after the last record of the replica
@@ -379,6 +385,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("RecoverReplica")),
 			connect.WithClientOptions(opts...),
 		),
+		validateRecovery: connect.NewClient[ValidateRecoveryRequest, ValidateRecoveryResponse](
+			httpClient,
+			baseURL+KeyforgeServiceValidateRecoveryProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("ValidateRecovery")),
+			connect.WithClientOptions(opts...),
+		),
 		transferLeader: connect.NewClient[TransferLeaderRequest, TransferLeaderResponse](
 			httpClient,
 			baseURL+KeyforgeServiceTransferLeaderProcedure,
@@ -436,6 +448,7 @@ type keyforgeServiceClient struct {
 	backUpReferee        *connect.Client[BackUpRefereeRequest, BackUpRefereeResponse]
 	readArchivePage      *connect.Client[ReadArchivePageRequest, ReadArchivePageResponse]
 	recoverReplica       *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
+	validateRecovery     *connect.Client[ValidateRecoveryRequest, ValidateRecoveryResponse]
 	transferLeader       *connect.Client[TransferLeaderRequest, TransferLeaderResponse]
 	listMissingKeys      *connect.Client[ListMissingKeysRequest, ListMissingKeysResponse]
 	listUnappliedEntries *connect.Client[ListUnappliedEntriesRequest, ListUnappliedEntriesResponse]
@@ -682,6 +695,15 @@ func (c *keyforgeServiceClient) RecoverReplica(ctx context.Context, req *Recover
 	return nil, err
 }
 
+// ValidateRecovery calls keyforge.v1.KeyforgeService.ValidateRecovery.
+func (c *keyforgeServiceClient) ValidateRecovery(ctx context.Context, req *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error) {
+	response, err := c.validateRecovery.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // TransferLeader calls keyforge.v1.KeyforgeService.TransferLeader.
 func (c *keyforgeServiceClient) TransferLeader(ctx context.Context, req *TransferLeaderRequest) (*TransferLeaderResponse, error) {
 	response, err := c.transferLeader.CallUnary(ctx, connect.NewRequest(req))
@@ -778,7 +800,10 @@ type KeyforgeServiceHandler interface {
 	// Administrators and archivists only.
 	ReadArchivePage(context.Context, *ReadArchivePageRequest) (*ReadArchivePageResponse, error)
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
+	// A refusal leaves the authorization valid. Repeating the last accepted one succeeds, and has no effect.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
+	// Fails if RecoverReplica would, and changes nothing. Administrators only.
+	ValidateRecovery(context.Context, *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
 	// Asks the operators for the keys that were issued or reshared after the last record of the replica
@@ -966,6 +991,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("RecoverReplica")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyforgeServiceValidateRecoveryHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceValidateRecoveryProcedure,
+		svc.ValidateRecovery,
+		connect.WithSchema(keyforgeServiceMethods.ByName("ValidateRecovery")),
+		connect.WithHandlerOptions(opts...),
+	)
 	keyforgeServiceTransferLeaderHandler := connect.NewUnaryHandlerSimple(
 		KeyforgeServiceTransferLeaderProcedure,
 		svc.TransferLeader,
@@ -1048,6 +1079,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceReadArchivePageHandler.ServeHTTP(w, r)
 		case KeyforgeServiceRecoverReplicaProcedure:
 			keyforgeServiceRecoverReplicaHandler.ServeHTTP(w, r)
+		case KeyforgeServiceValidateRecoveryProcedure:
+			keyforgeServiceValidateRecoveryHandler.ServeHTTP(w, r)
 		case KeyforgeServiceTransferLeaderProcedure:
 			keyforgeServiceTransferLeaderHandler.ServeHTTP(w, r)
 		case KeyforgeServiceListMissingKeysProcedure:
@@ -1175,6 +1208,10 @@ func (UnimplementedKeyforgeServiceHandler) ReadArchivePage(context.Context, *Rea
 
 func (UnimplementedKeyforgeServiceHandler) RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.RecoverReplica is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) ValidateRecovery(context.Context, *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ValidateRecovery is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error) {

@@ -2422,6 +2422,86 @@ func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
 	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{37}
 }
 
+type ValidateRecoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recovery      *RecoverReplicaRequest `protobuf:"bytes,1,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValidateRecoveryRequest) Reset() {
+	*x = ValidateRecoveryRequest{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValidateRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValidateRecoveryRequest) ProtoMessage() {}
+
+func (x *ValidateRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValidateRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*ValidateRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ValidateRecoveryRequest) GetRecovery() *RecoverReplicaRequest {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+type ValidateRecoveryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValidateRecoveryResponse) Reset() {
+	*x = ValidateRecoveryResponse{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValidateRecoveryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValidateRecoveryResponse) ProtoMessage() {}
+
+func (x *ValidateRecoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValidateRecoveryResponse.ProtoReflect.Descriptor instead.
+func (*ValidateRecoveryResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{39}
+}
+
 type AcceptLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The restored ledger that the tenant has compared with its records.
@@ -2435,7 +2515,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2527,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2540,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{38}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AcceptLossRequest) GetLedgerSize() uint64 {
@@ -2492,7 +2572,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2584,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2597,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{39}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{41}
 }
 
 type TransferLeaderRequest struct {
@@ -2532,7 +2612,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2624,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2637,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{40}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TransferLeaderRequest) GetTarget() string {
@@ -2583,7 +2663,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2675,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2688,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{41}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -2619,14 +2699,17 @@ func (x *TransferLeaderResponse) GetLeader() string {
 }
 
 type ListMissingKeysRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Omits the pending keys of the sessions that are open in the replica's ledger. Listing those tells members their
+	// results, so set this if the replicas may continue without a recovery that accepts a loss.
+	OmitOpenSessions bool `protobuf:"varint,1,opt,name=omit_open_sessions,json=omitOpenSessions,proto3" json:"omit_open_sessions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListMissingKeysRequest) Reset() {
 	*x = ListMissingKeysRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[42]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2721,7 @@ func (x *ListMissingKeysRequest) String() string {
 func (*ListMissingKeysRequest) ProtoMessage() {}
 
 func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[42]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2734,14 @@ func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{42}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ListMissingKeysRequest) GetOmitOpenSessions() bool {
+	if x != nil {
+		return x.OmitOpenSessions
+	}
+	return false
 }
 
 type ListMissingKeysResponse struct {
@@ -2687,7 +2777,7 @@ type ListMissingKeysResponse struct {
 
 func (x *ListMissingKeysResponse) Reset() {
 	*x = ListMissingKeysResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[43]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2789,7 @@ func (x *ListMissingKeysResponse) String() string {
 func (*ListMissingKeysResponse) ProtoMessage() {}
 
 func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[43]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2802,7 @@ func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{43}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListMissingKeysResponse) GetKeys() []*MissingKey {
@@ -2813,7 +2903,7 @@ type MissingRecord struct {
 
 func (x *MissingRecord) Reset() {
 	*x = MissingRecord{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[44]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2915,7 @@ func (x *MissingRecord) String() string {
 func (*MissingRecord) ProtoMessage() {}
 
 func (x *MissingRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[44]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2928,7 @@ func (x *MissingRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingRecord.ProtoReflect.Descriptor instead.
 func (*MissingRecord) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{44}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MissingRecord) GetLedgerIndex() uint64 {
@@ -2870,7 +2960,7 @@ type ListUnappliedEntriesRequest struct {
 
 func (x *ListUnappliedEntriesRequest) Reset() {
 	*x = ListUnappliedEntriesRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2972,7 @@ func (x *ListUnappliedEntriesRequest) String() string {
 func (*ListUnappliedEntriesRequest) ProtoMessage() {}
 
 func (x *ListUnappliedEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2985,7 @@ func (x *ListUnappliedEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnappliedEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListUnappliedEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{45}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{47}
 }
 
 type ListUnappliedEntriesResponse struct {
@@ -2908,7 +2998,7 @@ type ListUnappliedEntriesResponse struct {
 
 func (x *ListUnappliedEntriesResponse) Reset() {
 	*x = ListUnappliedEntriesResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[46]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3010,7 @@ func (x *ListUnappliedEntriesResponse) String() string {
 func (*ListUnappliedEntriesResponse) ProtoMessage() {}
 
 func (x *ListUnappliedEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[46]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3023,7 @@ func (x *ListUnappliedEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnappliedEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListUnappliedEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{46}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListUnappliedEntriesResponse) GetEntries() []*UnappliedEntry {
@@ -2961,7 +3051,7 @@ type UnappliedEntry struct {
 
 func (x *UnappliedEntry) Reset() {
 	*x = UnappliedEntry{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[47]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3063,7 @@ func (x *UnappliedEntry) String() string {
 func (*UnappliedEntry) ProtoMessage() {}
 
 func (x *UnappliedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[47]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3076,7 @@ func (x *UnappliedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnappliedEntry.ProtoReflect.Descriptor instead.
 func (*UnappliedEntry) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{47}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UnappliedEntry) GetLedgerIndex() uint64 {
@@ -3041,7 +3131,7 @@ type MissingKey struct {
 
 func (x *MissingKey) Reset() {
 	*x = MissingKey{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[48]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3143,7 @@ func (x *MissingKey) String() string {
 func (*MissingKey) ProtoMessage() {}
 
 func (x *MissingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[48]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3156,7 @@ func (x *MissingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
 func (*MissingKey) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{48}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MissingKey) GetPublicKey() string {
@@ -3276,7 +3366,10 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"ledgerSize\x12\x1f\n" +
 	"\vledger_root\x18\x05 \x01(\tR\n" +
 	"ledgerRoot\"\x18\n" +
-	"\x16RecoverReplicaResponse\"s\n" +
+	"\x16RecoverReplicaResponse\"Y\n" +
+	"\x17ValidateRecoveryRequest\x12>\n" +
+	"\brecovery\x18\x01 \x01(\v2\".keyforge.v1.RecoverReplicaRequestR\brecovery\"\x1a\n" +
+	"\x18ValidateRecoveryResponse\"s\n" +
 	"\x11AcceptLossRequest\x12\x1f\n" +
 	"\vledger_size\x18\x01 \x01(\x04R\n" +
 	"ledgerSize\x12\x1f\n" +
@@ -3288,8 +3381,9 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x18\n" +
-	"\x16ListMissingKeysRequest\"\xb0\x04\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"F\n" +
+	"\x16ListMissingKeysRequest\x12,\n" +
+	"\x12omit_open_sessions\x18\x01 \x01(\bR\x10omitOpenSessions\"\xb0\x04\n" +
 	"\x17ListMissingKeysResponse\x12+\n" +
 	"\x04keys\x18\x01 \x03(\v2\x17.keyforge.v1.MissingKeyR\x04keys\x12%\n" +
 	"\x0eoperator_count\x18\x02 \x01(\rR\roperatorCount\x12:\n" +
@@ -3337,7 +3431,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xb7\x15\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\x98\x16\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -3369,7 +3463,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x11SubmitAdminAction\x12%.keyforge.v1.SubmitAdminActionRequest\x1a&.keyforge.v1.SubmitAdminActionResponse\x12X\n" +
 	"\rBackUpReferee\x12!.keyforge.v1.BackUpRefereeRequest\x1a\".keyforge.v1.BackUpRefereeResponse0\x01\x12\\\n" +
 	"\x0fReadArchivePage\x12#.keyforge.v1.ReadArchivePageRequest\x1a$.keyforge.v1.ReadArchivePageResponse\x12Y\n" +
-	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponse\x12Y\n" +
+	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponse\x12_\n" +
+	"\x10ValidateRecovery\x12$.keyforge.v1.ValidateRecoveryRequest\x1a%.keyforge.v1.ValidateRecoveryResponse\x12Y\n" +
 	"\x0eTransferLeader\x12\".keyforge.v1.TransferLeaderRequest\x1a#.keyforge.v1.TransferLeaderResponse\x12\\\n" +
 	"\x0fListMissingKeys\x12#.keyforge.v1.ListMissingKeysRequest\x1a$.keyforge.v1.ListMissingKeysResponse\x12k\n" +
 	"\x14ListUnappliedEntries\x12(.keyforge.v1.ListUnappliedEntriesRequest\x1a).keyforge.v1.ListUnappliedEntriesResponse\x12M\n" +
@@ -3389,7 +3484,7 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(HolderResult)(0),                    // 0: keyforge.v1.HolderResult
 	(*Key)(nil),                          // 1: keyforge.v1.Key
@@ -3430,168 +3525,173 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*BackUpRefereeResponse)(nil),        // 36: keyforge.v1.BackUpRefereeResponse
 	(*RecoverReplicaRequest)(nil),        // 37: keyforge.v1.RecoverReplicaRequest
 	(*RecoverReplicaResponse)(nil),       // 38: keyforge.v1.RecoverReplicaResponse
-	(*AcceptLossRequest)(nil),            // 39: keyforge.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),           // 40: keyforge.v1.AcceptLossResponse
-	(*TransferLeaderRequest)(nil),        // 41: keyforge.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),       // 42: keyforge.v1.TransferLeaderResponse
-	(*ListMissingKeysRequest)(nil),       // 43: keyforge.v1.ListMissingKeysRequest
-	(*ListMissingKeysResponse)(nil),      // 44: keyforge.v1.ListMissingKeysResponse
-	(*MissingRecord)(nil),                // 45: keyforge.v1.MissingRecord
-	(*ListUnappliedEntriesRequest)(nil),  // 46: keyforge.v1.ListUnappliedEntriesRequest
-	(*ListUnappliedEntriesResponse)(nil), // 47: keyforge.v1.ListUnappliedEntriesResponse
-	(*UnappliedEntry)(nil),               // 48: keyforge.v1.UnappliedEntry
-	(*MissingKey)(nil),                   // 49: keyforge.v1.MissingKey
-	(*Pin)(nil),                          // 50: keyforge.v1.Pin
-	(*KeyCertificate)(nil),               // 51: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),                  // 52: keyforge.v1.LedgerProof
-	(*SpendingSignature)(nil),            // 53: keyforge.v1.SpendingSignature
-	(*ProvedEntry)(nil),                  // 54: keyforge.v1.ProvedEntry
-	(*GetVaultRequest)(nil),              // 55: keyforge.v1.GetVaultRequest
-	(*GetAddressRequest)(nil),            // 56: keyforge.v1.GetAddressRequest
-	(*CloseKeyRequest)(nil),              // 57: keyforge.v1.CloseKeyRequest
-	(*SignRequest)(nil),                  // 58: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),       // 59: keyforge.v1.AuthorizeExportRequest
-	(*ListAuditEventsRequest)(nil),       // 60: keyforge.v1.ListAuditEventsRequest
-	(*GetSpendingKeyRequest)(nil),        // 61: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),     // 62: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),      // 63: keyforge.v1.CancelEnrollmentRequest
-	(*ReplaceSpendingKeyRequest)(nil),    // 64: keyforge.v1.ReplaceSpendingKeyRequest
-	(*GetStatusRequest)(nil),             // 65: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),            // 66: keyforge.v1.GetSessionRequest
-	(*ReadArchivePageRequest)(nil),       // 67: keyforge.v1.ReadArchivePageRequest
-	(*GetVaultResponse)(nil),             // 68: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),           // 69: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),             // 70: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),                 // 71: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),      // 72: keyforge.v1.AuthorizeExportResponse
-	(*ListAuditEventsResponse)(nil),      // 73: keyforge.v1.ListAuditEventsResponse
-	(*GetSpendingKeyResponse)(nil),       // 74: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil),    // 75: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),     // 76: keyforge.v1.CancelEnrollmentResponse
-	(*ReplaceSpendingKeyResponse)(nil),   // 77: keyforge.v1.ReplaceSpendingKeyResponse
-	(*GetStatusResponse)(nil),            // 78: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),           // 79: keyforge.v1.GetSessionResponse
-	(*ReadArchivePageResponse)(nil),      // 80: keyforge.v1.ReadArchivePageResponse
+	(*ValidateRecoveryRequest)(nil),      // 39: keyforge.v1.ValidateRecoveryRequest
+	(*ValidateRecoveryResponse)(nil),     // 40: keyforge.v1.ValidateRecoveryResponse
+	(*AcceptLossRequest)(nil),            // 41: keyforge.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),           // 42: keyforge.v1.AcceptLossResponse
+	(*TransferLeaderRequest)(nil),        // 43: keyforge.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),       // 44: keyforge.v1.TransferLeaderResponse
+	(*ListMissingKeysRequest)(nil),       // 45: keyforge.v1.ListMissingKeysRequest
+	(*ListMissingKeysResponse)(nil),      // 46: keyforge.v1.ListMissingKeysResponse
+	(*MissingRecord)(nil),                // 47: keyforge.v1.MissingRecord
+	(*ListUnappliedEntriesRequest)(nil),  // 48: keyforge.v1.ListUnappliedEntriesRequest
+	(*ListUnappliedEntriesResponse)(nil), // 49: keyforge.v1.ListUnappliedEntriesResponse
+	(*UnappliedEntry)(nil),               // 50: keyforge.v1.UnappliedEntry
+	(*MissingKey)(nil),                   // 51: keyforge.v1.MissingKey
+	(*Pin)(nil),                          // 52: keyforge.v1.Pin
+	(*KeyCertificate)(nil),               // 53: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),                  // 54: keyforge.v1.LedgerProof
+	(*SpendingSignature)(nil),            // 55: keyforge.v1.SpendingSignature
+	(*ProvedEntry)(nil),                  // 56: keyforge.v1.ProvedEntry
+	(*GetVaultRequest)(nil),              // 57: keyforge.v1.GetVaultRequest
+	(*GetAddressRequest)(nil),            // 58: keyforge.v1.GetAddressRequest
+	(*CloseKeyRequest)(nil),              // 59: keyforge.v1.CloseKeyRequest
+	(*SignRequest)(nil),                  // 60: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),       // 61: keyforge.v1.AuthorizeExportRequest
+	(*ListAuditEventsRequest)(nil),       // 62: keyforge.v1.ListAuditEventsRequest
+	(*GetSpendingKeyRequest)(nil),        // 63: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),     // 64: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),      // 65: keyforge.v1.CancelEnrollmentRequest
+	(*ReplaceSpendingKeyRequest)(nil),    // 66: keyforge.v1.ReplaceSpendingKeyRequest
+	(*GetStatusRequest)(nil),             // 67: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),            // 68: keyforge.v1.GetSessionRequest
+	(*ReadArchivePageRequest)(nil),       // 69: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),             // 70: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),           // 71: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),             // 72: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),                 // 73: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),      // 74: keyforge.v1.AuthorizeExportResponse
+	(*ListAuditEventsResponse)(nil),      // 75: keyforge.v1.ListAuditEventsResponse
+	(*GetSpendingKeyResponse)(nil),       // 76: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil),    // 77: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),     // 78: keyforge.v1.CancelEnrollmentResponse
+	(*ReplaceSpendingKeyResponse)(nil),   // 79: keyforge.v1.ReplaceSpendingKeyResponse
+	(*GetStatusResponse)(nil),            // 80: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),           // 81: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),      // 82: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	50, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	52, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	51, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	52, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	53, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	54, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	50, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	52, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	51, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	52, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	53, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	54, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	8,  // 10: keyforge.v1.GetKeysRequest.lookups:type_name -> keyforge.v1.KeyLookup
-	50, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
+	52, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
 	2,  // 12: keyforge.v1.KeyLookup.query:type_name -> keyforge.v1.KeyQuery
 	10, // 13: keyforge.v1.GetKeysResponse.results:type_name -> keyforge.v1.KeyResult
-	52, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	54, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	1,  // 15: keyforge.v1.KeyResult.key:type_name -> keyforge.v1.Key
-	51, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
-	50, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	53, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
+	52, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 18: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	51, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	52, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	53, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	54, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 21: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	50, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	52, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
 	14, // 23: keyforge.v1.ReshareKeyRequest.redraw:type_name -> keyforge.v1.RedrawAuthorization
-	53, // 24: keyforge.v1.RedrawAuthorization.approval:type_name -> keyforge.v1.SpendingSignature
+	55, // 24: keyforge.v1.RedrawAuthorization.approval:type_name -> keyforge.v1.SpendingSignature
 	1,  // 25: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	51, // 26: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	52, // 27: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	53, // 26: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	54, // 27: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	18, // 28: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
 	0,  // 29: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	54, // 30: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
-	50, // 31: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	56, // 30: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
+	52, // 31: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
 	19, // 32: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	52, // 33: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	54, // 33: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	22, // 34: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	50, // 35: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	52, // 36: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	50, // 37: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	52, // 38: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	50, // 39: keyforge.v1.StreamKeyFileRequest.pin:type_name -> keyforge.v1.Pin
-	52, // 40: keyforge.v1.StreamKeyFileResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	50, // 41: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	52, // 42: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	50, // 43: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	52, // 44: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	49, // 45: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
-	49, // 46: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
-	45, // 47: keyforge.v1.ListMissingKeysResponse.records:type_name -> keyforge.v1.MissingRecord
-	48, // 48: keyforge.v1.ListUnappliedEntriesResponse.entries:type_name -> keyforge.v1.UnappliedEntry
-	3,  // 49: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 50: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 51: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
-	11, // 52: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	13, // 53: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	16, // 54: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	55, // 55: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
-	56, // 56: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
-	57, // 57: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
-	58, // 58: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	59, // 59: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	60, // 60: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
-	61, // 61: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	62, // 62: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	63, // 63: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	64, // 64: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
-	20, // 65: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 66: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 67: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 68: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 69: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
-	31, // 70: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	65, // 71: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	66, // 72: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	33, // 73: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	35, // 74: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	67, // 75: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
-	37, // 76: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	41, // 77: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	43, // 78: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	46, // 79: keyforge.v1.KeyforgeService.ListUnappliedEntries:input_type -> keyforge.v1.ListUnappliedEntriesRequest
-	39, // 80: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
-	4,  // 81: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 82: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 83: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 84: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 85: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 86: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	68, // 87: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	69, // 88: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	70, // 89: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	71, // 90: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	72, // 91: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	73, // 92: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
-	74, // 93: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	75, // 94: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	76, // 95: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	77, // 96: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
-	21, // 97: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 98: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 99: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 100: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 101: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
-	32, // 102: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	78, // 103: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	79, // 104: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	34, // 105: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	36, // 106: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	80, // 107: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
-	38, // 108: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	42, // 109: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	44, // 110: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	47, // 111: keyforge.v1.KeyforgeService.ListUnappliedEntries:output_type -> keyforge.v1.ListUnappliedEntriesResponse
-	40, // 112: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
-	81, // [81:113] is the sub-list for method output_type
-	49, // [49:81] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	52, // 35: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	54, // 36: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	52, // 37: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	54, // 38: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	52, // 39: keyforge.v1.StreamKeyFileRequest.pin:type_name -> keyforge.v1.Pin
+	54, // 40: keyforge.v1.StreamKeyFileResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	52, // 41: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	54, // 42: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	52, // 43: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	54, // 44: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	37, // 45: keyforge.v1.ValidateRecoveryRequest.recovery:type_name -> keyforge.v1.RecoverReplicaRequest
+	51, // 46: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	51, // 47: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
+	47, // 48: keyforge.v1.ListMissingKeysResponse.records:type_name -> keyforge.v1.MissingRecord
+	50, // 49: keyforge.v1.ListUnappliedEntriesResponse.entries:type_name -> keyforge.v1.UnappliedEntry
+	3,  // 50: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 51: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 52: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
+	11, // 53: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	13, // 54: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	16, // 55: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	57, // 56: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
+	58, // 57: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
+	59, // 58: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
+	60, // 59: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	61, // 60: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	62, // 61: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
+	63, // 62: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	64, // 63: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	65, // 64: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	66, // 65: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
+	20, // 66: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 67: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 68: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 69: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 70: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
+	31, // 71: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	67, // 72: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	68, // 73: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	33, // 74: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	35, // 75: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	69, // 76: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	37, // 77: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	39, // 78: keyforge.v1.KeyforgeService.ValidateRecovery:input_type -> keyforge.v1.ValidateRecoveryRequest
+	43, // 79: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	45, // 80: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	48, // 81: keyforge.v1.KeyforgeService.ListUnappliedEntries:input_type -> keyforge.v1.ListUnappliedEntriesRequest
+	41, // 82: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
+	4,  // 83: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 84: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 85: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 86: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 87: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 88: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	70, // 89: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	71, // 90: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	72, // 91: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	73, // 92: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	74, // 93: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	75, // 94: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
+	76, // 95: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	77, // 96: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	78, // 97: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	79, // 98: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
+	21, // 99: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 100: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 101: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 102: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 103: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
+	32, // 104: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	80, // 105: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	81, // 106: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	34, // 107: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	36, // 108: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	82, // 109: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	38, // 110: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	40, // 111: keyforge.v1.KeyforgeService.ValidateRecovery:output_type -> keyforge.v1.ValidateRecoveryResponse
+	44, // 112: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	46, // 113: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	49, // 114: keyforge.v1.KeyforgeService.ListUnappliedEntries:output_type -> keyforge.v1.ListUnappliedEntriesResponse
+	42, // 115: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
+	83, // [83:116] is the sub-list for method output_type
+	50, // [50:83] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -3612,7 +3712,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,8 +47,12 @@ type Backend interface {
 	// RecoverReplica applies an administrator's recovery. A recovery that the replica refuses is a refusal.Error.
 	// authorization is verified, or nil.
 	RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) error
+	// ValidateRecovery returns the error of RecoverReplica, and changes nothing.
+	ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error
 	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.
 	ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
+	// ListMissingKeysOfEndedSessions is ListMissingKeys without revealing the offsets of open sessions.
+	ListMissingKeysOfEndedSessions(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
 	// ListUnappliedEntries returns the ledger entries that a waiting replica holds only in its Raft log.
 	ListUnappliedEntries(ctx context.Context) ([]status.UnappliedEntry, error)
 

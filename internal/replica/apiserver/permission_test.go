@@ -51,6 +51,7 @@ func TestAdministrativeMethodsRefuseTenantsAndAuditors(t *testing.T) {
 			"BackUpReferee":        backup.Err(),
 			"ListMissingKeys":      sendEmptyRequest(ctx, link.ListMissingKeys),
 			"ListUnappliedEntries": sendEmptyRequest(ctx, link.ListUnappliedEntries),
+			"ValidateRecovery":     sendEmptyRequest(ctx, link.ValidateRecovery),
 			"RecoverReplica":       sendEmptyRequest(ctx, link.RecoverReplica),
 			"SubmitAdminAction":    sendEmptyRequest(ctx, link.SubmitAdminAction),
 			"TransferLeader":       sendEmptyRequest(ctx, link.TransferLeader),

@@ -17,49 +17,82 @@ import (
 // inventoryTimeout covers an operator's scan of all its shares.
 const inventoryTimeout = 5 * time.Minute
 
+// ValidateRecovery implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ValidateRecovery(
+	ctx context.Context, request *keyforgev1.ValidateRecoveryRequest,
+) (*keyforgev1.ValidateRecoveryResponse, error) {
+	return new(keyforgev1.ValidateRecoveryResponse), s.handleRecovery(ctx, request.GetRecovery(), true)
+}
+
 // RecoverReplica implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) RecoverReplica(
 	ctx context.Context, request *keyforgev1.RecoverReplicaRequest,
 ) (*keyforgev1.RecoverReplicaResponse, error) {
+	return new(keyforgev1.RecoverReplicaResponse), s.handleRecovery(ctx, request, false)
+}
+
+// handleRecovery uses up the authorization only if the replica applies it. A repeat then succeeds without an effect.
+func (s *server) handleRecovery(ctx context.Context, request *keyforgev1.RecoverReplicaRequest, isDryRun bool) error {
 	if err := requireDirectAdministrator(ctx); err != nil {
-		return nil, err
+		return err
+	}
+	s.recovery.mutex.Lock()
+	defer s.recovery.mutex.Unlock()
+	if s.recovery.isRepeat(request) {
+		return nil
 	}
 	if err := s.recovery.verifyRecovery(s.getAuthority(), request, time.Now()); err != nil {
-		return nil, refusal.New(refusal.PermissionDenied, "authorization: %v", err)
+		return refusal.New(refusal.PermissionDenied, "authorization: %v", err)
 	}
-	recovery := replication.Recovery{RestartTerm: request.GetRestartTerm()}
-	if recovery.RestartTerm != 0 {
-		var root protocol.Digest
-		if err := root.UnmarshalText([]byte(request.GetLedgerRoot())); err != nil {
-			return nil, refusal.New(refusal.InvalidArgument, "restart_term needs ledger_size and ledger_root: %v", err)
-		}
-		recovery.Checkpoint = replication.Checkpoint{Size: request.GetLedgerSize(), Root: root}
-	}
-	idByName := make(map[string]replication.ReplicaID)
-	for index, referee := range s.Genesis.Referees {
-		idByName[referee.Name] = replication.ReplicaID(index + 1)
-	}
-	for _, name := range request.GetIntact() {
-		if idByName[name] == 0 {
-			return nil, refusal.New(refusal.InvalidArgument, "intact lists %q, which is not a referee of the genesis", name)
-		}
-		recovery.Intact = append(recovery.Intact, idByName[name])
+	recovery, err := s.parseRecovery(request)
+	if err != nil {
+		return err
 	}
 	authorization := new(record.SignedAction)
 	if wire.Decode(request.GetAuthorization(), authorization) != nil { // verifyRecovery accepts only an empty one.
 		authorization = nil
 	}
-	return new(keyforgev1.RecoverReplicaResponse), s.Backend.RecoverReplica(recovery, authorization)
+	if isDryRun {
+		return s.Backend.ValidateRecovery(recovery, authorization)
+	}
+	if err = s.Backend.RecoverReplica(recovery, authorization); err == nil {
+		s.recovery.consumeAuthorization(request)
+	}
+	return err
+}
+
+func (s *server) parseRecovery(request *keyforgev1.RecoverReplicaRequest) (replication.Recovery, error) {
+	recovery := replication.Recovery{RestartTerm: request.GetRestartTerm()}
+	if recovery.RestartTerm != 0 {
+		var root protocol.Digest
+		if err := root.UnmarshalText([]byte(request.GetLedgerRoot())); err != nil {
+			return recovery, refusal.New(refusal.InvalidArgument, "restart_term needs ledger_size and ledger_root: %v", err)
+		}
+		recovery.Checkpoint = replication.Checkpoint{Size: request.GetLedgerSize(), Root: root}
+	}
+	for _, name := range request.GetIntact() {
+		index := protocol.FindPartyByName(s.Genesis.Referees, name)
+		if index < 0 {
+			return recovery, refusal.New(refusal.InvalidArgument, "intact lists %q, which is not a referee of the genesis",
+				name)
+		}
+		recovery.Intact = append(recovery.Intact, replication.ReplicaID(index+1))
+	}
+	return recovery, nil
 }
 
 // ListMissingKeys implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) ListMissingKeys(
-	ctx context.Context, _ *keyforgev1.ListMissingKeysRequest,
+	ctx context.Context, request *keyforgev1.ListMissingKeysRequest,
 ) (*keyforgev1.ListMissingKeysResponse, error) {
 	if err := requireDirectAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	missing, err := s.Backend.ListMissingKeys(ctx, getResponseTimeout(ctx, inventoryTimeout))
+	listKeys := s.Backend.ListMissingKeys
+	if request.GetOmitOpenSessions() {
+		listKeys = s.Backend.ListMissingKeysOfEndedSessions
+	}
+	missing, err := listKeys(ctx, getResponseTimeout(ctx, inventoryTimeout))
 	if err != nil {
 		return nil, err
 	}

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -16,7 +19,23 @@ import (
 )
 
 // recoveryGuard accepts each authorization once. Its nonce is not stored, since a recovery follows the loss of disks.
-type recoveryGuard struct{ nonce atomic.Uint64 }
+type recoveryGuard struct {
+	nonce atomic.Uint64
+	// mutex is held from verifyRecovery to consumeAuthorization, and guards applied, the last request passed to that.
+	mutex   sync.Mutex
+	applied *keyforgev1.RecoverReplicaRequest
+}
+
+func (g *recoveryGuard) consumeAuthorization(request *keyforgev1.RecoverReplicaRequest) {
+	if len(request.GetAuthorization()) > 0 {
+		g.nonce.Store(0)
+		g.applied = request
+	}
+}
+
+func (g *recoveryGuard) isRepeat(request *keyforgev1.RecoverReplicaRequest) bool {
+	return g.applied != nil && proto.Equal(g.applied, request)
+}
 
 func (g *recoveryGuard) getNonce() uint64 {
 	var random [8]byte
@@ -52,7 +71,7 @@ func (g *recoveryGuard) verifyRecovery(
 	if err := authority.VerifyAdministratorQuorum(digest, signed.Approvals); err != nil {
 		return err
 	}
-	if nonce := g.nonce.Load(); nonce == 0 || !slices.Contains(action.Nonces, nonce) || !g.nonce.CompareAndSwap(nonce, 0) {
+	if nonce := g.nonce.Load(); nonce == 0 || !slices.Contains(action.Nonces, nonce) {
 		return errors.New("this replica has used it, or has restarted since it was proposed; sign a new proposal")
 	}
 	return nil

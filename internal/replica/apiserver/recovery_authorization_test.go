@@ -36,6 +36,7 @@ func TestRecoveryNeedsAQuorumForExactlyThatRequest(t *testing.T) {
 		if err := guard.verifyRecovery(authority, request, now); (err == nil) != (name == "valid") {
 			t.Errorf("%s: the error is %v", name, err)
 		}
+		guard.consumeAuthorization(request)
 		for _, later := range []*recoveryGuard{guard, new(recoveryGuard)} {
 			later.getNonce()
 			if later.verifyRecovery(authority, request, now) == nil {

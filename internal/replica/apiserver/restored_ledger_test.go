@@ -37,6 +37,7 @@ var methodsWithoutCheckpoint = map[string]string{
 	"GetTrustedChain": "local", "ListAuthorityChanges": "local", "Format": "local", "LogValue": "local",
 
 	"ResetCheckpoint": "recovery", "RecoverReplica": "recovery", "ListMissingKeys": "recovery",
+	"ValidateRecovery": "recovery", "ListMissingKeysOfEndedSessions": "recovery",
 	"ListUnappliedEntries": "recovery", "ResetCheckpointWithContext": "recovery",
 	"GetStatus": "diagnosis", "GetReplicaStatus": "diagnosis", "GetReplicaConsistencyProof": "diagnosis",
 	"ReadArchivePage": "the archive is the pin", "SubmitBackupRecord": "the archive is the pin",

@@ -127,6 +127,11 @@ func (n *Node) ListMissingKeys(timeout time.Duration, done func(*status.MissingK
 	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done})
 }
 
+// ListMissingKeysOfEndedSessions is ListMissingKeys without the sessions that are open in the local ledger.
+func (n *Node) ListMissingKeysOfEndedSessions(timeout time.Duration, done func(*status.MissingKeys, error)) {
+	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done, OmitsOpenSessions: true})
+}
+
 // RequestReadBarrier calls done(nil) once the local ledger holds every record that was committed
 // before the call. Any other result is a *refusal.Error.
 func (n *Node) RequestReadBarrier(done func(error)) {

@@ -31,21 +31,34 @@ type restoration struct {
 
 func (h host) IsQuorumRejoining() bool { return h.replica.IsQuorumRejoining() }
 
+// ValidateRecovery returns the error of Recover, and changes nothing.
+func (n *Node) ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
+	latest := n.GetView().GetLatestRecovery()
+	switch {
+	case recovery.RestartTerm == 0:
+	case authorization == nil || record.GetRecovery(authorization) == nil:
+		return errors.New("a recovery that accepts a loss needs a signed authorization, which the ledger records")
+	case n.isServing():
+		return nil
+	case recovery.RestartTerm < latest.RestartTerm:
+		return fmt.Errorf("the restart term is %d, expected more than %d, that of the recovery at ledger index %d; "+
+			"check the clock", recovery.RestartTerm, latest.RestartTerm, latest.Index)
+	}
+	return n.replica.ValidateRecovery(recovery)
+}
+
+func (n *Node) isServing() bool {
+	return n.replica.GetStatus().WaitingFor == "" && !n.restoration.isPending
+}
+
 // Recover applies an administrator's recovery. One that accepts a loss needs its verified authorization, which the
 // ledger records before the replica serves. It has no effect on a replica that serves.
 func (n *Node) Recover(recovery replication.Recovery, authorization *record.SignedAction) error {
 	if recovery.RestartTerm == 0 {
 		return n.replica.Recover(recovery)
 	}
-	latest := n.GetView().GetLatestRecovery()
-	switch {
-	case authorization == nil || record.GetRecovery(authorization) == nil:
-		return errors.New("a recovery that accepts a loss needs a signed authorization, which the ledger records")
-	case n.replica.GetStatus().WaitingFor == "" && !n.restoration.isPending:
-		return nil
-	case recovery.RestartTerm < latest.RestartTerm:
-		return fmt.Errorf("the restart term is %d, expected more than %d, that of the recovery at ledger index %d; "+
-			"check the clock", recovery.RestartTerm, latest.RestartTerm, latest.Index)
+	if err := n.ValidateRecovery(recovery, authorization); err != nil || n.isServing() {
+		return err
 	}
 	recovery.LastEntry = n.restoration.unappliedLog.findEntryID(recovery.Checkpoint)
 	if err := n.replica.Recover(recovery); err != nil {

@@ -134,8 +134,16 @@ func (b *backend) ReportArchive(key signature.PublicKey, size uint64) {
 	b.loop.Do(func() { b.node.ReportArchive(key, size) })
 }
 
-func (b *backend) RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) (err error) {
-	if !b.loop.Do(func() { err = b.node.Recover(recovery, authorization) }) {
+func (b *backend) ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
+	return b.runRecoveryStep(func() error { return b.node.ValidateRecovery(recovery, authorization) })
+}
+
+func (b *backend) RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) error {
+	return b.runRecoveryStep(func() error { return b.node.Recover(recovery, authorization) })
+}
+
+func (b *backend) runRecoveryStep(step func() error) (err error) {
+	if !b.loop.Do(func() { err = step() }) {
 		return errStopping
 	}
 	if err != nil {
@@ -214,6 +222,15 @@ func (b *backend) DescribeSession(id protocol.SessionID) (session *status.Reques
 func (b *backend) ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error) {
 	return waitForResult(ctx, b.loop, func(done func(*status.MissingKeys, error)) func() {
 		b.node.ListMissingKeys(timeout, done)
+		return nil
+	})
+}
+
+func (b *backend) ListMissingKeysOfEndedSessions(
+	ctx context.Context, timeout time.Duration,
+) (*status.MissingKeys, error) {
+	return waitForResult(ctx, b.loop, func(done func(*status.MissingKeys, error)) func() {
+		b.node.ListMissingKeysOfEndedSessions(timeout, done)
 		return nil
 	})
 }

@@ -65,8 +65,8 @@ func (t *pollTally) decideTerm(quorumSize int) (term uint64, isAllowed bool) {
 	return t.term + 1, t.last.Term > 0 && t.initializedCount >= quorumSize
 }
 
-// Recover applies an administrator's recovery. It has no effect on a replica that has rejoined.
-func (n *Node) Recover(recovery Recovery) error {
+// ValidateRecovery returns the error of Recover, and changes nothing.
+func (n *Node) ValidateRecovery(recovery Recovery) error {
 	intact := slices.Compact(slices.Sorted(slices.Values(recovery.Intact)))
 	switch {
 	case recovery.RestartTerm != 0:
@@ -85,12 +85,17 @@ func (n *Node) Recover(recovery Recovery) error {
 	case !n.log.initialized:
 		return fmt.Errorf("the disk of %s is not intact: it was wiped or restored from a backup", n.getName(n.config.ID))
 	}
-	if err := n.checkStoredFence(intact); err != nil {
+	return n.checkStoredFence(intact)
+}
+
+// Recover applies an administrator's recovery. It has no effect on a replica that has rejoined.
+func (n *Node) Recover(recovery Recovery) error {
+	if err := n.ValidateRecovery(recovery); err != nil {
 		return err
 	}
 	if n.phase == phaseRejoining || n.phase == phaseCatchingUp {
-		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", intact), "accepts_loss",
-			recovery.RestartTerm != 0)
+		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", recovery.Intact),
+			"accepts_loss", recovery.RestartTerm != 0)
 		n.rejoin = rejoinState{recovery: recovery}
 		n.retryRejoin()
 	}

@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -50,4 +52,27 @@ func TestSignaturesOfARecoveryCoverItsOverrides(t *testing.T) {
 	waitForOutput(t, ctx, c, key.VaultID, "key", "reconcile", "--accept-loss")
 	requireNoError(t, c.Administrator.ResetCheckpoint())
 	requireServiceResumes(t, ctx, c, key)
+}
+
+func TestRecoveryThatOneReplicaRefusesStartsOnNone(t *testing.T) {
+	acquireClusterSlot(t)
+	ctx, c := startCluster(t)
+	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
+	key, err := c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})
+	requireNoError(t, err)
+	requireNoError(t, c.KillNodes(referees))
+	requireNoError(t, c.ReplaceDisk(referees[3], scenario.Empty))
+	requireNoError(t, c.RestartNodes(referees[:4]))
+	names := referees[0].Name + "," + referees[1].Name + "," + referees[2].Name
+	waitForOutput(t, ctx, c, "it was wiped or restored", "referee", "recover", "--intact", names+","+referees[3].Name)
+	for _, node := range referees[:3] {
+		if log := protocoltest.Require(os.ReadFile(node.LogFile)); bytes.Contains(log, []byte("started a recovery")) {
+			t.Errorf("%s has accepted the recovery that %s refused", node.Name, referees[3].Name)
+		}
+	}
+	l.runClient("referee", "recover", "--intact", names)
+	requireServiceResumes(t, ctx, c, key)
+	if log := protocoltest.Require(os.ReadFile(referees[0].LogFile)); !bytes.Contains(log, []byte("started a recovery")) {
+		t.Errorf("%s has not logged the valid recovery", referees[0].Name)
+	}
 }

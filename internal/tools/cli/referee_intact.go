@@ -17,7 +17,7 @@ func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses repl
 	endpoint := slices.MaxFunc(slices.Sorted(maps.Keys(statuses)), func(a, b int) int {
 		return cmp.Compare(statuses[a].GetLedgerSize(), statuses[b].GetLedgerSize())
 	})
-	missing, err := waitForMissingKeys(ctx, call, endpoint)
+	missing, err := waitForMissingKeys(ctx, call, endpoint, call.client.ListMissingKeysOfEndedSessions)
 	if err != nil || missing.GetServing() {
 		return err
 	}

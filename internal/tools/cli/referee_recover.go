@@ -114,7 +114,7 @@ func probeReplicas(ctx context.Context, call *clientInvocation, names []string) 
 	return statuses, nil
 }
 
-// sendRecovery authorizes request, and sends it to each replica of statuses.
+// sendRecovery authorizes request, and sends it to each replica of statuses unless one of them would refuse it.
 func sendRecovery(
 	ctx context.Context, call *clientInvocation, request *keyforgev1.RecoverReplicaRequest, statuses replicaStatuses,
 	flags *recoverFlags,
@@ -128,11 +128,19 @@ func sendRecovery(
 	if err != nil {
 		return err
 	}
-	for _, endpoint := range endpoints {
-		err = errors.Join(err, call.client.RecoverReplica(ctx, endpoint, request))
-	}
-	if err != nil {
+	callReplicas := func(method func(context.Context, int, *keyforgev1.RecoverReplicaRequest) error) (err error) {
+		for _, endpoint := range endpoints {
+			if callErr := method(ctx, endpoint, request); callErr != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", statuses[endpoint].GetReplica(), callErr))
+			}
+		}
 		return err
+	}
+	if err := callReplicas(call.client.ValidateRecovery); err != nil {
+		return fmt.Errorf("the recovery was not started: %w", err)
+	}
+	if err := callReplicas(call.client.RecoverReplica); err != nil {
+		return fmt.Errorf("the recovery may have started on some replicas, so repeat this command: %w", err)
 	}
 	return call.printNote("%s rejoining; follow them with `keyforge status`.\n",
 		protocol.FormatCount(len(endpoints), "replica is", "replicas are"))
@@ -155,7 +163,7 @@ func recoverFromBackup(
 		if status.GetLeader() != status.GetReplica() {
 			continue
 		}
-		missing, err := waitForMissingKeys(ctx, call, endpoint)
+		missing, err := waitForMissingKeys(ctx, call, endpoint, call.client.ListMissingKeys)
 		if err != nil {
 			return err
 		}
@@ -171,7 +179,7 @@ func recoverFromBackup(
 	if err != nil {
 		return err
 	}
-	missing, err := waitForMissingKeys(ctx, call, chosen.endpoint)
+	missing, err := waitForMissingKeys(ctx, call, chosen.endpoint, call.client.ListMissingKeys)
 	if err != nil && chosen.Size == 1 { // An empty disk reports the genesis entry, and has no state to list from.
 		return fmt.Errorf("the disk of %s holds no ledger: stop that replica, empty its data directory, run `keyforge "+
 			"referee restore`, and start it again", statuses[chosen.endpoint].GetReplica())
@@ -225,12 +233,13 @@ func newLossError(ledgerSize, pinnedSize uint64) error {
 // A single listing may take half of it.
 func waitForMissingKeys(
 	ctx context.Context, call *clientInvocation, endpoint int,
+	listKeys func(context.Context, int) (*keyforgev1.ListMissingKeysResponse, error),
 ) (*keyforgev1.ListMissingKeysResponse, error) {
 	repetition, cancel := context.WithTimeout(ctx, call.timeout/3)
 	defer cancel()
 	for {
 		attempt, cancel := context.WithTimeout(ctx, call.timeout/2)
-		missing, err := call.client.ListMissingKeys(attempt, endpoint)
+		missing, err := listKeys(attempt, endpoint)
 		cancel()
 		if err != nil {
 			return nil, fmt.Errorf("list the keys that the replicas lack: %w", err)

@@ -30,6 +30,8 @@ const (
 type Request struct {
 	Timeout time.Duration
 	Done    func(*status.MissingKeys, error)
+	// OmitsOpenSessions proves no offset of the ledger's open sessions, because they may continue.
+	OmitsOpenSessions bool
 }
 
 type generation struct {
@@ -43,6 +45,8 @@ type listing struct {
 	deadline time.Duration
 	done     func(*status.MissingKeys, error)
 	awaited  map[signature.PublicKey]bool
+	// omitsOpenSessions is that of the Request.
+	omitsOpenSessions bool
 	// responded holds the operators whose inventory has arrived.
 	responded map[signature.PublicKey]bool
 	// proving holds the operators whose offsets are being computed.
@@ -66,7 +70,7 @@ func (r *restorer) startListing(request Request) {
 	}
 	r.updateCollection() // An operator's first page of records therefore precedes its inventory.
 	r.listing = &listing{request: message.InventoryRequest{StartIndex: math.MaxUint64},
-		deadline: r.Now() + request.Timeout, done: request.Done}
+		deadline: r.Now() + request.Timeout, done: request.Done, omitsOpenSessions: request.OmitsOpenSessions}
 	r.requestInventories()
 	r.schedulePoll()
 }
@@ -81,7 +85,7 @@ func (r *restorer) requestInventories() {
 		return
 	}
 	l := &listing{request: message.InventoryRequest{StartIndex: startIndex}, deadline: r.listing.deadline,
-		done: r.listing.done, awaited: make(map[signature.PublicKey]bool),
+		done: r.listing.done, omitsOpenSessions: r.listing.omitsOpenSessions, awaited: make(map[signature.PublicKey]bool),
 		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
 		unproven: make(map[protocol.Digest]bool), holderCounts: make(map[generation]map[uint64]uint32)}
 	r.listing = l

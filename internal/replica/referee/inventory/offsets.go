@@ -41,12 +41,7 @@ func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetReques
 			}
 		}
 	}
-	if r.IsQuorumRejoining() {
-		r.Offload(func() { computeProofs(nil) }, sendResponse)
-		return
-	}
-	// Members deal after a session's opening has committed, so the barrier covers every session with real headers.
-	r.RequestReadBarrier(func(err error) {
+	proveUnrecorded := func(err error) {
 		if err != nil {
 			sendResponse()
 			return
@@ -58,7 +53,16 @@ func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetReques
 			}
 			return err
 		}, sendResponse)
-	})
+	}
+	switch {
+	case !r.IsQuorumRejoining():
+		// Members deal after a session's opening has committed, so the barrier covers every session with real headers.
+		r.RequestReadBarrier(proveUnrecorded)
+	case l.omitsOpenSessions:
+		proveUnrecorded(nil)
+	default:
+		r.Offload(func() { computeProofs(nil) }, sendResponse)
+	}
 }
 
 // findVRFKeys returns the private VRF key of each input, or nil if it was sealed for a replaced key of this replica.
