@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -57,4 +58,26 @@ func TestLeaderBelowTheThresholdHandsOver(t *testing.T) {
 	if countForcedHandovers(c, c.Genesis.Operators[:4]) == 0 {
 		t.Fatal("a leader that reaches 8 of 12 running operators keeps leading")
 	}
+}
+
+// The receipts of a disputed key go to the leader, which reaches 20 operators while its peers reach 27.
+func TestKeyIsIssuedWhileTheLeaderReachesFewerThanThresholdOperators(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 31, CommitteeSize: 31, Threshold: 21})
+	leader, isBlocked, isDown := c.Leader, make(map[signature.PublicKey]bool), make(map[signature.PublicKey]bool)
+	for index, operator := range c.Genesis.Operators[:11] {
+		isBlocked[operator.SigningKey], isDown[operator.SigningKey] = true, index < 4
+		for _, replica := range c.Replicas {
+			if replica == leader || index < 4 {
+				replica.HandleDisconnect(operator.SigningKey)
+			}
+		}
+	}
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = isDown[m.From] || isBlocked[m.From] && m.To == leader.GetIdentityKey() ||
+			isBlocked[m.To] && m.From == leader.GetIdentityKey()
+	}
+	c.Loop.Advance(10 * time.Second)
+	c.WaitForLeader()
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Minute))
+	c.RequireEqual("the number of disputed keys", int(c.Leader.GetView().Counters.DisputedSessions), 1)
 }

@@ -242,11 +242,12 @@ func (n *Node) isMoreDistant(baseRoundTrip, reference time.Duration) bool {
 	return baseRoundTrip > reference+reference/4+n.computeTolerance()
 }
 
-// lacksOperators reports whether the replica reaches a quarter fewer operators than peerCount. It ignores a shortfall
-// that faulty operators can cause at every leader, unless that leaves too few for a session.
+// lacksOperators reports whether the replica reaches too few operators for a session, unlike a peer with peerCount, or
+// a quarter fewer. The latter ignores a shortfall that faulty operators can cause at every leader.
 func (n *Node) lacksOperators(peerCount uint32) bool {
 	count := n.health.OperatorCount
-	return count < peerCount/4*3 && (peerCount-count > n.config.FaultLimit || count < n.config.Threshold)
+	return count < n.config.Threshold && peerCount >= n.config.Threshold ||
+		count < peerCount/4*3 && peerCount-count > n.config.FaultLimit
 }
 
 // findCause compares the local measurement with the second best of the peers.
