@@ -111,3 +111,17 @@ func TestReplicaThatNeverCompletesItsBatchIsReplaced(t *testing.T) {
 		f.loop.Advance(2 * preferredRetryDelay)
 	}
 }
+
+func TestAbandonedBatchIsStoredWhenItArrives(t *testing.T) {
+	const batchDuration = 30 * time.Second
+	f := newFixture(t)
+	keys := f.issueKeys(4 * testBatchSize)
+	p, link := f.startBehindSlowLink(batchDuration)
+	f.loop.Advance(2 * batchDuration)
+	if link.batchCount < 2 {
+		t.Fatal("the operator has abandoned no request")
+	}
+	p.requireShares(keys[:testBatchSize]...)
+	f.loop.Advance(6 * batchDuration)
+	p.requireShares(keys...)
+}

@@ -51,7 +51,9 @@ type outcomeStream struct {
 	audit  outcomeAudit
 	expiry supersededExpiry
 	// request is the one that is awaited or whose batch is being processed, or nil.
-	request      *message.OutcomeRequest
+	request *message.OutcomeRequest
+	// sentRequests holds each replica's last request since the last commit or rewind, unless its batch has arrived.
+	sentRequests [protocol.RefereeCount]*message.OutcomeRequest
 	requestTime  time.Duration
 	isProcessing bool
 	isCaughtUp   bool
@@ -183,6 +185,7 @@ func (s *outcomeStream) sendRequest() {
 	progress := n.shares.GetProgress()
 	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: progress.Cursor, PinnedSize: progress.PinnedSize,
 		AcceptsAbbreviated: !s.needsFullOutcomes}
+	s.sentRequests[replica] = s.request
 	_, s.hadLeader = n.link.GetLeader()
 	s.requestTime = n.loop.Now()
 	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key,
@@ -216,9 +219,23 @@ func (s *outcomeStream) selectReplica(replica int) {
 	s.replica, s.streamID, s.isCaughtUp, s.isStalled = replica%protocol.RefereeCount, 0, false, false
 }
 
+// resumeAbandonedRequest makes the request of a late batch with outcomes the current one again. On a slow link, its
+// replacement has less of the same data so far.
+func (s *outcomeStream) resumeAbandonedRequest(replica int, batch *message.CertifiedOutcomeBatch) {
+	sent := s.sentRequests[replica]
+	if sent == nil || batch.Request != *sent {
+		return
+	}
+	s.sentRequests[replica] = nil
+	if s.request != nil && !s.isProcessing && len(batch.Claims) > 0 {
+		s.replica, s.streamID, s.request = replica, sent.StreamID, sent
+	}
+}
+
 // handleBatch processes the answer to the current request. A second copy of the operator also
 // receives this copy's batches, and the other way round; the stream ID tells them apart.
 func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcomeBatch) {
+	s.resumeAbandonedRequest(replica, batch)
 	n, request := s.node, s.request
 	if request == nil || s.isProcessing || replica != s.replica || batch.Request != *request {
 		s.audit.handleBatch(replica, batch)
@@ -315,6 +332,7 @@ func (s *outcomeStream) commitBatch(
 		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})
 	}
 	s.request, s.isCaughtUp = nil, !batch.HasMore()
+	clear(s.sentRequests[:])
 	if s.isCaughtUp {
 		s.transfer = transferTimeout{}
 	}
@@ -360,6 +378,7 @@ func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
 		return nil
 	}) {
 		s.streamID, s.isCaughtUp = 0, false
+		clear(s.sentRequests[:])
 		s.sendRequest()
 	}
 }
