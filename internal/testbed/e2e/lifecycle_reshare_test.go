@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
@@ -36,7 +38,14 @@ func TestDealerThatResharesAWrongConstantIsEjected(t *testing.T) {
 	key := protocoltest.Require(l.createKey(0))
 	l.joinOperators("spare", 1)
 	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now() }))
-	for len(protocoltest.Require(c.ReadCheatEvents())) == 0 { // The cheater reads the plan periodically.
+	wasDealtInTime := func(event cheat.Event) bool {
+		members := protocoltest.Require(c.Administrator.GetSession(ctx, event.SessionID)).GetMembers()
+		return slices.ContainsFunc(members, func(member *keyforgev1.SessionMember) bool {
+			return member.GetOperator() == event.Node && member.GetState() != keyforgev1.MemberState_MEMBER_STATE_EXCLUDED
+		})
+	}
+	// The cheater reads the plan periodically, and nobody reads a dealing that misses a reshare's grace period.
+	for !slices.ContainsFunc(protocoltest.Require(c.ReadCheatEvents()), wasDealtInTime) {
 		protocoltest.Require(c.Administrator.ReshareKey(ctx, key.VaultID))
 	}
 	for verdict, err := range c.Administrator.WatchVerdicts(ctx, 0) {
