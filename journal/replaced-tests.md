@@ -372,3 +372,7 @@ Two rules fired in the first 3,000 seeds, and were then narrowed. Both changes a
 ## Using up a recovery's authorization
 
 Review: Pending. `TestRecoveryNeedsAQuorumForExactlyThatRequest` calls `consumeAuthorization` before it checks for a replay, because [verifying no longer uses it up](bugs/refused-recovery-starts-partly.md). Its assertions are unchanged.
+
+## A wrong constant that arrives late
+
+Review: Pending. `TestDealerThatResharesAWrongConstantIsEjected` timed out once on a full machine. It took the first invalid dealing for a received one, but a reshare leaves out a dealing that misses the grace period, unread. Pausing the cheater during the reshare gave the same failure in two of two runs, with the state *excluded*. The test now repeats the reshare while that is the cheater's state. Any other state still requires the verdict.
