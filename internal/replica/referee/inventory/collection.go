@@ -189,6 +189,17 @@ func (c *collection) listPool() (pool []poolMember) {
 	return pool
 }
 
+// listHolders adds the retired operators to listPool. One can hold a lost key, whose share only a listing completes.
+func (c *collection) listHolders() []poolMember {
+	holders := c.listPool()
+	for _, operator := range c.GetView().GetRegistry().Operators {
+		if operator.Status == ledger.StatusRetired {
+			holders = append(holders, poolMember{name: operator.Name, key: operator.SigningKey})
+		}
+	}
+	return holders
+}
+
 // sendRequests asks each connected operator that has not been asked, or whose page is overdue.
 func (c *collection) sendRequests() {
 	for _, member := range c.listPool() {

@@ -89,7 +89,7 @@ func (r *restorer) requestInventories() {
 		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
 		unproven: make(map[protocol.Digest]bool), holderCounts: make(map[generation]map[uint64]uint32)}
 	r.listing = l
-	for _, member := range r.collection.listPool() {
+	for _, member := range r.collection.listHolders() {
 		if r.IsConnected(member.key) {
 			l.awaited[member.key] = true
 			r.Send(member.key, new(l.request))
@@ -138,15 +138,15 @@ func (r *restorer) finishListingIfComplete() {
 		return
 	}
 	r.requestInventories()
-	l, pool := r.listing, r.collection.listPool()
+	l := r.listing
 	isAwaited := func(member poolMember) bool {
 		return r.IsConnected(member.key) && (l.awaited[member.key] || r.collection.isReceiving(member.key))
 	}
-	if r.Now() < l.deadline && slices.ContainsFunc(pool, isAwaited) {
+	if r.Now() < l.deadline && slices.ContainsFunc(r.collection.listHolders(), isAwaited) {
 		return
 	}
 	r.listing = nil
-	for _, member := range pool {
+	for _, member := range r.collection.listPool() {
 		if l.responded[member.key] && !r.collection.isReceiving(member.key) {
 			l.result.RespondingOperatorCount++
 		} else if member.isExpected {

@@ -1,0 +1,60 @@
+package inventory_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func TestHolderThatWasRetiredBeforeAnyListingCompletesItsShare(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup, late := f.TakeBackup(), f.Genesis.Operators[3]
+	publicKey := createLateKey(f.Cluster, false)
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == late.SigningKey && refereetest.HasType[*message.InventoryRequest](m)
+	}
+	f.RequireEqual("the holder count in step 2", int(f.RestoreBackup(backup).Keys[0].HolderCount), 3)
+	f.AcceptLoss()
+	f.admitOperator("successor")
+	f.commitAction(&record.Retire{Operator: late.Name})
+	f.WaitUntil("the retirement completes", time.Minute, func() bool {
+		return f.Leader.GetView().Registry.FindOperatorByKey(late.SigningKey).IsRemoved()
+	})
+	f.Loop.Advance(time.Minute)
+	f.RequireEqual("the pending share count", f.CountPendingShares(), 1)
+
+	f.Intercept = nil
+	missing := f.ListMissingKeys(f.Leader)
+	f.RequireEqual("the holder count after the retirement", int(missing.Keys[0].HolderCount), 4)
+	f.RequireEqual("the responding operator count", int(missing.RespondingOperatorCount), 4)
+	f.RequireSharing(f.ExportShares(publicKey), publicKey, 0, 4)
+	f.createKey("later")
+}
+
+func TestDisputedReshareOfTheLastMomentIsListed(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	publicKey, backup := f.createKey("vault"), f.TakeBackup()
+	f.Loop.Advance(10 * time.Second)
+	noticeCount := 0
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == f.Genesis.Operators[3].SigningKey || refereetest.HasType[*message.CertifiedOutcomeBatch](m)
+		if refereetest.HasType[*message.TranscriptNotice](m) && noticeCount < len(f.Operators) {
+			noticeCount, m.IsDropped = noticeCount+1, true
+		}
+	}
+	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), 10*time.Second))
+	f.RequireEqual("the disputed session count", int(f.Leader.GetView().Counters.DisputedSessions), 1)
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = true }
+	f.CutOperatorPower()
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.CertifiedOutcomeBatch](m) }
+	if keys := f.RestoreBackup(backup).Keys; len(keys) != 1 || keys[0].PublicKey != string(publicKey) ||
+		keys[0].Generation != 1 {
+		t.Fatalf("the missing keys are %+v, expected generation 1 of %x", keys, publicKey)
+	}
+	f.Intercept = nil
+	f.AcceptLoss()
+	f.createKey("later")
+}
