@@ -2762,7 +2762,7 @@ type ListMissingKeysResponse struct {
 	SilentOperators []string `protobuf:"bytes,7,rep,name=silent_operators,json=silentOperators,proto3" json:"silent_operators,omitempty"`
 	// Further keys that too few operators report.
 	UnconfirmedKeyCount uint32 `protobuf:"varint,8,opt,name=unconfirmed_key_count,json=unconfirmedKeyCount,proto3" json:"unconfirmed_key_count,omitempty"`
-	// No operator is silent, no key is unconfirmed, and nothing is truncated.
+	// No operator is silent, no key is unconfirmed, nothing is truncated, and may_omit_operators is not set.
 	Complete bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The replica follows a leader, and no recovery is pending.
 	Serving bool `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
@@ -2771,8 +2771,12 @@ type ListMissingKeysResponse struct {
 	MissingBackupSize uint64 `protobuf:"varint,11,opt,name=missing_backup_size,json=missingBackupSize,proto3" json:"missing_backup_size,omitempty"`
 	// The highest restart term of any recovery that the replica or an operator knows, or 0. The next one must exceed it.
 	LatestRestartTerm uint64 `protobuf:"varint,12,opt,name=latest_restart_term,json=latestRestartTerm,proto3" json:"latest_restart_term,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From protocol version 5, a size of this ledger's branch that an honest operator has seen certified, or 0.
+	SeenLedgerSize uint64 `protobuf:"varint,13,opt,name=seen_ledger_size,json=seenLedgerSize,proto3" json:"seen_ledger_size,omitempty"`
+	// A recovery from before protocol version 4 loses admissions, and their operators cannot report their keys.
+	MayOmitOperators bool `protobuf:"varint,14,opt,name=may_omit_operators,json=mayOmitOperators,proto3" json:"may_omit_operators,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListMissingKeysResponse) Reset() {
@@ -2889,14 +2893,30 @@ func (x *ListMissingKeysResponse) GetLatestRestartTerm() uint64 {
 	return 0
 }
 
+func (x *ListMissingKeysResponse) GetSeenLedgerSize() uint64 {
+	if x != nil {
+		return x.SeenLedgerSize
+	}
+	return 0
+}
+
+func (x *ListMissingKeysResponse) GetMayOmitOperators() bool {
+	if x != nil {
+		return x.MayOmitOperators
+	}
+	return false
+}
+
 // MissingRecord is an administrator action, an admission, a verdict or a change of a tenant's credentials.
 type MissingRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index in the lost ledger.
 	LedgerIndex uint64 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
 	// RFC 3339.
-	Time          string `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	Description   string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	Time        string `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	Description string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	// A recovery that the ledger records has lost it, so ledger_index is that of another branch.
+	Abandoned     bool `protobuf:"varint,4,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2950,6 +2970,13 @@ func (x *MissingRecord) GetDescription() string {
 		return x.Description
 	}
 	return ""
+}
+
+func (x *MissingRecord) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
 }
 
 type ListUnappliedEntriesRequest struct {
@@ -3124,7 +3151,9 @@ type MissingKey struct {
 	// Operators that report a share of it.
 	HolderCount uint32 `protobuf:"varint,4,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
 	// The ledger holds an earlier generation. Otherwise it lacks the key, whatever the generation.
-	Reshare       bool `protobuf:"varint,5,opt,name=reshare,proto3" json:"reshare,omitempty"`
+	Reshare bool `protobuf:"varint,5,opt,name=reshare,proto3" json:"reshare,omitempty"`
+	// From protocol version 5: a recovery that the ledger records has lost it, so ledger_index is that of another branch.
+	Abandoned     bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3190,6 +3219,13 @@ func (x *MissingKey) GetHolderCount() uint32 {
 func (x *MissingKey) GetReshare() bool {
 	if x != nil {
 		return x.Reshare
+	}
+	return false
+}
+
+func (x *MissingKey) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
 	}
 	return false
 }
@@ -3383,7 +3419,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"F\n" +
 	"\x16ListMissingKeysRequest\x12,\n" +
-	"\x12omit_open_sessions\x18\x01 \x01(\bR\x10omitOpenSessions\"\xb0\x04\n" +
+	"\x12omit_open_sessions\x18\x01 \x01(\bR\x10omitOpenSessions\"\x88\x05\n" +
 	"\x17ListMissingKeysResponse\x12+\n" +
 	"\x04keys\x18\x01 \x03(\v2\x17.keyforge.v1.MissingKeyR\x04keys\x12%\n" +
 	"\x0eoperator_count\x18\x02 \x01(\rR\roperatorCount\x12:\n" +
@@ -3397,11 +3433,14 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\aserving\x18\n" +
 	" \x01(\bR\aserving\x12.\n" +
 	"\x13missing_backup_size\x18\v \x01(\x04R\x11missingBackupSize\x12.\n" +
-	"\x13latest_restart_term\x18\f \x01(\x04R\x11latestRestartTerm\"h\n" +
+	"\x13latest_restart_term\x18\f \x01(\x04R\x11latestRestartTerm\x12(\n" +
+	"\x10seen_ledger_size\x18\r \x01(\x04R\x0eseenLedgerSize\x12,\n" +
+	"\x12may_omit_operators\x18\x0e \x01(\bR\x10mayOmitOperators\"\x86\x01\n" +
 	"\rMissingRecord\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\x1d\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x1c\n" +
+	"\tabandoned\x18\x04 \x01(\bR\tabandoned\"\x1d\n" +
 	"\x1bListUnappliedEntriesRequest\"U\n" +
 	"\x1cListUnappliedEntriesResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.keyforge.v1.UnappliedEntryR\aentries\"\xa7\x01\n" +
@@ -3414,7 +3453,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"public_key\x18\x04 \x01(\tR\tpublicKey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generation\"\xab\x01\n" +
+	"generation\"\xc9\x01\n" +
 	"\n" +
 	"MissingKey\x12\x1d\n" +
 	"\n" +
@@ -3424,7 +3463,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"generation\x12!\n" +
 	"\fledger_index\x18\x03 \x01(\x04R\vledgerIndex\x12!\n" +
 	"\fholder_count\x18\x04 \x01(\rR\vholderCount\x12\x18\n" +
-	"\areshare\x18\x05 \x01(\bR\areshare*\xb6\x01\n" +
+	"\areshare\x18\x05 \x01(\bR\areshare\x12\x1c\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned*\xb6\x01\n" +
 	"\fHolderResult\x12\x1d\n" +
 	"\x19HOLDER_RESULT_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLDER_RESULT_PROVED\x10\x01\x12\x1d\n" +

@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -67,7 +68,7 @@ func (i *inventory) buildOffsetRequest() *message.OffsetRequest {
 // handleOffsets keeps a share pending unless its proof is valid.
 func (i *inventory) handleOffsets(replica signature.PublicKey, response *message.OffsetResponse) {
 	n, page := i.node, i.getPage()
-	if i.isBusy || len(page) == 0 || replica != i.replica || response.Request != i.request {
+	if i.isBusy || len(page) == 0 || replica != i.replica || response.Request.StartIndex != i.request.StartIndex {
 		return
 	}
 	request, authority := i.buildOffsetRequest(), n.options.Authority.GetAuthority()
@@ -105,33 +106,49 @@ func (i *inventory) sendEntries() {
 		startIndex = min(startIndex, n.retention.restoredSize)
 		startIndex = slices.Min(append(forkIndices, startIndex))
 	}
-	addEntry := func(entry message.InventoryEntry) error {
+	branch := &message.InventoryBranch{RestartTerm: n.retention.restartTerm, PinnedSize: n.shares.GetProgress().PinnedSize}
+	if i.request.RequestsBranch {
+		response.Branch = branch
+	}
+	addEntry := func(entry message.InventoryEntry, isAbandoned bool) error {
+		if isAbandoned && entry.LedgerIndex > 0 {
+			branch.AbandonedIndices = append(branch.AbandonedIndices, uint32(len(response.Entries)))
+		}
 		response.Entries = append(response.Entries, entry)
 		if len(response.Entries) == message.MaxInventoryCount {
 			return errInventoryFull
 		}
 		return nil
 	}
-	addShares := func(startIndex uint64) func(*sharestore.Entry) error {
+	addShares := func(startIndex uint64, isAbandoned bool) func(*sharestore.Entry) error {
 		return func(entry *sharestore.Entry) error {
 			if entry.LedgerIndex < startIndex {
 				return n.ctx.Err()
 			}
 			return addEntry(message.InventoryEntry{PublicKey: string(entry.PublicKey), Generation: entry.Generation,
-				LedgerIndex: entry.LedgerIndex})
+				LedgerIndex: entry.LedgerIndex}, isAbandoned)
 		}
 	}
 	n.loop.Offload(func() {
 		// A reconciliation moves entries to the unrecorded shares meanwhile, so those are read second.
 		err = n.options.Database.Sync()
 		if err == nil {
-			err = n.shares.ScanEntries(addShares(startIndex))
+			err = n.shares.ScanEntries(addShares(startIndex, false))
 		}
 		if err == nil {
-			err = n.shares.ScanUnrecorded(nil, addShares(0))
+			err = n.shares.ScanUnrecorded(nil, addShares(0, true))
+		}
+		isLostClosing := make(map[message.InventoryEntry]bool)
+		if err == nil { // followRecovery moves the lost closings to the highest index.
+			err = n.retention.scanClosings(math.MaxUint64, func(entry message.InventoryEntry) error {
+				isLostClosing[entry] = true
+				return nil
+			})
 		}
 		if err == nil {
-			err = n.retention.scanClosings(startIndex, addEntry)
+			err = n.retention.scanClosings(startIndex, func(entry message.InventoryEntry) error {
+				return addEntry(entry, isLostClosing[entry])
+			})
 		}
 	}, func() {
 		i.isBusy = false

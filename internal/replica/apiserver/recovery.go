@@ -100,7 +100,8 @@ func (s *server) ListMissingKeys(
 		RespondingOperatorCount: missing.RespondingOperatorCount, SilentOperators: missing.SilentOperators,
 		UnconfirmedKeyCount: missing.UnconfirmedKeyCount, Truncated: missing.IsTruncated, Complete: missing.IsComplete(),
 		Serving: missing.IsServing, MissingBackupSize: missing.MissingBackupSize,
-		LatestRestartTerm: missing.LatestRestartTerm}
+		LatestRestartTerm: missing.LatestRestartTerm, SeenLedgerSize: missing.SeenLedgerSize,
+		MayOmitOperators: missing.MayOmitOperators}
 	for _, key := range missing.Keys {
 		response.Keys = append(response.Keys, convertMissingKey(key))
 	}
@@ -110,7 +111,7 @@ func (s *server) ListMissingKeys(
 	}
 	for _, lost := range missing.Records {
 		response.Records = append(response.Records, &keyforgev1.MissingRecord{LedgerIndex: lost.LedgerIndex,
-			Time: lost.Time.String(), Description: lost.Description})
+			Time: lost.Time.String(), Description: lost.Description, Abandoned: lost.IsAbandoned})
 	}
 	return response, nil
 }
@@ -137,5 +138,5 @@ func (s *server) ListUnappliedEntries(
 
 func convertMissingKey(key status.MissingKey) *keyforgev1.MissingKey {
 	return &keyforgev1.MissingKey{PublicKey: hex.EncodeToString([]byte(key.PublicKey)), Generation: key.Generation,
-		LedgerIndex: key.LedgerIndex, HolderCount: key.HolderCount, Reshare: key.IsReshare}
+		LedgerIndex: key.LedgerIndex, HolderCount: key.HolderCount, Reshare: key.IsReshare, Abandoned: key.IsAbandoned}
 }

@@ -186,7 +186,7 @@ func (v *View) NeedsBackup(signer signature.PublicKey) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if hasGap, err := v.hasRetentionGap(sizes.covered); hasGap || err != nil {
+	if hasGap, err := v.HasRetentionGapAt(sizes.covered); hasGap || err != nil {
 		return hasGap, err
 	}
 	if hasBacklog, err := v.hasBackupBacklog(sizes.covered); hasBacklog || err != nil {

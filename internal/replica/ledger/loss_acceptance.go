@@ -27,7 +27,7 @@ const anyNewTenant = ""
 // prepareNewTenantSuspension writes that row if r continues with too few responses, or from before protocol version 4.
 func prepareNewTenantSuspension(view *View, r *record.RecoverReferee) (mutation, error) {
 	_, hasOverride := r.GetAcceptedResponseCount()
-	hasGap, err := view.hasRetentionGap(r.Size)
+	hasGap, err := view.HasRetentionGapAt(r.Size)
 	return func(t *transaction) {
 		if view.HasVersion5Rules() && (hasOverride || hasGap) {
 			t.writeRow(newUnacceptedLossKey(anyNewTenant), new(indexRow(t.index)))

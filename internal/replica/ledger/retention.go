@@ -78,10 +78,11 @@ func (v *View) HasRetentionGap() (hasGap bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return v.hasRetentionGap(backupSize)
+	return v.HasRetentionGapAt(backupSize)
 }
 
-func (v *View) hasRetentionGap(backupSize uint64) (hasGap bool, err error) {
+// HasRetentionGapAt is HasRetentionGap for a backup of backupSize entries.
+func (v *View) HasRetentionGapAt(backupSize uint64) (hasGap bool, err error) {
 	if v.Genesis.ProtocolVersion < protocol.Version4 {
 		err = v.ScanRetainedEntries(0, func(selection *RetainedEntry) bool {
 			hasGap = backupSize <= selection.Index

@@ -20,10 +20,19 @@ const ClosingGeneration = math.MaxUint32
 // known to be missing from the ledger.
 type InventoryRequest struct {
 	StartIndex uint64
+	// RequestsBranch asks for Inventory.Branch, from protocol version 5. No other message repeats it.
+	RequestsBranch bool
 }
 
 // Transcode implements wire.Value.
-func (m *InventoryRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.StartIndex) }
+func (m *InventoryRequest) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.StartIndex)
+	if c.HasSuffix(m.RequestsBranch) {
+		if c.Bool(&m.RequestsBranch); !m.RequestsBranch {
+			c.Fail("an inventory request has a suffix that requests no branch")
+		}
+	}
+}
 
 // InventoryEntry names one generation of a key.
 type InventoryEntry struct {
@@ -45,12 +54,34 @@ func (e *InventoryEntry) Transcode(c *wire.Codec) {
 type Inventory struct {
 	Request InventoryRequest
 	Entries []InventoryEntry
+	// Branch is set if the request asked for it.
+	Branch *InventoryBranch
 }
 
 // Transcode implements wire.Value.
 func (m *Inventory) Transcode(c *wire.Codec) {
-	m.Request.Transcode(c)
+	wire.Uint(c, &m.Request.StartIndex)
 	wire.List(c, &m.Entries, MaxInventoryCount)
+	if c.HasSuffix(m.Branch != nil) {
+		if wire.Optional(c, &m.Branch); m.Branch == nil {
+			c.Fail("an inventory has a suffix without a branch")
+		}
+	}
+}
+
+// InventoryBranch describes the ledger that an operator follows.
+type InventoryBranch struct {
+	// RestartTerm is that of its latest recovery, or 0. PinnedSize is that of the operator's certified checkpoint.
+	RestartTerm, PinnedSize uint64
+	// AbandonedIndices holds the indices in Inventory.Entries of the records that an earlier recovery has lost.
+	AbandonedIndices []uint32
+}
+
+// Transcode implements wire.Value.
+func (b *InventoryBranch) Transcode(c *wire.Codec) {
+	wire.Uint(c, &b.RestartTerm)
+	wire.Uint(c, &b.PinnedSize)
+	wire.UintList(c, &b.AbandonedIndices, MaxInventoryCount)
 }
 
 // MaxOffsetCount limits the elements of an OffsetRequest.
@@ -114,7 +145,7 @@ func (m *OffsetRequest) GetVRFKey(index int, latest *protocol.Authority) signatu
 
 // Transcode implements wire.Value.
 func (m *OffsetRequest) Transcode(c *wire.Codec) {
-	m.Request.Transcode(c)
+	wire.Uint(c, &m.Request.StartIndex)
 	wire.List(c, &m.Inputs, MaxOffsetCount)
 	wire.ListFunc(c, &m.SessionIDs, MaxOffsetCount, func(id *protocol.SessionID, c *wire.Codec) { c.Fixed(id[:]) })
 	if c.HasSuffix(len(m.VRFKeys) > 0) {
@@ -134,6 +165,6 @@ type OffsetResponse struct {
 
 // Transcode implements wire.Value.
 func (m *OffsetResponse) Transcode(c *wire.Codec) {
-	m.Request.Transcode(c)
+	wire.Uint(c, &m.Request.StartIndex)
 	wire.ListFunc(c, &m.Proofs, MaxOffsetCount, func(proof *signature.VRFProof, c *wire.Codec) { c.Fixed(proof[:]) })
 }

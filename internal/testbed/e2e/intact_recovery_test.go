@@ -39,11 +39,13 @@ func TestRecoverRefusesRolledBackDisksAsIntact(t *testing.T) {
 			_, err = c.Administrator.GetReplicaStatus(ctx, endpoint)
 		}
 	}
-	output, err := runProgram(ctx, programs.Keyforge, "referee", "recover", "--profile", c.GetProfilePath(), "--intact",
-		named[0].Name+","+named[1].Name+","+named[2].Name)
-	if err == nil || !strings.Contains(err.Error(), "a named disk has lost writes") ||
-		!strings.Contains(string(output), key.PublicKey.String()) {
-		t.Fatalf("the recovery printed %q with error %v, expected a refusal that lists the key", output, err)
+	for _, override := range []string{"--accept-loss=false", "--accept-loss"} {
+		output, err := runProgram(ctx, programs.Keyforge, "referee", "recover", "--profile", c.GetProfilePath(), override,
+			"--intact", named[0].Name+","+named[1].Name+","+named[2].Name)
+		if err == nil || !strings.Contains(err.Error(), "a named disk has lost writes") ||
+			!strings.Contains(string(output), key.PublicKey.String()) {
+			t.Fatalf("%s printed %q with error %v, expected a refusal that lists the key", override, output, err)
+		}
 	}
 	requireNoError(t, c.RestartNodes(referees[3:]))
 	requireServiceResumes(t, ctx, c, key)

@@ -9,11 +9,14 @@ import (
 	"strings"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // checkIntactDisks refuses the replicas of statuses if an operator or the profile has seen a certified entry that they
 // all lack. Three replicas sync an entry before it is certified, so one of any three intact disks holds it.
-func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses replicaStatuses) error {
+// acceptsLoss overrides only the reports that an earlier recovery can explain, because the ledger will not record this
+// one, and so suspends no creates.
+func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses replicaStatuses, acceptsLoss bool) error {
 	endpoint := slices.MaxFunc(slices.Sorted(maps.Keys(statuses)), func(a, b int) int {
 		return cmp.Compare(statuses[a].GetLedgerSize(), statuses[b].GetLedgerSize())
 	})
@@ -21,12 +24,25 @@ func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses repl
 	if err != nil || missing.GetServing() {
 		return err
 	}
-	ledgerSize := statuses[endpoint].GetLedgerSize()
-	if seenSize := max(call.client.GetPinnedSize(), findReportedSize(missing)); seenSize > ledgerSize {
+	ledgerSize, version := statuses[endpoint].GetLedgerSize(), protocol.Version(statuses[endpoint].GetProtocolVersion())
+	reportedSize, pinnedSize := findReportedSize(missing), call.client.GetPinnedSize()
+	provenSize := uint64(0)
+	switch {
+	case version < protocol.Version4: // No record names an earlier recovery.
+	case missing.GetLatestRestartTerm() == 0:
+		provenSize = max(reportedSize, pinnedSize)
+	case version >= protocol.Version5: // Operators mark what an earlier recovery has lost.
+		provenSize = reportedSize
+	}
+	seenSize, remedy := provenSize, ""
+	if !acceptsLoss && provenSize <= ledgerSize {
+		seenSize, remedy = max(reportedSize, pinnedSize), ". Only if an earlier recovery has lost those entries, add "+
+			"--accept-loss"
+	}
+	if seenSize > ledgerSize {
 		return cmp.Or(printMissingKeys(call, missing), fmt.Errorf("a named disk has lost writes: the longest ledger of "+
 			"these replicas has %d entries, but operators or this profile have seen %d. Start the other replicas on their "+
-			"disks, or use --from-backup. Only if an earlier recovery has lost those entries, add --accept-loss",
-			ledgerSize, seenSize))
+			"disks, or use --from-backup%s", ledgerSize, seenSize, remedy))
 	}
 	if silent := missing.GetSilentOperators(); len(silent) > 0 {
 		fmt.Fprintf(call.stderr, "warning: these operators did not confirm that the disks lack nothing: %s\n",
@@ -36,13 +52,18 @@ func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses repl
 }
 
 // findReportedSize returns the ledger size that the listed entries require. It ignores a key with ledger index 0,
-// which may never have been issued.
-func findReportedSize(missing *keyforgev1.ListMissingKeysResponse) (size uint64) {
+// which may never have been issued, and the entries of abandoned branches.
+func findReportedSize(missing *keyforgev1.ListMissingKeysResponse) uint64 {
+	size := missing.GetSeenLedgerSize()
 	for _, key := range slices.Concat(missing.GetKeys(), missing.GetClosedVaults()) {
-		size = max(size, key.GetLedgerIndex()+1)
+		if !key.GetAbandoned() {
+			size = max(size, key.GetLedgerIndex()+1)
+		}
 	}
 	for _, lost := range missing.GetRecords() {
-		size = max(size, lost.GetLedgerIndex()+1)
+		if !lost.GetAbandoned() {
+			size = max(size, lost.GetLedgerIndex()+1)
+		}
 	}
 	return size
 }

@@ -103,6 +103,9 @@ func formatCompleteness(missing *keyforgev1.ListMissingKeysResponse) string {
 		text += fmt.Sprintf("  Too few holders report %s to rule out a lie.\n",
 			protocol.FormatCount(count, "more key", "more keys"))
 	}
+	if missing.GetMayOmitOperators() {
+		text += "  Operators that were admitted after a backup, and before protocol version 4, cannot report their keys.\n"
+	}
 	if missing.GetTruncated() {
 		text += "  It has reached its size limit. `keyforge key reconcile` finds all lost keys of a tenant.\n"
 	}

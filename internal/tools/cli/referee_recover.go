@@ -80,8 +80,8 @@ without --accept-loss. docs/disaster-recovery.md has an example.`}
 		if flags.fromBackup {
 			return recoverFromBackup(ctx, call, &flags, statuses, err)
 		}
-		if err == nil && !flags.acceptsLoss {
-			err = checkIntactDisks(ctx, call, statuses)
+		if err == nil {
+			err = checkIntactDisks(ctx, call, statuses, flags.acceptsLoss)
 		}
 		if err != nil {
 			return err

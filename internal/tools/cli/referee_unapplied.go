@@ -68,8 +68,10 @@ func selectConfirmedEntries(
 	// listed holds each listed entry by its ledger index: the time of a record, or the name of a generation.
 	listed, indexByName := make(map[uint64][]string), make(map[string]uint64)
 	addKey := func(key *keyforgev1.MissingKey, generation uint32) {
-		name, index := formatGeneration(key.GetPublicKey(), generation), key.GetLedgerIndex()
-		listed[index], indexByName[name] = append(listed[index], name), index
+		if !key.GetAbandoned() {
+			name, index := formatGeneration(key.GetPublicKey(), generation), key.GetLedgerIndex()
+			listed[index], indexByName[name] = append(listed[index], name), index
+		}
 	}
 	for _, key := range missing.GetKeys() {
 		addKey(key, key.GetGeneration())
@@ -78,7 +80,9 @@ func selectConfirmedEntries(
 		addKey(key, message.ClosingGeneration)
 	}
 	for _, lost := range missing.GetRecords() {
-		listed[lost.GetLedgerIndex()] = append(listed[lost.GetLedgerIndex()], lost.GetTime())
+		if !lost.GetAbandoned() {
+			listed[lost.GetLedgerIndex()] = append(listed[lost.GetLedgerIndex()], lost.GetTime())
+		}
 	}
 	confirmedCount, hasUnlistedKey := 0, false
 	for offset, entry := range entries {
@@ -121,7 +125,7 @@ func deleteRecoveredEntries(missing *keyforgev1.ListMissingKeysResponse, entries
 		return isRecovered[formatGeneration(key.GetPublicKey(), message.ClosingGeneration)]
 	})
 	missing.Records = slices.DeleteFunc(missing.GetRecords(), func(lost *keyforgev1.MissingRecord) bool {
-		return lost.GetLedgerIndex() >= entries[0].GetLedgerIndex() &&
+		return !lost.GetAbandoned() && lost.GetLedgerIndex() >= entries[0].GetLedgerIndex() &&
 			lost.GetLedgerIndex() <= entries[len(entries)-1].GetLedgerIndex()
 	})
 }

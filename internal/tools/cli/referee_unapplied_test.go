@@ -37,6 +37,20 @@ func TestRecoveryUsesOnlyTheLogEntriesThatOperatorsConfirm(t *testing.T) {
 	}
 }
 
+func TestEntriesOfAnAbandonedBranchContradictNoLogEntry(t *testing.T) {
+	entries := []*keyforgev1.UnappliedEntry{{LedgerIndex: 10, Time: "open"}, {LedgerIndex: 11, PublicKey: "a"}}
+	missing := &keyforgev1.ListMissingKeysResponse{
+		Keys:         []*keyforgev1.MissingKey{{PublicKey: "a"}, {PublicKey: "b", LedgerIndex: 11, Abandoned: true}},
+		ClosedVaults: []*keyforgev1.MissingKey{{PublicKey: "c", LedgerIndex: 10, Abandoned: true}},
+		Records:      []*keyforgev1.MissingRecord{{LedgerIndex: 10, Time: "rejected", Abandoned: true}}}
+	if count := len(selectConfirmedEntries(entries, missing)); count != 2 || findReportedSize(missing) > 1 {
+		t.Fatalf("%d entries are confirmed, expected 2; the reported size is %d", count, findReportedSize(missing))
+	}
+	if deleteRecoveredEntries(missing, entries); len(missing.GetKeys()) != 1 || len(missing.GetRecords()) != 1 {
+		t.Fatalf("the listing is %v, expected the abandoned entries", missing)
+	}
+}
+
 func TestRecoveryUsesOnlyALogThatExtendsTheChosenLedger(t *testing.T) {
 	chosen := &replicaLedger{Checkpoint: record.Checkpoint{Size: 11, Root: [32]byte{1}}}
 	for _, test := range []struct {

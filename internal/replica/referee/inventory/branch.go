@@ -131,17 +131,39 @@ func extendsCheckpoint(view Ledger, size uint64, root protocol.Digest) (bool, er
 	return err == nil && prefix.Root == root, err
 }
 
+// findRecoveryTime returns the time of the ledger's latest recovery, or 0.
+func findRecoveryTime(view Ledger) (record.Timestamp, error) {
+	index := view.GetLatestRecovery().Index
+	if index == 0 {
+		return 0, nil
+	}
+	recovery, err := view.GetRecord(index)
+	if err != nil {
+		return 0, err
+	}
+	return recovery.Time, nil
+}
+
+// mayOmitOperators reports whether this or an earlier recovery has continued from before protocol version 4. The
+// operators that were admitted between its backup and that version cannot connect, and no record names them.
+func (c *collection) mayOmitOperators() (bool, error) {
+	view, lowestSize := c.GetView(), c.restoredSize
+	if !view.HasVersion4Rules() {
+		return true, nil
+	}
+	for _, recovery := range c.listRecoveries() {
+		lowestSize = min(lowestSize, recovery.Size)
+	}
+	return view.HasRetentionGapAt(lowestSize)
+}
+
 // findMissingBackupSize returns the size of a returned backup that the ledger does not extend, or 0. It disregards one
 // that was recorded before the ledger's latest recovery, whose administrators have accepted that.
 func (c *collection) findMissingBackupSize() (missingSize uint64, err error) {
 	view := c.GetView()
-	var recoveryTime record.Timestamp
-	if index := view.GetLatestRecovery().Index; index > 0 {
-		recovery, err := view.GetRecord(index)
-		if err != nil {
-			return 0, err
-		}
-		recoveryTime = recovery.Time
+	recoveryTime, err := findRecoveryTime(view)
+	if err != nil {
+		return 0, err
 	}
 	for _, returned := range c.records {
 		backup, isBackup := returned.Body.(*record.Backup)

@@ -28,7 +28,9 @@ type Ledger interface {
 	HasActionBefore(signed *record.SignedAction, size uint64) (bool, error)
 	HasRecoveryBetween(startIndex, endIndex uint64) (isFound bool, err error)
 	HasRetentionGap() (hasGap bool, err error)
+	HasRetentionGapAt(backupSize uint64) (hasGap bool, err error)
 	HasVersion4Rules() bool
+	HasVersion5Rules() bool
 	ListOpenSessions() (sessions []*ledger.Session, err error)
 	ScanRetainedEntries(startIndex uint64, visit func(*ledger.RetainedEntry) bool) error
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -38,9 +39,10 @@ func TestDisputedReshareOfTheLastMomentIsListed(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.Loop.Advance(10 * time.Second)
-	noticeCount := 0
+	noticeCount, coordinators := 0, f.Genesis.Coordinators
 	f.Intercept = func(m *refereetest.Message) {
 		m.IsDropped = m.To == f.Genesis.Operators[3].SigningKey || refereetest.HasType[*message.CertifiedOutcomeBatch](m)
+		m.IsDropped = m.IsDropped || protocol.ContainsParty(coordinators, m.To) // No member endorses.
 		if refereetest.HasType[*message.TranscriptNotice](m) && noticeCount < len(f.Operators) {
 			noticeCount, m.IsDropped = noticeCount+1, true
 		}

@@ -55,7 +55,10 @@ type listing struct {
 	unproven map[protocol.Digest]bool
 	// holderCounts counts the operators that report each generation, by the ledger index that they report.
 	holderCounts map[generation]map[uint64]uint32
-	result       status.MissingKeys
+	// abandonedCounts and pinnedSizes hold the reports of the operators that follow the ledger's branch.
+	abandonedCounts map[generation]uint32
+	pinnedSizes     []uint64
+	result          status.MissingKeys
 }
 
 func (r *restorer) startListing(request Request) {
@@ -87,14 +90,23 @@ func (r *restorer) requestInventories() {
 	l := &listing{request: message.InventoryRequest{StartIndex: startIndex}, deadline: r.listing.deadline,
 		done: r.listing.done, omitsOpenSessions: r.listing.omitsOpenSessions, awaited: make(map[signature.PublicKey]bool),
 		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
-		unproven: make(map[protocol.Digest]bool), holderCounts: make(map[generation]map[uint64]uint32)}
+		unproven: make(map[protocol.Digest]bool), holderCounts: make(map[generation]map[uint64]uint32),
+		abandonedCounts: make(map[generation]uint32)}
 	r.listing = l
 	for _, member := range r.collection.listHolders() {
 		if r.IsConnected(member.key) {
 			l.awaited[member.key] = true
-			r.Send(member.key, new(l.request))
+			r.sendInventoryRequest(member.key)
 		}
 	}
+}
+
+// sendInventoryRequest asks no removed operator for its branch, because it may run a release that cannot decode that.
+func (r *restorer) sendInventoryRequest(operator signature.PublicKey) {
+	view, request := r.GetView(), r.listing.request
+	admitted := view.GetRegistry().FindOperatorByKey(operator)
+	request.RequestsBranch = view.HasVersion5Rules() && (admitted == nil || !admitted.IsRemoved())
+	r.Send(operator, &request)
 }
 
 // findListing returns the listing that awaits this response of operator, or nil. After a response to another request
@@ -104,8 +116,8 @@ func (r *restorer) findListing(operator signature.PublicKey, request message.Inv
 	if l == nil || !l.awaited[operator] {
 		return nil
 	}
-	if request != l.request {
-		r.Send(operator, new(l.request))
+	if request.StartIndex != l.request.StartIndex {
+		r.sendInventoryRequest(operator)
 		return nil
 	}
 	return l
@@ -119,8 +131,15 @@ func (r *restorer) addInventory(from machine.Peer, inventory *message.Inventory)
 	delete(l.awaited, from.Key)
 	l.responded[from.Key] = true
 	l.result.IsTruncated = l.result.IsTruncated || len(inventory.Entries) == message.MaxInventoryCount
+	isAbandoned := make(map[uint32]bool)
+	if branch := inventory.Branch; branch != nil && branch.RestartTerm == r.GetView().GetLatestRecovery().RestartTerm {
+		l.pinnedSizes = append(l.pinnedSizes, branch.PinnedSize)
+		for _, index := range branch.AbandonedIndices {
+			isAbandoned[index] = true
+		}
+	}
 	isCounted := make(map[generation]bool)
-	for _, entry := range inventory.Entries {
+	for index, entry := range inventory.Entries {
 		reported := generation{entry.PublicKey, entry.Generation}
 		if isCounted[reported] {
 			continue
@@ -130,6 +149,9 @@ func (r *restorer) addInventory(from machine.Peer, inventory *message.Inventory)
 			l.holderCounts[reported] = make(map[uint64]uint32)
 		}
 		l.holderCounts[reported][entry.LedgerIndex]++
+		if isAbandoned[uint32(index)] {
+			l.abandonedCounts[reported]++
+		}
 	}
 }
 
@@ -159,10 +181,17 @@ func (r *restorer) finishListingIfComplete() {
 	l.result.IsServing = hasLeader && r.pending == nil
 	l.result.LatestRestartTerm = r.findLatestRestartTerm()
 	view, records := r.GetView(), r.collection.listRecords()
-	var err error
-	l.result.MissingBackupSize, err = r.collection.findMissingBackupSize()
+	slices.Sort(l.pinnedSizes)
+	if index := len(l.pinnedSizes) - 1 - int(r.Genesis.CommitteeSize-r.Genesis.Threshold); index >= 0 {
+		l.result.SeenLedgerSize = l.pinnedSizes[index]
+	}
+	recoveryTime, err := findRecoveryTime(view)
+	var backupErr, gapErr error
+	l.result.MissingBackupSize, backupErr = r.collection.findMissingBackupSize()
+	l.result.MayOmitOperators, gapErr = r.collection.mayOmitOperators()
 	r.Offload(func() {
-		err = errors.Join(err, l.addMissingKeys(view, records), l.addMissingRecords(view, records))
+		err = errors.Join(err, backupErr, gapErr, l.addMissingKeys(view, records, recoveryTime),
+			l.addMissingRecords(view, records, recoveryTime))
 	}, func() {
 		if err != nil {
 			r.ReportFailure(err)
@@ -173,8 +202,8 @@ func (r *restorer) finishListingIfComplete() {
 
 // addMissingKeys adds the generations and closings that the ledger lacks. A key whose outcome reached no operator has
 // ledger index 0, and is listed last.
-func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord) error {
-	isCertified := l.addCertifiedClosings(records)
+func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord, recoveryTime record.Timestamp) error {
+	closingTimes := l.addCertifiedClosings(records)
 	// At most this many operators may report one key falsely.
 	faultLimit := uint32(view.GetGenesis().CommitteeSize - view.GetGenesis().Threshold)
 	var keys, unconfirmed []status.MissingKey
@@ -192,10 +221,12 @@ func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord) error {
 		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 			return err
 		}
+		closingTime, isCertified := closingTimes[reported]
 		key.IsReshare = err == nil
+		key.IsAbandoned = l.abandonedCounts[reported] > faultLimit || isCertified && closingTime < recoveryTime
 		isMissing := !key.IsReshare || isMissingFromVault(vault, reported.number)
 		switch {
-		case isMissing && (key.HolderCount > faultLimit || isCertified[reported]):
+		case isMissing && (key.HolderCount > faultLimit || isCertified):
 			keys, isListed[key.PublicKey] = append(keys, key), true
 		case isMissing && key.IsReshare && reported.number == message.ClosingGeneration:
 			l.result.UnconfirmedKeyCount++
@@ -223,19 +254,19 @@ func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord) error {
 	return nil
 }
 
-// addCertifiedClosings adds the closings among records to holderCounts, and returns them. They need no report.
-func (l *listing) addCertifiedClosings(records []*returnedRecord) map[generation]bool {
-	isCertified := make(map[generation]bool)
+// addCertifiedClosings adds the closings among records to holderCounts, and returns their times. They need no report.
+func (l *listing) addCertifiedClosings(records []*returnedRecord) map[generation]record.Timestamp {
+	closingTimes := make(map[generation]record.Timestamp)
 	for _, returned := range records {
 		if publicKey := record.GetClosedKey(returned.Body); publicKey != nil {
 			closing := generation{string(publicKey), message.ClosingGeneration}
-			isCertified[closing] = true
+			closingTimes[closing] = max(closingTimes[closing], returned.Time)
 			if l.holderCounts[closing] == nil {
 				l.holderCounts[closing] = map[uint64]uint32{returned.index: 0}
 			}
 		}
 	}
-	return isCertified
+	return closingTimes
 }
 
 func isMissingFromVault(vault *ledger.Vault, generationNumber uint32) bool {
@@ -247,7 +278,7 @@ func isMissingFromVault(vault *ledger.Vault, generationNumber uint32) bool {
 
 // addMissingRecords adds the returned records that the ledger lacks, except for closings, and for the epochs that
 // accompany admissions.
-func (l *listing) addMissingRecords(view Ledger, records []*returnedRecord) error {
+func (l *listing) addMissingRecords(view Ledger, records []*returnedRecord, recoveryTime record.Timestamp) error {
 	isMissing := make(map[protocol.Digest]bool)
 	for _, returned := range records {
 		_, isEpoch := returned.Body.(*record.RegisterEpoch)
@@ -265,8 +296,8 @@ func (l *listing) addMissingRecords(view Ledger, records []*returnedRecord) erro
 			l.result.IsTruncated = true
 			break
 		}
-		l.result.Records = append(l.result.Records,
-			status.MissingRecord{LedgerIndex: returned.index, Time: returned.Time, Description: describeRecord(returned)})
+		l.result.Records = append(l.result.Records, status.MissingRecord{LedgerIndex: returned.index, Time: returned.Time,
+			Description: describeRecord(returned), IsAbandoned: returned.Time < recoveryTime})
 	}
 	return err
 }

@@ -11,6 +11,8 @@ type MissingKey struct {
 	HolderCount uint32
 	// IsReshare is set if the ledger holds an earlier generation of the key.
 	IsReshare bool
+	// IsAbandoned is set if a recovery that the ledger records has lost it, so that LedgerIndex is of another branch.
+	IsAbandoned bool
 }
 
 // MissingRecord is a record that operators have retained and the ledger lacks.
@@ -19,6 +21,8 @@ type MissingRecord struct {
 	LedgerIndex uint64
 	Time        record.Timestamp
 	Description string
+	// IsAbandoned is that of MissingKey.
+	IsAbandoned bool
 }
 
 // MissingKeys is the result of an inventory of the operators.
@@ -39,9 +43,13 @@ type MissingKeys struct {
 	MissingBackupSize uint64
 	// LatestRestartTerm is the highest one of any recovery that the replica or an operator knows, or 0.
 	LatestRestartTerm uint64
+	// SeenLedgerSize is a size of the ledger's branch that an honest operator has seen certified, or 0.
+	SeenLedgerSize uint64
+	// MayOmitOperators is set if admissions from before protocol version 4 may be lost, which no operator returns.
+	MayOmitOperators bool
 }
 
 // IsComplete reports whether nothing suggests that more is missing.
 func (m *MissingKeys) IsComplete() bool {
-	return len(m.SilentOperators) == 0 && m.UnconfirmedKeyCount == 0 && !m.IsTruncated
+	return len(m.SilentOperators) == 0 && m.UnconfirmedKeyCount == 0 && !m.IsTruncated && !m.MayOmitOperators
 }
