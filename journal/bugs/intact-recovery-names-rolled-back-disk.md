@@ -16,7 +16,7 @@ The command took the administrators' word, and asked nobody else.
 
 Three replicas sync an entry before it is certified, so the longest of any three intact ledgers holds every certified entry. The command now asks the operators what that ledger lacks, as `--from-backup` does. It refuses if they report a key, closing or record beyond its end, or if the profile's checkpoint is longer.
 
-`--accept-loss` overrides the check. An earlier recovery can leave such reports behind, and one operator can give a false ledger index to a session that was open, so a refusal without an override would let it block the recovery.
+`--accept-loss` overrode the check, [until that was narrowed](intact-recovery-loses-keys-silently.md). An earlier recovery can leave such reports behind, and one operator can give a false ledger index to a session that was open, so a refusal without an override would let it block the recovery.
 
 The check is in the command, like those of `--from-backup`, so a direct call of `RecoverReplica` skips it. It cannot see a key that no responding operator has learned of. Then the warning still applies.
 
