@@ -20,7 +20,7 @@ import (
 type keyHistory struct {
 	// issuedKeys holds the generations that a client has received, or that a converged cluster has held.
 	issuedKeys []issuedKey
-	// closedKeys is keyed by the public keys whose vaults have been closed.
+	// closedKeys holds, by public key, whether the vault was closed in the latest converged ledger that had it.
 	closedKeys map[string]bool
 	// dealtConstants holds, by its commitment, the restoreCount at which a dealer first sent a constant term.
 	dealtConstants map[string]int
@@ -62,9 +62,7 @@ func (s *simulation) addSettledKeys(view *ledger.View) {
 	for _, t := range s.tenants {
 		for _, vault := range listVaults(view, t.name) {
 			s.addIssuedKey(view, vault, true)
-			if vault.Closing.State == ledger.VaultClosed {
-				s.closedKeys[string(s.issuedKeys[len(s.issuedKeys)-1].publicKey)] = true
-			}
+			s.closedKeys[string(s.issuedKeys[len(s.issuedKeys)-1].publicKey)] = vault.Closing.State == ledger.VaultClosed
 		}
 	}
 }
@@ -141,16 +139,32 @@ func (s *simulation) checkFullListing(replica *node) error {
 // disputed key's members is sure to have synced it, so the wiped disk of one can leave too few shares.
 func (s *simulation) rescueLostKeys() {
 	for _, key := range s.listLostKeys(s.history.view, false) {
-		_, err := rescue.CombineShares(key.publicKey, s.exportShares(key.publicKey), nil, func(share control.Share) {
+		shares := s.exportShares(key.publicKey)
+		_, err := rescue.CombineShares(key.publicKey, shares, nil, func(share control.Share) {
 			s.reportViolation(fmt.Errorf("share %d of %v is invalid", share.Index, key))
 		})
-		isWiped := func(n *node) bool { return slices.Contains(s.wipedOperators, n) }
 		if err == nil {
 			s.result.RescuedKeys++
-		} else if !key.isDisputed || !slices.ContainsFunc(key.members, isWiped) {
+		} else if !s.isExplainedByWipes(key, shares) {
 			s.reportViolation(fmt.Errorf("rescue %v: %w", key, err))
 		}
 	}
+}
+
+// isExplainedByWipes reports whether shares reach the threshold of a disputed key only with those of wiped members.
+func (s *simulation) isExplainedByWipes(key *issuedKey, shares []control.Share) bool {
+	exportedCount, wipedCount := 0, 0
+	for offset, member := range key.members {
+		if slices.ContainsFunc(shares, func(share control.Share) bool {
+			return share.Generation == key.generation && share.Index == offset+1
+		}) {
+			exportedCount++
+		} else if slices.Contains(s.wipedOperators, member) {
+			wipedCount++
+		}
+	}
+	threshold := int(s.genesis.Threshold)
+	return key.isDisputed && !key.isSettled && exportedCount < threshold && exportedCount+wipedCount >= threshold
 }
 
 func (s *simulation) exportShares(publicKey []byte) (shares []control.Share) {

@@ -28,6 +28,8 @@ type recordHistory struct {
 	// registeredEpochs and finallyErasedOperators cover every branch of the ledger, as retiredEpochs does.
 	registeredEpochs       map[operatorEpoch]bool
 	finallyErasedOperators map[signature.PublicKey]bool
+	// abandonedEpochs holds those that no restorable branch has registered, and that a recorded erasure covers.
+	abandonedEpochs map[operatorEpoch]bool
 	// rotatedEpochs holds each operator's current epoch at the latest rotation of the pool.
 	rotatedEpochs map[signature.PublicKey]uint32
 	sessions      map[string]*sessionHistory
@@ -48,8 +50,8 @@ func newRecordHistory(vaultHashKey protocol.Secret) recordHistory {
 	return recordHistory{redrawRequests: make(map[protocol.Digest]bool), redrawnKeys: make(map[string]bool),
 		chosenSessions: make(map[protocol.SessionID][]chosenDraw), retiredEpochs: make(map[operatorEpoch]bool),
 		registeredEpochs: make(map[operatorEpoch]bool), finallyErasedOperators: make(map[signature.PublicKey]bool),
-		rotatedEpochs: make(map[signature.PublicKey]uint32),
-		sessions:      make(map[string]*sessionHistory), vaultHashKey: vaultHashKey}
+		abandonedEpochs: make(map[operatorEpoch]bool), rotatedEpochs: make(map[signature.PublicKey]uint32),
+		sessions: make(map[string]*sessionHistory), vaultHashKey: vaultHashKey}
 }
 
 // monitorReturns updates each operator's returnTime. Before protocol version 4, and for a cheater, the delay starts
@@ -117,6 +119,7 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 		if body.Epoch == record.FinalEpoch {
 			s.finallyErasedOperators[body.SigningKey] = true
 		}
+		s.markAbandonedEpochs(view, body)
 	case *record.RetireEpoch:
 		s.retiredEpochs[operatorEpoch{view.Registry.Operators[body.Operator].SigningKey, body.Epoch}] = true
 	case *record.Backup:
@@ -188,6 +191,7 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 
 // checkErasure requires that the ledger has retired each epoch that an operator erases. An epoch that no branch
 // has registered cannot be retired, and has no share. It needs the final erasure of its operator.
+// Nor can one of abandonedEpochs be retired.
 func (s *simulation) checkErasure(n *node, before, after *identity.KeyFile) error {
 	s.monitorReferees()
 	for _, epoch := range before.Epochs {
@@ -196,7 +200,7 @@ func (s *simulation) checkErasure(n *node, before, after *identity.KeyFile) erro
 		}
 		s.result.Erasures++
 		erased := operatorEpoch{n.key, epoch.Epoch}
-		if !s.retiredEpochs[erased] && !s.isEpochAbandoned(erased) &&
+		if !s.retiredEpochs[erased] && !s.abandonedEpochs[erased] &&
 			(s.registeredEpochs[erased] || !s.finallyErasedOperators[n.key]) {
 			return fmt.Errorf("%s erased the secret of epoch %d, which the ledger has not retired", n.name, epoch.Epoch)
 		}
@@ -204,18 +208,28 @@ func (s *simulation) checkErasure(n *node, before, after *identity.KeyFile) erro
 	return nil
 }
 
-// isEpochAbandoned reports whether only an abandoned branch has registered id, and the current one a later epoch.
-func (s *simulation) isEpochAbandoned(id operatorEpoch) bool {
-	operator := s.history.view.Registry.FindOperatorByKey(id.operator)
-	if operator == nil || !s.registeredEpochs[id] {
+// markAbandonedEpochs finds the epochs that erasure covers, and that the recorded backup of view has skipped. No
+// branch that registered one extends that backup, so none can be restored.
+func (s *simulation) markAbandonedEpochs(view *ledger.View, erasure *record.EraseEpoch) {
+	for id := range s.registeredEpochs {
+		if id.operator == erasure.SigningKey && id.epoch <= erasure.Epoch && !s.retiredEpochs[id] &&
+			isEpochSkipped(view, s.backups.latestRecorded, id) {
+			s.abandonedEpochs[id] = true
+		}
+	}
+}
+
+// isEpochSkipped reports whether recorded is a prefix of view that registers a later epoch than id, but not id.
+func isEpochSkipped(view *ledger.View, recorded *backup, id operatorEpoch) bool {
+	if recorded == nil || !hasPrefix(view, recorded.size, recorded.root) {
 		return false
 	}
-	hasLaterEpoch := false
-	for _, epoch := range operator.Epochs {
-		if epoch.Keys.Epoch == id.epoch {
-			return false
+	for index := range recorded.size {
+		registration, isRegistration := protocoltest.Require(view.GetRecord(index)).Body.(*record.RegisterEpoch)
+		if isRegistration && view.Registry.Operators[registration.Operator].SigningKey == id.operator &&
+			registration.Keys.Epoch >= id.epoch {
+			return registration.Keys.Epoch > id.epoch
 		}
-		hasLaterEpoch = hasLaterEpoch || epoch.Keys.Epoch > id.epoch
 	}
-	return s.restoreCount > 0 && hasLaterEpoch
+	return false
 }
