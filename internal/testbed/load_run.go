@@ -38,11 +38,13 @@ type loadRun struct {
 	report   *report.Report
 
 	result *load.Result
-	// keys and verdicts are the final state, which auditReferee reads.
+	// keys and verdicts are the final state, which readFinalState reads.
 	keys []*client.Key
 	// owners maps the public key of each of keys to its tenant's auditor.
 	owners   map[string]load.Service
 	verdicts []client.Verdict
+	// auditDeadline limits the latest readFinalState and its check together.
+	auditDeadline time.Time
 	// observedTimes maps an operator to when its verdict arrived. The observers write it.
 	observedTimes map[string]time.Time
 }
@@ -104,8 +106,15 @@ func (r *loadRun) sendLoad(ctx context.Context, onPhasesEnd func()) {
 
 // auditReferee reads back and verifies every key and verdict, and checks the history. It fails only
 // for a local cause: a referee that does not answer is a violation.
-func (r *loadRun) auditReferee(parent context.Context) error {
-	ctx, cancel := context.WithTimeout(parent, refereeTimeout+time.Duration(len(r.result.Requests))*auditTimeoutPerKey)
+func (r *loadRun) auditReferee(ctx context.Context) error {
+	r.readFinalState(ctx)
+	return r.checkFinalState(ctx)
+}
+
+// readFinalState replaces keys, owners and verdicts.
+func (r *loadRun) readFinalState(ctx context.Context) {
+	r.auditDeadline = time.Now().Add(refereeTimeout + time.Duration(len(r.result.Requests))*auditTimeoutPerKey)
+	ctx, cancel := context.WithDeadline(ctx, r.auditDeadline)
 	defer cancel()
 	keysByTenant, problems := make([][]*client.Key, len(r.clients.auditors)), make([]error, len(r.clients.auditors))
 	var listings sync.WaitGroup
@@ -113,7 +122,7 @@ func (r *loadRun) auditReferee(parent context.Context) error {
 		listings.Go(func() { keysByTenant[index], problems[index] = r.driver.ReadAllKeys(ctx, auditor) })
 	}
 	listings.Wait()
-	r.owners = make(map[string]load.Service)
+	r.keys, r.owners = nil, make(map[string]load.Service)
 	for index, keys := range keysByTenant {
 		r.keys = append(r.keys, keys...)
 		for _, key := range keys {
@@ -127,6 +136,11 @@ func (r *loadRun) auditReferee(parent context.Context) error {
 	if err := errors.Join(problems...); err != nil {
 		r.report.AddViolations("the final read failed: " + err.Error())
 	}
+}
+
+func (r *loadRun) checkFinalState(parent context.Context) error {
+	ctx, cancel := context.WithDeadline(parent, r.auditDeadline)
+	defer cancel()
 	r.report.AddViolations(history.Check(r.recorder.ListOperations())...)
 	r.report.AddViolations(audit.CheckKeys(r.keys, int(r.clients.genesis.CommitteeSize),
 		int(r.clients.genesis.Threshold))...)

@@ -41,13 +41,18 @@ func (a *localAudit) auditCluster(ctx context.Context, stopObservers func()) (er
 	a.report.Faults = a.faults.Faults
 	a.report.AddViolations(a.faults.Violations...)
 	a.countInjections()
-	a.waitForEjections(ctx)
+	err = a.newEjectionAudit().ReadAfterVerdicts(func() { a.waitForEjections(ctx) },
+		func() (_ *audit.EjectionAudit, err error) {
+			a.readFinalState(ctx)
+			// Read last, so that each verdict has its event.
+			a.events, err = a.cluster.ReadCheatEvents()
+			return a.newEjectionAudit(), err
+		})
 	stopObservers()
-	if err := a.auditReferee(ctx); err != nil {
+	if err != nil {
 		return err
 	}
-	// Sessions that were open when the drain timed out may have cheated and ejected since.
-	if a.events, err = a.cluster.ReadCheatEvents(); err != nil {
+	if err := a.checkFinalState(ctx); err != nil {
 		return err
 	}
 	for _, event := range a.events {
@@ -92,11 +97,16 @@ func (a *localAudit) isCheater(operator, sessionID string) bool {
 	return a.sessionCheaters[[2]string{operator, sessionID}] || a.cluster.IsFixedCheater(operator)
 }
 
+func (a *localAudit) newEjectionAudit() *audit.EjectionAudit {
+	return &audit.EjectionAudit{Events: a.events, Outages: a.faults.Outages, Keys: a.listFirstGenerations(),
+		Verdicts: a.verdicts}
+}
+
 // waitForEjections gives victims that have just returned the time to submit their evidence.
 func (a *localAudit) waitForEjections(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ejectionTimeout)
 	defer cancel()
-	pending := audit.EjectionAudit{Events: a.events, Outages: a.faults.Outages, Keys: a.listFirstGenerations()}
+	pending := a.newEjectionAudit()
 	// The last iteration gives the verdict observer the time to receive what the previous one read.
 	for len(pending.Run().NotEjected) > 0 {
 		pending.Verdicts, _ = a.driver.ReadVerdicts(ctx, a.clients.administrator) // The final read reports errors.
