@@ -12,7 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
-var biasSessionCount = flag.Int("bias-sessions", 200, "number of complete sessions that the bias-key behavior attacks")
+var biasSessionCount = flag.Int("bias-sessions", 600, "number of complete sessions that the bias-key behavior attacks")
 
 // biasCounter counts the keys with the target bit, as issued and with the offset removed.
 type biasCounter struct{ keyCount, withOffset, withoutOffset int }
@@ -29,11 +29,12 @@ func (c *biasCounter) addKey(s *protocol.Session, record *protocol.KeyRecord) {
 	}
 }
 
-// requireNoBias allows three standard deviations. Every input is seeded, so the result is reproducible.
+// requireNoBias allows five standard deviations. Every input is seeded, but each change of a format draws new samples,
+// of which under 1 in 100,000 fails by chance.
 func (c *biasCounter) requireNoBias(t *testing.T, cheaterCount int) {
 	t.Helper()
 	requireFraction := func(description string, count int, expected float64) {
-		actual, tolerance := float64(count)/float64(c.keyCount), 3*math.Sqrt(expected*(1-expected)/float64(c.keyCount))
+		actual, tolerance := float64(count)/float64(c.keyCount), 5*math.Sqrt(expected*(1-expected)/float64(c.keyCount))
 		t.Logf("%s: %d of %d keys have the target bit", description, count, c.keyCount)
 		if math.Abs(actual-expected) > tolerance {
 			t.Errorf("%s: the fraction is %.4f, expected %.4f ± %.4f", description, actual, expected, tolerance)
@@ -57,13 +58,13 @@ func TestOffsetRemovesBiasInCompleteSessions(t *testing.T) {
 	counter.requireNoBias(t, len(cheaterNames))
 }
 
-// This test skips the messages and the checks of shares, which do not affect the key, to afford 10,000 keys.
+// This test skips the messages and the checks of shares, which do not affect the key, to afford 30,000 keys.
 func TestOffsetRemovesBiasOver10000Keys(t *testing.T) {
 	t.Parallel()
 	const lastDealer protocol.IndexSet = 1 << 2
 	cluster := protocoltest.NewCluster(3, 3, 3)
 	var counter biasCounter
-	for range 10_000 {
+	for range 30_000 {
 		s := cluster.NewSession(group.Ed25519)
 		var dealings []*protocol.ParsedDealing
 		var constants constantTerms
