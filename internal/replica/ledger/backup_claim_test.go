@@ -78,3 +78,18 @@ func TestOnlyArchivistRecordsABackupThatDoesNotExist(t *testing.T) {
 		return nil
 	})
 }
+
+func TestOneKeyRecordsNoFalseBackupAtVersion4OrWithoutAnArchivist(t *testing.T) {
+	for signer, f := range map[string]fixture{
+		"stolen": newWaitingErasure(protocol.Version4, "stolen", "second"),
+		newErasureFixture().Genesis.Administrators[0].Name: newWaitingErasure(protocol.Version5),
+	} {
+		knownissue.Bug{Name: "known-8-false-backup-record"}.ExpectFailure(t, func() error {
+			f.SubmitCommand(&ledger.Command{Record: record.Record{Body: f.signBackup(signer)}})
+			if protocoltest.Require(f.GetView().ListEpochStates(f.GetView().Registry.Operators[0]))[0].IsErasable() {
+				return errors.New("an epoch is erasable, although no backup was stored")
+			}
+			return nil
+		})
+	}
+}

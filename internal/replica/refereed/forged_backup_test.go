@@ -1,6 +1,7 @@
 package refereed_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
@@ -52,10 +54,17 @@ func TestOnlyAVerificationOfKeysRefusesAnInvalidKeyOfTwoReplicas(t *testing.T) {
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	backup := archivetest.EncodeLog(ledgertest.CertifyView(f.GetView(), record.CertificationQuorum))
 	protocoltest.Require(0, os.WriteFile(backupPath, backup, 0o600))
-	for _, options := range []refereed.RestoreOptions{{}, {VerifiesKeys: true}} {
+	restoreBackup := func(options refereed.RestoreOptions) error {
 		_, err := refereed.RestoreBackup(t.Context(), f.Genesis, options, backupPath, t.TempDir())
-		if (err != nil) != options.VerifiesKeys {
-			t.Errorf("the error with %+v is %v", options, err)
-		}
+		return err
 	}
+	if restoreBackup(refereed.RestoreOptions{VerifiesKeys: true}) == nil {
+		t.Error("a restore with VerifiesKeys accepts the invalid key")
+	}
+	knownissue.Bug{Name: "restore-accepts-invalid-key"}.ExpectFailure(t, func() error {
+		if restoreBackup(refereed.RestoreOptions{}) == nil {
+			return errors.New("the restore accepts an invalid key that two replicas have signed")
+		}
+		return nil
+	})
 }

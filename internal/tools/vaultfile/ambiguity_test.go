@@ -171,3 +171,12 @@ func TestOversizeRowIsRefusedInBoundedMemory(t *testing.T) {
 		})
 	}
 }
+
+func TestUnknownChainUnderAnUnusualColumnName(t *testing.T) {
+	knownissue.Bug{Name: "unknown-chain-is-missed"}.ExpectFailure(t, func() error {
+		if vaults, err := Parse([]byte("vault_id,rail\nv-1,Rootstock\n"), group.Ed25519); err == nil {
+			return fmt.Errorf("the vaults are %s, although that chain needs secp256k1", formatVaults(vaults))
+		}
+		return nil
+	})
+}

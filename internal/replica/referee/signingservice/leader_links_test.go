@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
@@ -63,5 +64,17 @@ func TestKeyCheckCountsHoldersThatOnlyTheLeaderLacks(t *testing.T) {
 			return fmt.Errorf("%d holders have proved their shares, although the key signs", count)
 		}
 		return nil
+	})
+}
+
+func TestDisputedReshareIncludesHoldersThatOnlyTheLeaderLacks(t *testing.T) {
+	f := startClusterWithBlockedHolders(t)
+	blockHolders := f.Intercept
+	f.Intercept = func(m *refereetest.Message) {
+		blockHolders(m)
+		m.IsDropped = m.IsDropped || refereetest.HasType[*message.Endorsement](m)
+	}
+	knownissue.Bug{Name: "disputed-reshare-needs-links-to-the-leader"}.ExpectFailure(t, func() error {
+		return f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute)
 	})
 }

@@ -2,6 +2,7 @@ package signingservice_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // switchToNewTenant makes the fixture act for a new tenant with one vault.
@@ -47,4 +49,45 @@ func TestStalledSignaturesOfOneTenantLeaveJobsForAnother(t *testing.T) {
 	f.Loop.Advance(time.Second)
 	f.publicKey = otherVault
 	f.RequireSuccess(f.WaitForCall(f.startSignatureAs(otherKey, otherRequest), 5*time.Second))
+}
+
+func TestStalledSignaturesOfThreeTenantsLeaveJobsForAnother(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	otherKey, otherVault, otherRequest := f.Genesis.Tenants[0].Key, f.publicKey, f.newRequest(protocol.PurposeSign)
+	var stalledStarts []func()
+	for _, name := range []string{"first", "second", "third"} {
+		f.switchToNewTenant(name)
+		genesis, publicKey := f.Genesis, f.publicKey
+		stalledStarts = append(stalledStarts, func() {
+			f.Genesis, f.publicKey = genesis, publicKey
+			f.startSignature(f.newRequest(protocol.PurposeSign))
+		})
+	}
+	isStalled := false
+	f.Intercept = func(m *refereetest.Message) {
+		m.Delay = 250 * time.Millisecond // The limiter then admits hundreds of jobs.
+		assignment, isAssignment := m.Content.(*message.SigningAssignment)
+		m.IsDropped = isAssignment && isStalled && !bytes.Contains(assignment.Request.Request.Entry, otherVault)
+	}
+	for range 600 {
+		f.Loop.Advance(time.Second / 100)
+		stalledStarts[0]()
+	}
+	f.Loop.Advance(4 * time.Second)
+	isStalled = true
+	for _, startSignature := range stalledStarts {
+		for range 300 {
+			startSignature()
+		}
+	}
+	f.Loop.Advance(3 * time.Second)
+	f.publicKey = otherVault
+	call := f.startSignatureAs(otherKey, otherRequest)
+	f.Loop.Advance(5 * time.Second)
+	knownissue.Bug{Name: "three-tenants-fill-signing-jobs"}.ExpectFailure(t, func() error {
+		if !call.IsFinished {
+			return errors.New("another tenant has no signature after 5 s")
+		}
+		return call.Err
+	})
 }

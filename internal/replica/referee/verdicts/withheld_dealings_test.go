@@ -99,7 +99,12 @@ func TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify(t *testing.T) {
 	if len(refereetest.ListSent[*message.Refusal](r.Cluster)) == 0 {
 		t.Fatal("the victim refused no proposal")
 	}
-	r.RequireEqual("the verdict count", len(r.Leader.GetView().Registry.Verdicts), 0)
+	knownissue.Bug{Name: "known-17-withheld-dealings"}.ExpectFailure(t, func() error {
+		if len(r.Leader.GetView().Registry.Verdicts) == 0 {
+			return errors.New("the dealer of the invalid share is not ejected")
+		}
+		return nil
+	})
 }
 
 // The runner holds the dealing, its victim is absent, and the dealer sends no justification.
