@@ -1,0 +1,35 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+// The lost branch registers epochs 2 and 3, and the recovered one only the latter.
+func TestAbandonedEpochIsErasableOnlyAfterARecordedBackup(t *testing.T) {
+	s := newDisasterSimulation(t)
+	n := s.operators[0]
+	for _, start := range []time.Duration{16 * time.Second, 18 * time.Second} {
+		s.clock.Schedule(start, func() { protocoltest.Require(n.process.operator.RotateEpoch()) })
+	}
+	s.requirePromises(t)
+	before, after := n.readKeyFile(), n.readKeyFile()
+	after.Epochs = slices.Delete(after.Epochs, 1, 2)
+	operator := s.history.view.Registry.FindOperatorByKey(n.key)
+	if before.Epochs[1].Epoch != 2 || operator.FindEpoch(2) != nil || operator.GetCurrentEpoch().Keys.Epoch < 3 {
+		t.Fatal("the recovered ledger has not skipped epoch 2")
+	}
+	delete(s.retiredEpochs, operatorEpoch{n.key, 2}) // The lost branch has also retired it, which the check would accept.
+	if s.checkErasure(n, before, after) == nil {
+		t.Error("the check allows the erasure while the lost branch extends the recorded backup")
+	}
+	s.backups.areStopped = false
+	s.takeBackup()
+	s.advanceBy(2 * time.Minute)
+	if n.readKeyFile().Epochs[0].Epoch < 3 || !s.abandonedEpochs[operatorEpoch{n.key, 2}] {
+		t.Error("epoch 2 was not erased as an abandoned one")
+	}
+}
