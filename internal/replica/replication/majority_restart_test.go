@@ -26,3 +26,27 @@ func TestFourReplicasServeAfterAllFiveHaveStopped(t *testing.T) {
 	c.startReplicas(ids[4])
 	c.waitForConvergence(ids...)
 }
+
+// Only the leader keeps the latest state, and no second replica can confirm the digest of its copy.
+func TestTwoEmptyDisksRejoinBeyondMaxDegradedLogBytes(t *testing.T) {
+	limits := smallLimits
+	limits.MaxDegradedLogBytes = 2 * limits.MaxLogBytes
+	c, ids := startCluster(t, 1, limits)
+	c.crashReplicas(ids[3:]...)
+	c.commitCommands(ids[0], 1000)
+	c.clock.Advance(time.Second)
+	c.crashReplicas(ids[1:3]...)
+	for _, id := range ids[1:3] {
+		c.replaceDisk(id, newEmptyDisk())
+	}
+	c.startReplicas(ids[1:]...)
+	c.clock.Advance(5 * time.Minute)
+	knownissue.Bug{Name: "copy-stalls-beyond-the-log-limit"}.ExpectFailure(t, func() error {
+		succeeded := c.readState(ids[1])
+		c.clock.Advance(5 * time.Second)
+		if !*succeeded {
+			return fmt.Errorf("five replicas serve no read, and wait for %q", c.getReplica(ids[1]).node.GetStatus().WaitingFor)
+		}
+		return nil
+	})
+}
