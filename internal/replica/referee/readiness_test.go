@@ -1,6 +1,7 @@
 package referee_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -71,4 +72,28 @@ func TestStatusNamesAConnectedReplicaThatDoesNotRespond(t *testing.T) {
 	c.CreateKeys(c.Leader, 1)
 	c.Intercept = nil
 	c.WaitUntil("the problem ends", 3*time.Second, func() bool { return !hasLeaderProblem(c, "does not respond") })
+}
+
+// An operator that refuses the leader's ledger sends no heartbeat, but answers the requests of the followers. So the
+// ledger records no absence, and a session is aborted only at its deadline.
+func TestStatusIsNotReadyIfFewerThanThresholdOperatorsReachTheLeader(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: 3})
+	dropHeartbeats := func(operatorCount int) {
+		c.Intercept = func(m *refereetest.Message) {
+			for _, operator := range c.Genesis.Operators[:operatorCount] {
+				m.IsDropped = m.IsDropped || m.From == operator.SigningKey && m.To == c.Leader.GetIdentityKey() &&
+					refereetest.HasType[*message.Heartbeat](m)
+			}
+		}
+		c.Loop.Advance(30 * time.Second)
+		if !hasLeaderProblem(c, fmt.Sprintf("%d online operator", operatorCount)) || hasLeaderProblem(c, "offline") {
+			t.Fatalf("the problems are %+v", c.Leader.GetStatus().Problems)
+		}
+	}
+	spareCount := len(c.Genesis.Operators) - int(c.Genesis.Threshold)
+	dropHeartbeats(len(c.Genesis.Operators))
+	requireReadiness(c, false)
+	dropHeartbeats(spareCount)
+	requireReadiness(c, true)
+	c.CreateKeys(c.Leader, 1)
 }

@@ -26,7 +26,8 @@ func (p *monitor) addStatus(replica *status.Replica) {
 }
 
 // addLinkProblem names the operators that the leader lacks and that the other replicas do not find absent. Faulty
-// operators can choose that, so up to f of them are only a notice.
+// operators can choose that, so up to f of them are only a notice. With fewer than t others, the leader can complete no
+// disputed session.
 func (p *monitor) addLinkProblem(replica *status.Replica) {
 	var names []string
 	for _, operator := range p.registry.Operators {
@@ -36,12 +37,15 @@ func (p *monitor) addLinkProblem(replica *status.Replica) {
 		}
 	}
 	severity := status.Notice
-	if len(names) > int(p.Genesis.CommitteeSize-p.Genesis.Threshold) {
+	if p.reachableCount < int(p.Genesis.Threshold) {
+		severity = status.Blocking
+	} else if len(names) > int(p.Genesis.CommitteeSize-p.Genesis.Threshold) {
 		severity = status.Degraded
 	}
 	if len(names) > 0 {
-		replica.AddProblem(severity, "check the leader's firewall, or run `keyforge referee transfer-leader`; "+
-			"`keyforge key check` does not count them", "%s not reach the leader: %s",
+		replica.AddProblem(severity, "check the leader's firewall, or run `keyforge referee transfer-leader`; after a "+
+			"restore, ask their owners to run `keyforge operator status`. `keyforge key check` does not count them",
+			"%s not reach the leader: %s",
 			protocol.FormatCount(len(names), "online operator does", "online operators do"), protocol.FormatNames(names))
 	}
 }
