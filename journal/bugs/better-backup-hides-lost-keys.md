@@ -20,6 +20,8 @@ It starts at the lowest fork between the ledger and any operator. See [recovery-
 
 `TestListingCoversEveryBranchThatAnOperatorFollows` in `internal/replica/referee/inventory`.
 
+The script's port runs `key reconcile --accept-loss` before it creates keys again, and still shows the bug at 36c4681.
+
 ## Cost
 
 A listing can ask the operators twice. While some are on another branch, it can reach its size limit, and then says that it is incomplete. Not measured.

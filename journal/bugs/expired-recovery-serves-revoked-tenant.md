@@ -22,6 +22,8 @@ Comparing the restart term with the Raft term fails for a repeated recovery, whi
 
 `TestNewDiskJoinsARecoveryWhoseAuthorizationHasExpired`. `TestUnauthorizedRecoveryNoticeStopsNoReplica` covers the single sender.
 
+The script's port passes `--accept-erased-secrets`, with which step 3 accepts its 12 responses while the referee still waits for a quorum, and still shows the bug at 36c4681.
+
 ## Cost
 
 None. No format or protocol changes.

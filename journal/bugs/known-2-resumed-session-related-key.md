@@ -20,6 +20,8 @@ The leader aborts every session that opened before the latest recovery, and open
 
 `TestRecoveryAbortsTheOpenSessionsOfTheBackup` in `internal/replica/referee/inventory`. `TestSessionFromBeforeARecoveryCannotIssue` in `internal/replica/ledger`.
 
+The script's port runs `key reconcile --accept-loss` before it creates keys again, and still shows the bug at 36c4681.
+
 ## Cost
 
 Such a session no longer has the chance to issue the lost key again, so its funds must be moved. A version 3 ledger records no recovery, and still resumes it.

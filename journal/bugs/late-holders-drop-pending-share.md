@@ -20,6 +20,8 @@ Both now depend on whether a recovery lies between the session's opening and its
 
 `TestLateHoldersKeepTheShareOfASessionThatARecoveryAborts` and `TestOrdinaryAbortsAndDisputesLeaveNoPendingShare` in `internal/replica/referee/inventory`.
 
+The script's port recovers with `--accept-responses 19`, and without that flag still shows the bug at 36c4681.
+
 ## Cost
 
 After a restart or an outage, the pending share of an ordinary outcome stays for up to 30 s. The share store gains one kind of row, which 36c4681 ignores.

@@ -20,6 +20,8 @@ The listing reports the highest known term, and the command exceeds it. It refus
 
 `TestOperatorsFollowARecoveryAfterOneWithAFastClock` in `internal/replica/referee/inventory`.
 
+The script's port runs `key reconcile --accept-loss` before it creates keys again, and still shows the bug at 36c4681.
+
 ## Cost
 
 `ListMissingKeysResponse` gains `latest_restart_term`. The command and the replicas must run this release.

@@ -20,6 +20,8 @@ From version 5, the descriptor names the ledger's latest recovery. A dealing sti
 
 `TestSessionAtTheIndexOfALostOneIssuesAnotherKey` in `internal/replica/referee/inventory`.
 
+The script's port runs `key reconcile --accept-loss` before it creates keys again, and still shows the bug at 36c4681.
+
 ## Cost
 
 One byte per descriptor at version 5, and 17 after a recovery. Sessions of earlier versions are not protected.

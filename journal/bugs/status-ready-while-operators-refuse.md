@@ -18,10 +18,14 @@ The leader is not ready once a vault has had five aborted sessions, and five ses
 
 This covers any cause of aborts, but only while clients request keys. A refusal in the heartbeat would show this cause earlier, but changes a message that earlier releases must decode.
 
+The bug returned once the leader [stopped aborting at once](leader-cut-from-operators-refuses-signatures.md) for members that only it lacks. Each session then lasted 20 s, so five aborts took over 100 s. The leader is now also not ready while fewer than t operators reach it, once an online one has been missing for 10 s. That needs no request from a client.
+
 ## Test
 
-`TestStatusIsNotReadyWhileSessionsKeepAborting`.
+`TestStatusIsNotReadyWhileSessionsKeepAborting` and `TestStatusIsNotReadyIfFewerThanThresholdOperatorsReachTheLeader`.
+
+A coordinator issues the first few keys, until the operators detect the fork, so the script passes without reaching the outage. Its port creates keys until one fails, and shows the bug at 36c4681 and without the second fix.
 
 ## Cost
 
-`status` can fail for a minute after the fault has ended. No change of format or protocol.
+`status` can fail for a minute after the fault has ended, and it fails while too few operators reach the leader, although a coordinator may still issue undisputed keys. No change of format or protocol.
