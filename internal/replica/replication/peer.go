@@ -80,9 +80,10 @@ func (n *Node) getPeer(id ReplicaID) *peer {
 
 func (n *Node) isReachable(p *peer) bool { return n.tickCount < p.reachableUntil }
 
+// countRunningPeers omits the peers on a later, unused log, which may be unable to win an election.
 func (n *Node) countRunningPeers() (count int) {
 	for _, p := range n.peers {
-		if n.isReachable(p) && p.phase == phaseRunning {
+		if n.isReachable(p) && p.phase == phaseRunning && !n.isOnLaterUnusedLog(p) {
 			count++
 		}
 	}

@@ -88,11 +88,12 @@ func (n *Node) ValidateRecovery(recovery Recovery) error {
 	return n.checkStoredFence(intact)
 }
 
-// Recover applies an administrator's recovery. It has no effect on a replica that has rejoined.
+// Recover applies an administrator's recovery. A replica that has rejoined only becomes able to vote for its log.
 func (n *Node) Recover(recovery Recovery) error {
 	if err := n.ValidateRecovery(recovery); err != nil {
 		return err
 	}
+	n.lastEntriesAtRecovery[recovery.RestartTerm] = n.log.getLast()
 	if n.phase == phaseRejoining || n.phase == phaseCatchingUp {
 		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", recovery.Intact),
 			"accepts_loss", recovery.RestartTerm != 0)
@@ -247,16 +248,20 @@ func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
 
 // evaluatePoll returns the catch-up that the complete poll current allows, or nil.
 func (n *Node) evaluatePoll(current *poll) (next *catchUp, tally pollTally) {
-	tally.addResponse(n.describeLog(current.id))
+	responses := current.responses
+	responses[n.config.ID-1] = n.describeLog(current.id)
+	isDiscounted := discountUnusedLogs(responses[:])
+	tally.addResponse(responses[n.config.ID-1])
 	var source *peer
 	for _, p := range n.listPolledPeers() {
-		if !current.absent.containsReplica(p.id) && tally.addResponse(current.responses[p.id-1]) {
+		if !current.absent.containsReplica(p.id) && tally.addResponse(responses[p.id-1]) {
 			source = p
 		}
 	}
 	term, isAllowed := tally.decideTerm(QuorumSize)
 	if current.absent != 0 {
-		isAllowed = n.checkFences(current, tally)
+		// The witnesses may be on a later, unused log, and lack what the absent replicas have committed.
+		isAllowed = !isDiscounted && !tally.last.isLogStart() && n.checkFences(current, tally)
 	}
 	if !isAllowed {
 		return nil, tally

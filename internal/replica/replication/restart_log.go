@@ -3,10 +3,30 @@ package replication
 import (
 	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Each repetition of a lossy recovery has a later RestartTerm, and a replica that runs ignores it. So replicas can
 // start different logs. The one that a quorum shares continues. See journal/bugs/repeated-recovery-splits-logs.md.
+
+// minLogDistance separates the start of a log from every index of an earlier one. It tells that start from an ordinary
+// entry with the same ID, which follows its predecessor.
+const minLogDistance = 1 << (restartIndexShift - 1)
+
+// isLogStart reports whether a rebuild can start a log after this entry.
+func (e EntryID) isLogStart() bool { return e.Term != 0 && e.Index == e.Term<<restartIndexShift }
+
+// isLaterLogStart reports whether e starts a later log than the one that has index.
+func (e EntryID) isLaterLogStart(index uint64) bool {
+	return e.isLogStart() && index < e.Index-minLogDistance
+}
+
+// isOnLaterUnusedLog reports whether the replica has a log, and p has applied only the start of a later one.
+func (n *Node) isOnLaterUnusedLog(p *peer) bool {
+	applied := EntryID{Term: p.appliedIndex >> restartIndexShift, Index: p.appliedIndex}
+	return n.applied.Term != 0 && applied.isLaterLogStart(n.log.lastIndex)
+}
 
 // isAloneOnItsLog reports whether p has started a log that no other peer has, and has applied nothing since. The others
 // accept no snapshot from it, so it completes no quorum.
@@ -29,15 +49,17 @@ func (n *Node) hasRunningQuorumBefore(endIndex uint64) bool {
 	return count >= QuorumSize
 }
 
-func (n *Node) hasRunningQuorum() bool { return n.hasRunningQuorumBefore(math.MaxUint64) }
+func (n *Node) hasRunningQuorum() bool {
+	return n.countRunningPeers() >= QuorumSize && n.hasRunningQuorumBefore(math.MaxUint64)
+}
 
 // isLogUnused reports whether the replica has applied nothing since its rebuild.
-func (n *Node) isLogUnused() bool { return n.applied.Index == n.applied.Term<<restartIndexShift }
+func (n *Node) isLogUnused() bool { return n.applied.isLogStart() && n.log.compacted == n.applied }
 
 // abandonUnusedLog lets a running replica rejoin if a quorum continues an earlier log. Its own log can then hold no
 // committed entry, but would outrank theirs in an election or a cold rejoin.
 func (n *Node) abandonUnusedLog() {
-	if !n.isLogUnused() || !n.hasRunningQuorumBefore(n.applied.Index) {
+	if !n.isLogUnused() || !n.hasRunningQuorumBefore(n.applied.Index-minLogDistance) {
 		return
 	}
 	n.config.Logger.Warn("a quorum continues an earlier log, so this replica rejoins", "term", n.applied.Term)
@@ -45,4 +67,54 @@ func (n *Node) abandonUnusedLog() {
 	n.rejoin, n.rebuild = rejoinState{}, &rebuild{isDetached: true, source: n.peers[0]}
 	n.enterPhase(phaseCatchingUp)
 	n.detachState(n.cancelRebuild)
+}
+
+// isUnsafeCandidacy reports whether m asks for a vote that Raft's comparison of the last entries could wrongly grant.
+// No leader has written the start of a log, so its term proves nothing about the entries of an earlier log.
+func (n *Node) isUnsafeCandidacy(m *raftMessage) bool {
+	last := n.log.getLast()
+	switch {
+	case m.getType() != raftpb.MsgVote && m.getType() != raftpb.MsgPreVote:
+		return false
+	case last.isLogStart(): // The rebuild may have dropped entries that the candidate lacks.
+		return last.isLaterLogStart(m.entryID.Index)
+	}
+	return m.entryID.isLaterLogStart(last.Index) && !n.mayAbandonEntries(m.entryID)
+}
+
+// mayAbandonEntries reports whether the administrators have accepted the loss of the local log, as it is now, for the
+// log that begins at start, and a quorum is known to lack it.
+func (n *Node) mayAbandonEntries(start EntryID) bool {
+	count := 0
+	for _, p := range n.peers {
+		if n.isReachable(p) && (p.appliedIndex <= detachedEntryID.Index || p.appliedIndex < n.log.compacted.Index ||
+			p.appliedIndex > n.log.lastIndex+minLogDistance) {
+			count++
+		}
+	}
+	return count >= QuorumSize && n.lastEntriesAtRecovery[start.Term] == n.log.getLast()
+}
+
+// discountUnusedLogs replaces each response that holds only the start of a later log by that of a wiped disk, if
+// another response holds entries, unless a quorum has been rebuilt. responses may contain nil.
+func discountUnusedLogs(responses []*pollResponse) (isChanged bool) {
+	var usedIndex uint64
+	for _, r := range responses {
+		if r != nil && r.last.Term != 0 && !r.last.isLogStart() {
+			usedIndex = max(usedIndex, r.last.Index)
+		}
+	}
+	var unused []int
+	for index, r := range responses {
+		if r != nil && r.last.isLaterLogStart(usedIndex) {
+			unused = append(unused, index)
+		}
+	}
+	if usedIndex == 0 || len(unused) >= QuorumSize {
+		return false
+	}
+	for _, index := range unused {
+		responses[index] = &pollResponse{term: responses[index].term}
+	}
+	return len(unused) > 0
 }
