@@ -282,6 +282,7 @@ func (n *Node) handleTick() {
 		}
 	case phaseRunning:
 		n.callRaft(n.tickElection)
+		n.callRaft(n.learnRequestedIndices)
 	case phaseStopped, phaseRejoining:
 	}
 	if n.tickCount%probeTicks == 0 && n.phase != phaseStopped {

@@ -60,6 +60,8 @@ type peer struct {
 
 	// outgoingTransfer is the last state transfer to boot. A delayed request cannot reopen it.
 	outgoingTransfer *outgoingTransfer
+	// requestedIndex is the last index beyond the local state for which the peer has requested a summary, or zero.
+	requestedIndex uint64
 	// isServingRebuild is set while the response to a rebuildRequest is read.
 	isServingRebuild bool
 	// unsentHeartbeat is the latest Raft heartbeat for boot that sendHeartbeats has not sent, or nil.

@@ -80,7 +80,7 @@ func (n *Node) handleRaftMessage(from *peer, m *raftMessage) {
 		n.handleReadMessage(from, m)
 		return
 	}
-	if !n.isValidRaftMessage(from, m) || n.isUnsafeCandidacy(m) {
+	if !n.isValidRaftMessage(from, m) || n.isUnsafeCandidacy(m) || n.isFromLeaderOfEarlierLog(from, m) {
 		return
 	}
 	if limit := max(n.log.term, maxFreeTerm) + maxTermStep; m.term > limit {

@@ -82,6 +82,13 @@ func (n *Node) isUnsafeCandidacy(m *raftMessage) bool {
 	return m.entryID.isLaterLogStart(last.Index) && !n.mayAbandonEntries(m.entryID)
 }
 
+// isFromLeaderOfEarlierLog reports whether the replica has only the start of a log, and m is from the leader of an
+// earlier one. That leader can commit nothing with this replica, but would keep leading by its responses.
+func (n *Node) isFromLeaderOfEarlierLog(from *peer, m *raftMessage) bool {
+	return (m.getType() == raftpb.MsgApp || m.getType() == raftpb.MsgHeartbeat) &&
+		n.log.getLast().isLaterLogStart(from.appliedIndex)
+}
+
 // mayAbandonEntries reports whether the administrators have accepted the loss of the local log, as it is now, for the
 // log that begins at start, and a quorum is known to lack it.
 func (n *Node) mayAbandonEntries(start EntryID) bool {

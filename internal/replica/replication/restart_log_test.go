@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -81,9 +82,9 @@ func (s *splitLogs) requireEarlierLog() {
 	s.waitForConvergence(allReplicas...)
 }
 
-func (s *splitLogs) resumeChecks() {
-	s.lastCommit, s.allowsForks = EntryID{}, false
-	for _, r := range s.replicas {
+func (c *testCluster) resumeChecks() {
+	c.lastCommit, c.allowsForks = EntryID{}, false
+	for _, r := range c.replicas {
 		r.heldCommit, r.heldTerm = EntryID{}, 0
 	}
 }
@@ -193,5 +194,24 @@ func TestOrdinaryEntryIsNotMistakenForTheStartOfALog(t *testing.T) {
 			t.Fatalf("replica %d has applied %v and loaded its state %d times, and the read's result is %t", r.id,
 				r.node.applied, r.machine.loadCount, *succeeded)
 		}
+	}
+}
+
+func TestLeaderOfAnEarlierLogStepsDownForAQuorumOnALaterOne(t *testing.T) {
+	for _, lastTerm := range []uint64{1011, 1012, 1020} {
+		c, ids := startCluster(t, 1, Limits{})
+		c.commitCommands(ids[0], 5)
+		c.loseAllDisks(ids)
+		c.allowsForks = true
+		c.recoverReplicas(1000, ids[:2]...)
+		c.recoverReplicas(1010, ids[2])
+		c.waitUntil("the replica that is alone on its log wins an election", 10*time.Second, func() bool {
+			return c.getReplica(ids[2]).node.raft.BasicStatus().RaftState == raft.StateLeader
+		})
+		c.recoverReplicas(lastTerm, ids[3:]...)
+		c.waitForLeader(ids...)
+		c.clock.Advance(5 * time.Second)
+		c.resumeChecks()
+		c.waitForConvergence(ids...)
 	}
 }

@@ -85,8 +85,20 @@ func (n *Node) handleSummaryRequest(from *peer, m *summaryRequest) {
 		n.takeAwaitedSnapshots()
 		if d.snapshot != nil {
 			n.sendMessage(from, &summaryResponse{id: d.id, summary: d.summary})
-		} else {
-			n.callRaft(func() { n.learnCommitIndex(m.index) })
+		} else if m.index > n.applied.Index {
+			from.requestedIndex = m.index
+			n.callRaft(n.learnRequestedIndices)
+		}
+	}
+}
+
+// learnRequestedIndices waits until no leader is known. A leader whose quorum includes a replica that needs a transfer
+// commits nothing, and the requests may never arrive between two such leaders.
+func (n *Node) learnRequestedIndices() {
+	for _, p := range n.peers {
+		if n.phase == phaseRunning && p.requestedIndex != 0 && n.raft.BasicStatus().Lead == raft.None {
+			n.learnCommitIndex(p.requestedIndex)
+			p.requestedIndex = 0
 		}
 	}
 }
@@ -97,8 +109,7 @@ func (n *Node) learnCommitIndex(index uint64) {
 	status := n.raft.BasicStatus()
 	for _, p := range n.peers {
 		switch applied := p.health.report.applied; {
-		case status.Lead != raft.None || index <= status.GetCommit() || applied.Index != index ||
-			applied.Term > maxRejoinTerm:
+		case index <= status.GetCommit() || applied.Index != index || applied.Term > maxRejoinTerm:
 			continue
 		case n.log.containsEntryID(applied):
 			n.stepRaft(convertToRaftMessage(p.id, n.config.ID,
