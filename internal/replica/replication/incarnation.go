@@ -15,8 +15,8 @@ import (
 // message only once it has merged the sender's table. So whoever holds a boot's rejoin entry, or has answered its poll,
 // drops the messages of all earlier boots. See journal/one-process-per-replica.md.
 
-// minChallengerCount is the number of peers that must reach a process before it lets any of them confirm its boot.
-// Every rejoin needs that many.
+// minChallengerCount is the number of peers with a history that must reach a process before it lets any peer confirm
+// its boot, unless all peers do. Every rejoin needs one or the other.
 const minChallengerCount = 2
 
 var (
@@ -98,10 +98,10 @@ func (n *Node) startBoot(previous incarnation) {
 
 // recordChallenge reports whether the process may answer the challenge of from. The first answer supersedes all earlier
 // boots. A peer sends to a replaced machine only while it cannot dial the replacement, and one such peer must not stop
-// the replacement.
-func (n *Node) recordChallenge(from *peer) bool {
-	from.challengeExpiryTick = n.tickCount + reachabilityTicks
-	if !n.answersChallenges && n.countChallengers() >= minChallengerCount {
+// the replacement. Nor must peers with empty disks, which do not know its address.
+func (n *Node) recordChallenge(from *peer, m *announcement) bool {
+	from.challengeExpiryTick, from.hasHistory = n.tickCount+reachabilityTicks, m.appliedIndex > genesisEntryID.Index
+	if !n.answersChallenges && n.hasEnoughChallengers() {
 		n.answersChallenges = true
 		for _, p := range n.peers {
 			if p != from && n.isChallenger(p) {
@@ -114,13 +114,17 @@ func (n *Node) recordChallenge(from *peer) bool {
 
 func (n *Node) isChallenger(p *peer) bool { return n.tickCount < p.challengeExpiryTick }
 
-func (n *Node) countChallengers() (count int) {
+func (n *Node) hasEnoughChallengers() bool {
+	var count, historyCount int
 	for _, p := range n.peers {
 		if n.isChallenger(p) {
 			count++
+			if p.hasHistory {
+				historyCount++
+			}
 		}
 	}
-	return count
+	return historyCount >= minChallengerCount || count == len(n.peers)
 }
 
 // storeIncarnations queues the table before any later entry, term or vote, so it is durable whenever those are.

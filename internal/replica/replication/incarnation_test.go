@@ -183,20 +183,26 @@ func TestIncarnationOfReplacedKeyIsVoid(t *testing.T) {
 	c.waitForConvergence(ids...)
 }
 
-// A peer that cannot dial the replacement sends on its accepted links, of which one leads to the old machine.
-func TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine(t *testing.T) {
-	c, ids := startCluster(t, 1, Limits{})
-	id, peers := ids[2], subtractElements(ids, ids[2:3])
-	old := c.replaceMachine(id, 0)
-	c.waitForConvergence(ids...)
-	replacement := c.getReplica(id)
+// restartReplacedMachine replaces the machine of id, and then starts a new process on the old one, to which no peer sends.
+func (c *testCluster) restartReplacedMachine(id ReplicaID) (old, replacement *testReplica) {
+	old = c.replaceMachine(id, 0).testReplica
+	c.waitForConvergence(allReplicas...)
+	replacement = c.getReplica(id)
 	old.node.Stop()
-	c.replicas[id-1] = old.testReplica
+	c.replicas[id-1] = old
 	c.startReplicas(id)
 	c.replicas[id-1] = replacement
 	old.node.config.Send = func(to ReplicaID, message []byte) {
 		c.clock.Schedule(c.delay, func() { c.getReplica(to).node.HandleMessage(id, message) })
 	}
+	return old, replacement
+}
+
+// A peer that cannot dial the replacement sends on its accepted links, of which one leads to the old machine.
+func TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	id, peers := ids[2], subtractElements(ids, ids[2:3])
+	old, replacement := c.restartReplacedMachine(id)
 	var undialing []ReplicaID
 	receivedCount := 0
 	for _, from := range peers {
@@ -225,6 +231,36 @@ func TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine(t *testing.T) {
 		return errors.Is(replacement.failure, errSuperseded)
 	})
 	c.waitForConvergence(peers...)
+}
+
+// A replica with an empty disk dials the configured address until a peer tells it the recorded one.
+func TestTwoEmptyDisksDoNotAdmitRestartedOldMachine(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	id, wiped, stopped := ids[2], ids[:2], ids[3:]
+	old, replacement := c.restartReplacedMachine(id)
+	c.crashReplicas(stopped...)
+	c.commitCommands(c.waitForLeader(ids[:3]...), 1)
+	for _, from := range wiped {
+		c.replaceDisk(from, newEmptyDisk())
+	}
+	c.startReplicas(subtractElements(ids, []ReplicaID{id})...)
+	usesOldAddress, receivedCount := true, 0
+	for _, from := range wiped {
+		c.getReplica(from).node.config.Send = func(to ReplicaID, message []byte) {
+			if to != id || !usesOldAddress {
+				c.sendMessage(from, to, message)
+				return
+			}
+			receivedCount++
+			c.clock.Schedule(c.delay, func() { old.node.HandleMessage(from, message) })
+		}
+	}
+	c.clock.Advance(5 * time.Second)
+	if receivedCount == 0 || replacement.failure != nil {
+		t.Fatalf("after %d messages to the old machine, the replacement has the error %v", receivedCount, replacement.failure)
+	}
+	usesOldAddress = false
+	c.waitForConvergence(ids...)
 }
 
 func TestStatusOfTwoReplicasNamesOnlyTheOtherThree(t *testing.T) {

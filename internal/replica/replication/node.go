@@ -48,7 +48,7 @@ type Node struct {
 	incarnationsVersion uint64
 	// hasStartedCatchUp is set once the boot has left phaseRejoining. Its incarnation is final from then on.
 	hasStartedCatchUp bool
-	// answersChallenges is set once minChallengerCount peers have challenged the process at the same time.
+	// answersChallenges is set once enough peers have challenged the process at the same time.
 	answersChallenges bool
 	// tickCount is the node's clock. requestCount numbers its polls and catch-up requests.
 	tickCount, requestCount uint64

@@ -28,6 +28,8 @@ type peer struct {
 	echo nonce
 	// challengeExpiryTick is reachabilityTicks after the last challenge from any boot that is not superseded.
 	challengeExpiryTick uint64
+	// hasHistory is whether the sender of that challenge had applied more than the genesis.
+	hasHistory bool
 
 	// incarnationsVersion is the latest version of the table of boot that has been merged.
 	incarnationsVersion uint64
@@ -139,7 +141,7 @@ func (n *Node) confirmSender(p *peer, e *envelope, m *announcement) bool {
 		n.config.SendOnAllLinks(p.id, n.newEnvelope(e.senderBoot, &announcement{superseded: true}).encode())
 		return false
 	}
-	if !n.recordChallenge(p) {
+	if !n.recordChallenge(p, m) {
 		return false
 	}
 	p.echo = m.challenge

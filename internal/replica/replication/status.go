@@ -99,8 +99,8 @@ func (n *Node) describeRejoin() string {
 func (n *Node) describeUnreachable(peers []*peer, format string) string {
 	var names []string
 	for _, p := range peers {
-		// Two replicas alone complete no handshake. See recordChallenge.
-		if !n.isReachable(p) && (!n.isChallenger(p) || n.countChallengers() >= minChallengerCount) {
+		// Too few challengers complete no handshake. See recordChallenge.
+		if !n.isReachable(p) && (!n.isChallenger(p) || n.hasEnoughChallengers()) {
 			names = append(names, n.getName(p.id))
 		}
 	}
