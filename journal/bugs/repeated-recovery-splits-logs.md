@@ -24,7 +24,7 @@ The ledger records the later term, and the check for divergence ignored every pe
 
 Tried and undone: a running replica without entries took the later recovery. One that was cut off then started the later log alone. Not built: reusing the first term, because a surviving log could hold other entries with the same terms and indices.
 
-**Not examined:** two replicas on the later log that win an election before they have heard from all three others.
+Two replicas on the later log could still [win an election](unused-log-replaces-committed-entries.md), and a leader could [stay on the earlier one](repeated-recovery-reuses-leader-term.md).
 
 ## Test
 

@@ -233,7 +233,7 @@ func TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine(t *testing.T) {
 	c.waitForConvergence(peers...)
 }
 
-// A replica with an empty disk dials the configured address until a peer tells it the recorded one.
+// A replica with an empty disk dials the configured address until it has learned the recorded one.
 func TestTwoEmptyDisksDoNotAdmitRestartedOldMachine(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	id, wiped, stopped := ids[2], ids[:2], ids[3:]
@@ -244,10 +244,10 @@ func TestTwoEmptyDisksDoNotAdmitRestartedOldMachine(t *testing.T) {
 		c.replaceDisk(from, newEmptyDisk())
 	}
 	c.startReplicas(subtractElements(ids, []ReplicaID{id})...)
-	usesOldAddress, receivedCount := true, 0
+	receivedCount := 0
 	for _, from := range wiped {
 		c.getReplica(from).node.config.Send = func(to ReplicaID, message []byte) {
-			if to != id || !usesOldAddress {
+			if to != id || c.getReplica(from).machine.loaded {
 				c.sendMessage(from, to, message)
 				return
 			}
@@ -259,7 +259,6 @@ func TestTwoEmptyDisksDoNotAdmitRestartedOldMachine(t *testing.T) {
 	if receivedCount == 0 || replacement.failure != nil {
 		t.Fatalf("after %d messages to the old machine, the replacement has the error %v", receivedCount, replacement.failure)
 	}
-	usesOldAddress = false
 	c.waitForConvergence(ids...)
 }
 
