@@ -183,7 +183,7 @@ func TestIncarnationOfReplacedKeyIsVoid(t *testing.T) {
 	c.waitForConvergence(ids...)
 }
 
-// restartReplacedMachine replaces the machine of id, and then starts a new process on the old one, to which no peer sends.
+// restartReplacedMachine replaces the machine of id, and starts a process on the old one, to which no peer sends.
 func (c *testCluster) restartReplacedMachine(id ReplicaID) (old, replacement *testReplica) {
 	old = c.replaceMachine(id, 0).testReplica
 	c.waitForConvergence(allReplicas...)
