@@ -167,10 +167,10 @@ func TestRunningSurvivorsElectOneOfTwoRebuiltReplicas(t *testing.T) {
 func TestOrdinaryEntryIsNotMistakenForTheStartOfALog(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.crashReplicas(ids...)
-	const term = 10
+	const term = 20
 	for _, r := range c.replicas {
 		batch := r.disk.state.NewBatch()
-		writeStateMarker(batch, testGenesisDigest, EntryID{Term: term - 3, Index: term<<restartIndexShift - 20})
+		writeStateMarker(batch, testGenesisDigest, EntryID{Term: term / 2, Index: term<<restartIndexShift - 40})
 		if err := batch.Commit(kv.Sync); err != nil {
 			t.Fatal(err)
 		}
@@ -178,6 +178,14 @@ func TestOrdinaryEntryIsNotMistakenForTheStartOfALog(t *testing.T) {
 	c.history, c.acknowledgedCount, c.allowsForks = nil, 0, true
 	c.startReplicas(ids...)
 	leader := c.getReplica(c.waitForLeader(ids...)).node
+	for range term - leader.log.term {
+		c.clock.Advance(time.Second)
+		target, err := leader.TransferLeadership(leader.peers[0].id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		leader = c.getReplica(c.waitForLeader(target)).node
+	}
 	c.clock.Advance(time.Second)
 	for leader.applied.Index < term<<restartIndexShift {
 		c.proposeCommand(leader.config.ID)

@@ -94,6 +94,10 @@ func TestWithdrawnReplicaRefusesRecoveredStateOfAnotherBranch(t *testing.T) {
 	for _, id := range ids[2:] {
 		c.replaceDisk(id, newEmptyDisk())
 	}
+	// listRebuild verifies no root, so it would accept the other branch.
+	c.intercept = func(from, _ ReplicaID, content body, _ func()) bool {
+		return from == withdrawn && content.getKind() == kindRebuildResponse
+	}
 	c.startReplicas(ids...)
 	c.acceptLoss(1000)
 	node := c.getReplica(withdrawn).node
