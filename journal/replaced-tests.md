@@ -376,3 +376,7 @@ Review: Pending. `TestRecoveryNeedsAQuorumForExactlyThatRequest` calls `consumeA
 ## A wrong constant that arrives late
 
 Review: Pending. `TestDealerThatResharesAWrongConstantIsEjected` timed out once on a full machine. It took the first invalid dealing for a received one, but a reshare leaves out a dealing that misses the grace period, unread. Pausing the cheater during the reshare gave the same failure in two of two runs, with the state *excluded*. The test now repeats the reshare while that is the cheater's state. Any other state still requires the verdict.
+
+## The source of a rebuild beside another branch
+
+Review: Pending. `TestWithdrawnReplicaRefusesRecoveredStateOfAnotherBranch` failed whenever the withdrawn replica was the first, because the harness's rebuild verifies no root and copied the other branch from it. [A change of the handshake](bugs/empty-disks-let-old-machine-take-over.md) changed the first leader, and so that replica. The test now drops its rebuild responses. Its assertions are unchanged.

@@ -20,7 +20,7 @@ Raft and the cold rejoin compare the terms of last entries. That is sound becaus
 
 So the earlier log continues if three disks hold it. Otherwise the replicas wait for a restart and a new recovery, which chooses the longest ledger.
 
-The same review found that an ordinary entry can have the ID of a start, such as entry 10 × 2^20 in term 10. The unreleased `abandonUnusedLog` then dropped the log of each replica that reached it before its peers' announcements did. A start must now also be the beginning of the local log, and half of 2^20 beyond the other index.
+The same review found that an ordinary entry can have the ID of a start, such as entry 2 × 2^20 in term 2. The unreleased `abandonUnusedLog` then dropped the log of each replica that reached it before its peers' announcements did. A start must now also be the beginning of the local log, and half of 2^20 beyond the other index.
 
 **Not covered:** a repetition that three replicas finish is a recovery in its own right, and loses what its checkpoint lacks. So is one that a follower receives between the leader's last commit and its own, if a disk of the serving three is then lost too.
 
