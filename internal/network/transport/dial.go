@@ -89,6 +89,9 @@ func (e *Endpoint) dialLink(ctx context.Context, target Peer, peer *peerState) (
 	l, err := e.secureDialedLink(ctx, tcpConn, target, peer)
 	if err == nil {
 		l.address = target.Address
+		if e.options.OnDialed != nil {
+			e.options.OnDialed(target.Name, target.Address)
+		}
 	}
 	return l, err
 }

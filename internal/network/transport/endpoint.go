@@ -175,7 +175,7 @@ func (e *Endpoint) CheckLink(key signature.PublicKey) error {
 }
 
 // Dial keeps a link to peer open until Disconnect. A later call with the same key and another
-// address moves the link; a call with the same address, or with this node's own key, does nothing.
+// address moves the link; a call with the same addresses, or with this node's own key, does nothing.
 func (e *Endpoint) Dial(peer Peer) {
 	if peer.Key == e.options.Identity.GetPublicKey() {
 		return
@@ -183,12 +183,12 @@ func (e *Endpoint) Dial(peer Peer) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	state := e.getOrCreatePeer(peer.Key, peer.Role)
-	if state.address == peer.Address {
+	if state.address == peer.Address && state.fallbackAddress == peer.FallbackAddress {
 		return
 	}
 	state.stopDialing()
 	ctx, cancel := context.WithCancel(e.ctx)
-	state.address, state.cancelDial = peer.Address, cancel
+	state.address, state.fallbackAddress, state.cancelDial = peer.Address, peer.FallbackAddress, cancel
 	e.startGoroutine(func() { e.redialUntilDone(ctx, peer, state) })
 }
 

@@ -34,17 +34,17 @@ func (d *fallbackDialer) stopDialing() {
 }
 
 // GetDialedAddress returns the address at which a link to the peer is open or, without one, Peer.Address.
-func (e *Endpoint) GetDialedAddress(key signature.PublicKey) (address string, isFallback bool) {
+func (e *Endpoint) GetDialedAddress(key signature.PublicKey) string {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
 	peer := e.peers[key]
 	if peer == nil {
-		return "", false
+		return ""
 	}
 	for _, l := range peer.links {
 		if l.address != "" {
-			return l.address, l.address != peer.address
+			return l.address
 		}
 	}
-	return peer.address, false
+	return peer.address
 }

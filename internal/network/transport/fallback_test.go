@@ -11,7 +11,7 @@ func TestFallbackAddressServesOnlyWhileTheAddressFails(t *testing.T) {
 	client.waitForLog(t, "cannot establish a link")
 	client.Send(fallback.key, newTestMessage(1, 0))
 	fallback.expectMessage(t, 1)
-	if dialed, isFallback := client.GetDialedAddress(fallback.key); dialed != fallback.GetAddress() || !isFallback {
+	if dialed := client.GetDialedAddress(fallback.key); dialed != fallback.GetAddress() {
 		t.Fatalf("the dialed address is %s, expected %s", dialed, fallback.GetAddress())
 	}
 
@@ -21,7 +21,7 @@ func TestFallbackAddressServesOnlyWhileTheAddressFails(t *testing.T) {
 	client.waitForEvents(t, 2, 1)
 	client.Send(fallback.key, newTestMessage(2, 0))
 	replacement.expectMessage(t, 2)
-	if dialed, isFallback := client.GetDialedAddress(fallback.key); dialed != address || isFallback {
+	if dialed := client.GetDialedAddress(fallback.key); dialed != address {
 		t.Fatalf("the dialed address is %s, expected %s", dialed, address)
 	}
 

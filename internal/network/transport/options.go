@@ -82,6 +82,8 @@ type Options struct {
 	IsOperator bool
 	// DialRelay, if set, connects to the link port of a peer through another node. It is used while direct dials fail.
 	DialRelay func(context.Context, Peer) (net.Conn, error)
+	// OnDialed, if set, receives the Name and Address of each peer that was dialed without a relay. It must not block.
+	OnDialed func(name, address string)
 	// RelayListener, if set, accepts the connections that other nodes relay to this one.
 	RelayListener net.Listener
 	// Logger and Metrics may be nil.

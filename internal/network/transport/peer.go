@@ -34,10 +34,10 @@ type peerState struct {
 	isAnnounced bool // the handler regards the peer as connected
 
 	// Endpoint.mutex guards the remaining fields.
-	links      []*link // oldest first; replaced, never modified, so readers may keep the slice
-	lastError  error
-	address    string
-	cancelDial context.CancelFunc
+	links                    []*link // oldest first; replaced, never modified, so readers may keep the slice
+	lastError                error
+	address, fallbackAddress string
+	cancelDial               context.CancelFunc
 }
 
 func newLimiter(limit rate.Limit) *rate.Limiter {

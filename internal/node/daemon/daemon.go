@@ -73,10 +73,10 @@ type Process struct {
 	Sender     message.Sender
 	Endpoint   *transport.Endpoint
 	middleware Middleware
-	// peers holds the configured addresses, and recordedAddresses those of the ledger. Both are keyed by node ID.
-	peers             map[signature.PublicKey]transport.Peer
-	recordedAddresses map[signature.PublicKey]string
-	nodeKeys          atomic.Pointer[nodeKeys]
+	// peers holds the configured addresses by node ID.
+	peers     map[signature.PublicKey]transport.Peer
+	addresses addressState
+	nodeKeys  atomic.Pointer[nodeKeys]
 
 	tunnels       *tunnel.Multiplexer
 	connectAPI    func(context.Context) (net.Conn, error)
@@ -90,8 +90,7 @@ type Process struct {
 
 // Open reads the genesis and the key file, and binds options.Listen. The caller must call Close.
 func Open(options Options) (*Process, error) {
-	s := &Process{middleware: options.Middleware, peers: make(map[signature.PublicKey]transport.Peer),
-		recordedAddresses: make(map[signature.PublicKey]string)}
+	s := &Process{middleware: options.Middleware, peers: make(map[signature.PublicKey]transport.Peer)}
 	s.Loop, s.Logger = eventloop.NewReal(), options.Telemetry.Logger
 	s.tunnels, s.connectAPI = tunnel.NewMultiplexer(translatingSender{s}, s.acceptTunnel), options.ConnectAPI
 	s.relayListener, s.relayIndices = tunnel.NewListener(), make(map[string]int)
@@ -113,6 +112,7 @@ func Open(options Options) (*Process, error) {
 	}); err != nil {
 		return nil, err
 	}
+	s.loadAddresses(options.Node)
 	if err := s.addPeers(options.Referees, s.Genesis.Referees, transport.RoleReferee); err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func Open(options Options) (*Process, error) {
 		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
 		Authorize: s.translateAuthorization(options.Authorize), Logger: s.Logger, Metrics: options.Telemetry.Registry,
 		KeepaliveInterval: time.Second, IsOperator: options.Listen == "", DialRelay: dialRelay,
-		RelayListener: s.relayListener,
+		RelayListener: s.relayListener, OnDialed: s.handleDialedLink,
 	})
 	if err != nil {
 		return nil, err
@@ -154,37 +154,6 @@ func (s *Process) addPeers(configured []config.Peer, parties []protocol.Party, r
 		s.peers[key] = transport.Peer{Name: entry.Name, Key: key, Role: role, Address: entry.Address}
 	}
 	return nil
-}
-
-// ApplyDirectory moves the links to the peers whose address the ledger has changed. It must be
-// called inside the loop, and may precede Run.
-func (s *Process) ApplyDirectory(directory *message.Directory) {
-	for _, endpoint := range directory.Endpoints {
-		s.recordedAddresses[endpoint.Key] = endpoint.Address
-		s.dialPeer(endpoint.Key)
-	}
-}
-
-// dialPeer uses the configured address while the recorded one fails, because only a leader can record another.
-func (s *Process) dialPeer(id signature.PublicKey) {
-	if peer, found := s.peers[id]; found {
-		if recorded, hasMoved := s.recordedAddresses[id]; hasMoved && recorded != peer.Address {
-			peer.Address, peer.FallbackAddress = recorded, peer.Address
-		}
-		peer.Key = s.getNodeKeys().getKey(id)
-		s.Endpoint.Dial(peer)
-	}
-}
-
-// UsesConfiguredAddress reports whether the link to the replica at index in the genesis is at its configured address,
-// although the ledger has another. It is safe outside the loop.
-func (s *Process) UsesConfiguredAddress(index int) bool {
-	_, isFallback := s.getDialedAddress(s.Genesis.Referees[index].Key)
-	return isFallback
-}
-
-func (s *Process) getDialedAddress(id signature.PublicKey) (address string, isFallback bool) {
-	return s.Endpoint.GetDialedAddress(s.getNodeKeys().getKey(id))
 }
 
 // Run dials the peers and delivers link events to node, inside the loop, until ctx ends.

@@ -15,24 +15,42 @@ type certifiedAddress struct {
 	// proposalTime orders addresses also across a restore of the ledger, after which ledgerIndex decreases.
 	proposalTime record.Timestamp
 	ledgerIndex  uint64
+	recordTime   record.Timestamp
 }
 
-func (l *Link) handleAction(claim *message.CertifiedAction) {
-	certified, err := validity.VerifyCertified[*record.SignedAction](l.options.Authority, &claim.CertifiedEntry,
-		record.CertificationQuorum)
+// certifiedRecovery locates the latest lossy recovery. It is zero if none is known.
+type certifiedRecovery struct {
+	restartTerm, ledgerIndex uint64
+	recordTime               record.Timestamp
+}
+
+// followsAddress also compares the times, because an address from the abandoned branch can have any index.
+func (r certifiedRecovery) followsAddress(address certifiedAddress) bool {
+	return address.ledgerIndex < r.ledgerIndex || address.recordTime < r.recordTime
+}
+
+func (l *Link) handleAction(entry *record.CertifiedEntry, isRestored bool) {
+	certified, err := validity.VerifyCertified[*record.SignedAction](l.options.Authority, entry, record.CertificationQuorum)
 	if err != nil {
 		return
 	}
 	_, isChoice := certified.GetBody().Action.(*record.ChooseBranch)
-	if (isChoice || record.GetRecovery(certified.GetBody()) != nil) && l.options.OnBranch != nil {
+	recovery := record.GetRecovery(certified.GetBody())
+	if recovery != nil && recovery.RestartTerm > l.recovery.restartTerm {
+		l.recovery = certifiedRecovery{recovery.RestartTerm, certified.GetIndex(), certified.GetTime()}
+		if len(l.addresses) > 0 {
+			l.publishDirectory()
+		}
+	}
+	if (isChoice || recovery != nil) && l.options.OnBranch != nil {
 		l.options.OnBranch(certified)
 	}
 	moved, proposalTime := record.GetAddress(certified.GetBody().Action)
 	genesis := l.options.Authority.GetAuthority().Genesis
 	for _, party := range slices.Concat(genesis.Referees, genesis.Coordinators) {
 		if moved != nil && party.Name == moved.Node {
-			l.putAddress(certifiedAddress{message.Endpoint{Key: party.Key, Address: moved.Address}, proposalTime,
-				certified.GetIndex()})
+			endpoint := message.Endpoint{Key: party.Key, Address: moved.Address, PrecedesRecovery: isRestored}
+			l.putAddress(certifiedAddress{endpoint, proposalTime, certified.GetIndex(), certified.GetTime()})
 		}
 	}
 }
@@ -42,8 +60,11 @@ func (l *Link) putAddress(received certifiedAddress) {
 	if position < 0 {
 		position, l.addresses = len(l.addresses), append(l.addresses, certifiedAddress{})
 	}
-	if known := &l.addresses[position]; cmp.Or(cmp.Compare(received.proposalTime, known.proposalTime),
-		cmp.Compare(received.ledgerIndex, known.ledgerIndex)) > 0 {
+	known := &l.addresses[position]
+	order := cmp.Or(cmp.Compare(received.proposalTime, known.proposalTime),
+		cmp.Compare(received.ledgerIndex, known.ledgerIndex))
+	// Nothing certifies that a replica awaits a recovery, so any other replica overrules it.
+	if order > 0 || order == 0 && known.PrecedesRecovery && !received.PrecedesRecovery {
 		*known = received
 		l.publishDirectory()
 	}
@@ -53,6 +74,7 @@ func (l *Link) putAddress(received certifiedAddress) {
 func (l *Link) publishDirectory() {
 	directory := &message.Directory{Revision: l.heartbeat.DirectoryRevision, Operators: l.operators}
 	for _, address := range l.addresses {
+		address.PrecedesRecovery = address.PrecedesRecovery || l.recovery.followsAddress(address)
 		directory.Endpoints = append(directory.Endpoints, address.Endpoint)
 	}
 	l.options.OnDirectory(directory)

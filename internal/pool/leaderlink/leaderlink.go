@@ -60,6 +60,7 @@ type Link struct {
 	sharedNumber uint32
 
 	addresses []certifiedAddress
+	recovery  certifiedRecovery
 	// operators is that of the last directory, or of the genesis.
 	operators []signature.PublicKey
 
@@ -165,7 +166,11 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		l.shareAuthority(-1)
 	case *message.CertifiedAction:
 		if l.FindReplica(from) >= 0 {
-			l.handleAction(m)
+			l.handleAction(&m.CertifiedEntry, false)
+		}
+	case *message.RestoredAddress:
+		if l.FindReplica(from) >= 0 {
+			l.handleAction(&m.CertifiedEntry, true)
 		}
 	case *message.HeartbeatRequest:
 		if l.FindReplica(from) >= 0 {

@@ -189,7 +189,7 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	case *message.ExportResponse:
 		n.exports.handleResponse(replica, received)
 		return
-	case *message.CertifiedAction, *message.AuthorityChanges, *message.HeartbeatRequest:
+	case *message.CertifiedAction, *message.RestoredAddress, *message.AuthorityChanges, *message.HeartbeatRequest:
 		n.link.HandleMessage(from, received)
 		return
 	case *message.DealProbe:

@@ -90,7 +90,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	verification.StartVerifier(c.verification)
 	inventory.Start(c.inventory)
 	inventory.StartRetentionServer(c.inventory)
-	certification.StartActionRelay(c.certification)
+	certification.StartActionRelay(c.certification, n.isAwaitingRecovery)
 	erasure.Start(c.erasure)
 	signingservice.StartEnrollmentMonitor(c.spending)
 	signingservice.StartExportServer(c.spending)
@@ -143,6 +143,7 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 	if n.process.IsLeader(n.config.ReplicaIndex) && n.GetView().NeedsVersionMarker() {
 		n.proposeVersionMarker()
 	}
+	n.publishAddresses() // A restored replica may have rejoined.
 	n.router.DeliverEvent(machine.LeadershipChanged{})
 	if n.process.IsLeader(n.config.ReplicaIndex) && !n.isStopped && !n.restoration.isPending {
 		n.term = n.router.StartMachines(n.config, host{n}, n.startLeaderMachines)

@@ -19,7 +19,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
@@ -82,9 +81,8 @@ type Node struct {
 	store      ledgerStore
 	ledger     *ledger.Ledger
 	// applied holds the accepted commands of the batch that is not committed yet.
-	applied []ledger.Result
-	// addresses is the last value of Registry.Addresses that was published.
-	addresses      []record.SetAddress
+	applied        []ledger.Result
+	addresses      recordedAddresses
 	verdictWaiters machine.WaiterList
 	restoration    restoration
 
@@ -153,6 +151,7 @@ func NewNode(options Options) (*Node, error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
+	n.restoration.hasInitialState = n.replica.GetStatus().AppliedIndex > 0
 	n.ledger.SetVaultHashKey(options.Keys.DeriveVaultHashKey())
 	return n, nil
 }

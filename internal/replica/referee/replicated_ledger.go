@@ -9,7 +9,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/pool"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -86,7 +85,7 @@ func (m *replicatedLedger) Load() error {
 		return err
 	}
 	n.router.DeliverEvent(machine.LedgerReplaced{Size: n.GetView().Size})
-	n.publishAddresses()
+	n.loadAddresses()
 	n.notifyVerdictWaiters()
 	return nil
 }
@@ -161,7 +160,9 @@ func (m *replicatedLedger) HandleCommit() {
 		synced := machine.LedgerSynced{Size: n.GetView().Size}
 		n.replica.SyncState(func() { n.router.DeliverEvent(synced) })
 	}
-	n.publishAddresses()
+	if slices.ContainsFunc(results, affectsAddresses) {
+		n.loadAddresses()
+	}
 	n.router.DeliverEvent(machine.Committed{Results: results})
 	if slices.ContainsFunc(results, func(result ledger.Result) bool { return result.Verdict != nil }) {
 		n.notifyVerdictWaiters()
@@ -177,17 +178,4 @@ func (emptyReader) Scan(_, _ []byte, _ kv.Visitor) error { return nil }
 
 func (n *Node) notifyVerdictWaiters() {
 	n.router.RunStep(func() { n.verdictWaiters.NotifyWaiters(n.process, nil) })
-}
-
-// publishAddresses passes on a change of the addresses that the ledger holds.
-func (n *Node) publishAddresses() {
-	registry := n.GetView().Registry
-	if slices.Equal(n.addresses, registry.Addresses) {
-		return
-	}
-	n.addresses = registry.Addresses
-	if n.options.OnDirectory != nil {
-		n.options.OnDirectory(pool.NewDirectory(n.config.Genesis, registry, false))
-	}
-	n.router.DeliverEvent(machine.AddressesChanged{})
 }

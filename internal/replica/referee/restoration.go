@@ -20,6 +20,8 @@ var pendingRecoveryKey = []byte("PendingRecovery")
 // restoration is the Node's part of a lossy recovery. Package inventory decides when one starts and ends.
 type restoration struct {
 	isPending bool
+	// hasInitialState is set if the disk held a ledger at the start.
+	hasInitialState bool
 	// returnedOperators holds the signing keys with machine.RoleReturnedOperator.
 	returnedOperators sync.Map
 	// unregisteredPeers holds those that connected in that role, in order.
@@ -30,6 +32,11 @@ type restoration struct {
 }
 
 func (h host) IsQuorumRejoining() bool { return h.replica.IsQuorumRejoining() }
+
+// isAwaitingRecovery reports whether a lossy recovery is pending, or may follow the restore of this replica's disk.
+func (n *Node) isAwaitingRecovery() bool {
+	return n.restoration.isPending || n.restoration.hasInitialState && !n.replica.GetStatus().IsInitialized
+}
 
 // ValidateRecovery returns the error of Recover, and changes nothing.
 func (n *Node) ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
@@ -108,6 +115,7 @@ func (n *Node) setPendingRecovery(authorization *record.SignedAction) {
 		n.stopOnError(fmt.Errorf("write the pending recovery: %w", err))
 	}
 	n.restoration.isPending = authorization != nil
+	n.publishAddresses()
 	if authorization == nil {
 		n.reconnectReturnedOperators()
 	}

@@ -12,6 +12,8 @@ type Status struct {
 	Running bool
 	// HasWithdrawn reports whether the replica has left Raft because its state has diverged.
 	HasWithdrawn bool
+	// IsInitialized is false from a restore, or a start with an empty disk, until the rejoin.
+	IsInitialized bool
 	// WaitingFor says in words why the replica cannot serve. It is empty if it can.
 	WaitingFor string
 	// AppliedIndex is zero while the replica has no complete state.
@@ -24,13 +26,14 @@ type Status struct {
 // GetStatus describes the replica.
 func (n *Node) GetStatus() Status {
 	return Status{
-		Leadership:   n.leadership,
-		Running:      n.phase == phaseRunning,
-		HasWithdrawn: n.hasWithdrawn() && n.rebuild == nil,
-		WaitingFor:   n.describeWait(),
-		AppliedIndex: n.applied.Index,
-		LastIndex:    n.log.lastIndex,
-		LogBytes:     n.log.countBytes(),
+		Leadership:    n.leadership,
+		Running:       n.phase == phaseRunning,
+		HasWithdrawn:  n.hasWithdrawn() && n.rebuild == nil,
+		IsInitialized: n.log.initialized,
+		WaitingFor:    n.describeWait(),
+		AppliedIndex:  n.applied.Index,
+		LastIndex:     n.log.lastIndex,
+		LogBytes:      n.log.countBytes(),
 	}
 }
 

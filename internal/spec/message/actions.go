@@ -6,3 +6,6 @@ import "github.com/fuller-keyforge/keyforge/internal/spec/record"
 // the latest choice of a branch, or the latest lossy recovery. Every replica sends each one on a new link, and
 // repeats it.
 type CertifiedAction struct{ record.CertifiedEntry }
+
+// RestoredAddress replaces the CertifiedAction of an address while the sender awaits a lossy recovery.
+type RestoredAddress struct{ record.CertifiedEntry }

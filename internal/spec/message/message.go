@@ -125,6 +125,7 @@ var prototypes = map[byte]Message{
 	103: (*OwnerRequest)(nil),
 	104: (*OwnerResponse)(nil),
 	105: (*CertifiedAction)(nil),
+	106: (*RestoredAddress)(nil),
 
 	128: (*AuthorityChanges)(nil),
 	136: (*ImpairmentNotice)(nil),

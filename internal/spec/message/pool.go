@@ -47,6 +47,9 @@ func (m *LeaderReport) Transcode(c *wire.Codec) { c.Fixed(m.Leader[:]) }
 type Endpoint struct {
 	Key     signature.PublicKey
 	Address string
+	// PrecedesRecovery is not encoded. It is set if a recorded or awaited lossy recovery follows Address, which may
+	// therefore be that of a lost machine.
+	PrecedesRecovery bool
 }
 
 // Transcode implements wire.Value.

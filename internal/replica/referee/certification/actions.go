@@ -1,6 +1,7 @@
 package certification
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -25,8 +26,9 @@ type actionRelay struct {
 	// and the latest lossy recovery by "/".
 	indexBySubject map[string]uint64
 	// certified holds the messages for indexBySubject, once they are proved.
-	certified []*message.CertifiedAction
-	timer     eventloop.Timer
+	certified          []message.Message
+	isAwaitingRecovery func() bool
+	timer              eventloop.Timer
 	// revision increases with each change, which makes running work obsolete.
 	revision uint64
 	// streamIDs holds the IDs of each operator's latest outcome streams.
@@ -34,8 +36,8 @@ type actionRelay struct {
 }
 
 // StartActionRelay starts the machine by which every replica sends message.CertifiedAction.
-func StartActionRelay(c *Context) {
-	r := &actionRelay{Context: c, indexBySubject: make(map[string]uint64),
+func StartActionRelay(c *Context, isAwaitingRecovery func() bool) {
+	r := &actionRelay{Context: c, isAwaitingRecovery: isAwaitingRecovery, indexBySubject: make(map[string]uint64),
 		streamIDs: make(map[signature.PublicKey][]uint64)}
 	machine.HandleEvent(c, r.loadActions)
 	machine.HandleEvent(c, func(event machine.Committed) {
@@ -105,12 +107,12 @@ func (r *actionRelay) certifyActions() {
 		return
 	}
 	r.revision++
-	revision, indices := r.revision, slices.Sorted(maps.Values(r.indexBySubject))
+	revision, indexBySubject, isRestored := r.revision, maps.Clone(r.indexBySubject), r.isAwaitingRecovery()
 	r.RequestCertification(r.GetView().GetSize(), record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
-		var certified []*message.CertifiedAction
+		var certified []message.Message
 		r.Offload(func() {
 			if err == nil {
-				certified, err = proveActions(log, indices)
+				certified, err = proveActions(log, indexBySubject, isRestored)
 			}
 		}, func() {
 			switch {
@@ -125,15 +127,23 @@ func (r *actionRelay) certifyActions() {
 	})
 }
 
-func proveActions(log *ledger.CertifiedLog, indices []uint64) (certified []*message.CertifiedAction, _ error) {
-	for _, index := range indices {
-		entry, err := log.ProveEntry(index)
-		if err != nil {
+// proveActions returns the addresses last, so that no receiver dials one before it knows of a later recovery.
+func proveActions(log *ledger.CertifiedLog, indexBySubject map[string]uint64, isRestored bool) ([]message.Message, error) {
+	var branches, addresses []message.Message
+	compareIndices := func(a, b string) int { return cmp.Compare(indexBySubject[a], indexBySubject[b]) }
+	for _, subject := range slices.SortedFunc(maps.Keys(indexBySubject), compareIndices) {
+		switch entry, err := log.ProveEntry(indexBySubject[subject]); {
+		case err != nil:
 			return nil, err
+		case subject == "" || subject == "/":
+			branches = append(branches, &message.CertifiedAction{CertifiedEntry: *entry})
+		case isRestored:
+			addresses = append(addresses, &message.RestoredAddress{CertifiedEntry: *entry})
+		default:
+			addresses = append(addresses, &message.CertifiedAction{CertifiedEntry: *entry})
 		}
-		certified = append(certified, &message.CertifiedAction{CertifiedEntry: *entry})
 	}
-	return certified, nil
+	return append(branches, addresses...), nil
 }
 
 func (r *actionRelay) broadcastActions() {
