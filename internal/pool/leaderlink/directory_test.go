@@ -3,9 +3,11 @@ package leaderlink_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/leaderlink"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -35,4 +37,50 @@ func TestOnlyTheLatestCertifiedAddressIsFollowed(t *testing.T) {
 			t.Fatalf("the endpoints are %v", endpoints)
 		}
 	}
+}
+
+func TestAddressesThatPrecedeARecoveryAreMarked(t *testing.T) {
+	cluster := ledgertest.NewCluster(4, 4, 3)
+	restored, abandoned := ledgertest.NewFixture(cluster, kvtest.NewMemory()), ledgertest.NewFixture(cluster, kvtest.NewMemory())
+	now := ledgertest.Now
+	certifyAction := func(f *ledgertest.Fixture, action record.Action) record.CertifiedEntry {
+		signed := f.SignAction(action)
+		signed.Expiry = record.NewTimestamp(now)
+		signed.Approvals = ledgertest.SignAsQuorum(f.Genesis, signed.ComputeDigest(f.Genesis.ClusterID))
+		index := f.CommitCommand(ledger.NewCommand(now, signed)).Index
+		return *protocoltest.Require(ledgertest.CertifyView(f.GetView(), 3).ProveEntry(index))
+	}
+	referees := cluster.Genesis.Referees
+	certifyAddress := func(f *ledgertest.Fixture, index int) record.CertifiedEntry {
+		return certifyAction(f, &record.SetAddress{Node: referees[index].Name, Address: "host:1", APIAddress: "api:1"})
+	}
+	certifyAction(restored, &record.SetProtocolVersion{Version: 4})
+	var endpoints []message.Endpoint
+	link := leaderlink.New(leaderlink.Options{Loop: new(eventloop.Virtual), Referees: referees,
+		Authority:   protocol.NewAuthorityTracker(cluster.Genesis),
+		OnDirectory: func(directory *message.Directory) { endpoints = directory.Endpoints }})
+	requireMarks := func(received message.Message, expected ...bool) {
+		t.Helper()
+		link.HandleMessage(referees[0].Key, received)
+		if !slices.EqualFunc(endpoints, expected, func(e message.Endpoint, mark bool) bool { return e.PrecedesRecovery == mark }) {
+			t.Fatalf("the endpoints are %v, expected the marks %v", endpoints, expected)
+		}
+	}
+	first := certifyAddress(restored, 0)
+	requireMarks(&message.RestoredAddress{CertifiedEntry: first}, true)
+	requireMarks(&message.CertifiedAction{CertifiedEntry: first}, false)
+	requireMarks(&message.RestoredAddress{CertifiedEntry: first}, false)
+
+	var lost record.CertifiedEntry
+	for _, index := range []int{0, 4, 3, 2, 1} {
+		lost = certifyAddress(abandoned, index)
+	}
+	requireMarks(&message.CertifiedAction{CertifiedEntry: lost}, false, false)
+	now = now.Add(time.Second)
+	recovery := certifyAction(restored, &record.RecoverReferee{RestartTerm: 1})
+	if lost.Index <= recovery.Index {
+		t.Fatalf("the lost address has index %d, expected more than %d", lost.Index, recovery.Index)
+	}
+	requireMarks(&message.CertifiedAction{CertifiedEntry: recovery}, true, true)
+	requireMarks(&message.CertifiedAction{CertifiedEntry: certifyAddress(restored, 2)}, true, true, false)
 }

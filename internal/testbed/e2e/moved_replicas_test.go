@@ -3,12 +3,15 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -47,13 +50,18 @@ func TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail(t *testing.T) {
 	}
 	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", referees[0].Config))
 	dialCount.Store(0)
-	requireNoError(t, c.RestartNodes(c.Nodes))
+	requireNoError(t, c.RestartNodes(c.Nodes[:1]))
+	checkDialed := func() error {
+		if dialCount.Load() == 0 {
+			return errors.New("no node has dialed the recorded address")
+		}
+		return nil
+	}
+	l.waitUntil(checkDialed) // The restored replica reaches no peer at its configured address.
+	requireNoError(t, c.RestartNodes(c.Nodes[1:]))
 	waitForOutput(t, ctx, c, "31 of 31 operators responded", "referee", "recover", "--from-backup")
 	waitForOutput(t, ctx, c, "The referee serves", "referee", "recover", "--from-backup", "--accept-loss")
 	requireNoError(t, c.WaitUntilReady(ctx, c.Nodes))
-	if dialCount.Load() == 0 {
-		t.Fatal("no node has dialed the recorded address")
-	}
 	waitForOutput(t, ctx, c, key.VaultID, "key", "reconcile", "--accept-loss")
 	requireServiceResumes(t, ctx, c, key)
 	l.requireUsableKey(key, 31)
@@ -64,7 +72,78 @@ func TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail(t *testing.T) {
 		}
 		return err
 	})
+
+	// The lost machines may run again, so no node dials them, even after its restart or while a new machine is down.
+	l.waitUntil(func() error {
+		dialCount.Store(0)
+		time.Sleep(time.Second)
+		if count := dialCount.Load(); count > 0 {
+			return fmt.Errorf("the lost site was dialed %d times in a second, expected 0", count)
+		}
+		return nil
+	})
+	restarted := []*cluster.Node{referees[2], c.ListNodes(cluster.RoleCoordinator)[0], c.ListNodes(cluster.RoleOperator)[0]}
+	for _, node := range restarted {
+		l.waitUntil(func() error {
+			stored, err := os.ReadFile(filepath.Join(filepath.Dir(node.KeyFile), node.Name+".addresses"))
+			if !strings.Contains(string(stored), referees[4].Address) {
+				return fmt.Errorf("%s has stored %q, expected %s; error %v", node.Name, stored, referees[4].Address, err)
+			}
+			return nil
+		})
+	}
+	requireNoError(t, c.KillNodes(append(restarted, referees[4])))
+	requireNoError(t, c.RestartNodes(restarted))
+	requireNoError(t, c.WaitUntilReady(ctx, restarted))
+	protocoltest.Require(l.createKey(1))
+	requireNoError(t, c.RestartNodes(referees[4:]))
+	requireNoError(t, c.WaitUntilReady(ctx, c.Nodes))
+	if count := dialCount.Load(); count > 0 {
+		t.Fatalf("the lost site was dialed %d times after the restarts, expected 0", count)
+	}
+
+	// A later move overrides the configuration again.
+	requireNoError(t, l.runAdmin("set-address", referees[4].Name, address, "--api-address", address))
+	l.waitUntil(checkDialed)
 	for _, node := range referees {
 		requireNoError(t, l.runAdmin("set-address", node.Name, node.Address, "--api-address", node.APIAddress))
 	}
+}
+
+// The machines survive without their disks, and only the backup has the addresses of two of them.
+func TestRecoveryUsesRecordedAddressesIfTheConfiguredOnesFail(t *testing.T) {
+	acquireClusterSlot(t)
+	ctx, c := startCluster(t)
+	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
+	key := protocoltest.Require(runKeyforge[*client.Key](ctx, "key", "create", "vault", "--profile", c.GetProfilePath()))
+	for _, node := range referees[3:] {
+		requireNoError(t, l.runAdmin("set-address", node.Name, node.Address, "--api-address", node.APIAddress))
+	}
+	path := filepath.Join(t.TempDir(), "backup")
+	requireNoError(t, os.WriteFile(path, protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "backup",
+		"--profile", c.GetProfilePath())), 0o600))
+
+	requireNoError(t, c.KillNodes(c.Nodes))
+	for _, node := range c.Nodes {
+		content := string(protocoltest.Require(os.ReadFile(node.Config)))
+		for _, moved := range referees[3:] {
+			before, after, isFound := strings.Cut(content, "address = '"+moved.Address+"'")
+			if !isFound {
+				t.Fatalf("%s lacks the address %s", node.Config, moved.Address)
+			}
+			content = before + "address = '" + referees[0].Address + "'" + after // That replica has another key.
+		}
+		requireNoError(t, os.WriteFile(node.Config, []byte(content), 0o600))
+	}
+	for _, node := range referees {
+		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
+		protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", node.Config))
+	}
+	requireNoError(t, c.RestartNodes(c.Nodes))
+	waitForOutput(t, ctx, c, "31 of 31 operators responded", "referee", "recover", "--from-backup")
+	waitForOutput(t, ctx, c, "The referee serves", "referee", "recover", "--from-backup", "--accept-loss")
+	requireNoError(t, c.WaitUntilReady(ctx, c.Nodes))
+	waitForOutput(t, ctx, c, key.VaultID, "key", "reconcile", "--accept-loss")
+	requireNoError(t, c.KillNodes(referees[:2]))
+	requireServiceResumes(t, ctx, c, key)
 }
