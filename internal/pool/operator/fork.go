@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -25,7 +27,8 @@ type forkState struct {
 	// choiceExpiry is that of the last record.ChooseBranch that the operator has followed.
 	choiceExpiry record.Timestamp
 	// sources holds the replicas that have served another branch since the last resolution. It is not stored.
-	sources protocol.IndexSet
+	sources     protocol.IndexSet
+	noticeTimer eventloop.Timer
 }
 
 // Transcode implements wire.Value.
@@ -44,10 +47,29 @@ func (n *Node) loadForks() error {
 	if err != nil && !errors.Is(err, kv.ErrNotFound) {
 		return fmt.Errorf("read the proofs of forks: %w", err)
 	}
+	n.scheduleForkNotice()
 	return nil
 }
 
+// scheduleForkNotice starts the notices of an unresolved fork. They go to every replica, because the operator may
+// refuse the leader.
+func (n *Node) scheduleForkNotice() {
+	eventloop.StopTimer(n.forks.noticeTimer)
+	if !n.forks.isUnresolved {
+		return
+	}
+	n.forks.noticeTimer = n.loop.Schedule(message.ForkNoticeInterval, func() {
+		for index, replica := range n.options.Genesis.Referees {
+			if n.link.IsConnected(index) {
+				n.options.Sender.Send(replica.Key, new(message.ForkNotice))
+			}
+		}
+		n.scheduleForkNotice()
+	})
+}
+
 func (n *Node) storeForks() {
+	n.scheduleForkNotice()
 	batch := n.options.Database.NewBatch()
 	batch.Set(forkStateKey, wire.Encode(&n.forks))
 	if err := batch.Commit(kv.NoSync); err != nil {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -30,5 +31,23 @@ func TestOneReplicaCannotReviveAnAbandonedBranch(t *testing.T) {
 				t.Fatalf("with %d replicas on another branch, checkBranch returns %v", source-first+1, err)
 			}
 		}
+	}
+}
+
+func TestStoredForkIsReportedUntilItIsResolved(t *testing.T) {
+	f := newFixture(t)
+	p := f.startProcess(kvtest.NewMemory())
+	p.forks.isUnresolved = true
+	p.storeForks()
+	f.loop.Advance(time.Second)
+	p = f.startProcess(p.crashProcess(0))
+	for _, isResolved := range []bool{false, true} {
+		f.loop.Advance(message.ForkNoticeInterval)
+		previousCount := len(listReceived[*message.ForkNotice](f))
+		f.loop.Advance(2 * message.ForkNoticeInterval)
+		if count := len(listReceived[*message.ForkNotice](f)) - previousCount; (count == 0) != isResolved {
+			t.Fatalf("the operator sent %d notices with isResolved %t", count, isResolved)
+		}
+		p.resolveFork()
 	}
 }

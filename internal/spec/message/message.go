@@ -126,6 +126,7 @@ var prototypes = map[byte]Message{
 	104: (*OwnerResponse)(nil),
 	105: (*CertifiedAction)(nil),
 	106: (*RestoredAddress)(nil),
+	107: (*ForkNotice)(nil),
 
 	128: (*AuthorityChanges)(nil),
 	136: (*ImpairmentNotice)(nil),

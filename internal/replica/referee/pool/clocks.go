@@ -55,12 +55,8 @@ func (p *monitor) addClockProblem(replica *status.Replica) {
 	if len(names) == 0 {
 		return
 	}
-	severity, spareCount := status.Degraded, int(p.Genesis.CommitteeSize-p.Genesis.Threshold)
-	// An average committee then has fewer than a threshold of holders that sign.
-	if blockedCount > spareCount && blockedCount*int(p.Genesis.CommitteeSize) > spareCount*p.onlineCount {
-		severity = status.Blocking
-	}
-	replica.AddProblem(severity, "ask their owners to synchronize them; five minutes can make a holder refuse to sign",
+	replica.AddProblem(p.classifyRefusals(blockedCount),
+		"ask their owners to synchronize them; five minutes can make a holder refuse to sign",
 		"%s by more than a minute: %s", protocol.FormatCount(len(names), "operator's clock is wrong",
 			"operators' clocks are wrong"), protocol.FormatNames(names))
 }

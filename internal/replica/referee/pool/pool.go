@@ -69,6 +69,8 @@ type operatorState struct {
 	isDealerBlocked bool
 	clock           operatorClock
 	absenceLimit    liveness.AbsenceLimit
+	// forkNoticeExpiry is forkNoticeLifetime after the last message.ForkNotice.
+	forkNoticeExpiry time.Duration
 }
 
 // Start starts the leader's machine.
@@ -90,6 +92,8 @@ func Start(c *Context) {
 	machine.HandleEvent(c, p.addLinkProblem)
 	machine.HandleEvent(c, p.addReadinessProblems)
 	machine.HandleEvent(c, p.addClockProblem)
+	machine.HandleEvent(c, p.addForkProblem)
+	machine.HandleMessage(c, machine.RoleOperator, p.recordForkNotice)
 	machine.HandleMessage(c, machine.RoleOperator, p.recordClockSample)
 	machine.HandleMessage(c, machine.RoleReplica, p.handleObservation)
 	machine.HandleEvent(c, func(event ownReport) { p.handleReturnReport(p.ReplicaIndex, event.ReturnReport) })

@@ -61,3 +61,13 @@ func (p *monitor) addReadinessProblems(replica *status.Replica) {
 			"%d sessions in a row were aborted, because %s", p.aborts.count, p.aborts.reason)
 	}
 }
+
+// classifyRefusals returns the severity if refusingCount online operators do not sign. It is status.Blocking if an
+// average committee then has fewer than a threshold of holders that do.
+func (p *monitor) classifyRefusals(refusingCount int) status.Severity {
+	spareCount := int(p.Genesis.CommitteeSize - p.Genesis.Threshold)
+	if refusingCount > spareCount && refusingCount*int(p.Genesis.CommitteeSize) > spareCount*p.onlineCount {
+		return status.Blocking
+	}
+	return status.Degraded
+}

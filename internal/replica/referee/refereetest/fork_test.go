@@ -3,6 +3,7 @@ package refereetest
 import (
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -130,4 +132,25 @@ func TestForkProcedureTakesNoTableFromTheCompromisedReplica(t *testing.T) {
 	f := startForkedCluster(t)
 	f.continueChosenBranch(f.forgeStorage(f.compromised, replication.EntryID{Term: 1000, Index: 1000}))
 	f.requireOnlyTheEnrolledKeySigns(f.compromised)
+}
+
+func TestStatusNamesTheOperatorsThatStoppedAtAFork(t *testing.T) {
+	f := startForkedCluster(t)
+	findProblem := func() *status.Problem {
+		for _, problem := range f.Leader.GetStatus().Problems {
+			if strings.Contains(problem.Description, "stopped at a fork of the ledger: operator-") {
+				return &problem
+			}
+		}
+		return nil
+	}
+	f.Loop.Advance(2 * message.ForkNoticeInterval)
+	if problem := findProblem(); problem == nil || problem.Severity != status.Blocking {
+		t.Fatalf("the problems are %+v, expected a blocking fork", f.Leader.GetStatus().Problems)
+	}
+	f.continueChosenBranch(newEmptyStorage())
+	if problem := findProblem(); problem != nil {
+		t.Fatalf("the problem remains after the choice: %+v", problem)
+	}
+	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "later"), 10*time.Second))
 }
