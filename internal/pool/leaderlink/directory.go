@@ -30,7 +30,8 @@ func (r certifiedRecovery) followsAddress(address certifiedAddress) bool {
 }
 
 func (l *Link) handleAction(entry *record.CertifiedEntry, isRestored bool) {
-	certified, err := validity.VerifyCertified[*record.SignedAction](l.options.Authority, entry, record.CertificationQuorum)
+	certified, err := validity.VerifyCertified[*record.SignedAction](l.options.Authority, entry,
+		record.CertificationQuorum)
 	if err != nil {
 		return
 	}

@@ -41,7 +41,8 @@ func TestOnlyTheLatestCertifiedAddressIsFollowed(t *testing.T) {
 
 func TestAddressesThatPrecedeARecoveryAreMarked(t *testing.T) {
 	cluster := ledgertest.NewCluster(4, 4, 3)
-	restored, abandoned := ledgertest.NewFixture(cluster, kvtest.NewMemory()), ledgertest.NewFixture(cluster, kvtest.NewMemory())
+	restored := ledgertest.NewFixture(cluster, kvtest.NewMemory())
+	abandoned := ledgertest.NewFixture(cluster, kvtest.NewMemory())
 	now := ledgertest.Now
 	certifyAction := func(f *ledgertest.Fixture, action record.Action) record.CertifiedEntry {
 		signed := f.SignAction(action)
@@ -62,7 +63,8 @@ func TestAddressesThatPrecedeARecoveryAreMarked(t *testing.T) {
 	requireMarks := func(received message.Message, expected ...bool) {
 		t.Helper()
 		link.HandleMessage(referees[0].Key, received)
-		if !slices.EqualFunc(endpoints, expected, func(e message.Endpoint, mark bool) bool { return e.PrecedesRecovery == mark }) {
+		hasMark := func(e message.Endpoint, mark bool) bool { return e.PrecedesRecovery == mark }
+		if !slices.EqualFunc(endpoints, expected, hasMark) {
 			t.Fatalf("the endpoints are %v, expected the marks %v", endpoints, expected)
 		}
 	}

@@ -47,7 +47,8 @@ func (n *Node) loadAddresses() {
 
 // findMovedNodes returns the set of the node IDs with an address at startIndex or later.
 func findMovedNodes(view *ledger.View, startIndex uint64) (map[signature.PublicKey]bool, error) {
-	hasMoved, parties := make(map[signature.PublicKey]bool), slices.Concat(view.Genesis.Referees, view.Genesis.Coordinators)
+	hasMoved := make(map[signature.PublicKey]bool)
+	parties := slices.Concat(view.Genesis.Referees, view.Genesis.Coordinators)
 	indices, err := view.ListActionIndices()
 	start, _ := slices.BinarySearch(indices, startIndex)
 	for _, index := range indices[start:] {

@@ -82,12 +82,13 @@ func TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail(t *testing.T) {
 		}
 		return nil
 	})
-	restarted := []*cluster.Node{referees[2], c.ListNodes(cluster.RoleCoordinator)[0], c.ListNodes(cluster.RoleOperator)[0]}
+	restarted := []*cluster.Node{referees[2], c.ListNodes(cluster.RoleCoordinator)[0],
+		c.ListNodes(cluster.RoleOperator)[0]}
 	for _, node := range restarted {
 		l.waitUntil(func() error {
 			stored, err := os.ReadFile(filepath.Join(filepath.Dir(node.KeyFile), node.Name+".addresses"))
 			if !strings.Contains(string(stored), referees[4].Address) {
-				return fmt.Errorf("%s has stored %q, expected %s; error %v", node.Name, stored, referees[4].Address, err)
+				return fmt.Errorf("%s has stored %q, expected %s; error: %w", node.Name, stored, referees[4].Address, err)
 			}
 			return nil
 		})

@@ -128,7 +128,9 @@ func (r *actionRelay) certifyActions() {
 }
 
 // proveActions returns the addresses last, so that no receiver dials one before it knows of a later recovery.
-func proveActions(log *ledger.CertifiedLog, indexBySubject map[string]uint64, isRestored bool) ([]message.Message, error) {
+func proveActions(
+	log *ledger.CertifiedLog, indexBySubject map[string]uint64, isRestored bool,
+) ([]message.Message, error) {
 	var branches, addresses []message.Message
 	compareIndices := func(a, b string) int { return cmp.Compare(indexBySubject[a], indexBySubject[b]) }
 	for _, subject := range slices.SortedFunc(maps.Keys(indexBySubject), compareIndices) {
