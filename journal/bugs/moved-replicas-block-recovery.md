@@ -14,7 +14,7 @@ An address from the ledger replaced the configured one for good. The replicas di
 
 ## Fix
 
-Every node dials the configured address while the recorded one fails, and returns to that as soon as it answers. Links are authenticated by key. The two addresses are dialed concurrently, because one that drops packets takes 2 s to fail. A relay, a forwarded request and the peers' addresses in `GetStatus` follow the working link.
+Every node dials the configured address while the recorded one fails, and returns to that as soon as it answers. After a recovery, [the order is reversed](../addresses-after-a-recovery.md). Links are authenticated by key. The two addresses are dialed concurrently, because one that drops packets takes 2 s to fail. A relay, a forwarded request and the peers' addresses in `GetStatus` follow the working link.
 
 Rejected: ignoring recorded addresses while a recovery is pending. The links would close when it ends, before anyone can run `set-address`.
 
@@ -24,4 +24,4 @@ Rejected: ignoring recorded addresses while a recovery is pending. The links wou
 
 ## Cost
 
-Until `set-address` is repeated, each node dials a failing address five times a second, and logs that once a minute. While a moved replica is down, nodes with an old configuration also dial its previous machine.
+Each node dials a failing address five times a second, and logs that once a minute. While a moved replica is down, nodes with an old configuration also dial its previous machine.
