@@ -380,3 +380,7 @@ Review: Pending. `TestDealerThatResharesAWrongConstantIsEjected` timed out once 
 ## The source of a rebuild beside another branch
 
 Review: Pending. `TestWithdrawnReplicaRefusesRecoveredStateOfAnotherBranch` failed whenever the withdrawn replica was the first, because the harness's rebuild verifies no root and copied the other branch from it. [A change of the handshake](bugs/empty-disks-let-old-machine-take-over.md) changed the first leader, and so that replica. The test now drops its rebuild responses. Its assertions are unchanged.
+
+## Dialing a lost machine
+
+Review: Pending. `TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail` required a dial of the recorded address at any time during the recovery. Nodes now [dial that only if the configured one fails](addresses-after-a-recovery.md), so the test starts the restored replica alone and requires the dial then. It also requires that none follows the recovery.
