@@ -71,6 +71,8 @@ type Node struct {
 	// process is the scope of every replica's machines, and term that of the leader's, or nil unless this replica leads.
 	process, term *machine.Scope
 	metrics       machine.MetricValues
+	// startTime is the loop's time at Start.
+	startTime time.Duration
 	// loadMonitor is nil unless term is set. busyDeadline is when the leader's last notice of a busy cluster expires.
 	loadMonitor  *loadMonitor
 	busyDeadline time.Duration
@@ -182,6 +184,7 @@ func newMachineConfig(options Options) (*machine.Config, error) {
 
 // Start starts the state machines and begins to rejoin the other replicas. It precedes every message and request.
 func (n *Node) Start() error {
+	n.startTime = n.options.Loop.Now()
 	n.process = n.router.StartMachines(n.config, host{n}, n.startReplicaMachines)
 	n.peerSizes = machine.TrackPeerSizes(n.process)
 	if observe := n.options.OnSessionClosed; observe != nil {

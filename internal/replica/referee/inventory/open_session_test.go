@@ -43,3 +43,25 @@ func TestListingOfEndedSessionsRevealsNoOffsetOfAnOpenSession(t *testing.T) {
 	c.WaitForLeader()
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Minute))
 }
+
+func TestSessionWhoseOffsetAListingRevealedAbortsIfTheLostDisksReturn(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.Endorsement](m) }
+	c.StartCreate(c.Leader, "vault")
+	c.WaitUntil("every member has endorsed", time.Second, func() bool {
+		return len(refereetest.ListSent[*message.Endorsement](c)) >= len(c.Operators)
+	})
+	silent := c.Genesis.Referees[len(c.Replicas)-1].Key
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == silent || m.To == silent }
+	c.RestartAllReplicas()
+	c.Loop.Advance(10 * time.Second)
+	revealed := c.ListMissingKeys(c.Replicas[0]).Keys
+	c.RequireEqual("the count of revealed keys", len(revealed), 1)
+	c.Intercept = nil
+	c.WaitForLeader()
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Minute))
+	if string(c.GetKey(c.Leader, "vault").Record.PublicKey) == revealed[0].PublicKey {
+		t.Fatal("the vault has the key that its members knew before the session closed")
+	}
+	c.RequireEqual("the aborted session count", int(c.Leader.GetView().Counters.AbortedSessions), 1)
+}

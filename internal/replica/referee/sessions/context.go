@@ -1,6 +1,8 @@
 package sessions
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
@@ -32,12 +34,15 @@ type Context struct {
 	machine.Reader[Ledger]
 	SigningKey *signature.PrivateKey
 	GetVRFKey  func(openIndex uint64) *signature.PrivateKey
+	// ProcessStartTime is the loop's time at which the replica started.
+	ProcessStartTime time.Duration
 }
 
 // NewContext returns the dependencies for the lifetime of scope.
 func NewContext(
 	scope *machine.Scope, signingKey *signature.PrivateKey, getVRFKey func(openIndex uint64) *signature.PrivateKey,
+	processStartTime time.Duration,
 ) *Context {
 	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
-	return &Context{scope, reader, signingKey, getVRFKey}
+	return &Context{scope, reader, signingKey, getVRFKey, processStartTime}
 }
