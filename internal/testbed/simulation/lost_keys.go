@@ -73,9 +73,8 @@ func (s *simulation) listLostKeys(view *ledger.View, includesReshares bool) (los
 	for index := range s.issuedKeys {
 		key := &s.issuedKeys[index]
 		vault, err := view.FindVaultByPublicKey(key.publicKey)
-		// The members of a disputed reshare may not have synced it when its client gets the response.
 		isLostReshare := err == nil && len(vault.Generations) <= int(key.generation) &&
-			key.restoreCount >= s.acceptedRestoreCount && (key.isSettled || !key.isDisputed)
+			key.restoreCount >= s.acceptedRestoreCount
 		if !s.closedKeys[string(key.publicKey)] && (err != nil || includesReshares && isLostReshare) {
 			lost = append(slices.DeleteFunc(lost, func(other *issuedKey) bool {
 				return slices.Equal(other.publicKey, key.publicKey)
@@ -96,8 +95,7 @@ func (s *simulation) listMissingKeys(replica *node) (*status.MissingKeys, error)
 	p.Schedule(0, func() {
 		p.referee.ListMissingKeys(time.Second, func(result *status.MissingKeys, listError error) {
 			missing, err, isFinished = result, listError, true
-			// Operators whose admissions a version 3 backup lacks cannot connect, and nothing names them.
-			if err == nil && missing.IsComplete() && p.getView().Size > s.backups.lastUnretainedIndex {
+			if err == nil && missing.IsComplete() {
 				s.reportViolation(s.checkKeysAreListed(p.getView(), missing))
 			}
 		})
