@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
@@ -327,6 +328,11 @@ func (s *outcomeStream) commitBatch(
 		return nil
 	}) {
 		return
+	}
+	// A member that missed a dispute has synced no pending share, and a recovery can lose the key's record.
+	isDisputedShare := func(d *derivation) bool { return d.share != nil && d.outcome.Record.Dispute != nil }
+	if slices.ContainsFunc(derivations, isDisputedShare) {
+		n.syncer.requestSync(func() {})
 	}
 	if len(confirmed) > 0 {
 		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})

@@ -60,3 +60,21 @@ func TestDisputedReshareOfTheLastMomentIsListed(t *testing.T) {
 	f.AcceptLoss()
 	f.createKey("later")
 }
+
+func TestAbsentMemberSyncsItsShareOfADisputedKeyAtOnce(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup, absent := f.TakeBackup(), f.Genesis.Operators[3].SigningKey
+	f.Loop.Advance(10 * time.Second)
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == absent && !refereetest.HasType[*message.CertifiedOutcomeBatch](m)
+	}
+	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "vault"), 10*time.Second))
+	f.RequireEqual("the disputed session count", int(f.Leader.GetView().Counters.DisputedSessions), 1)
+	publicKey := f.GetKey(f.Leader, "vault").Record.PublicKey
+	f.Loop.Advance(100 * time.Millisecond)
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = true }
+	f.CutOperatorPower()
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.CertifiedOutcomeBatch](m) }
+	f.RestoreBackup(backup)
+	f.RequireSharing(f.ExportShares(publicKey), publicKey, 0, 4)
+}
