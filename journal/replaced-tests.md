@@ -369,6 +369,12 @@ Review: Pending. `checkLostKeys` required the keys of the converged ledger in on
 
 Two rules fired in the first 3,000 seeds, and were then narrowed. Both changes are pending review too. A list from a version 3 backup that lacks unretained records may be called complete: that is a small open bug, and step 3 refuses such a backup because a longer one is recorded. An operator may erase an epoch that only an abandoned branch has registered, once the current branch has a later one: no ledger can retire that epoch, and the lost keys must still be rescued.
 
+The exemptions for [a version 3 backup](bugs/version-3-backup-list-called-complete.md) and [a disputed reshare](bugs/disputed-reshare-unlisted.md) are removed, because both bugs are fixed.
+
+## A second disaster in the test of abandoned epochs
+
+Review: Pending. `TestAbandonedEpochIsErasableOnlyAfterARecordedBackup` needs a ledger that has skipped epoch 2. After an unrelated change, its seed drew a second disaster, which restored the branch that had registered and retired that epoch. The test's deletion of that retirement then made a valid erasure a violation. It now has one disaster, and the same assertions.
+
 ## Using up a recovery's authorization
 
 Review: Pending. `TestRecoveryNeedsAQuorumForExactlyThatRequest` calls `consumeAuthorization` before it checks for a replay, because [verifying no longer uses it up](bugs/refused-recovery-starts-partly.md). Its assertions are unchanged.

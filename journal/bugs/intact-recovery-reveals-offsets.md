@@ -16,7 +16,7 @@ The check used the listing of a lossy recovery, which completes pending shares b
 
 The check sets `omit_open_sessions`, for which a replica leaves out the sessions of its own ledger, as it does while it serves. Proving no offset at all failed: a rolled-back disk then passed if the key's outcome had reached at most ten members.
 
-An offset is still revealed if a power loss has removed the session's opening from the tables of all named replicas, and by the listing of `recover --from-backup` if the lost disks return afterwards.
+An offset is still revealed if a power loss has removed the session's opening from the tables of all named replicas, and by the listing of `recover --from-backup` if the lost disks return afterwards. [Those sessions now abort](listing-reveals-offsets-of-resumed-sessions.md).
 
 ## Test
 

@@ -11,6 +11,7 @@ import (
 // The lost branch registers epochs 2 and 3, and the recovered one only the latter.
 func TestAbandonedEpochIsErasableOnlyAfterARecordedBackup(t *testing.T) {
 	s := newDisasterSimulation(t)
+	s.hasSingleDisaster = true // A second one can return to the lost branch.
 	n := s.operators[0]
 	for _, start := range []time.Duration{16 * time.Second, 18 * time.Second} {
 		s.clock.Schedule(start, func() { protocoltest.Require(n.process.operator.RotateEpoch()) })

@@ -118,8 +118,8 @@ type simulation struct {
 	branches          []history
 	latestRestartTerm uint64
 	disasterCount     int
-	// losesAllDisks prevents surviving disks in a disaster.
-	losesAllDisks bool
+	// losesAllDisks prevents surviving disks in a disaster, and hasSingleDisaster a second disaster.
+	losesAllDisks, hasSingleDisaster bool
 	// restoredClosings holds the closed vaults of the latest restored ledger.
 	restoredClosings []ledger.Owner
 	// earliestConvergence is the time before which the run does not end.
@@ -208,7 +208,8 @@ func (s *simulation) runToCompletion() (result Result) {
 	case endingNone:
 	case endingDisaster:
 		s.runDisaster()
-		if s.drawBool(0.3) { // The backup can then lack the first recovery, or be of the branch that it abandoned.
+		// The second backup can lack the first recovery, or be of the branch that it abandoned.
+		if s.drawBool(0.3) && !s.hasSingleDisaster {
 			s.runDisaster()
 		}
 	case endingFork:
