@@ -334,59 +334,105 @@ Review, by a model that wrote none of them: **the product changed,** and the tes
 
 ## A survivor with unsynced state
 
-Review: Pending. `TestStaleBackupsDoNotOutvoteSurvivingDisk` again covers a survivor whose state is not synced, as a second case that asserts the loss of those writes. The fixture's `acceptLoss` names the last unapplied entry, as a [recovery](unapplied-log.md) now does.
+`TestStaleBackupsDoNotOutvoteSurvivingDisk` again covers a survivor whose state is not synced, as a second case that asserts the loss of those writes. The fixture's `acceptLoss` names the last unapplied entry, as a [recovery](unapplied-log.md) now does.
+
+Review, by a model that did not write it. As strict. The synced case keeps its assertions, and both cases check how much the survivor has applied.
 
 ## Approvals of runners and reports of the leader
 
-Review: Pending. No assertion changed. Four tests that request a justification now carry [a runner's approval](runner-approval.md), so that they still reach their checks. `TestFollowerErasesNothingWithAForgedReshareAndRegistration` drops [the reports of the leader](bugs/follower-announces-a-term.md), so that its holders still follow the liar, and the fixture of `leaderlink` ignores queries. `TestBlockedPathsToTheLeaderStopNoSignature` is stricter: it also blocks the other replicas' dials.
+No assertion changed. Four tests that request a justification now carry [a runner's approval](runner-approval.md), so that they still reach their checks. `TestFollowerErasesNothingWithAForgedReshareAndRegistration` drops [the reports of the leader](bugs/follower-announces-a-term.md), so that its holders still follow the liar, and the fixture of `leaderlink` ignores queries. `TestBlockedPathsToTheLeaderStopNoSignature` is stricter: it also blocks the other replicas' dials.
 
 The simulation's lying replica now signs the true checkpoint for its victims before it forks. In 1 of 600 seeds, a victim still held its false signature, withdrew before it had signed its own branch, and left no fork for an operator to detect.
 
+Review, by a model that did not write it. As strict. The approvals and the dropped reports only let each attack reach its check. The retraction corrects a wrong wait: a victim that withdraws leaves its branch with two signatures, so no operator can hold a proof of a fork. The attack is now stronger, and the checks are unchanged. No seed covers that early withdrawal any more.
+
 ## A closing that a recovery reinstates
 
-Review: Pending. `TestReopenedVaultStaysOpenAndAClosedOneIsListed` required that a lost closing stays listed and can be repeated. It now runs at version 4, with the same assertions, and `TestClosedVaultStaysClosedAcrossRecoveries` covers [version 5](bugs/known-5-closed-vault-reopens.md).
+`TestReopenedVaultStaysOpenAndAClosedOneIsListed` required that a lost closing stays listed and can be repeated. It now runs at version 4, with the same assertions, and `TestClosedVaultStaysClosedAcrossRecoveries` covers [version 5](bugs/known-5-closed-vault-reopens.md).
+
+Review, by a model that did not write it. **The product changed,** and the tests are as strict. The new test also keeps the reopened vault open at version 5.
 
 ## A descriptor with a VRF key
 
-Review: Pending. The [new field](bugs/known-7-vrf-key-change-during-session.md) changes every seeded session. With a zero key in the fixture, `TestOffsetRemovesBiasOver10000Keys` counted 7,366 for its control, 3.1 standard deviations below 7,500. The same inputs gave 75,026 of 100,000, so that was chance. The fixture now names its VRF key, as the ledger does, and the count is 7,543. No limit changed.
+The [new field](bugs/known-7-vrf-key-change-during-session.md) changes every seeded session. With a zero key in the fixture, `TestOffsetRemovesBiasOver10000Keys` counted 7,366 for its control, 3.1 standard deviations below 7,500. The same inputs gave 75,026 of 100,000, so that was chance. The fixture now names its VRF key, as the ledger does, and the count is 7,543. No limit changed.
+
+Review, by a model that did not write it. **Unsound, and replaced.** Other samples made it pass, and each change of a format failed one of four assertions about once in 100 times. Both bias tests now take three times the samples and allow five standard deviations, so the absolute tolerance is 4% smaller. They pass with either fixture: the control counts 22,468 of 30,000 with the zero key, and 22,555 without it.
 
 ## Repeats that are in effect
 
-Review: Pending. A [repeat now succeeds](bugs/repeated-request-is-refused.md), so these tests expect that in place of its refusal:
+A [repeat now succeeds](bugs/repeated-request-is-refused.md), so these tests expect that in place of its refusal:
 
 - `TestExitStatusMatchesTheLedger` no longer excuses any refusal of a repeat. It counts each effect from before the command, and has two more clusters.
 - `TestAdminCommandsDecideNothingFromAStaleReplica` requires "already in effect" from the second revocation.
 - `TestRevocationByKeyRevokesOnlyThatKey` and `TestActionsApplyOnceAndOnlyWithAQuorum` expect `ErrAlreadyApplied`. The second has a new case for `ErrUnknownTarget`.
 - `TestEarlierAddressProposalCannotOverrideALaterOne` and `TestRotationAuditorAndRecoveryCommands` give the earlier proposal another address, and require the same refusal.
 
+Review, by a model that did not write it. **The product changed,** and the tests are as strict or stricter. Each refusal of a request that is not a repeat is still required, and no repeat may add an effect.
+
 ## A cancellation of the next sequence
 
-Review: Pending. `TestCancellationIsSentAlthoughTheStatusShowsNoPendingKey` required the signature that [canceled later enrollments](bugs/stale-cancel-discards-next-enrollment.md). `TestCancellationNeverNamesTheNextEnrollment` replaces it, and still requires one request. A new case of `TestCancellationFailsOnceTheEnrollmentIsActive` requires a failure if a stale status hid a pending key.
+`TestCancellationIsSentAlthoughTheStatusShowsNoPendingKey` required the signature that [canceled later enrollments](bugs/stale-cancel-discards-next-enrollment.md). `TestCancellationNeverNamesTheNextEnrollment` replaces it, and still requires one request. A new case of `TestCancellationFailsOnceTheEnrollmentIsActive` requires a failure if a stale status hid a pending key.
+
+Review, by a model that did not write it. **The product changed,** and the tests are as strict. A stale status still cannot make a cancellation succeed without effect.
 
 ## Disasters under load in the simulation
 
-Review: Pending. `checkLostKeys` required the keys of the converged ledger in one list, before step 3. `checkKeysAreListed` adds every acknowledged key, and applies to each list that is called complete. In three of five recoveries, step 3 no longer waits for all operators; the full list is then required afterwards, without lost reshares. A vault may be closed after a recovery if the restored ledger had closed it, which a return to another branch needs. Two cases are exempt from the new checks: the listing of a disputed reshare from the last seconds, and the rescue of a disputed key with a wiped member.
+`checkLostKeys` required the keys of the converged ledger in one list, before step 3. `checkKeysAreListed` adds every acknowledged key, and applies to each list that is called complete. In three of five recoveries, step 3 no longer waits for all operators; the full list is then required afterwards, without lost reshares. A vault may be closed after a recovery if the restored ledger had closed it, which a return to another branch needs. Two cases are exempt from the new checks: the listing of a disputed reshare from the last seconds, and the rescue of a disputed key with a wiped member.
 
-Two rules fired in the first 3,000 seeds, and were then narrowed. Both changes are pending review too. A list from a version 3 backup that lacks unretained records may be called complete: that is a small open bug, and step 3 refuses such a backup because a longer one is recorded. An operator may erase an epoch that only an abandoned branch has registered, once the current branch has a later one: no ledger can retire that epoch, and the lost keys must still be rescued.
+Two rules fired in the first 3,000 seeds, and were then narrowed. A list from a version 3 backup that lacks unretained records may be called complete: that is a small open bug, and step 3 refuses such a backup because a longer one is recorded. An operator may erase an epoch that only an abandoned branch has registered, once the current branch has a later one: no ledger can retire that epoch, and the lost keys must still be rescued.
 
 The exemptions for [a version 3 backup](bugs/version-3-backup-list-called-complete.md) and [a disputed reshare](bugs/disputed-reshare-unlisted.md) are removed, because both bugs are fixed.
 
+Review, by a model that did not write it. Stricter overall, and three exemptions were **too wide, and are tightened:**
+
+- **The erasure of an abandoned epoch.** The old rule was wrong, not the product. An erasure covers skipped numbers only once a recorded backup holds the later registration, and a branch that registered the skipped epoch cannot extend that backup. But the new rule allowed it from the later registration on. It now needs that backup and a recorded erasure, which `TestAbandonedEpochIsErasableOnlyAfterARecordedBackup` tests. The rule still accepts the erasure of an epoch that only an abandoned branch has retired.
+- **The rescue of a disputed key.** Any wiped member excused any failure. Now the key must be from the last seconds, and the exported shares must reach the threshold with those of the wiped members.
+- **Closed keys.** One closing exempted a key for ever, also after a recovery had reopened it.
+
+With these rules, 2,165 seeds with a disaster met the first exemption once and the second 15 times. One seed failed, with a stalled copy of the state; it passes since that stall's fix. The exemptions of a version 3 list and of a disputed reshare have since been removed.
+
 ## A second disaster in the test of abandoned epochs
 
-Review: Pending. `TestAbandonedEpochIsErasableOnlyAfterARecordedBackup` needs a ledger that has skipped epoch 2. After an unrelated change, its seed drew a second disaster, which restored the branch that had registered and retired that epoch. The test's deletion of that retirement then made a valid erasure a violation. It now has one disaster, and the same assertions.
+`TestAbandonedEpochIsErasableOnlyAfterARecordedBackup` needs a ledger that has skipped epoch 2. After an unrelated change, its seed drew a second disaster, which restored the branch that had registered and retired that epoch. The test's deletion of that retirement then made a valid erasure a violation. It now has one disaster, and the same assertions.
+
+Review, by the test's author, who did not write the change. As strict: the test's premise excludes a return to the lost branch, and other seeds keep the second disaster.
 
 ## Using up a recovery's authorization
 
-Review: Pending. `TestRecoveryNeedsAQuorumForExactlyThatRequest` calls `consumeAuthorization` before it checks for a replay, because [verifying no longer uses it up](bugs/refused-recovery-starts-partly.md). Its assertions are unchanged.
+`TestRecoveryNeedsAQuorumForExactlyThatRequest` calls `consumeAuthorization` before it checks for a replay, because [verifying no longer uses it up](bugs/refused-recovery-starts-partly.md). Its assertions are unchanged.
+
+Review, by a model that did not write it. As strict, together with `TestOnlyAnAppliedRecoveryUsesUpItsAuthorization`, which requires that the handler itself uses the authorization up.
 
 ## A wrong constant that arrives late
 
-Review: Pending. `TestDealerThatResharesAWrongConstantIsEjected` timed out once on a full machine. It took the first invalid dealing for a received one, but a reshare leaves out a dealing that misses the grace period, unread. Pausing the cheater during the reshare gave the same failure in two of two runs, with the state *excluded*. The test now repeats the reshare while that is the cheater's state. Any other state still requires the verdict.
+`TestDealerThatResharesAWrongConstantIsEjected` timed out once on a full machine. It took the first invalid dealing for a received one, but a reshare leaves out a dealing that misses the grace period, unread. Pausing the cheater during the reshare gave the same failure in two of two runs, with the state *excluded*. The test now repeats the reshare while that is the cheater's state. Any other state still requires the verdict.
+
+Review, by a model that did not write it. The test was wrong, and the change is accepted. A dealer that is always excluded still fails it, by its timeout. It could hide a verdict that is only sometimes lost, but `TestCheatersCannotBreakAReshare` requires the first reshare's verdict in virtual time.
 
 ## The source of a rebuild beside another branch
 
-Review: Pending. `TestWithdrawnReplicaRefusesRecoveredStateOfAnotherBranch` failed whenever the withdrawn replica was the first, because the harness's rebuild verifies no root and copied the other branch from it. [A change of the handshake](bugs/empty-disks-let-old-machine-take-over.md) changed the first leader, and so that replica. The test now drops its rebuild responses. Its assertions are unchanged.
+`TestWithdrawnReplicaRefusesRecoveredStateOfAnotherBranch` failed whenever the withdrawn replica was the first, because the harness's rebuild verifies no root and copied the other branch from it. [A change of the handshake](bugs/empty-disks-let-old-machine-take-over.md) changed the first leader, and so that replica. The test now drops its rebuild responses. Its assertions are unchanged.
+
+Review, by a model that did not write it. As strict. The dropped responses stand in for the real rebuild's check of the root, and the withdrawn replica still gets the copy that it must refuse.
 
 ## Dialing a lost machine
 
-Review: Pending. `TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail` required a dial of the recorded address at any time during the recovery. Nodes now [dial that only if the configured one fails](addresses-after-a-recovery.md), so the test starts the restored replica alone and requires the dial then. It also requires that none follows the recovery.
+`TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail` required a dial of the recorded address at any time during the recovery. Nodes now [dial that only if the configured one fails](addresses-after-a-recovery.md), so the test starts the restored replica alone and requires the dial then. It also requires that none follows the recovery.
+
+Review, by a model that did not write it. **The product changed,** and the test is stricter.
+
+## Other changes since df670008
+
+The same model read the changed lines of existing tests, fixtures and `internal/testbed`, but not test files that only gained ten or more lines. No scenario file changed. These changes were not listed.
+
+| test | change | verdict |
+|---|---|---|
+| `TestCoordinatorSumsNoBodyThatDiffersFromItsHeader` | Overwritten by another attack, at one version and curve, without the check that nobody is ejected | **Looser, and restored** as `TestCoordinatorSumsNoValidBodyUnderAnotherHeader` |
+| The simulation's reshare clients | They stop after a restore | Accepted: their generation may be lost, and none was pending at a disaster before |
+| The simulation's retirement before a disaster | It leaves a committee of honest operators | Accepted: a smaller pool is outside the fault model |
+| `newDisasterSimulation` | No disk survives | Stricter: every action after the backup is lost |
+| The cheating operator | It plans again if a restored ledger repeats a session ID | More cheats under the same rules |
+
+## The audit's cheats after the last verdict
+
+Review: Pending. The testbed's audit [waits once for each cheater](bugs/audit-misses-late-verdict.md), also for one that it first sees in its final read. The wait and the rules are unchanged. `TestOnlyAVerificationOfKeysRefusesAnInvalidKeyOfTwoReplicas` and `TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify` mark one assertion each as an expected failure. The reviewer wrote these changes and the tightenings above.

@@ -20,7 +20,7 @@ The command [extends the chosen ledger](../unapplied-log.md) by the entries of a
 
 `TestRecoveryKeepsAKeyThatOnlyTheSurvivingRaftLogHolds` in `internal/testbed/e2e`, `TestRecoveryUsesOnlyTheLogEntriesThatOperatorsConfirm` in `internal/tools/cli`, and `TestStaleBackupsDoNotOutvoteSurvivingDisk` and `TestPowerLossDuringARecoveryKeepsTheUnappliedLog` in `internal/replica/replication`.
 
-The script was ported: its tenant runs `key reconcile --accept-loss`, and it reads the key afterwards. The port still shows the bug at 36c4681.
+The script was ported: its tenant runs `key reconcile --accept-loss`, and it reads the key afterwards. The port still shows the bug at 36c4681. A model that did not write it has reviewed it: the trigger and the condition for a violation are unchanged, and the read is an additional check. It passed with the fix and failed at 36c4681, in one run each.
 
 ## Cost
 
