@@ -1,6 +1,7 @@
 package inventory_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestHolderThatWasRetiredBeforeAnyListingCompletesItsShare(t *testing.T) {
@@ -35,8 +37,8 @@ func TestHolderThatWasRetiredBeforeAnyListingCompletesItsShare(t *testing.T) {
 	f.createKey("later")
 }
 
-func TestDisputedReshareOfTheLastMomentIsListed(t *testing.T) {
-	f := startFixture(t, refereetest.Options{})
+// checkLastReshareIsListed loses a disputed reshare that no outcome has reported, and restores the backup before it.
+func (f fixture) checkLastReshareIsListed() error {
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.Loop.Advance(10 * time.Second)
 	noticeCount, coordinators := 0, f.Genesis.Coordinators
@@ -54,8 +56,14 @@ func TestDisputedReshareOfTheLastMomentIsListed(t *testing.T) {
 	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.CertifiedOutcomeBatch](m) }
 	if keys := f.RestoreBackup(backup).Keys; len(keys) != 1 || keys[0].PublicKey != string(publicKey) ||
 		keys[0].Generation != 1 {
-		t.Fatalf("the missing keys are %+v, expected generation 1 of %x", keys, publicKey)
+		return fmt.Errorf("the missing keys are %+v, expected generation 1 of %x", keys, publicKey)
 	}
+	return nil
+}
+
+func TestDisputedReshareOfTheLastMomentIsListed(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.RequireSuccess(f.checkLastReshareIsListed())
 	f.Intercept = nil
 	f.AcceptLoss()
 	f.createKey("later")
@@ -77,4 +85,9 @@ func TestAbsentMemberSyncsItsShareOfADisputedKeyAtOnce(t *testing.T) {
 	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.CertifiedOutcomeBatch](m) }
 	f.RestoreBackup(backup)
 	f.RequireSharing(f.ExportShares(publicKey), publicKey, 0, 4)
+}
+
+func TestDisputedReshareOfTheLastMomentIsListedAtVersion4(t *testing.T) {
+	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4})
+	knownissue.Bug{Name: "disputed-reshare-unlisted"}.ExpectFailure(t, f.checkLastReshareIsListed)
 }
