@@ -17,6 +17,8 @@ import (
 // pendingRecoveryKey holds a record.SignedAction in the log store, which no state transfer replaces.
 var pendingRecoveryKey = []byte("PendingRecovery")
 
+var errServing = errors.New("this replica serves, so the referee needs no recovery; repeat the command to confirm that")
+
 // restoration is the Node's part of a lossy recovery. Package inventory decides when one starts and ends.
 type restoration struct {
 	isPending bool
@@ -38,7 +40,8 @@ func (n *Node) isAwaitingRecovery() bool {
 	return n.restoration.isPending || n.restoration.hasInitialState && !n.replica.GetStatus().IsInitialized
 }
 
-// ValidateRecovery returns the error of Recover, and changes nothing.
+// ValidateRecovery returns the error of Recover, and changes nothing. A replica that serves refuses a loss only here, so
+// that the command starts it on no lagging replica, which would pass it to the others.
 func (n *Node) ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
 	latest := n.GetView().GetLatestRecovery()
 	switch {
@@ -46,7 +49,7 @@ func (n *Node) ValidateRecovery(recovery replication.Recovery, authorization *re
 	case authorization == nil || record.GetRecovery(authorization) == nil:
 		return errors.New("a recovery that accepts a loss needs a signed authorization, which the ledger records")
 	case n.isServing():
-		return nil
+		return errServing
 	case recovery.RestartTerm < latest.RestartTerm:
 		return fmt.Errorf("the restart term is %d, expected more than %d, that of the recovery at ledger index %d; "+
 			"check the clock", recovery.RestartTerm, latest.RestartTerm, latest.Index)
@@ -64,7 +67,9 @@ func (n *Node) Recover(recovery replication.Recovery, authorization *record.Sign
 	if recovery.RestartTerm == 0 {
 		return n.replica.Recover(recovery)
 	}
-	if err := n.ValidateRecovery(recovery, authorization); err != nil || n.isServing() {
+	if err := n.ValidateRecovery(recovery, authorization); errors.Is(err, errServing) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	recovery.LastEntry = n.restoration.unappliedLog.findEntryID(recovery.Checkpoint)

@@ -83,12 +83,19 @@ func (n *Node) updateFence() {
 }
 
 // listDownReplicas returns the peers to fence. Beyond witnessCount, no new fence has enough holders. The current one
-// stays for reachabilityTicks, because a machine that shuts down may lose its links one by one.
+// stays for reachabilityTicks, because a machine that shuts down may lose its links one by one. A peer that has
+// returned stays fenced while it waits for its rejoin, because until then it cannot replace this replica in a quorum.
 func (n *Node) listDownReplicas() (down replicaSet) {
 	var latestTick uint64
+	fenced := n.fence.replicas
+	if n.catchUp != nil {
+		fenced |= n.catchUp.absent
+	}
 	for _, p := range n.peers {
 		if n.tickCount >= p.downTick {
 			down, latestTick = down|1<<p.id, max(latestTick, p.downTick)
+		} else if p.phase < phaseCatchingUp && fenced.containsReplica(p.id) {
+			down |= 1 << p.id
 		}
 	}
 	switch {

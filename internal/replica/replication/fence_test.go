@@ -343,3 +343,29 @@ func TestFenceMustCoverReturningReplica(t *testing.T) {
 	c.removePartition()
 	c.waitForConvergence(ids...)
 }
+
+func TestSecondCrashBesideAReturningReplicaNeedsNoAdministrator(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.closesLinks = true
+	restarted, returning, lost := ids[2], ids[3], ids[4]
+	for _, id := range []ReplicaID{returning, lost, restarted} {
+		c.crashReplicas(id)
+		c.runUnderLoad(3 * time.Second)
+	}
+	c.startReplicas(returning)
+	c.requireWaiting(returning, "all five must compare")
+	for range 3 {
+		c.startReplicas(restarted)
+		c.waitUntil("the replica runs", 10*time.Second, func() bool {
+			return c.getReplica(restarted).node.phase == phaseRunning
+		})
+		c.clock.Advance(20 * time.Millisecond)
+		c.crashReplicas(restarted)
+		c.clock.Advance(time.Second)
+	}
+	if phase := c.getReplica(returning).node.phase; phase != phaseRejoining {
+		t.Fatalf("the returning replica is in phase %d, expected it to wait", phase)
+	}
+	c.startReplicas(restarted)
+	c.waitForConvergence(ids[:4]...)
+}

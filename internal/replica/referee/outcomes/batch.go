@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	minBatchBytes       = 32 << 10
 	maxBatchBytes       = 1 << 20
 	typicalOutcomeBytes = 13 << 10
 	// The cache of encoded outcomes covers several batch intervals at the peak rate of disputes and reshares.
@@ -27,6 +28,8 @@ type batchRead struct {
 	// closedSessions lists all of the operator's closed sessions after the request's cursor, unless needsScan is set.
 	closedSessions []listedOutcome
 	needsScan      bool
+	// maxBytes ends the batch after the outcome that reaches it.
+	maxBytes int
 	// through is the last ledger index that the batch covers.
 	through      uint64
 	isTruncated  bool
@@ -49,7 +52,7 @@ func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int,
 	}
 	batchBytes := 0
 	for index, closed := range r.closedSessions {
-		if closed.closeIndex > r.through || index == message.MaxOutcomeBatchCount || batchBytes >= maxBatchBytes {
+		if closed.closeIndex > r.through || index == message.MaxOutcomeBatchCount || batchBytes >= r.maxBytes {
 			r.through = min(r.through, closed.closeIndex-1)
 			break
 		}

@@ -28,6 +28,8 @@ const (
 	outcomePause = 200 * time.Microsecond
 	scanPause    = 5 * time.Microsecond
 	maxScanPause = 2 * ledger.MaxScanRowCount * scanPause
+	// targetBatchDuration is the time from a full batch to the next request below which the batches grow.
+	targetBatchDuration = time.Second
 	// maxStreamCount allows an operator to run more than once, with a stream and an audit each.
 	maxStreamCount = 8
 	// maxRecentCount bounds the closed sessions that memory lists per operator. Older ones need a scan of the ledger.
@@ -75,6 +77,9 @@ type stream struct {
 	dueTime       time.Duration
 	isStarted     bool
 	nextBatchTime time.Duration
+	// maxBytes limits a batch. fullBatchTime is when the last one was sent, or 0 unless it was truncated.
+	maxBytes      int
+	fullBatchTime time.Duration
 }
 
 // Start starts the machine of every replica.
@@ -122,6 +127,21 @@ func (s *stream) cancelTimer() {
 	s.dueTime = 0
 }
 
+// adjustBatchSize fits the batches to the operator's link, so that each arrives within its timeout, and a link that
+// closes loses little. An audit usually lists no outcome.
+func (s *stream) adjustBatchSize(now time.Duration) {
+	switch duration := now - s.fullBatchTime; {
+	case s.request.Audit != nil:
+		s.maxBytes = maxBatchBytes
+	case s.fullBatchTime == 0:
+	case duration < targetBatchDuration:
+		s.maxBytes *= 2
+	case duration > 3*targetBatchDuration:
+		s.maxBytes /= 2
+	}
+	s.maxBytes, s.fullBatchTime = min(max(s.maxBytes, minBatchBytes), maxBatchBytes), 0
+}
+
 func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutcomeRequest) {
 	sub := o.getSubscriber(from.Operator.ID)
 	sub.key = from.Key
@@ -135,6 +155,7 @@ func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutc
 	}
 	sub.streams = append(sub.streams, s)
 	s.request, s.deadline = request, o.Now()+message.OutcomePollTimeout
+	s.adjustBatchSize(o.Now())
 	s.isStarted = s.isStarted && request.Audit == nil
 	if s.isStarted {
 		s.deadline, s.offset = s.deadline-s.offset, 0
@@ -270,7 +291,7 @@ func (o *server) newRead(
 
 func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
 	now := o.Now()
-	s.isStarted = true
+	s.isStarted, read.maxBytes = true, s.maxBytes
 	var batch message.Message
 	var err error
 	o.Offload(func() { batch, err = read.readBatch() }, func() {
@@ -279,7 +300,9 @@ func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
 		} else if slices.Contains(sub.streams, s) {
 			o.Send(sub.key, batch)
 			o.RecordMetric(sentOutcomesMetric, read.outcomeCount)
-			if read.outcomeCount > 0 && !read.isTruncated {
+			if read.outcomeCount > 0 && read.isTruncated {
+				s.fullBatchTime = o.Now()
+			} else if read.outcomeCount > 0 {
 				poolInterval := time.Duration(len(read.view.GetRegistry().Operators)) * batchIntervalPerOperator
 				s.nextBatchTime = now + max(minBatchInterval, poolInterval)
 			}
