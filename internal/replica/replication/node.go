@@ -262,7 +262,7 @@ func (n *Node) handleTick() {
 	if n.detectDivergence() && n.phase == phaseRunning {
 		n.withdrawReplica()
 	}
-	if n.phase == phaseRunning {
+	if n.phase == phaseRunning || n.phase == phaseRejoining {
 		n.abandonUnusedLog()
 	}
 	if n.tickCount%announcementTicks == 0 {

@@ -56,7 +56,7 @@ func (n *Node) hasRunningQuorum() bool {
 // isLogUnused reports whether the replica has applied nothing since its rebuild.
 func (n *Node) isLogUnused() bool { return n.applied.isLogStart() && n.log.compacted == n.applied }
 
-// abandonUnusedLog lets a running replica rejoin if a quorum continues an earlier log. Its own log can then hold no
+// abandonUnusedLog lets the replica rejoin if a quorum continues an earlier log. Its own log can then hold no
 // committed entry, but would outrank theirs in an election or a cold rejoin.
 func (n *Node) abandonUnusedLog() {
 	if !n.isLogUnused() || !n.hasRunningQuorumBefore(n.applied.Index-minLogDistance) {

@@ -223,3 +223,11 @@ func TestLeaderOfAnEarlierLogStepsDownForAQuorumOnALaterOne(t *testing.T) {
 		c.waitForConvergence(ids...)
 	}
 }
+
+func TestReplicaThatRestartsOnAnUnusedLogJoinsTheEarlierOne(t *testing.T) {
+	s := startSplitLogs(t)
+	s.partitionNetwork(s.later...)
+	s.crashReplicas(s.later...)
+	s.startReplicas(s.later...)
+	s.requireEarlierLog()
+}
