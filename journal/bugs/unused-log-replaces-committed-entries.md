@@ -17,6 +17,7 @@ Raft and the cold rejoin compare the terms of last entries. That is sound becaus
 - A replica with entries votes for the start of a later log only if it has received that recovery itself, its log has not changed since, and three reachable peers lack its log. That case keeps two running survivors from blocking a recovery.
 - A replica that has only the start of a log grants no vote to an earlier log, because the rebuild has dropped what it acknowledged.
 - A poll counts one or two such replicas as wiped if another holds entries. They are no witnesses, and complete no running quorum for a replica that has an earlier log.
+- Such a replica drops its log for a running quorum also after a restart. It had refused every grant.
 
 So the earlier log continues if three disks hold it. Otherwise the replicas wait for a restart and a new recovery, which chooses the longest ledger.
 
