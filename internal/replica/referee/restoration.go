@@ -40,8 +40,8 @@ func (n *Node) isAwaitingRecovery() bool {
 	return n.restoration.isPending || n.restoration.hasInitialState && !n.replica.GetStatus().IsInitialized
 }
 
-// ValidateRecovery returns the error of Recover, and changes nothing. A replica that serves refuses a loss only here, so
-// that the command starts it on no lagging replica, which would pass it to the others.
+// ValidateRecovery returns the error of Recover, and changes nothing. A replica that serves refuses a loss only here,
+// so that the command starts it on no lagging replica, which would pass it to the others.
 func (n *Node) ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
 	latest := n.GetView().GetLatestRecovery()
 	switch {
