@@ -87,7 +87,8 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	table := requireOutput("vault_id,curve,public_key,state\nv,secp256k1,"+publicKey+",closed", "key", "list", "--csv")
 	tablePath := filepath.Join(t.TempDir(), "vaults.csv")
 	requireNoError(t, os.WriteFile(tablePath, []byte(table), 0o600))
-	requireOutput("error: 1 of 1 vault is closed", "key", "create", "--file", tablePath)
+	requireOutput(`error: line 2: vault "v" is closed`, "key", "create", "--file", tablePath)
+	requireOutput("error: 1 of 1 vault was refused", "key", "create", "--file", tablePath)
 	if _, err := api.GetAddress(ctx, addressRequest); err == nil {
 		t.Error("the API returns the address of a closed vault")
 	}
