@@ -68,8 +68,6 @@ type Node struct {
 	// peers holds the other four replicas.
 	peers  []*peer
 	rejoin rejoinState
-	// lastEntriesAtRecovery holds, by RestartTerm, the end of the log when this boot received that lossy recovery.
-	lastEntriesAtRecovery map[uint64]EntryID
 	// In phaseCatchingUp, exactly one of catchUp and rebuild is set.
 	catchUp *catchUp
 	rebuild *rebuild
@@ -101,7 +99,7 @@ func NewNode(config Config) (*Node, error) {
 		return nil, fmt.Errorf("draw the boot nonce: %w", err)
 	}
 	config.Limits = config.Limits.applyDefaults()
-	n := &Node{config: config, random: rand.New(rand.NewChaCha8(seed)), lastEntriesAtRecovery: map[uint64]EntryID{}}
+	n := &Node{config: config, random: rand.New(rand.NewChaCha8(seed))}
 	n.health.syncLatencies = scheduler.NewWindow(windowSize)
 	if err := n.loadStorage(); err != nil {
 		return nil,

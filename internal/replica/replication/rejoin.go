@@ -88,12 +88,11 @@ func (n *Node) ValidateRecovery(recovery Recovery) error {
 	return n.checkStoredFence(intact)
 }
 
-// Recover applies an administrator's recovery. A replica that has rejoined only becomes able to vote for its log.
+// Recover applies an administrator's recovery. It has no effect on a replica that has rejoined.
 func (n *Node) Recover(recovery Recovery) error {
 	if err := n.ValidateRecovery(recovery); err != nil {
 		return err
 	}
-	n.lastEntriesAtRecovery[recovery.RestartTerm] = n.log.getLast()
 	if n.phase == phaseRejoining || n.phase == phaseCatchingUp {
 		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", recovery.Intact),
 			"accepts_loss", recovery.RestartTerm != 0)

@@ -22,10 +22,12 @@ func (e EntryID) isLaterLogStart(index uint64) bool {
 	return e.isLogStart() && index < e.Index-minLogDistance
 }
 
-// isOnLaterUnusedLog reports whether the replica has a log, and p has applied only the start of a later one.
+// isOnLaterUnusedLog reports whether p has applied only the start of a log that is later than the replica's, or that its
+// pending recovery would start.
 func (n *Node) isOnLaterUnusedLog(p *peer) bool {
 	applied := EntryID{Term: p.appliedIndex >> restartIndexShift, Index: p.appliedIndex}
-	return n.applied.Term != 0 && applied.isLaterLogStart(n.log.lastIndex)
+	return (n.applied.Term != 0 || applied.Term == n.rejoin.recovery.RestartTerm) &&
+		applied.isLaterLogStart(n.log.lastIndex)
 }
 
 // isAloneOnItsLog reports whether p has started a log that no other peer has, and has applied nothing since. The others
@@ -79,7 +81,7 @@ func (n *Node) isUnsafeCandidacy(m *raftMessage) bool {
 	case last.isLogStart(): // The rebuild may have dropped entries that the candidate lacks.
 		return last.isLaterLogStart(m.entryID.Index)
 	}
-	return m.entryID.isLaterLogStart(last.Index) && !n.mayAbandonEntries(m.entryID)
+	return m.entryID.isLaterLogStart(last.Index)
 }
 
 // isFromLeaderOfEarlierLog reports whether the replica has only the start of a log, and m is from the leader of an
@@ -87,19 +89,6 @@ func (n *Node) isUnsafeCandidacy(m *raftMessage) bool {
 func (n *Node) isFromLeaderOfEarlierLog(from *peer, m *raftMessage) bool {
 	return (m.getType() == raftpb.MsgApp || m.getType() == raftpb.MsgHeartbeat) &&
 		n.log.getLast().isLaterLogStart(from.appliedIndex)
-}
-
-// mayAbandonEntries reports whether the administrators have accepted the loss of the local log, as it is now, for the
-// log that begins at start, and a quorum is known to lack it.
-func (n *Node) mayAbandonEntries(start EntryID) bool {
-	count := 0
-	for _, p := range n.peers {
-		if n.isReachable(p) && (p.appliedIndex <= detachedEntryID.Index || p.appliedIndex < n.log.compacted.Index ||
-			p.appliedIndex > n.log.lastIndex+minLogDistance) {
-			count++
-		}
-	}
-	return count >= QuorumSize && n.lastEntriesAtRecovery[start.Term] == n.log.getLast()
 }
 
 // discountUnusedLogs replaces each response that holds only the start of a later log by that of a wiped disk, if

@@ -123,8 +123,13 @@ func TestUnusedLogWinsNoColdRejoinAgainstACommittedEntry(t *testing.T) {
 // Three replicas then lack the log, so only a recovery with a new checkpoint may continue.
 func TestUnusedLogWaitsForARecoveryAfterAnotherDiskIsLost(t *testing.T) {
 	s := startSplitLogs(t)
+	if err := s.getReplica(s.followers[1]).node.Recover(s.repetition); err != nil {
+		t.Fatal(err)
+	}
 	s.replaceDisk(s.followers[0], newEmptyDisk())
 	s.startReplicas(s.followers[0])
+	s.partitionNetwork(s.leader)
+	s.clock.Advance(20 * time.Second)
 	s.removePartition()
 	s.clock.Advance(20 * time.Second)
 	s.crashReplicas(s.later...)
@@ -150,7 +155,7 @@ func TestReplicaOnAnUnusedLogGrantsNoVoteToAnEarlierLog(t *testing.T) {
 	}
 }
 
-func TestRunningSurvivorsElectOneOfTwoRebuiltReplicas(t *testing.T) {
+func TestThirdReplicaRebuildsBesideTwoRunningSurvivors(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.commitCommands(ids[0], 5)
 	c.clock.Advance(time.Second)
@@ -159,7 +164,7 @@ func TestRunningSurvivorsElectOneOfTwoRebuiltReplicas(t *testing.T) {
 	}
 	c.startReplicas(ids[2:]...)
 	c.requireWaiting(ids[2], "of 5")
-	c.recoverReplicas(1000, ids[:4]...)
+	c.recoverReplicas(1000, ids...)
 	c.waitForConvergence(ids...)
 }
 
