@@ -22,8 +22,8 @@ func (e EntryID) isLaterLogStart(index uint64) bool {
 	return e.isLogStart() && index < e.Index-minLogDistance
 }
 
-// isOnLaterUnusedLog reports whether p has applied only the start of a log that is later than the replica's, or that its
-// pending recovery would start.
+// isOnLaterUnusedLog reports whether p has applied only the start of a log that is later than the replica's, or that
+// its pending recovery would start.
 func (n *Node) isOnLaterUnusedLog(p *peer) bool {
 	applied := EntryID{Term: p.appliedIndex >> restartIndexShift, Index: p.appliedIndex}
 	return (n.applied.Term != 0 || applied.Term == n.rejoin.recovery.RestartTerm) &&
