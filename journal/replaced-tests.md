@@ -436,3 +436,7 @@ The same model read the changed lines of existing tests, fixtures and `internal/
 ## The audit's cheats after the last verdict
 
 Review: Pending. The testbed's audit [waits once for each cheater](bugs/audit-misses-late-verdict.md), also for one that it first sees in its final read. The wait and the rules are unchanged. `TestOnlyAVerificationOfKeysRefusesAnInvalidKeyOfTwoReplicas` and `TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify` mark one assertion each as an expected failure. The reviewer wrote these changes and the tightenings above.
+
+## The summary of a refused bulk run
+
+Review: Pending. `TestVaultIsFoundAddressedReopenedAndClosed` expected the summary "1 of 1 vault is closed", which [no longer guesses a cause](bugs/suspended-creates-are-misreported.md). It now requires the line that names the closed vault, and the new summary.

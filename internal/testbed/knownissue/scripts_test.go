@@ -27,7 +27,7 @@ const (
 )
 
 // raceScripts can miss their bug. A miss of their trigger ends their setup with an error.
-var raceScripts = []string{}
+var raceScripts = []string{"restore/lost-machines-stop-version-3"}
 
 // TestScriptsShowTheirBugs runs each file testdata/AREA/NAME, which prints VIOLATION if its bug occurs.
 func TestScriptsShowTheirBugs(t *testing.T) {
