@@ -15,7 +15,8 @@ import (
 const (
 	noticeRepeatInterval = 500 * time.Millisecond
 	// maxNoticeRepeatCount ends a key's wait for receipts. Another runner then repeats the dispute.
-	maxNoticeRepeatCount = 6
+	// The 10 s allow for two syncs of a member's disk.
+	maxNoticeRepeatCount = 19
 )
 
 // announcement is the transcript whose excerpts the leader has sent last. With its excerpt, a member can complete its

@@ -30,6 +30,6 @@ type Abort struct {
 	Reason AbortReason
 	// Headers are the verified headers that the leader holds, in ascending index order.
 	Headers []protocol.Header
-	// MissingDealers sent no dealing, and MissingMembers no acknowledgement.
+	// MissingDealers sent no dealing or no requested justification, and MissingMembers no acknowledgement.
 	MissingDealers, MissingMembers protocol.IndexSet
 }

@@ -267,5 +267,10 @@ func (d *dispute) newAbort(reason AbortReason) Abort {
 	if d.round < roundAcknowledging {
 		abort.MissingMembers = 0 // Nobody was asked for an acknowledgement.
 	}
+	for dealer := range (d.served &^ d.ejectedDealers).All() {
+		if d.dealers[dealer-1].stage == stageRequested {
+			abort.MissingDealers.Add(dealer)
+		}
+	}
 	return abort
 }

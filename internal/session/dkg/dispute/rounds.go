@@ -11,6 +11,8 @@ const (
 	maxComplaintWindow = 10 * time.Second
 	minAbortTimeout    = 4 * time.Second
 	maxAbortTimeout    = time.Minute
+	// minJustificationTimeout allows for two syncs of a dealer's disk. An acknowledgement waits for none.
+	minJustificationTimeout = 2 * minAbortTimeout
 	// A member's complaint window lasts at least windowRoundTripCount of its own round trips, because TCP's slow start
 	// needs three for 31 dealings. A faulty member can slow its link, so that counts only up to maxDistanceWindow.
 	windowRoundTripCount = 4
@@ -46,6 +48,8 @@ type disputeClock struct {
 	collectionDeadline time.Duration
 	// firstServeTime is when t dealings were served, and lastServeTime when a later one last was.
 	firstServeTime, lastServeTime time.Duration
+	// justifyingStartTime is the start of roundJustifying.
+	justifyingStartTime time.Duration
 	// observedDelay is the time that t members took to acknowledge, or the recent average if that is longer.
 	// It is zero until they have.
 	observedDelay time.Duration
@@ -173,6 +177,7 @@ func (d *dispute) closeIfDecided(result qualification) bool {
 	hasEnoughMembers := d.ejectedMembers.Count() <= s.GetFaultLimit()
 	if hasEnoughMembers && result.qualified.Count() >= int(s.Threshold) && (result.isFinal || isExpired) {
 		if d.updateDraft(result.qualified) {
+			d.recordJustifyingDuration()
 			d.runner.closeDispute(d)
 			return true
 		}
@@ -182,9 +187,17 @@ func (d *dispute) closeIfDecided(result qualification) bool {
 	}
 	isAborted := isExpired || d.ejectedDealers.Count() > s.GetFaultLimit() || !hasEnoughMembers
 	if isAborted {
+		d.recordJustifyingDuration()
 		d.runner.abortDispute(d, AbortTooFewDealers)
 	}
 	return isAborted
+}
+
+// recordJustifyingDuration also samples an aborted dispute, so a timeout that is too short grows.
+func (d *dispute) recordJustifyingDuration() {
+	if d.recipients != 0 {
+		d.runner.justifyingDuration = d.now - d.justifyingStartTime
+	}
 }
 
 // markAcceptedDealings marks none until t members have accepted all of the first, or until getSplitTime. The other
@@ -223,7 +236,9 @@ func (d *dispute) startJustifying(elapsed time.Duration) {
 	// The answers may follow a retransmission, whose timeout must not be sampled into its own estimate.
 	estimator.AddSample(min(elapsed, d.now-d.lastRetransmitTime))
 	d.round, d.observedDelay = roundJustifying, max(elapsed, estimator.GetMean())
-	d.abortTime = max(d.abortTime, d.now+minAbortTimeout/2+min(8*d.getComplaintWindow(), maxAbortTimeout))
+	d.justifyingStartTime = d.now
+	timeout := max(8*d.getComplaintWindow(), 2*d.runner.justifyingDuration)
+	d.abortTime = max(d.abortTime, d.now+minJustificationTimeout+min(timeout, maxAbortTimeout))
 	// The t answers show that the runner's own links work, so the silence of the others is an observation.
 	for _, operator := range d.session.ListOperators() {
 		if dealer, member := d.session.FindRoles(operator); d.messageCounts[operator] == 0 && !d.held.Contains(dealer) &&

@@ -72,7 +72,9 @@ type Runner struct {
 	mustSign map[signature.PublicKey]bool
 	// acknowledgementDelay is the time from serving a dispute's dealings to t acknowledgements.
 	acknowledgementDelay dkg.DelayEstimator
-	statistics           RunnerStatistics
+	// justifyingDuration is that of roundJustifying in the last dispute that requested justifications.
+	justifyingDuration time.Duration
+	statistics         RunnerStatistics
 }
 
 // NewRunner returns a runner without disputes.
