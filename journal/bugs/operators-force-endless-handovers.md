@@ -22,4 +22,4 @@ Removed operators do not count. The shortfall must also exceed f, or leave fewer
 
 ## Cost
 
-In a pool below 40, a leader that lacks up to ten operators keeps leading, and its sessions with those members are disputed. Removed operators get no notice of an impairment. During an upgrade, a replica of an earlier release still counts removed operators, so an upgraded one calls itself impaired if those are over a quarter of the connections.
+In a pool below 40, a leader that lacks up to ten operators keeps leading, and its sessions with those members are disputed. Removed operators get no notice of an impairment. Earlier releases still count removed operators, which [an upgrade allows for](retired-operators-block-rolling-upgrade.md).
