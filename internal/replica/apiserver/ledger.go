@@ -46,6 +46,9 @@ func (s *server) ListVerdicts(
 		}
 		verdicts := view.Registry.ListVerdicts(afterIndex, pageSize+1)
 		if len(verdicts) == 0 && time.Now().Before(deadline) {
+			if err := getCallMemory(ctx).limitError; err != nil {
+				return nil, err // A long poll would occupy the reserved slot.
+			}
 			limited, cancel := context.WithTimeout(ctx, min(time.Until(deadline), leaderTimeout))
 			err := s.Backend.WaitForVerdict(limited, afterIndex)
 			cancel()

@@ -116,6 +116,7 @@ func (s *server) admitRequest(request *http.Request, origin caller) (call *callM
 		return call, func() { s.releaseRequest(call) }, nil
 	}
 	if reserved, release := s.acquireReservedSlot(request, key); reserved != nil {
+		reserved.limitError = err
 		return reserved, release, nil
 	}
 	return nil, nil, err

@@ -122,6 +122,8 @@ type callMemory struct {
 	*reservation
 	// requestSize is the size of the request, and partSize the sum over the calls of addResponsePart.
 	requestSize, partSize int
+	// limitError is the refusal by the caller's limits, if the call runs in its connection's reserved slot.
+	limitError error
 }
 
 type callMemoryContextKey struct{}

@@ -3,6 +3,7 @@ package apiserver_test
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -49,6 +50,14 @@ func TestExhaustedQuotasDoNotBlockTheReplacementOfASpendingKey(t *testing.T) {
 		}
 
 		alice, next := s.connectClient(t, "alice", s.endpoints[0]), deriveSigner("next")
+		calls.Go(func() { // The long poll shares the connection of the replacement.
+			for _, err := range alice.WatchVerdictsAndOutages(ctx, 0, func(error) {}) {
+				if ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
+					t.Errorf("the watch returned %v, expected it to retry until its context ends", err)
+				}
+			}
+		})
+		time.Sleep(time.Second)
 		requireSuccess(t, selectError(alice.GetSpendingKey(ctx))) // As `spending-key enroll` does.
 		status, err := alice.ReplaceSpendingKey(ctx, next.Public(), ledgertest.GetRecoveryKey("alice"))
 		if err != nil || ctx.Err() != nil || status.GetActiveKey() != hex.EncodeToString(ledgertest.EncodeKey(next)) {
