@@ -117,6 +117,17 @@ func (l *Link) SendToLeader(m message.Message) {
 	}
 }
 
+// SendToReferee sends m to the leader and, while GetLeader reports none, to every connected replica.
+// It is for messages that a follower forwards.
+func (l *Link) SendToReferee(m message.Message) {
+	_, hasLeader := l.GetLeader()
+	for index, party := range l.options.Referees {
+		if l.IsLeader(party.Key) || !hasLeader && l.isConnected[index] {
+			l.options.Sender.Send(party.Key, m)
+		}
+	}
+}
+
 // SetRegistration sets the registration that later heartbeats report.
 func (l *Link) SetRegistration(registration message.Registration) {
 	l.heartbeat.Registration = registration

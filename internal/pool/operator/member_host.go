@@ -74,8 +74,8 @@ func (h *memberHost) SaveShare(receiver *protocol.Receiver, transcript *protocol
 // HasCurrentOutcomes implements member.Host.
 func (h *memberHost) HasCurrentOutcomes() bool { return h.node.stream.isCaughtUp }
 
-// SendToLeader implements member.Host.
-func (h *memberHost) SendToLeader(m message.Message) { h.node.link.SendToLeader(m) }
+// SendToLeader implements member.Host. Followers forward late headers.
+func (h *memberHost) SendToLeader(m message.Message) { h.node.link.SendToReferee(m) }
 
 // ReserveRecipients implements member.Host.
 func (h *memberHost) ReserveRecipients(session *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet {

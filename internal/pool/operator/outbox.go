@@ -65,7 +65,7 @@ func (o *evidenceOutbox) loadCulprits() error {
 // It is always sent, because the leader keeps the session that it names open until the verdict.
 func (o *evidenceOutbox) addEvidence(submission *message.EvidenceSubmission) {
 	n := o.node
-	n.link.SendToLeader(submission)
+	n.link.SendToReferee(submission)
 	batch := n.options.Database.NewBatch()
 	batch.Set(buildEvidenceKey(submission.Culprit), wire.Encode(storedEvidence{submission}))
 	if !o.commitBatch(batch) {
@@ -124,7 +124,7 @@ func (o *evidenceOutbox) resendEvidence() {
 			o.node.stopOnError(fmt.Errorf("read the evidence against %s: %w", culprit, err))
 			return
 		}
-		o.node.link.SendToLeader(stored.submission)
+		o.node.link.SendToReferee(stored.submission)
 	}
 	o.culprits = slices.Concat(o.culprits[count:], o.culprits[:count])
 	o.scheduleResend(min(max(2*o.resendInterval, minResendInterval), maxResendInterval))

@@ -90,5 +90,13 @@ func (j judgeLedger) forwardEvidence(evidence *protocol.Evidence, command *ledge
 }
 
 func (j judgeLedger) ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error)) {
-	j.ProposeRecord(&record.LateHeader{SessionID: session.SessionID, Header: header}, done)
+	if j.IsLeader(j.ReplicaIndex) {
+		j.ProposeRecord(&record.LateHeader{SessionID: session.SessionID, Header: header}, done)
+		return
+	}
+	if leader, isKnown := j.GetLeader(); isKnown {
+		j.Send(j.Genesis.Referees[leader].Key, &message.LateHeader{SessionID: session.SessionID, Header: header})
+	}
+	// The member's next attempt finds the result in this follower's ledger.
+	j.Schedule(forwardInterval, func() { done(dispute.ErrProposalNotDecided) })
 }

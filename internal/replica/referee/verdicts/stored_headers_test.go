@@ -115,3 +115,43 @@ func TestLateHeaderSurvivesARestart(t *testing.T) {
 	e.SendMessage(e.getKey(3), e.Leader.GetIdentityKey(), third)
 	e.requireOnlyEquivocatorEjected()
 }
+
+// isWitnessLeaderLink reports whether m is on the link between member 2 and the leader.
+func (e *equivocation) isWitnessLeaderLink(m *refereetest.Message) bool {
+	witness, leader := e.getKey(2), e.Leader.GetIdentityKey()
+	return m.From == witness && m.To == leader || m.From == leader && m.To == witness
+}
+
+func TestMemberWithoutALeaderLinkConvictsAnEquivocator(t *testing.T) {
+	e := startEquivocation(t)
+	call := e.startSession()
+	e.isDropped = func(m *refereetest.Message) bool { return m.To == e.getKey(2) }
+	e.RequireSuccess(e.WaitForCall(call, 10*time.Second))
+	e.RequireEqual("the verdict count", len(e.Leader.GetView().Registry.Verdicts), 0)
+	e.isDropped = e.isWitnessLeaderLink
+	e.restartWitness()
+	e.requireOnlyEquivocatorEjected()
+}
+
+// The closing record lacks dealer 1. Member 3 reports another header once the ledger has that of member 2.
+func TestFollowersForwardALateHeader(t *testing.T) {
+	e := startEquivocation(t)
+	call := e.startSession()
+	e.isDropped = func(m *refereetest.Message) bool {
+		return m.From == e.getKey(1) || refereetest.HasType[*message.LateHeader](m)
+	}
+	e.RequireSuccess(e.WaitForCall(call, 10*time.Second))
+	e.Loop.Advance(10 * time.Second)
+	e.isDropped = e.isWitnessLeaderLink
+	e.restartWitness()
+	e.Loop.Advance(10 * time.Second)
+	sentCount := len(refereetest.ListSent[*message.LateHeader](e.Cluster))
+	e.Loop.Advance(10 * time.Second)
+	e.RequireEqual("the count of late headers after the settlement",
+		len(refereetest.ListSent[*message.LateHeader](e.Cluster)), sentCount)
+	e.RequireEqual("the verdict count", len(e.Leader.GetView().Registry.Verdicts), 0)
+	third := &message.LateHeader{SessionID: e.session.SessionID, Header: *e.shown}
+	e.signSecondHeader(&third.Header)
+	e.SendMessage(e.getKey(3), e.Leader.GetIdentityKey(), third)
+	e.requireOnlyEquivocatorEjected()
+}

@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// Start starts the machine of every replica. A follower judges the evidence of its disputes, and forwards it.
+// Start starts the machine of every replica. A follower judges evidence and late headers, and forwards them.
 func Start(c *Context) {
 	v := &evidenceHandler{Context: c}
 	v.judge = dispute.NewJudge(dispute.JudgeConfig{
@@ -33,8 +33,11 @@ func Start(c *Context) {
 	machine.HandleMessage(c, machine.RoleCoordinator, v.handleEvidence)
 	machine.HandleMessage(c, machine.RoleReplica, v.handleEvidence)
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, late *message.LateHeader) {
+		v.judge.HandleMessage(from.Key, late)
+	})
+	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, late *message.LateHeader) {
 		if c.IsLeader(c.ReplicaIndex) {
-			v.judge.HandleMessage(from.Key, late)
+			v.judge.HandleForwardedHeader(from.Key, late)
 		}
 	})
 }

@@ -87,7 +87,7 @@ func (j *Judge) HandleMessage(from signature.PublicKey, received message.Message
 	case *message.EvidenceSubmission:
 		j.handleEvidence(from, received)
 	case *message.LateHeader:
-		j.handleLateHeader(from, received)
+		j.handleLateHeader(from, received, false)
 	}
 }
 

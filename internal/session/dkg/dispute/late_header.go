@@ -6,13 +6,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
+// HandleForwardedHeader handles a member's late header that the replica from has forwarded.
+func (j *Judge) HandleForwardedHeader(from signature.PublicKey, late *message.LateHeader) {
+	j.handleLateHeader(from, late, true)
+}
+
 // handleLateHeader records the first header per closed session and dealer, and convicts on a second.
-func (j *Judge) handleLateHeader(from signature.PublicKey, late *message.LateHeader) {
+func (j *Judge) handleLateHeader(from signature.PublicKey, late *message.LateHeader, isForwarded bool) {
 	if j.pendingJudgments[from] >= maxPendingJudgments {
 		return
 	}
 	descriptor, known := j.config.Ledger.FindHeader(late.SessionID, late.Header.Dealer)
-	if descriptor == nil || protocol.FindIndex(descriptor.Members, from) == 0 {
+	if descriptor == nil || !isForwarded && protocol.FindIndex(descriptor.Members, from) == 0 {
 		return
 	}
 	if known != nil && known.HasSameContent(&late.Header) {
