@@ -35,8 +35,8 @@ func checkActionBinding(view *View, signed *record.SignedAction) error {
 	return nil
 }
 
-// CheckSubmissionBinding refuses a new admission, or a new action without an authority's number, whose signatures may
-// precede the latest change of the administrators. CheckCommand does not, because a recovery reinstates such records.
+// CheckSubmissionBinding refuses a new admission or action whose signatures may precede the latest change of the
+// administrators, if no authority's number shows that. CheckCommand does not, because a recovery reinstates such records.
 func (v *View) CheckSubmissionBinding(submission *record.Submission) error {
 	const advice = "write a new proposal with the current `keyforge admin`"
 	authority := v.GetAuthority()
@@ -49,11 +49,17 @@ func (v *View) CheckSubmissionBinding(submission *record.Submission) error {
 				"operator %q under authority %d; %s", body.Admission.Name, authority.FindAdministratorChange().Number, advice)
 		}
 	case *record.SignedAction:
-		if _, isBound := body.GetAuthorityNumber(); isBound || !body.CanExpire() || !authority.HasChangedAdministrators(0) {
+		number, isBound := body.GetAuthorityNumber()
+		if !body.CanExpire() || !authority.HasChangedAdministrators(0) ||
+			isBound && (authority.HasChangedAdministrators(number) || body.IsBoundToAdministrators(authority)) {
 			return nil
 		}
 		if _, err := v.FindActionIndex(body); !errors.Is(err, ErrNotFound) {
 			return err
+		}
+		if isBound {
+			return newRejection(ErrInvalid, "the administrators have changed, and the action was proposed under an "+
+				"authority %d that the ledger lacks; sign a new one", number)
 		}
 		return newRejection(ErrInvalid, "the administrators have changed, and the action names no authority, so its "+
 			"signatures may precede that change; %s", advice)

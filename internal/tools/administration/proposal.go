@@ -213,7 +213,9 @@ func (p *Proposal) CountMissingSignatures() int {
 
 // IsStale reports whether the administrators have changed between the proposal and current.
 func (p *Proposal) IsStale(current *protocol.Authority) bool {
-	return current.HasChangedAdministrators(p.authority.Number)
+	changed := current.FindAdministratorChange()
+	return changed != nil &&
+		p.authority.FindLatest(func(a *protocol.Authority) bool { return a.ComputeDigest() == changed.ComputeDigest() }) == nil
 }
 
 // GetQuorum returns the number of signatures that the proposal needs.

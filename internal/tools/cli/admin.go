@@ -77,11 +77,11 @@ func newQueryingActionCommand(
 				maxValidity)
 		}
 		actions, err := build(ctx, call)
-		authorityNumber := call.getAuthority().Number
+		authority := call.getAuthority()
 		var changes []*administration.Change
 		for _, action := range actions {
 			change := newActionChange(action, *validity)
-			change.GetSignedAction().BindToAuthority(authorityNumber)
+			change.GetSignedAction().BindToAuthority(authority)
 			changes = append(changes, change)
 		}
 		return changes, err
