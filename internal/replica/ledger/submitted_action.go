@@ -36,7 +36,8 @@ func checkActionBinding(view *View, signed *record.SignedAction) error {
 }
 
 // CheckSubmissionBinding refuses a new admission or action whose signatures may precede the latest change of the
-// administrators, if no authority's number shows that. CheckCommand does not, because a recovery reinstates such records.
+// administrators, if no authority's number shows that. CheckCommand does not, because a recovery reinstates such
+// records.
 func (v *View) CheckSubmissionBinding(submission *record.Submission) error {
 	const advice = "write a new proposal with the current `keyforge admin`"
 	authority := v.GetAuthority()

@@ -214,8 +214,8 @@ func (p *Proposal) CountMissingSignatures() int {
 // IsStale reports whether the administrators have changed between the proposal and current.
 func (p *Proposal) IsStale(current *protocol.Authority) bool {
 	changed := current.FindAdministratorChange()
-	return changed != nil &&
-		p.authority.FindLatest(func(a *protocol.Authority) bool { return a.ComputeDigest() == changed.ComputeDigest() }) == nil
+	isSameChange := func(a *protocol.Authority) bool { return a.ComputeDigest() == changed.ComputeDigest() }
+	return changed != nil && p.authority.FindLatest(isSameChange) == nil
 }
 
 // GetQuorum returns the number of signatures that the proposal needs.
