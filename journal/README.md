@@ -132,6 +132,7 @@ Each file records one design decision: the problem, the options with their figur
 | [manual](manual.md) | The manual, and a trial from the release archive | |
 | [testbed](testbed.md) | The testbed | |
 | [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | |
+| [addresses-after-a-recovery](addresses-after-a-recovery.md) | Which address a node dials after a recovery | |
 | [simulation](simulation.md) | Whole-cluster simulation | |
 | [slow-disk-fault](slow-disk-fault.md) | Injecting slow syncs | |
 | [worst-delay](worst-delay.md) | The slowest collusion | |
