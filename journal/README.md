@@ -70,6 +70,7 @@ Each file records one design decision: the problem, the options with their figur
 | [authority-changes](authority-changes.md) | Replacing keys and administrators | |
 | [archive](archive.md) | The continuous backup | |
 | [backup-restore](backup-restore.md) | Referee backups | [archive](archive.md), [disaster-recovery](disaster-recovery.md) |
+| [addresses-after-a-recovery](addresses-after-a-recovery.md) | Which address a node dials after a recovery | |
 | [disaster-recovery](disaster-recovery.md) | Erasure and restores | [pending-shares](pending-shares.md) |
 | [lossy-recovery](lossy-recovery.md) | What a restore must not undo | [confirmation-quorum](confirmation-quorum.md) |
 | [confirmation-quorum](confirmation-quorum.md) | How many operators confirm a revocation, and how many a recovery waits for | |
@@ -132,7 +133,6 @@ Each file records one design decision: the problem, the options with their figur
 | [manual](manual.md) | The manual, and a trial from the release archive | |
 | [testbed](testbed.md) | The testbed | |
 | [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | |
-| [addresses-after-a-recovery](addresses-after-a-recovery.md) | Which address a node dials after a recovery | |
 | [simulation](simulation.md) | Whole-cluster simulation | |
 | [slow-disk-fault](slow-disk-fault.md) | Injecting slow syncs | |
 | [worst-delay](worst-delay.md) | The slowest collusion | |
