@@ -33,4 +33,4 @@ They cannot decode the suffix with the table. They draw only odd nonces, so new 
 
 ## Limits
 
-A restarted process is a new boot, and cannot be told from a restored disk. If the old machine starts one while two peers cannot reach the replacement, it supersedes the replacement, which exits. Each of them votes only after a rejoin, so nothing is lost.
+A restarted process is a new boot, and cannot be told from a restored disk. If the old machine starts one while two peers cannot reach the replacement, it supersedes the replacement, which exits. Each of them votes only after a rejoin, so nothing is lost. `TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine` is an expected failure.

@@ -435,8 +435,38 @@ The same model read the changed lines of existing tests, fixtures and `internal/
 
 ## The audit's cheats after the last verdict
 
-Review: Pending. The testbed's audit [waits once for each cheater](bugs/audit-misses-late-verdict.md), also for one that it first sees in its final read. The wait and the rules are unchanged. `TestOnlyAVerificationOfKeysRefusesAnInvalidKeyOfTwoReplicas` and `TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify` mark one assertion each as an expected failure. The reviewer wrote these changes and the tightenings above.
+The testbed's audit [waits once for each cheater](bugs/audit-misses-late-verdict.md), also for one that it first sees in its final read. The wait and the rules are unchanged. `TestOnlyAVerificationOfKeysRefusesAnInvalidKeyOfTwoReplicas` and `TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify` mark one assertion each as an expected failure. The reviewer wrote these changes and the tightenings above.
+
+Review, by another model. As strict. An overdue cheater ends the waits, each read enters the history, and an error of any read stays a violation. Only the last listing's keys are verified, as before. A cheater that the final read first shows now has 20 s, where it had none. Both marked assertions fail on the same outcomes as before. The three narrowed exemptions excuse less, the restored test equals its original, and the bias tolerances are smaller.
 
 ## The summary of a refused bulk run
 
-Review: Pending. `TestVaultIsFoundAddressedReopenedAndClosed` expected the summary "1 of 1 vault is closed", which [no longer guesses a cause](bugs/suspended-creates-are-misreported.md). It now requires the line that names the closed vault, and the new summary.
+`TestVaultIsFoundAddressedReopenedAndClosed` expected the summary "1 of 1 vault is closed", which [no longer guesses a cause](bugs/suspended-creates-are-misreported.md). It now requires the line that names the closed vault, and the new summary.
+
+Review, by a model that did not write it. Stricter: it still requires the failure and its cause, and now the line and the vault.
+
+## The dialed address
+
+`TestFallbackAddressServesOnlyWhileTheAddressFails` no longer checks `isFallback`, which `GetDialedAddress` no longer returns.
+
+Review, by a model that did not write it. As strict: that result only compared the dialed address with `Peer.Address`, and the test still requires the exact address both times.
+
+## A recovery that reaches two of three empty replicas
+
+`TestRunningSurvivorsElectOneOfTwoRebuiltReplicas` became `TestThirdReplicaRebuildsBesideTwoRunningSurvivors`, which gives the recovery to all five replicas, because the [vote that it guarded](bugs/unused-log-replaces-committed-entries.md) could lose a commit.
+
+Review, by a model that did not write it. **Looser, and restored** as an expected failure: with the original steps, four running replicas elect no leader. It then requires service once the fifth has the recovery.
+
+## Ported scripts
+
+A model that did not port them read the eleven ported reproductions beside their originals, and ran none.
+
+| script | change | verdict |
+|---|---|---|
+| `better-backup-hides-lost-keys`, `known-2-resumed-session-related-key`, `operators-ignore-second-recovery`, `recreated-vault-gets-exported-key` | They run step 4 before a create | As strict |
+| `late-holders-drop-pending-share`, `expired-recovery-serves-revoked-tenant` | Flags let step 3 accept few operators | As strict; the second also requires that the revocation causes the refusal |
+| `known-3-archive-lag-second-key` | A refused create passes | As strict: it requires the suspension, and that the key is listed |
+| `known-3-surviving-disk-drops-key` | It runs step 4, and reads the key | Stricter |
+| `status-ready-while-operators-refuse` | It creates keys until one fails | Stricter |
+| `manual-destroys-every-key-backup` | It takes the manual's added backup | As strict |
+| `known-5-last-action-lost-unlisted` | A retirement that exits with status 3 may be lost | **Looser.** It shows only that a lost action was not acknowledged, and now requires the warning that a restore could undo it. The loss is a known issue with an expected-failure test |

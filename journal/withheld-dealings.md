@@ -22,7 +22,7 @@ A dealer gives a colluding coordinator an invalid dealing, and a runner nothing.
 
 The fourth case rests on the memory of two nodes. It fails if both restart, if the victim has refused a later session of the same coordinator, or if 128 other members have (512 at the coordinator). Keeping more per member would let a coordinator fill a replica's memory with proposals that honest members refuse.
 
-In the last two cases the dealing is in no key. Nor is one that arrives after its session has continued without it. That is dropped unread, so it counts as silence.
+In the last two cases the dealing is in no key. Nor is one that arrives after its session has continued without it. That is dropped unread, so it counts as silence: `TestDealerOfALateInvalidReshareDealingIsEjected` is an expected failure.
 
 ## Not built
 

@@ -29,7 +29,7 @@ A repetition that three replicas finish is a recovery in its own right, and lose
 
 ## Test
 
-`restart_log_test.go` in `internal/replica/replication`. Each of its tests fails without its part of the fix.
+`restart_log_test.go` in `internal/replica/replication`. Each of its tests fails without its part of the fix. `TestRunningSurvivorsElectOneOfTwoRebuiltReplicas` is an expected failure that shows the cost.
 
 ## Cost
 
