@@ -78,6 +78,15 @@ func (c *Client) findQuorumAuthority(ctx context.Context) (agreed *protocol.Auth
 	return agreed
 }
 
+// CheckAuthorityConflict fails with ErrVerification if a replica has reported an alternative to one of the client's
+// authority changes. The client learns no later change from such a replica.
+func (c *Client) CheckAuthorityConflict() error {
+	if c.authority.GetConflictNumber() == 0 {
+		return nil
+	}
+	return c.reportAuthorityConflict(newVerificationError("the current authority is unknown"))
+}
+
 // reportAuthorityConflict names a conflicting authority change in err, if that is an ErrVerification, and otherwise
 // logs it once.
 func (c *Client) reportAuthorityConflict(err error) error {

@@ -37,5 +37,5 @@ func (c *Client) confirmInactiveChain(ctx context.Context) (isInactive bool) {
 }
 
 func requestSpendingKey(ctx context.Context, service serviceClient) (*SpendingKeyStatus, error) {
-	return service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest))
+	return service.GetSpendingKey(ctx, &keyforgev1.GetSpendingKeyRequest{IncludeActivation: true})
 }

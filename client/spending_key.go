@@ -35,8 +35,7 @@ func (c *Client) GetSpendingKey(ctx context.Context) (*SpendingKeyStatus, error)
 
 // readSpendingKey is GetSpendingKey on any ledger. A tenant must be able to stop a leaked key before it reconciles.
 func (c *Client) readSpendingKey(ctx context.Context) (*SpendingKeyStatus, error) {
-	status, err := readAgreed(ctx, c, "spending keys", requestSpendingKey,
-		func(a, b *SpendingKeyStatus) bool { return proto.Equal(a, b) })
+	status, err := readAgreed(ctx, c, "spending keys", requestSpendingKey, mergeEqualStatuses)
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +44,24 @@ func (c *Client) readSpendingKey(ctx context.Context) (*SpendingKeyStatus, error
 	}
 	logUnsavedChain(c.chains.bindCertificate(status.GetTenant()))
 	return status, c.followPendingChain(status)
+}
+
+// mergeEqualStatuses reports whether a and b agree, and then sets ActivatedAfterDelay in both if either has it.
+func mergeEqualStatuses(a, b *SpendingKeyStatus) bool {
+	if !isEqualStatus(a, b) {
+		return false
+	}
+	if a.GetActivatedAfterDelay() != b.GetActivatedAfterDelay() {
+		a.ActivatedAfterDelay, b.ActivatedAfterDelay = true, true
+	}
+	return true
+}
+
+// isEqualStatus disregards ActivatedAfterDelay, which a replica of an earlier release omits.
+func isEqualStatus(a, b *SpendingKeyStatus) bool {
+	a = proto.CloneOf(a)
+	a.ActivatedAfterDelay = b.GetActivatedAfterDelay()
+	return proto.Equal(a, b)
 }
 
 // EnrollSpendingKey enrolls an Ed25519 or P-256 credential. That takes effect at once if current is the tenant's
@@ -85,9 +102,9 @@ func (c *Client) ApproveCertificate(
 	var submittedSequence uint64
 	isApproved := func(status *SpendingKeyStatus) bool {
 		// If administrators added the certificate first, the record is an ordinary enrollment by it.
-		return status.GetRecoveryKey() != "" ||
-			status.GetApprovedCertificateKey() == hex.EncodeToString(key) && status.GetPendingKey() == "" ||
-			status.GetApprovedCertificateKey() == "" && submittedSequence != 0 && status.GetSequence() == submittedSequence
+		approvedKey := status.GetApprovedCertificateKey()
+		return status.GetRecoveryKey() != "" || status.GetPendingKey() == "" && (approvedKey == hex.EncodeToString(key) ||
+			approvedKey == "" && submittedSequence != 0 && status.GetSequence() == submittedSequence)
 	}
 	status, err := c.GetSpendingKey(ctx)
 	if err != nil || status.GetRecoveryKey() != "" { // A recovery key is permanent, so even a stale status proves it.
@@ -186,7 +203,7 @@ func (c *Client) changeEnrollment(
 		if !errors.Is(submitErr, ErrConflict) {
 			return status, submitErr
 		}
-		if status, err = c.GetSpendingKey(ctx); err != nil || !proto.Equal(status, previous) {
+		if status, err = c.GetSpendingKey(ctx); err != nil || !isEqualStatus(status, previous) {
 			continue
 		}
 		if status.GetSuspended() && status.GetActiveKey() == status.GetPendingKey() {

@@ -436,9 +436,11 @@ func (x *AuthorizeExportResponse) GetLedgerIndex() uint64 {
 }
 
 type GetSpendingKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Requests activated_after_delay, which replicas of earlier releases omit.
+	IncludeActivation bool `protobuf:"varint,1,opt,name=include_activation,json=includeActivation,proto3" json:"include_activation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyRequest) Reset() {
@@ -471,6 +473,13 @@ func (*GetSpendingKeyRequest) Descriptor() ([]byte, []int) {
 	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{7}
 }
 
+func (x *GetSpendingKeyRequest) GetIncludeActivation() bool {
+	if x != nil {
+		return x.IncludeActivation
+	}
+	return false
+}
+
 type GetSpendingKeyResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -487,6 +496,7 @@ type GetSpendingKeyResponse struct {
 	// Hex key of a certificate that administrators can add without suspending active_key, or empty.
 	ApprovedCertificateKey string `protobuf:"bytes,7,opt,name=approved_certificate_key,json=approvedCertificateKey,proto3" json:"approved_certificate_key,omitempty"`
 	// The tenant has no recovery key, and active_key or one of its predecessors took effect at the end of a delay.
+	// Set only with include_activation.
 	ActivatedAfterDelay bool `protobuf:"varint,17,opt,name=activated_after_delay,json=activatedAfterDelay,proto3" json:"activated_after_delay,omitempty"`
 	// The cluster has selected protocol version 4. The remaining fields are empty before that.
 	SupportsRecoveryKey bool `protobuf:"varint,8,opt,name=supports_recovery_key,json=supportsRecoveryKey,proto3" json:"supports_recovery_key,omitempty"`
@@ -1023,8 +1033,9 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x16AuthorizeExportRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\"<\n" +
 	"\x17AuthorizeExportResponse\x12!\n" +
-	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"\x17\n" +
-	"\x15GetSpendingKeyRequest\"\xb8\x05\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"F\n" +
+	"\x15GetSpendingKeyRequest\x12-\n" +
+	"\x12include_activation\x18\x01 \x01(\bR\x11includeActivation\"\xb8\x05\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +

@@ -35,6 +35,7 @@ func findFirstError[T any](sequence iter.Seq2[T, error]) error {
 var methodsWithoutCheckpoint = map[string]string{
 	"Close": "local", "GetEndpointCount": "local", "GetLinkCount": "local", "GetPinnedSize": "local",
 	"GetTrustedChain": "local", "ListAuthorityChanges": "local", "Format": "local", "LogValue": "local",
+	"CheckAuthorityConflict": "local",
 
 	"ResetCheckpoint": "recovery", "RecoverReplica": "recovery", "ListMissingKeys": "recovery",
 	"ValidateRecovery": "recovery", "ListMissingKeysOfEndedSessions": "recovery",

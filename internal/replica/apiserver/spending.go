@@ -155,7 +155,7 @@ func serveOnceOnLeader[Request, Response any](
 
 // GetSpendingKey implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) GetSpendingKey(
-	ctx context.Context, _ *keyforgev1.GetSpendingKeyRequest,
+	ctx context.Context, request *keyforgev1.GetSpendingKeyRequest,
 ) (*keyforgev1.GetSpendingKeyResponse, error) {
 	tenant, err := s.getPossiblyRevokedTenant(ctx)
 	if err == nil {
@@ -173,7 +173,8 @@ func (s *server) GetSpendingKey(
 	if active := enrollment.Active; active != nil {
 		response.ActiveKey = hex.EncodeToString(active.Key)
 		registry := s.Backend.GetView().Registry
-		response.ActivatedAfterDelay = enrollment.Chain == nil && active.DelayStart != 0
+		// An earlier SDK compares the responses of two replicas, including the fields that it does not know.
+		response.ActivatedAfterDelay = request.GetIncludeActivation() && enrollment.Chain == nil && active.DelayStart != 0
 		response.Suspended = registry.IsSuspended(enrollment)
 		response.ApprovedCertificateKey = hex.EncodeToString(registry.FindApprovedKey(enrollment))
 	}

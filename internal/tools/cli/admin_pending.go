@@ -59,6 +59,16 @@ func (c *adminInvocation) checkPendingChange(edit authorityEditor) error {
 	return nil
 }
 
+// hasUndecidedChange reports whether c.pendingPath may hold a change that follows the known authority.
+func (c *adminInvocation) hasUndecidedChange() bool {
+	proposal, err := c.readProposal(c.pendingPath)
+	if err != nil { // checkPendingChange reports an unreadable file.
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	pending := getAuthorityChange(proposal)
+	return pending != nil && pending.Number > c.getAuthority().Number
+}
+
 // hasSameEffect disregards the value of a new VRF key, which each run generates.
 func hasSameEffect(a *protocol.AuthorityChange, b *record.ChangeAuthority) bool {
 	return slices.Equal(a.Nodes, b.Nodes) && slices.Equal(a.Administrators, b.Administrators) &&
@@ -79,6 +89,9 @@ func (c *adminInvocation) finishPendingChange(
 	}
 	if err := c.submitAndRetain(ctx, proposal); err != nil {
 		return false, err
+	}
+	if err := c.client.CheckAuthorityConflict(); err != nil && !wasUndecided {
+		return false, err // The client may lack a change that has reverted this one.
 	}
 	if isInEffect(pending, c.getAuthority()) && (wasUndecided || !replacesOnlyVRFKey) {
 		return true, nil

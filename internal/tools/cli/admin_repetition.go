@@ -21,8 +21,11 @@ type authorityFinder func(arguments []string, current *protocol.Authority) *prot
 func (c *adminInvocation) confirmRepetition(ctx context.Context, find authorityFinder) (isConfirmed bool, err error) {
 	for find != nil && !c.writesProposal {
 		changed := find(c.arguments, c.getAuthority())
-		if changed == nil {
+		if changed == nil || c.hasUndecidedChange() {
 			break
+		}
+		if err := c.client.CheckAuthorityConflict(); err != nil {
+			return false, err
 		}
 		signed := new(record.SignedAction)
 		if err := wire.Decode(changed.ListChanges(changed.Number - 1)[0], signed); err != nil {
@@ -32,10 +35,13 @@ func (c *adminInvocation) confirmRepetition(ctx context.Context, find authorityF
 		if err := c.submitAndRelease(ctx, proposal); err != nil {
 			return false, err
 		}
-		// Replicas that are cut off also confirm the change, and may lack a later one. The leader's refusal of a removed
-		// administrator carries the changes too.
+		// Replicas that are cut off also confirm the change, and may lack a later one. The refusal of a removed
+		// administrator follows a read barrier, and carries the changes too.
 		if _, err := c.getCurrentStatus(ctx); err != nil && !errors.Is(err, client.ErrAccessDenied) {
 			return false, command.WithExitStatus(command.ExitUnavailable, err)
+		}
+		if err := c.client.CheckAuthorityConflict(); err != nil {
+			return false, err
 		}
 		if latest := find(c.arguments, c.getAuthority()); latest != nil && latest.Number == changed.Number {
 			return true, nil
