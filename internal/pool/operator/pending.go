@@ -93,8 +93,11 @@ func (p *pendingShares) saveShare(
 		if disconnected := p.listDisconnectedReplicas(); !exists && disconnected.Count() < record.CertificationQuorum {
 			p.live[session.Context] = &liveSession{session.SessionID, disconnected}
 		}
-		t.PutPending(row)
-		return nil
+		if !session.AwaitsTranscriptReceipts() { // After a rollback, an older build deletes only the default rows.
+			t.PutPending(row)
+			return nil
+		}
+		return t.AddPending(row)
 	}) {
 		return
 	}

@@ -20,8 +20,7 @@ func (p *pendingShares) handleOutcome(t *sharestore.Transaction, outcome *protoc
 	context := outcome.Descriptor.ComputeContext()
 	if p.live[context] != nil {
 		delete(p.live, context)
-		t.SettlePending(context)
-		return nil
+		return t.SettlePending(context)
 	}
 	exists, err := t.HasPending(context)
 	if exists {
@@ -103,7 +102,9 @@ func (p *pendingShares) sweepShares() {
 	slices.SortFunc(settled, func(a, b protocol.Digest) int { return slices.Compare(a[:], b[:]) })
 	n.updateShares(func(t *sharestore.Transaction) error {
 		for _, context := range settled {
-			t.SettlePending(context)
+			if err := t.SettlePending(context); err != nil {
+				return err
+			}
 		}
 		for _, context := range slices.Concat(settled, interrupted) {
 			t.DeleteClosedSession(context)

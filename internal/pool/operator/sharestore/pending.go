@@ -2,8 +2,8 @@ package sharestore
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -11,15 +11,20 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
+// maxPendingRowCount limits the rows of a session to which AddPending adds one for another transcript.
+const maxPendingRowCount = 16
+
 // Pending is a share of a session whose outcome has not arrived, or may have been lost in a recovery.
 // For generation 0, the share and PublicKey lack the referee's offset. PublicKey has the wire encoding.
 type Pending struct {
 	Entry
 	Input protocol.OffsetInput
-	// IsDisputed tells apart the two transcripts with which a session may have closed.
+	// IsDisputed is set if the transcript is that of a dispute.
 	IsDisputed bool
 	// VRFKey is that of the session's descriptor.
 	VRFKey signature.PublicKey
+	// rowKey is nil for the default row of the session and kind.
+	rowKey []byte
 }
 
 // Transcode implements wire.Value.
@@ -40,10 +45,17 @@ func buildPendingKey(context protocol.Digest, isDisputed bool) []byte {
 	return buildKey(prefixPending, context[:])
 }
 
+func (p *Pending) getRowKey() []byte {
+	if p.rowKey != nil {
+		return p.rowKey
+	}
+	return buildPendingKey(p.Input.Context, p.IsDisputed)
+}
+
 // ScanPending visits each pending share until visit fails. It is safe for concurrent use.
 func (s *Store) ScanPending(visit func(*Pending) error) error {
-	return s.database.Scan([]byte{prefixPending}, []byte{prefixPending + 1}, func(_, value []byte) (bool, error) {
-		pending := new(Pending)
+	return s.database.Scan([]byte{prefixPending}, []byte{prefixPending + 1}, func(key, value []byte) (bool, error) {
+		pending := &Pending{rowKey: bytes.Clone(key)}
 		if err := wire.Decode(bytes.Clone(value), pending); err != nil {
 			return false, fmt.Errorf("a pending share is corrupt: %w", err)
 		}
@@ -51,26 +63,53 @@ func (s *Store) ScanPending(visit func(*Pending) error) error {
 	})
 }
 
-// PutPending stores pending instead of an earlier share of its session and kind.
+// AddPending stores a new pending share. Each disputed transcript of generation 0 gets its own row, because notices
+// can arrive in any order. Those of a reshare have one public key, and share the default row, as do those beyond
+// maxPendingRowCount.
+func (t *Transaction) AddPending(pending *Pending) error {
+	if pending.IsDisputed && pending.Generation == 0 {
+		keys, err := t.listPendingKeys(pending.Input.Context)
+		if err != nil {
+			return err
+		}
+		key := append(buildPendingKey(pending.Input.Context, true), pending.Input.ComputeDigest()...)
+		isSameKey := func(other []byte) bool { return bytes.Equal(other, key) }
+		if len(keys) < maxPendingRowCount || slices.ContainsFunc(keys, isSameKey) {
+			pending.rowKey = key
+		}
+	}
+	t.PutPending(pending)
+	return nil
+}
+
+// PutPending overwrites the row of pending.
 func (t *Transaction) PutPending(pending *Pending) {
-	t.batch.Set(buildPendingKey(pending.Input.Context, pending.IsDisputed), wire.Encode(pending))
+	t.batch.Set(pending.getRowKey(), wire.Encode(pending))
 	t.restore.hasPending = true
+}
+
+func (t *Transaction) listPendingKeys(context protocol.Digest) (keys [][]byte, err error) {
+	prefix := buildPendingKey(context, false)
+	err = t.batch.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
+		keys = append(keys, bytes.Clone(key))
+		return true, nil
+	})
+	return keys, err
 }
 
 // HasPending reports whether the session with context has a pending share.
 func (t *Transaction) HasPending(context protocol.Digest) (bool, error) {
-	for _, isDisputed := range []bool{false, true} {
-		if _, err := t.batch.Get(buildPendingKey(context, isDisputed)); !errors.Is(err, kv.ErrNotFound) {
-			return err == nil, err
-		}
-	}
-	return false, nil
+	keys, err := t.listPendingKeys(context)
+	return len(keys) > 0, err
 }
 
 // SettlePending drops the pending shares of the session with context.
-func (t *Transaction) SettlePending(context protocol.Digest) {
-	t.batch.Delete(buildPendingKey(context, false))
-	t.batch.Delete(buildPendingKey(context, true))
+func (t *Transaction) SettlePending(context protocol.Digest) error {
+	keys, err := t.listPendingKeys(context)
+	for _, key := range keys {
+		t.batch.Delete(key)
+	}
+	return err
 }
 
 // ClosedSession locates the records of a session that has an outcome, and may still have pending shares.
@@ -107,5 +146,5 @@ func (s *Store) ListClosedSessions() (sessions []ClosedSession, err error) {
 
 // DeletePending drops a pending share.
 func (t *Transaction) DeletePending(pending *Pending) {
-	t.batch.Delete(buildPendingKey(pending.Input.Context, pending.IsDisputed))
+	t.batch.Delete(pending.getRowKey())
 }
