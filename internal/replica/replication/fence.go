@@ -94,7 +94,7 @@ func (n *Node) listDownReplicas() (down replicaSet) {
 	for _, p := range n.peers {
 		if n.tickCount >= p.downTick {
 			down, latestTick = down|1<<p.id, max(latestTick, p.downTick)
-		} else if p.phase < phaseCatchingUp && fenced.containsReplica(p.id) {
+		} else if p.phase < phaseCatchingUp && fenced.containsReplica(p.id) || n.isRejoinOverdue(p) {
 			down |= 1 << p.id
 		}
 	}
@@ -105,6 +105,12 @@ func (n *Node) listDownReplicas() (down replicaSet) {
 		return down & n.fence.replicas
 	}
 	return 0
+}
+
+// isRejoinOverdue reports whether p has taken no grant of a leader for downTicks. Its announcements show a withdrawal
+// in no other way.
+func (n *Node) isRejoinOverdue(p *peer) bool {
+	return n.isReachable(p) && n.tickCount >= p.rejoinStartTick+downTicks
 }
 
 // inheritFence renews the promise that has just admitted this boot, so that the next boot can rejoin too, however

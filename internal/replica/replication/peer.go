@@ -44,6 +44,8 @@ type peer struct {
 	appliedGrowth uint64
 	// downTick is the time from which the peer counts as down.
 	downTick uint64
+	// rejoinStartTick is the time since which the peer has stayed in phaseRejoining while a leader was known.
+	rejoinStartTick uint64
 	// reportsSecondProcess is set once the peer has confirmed a later boot of the local replica.
 	reportsSecondProcess bool
 
@@ -187,6 +189,9 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 	p.appliedGrowth, p.downTick = m.appliedIndex-min(p.appliedIndex, m.appliedIndex), n.tickCount+downTicks
 	if !n.isReachable(p) {
 		p.appliedGrowth = 0
+	}
+	if m.phase != phaseRejoining || p.phase != phaseRejoining || n.leadership.Leader == 0 {
+		p.rejoinStartTick = n.tickCount
 	}
 	p.phase, p.appliedIndex, p.reachableUntil = m.phase, m.appliedIndex, n.tickCount+reachabilityTicks
 	n.proposeRejoins()

@@ -105,3 +105,29 @@ func TestWithdrawnReplicaRefusesRecoveredStateOfAnotherBranch(t *testing.T) {
 	c.waitUntil("the copy is refused", time.Minute, func() bool { return node.sourceError != nil })
 	c.requireWaiting(withdrawn, "has withdrawn")
 }
+
+func TestRestartBesideAWithdrawnAndADownReplicaNeedsNoAdministrator(t *testing.T) {
+	for _, wipesDisk := range []bool{false, true} {
+		t.Run(fmt.Sprintf("wiped=%v", wipesDisk), func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			c.closesLinks = true
+			withdrawn := ids[3]
+			c.getReplica(withdrawn).node.SetConflictingPeers(ids[:3], 0)
+			c.runUnderLoad(downTicks*tickInterval + 5*time.Second)
+			c.crashReplicas(ids[4])
+			for _, restarted := range ids[:3] {
+				c.runUnderLoad(time.Second)
+				c.crashReplicas(restarted)
+				if wipesDisk {
+					c.replaceDisk(restarted, newEmptyDisk())
+				}
+				c.startReplicas(restarted)
+				c.waitForConvergence(ids[:3]...)
+			}
+			c.requireWaiting(withdrawn, "has withdrawn")
+			c.replaceDisk(withdrawn, newEmptyDisk())
+			c.startReplicas(ids[3:]...)
+			c.waitForConvergence(ids...)
+		})
+	}
+}
