@@ -40,9 +40,20 @@ func (n *Node) isAwaitingRecovery() bool {
 	return n.restoration.isPending || n.restoration.hasInitialState && !n.replica.GetStatus().IsInitialized
 }
 
-// ValidateRecovery returns the error of Recover, and changes nothing. A replica that serves refuses a loss only here,
-// so that the command starts it on no lagging replica, which would pass it to the others.
+// ValidateRecovery returns the error of Recover, and changes nothing. It also refuses a loss if the replica serves, or
+// leads a shorter ledger than recovery names. Recover does not, because any peer that accepts one passes it on.
 func (n *Node) ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
+	if err := n.checkRecovery(recovery, authorization); err != nil {
+		return err
+	}
+	if size := n.GetView().Size; n.process.IsLeader(n.config.ReplicaIndex) && size < recovery.Checkpoint.Size {
+		return fmt.Errorf("this replica leads an earlier recovery with %d ledger entries, expected %d; %s", size,
+			recovery.Checkpoint.Size, inventory.BackupSwitchRemedy)
+	}
+	return nil
+}
+
+func (n *Node) checkRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
 	latest := n.GetView().GetLatestRecovery()
 	switch {
 	case recovery.RestartTerm == 0:
@@ -67,7 +78,7 @@ func (n *Node) Recover(recovery replication.Recovery, authorization *record.Sign
 	if recovery.RestartTerm == 0 {
 		return n.replica.Recover(recovery)
 	}
-	if err := n.ValidateRecovery(recovery, authorization); errors.Is(err, errServing) {
+	if err := n.checkRecovery(recovery, authorization); errors.Is(err, errServing) {
 		return nil
 	} else if err != nil {
 		return err

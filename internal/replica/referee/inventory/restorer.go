@@ -20,6 +20,10 @@ import (
 // pollInterval paces the restorer, which has no timer while the replica follows a leader and serves.
 const pollInterval = 100 * time.Millisecond
 
+// BackupSwitchRemedy applies if replicas run on a shorter ledger than a recovery names, because those do not rebuild.
+const BackupSwitchRemedy = "to switch to another backup, stop all five replicas, restore it on one, and start the " +
+	"other four with empty data directories; otherwise repeat `keyforge referee recover`"
+
 // restorer collects the operators' retained records while the referee is stopped, a recovery is pending or a listing
 // runs. Every replica does, because any can become the leader, and must accept the links of all operators.
 type restorer struct {
@@ -182,6 +186,12 @@ func (r *restorer) addProblem(replica *status.Replica) {
 	if r.pending.rejection != nil {
 		replica.AddProblem(status.Blocking, "the current administrators must repeat `keyforge referee recover`",
 			"the ledger has rejected the recovery: %v", r.pending.rejection)
+		return
+	}
+	if _, hasLeader := r.GetLeader(); hasLeader && r.GetView().GetSize() < r.pending.action.Size {
+		replica.AddProblem(status.Blocking, BackupSwitchRemedy,
+			"the recovery names %d ledger entries, but the replicas already run on %d", r.pending.action.Size,
+			r.GetView().GetSize())
 		return
 	}
 	tally, _ := r.collection.countResponses()

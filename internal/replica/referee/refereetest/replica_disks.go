@@ -55,6 +55,12 @@ func (c *Cluster) ReplaceDisk(index int) {
 	c.startReplicaOn(index, newEmptyStorage())
 }
 
+// RestoreDisk restarts the replica at index on a disk that holds only backup.
+func (c *Cluster) RestoreDisk(index int, backup []byte) {
+	c.stopReplica(index)
+	c.startReplicaOn(index, c.newRestoredStorage(backup))
+}
+
 // RestartAllReplicas stops all replicas at once, and starts new processes on their disks.
 func (c *Cluster) RestartAllReplicas() {
 	for index := range c.Replicas {
