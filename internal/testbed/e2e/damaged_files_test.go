@@ -100,7 +100,8 @@ func (f *damageFixture) selectFiles(t *testing.T, expectedKinds ...string) (path
 
 // restoreFiles writes the saved files, but damagedContent to damagedPath.
 func (f *damageFixture) restoreFiles(t *testing.T, damagedPath string, damagedContent []byte) {
-	requireNoError(t, errors.Join(os.RemoveAll(f.node.DataDirectory), os.RemoveAll(f.node.KeyFile)))
+	requireNoError(t, errors.Join(os.RemoveAll(f.node.DataDirectory), os.RemoveAll(f.node.KeyFile),
+		os.RemoveAll(damagedPath)))
 	for path, content := range f.contentByPath {
 		requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		if path == damagedPath {
@@ -224,6 +225,36 @@ func TestEveryDamagedFileStopsItsNodeOrChangesNoAnswer(t *testing.T) {
 			f.createKeys(t, ctx, 1)
 			requireValidShares(t, ctx, c, f.keys...)
 			requireNoVerdicts(t, ctx, c)
+		})
+	}
+}
+
+func TestDamagedAuthorityFileStopsItsNodeOrIsWrittenAgain(t *testing.T) {
+	for _, role := range []cluster.Role{cluster.RoleReferee, cluster.RoleOperator} {
+		t.Run(string(role), func(t *testing.T) {
+			acquireClusterSlot(t)
+			ctx, c := startCluster(t)
+			f := &damageFixture{Cluster: c, node: c.ListNodes(role)[0]}
+			requireNoError(t, newLifecycle(ctx, t, c).runAdmin("replace-vrf-key"))
+			path := filepath.Join(filepath.Dir(f.node.KeyFile), f.node.Name+".authority")
+			var expected []byte
+			waitUntilSuccess(t, ctx, func() (err error) {
+				expected, err = os.ReadFile(path)
+				return err
+			})
+			f.prepareFiles(t, ctx, 1)
+			f.contentByPath[path] = expected
+			for name, damage := range fileDamages {
+				t.Run(name, func(t *testing.T) {
+					f.restoreFiles(t, path, damage(expected))
+					if f.requireStopOrAnswers(t, path) {
+						return
+					}
+					if content, err := os.ReadFile(path); err != nil || !bytes.Equal(content, expected) {
+						t.Errorf("the node answered, and %s holds %q with error %v, expected %q", path, content, err, expected)
+					}
+				})
+			}
 		})
 	}
 }
