@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -42,6 +43,22 @@ func checkRecordedBackup(missing *keyforgev1.ListMissingKeysResponse, ledgerSize
 	return fmt.Errorf("the replicas' %d ledger entries do not contain the latest recorded backup, which has %d. "+
 		"Operators may have erased secrets since, so keys of this ledger may never sign. Restore that backup or a longer "+
 		"one; if none survives, add --accept-erased-secrets to --accept-loss", ledgerSize, missing.GetMissingBackupSize())
+}
+
+// checkUnrecordedLoss returns an error if a serving ledger lacks certified entries whose loss no recovery has accepted.
+// It considers keys only without an earlier recovery, because operators may not have marked those that one has lost.
+func checkUnrecordedLoss(missing *keyforgev1.ListMissingKeysResponse, version protocol.Version) error {
+	lacksRecord := slices.ContainsFunc(missing.GetRecords(), func(lost *keyforgev1.MissingRecord) bool {
+		return !lost.GetAbandoned()
+	})
+	lacksKey := version >= protocol.Version4 && missing.GetLatestRestartTerm() == 0 &&
+		slices.ContainsFunc(missing.GetKeys(), func(key *keyforgev1.MissingKey) bool { return key.GetLedgerIndex() > 0 })
+	if !lacksRecord && !lacksKey {
+		return nil
+	}
+	return errors.New("the replicas have rejoined by themselves, and serve without these entries of another branch; " +
+		"stop all five, copy their data directories, start at most two on their disks and the others with empty ones, " +
+		"and repeat this command")
 }
 
 // checkResponseCount returns an error if every operator that holds the record of the latest backup may be silent.

@@ -168,8 +168,14 @@ func recoverFromBackup(
 			return err
 		}
 		if missing.GetServing() {
+			if flags.source != "" { // This precedes the records of a second replica, which may only lag.
+				err = checkUnrecordedLoss(missing, protocol.Version(status.GetProtocolVersion()))
+			}
 			confirmMissingRecords(ctx, call, endpoint, missing)
-			return cmp.Or(printMissingKeys(call, missing), call.printNote("The referee serves, and needs no recovery.\n"))
+			if err := cmp.Or(printMissingKeys(call, missing), err); err != nil {
+				return err
+			}
+			return call.printNote("The referee serves, and needs no recovery.\n")
 		}
 	}
 	if probeErr != nil {
