@@ -180,3 +180,49 @@ func TestUnknownChainUnderAnUnusualColumnName(t *testing.T) {
 		return nil
 	})
 }
+
+func TestUnconfirmedChainsAndUnsplitRowsAreRefusedWithTheLine(t *testing.T) {
+	for _, content := range []string{
+		"vault_id,curve,chain\nv-1,ed25519,Ether\n",
+		"vault_id,curve,chain\nv-1,ed25519,Sepolia ETH\n",
+		"vault_id,algorithm,chain\nv-1,eddsa,Sepolia ETH\n",
+		"vault_id,curve,chain\nv-1,ed25519,Rootstock\n",
+		"vault_id,curve,chain_id\nv-1,ed25519,1\n",
+		"vault_id,curve,asset\nv-1,ed25519,WETH\n",
+		"vault_id,curve,asset\nv-1,ed25519,USDC (Linea)\n",
+		"vault_id,curve,asset\nv-1,secp256k1,Wrapped BTC\n",
+		"vault_id,curve,chain\nv-1,secp256k1,Bitcoin Diamond\n",
+		"vault_id,curve,chain,asset\nv-1,secp256k1,Rootstock,BTC\n",
+		"vault_id,deposit_currency\nv-1,XRP\n",
+		"vault_id,Netz\nv-1,Sepolia ETH\n",
+		"vault_id,curve\nv-2;ETH,\n",
+		"v-1,ed25519\nv-2;ETH,\n",
+		"v-1,ed25519\nv-2|ETH\n",
+		"vault_id,owner\nv-2;Doe, John\n",
+		"owner,vault_id\nDoe, John;v-2\n",
+		"client,vault_id,notes\nDoe,\u00a0John,v-1\n",
+		"client;vault_id;notes\nDoe;\u202fJohn;v-1\n",
+		"client,vault_id,notes\nDoe,\tJohn,v-1\n",
+	} {
+		requireRefusedLine(t, content, 2)
+	}
+}
+
+func TestConfirmedChainsAndQuotedDelimitersAreAccepted(t *testing.T) {
+	for content, expected := range map[string]string{
+		"vault_id,algorithm,chain\nv-1,eddsa,Hedera\n":               "v-1/ed25519",
+		"vault_id,chain,asset\nv-1,Solana mainnet-beta,BONK\n":       "v-1/ed25519",
+		"vault_id,asset\nv-1,USDC (Solana)\n":                        "v-1/ed25519",
+		"vault_id,curve,currency\nv-1,ed25519,EUR\n":                 "v-1/ed25519",
+		"vault_id,curve,network\nv-1,ed25519,devnet\n":               "v-1/ed25519",
+		"vault_id,curve,asset,network\nv-1,secp256k1,BTC,testnet4\n": "v-1/secp256k1",
+		"vault_id,curve\n\"v-2;a\",\n":                               "v-2;a/ed25519",
+		"vault_id,public_key\nv-2;a,ab\n":                            "v-2;a/ed25519",
+		"client\tvault_id\tnotes\nDoe, John\tv-1\tnew\n":             "v-1/ed25519",
+	} {
+		vaults, err := Parse([]byte(content), group.Ed25519)
+		if actual := formatVaults(vaults); err != nil || actual != expected {
+			t.Errorf("%q: received %q and error %v, expected %q", content, actual, err, expected)
+		}
+	}
+}

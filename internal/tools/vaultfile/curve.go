@@ -5,6 +5,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/currency"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 )
@@ -26,32 +29,53 @@ var (
 	// chainColumnPattern matches the normalized names of columns that select a chain, and therefore a curve.
 	chainColumnPattern = compileLazily(`(^((block)?chain|network|asset|coin|token|(crypto)?currency|ticker|symbol)s?|` +
 		`chain|network|asset|coin|ticker)(id|name|type|code|symbol|ticker)?$`)
+	// networkColumnPattern distinguishes the columns of chains from those of assets.
+	networkColumnPattern = compileLazily(`chain|network`)
 	// tickerPattern matches the cells that name a chain in a column of any name.
-	tickerPattern = compileLazily(`(?i)^(eth|ethereum|btc|bitcoin|solana)` +
-		`([-_ (]*(test(net)?\d?|mainnet|devnet|signet|sepolia|holesky|hoodi|goerli)\)?)?$`)
-	// currencyColumnPattern matches the normalized names of columns in which only a known asset selects a chain.
+	tickerPattern = compileLazily(`(?i)^((` + networkNames + `|` + ethereumNetworkNames + `)[-_ ]*)?` +
+		`(eth(er(eum)?)?|btc|bitcoin|solana)([-_ (]*(` + networkNames + `|` + ethereumNetworkNames + `)\)?)?$`)
+	// currencyColumnPattern matches the normalized names of columns that hold an asset or a national currency.
 	currencyColumnPattern = compileLazily(`currenc|token|symbol`)
-	// stablecoinPattern matches the common assets that exist on several chains.
-	stablecoinPattern = compileLazily(`(?i)^(usd[ct]|dai)(\PL|$)`)
-	// chainPatterns matches the names and tickers of common chains, also with a suffix such as _TEST.
+	// neutralWordPattern matches the common assets and network names that exist on several chains.
+	neutralWordPattern = compileLazily(`(?i)^(usd[ct]|dai|beta|` + networkNames + `)$`)
+	// chainPatterns matches the names and tickers of common chains, as any word of a cell.
 	chainPatterns = map[group.ID]func() *regexp.Regexp{
 		group.Ed25519: compileLazily(
-			`(?i)^(sol(ana)?|xlm|stellar|ada|cardano|near|algo(rand)?|apt(os)?|sui|ton)(\PL|$)`),
-		group.Secp256k1: compileLazily(`(?i)^(t?btc|bitcoin|ltc|litecoin)(\PL|$)`),
-		unsupported: compileLazily(`(?i)^(eth(ereum)?|etc|evm|[et]rc-?20|bep-?20|doge(coin)?|bch|bsv|` +
+			`(?i)(^|\PL)(sol(ana)?|xlm|stellar|ada|cardano|near|algo(rand)?|apt(os)?|sui|ton)(\PL|$)`),
+		group.Secp256k1: compileLazily(`(?i)(^|\PL)(t?btc|bitcoin|ltc|litecoin)(\PL|$)`),
+		unsupported: compileLazily(`(?i)(^|\PL)(eth(er(eum)?)?|etc|evm|[et]rc-?20|bep-?20|doge(coin)?|bch|bsv|` +
 			`bitcoin.?(cash|sv|gold)|bnb|bsc|trx|tron|polygon|matic|pol|avax|avalanche|arb(itrum)?|optimism|base|` +
-			`atom|cosmos|fil(ecoin)?|zec|zcash|dash)(\PL|$)`),
+			`atom|cosmos|fil(ecoin)?|zec|zcash|dash|` + ethereumNetworkNames + `)(\PL|$)`),
 	}
 )
 
-// checkCurve refuses a row whose other columns show that a key on curve cannot serve the vault. Without isExplicit,
-// curve is only the default, so any cell can contradict it, and an algorithm or a chain must confirm it.
+const (
+	networkNames         = `test(net)?\d?|mainnet|devnet|signet|regtest`
+	ethereumNetworkNames = `sepolia|holesky|hoodi|goerli`
+)
+
+// confirmationLevel orders the cells that can confirm a row's curve, from the weakest to the strongest.
+type confirmationLevel int
+
+const (
+	// confirmedByCurve needs ed25519 in the curve column. Most chains on secp256k1 need ECDSA.
+	confirmedByCurve confirmationLevel = iota + 1
+	confirmedByAsset
+	// confirmedByChain needs a known chain or a signature scheme.
+	confirmedByChain
+)
+
+// checkCurve refuses a row whose other columns contradict curve, or name a chain or an asset for which no cell confirms
+// it. Without isExplicit, curve is only the default, so any cell can contradict it.
 func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error {
-	// chainColumn is the last one that names a chain. Its row needs a cell that implies curve.
-	chainColumn, isImplied := -1, false
+	var actualLevel, requiredLevel confirmationLevel
+	var chainColumn int // The column that needs requiredLevel.
+	if isExplicit && curve == group.Ed25519 {
+		actualLevel = confirmedByCurve
+	}
 	for column, cell := range current.cells {
 		isChain := l.isChainColumn[column] || tickerPattern().MatchString(cell) ||
-			l.isCurrencyColumn[column] && (len(listImpliedCurves(cell, true)) > 0 || stablecoinPattern().MatchString(cell))
+			l.isCurrencyColumn[column] && !isNationalCurrency(cell)
 		if column == l.vaultColumn || column == l.publicKeyColumn || column == l.curveColumn ||
 			cell == "" || isExplicit && !l.isAlgorithmColumn[column] && !isChain {
 			continue
@@ -64,24 +88,50 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 		case slices.ContainsFunc(implied, func(other group.ID) bool { return other != curve }),
 			len(implied) == 0 && l.isAlgorithmColumn[column] && !isExplicit:
 			return l.newCurveError(current, column, fmt.Sprintf("does not match the key's curve %s; %s", curve, curveHint))
+		case len(implied) > 0 && len(listImpliedCurves(cell, false)) > 0:
+			actualLevel = confirmedByChain
 		case isChain:
-			chainColumn = column
+			level := confirmedByAsset
+			if l.isNetworkColumn[column] {
+				level = confirmedByChain
+			}
+			if isKnown := hasOnlyKnownWords(cell, curve); isKnown && len(implied) > 0 {
+				actualLevel = max(actualLevel, level)
+			} else if isKnown || l.isCurrencyColumn[column] && isNationalCurrency(cell) {
+				level = confirmedByCurve
+			}
+			if level > requiredLevel {
+				requiredLevel, chainColumn = level, column
+			}
 		}
-		isImplied = isImplied || len(implied) > 0
 	}
 	switch {
-	case chainColumn < 0 || isImplied:
+	case actualLevel >= requiredLevel:
 		return nil
-	case curve == group.Secp256k1: // Most chains on this curve need ECDSA.
+	case curve == group.Secp256k1:
 		return l.newCurveError(current, chainColumn, "is not known to accept BIP 340 signatures, and Keyforge has no "+
 			"ECDSA; if it accepts them, add a column named algorithm, with bip340")
-	case !isExplicit:
+	case requiredLevel == confirmedByCurve:
 		return l.newCurveError(current, chainColumn, fmt.Sprintf("may need another curve than %s; %s", curve, curveHint))
 	}
-	return nil
+	return l.newCurveError(current, chainColumn, "is not known to accept Ed25519 signatures; if it accepts them, add a "+
+		"column named algorithm, with eddsa")
 }
 
 const curveHint = "set a column named curve to ed25519 for Solana and other EdDSA chains, or to secp256k1 for Taproot"
+
+func isNationalCurrency(cell string) bool {
+	_, err := currency.ParseISO(cell)
+	return err == nil
+}
+
+// hasOnlyKnownWords reports whether cell has words, and each is neutral or names a chain on curve.
+func hasOnlyKnownWords(cell string, curve group.ID) bool {
+	words := strings.FieldsFunc(cell, func(character rune) bool { return !unicode.IsLetter(character) })
+	return len(words) > 0 && !slices.ContainsFunc(words, func(word string) bool {
+		return !neutralWordPattern().MatchString(word) && !chainPatterns[curve]().MatchString(word)
+	})
+}
 
 func listImpliedCurves(cell string, isChain bool) (curves []group.ID) {
 	normalized := normalizeColumnName(cell)

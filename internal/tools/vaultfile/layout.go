@@ -20,6 +20,8 @@ type layout struct {
 	isAlgorithmColumn []bool
 	// isChainColumn says whether its name suggests a chain or an asset.
 	isChainColumn []bool
+	// isNetworkColumn says whether its name suggests a chain, and not an asset.
+	isNetworkColumn []bool
 	// isCurrencyColumn says whether its name suggests an asset that may also be a national currency.
 	isCurrencyColumn []bool
 	// headerFieldCount is the header's row.fieldCount. firstRow is the first row after the header, without its cells.
@@ -47,7 +49,7 @@ func parseHeader(header row) (*layout, error) {
 		header: slices.Clone(header.cells), vaultColumn: -1, curveColumn: -1,
 		publicKeyColumn: slices.Index(header.cells, "public_key"), isAlgorithmColumn: make([]bool, len(header.cells)),
 		isChainColumn: make([]bool, len(header.cells)), isCurrencyColumn: make([]bool, len(header.cells)),
-		headerFieldCount: header.fieldCount,
+		isNetworkColumn: make([]bool, len(header.cells)), headerFieldCount: header.fieldCount,
 	}
 	for index, name := range header.cells {
 		column := &columns.curveColumn
@@ -56,6 +58,7 @@ func parseHeader(header row) (*layout, error) {
 		} else if normalized := normalizeColumnName(name); normalized != "curve" {
 			columns.isAlgorithmColumn[index] = algorithmColumnPattern().MatchString(normalized)
 			columns.isChainColumn[index] = chainColumnPattern().MatchString(normalized)
+			columns.isNetworkColumn[index] = networkColumnPattern().MatchString(normalized)
 			columns.isCurrencyColumn[index] = currencyColumnPattern().MatchString(normalized)
 			continue
 		}
@@ -89,9 +92,10 @@ func (l *layout) checkWidth(current row) error {
 		return fmt.Errorf("%d columns %.64q, expected at most %d; %s",
 			len(current.cells), current.cells[:columnCount+1], columnCount, quotingHint)
 	}
-	if l.headerFieldCount > 1 && current.fieldCount == 1 && !current.isQuoted(0) &&
-		strings.ContainsAny(current.cells[0], delimiters) {
-		return fmt.Errorf("%.64q has another delimiter than the header; %s", current.cells[0], quotingHint)
+	// Only a curve or a key in its own column shows that the row uses the file's delimiter.
+	if column := min(l.vaultColumn, len(current.cells)-1); strings.ContainsAny(current.getCell(column), delimiters) &&
+		!current.isQuoted(column) && current.getCell(l.curveColumn) == "" && current.getCell(l.publicKeyColumn) == "" {
+		return fmt.Errorf("vault ID %.64q looks like a row with another delimiter; %s", current.cells[column], quotingHint)
 	}
 	// A moved cell is no curve, so only further columns can hide it.
 	if len(l.header) <= 1 || len(l.header) == 2 && l.curveColumn >= 0 {

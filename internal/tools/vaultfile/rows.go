@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 const (
@@ -23,8 +25,9 @@ type row struct {
 	// fieldCount includes the empty cells at the end.
 	fieldCount int
 	// text is the row as the file has it, and offsets has the start of each field that begins on its first line.
-	text    []byte
-	offsets []int
+	text      []byte
+	offsets   []int
+	delimiter rune
 }
 
 func (r row) isQuoted(column int) bool {
@@ -32,7 +35,11 @@ func (r row) isQuoted(column int) bool {
 }
 
 func (r row) isAfterSpace(column int) bool {
-	return column < len(r.offsets) && bytes.HasSuffix(r.text[:r.offsets[column]], []byte(" "))
+	if column >= len(r.offsets) {
+		return false
+	}
+	previous, _ := utf8.DecodeLastRune(r.text[:r.offsets[column]])
+	return previous != r.delimiter && unicode.IsSpace(previous)
 }
 
 // visitRows calls visit for each row that has a non-empty cell. Lines of text end with a line feed.
@@ -78,7 +85,7 @@ func visitRows(text []byte, visit func(row) error) error {
 				offsets = append(offsets, column-1)
 			}
 		}
-		current := row{line, trimCells(cells), len(cells), text[rowOffset:reader.InputOffset()], offsets}
+		current := row{line, trimCells(cells), len(cells), text[rowOffset:reader.InputOffset()], offsets, delimiter}
 		if len(current.cells) > 0 {
 			if err := visit(current); err != nil {
 				return err
