@@ -16,7 +16,7 @@ Only the ledger's rules read the suspension, and its refusal had the reason of a
 
 The refusal has its own reason and `ErrCreatesSuspended`, at which a bulk run stops. The summary of a bulk run no longer guesses the causes of its refusals. `status` names the suspended tenants to administrators and auditors, and fails for a suspended tenant.
 
-It still succeeds for an administrator, also one that is a tenant. Administrators wait for that status to learn that the recovery has ended, and only then tell the tenants to reconcile.
+A first fix [exempted administrators](suspended-administrator-sees-ready.md).
 
 ## Test
 

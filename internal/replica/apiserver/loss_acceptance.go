@@ -59,8 +59,7 @@ func isSuspended(view *ledger.View, tenant *ledger.Tenant) bool {
 	return recoveryIndex != 0 && !tenant.IsRevoked
 }
 
-// addSuspensionProblem names the tenants whose creates are suspended. A tenant learns only of itself. For an
-// administrator the cluster stays ready: that marks the end of the recovery, after which the tenants reconcile.
+// addSuspensionProblem names the tenants whose creates are suspended. A tenant learns only of itself.
 func addSuspensionProblem(ctx context.Context, replica *status.Replica, view *ledger.View) {
 	origin, isAuditor := getCaller(ctx), requireAuditor(ctx) == nil
 	var names []string
@@ -75,7 +74,7 @@ func addSuspensionProblem(ctx context.Context, replica *status.Replica, view *le
 	slices.Sort(names)
 	names = slices.Compact(names) // A tenant has two keys during a rotation.
 	severity, startTime := status.Degraded, time.Now()
-	if !origin.isAdministrator && slices.Contains(names, origin.tenant) {
+	if slices.Contains(names, origin.tenant) {
 		severity = status.Blocking
 	}
 	if recovery, err := view.GetRecord(view.GetLatestRecovery().Index); err == nil {

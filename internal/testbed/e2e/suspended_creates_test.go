@@ -23,6 +23,8 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 	certificate, _ = l.createAdministrator("revoked")
 	l.runClient("admin", "add-tenant", "revoked", certificate)
 	l.runClient("admin", "revoke-tenant", "revoked")
+	certificate, administratorProfile := l.createAdministrator("bob")
+	l.runClient("admin", "change-administrators", "--add", "bob="+certificate)
 	directory, vaultPath := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "vaults")
 	requireNoError(t, os.WriteFile(vaultPath, []byte("new-1\nnew-2\nnew-3\n"), 0o600))
 	l.runClient("referee", "backup", "--output", directory)
@@ -35,11 +37,13 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 	waitForOutput(t, ctx, c, "replicas are rejoining", "referee", "recover", "--from-backup", "--accept-loss")
 	requireNoError(t, c.WaitUntilReady(ctx, referees))
 	l.waitUntil(func() error {
-		_, err := runProgram(ctx, programs.Keyforge, "status", "--profile", c.GetProfilePath())
+		_, err := runProgram(ctx, programs.Keyforge, "status", "--profile", administratorProfile)
 		return err
 	})
 
-	requireClientOutput(t, ctx, c, command.ExitSuccess, "creates of 3 tenants: acme, admin, tenant-1\n", "status")
+	const suspension = "creates of 3 tenants: acme, admin, tenant-1\n"
+	l.requireExitStatus(command.ExitSuccess, suspension, "status", "--profile", administratorProfile)
+	requireClientOutput(t, ctx, c, command.ExitFailure, suspension, "status") // This administrator is the tenant admin.
 	for _, entry := range protocoltest.Require(c.Administrator.GetStatus(ctx)).GetTenants() {
 		if entry.GetCreatesSuspended() == entry.GetRevoked() {
 			t.Errorf("the tenant's status is %v, expected either revoked or suspended", entry)
@@ -59,7 +63,9 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 	l.requireExitStatus(command.ExitSuccess, "", "key", "reconcile", "--accept-loss", "--profile", profile)
 	l.requireExitStatus(command.ExitSuccess, "new-3", bulkCreate...)
 	l.requireExitStatus(command.ExitSuccess, "ready", "status", "--profile", profile)
-	requireClientOutput(t, ctx, c, command.ExitSuccess, "suspends the creates of 2 tenants: admin, tenant-1\n", "status")
+	requireClientOutput(t, ctx, c, command.ExitFailure, "suspends the creates of 2 tenants: admin, tenant-1\n", "status")
+	l.runClient("key", "reconcile", "--accept-loss")
+	requireClientOutput(t, ctx, c, command.ExitSuccess, "suspends the creates of 1 tenant: tenant-1\n", "status")
 	if output := protocoltest.Require(tenant.GetStatus(ctx)).String(); strings.Contains(output, "suspends") {
 		t.Fatalf("the tenant's status is %s, expected no suspension", output)
 	}
