@@ -119,11 +119,9 @@ var commandsWithoutRotation = map[string]ledgerCommand{
 		hasNoTwin: true},
 	"set-address": {command: moveCoordinator + "1", effect: `moved node coordinator-2 to .?"127.0.0.1:1`,
 		isCumulative: true, mayMergeTwins: true, reversal: moveCoordinator + "2"},
-	"set-protocol-version": {command: "keyforge admin set-protocol-version 5", effect: "selected protocol version 5",
-		isCumulative: true},
 	"choose-branch": {setup: "keyforge ledger export > $n.ledger", command: "keyforge admin choose-branch $n.ledger",
 		effect: "chose the ledger branch", isCumulative: true},
-	"exempt-keys": {setup: addTenant + createVault, effect: "let operators retire", isCumulative: true,
+	"exempt-keys": {setup: addTenant + createVault, effect: "let operators retire",
 		command: `keyforge admin exempt-keys \
 			$(keyforge_as $n key get vault --json | grep -o '"ledger_index":[0-9]*' | head -n 1 | cut -d : -f 2)`},
 	"start-retirement": {setup: "keyforge admin admit $n.json", command: "keyforge admin retire $n",
@@ -143,11 +141,20 @@ var version3Commands = map[string]ledgerCommand{
 			tenantCommand + "spending-key enroll $n.first --spending-key $n.next"},
 }
 
+// upgradeCommands select version 4 in the first scenario, and version 5 in the second.
+var upgradeCommands = map[string]ledgerCommand{
+	"set-protocol-version": {effect: "selected protocol version",
+		command: `keyforge admin set-protocol-version $(test $n = set-protocol-version-lost && echo 4 || echo 5)`},
+}
+
 func TestExitStatusMatchesTheLedger(t *testing.T) {
 	t.Run("rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 1", ledgerCommands) })
 	t.Run("no-rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 2", commandsWithoutRotation) })
 	t.Run("version-3", func(t *testing.T) {
 		checkLedgerCommands(t, "--coordinators 1 --protocol-version 3", version3Commands)
+	})
+	t.Run("upgrade", func(t *testing.T) {
+		checkLedgerCommands(t, "--coordinators 1 --protocol-version 3", upgradeCommands)
 	})
 }
 

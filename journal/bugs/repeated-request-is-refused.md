@@ -25,7 +25,7 @@ Each was checked as a new request, against the state that its first run had prod
 
 The ledger accepts the same records as before. Only the causes of some rejections changed.
 
-Each run of `rotate-pool`, `replace-vrf-key` or `key reshare` is a new request. `set-address`, `set-protocol-version`, `choose-branch` and `exempt-keys` also record each run, which succeeds and changes no other state.
+Each run of `rotate-pool`, `replace-vrf-key` or `key reshare` is a new request. So is each run of [`set-address` or `choose-branch`](repeated-action-adds-record.md).
 
 ## Test
 

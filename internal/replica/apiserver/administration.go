@@ -3,6 +3,7 @@ package apiserver
 import (
 	"bufio"
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -73,7 +74,7 @@ func (s *server) SubmitAdminAction(
 						return nil, err
 					}
 				}
-				index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
+				index, err := s.commitAction(ctx, decoded.Body)
 				if change == nil && record.IsReinstated(decoded.Body) {
 					err = s.waitForRetention(ctx, err)
 				}
@@ -93,6 +94,19 @@ func (s *server) SubmitAdminAction(
 		err = s.waitForRetention(ctx, nil)
 	}
 	return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
+}
+
+// commitAction returns the ledger index of body, or 0 if other records have its effect.
+func (s *server) commitAction(ctx context.Context, body record.Body) (uint64, error) {
+	if ledger.IsIdempotentAction(body) {
+		s.idempotentActionMutex.Lock()
+		defer s.idempotentActionMutex.Unlock()
+		isRedundant, err := s.Backend.GetView().IsRedundantAction(ledger.NewCommand(time.Now(), body))
+		if isRedundant || err != nil {
+			return 0, err
+		}
+	}
+	return s.Backend.SubmitAdminAction(ctx, body)
 }
 
 // BackUpReferee implements keyforgev1.KeyforgeServiceHandler.

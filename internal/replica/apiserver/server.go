@@ -77,6 +77,8 @@ type server struct {
 	streams       streamTable
 	refusals      *refusalLog
 	unknownKeys   *rate.Limiter
+	// idempotentActionMutex lets the second of two concurrent, equal actions see the first.
+	idempotentActionMutex sync.Mutex
 	// handlers is read-locked by each running handler, and write-locked permanently when Serve returns.
 	handlers sync.RWMutex
 }

@@ -1,0 +1,42 @@
+package ledger
+
+import "github.com/fuller-keyforge/keyforge/internal/spec/record"
+
+// IsIdempotentAction reports whether IsRedundantAction applies to the kind of body. It does not to a record.MoveNode,
+// which voids earlier proposals, or to a record.ChooseBranch, which an operator follows only once.
+func IsIdempotentAction(body record.Body) bool {
+	if signed, isAction := body.(*record.SignedAction); isAction {
+		switch signed.Action.(type) {
+		case *record.SetProtocolVersion, *record.ExemptKeys, *record.ExemptBranchKeys:
+			return true
+		}
+	}
+	return false
+}
+
+// IsRedundantAction reports whether command is a valid action whose permanent effect the ledger has from other actions.
+// CheckCommand accepts it, because a recovery reinstates such records.
+func (v *View) IsRedundantAction(command *Command) (isRedundant bool, err error) {
+	signed, isAction := command.Body.(*record.SignedAction)
+	if !isAction || !v.HasVersion3Rules() {
+		return false, nil
+	}
+	switch action := signed.Action.(type) {
+	case *record.SetProtocolVersion:
+		isRedundant = action.Version == v.ProtocolVersion
+	case *record.ExemptKeys:
+		isRedundant, err = v.hasExemptions(action.IssueIndices)
+	case *record.ExemptBranchKeys:
+		isRedundant, err = v.hasExemptions(action.IssueIndices)
+	}
+	return isRedundant && v.CheckCommand(command) == nil, err
+}
+
+func (v *View) hasExemptions(issueIndices []uint64) (bool, error) {
+	for _, issueIndex := range issueIndices {
+		if isFound, err := v.findRow(tableExemptions.newIndexKey(issueIndex), new(indexRow)); !isFound || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
