@@ -31,14 +31,18 @@ func (c *Client) submitAction(ctx context.Context, request *keyforgev1.SubmitAdm
 	submit := func(ctx context.Context, service serviceClient) (*keyforgev1.SubmitAdminActionResponse, error) {
 		return service.SubmitAdminAction(ctx, request)
 	}
-	var submitted record.Record
-	_ = wire.Decode(request.GetAction(), &submitted) // The referee explains a malformed action.
+	var submitted record.Submission
+	decodingErr := wire.Decode(request.GetAction(), &submitted) // The referee explains a malformed action.
 	signed, _ := record.GetAuthorityChange(submitted.Body)
 	if signed == nil {
 		response, err := invokeWithRetry(ctx, c.replicas,
 			func(service serviceClient) (*keyforgev1.SubmitAdminActionResponse, error) {
 				return submit(ctx, service)
 			})
+		if decodingErr == nil && len(submitted.BindingApprovals) > 0 && errors.Is(err, ErrInvalidArgument) {
+			return 0, newConflictError("a replica runs release 36c4681 or an earlier one, which cannot check that an " +
+				"admission was signed after the latest change of the administrators; upgrade every replica, and repeat it")
+		}
 		return response.GetLedgerIndex(), err
 	}
 	if err := c.checkAuthorityKeys(ctx, signed); err != nil {
