@@ -124,6 +124,10 @@ var commandsWithoutRotation = map[string]ledgerCommand{
 	"exempt-keys": {setup: addTenant + createVault, effect: "let operators retire",
 		command: `keyforge admin exempt-keys \
 			$(keyforge_as $n key get vault --json | grep -o '"ledger_index":[0-9]*' | head -n 1 | cut -d : -f 2)`},
+	// An admission makes the ledger wait for a backup. Two runs cannot share an archive.
+	"backup": {setup: "keyforge admin admit $n.json", command: "keyforge referee backup --output $n.archive",
+		state:  `keyforge status | sed -n 's/.*the latest recorded //p' >> $n.sizes; sort -u $n.sizes`,
+		effect: "backup has", hasNoTwin: true},
 	"start-retirement": {setup: "keyforge admin admit $n.json", command: "keyforge admin retire $n",
 		effect: "started the retirement of operator $n"},
 }
