@@ -135,12 +135,8 @@ func (c *Client) submitEnrollment(
 	if err != nil {
 		return err
 	}
-	_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.EnrollSpendingKeyResponse, error) {
-		return service.EnrollSpendingKey(ctx, &keyforgev1.EnrollSpendingKeyRequest{Sequence: id.Sequence,
-			Identity: signatures[0], Credential: signatures[1], Predecessor: getElement(signatures, 2),
-			RecoveryKey: recoveryKey})
-	})
-	return err
+	return c.sendEnrollment(ctx, &keyforgev1.EnrollSpendingKeyRequest{Sequence: id.Sequence, Identity: signatures[0],
+		Credential: signatures[1], Predecessor: getElement(signatures, 2), RecoveryKey: recoveryKey})
 }
 
 // CancelEnrollment discards the pending credential, if there is one. signer is the current credential, or nil for

@@ -1,4 +1,4 @@
-# An interrupted enrollment can arrive after a cancellation
+# An interrupted enrollment took effect after a cancellation
 
 ## Found by
 
@@ -14,12 +14,20 @@ An enrollment is valid until its sequence is used, and a cancellation with nothi
 
 ## Fix
 
-None yet. Canceling the next sequence [discarded a later enrollment](stale-cancel-discards-next-enrollment.md). An expiry would only shorten the window. What remains, and has not been tried, is a version 5 record that uses up the next sequence only while that is unused. It conflicts with the rule that a true repeat adds no record: a second `cancel` sees the same ledger whether or not an enrollment is in transit.
+The leader keeps a random token for each tenant in memory. The SDK fetches it and sends it with the enrollment. A cancellation, or the end of the leadership, voids the token, and the leader rejects a delayed enrollment that has a void one. A running call then fetches another, which an interrupted one cannot. A cancellation also waits for an enrollment that the leader has proposed, and then fails with it in view.
+
+Only an unrevoked certificate voids the token, and only delayed enrollments need it, so nobody can block an enrollment that it could not cancel. No ledger rule changes, so a version 4 cluster is protected too.
+
+| rejected option | why |
+|---|---|
+| Canceling the next sequence | It [discarded a later enrollment](stale-cancel-discards-next-enrollment.md) |
+| An expiry | It only shortens the window |
+| A record that uses up the next sequence | Each repeated `cancel` would add one, and a recovery that lost it would reject the tenant's later enrollments |
 
 ## Test
 
-`TestCancellationVoidsAnEnrollmentInTransit` in `internal/replica/apiserver` is an expected failure.
+`TestCancellationVoidsAnEnrollmentInTransit` and `TestCancellationWaitsForAProposedEnrollment` in `internal/replica/apiserver`, and `TestEnrollmentIsResentOnlyWithANewToken` in `client`.
 
 ## Cost
 
-None.
+One more round trip for each enrollment, and three API fields. An enrollment has no token if an earlier release sends it, or answers the request for the token.

@@ -439,8 +439,10 @@ type GetSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Requests activated_after_delay, which replicas of earlier releases omit.
 	IncludeActivation bool `protobuf:"varint,1,opt,name=include_activation,json=includeActivation,proto3" json:"include_activation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Requests enrollment_token in place of all other fields.
+	OnlyEnrollmentToken bool `protobuf:"varint,2,opt,name=only_enrollment_token,json=onlyEnrollmentToken,proto3" json:"only_enrollment_token,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyRequest) Reset() {
@@ -480,6 +482,13 @@ func (x *GetSpendingKeyRequest) GetIncludeActivation() bool {
 	return false
 }
 
+func (x *GetSpendingKeyRequest) GetOnlyEnrollmentToken() bool {
+	if x != nil {
+		return x.OnlyEnrollmentToken
+	}
+	return false
+}
+
 type GetSpendingKeyResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -513,9 +522,12 @@ type GetSpendingKeyResponse struct {
 	// active_key has signed the pending enrollment, and so does not cancel it.
 	PendingEndorsed bool `protobuf:"varint,15,opt,name=pending_endorsed,json=pendingEndorsed,proto3" json:"pending_endorsed,omitempty"`
 	// Hex value from which the salts of the tenant's pins derive.
-	TenantSalt    string `protobuf:"bytes,16,opt,name=tenant_salt,json=tenantSalt,proto3" json:"tenant_salt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TenantSalt string `protobuf:"bytes,16,opt,name=tenant_salt,json=tenantSalt,proto3" json:"tenant_salt,omitempty"`
+	// Valid until the tenant's next CancelEnrollment with an unrevoked certificate, or the next change of the leader.
+	// Set only with only_enrollment_token.
+	EnrollmentToken string `protobuf:"bytes,18,opt,name=enrollment_token,json=enrollmentToken,proto3" json:"enrollment_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyResponse) Reset() {
@@ -667,6 +679,13 @@ func (x *GetSpendingKeyResponse) GetTenantSalt() string {
 	return ""
 }
 
+func (x *GetSpendingKeyResponse) GetEnrollmentToken() string {
+	if x != nil {
+		return x.EnrollmentToken
+	}
+	return ""
+}
+
 type EnrollSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// GetSpendingKeyResponse.sequence plus 1. That sequence itself repeats the latest enrollment: the request then
@@ -681,9 +700,12 @@ type EnrollSpendingKeyRequest struct {
 	Predecessor *SpendingSignature `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	// Starts the tenant's credential chain. From protocol version 4, only an enrollment that keeps the current
 	// credential may omit it.
-	RecoveryKey   []byte `protobuf:"bytes,5,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoveryKey []byte `protobuf:"bytes,5,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
+	// Optional GetSpendingKeyResponse.enrollment_token. Once that is invalid, an enrollment that needs the delay is
+	// rejected, so this request cannot take effect after a later cancellation.
+	EnrollmentToken string `protobuf:"bytes,6,opt,name=enrollment_token,json=enrollmentToken,proto3" json:"enrollment_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EnrollSpendingKeyRequest) Reset() {
@@ -749,6 +771,13 @@ func (x *EnrollSpendingKeyRequest) GetRecoveryKey() []byte {
 		return x.RecoveryKey
 	}
 	return nil
+}
+
+func (x *EnrollSpendingKeyRequest) GetEnrollmentToken() string {
+	if x != nil {
+		return x.EnrollmentToken
+	}
+	return ""
 }
 
 type EnrollSpendingKeyResponse struct {
@@ -1033,9 +1062,10 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x16AuthorizeExportRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\"<\n" +
 	"\x17AuthorizeExportResponse\x12!\n" +
-	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"F\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"z\n" +
 	"\x15GetSpendingKeyRequest\x12-\n" +
-	"\x12include_activation\x18\x01 \x01(\bR\x11includeActivation\"\xb8\x05\n" +
+	"\x12include_activation\x18\x01 \x01(\bR\x11includeActivation\x122\n" +
+	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\"\xe3\x05\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1057,7 +1087,8 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x14pending_recovery_key\x18\x0e \x01(\tR\x12pendingRecoveryKey\x12)\n" +
 	"\x10pending_endorsed\x18\x0f \x01(\bR\x0fpendingEndorsed\x12\x1f\n" +
 	"\vtenant_salt\x18\x10 \x01(\tR\n" +
-	"tenantSalt\"\x97\x02\n" +
+	"tenantSalt\x12)\n" +
+	"\x10enrollment_token\x18\x12 \x01(\tR\x0fenrollmentToken\"\xc2\x02\n" +
 	"\x18EnrollSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bidentity\x12>\n" +
@@ -1065,7 +1096,8 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"credential\x18\x03 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\n" +
 	"credential\x12@\n" +
 	"\vpredecessor\x18\x04 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\vpredecessor\x12!\n" +
-	"\frecovery_key\x18\x05 \x01(\fR\vrecoveryKey\">\n" +
+	"\frecovery_key\x18\x05 \x01(\fR\vrecoveryKey\x12)\n" +
+	"\x10enrollment_token\x18\x06 \x01(\tR\x0fenrollmentToken\">\n" +
 	"\x19EnrollSpendingKeyResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"x\n" +
 	"\x19ReplaceSpendingKeyRequest\x12\x1a\n" +

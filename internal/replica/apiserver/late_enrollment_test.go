@@ -1,31 +1,72 @@
 package apiserver_test
 
 import (
-	"errors"
+	"context"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-func TestCancellationVoidsAnEnrollmentInTransit(t *testing.T) {
-	s := startRestorableService(t)
+// connectTenantWithVault returns a client of alice, whose enrollments are delayed.
+func (s *virtualService) connectTenantWithVault(t *testing.T) *client.Client {
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
-	s.issueKeys("vault")
-	interrupted := ledgertest.NewEnroll(s.fixture.GetView(), "alice", protocoltest.NewKey("alice").GetSigner(),
-		protocoltest.NewKey("spending").GetSigner(), nil)
-	c := s.openProcess(t, client.Config{})
-	s.rejectsTenantRecords.Store(true) // Like the ledger, which has nothing to cancel.
-	protocoltest.Require(c.CancelEnrollment(t.Context(), nil))
-	knownissue.Bug{Name: "late-enrollment-follows-cancel"}.ExpectFailure(t, func() error {
-		s.fixture.CommitBody(interrupted)
-		if protocoltest.Require(c.GetSpendingKey(t.Context())).GetPendingKey() != "" {
-			return errors.New("an enrollment that was signed before the cancellation is pending")
+	alice := s.connectClient(t, "alice", s.endpoints[0])
+	measureCreate(t, alice, "vault")
+	return alice
+}
+
+func TestCancellationVoidsAnEnrollmentInTransit(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		alice := s.connectTenantWithVault(t)
+		e := ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), deriveSigner("spending"), nil)
+		formatEnrollment := func() string {
+			_, body := s.postJSON(s.newHTTPClient("alice", true), keyforgev1.KeyforgeServiceGetSpendingKeyProcedure,
+				`{"only_enrollment_token": true}`)
+			issued := new(keyforgev1.GetSpendingKeyResponse)
+			requireSuccess(t, protojson.Unmarshal([]byte(body), issued))
+			return protojson.Format(&keyforgev1.EnrollSpendingKeyRequest{Sequence: e.ID.Sequence,
+				Identity:    &keyforgev1.SpendingSignature{Key: e.Identity.Key, Value: e.Identity.Value},
+				Credential:  &keyforgev1.SpendingSignature{Key: e.Credential.Key, Value: e.Credential.Value},
+				RecoveryKey: e.RecoveryKey, EnrollmentToken: issued.GetEnrollmentToken()})
 		}
-		return nil
+		const procedure = keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure
+		interrupted := formatEnrollment()
+		protocoltest.Require(alice.CancelEnrollment(t.Context(), nil))
+		s.requireEffect(t, procedure, interrupted, 400, 0)
+
+		// Another leader may have served a cancellation before this replica leads again.
+		leadership, endLeadership := context.WithCancel(t.Context())
+		s.leadership.Store(&leadership)
+		interrupted = formatEnrollment()
+		endLeadership()
+		s.leadership.Store(nil)
+		s.requireEffect(t, procedure, interrupted, 400, 0)
+		s.requireEffect(t, procedure, formatEnrollment(), 200, 1)
+	})
+}
+
+func TestCancellationWaitsForAProposedEnrollment(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		alice := s.connectTenantWithVault(t)
+		s.enrollmentCommitDelay.Store(int64(time.Second))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		if _, err := alice.EnrollCredentials(ctx, client.Enrollment{SpendingKey: deriveSigner("spending"),
+			RecoveryKey: ledgertest.GetRecoveryKey("alice").Public()}); ctx.Err() == nil {
+			t.Fatalf("the enrollment returned %v, expected a timeout", err)
+		}
+		requireError(t, selectError(alice.CancelEnrollment(t.Context(), nil)), client.ErrConflict, "is not pending")
+		if status := protocoltest.Require(alice.CancelEnrollment(t.Context(), nil)); status.GetSequence() != 1 ||
+			status.GetPendingKey() != "" {
+			t.Fatalf("the status is %v, expected that enrollment 1 is canceled", status)
+		}
 	})
 }

@@ -47,6 +47,8 @@ type virtualService struct {
 	refusalLogCount atomic.Int32
 	// queueDelay is added to every call of a backend.
 	queueDelay atomic.Int64
+	// enrollmentCommitDelay is the time between the proposal of a record.Enroll and its commit.
+	enrollmentCommitDelay atomic.Int64
 }
 
 type virtualReplica struct {

@@ -23,6 +23,9 @@ import (
 func (r *virtualReplica) SubmitTenantRecord(
 	_ context.Context, _ signature.PublicKey, body record.Body,
 ) (uint64, error) {
+	if _, isEnroll := body.(*record.Enroll); isEnroll {
+		time.Sleep(time.Duration(r.cluster.enrollmentCommitDelay.Load()))
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result := r.fixture.SubmitCommand(ledger.NewCommand(time.Now(), body))

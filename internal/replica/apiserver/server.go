@@ -77,6 +77,8 @@ type server struct {
 	streams       streamTable
 	refusals      *refusalLog
 	unknownKeys   *rate.Limiter
+	// enrollmentTokens maps the name of a tenant to its *enrollmentToken.
+	enrollmentTokens sync.Map
 	// idempotentActionMutex lets the second of two concurrent, equal actions see the first.
 	idempotentActionMutex sync.Mutex
 	// handlers is read-locked by each running handler, and write-locked permanently when Serve returns.

@@ -157,6 +157,9 @@ func serveOnceOnLeader[Request, Response any](
 func (s *server) GetSpendingKey(
 	ctx context.Context, request *keyforgev1.GetSpendingKeyRequest,
 ) (*keyforgev1.GetSpendingKeyResponse, error) {
+	if request.GetOnlyEnrollmentToken() {
+		return s.issueEnrollmentToken(ctx, request)
+	}
 	tenant, err := s.getPossiblyRevokedTenant(ctx)
 	if err == nil {
 		err = s.waitForReadBarrier(ctx)
@@ -206,13 +209,13 @@ func (s *server) EnrollSpendingKey(
 			copySpendingSignature(&body.Credential, request.GetCredential(), "credential")); err != nil {
 			return nil, err
 		}
-		index, err := s.submitEnrollment(ctx, body)
+		index, err := s.submitEnrollment(ctx, body, request.GetEnrollmentToken())
 		return &keyforgev1.EnrollSpendingKeyResponse{LedgerIndex: index}, s.waitForRetention(ctx, err)
 	}, serviceClient.EnrollSpendingKey)
 }
 
 // submitEnrollment returns the ledger index of body, or 0 if it repeats the tenant's latest enrollment.
-func (s *server) submitEnrollment(ctx context.Context, body *record.Enroll) (_ uint64, err error) {
+func (s *server) submitEnrollment(ctx context.Context, body *record.Enroll, tokenValue string) (_ uint64, err error) {
 	if err := s.waitForReadBarrier(ctx); err != nil {
 		return 0, err
 	}
@@ -222,6 +225,9 @@ func (s *server) submitEnrollment(ctx context.Context, body *record.Enroll) (_ u
 	}
 	if body.IsDelayed, err = view.RequiresEnrollmentDelay(body); err != nil {
 		return 0, err
+	}
+	if body.IsDelayed {
+		return s.submitDelayedEnrollment(ctx, body, tokenValue)
 	}
 	return s.Backend.SubmitTenantRecord(ctx, getCaller(ctx).key, body)
 }
@@ -238,6 +244,11 @@ func (s *server) CancelEnrollment(
 		body := &record.CancelEnrollment{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()}}
 		if err := copySpendingSignature(&body.Signature, request.GetSignature(), "signature"); err != nil {
 			return nil, err
+		}
+		if getCaller(ctx).tenant == tenant { // A revoked certificate must not block enrollments.
+			if err := s.invalidateEnrollmentToken(ctx, tenant); err != nil {
+				return nil, err
+			}
 		}
 		index, err := s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
 		if isRejection(err) {

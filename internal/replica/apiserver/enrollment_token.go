@@ -1,0 +1,83 @@
+package apiserver
+
+import (
+	"context"
+	"crypto/rand"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// enrollmentToken lets a cancellation void a tenant's delayed enrollments that are in transit, without a record.
+// See journal/bugs/late-enrollment-follows-cancel.md.
+type enrollmentToken struct {
+	// semaphore guards the other fields. An enrollment holds it until its proposal is decided.
+	semaphore chan struct{}
+	// value is valid until leadership ends. leadership is nil after a cancellation.
+	value      string
+	leadership context.Context
+}
+
+func (t *enrollmentToken) isValid() bool { return t.leadership != nil && t.leadership.Err() == nil }
+
+func (t *enrollmentToken) releaseLock() { <-t.semaphore }
+
+func (s *server) lockEnrollmentToken(ctx context.Context, tenant string) (*enrollmentToken, error) {
+	stored, _ := s.enrollmentTokens.LoadOrStore(tenant, &enrollmentToken{semaphore: make(chan struct{}, 1)})
+	token, _ := stored.(*enrollmentToken)
+	select {
+	case token.semaphore <- struct{}{}:
+		return token, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// issueEnrollmentToken returns the leader's token for the caller's tenant.
+func (s *server) issueEnrollmentToken(
+	ctx context.Context, request *keyforgev1.GetSpendingKeyRequest,
+) (*keyforgev1.GetSpendingKeyResponse, error) {
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.GetSpendingKeyResponse, error) {
+		tenant, err := getTenant(ctx)
+		if err != nil {
+			return nil, err
+		}
+		token, err := s.lockEnrollmentToken(ctx, tenant)
+		if err != nil {
+			return nil, err
+		}
+		defer token.releaseLock()
+		if !token.isValid() {
+			token.value, token.leadership = rand.Text(), s.Backend.WatchLeader()
+		}
+		return &keyforgev1.GetSpendingKeyResponse{EnrollmentToken: token.value}, nil
+	}, serviceClient.GetSpendingKey)
+}
+
+// invalidateEnrollmentToken returns once no enrollment with an earlier token of tenant can be committed.
+func (s *server) invalidateEnrollmentToken(ctx context.Context, tenant string) error {
+	token, err := s.lockEnrollmentToken(ctx, tenant)
+	if err == nil {
+		token.leadership = nil
+		token.releaseLock()
+	}
+	return err
+}
+
+// submitDelayedEnrollment commits body, unless tokenValue is set and invalid.
+func (s *server) submitDelayedEnrollment(ctx context.Context, body *record.Enroll, tokenValue string) (uint64, error) {
+	token, err := s.lockEnrollmentToken(ctx, body.ID.Tenant)
+	if err != nil {
+		return 0, err
+	}
+	defer token.releaseLock()
+	if tokenValue != "" && (!token.isValid() || tokenValue != token.value) {
+		return 0, refusal.New(refusal.Rejected,
+			"a cancellation or a change of the leader has voided enrollment_token; repeat the enrollment")
+	}
+	// A proposal can be committed after its caller has disconnected.
+	detached, cancel := context.WithTimeout(context.WithoutCancel(ctx), sessionWaitTimeout)
+	defer cancel()
+	return s.Backend.SubmitTenantRecord(detached, getCaller(ctx).key, body)
+}
