@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,7 +9,10 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -60,7 +64,17 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 		t.Fatalf("CreateKey returned %v, expected only ErrCreatesSuspended", err)
 	}
 
-	l.requireExitStatus(command.ExitSuccess, "", "key", "reconcile", "--accept-loss", "--profile", profile)
+	acceptance, twinErrors := []string{"key", "reconcile", "--accept-loss", "--profile", profile}, make(chan error, 1)
+	go func() {
+		_, err := runProgram(ctx, programs.Keyforge, acceptance...)
+		twinErrors <- err
+	}()
+	l.requireExitStatus(command.ExitSuccess, "", acceptance...)
+	requireNoError(t, <-twinErrors)
+	l.requireExitStatus(command.ExitSuccess, "", acceptance...)
+	if count := l.countLossAcceptances(); count != 1 {
+		t.Fatalf("concurrent twins and a repeat have recorded %d acceptances, expected 1", count)
+	}
 	l.requireExitStatus(command.ExitSuccess, "new-3", bulkCreate...)
 	l.requireExitStatus(command.ExitSuccess, "ready", "status", "--profile", profile)
 	requireClientOutput(t, ctx, c, command.ExitFailure, "suspends the creates of 2 tenants: admin, tenant-1\n", "status")
@@ -69,4 +83,16 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 	if output := protocoltest.Require(tenant.GetStatus(ctx)).String(); strings.Contains(output, "suspends") {
 		t.Fatalf("the tenant's status is %s, expected no suspension", output)
 	}
+}
+
+func (l *lifecycle) countLossAcceptances() (count int) {
+	reader := protocoltest.Require(export.NewLedgerReader(bytes.NewReader(l.runClient("ledger", "export"))))
+	for range reader.Checkpoint.Size {
+		var decoded record.Record
+		requireNoError(l.T, wire.Decode(protocoltest.Require(reader.ReadEntry()), &decoded))
+		if _, isAcceptance := decoded.Body.(*record.AcceptLoss); isAcceptance {
+			count++
+		}
+	}
+	return count
 }
