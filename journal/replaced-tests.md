@@ -470,3 +470,13 @@ A model that did not port them read the eleven ported reproductions beside their
 | `status-ready-while-operators-refuse` | It creates keys until one fails | Stricter |
 | `manual-destroys-every-key-backup` | It takes the manual's added backup | As strict |
 | `known-5-last-action-lost-unlisted` | A retirement that exits with status 3 may be lost | **Looser.** It shows only that a lost action was not acknowledged, and now requires the warning that a restore could undo it. The loss is a known issue with an expected-failure test |
+
+## A suspended administrator, repeated actions and a late enrollment
+
+Review: Pending.
+
+| test | change |
+|---|---|
+| `TestStatusAndCreatesNameTheSuspension` | It required status 0 for a [suspended administrator](bugs/suspended-administrator-sees-ready.md). It now requires 1, and 0 after the acceptance or for an administrator that is no tenant |
+| `TestExitStatusMatchesTheLedger` | It required [a record for each run](bugs/repeated-action-adds-record.md) of `set-protocol-version` and `exempt-keys`, and now requires one in all. The selection runs in a cluster of version 3 |
+| `TestCancellationVoidsAnEnrollmentInTransit` | The expected failure committed its enrollment past the API. The test now sends it through the API, where the [fix](bugs/late-enrollment-follows-cancel.md) is, with the token that the SDK sends |
