@@ -478,5 +478,6 @@ Review: Pending.
 | test | change |
 |---|---|
 | `TestStatusAndCreatesNameTheSuspension` | It required status 0 for a [suspended administrator](bugs/suspended-administrator-sees-ready.md). It now requires 1, and 0 after the acceptance or for an administrator that is no tenant |
+| `wait_for_readiness` of the scripts | It waited for that status 0. It now also accepts status 1 with the suspension, which only a completed recovery causes |
 | `TestExitStatusMatchesTheLedger` | It required [a record for each run](bugs/repeated-action-adds-record.md) of `set-protocol-version` and `exempt-keys`, and now requires one in all. The selection runs in a cluster of version 3 |
 | `TestCancellationVoidsAnEnrollmentInTransit` | The expected failure committed its enrollment past the API. The test now sends it through the API, where the [fix](bugs/late-enrollment-follows-cancel.md) is, with the token that the SDK sends |

@@ -306,7 +306,7 @@ func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int, r
 		return call.printNote("The referee serves again. Each tenant now runs `keyforge key reconcile`.\n")
 	}
 	fmt.Fprintf(call.stderr, "warning: the replicas have accepted the recovery, and do not serve yet after %v. "+
-		"`keyforge status` says what they wait for. Once it is ready, repeat this command without --accept-loss to see "+
+		"`keyforge status` says what they wait for. Once they serve, repeat this command without --accept-loss to see "+
 		"what remains.\n", call.timeout)
 	return nil
 }
