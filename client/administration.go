@@ -69,8 +69,9 @@ func (c *Client) hasAuthorityChange(signed *record.SignedAction) bool {
 	})
 }
 
-// ValidateRecovery returns the error that RecoverReplica would, and changes nothing. It returns nil for a replica of an
-// earlier release, which cannot tell.
+// ValidateRecovery returns the error that RecoverReplica would, and changes nothing. If request accepts a loss, it also
+// fails if the replica serves, or leads a shorter ledger than request names. It returns nil for a replica of an earlier
+// release, which cannot tell.
 func (c *Client) ValidateRecovery(
 	ctx context.Context, endpointIndex int, request *keyforgev1.RecoverReplicaRequest,
 ) error {

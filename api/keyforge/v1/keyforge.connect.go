@@ -192,7 +192,8 @@ type KeyforgeServiceClient interface {
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
 	// A refusal leaves the authorization valid. Repeating the last accepted one succeeds, and has no effect.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
-	// Fails if RecoverReplica would, and changes nothing. Administrators only.
+	// Fails if RecoverReplica would, and changes nothing. With a restart_term, it also fails if the replica serves,
+	// or leads a shorter ledger than ledger_size. Call it on every replica before RecoverReplica. Administrators only.
 	ValidateRecovery(context.Context, *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
@@ -802,7 +803,8 @@ type KeyforgeServiceHandler interface {
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
 	// A refusal leaves the authorization valid. Repeating the last accepted one succeeds, and has no effect.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
-	// Fails if RecoverReplica would, and changes nothing. Administrators only.
+	// Fails if RecoverReplica would, and changes nothing. With a restart_term, it also fails if the replica serves,
+	// or leads a shorter ledger than ledger_size. Call it on every replica before RecoverReplica. Administrators only.
 	ValidateRecovery(context.Context, *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)

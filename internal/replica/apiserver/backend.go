@@ -47,7 +47,8 @@ type Backend interface {
 	// RecoverReplica applies an administrator's recovery. A recovery that the replica refuses is a refusal.Error.
 	// authorization is verified, or nil.
 	RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) error
-	// ValidateRecovery returns the error of RecoverReplica, and changes nothing.
+	// ValidateRecovery returns the error of RecoverReplica, and changes nothing. It also refuses a loss if the replica
+	// serves, or leads a shorter ledger than recovery names.
 	ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error
 	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.
 	ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
