@@ -59,6 +59,7 @@ Each file records one design decision: the problem, the options with their figur
 | [version-selection](version-selection.md) | Replicas that lack a selected version | |
 | [rejoin](rejoin.md) | Old and empty disks | |
 | [one-process-per-replica](one-process-per-replica.md) | A replaced machine that returns | |
+| [machine-generations](machine-generations.md) | A replaced machine that starts a new process | |
 | [handover-cascade](handover-cascade.md) | Saturated leaders that handed over in turn, and load reports that never counted | |
 | [leader-health](leader-health.md) | Replacing an impaired leader | |
 | [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | [waiting-sessions](waiting-sessions.md) |

@@ -481,3 +481,9 @@ Review: Pending.
 | `wait_for_readiness` of the scripts | It waited for that status 0. It now also accepts status 1 with the suspension, which only a completed recovery causes |
 | `TestExitStatusMatchesTheLedger` | It required [a record for each run](bugs/repeated-action-adds-record.md) of `set-protocol-version` and `exempt-keys`, and now requires one in all. The selection runs in a cluster of version 3 |
 | `TestCancellationVoidsAnEnrollmentInTransit` | The expected failure committed its enrollment past the API. The test now sends it through the API, where the [fix](bugs/late-enrollment-follows-cancel.md) is, with the token that the SDK sends |
+
+## An old machine that two peers reach
+
+`TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine` was an expected failure. It now gives the machines [different IDs](machine-generations.md), and requires the old one to exit. Its original steps, with equal IDs, remain an expected failure as `TestTwoPeersDoNotAdmitOldMachineWithSameMachineID`. The script `lost-machines-stop-version-3` is unchanged, and must now succeed.
+
+Review: Pending.

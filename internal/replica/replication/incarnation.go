@@ -37,6 +37,12 @@ type incarnation struct {
 	signature signature.Signature
 }
 
+func (i *incarnation) Transcode(c *wire.Codec) {
+	wire.Uint(c, &i.number)
+	c.Fixed(i.boot[:])
+	c.Fixed(i.signature[:])
+}
+
 func (i *incarnation) isAfter(other *incarnation) bool {
 	return i.number > other.number || i.number == other.number && bytes.Compare(i.boot[:], other.boot[:]) > 0
 }
@@ -46,9 +52,7 @@ type incarnationTable [ReplicaCount]incarnation
 
 func (t *incarnationTable) Transcode(c *wire.Codec) {
 	for index := range t {
-		wire.Uint(c, &t[index].number)
-		c.Fixed(t[index].boot[:])
-		c.Fixed(t[index].signature[:])
+		t[index].Transcode(c)
 	}
 }
 
@@ -73,24 +77,29 @@ func (n *Node) supersedesStored(id ReplicaID, candidate *incarnation) bool {
 		(candidate.isAfter(stored) || !n.verifyIncarnation(id, stored)) && n.verifyIncarnation(id, candidate)
 }
 
-// startBoot draws a boot whose incarnation follows previous, and forgets what was known about the peers. The wall
-// clock usually also places it after the incarnations that an old or empty disk lacks.
+// startBoot draws a boot whose incarnation follows previous, and forgets what was known about the peers.
 func (n *Node) startBoot(previous incarnation) {
 	for _, p := range n.peers {
 		p.closeOutgoingTransfer()
 	}
 	n.boot, n.peers, n.rejoin.poll = n.drawNonce(), nil, nil
 	n.boot[len(n.boot)-1] = n.boot[len(n.boot)-1]&^1 | 2 // It is even and not zero. See hasIncarnation.
+	copy(n.boot[:machineTagSize], n.config.MachineID[:])
 	for id := ReplicaID(1); id <= ReplicaCount; id++ {
 		if id != n.config.ID {
 			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: n.tickCount + exitTicks,
 				health: newPeerHealth()})
 		}
 	}
-	own := incarnation{number: uint64(max(n.config.WallClock().UnixMilli(), 1)), boot: n.boot}
-	if n.verifyIncarnation(n.config.ID, &previous) {
-		own.number = max(own.number, previous.number+1)
+	if !n.verifyIncarnation(n.config.ID, &previous) {
+		previous = incarnation{}
 	}
+	n.signIncarnation(n.computeBootNumber(previous))
+}
+
+// signIncarnation gives number to the local boot.
+func (n *Node) signIncarnation(number uint64) {
+	own := incarnation{number: number, boot: n.boot}
 	own.signature = n.config.SigningKey.Sign(n.computeIncarnationDigest(n.config.ID, &own))
 	n.incarnations[n.config.ID-1] = own
 	n.incarnationsVersion++
@@ -134,8 +143,8 @@ func (n *Node) storeIncarnations() {
 	n.log.flushWrites(func() {})
 }
 
-// mergeIncarnations adopts the later entries of a peer's table, except that of the peer itself, which counts only once
-// its boot is confirmed. It reports whether the local boot continues.
+// mergeIncarnations adopts the later entries of a peer's table. That of the peer itself counts only once its boot is
+// confirmed, or if it proves a rejoin in a later generation. It reports whether the local boot continues.
 func (n *Node) mergeIncarnations(from *peer, table *incarnationTable) bool {
 	if own := &table[n.config.ID-1]; n.supersedesStored(n.config.ID, own) {
 		n.handleLaterIncarnation(*own)
@@ -143,8 +152,9 @@ func (n *Node) mergeIncarnations(from *peer, table *incarnationTable) bool {
 	}
 	from.hasStoredLocalBoot = from.hasStoredLocalBoot || table[n.config.ID-1].boot == n.boot
 	for _, p := range n.peers {
-		if p != from && n.supersedesStored(p.id, &table[p.id-1]) {
-			n.adoptIncarnation(p, table[p.id-1])
+		candidate := &table[p.id-1]
+		if (p != from || candidate.hasRejoinedAfter(&n.incarnations[p.id-1])) && n.supersedesStored(p.id, candidate) {
+			n.adoptIncarnation(p, *candidate)
 		}
 	}
 	return true
@@ -165,6 +175,10 @@ func (n *Node) adoptIncarnation(p *peer, adopted incarnation) {
 
 // handleLaterIncarnation stops the process, unless it has just started with a slow clock and an old or empty disk.
 func (n *Node) handleLaterIncarnation(later incarnation) {
+	if n.isReplacedBy(&later) {
+		n.stopOnError(errReplaced)
+		return
+	}
 	holderCount := 0
 	for _, p := range n.peers {
 		if p.hasStoredLocalBoot {

@@ -46,6 +46,7 @@ type Node struct {
 	// incarnationsVersion counts the changes of incarnations.
 	incarnations        incarnationTable
 	incarnationsVersion uint64
+	machine             machineRecord
 	// hasStartedCatchUp is set once the boot has left phaseRejoining. Its incarnation is final from then on.
 	hasStartedCatchUp bool
 	// answersChallenges is set once enough peers have challenged the process at the same time.
@@ -122,6 +123,9 @@ func (n *Node) loadStorage() (err error) {
 	if err := readRecord(config.Storage.Log, incarnationsKey, &n.incarnations); err != nil {
 		return err
 	}
+	if err := readRecord(config.Storage.Log, machineRecordKey, &n.machine); err != nil {
+		return err
+	}
 	if err := n.loadSkippedEntries(); err != nil {
 		return err
 	}
@@ -178,6 +182,9 @@ func (n *Node) stopOnError(err error) {
 
 func (n *Node) enterPhase(next phase) {
 	n.phase, n.hasStartedCatchUp = next, n.hasStartedCatchUp || next != phaseRejoining
+	if next == phaseRunning {
+		n.recordRejoin()
+	}
 	for _, p := range n.peers {
 		n.sendAnnouncement(p)
 	}
@@ -266,6 +273,7 @@ func (n *Node) handleTick() {
 	if n.tickCount%announcementTicks == 0 {
 		for _, p := range n.peers {
 			n.sendAnnouncement(p)
+			n.sendGenerationProof(p)
 			n.expireOutgoingTransfer(p)
 		}
 		n.retryRejoin()

@@ -3,14 +3,205 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
+// moveReplica crashes the machine of id, and starts one with another MachineID and an empty disk.
+func (c *testCluster) moveReplica(id ReplicaID, clockOffset time.Duration) (old *testReplica) {
+	c.crashReplicas(id)
+	old = c.getReplica(id)
+	c.replicas[id-1] = &testReplica{id: id, disk: newEmptyDisk(), clockOffset: clockOffset,
+		machineID: [32]byte{old.machineID[0] + 1}}
+	c.startReplicas(id)
+	return old
+}
+
+// startOldMachine starts a process on old, beside its replacement. Its messages reach all peers.
+func (c *testCluster) startOldMachine(old *testReplica) {
+	replacement := c.getReplica(old.id)
+	c.replicas[old.id-1] = old
+	c.startReplicas(old.id)
+	c.replicas[old.id-1] = replacement
+	old.node.config.Send = func(to ReplicaID, message []byte) {
+		c.clock.Schedule(c.delay, func() {
+			if receiver := c.getReplica(to).node; receiver != nil {
+				receiver.HandleMessage(old.id, message)
+			}
+		})
+	}
+}
+
+// dialOldMachine routes the messages of peers to the process of old instead of its replacement, until it exits.
+func (c *testCluster) dialOldMachine(old *testReplica, peers ...ReplicaID) {
+	for _, from := range peers {
+		config := &c.getReplica(from).node.config
+		config.Send = func(to ReplicaID, message []byte) {
+			if to != old.id || old.failure != nil {
+				c.sendMessage(from, to, message)
+				return
+			}
+			c.clock.Schedule(c.delay, func() { old.node.HandleMessage(from, message) })
+		}
+	}
+}
+
+func (c *testCluster) requireOldMachineExit(old *testReplica) {
+	c.t.Helper()
+	c.clock.Advance(5 * time.Second)
+	if failure := c.getReplica(old.id).failure; failure != nil || !errors.Is(old.failure, errReplaced) ||
+		old.node.hasStartedCatchUp {
+		c.t.Fatalf("the replacement has the error %v, and the old machine the error %v and the status %+v", failure,
+			old.failure, old.node.GetStatus())
+	}
+}
+
 // Two peers lose their links to the replacement in both directions, and keep those that the old machine has dialed.
 func TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	old := c.moveReplica(ids[2], 0)
+	c.waitForConvergence(ids...)
+	for _, peer := range ids[:2] {
+		c.blocked[peer][old.id], c.blocked[old.id][peer] = true, true
+	}
+	c.dialOldMachine(old, ids[:2]...)
+	for range 3 { // A supervisor restarts the process.
+		c.startOldMachine(old)
+		c.requireOldMachineExit(old)
+	}
+	c.removePartition()
+	c.waitForConvergence(ids...)
+}
+
+// Only the replacement holds the last command. Its peers reach the old machine before it has dialed them.
+func TestPeersThatMissedReplacementDoNotAdmitOldMachine(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -time.Hour} {
+		for _, restartsReplacement := range []bool{false, true} {
+			for _, hasOldDisks := range []bool{false, true} {
+				t.Run(fmt.Sprint("clock=", clockOffset, ",restart=", restartsReplacement, ",old=", hasOldDisks),
+					func(t *testing.T) { testMissedReplacement(t, clockOffset, restartsReplacement, hasOldDisks) })
+			}
+		}
+	}
+}
+
+func testMissedReplacement(t *testing.T, clockOffset time.Duration, restartsReplacement, hasOldDisks bool) {
+	c, _ := startCluster(t, 1, Limits{})
+	disks := []testDisk{newEmptyDisk(), newEmptyDisk()}
+	if hasOldDisks {
+		disks = []testDisk{c.getReplica(1).disk.clone(), c.getReplica(2).disk.clone()}
+	}
+	c.crashReplicas(4, 5)
+	c.clock.Advance(time.Minute)
+	old := c.moveReplica(3, clockOffset)
+	c.waitForConvergence(1, 2, 3)
+	c.replaceDisk(1, disks[0])
+	c.replaceDisk(2, disks[1])
+	if restartsReplacement {
+		c.crashReplicas(3)
+		c.startReplicas(3)
+	}
+	c.clock.Advance(5 * time.Second)
+	c.startOldMachine(old)
+
+	c.partitionNetwork(3)
+	c.startReplicas(1, 2, 4, 5)
+	c.dialOldMachine(old, 1, 2, 4, 5)
+	c.clock.Advance(500 * time.Millisecond)
+	c.removePartition()
+	c.requireOldMachineExit(old)
+	c.waitForConvergence(allReplicas...)
+}
+
+func TestPeersWithOldOrEmptyDisksDoNotAdmitOldMachine(t *testing.T) {
+	for _, restarted := range [][]ReplicaID{nil, {3, 4, 5}} {
+		for _, hasOldDisks := range []bool{false, true} {
+			t.Run(fmt.Sprint("restarted=", len(restarted), ",old=", hasOldDisks), func(t *testing.T) {
+				c, _ := startCluster(t, 1, Limits{})
+				disks := []testDisk{newEmptyDisk(), newEmptyDisk()}
+				if hasOldDisks {
+					disks = []testDisk{c.getReplica(1).disk.clone(), c.getReplica(2).disk.clone()}
+				}
+				old := c.moveReplica(3, 0)
+				c.waitForConvergence(allReplicas...)
+				c.clock.Advance(time.Second)
+				c.crashReplicas(restarted...)
+				c.replaceDisk(1, disks[0])
+				c.replaceDisk(2, disks[1])
+				c.startOldMachine(old)
+				c.startReplicas(slices.Concat([]ReplicaID{1, 2}, restarted)...)
+				c.dialOldMachine(old, 1, 2)
+				c.requireOldMachineExit(old)
+				c.waitForConvergence(allReplicas...)
+			})
+		}
+	}
+}
+
+// The old machine redraws its boot above that of a replacement that has not rejoined yet.
+func TestOldMachineThatStartsDuringReplacementExits(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() == kindStateChunk }
+	old := c.moveReplica(ids[2], 0)
+	c.clock.Advance(time.Second)
+	c.startOldMachine(old)
+	firstBoot := old.node.boot
+	c.dialOldMachine(old, ids[4])
+	c.waitUntil("the old machine redraws its boot", time.Second, func() bool { return old.node.boot != firstBoot })
+	c.intercept = nil
+	c.waitForConvergence(ids...)
+	c.requireOldMachineExit(old)
+}
+
+func TestOldMachineReturnsIfReplacementNeverRejoined(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() == kindStateChunk }
+	old := c.moveReplica(ids[2], 0)
+	c.clock.Advance(time.Second)
+	c.crashReplicas(old.id)
+	c.replicas[old.id-1] = old
+	c.startReplicas(old.id)
+	c.waitForConvergence(ids...)
+}
+
+func TestReplicaMovesBackWithEmptyOrRelocatedDisk(t *testing.T) {
+	for name, prepareMachine := range map[string]func(*testReplica){
+		"empty":     func(r *testReplica) { r.disk = newEmptyDisk() },
+		"relocated": func(r *testReplica) { r.machineID = [32]byte{9} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			old := c.moveReplica(ids[2], time.Hour)
+			c.waitForConvergence(ids...)
+			c.clock.Advance(time.Second)
+			c.crashReplicas(old.id)
+			replacement := c.getReplica(old.id)
+			prepareMachine(old)
+			c.replicas[old.id-1] = old
+			c.startReplicas(old.id)
+			c.waitForConvergence(ids...)
+
+			c.startOldMachine(replacement)
+			c.dialOldMachine(replacement, ids[:2]...)
+			c.requireOldMachineExit(replacement)
+		})
+	}
+}
+
+func TestDiskOfEarlierGenerationRejoinsOnSameMachine(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	for _, disk := range []testDisk{newEmptyDisk(), c.getReplica(ids[2]).disk.clone()} {
+		c.replaceDisk(ids[2], disk)
+		c.startReplicas(ids[2])
+		c.waitForConvergence(ids...)
+	}
+}
+
+// The old machine takes the later generation for its own, and its disk for an old copy.
+func TestTwoPeersDoNotAdmitOldMachineWithSameMachineID(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	id, peers := ids[2], subtractElements(ids, ids[2:3])
 	old, replacement := c.restartReplacedMachine(id)
@@ -40,4 +231,20 @@ func TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine(t *testing.T) {
 	})
 	c.commitCommands(c.waitForLeader(peers...), 3)
 	c.waitForConvergence(peers...)
+}
+
+func TestLaterBootOfSameDiskCopyHasHigherNumberInSameGeneration(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	r := c.getReplica(ids[0])
+	stored := r.node.incarnations[r.id-1]
+	previous := stored
+	const year = 365 * 24 * time.Hour
+	for _, r.clockOffset = range []time.Duration{time.Second, time.Second + time.Millisecond, year, year + time.Second,
+		50 * year} {
+		next := incarnation{number: r.node.computeBootNumber(stored)}
+		if next.number <= previous.number || next.getGeneration() != stored.getGeneration() {
+			t.Fatalf("after %v, the number is %#x, and the one before %#x", r.clockOffset, next.number, previous.number)
+		}
+		previous = next
+	}
 }

@@ -26,8 +26,8 @@ const (
 	python = "/usr/bin/python3"
 )
 
-// raceScripts can miss their bug. A miss of their trigger ends their setup with an error.
-var raceScripts = []string{"restore/lost-machines-stop-version-3"}
+// fixedScripts must succeed, because their bugs are fixed.
+var fixedScripts = []string{"restore/lost-machines-stop-version-3"}
 
 // TestScriptsShowTheirBugs runs each file testdata/AREA/NAME, which prints VIOLATION if its bug occurs.
 func TestScriptsShowTheirBugs(t *testing.T) {
@@ -37,15 +37,20 @@ func TestScriptsShowTheirBugs(t *testing.T) {
 			continue
 		}
 		name := protocoltest.Require(filepath.Rel(scriptDirectory, path))
-		bug := knownissue.Bug{Name: name, NeedsRace: slices.Contains(raceScripts, name)}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bug.ExpectFailure(t, func() error {
+			if slices.Contains(fixedScripts, name) {
+				if output, err := runScript(t, path, programDirectory, scriptDirectory); err != nil {
+					t.Fatalf("the script failed with %v:\n%s", err, output)
+				}
+				return
+			}
+			knownissue.Bug{Name: name}.ExpectFailure(t, func() error {
 				output, err := runScript(t, path, programDirectory, scriptDirectory)
 				switch {
 				case err != nil && bytes.Contains(output, []byte("VIOLATION")):
 					return errors.New(string(output))
-				case err != nil && !bug.NeedsRace:
+				case err != nil:
 					t.Fatalf("the setup failed with %v:\n%s", err, output)
 				}
 				t.Logf("the script ended with error %v:\n%s", err, output)
