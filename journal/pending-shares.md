@@ -8,7 +8,7 @@
 
 - A member syncs its joint share before it endorses.
 - After a dispute, the leader sends each member its excerpt. At version 5 it proposes a key or reshare only once t members have synced that excerpt. Before, members sync it too, but nobody waits: operators of 36c4681 send no receipt.
-- Notices can arrive out of order, so from version 5 a member keeps its share of [each transcript](bugs/stale-notice-replaces-share.md) of a new key.
+- Notices can arrive out of order, so from version 5 a member keeps its share of [each transcript](bugs/stale-notice-replaces-share.md) of a new key or [reshare](bugs/stale-notice-replaces-reshare.md).
 - Waiting after the runner's result cost a round trip, and failed two latency tests. So the runner sends the leader its transcript while the key is verified. Only the leader announces, so that it knows which transcript each member holds.
 
 With L members that lie about their disks, 31 - L hold a unanimous key, and at least 21 - L a disputed one. So a unanimous key can be exported with up to 10 liars. A disputed key is listed with up to 10, but is sure to be exportable only with none. The other connected members sync it within the same round trip, and waiting for them would let one member delay every dispute. A compromised replica can skip the wait as the leader, or replace the excerpt of a disputed key until its outcome arrives.

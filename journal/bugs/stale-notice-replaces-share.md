@@ -18,7 +18,7 @@ From protocol version 5, a member keeps one row per disputed transcript of a new
 
 Earlier sessions wait for no receipt and keep one row, because 36c4681 could not delete the others after a rollback.
 
-The transcripts of a reshare have the same public key and generation, and still share one row. A stale notice can thus leave a lost reshare with too few shares. It is still listed, and its key depends on the earlier generation.
+The transcripts of a reshare have the same public key and generation, and needed [a further fix](stale-notice-replaces-reshare.md).
 
 ## Test
 

@@ -1,6 +1,9 @@
 package operator
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // confirmationQuorum is the number of replicas that must answer before a generation counts as current.
 // A certified outcome can be stale, but one of two replicas is honest.
@@ -20,7 +23,9 @@ func (n *Node) ExportShare(publicKey []byte, callback ShareCallback) {
 			if err == nil {
 				share.IsUnconfirmed = !l.isComplete() || l.outcome == nil || !share.matchesOutcome(l.outcome.GetOutcome())
 				share.OtherGenerations = slices.DeleteFunc(unrecorded, func(other *Share) bool {
-					return other.Generation == share.Generation
+					// Without its outcome, any transcript of a reshare may be the one that enough members hold.
+					return other.Generation == share.Generation &&
+						(share.LedgerIndex > 0 || bytes.Equal(other.TranscriptDigest, share.TranscriptDigest))
 				})
 			}
 			callback(share, err)

@@ -143,7 +143,7 @@ func (p *pendingShares) completeShare(
 		publicKey.Add(publicKey, g.NewPoint().MultiplyBase(offset))
 	}
 	entry := pending.Entry
-	entry.PublicKey = publicKey.AppendPublic(nil)
+	entry.PublicKey, entry.TranscriptDigest = publicKey.AppendPublic(nil), pending.ComputeTranscriptDigest()
 	t.DeletePending(pending)
 	// No real session yields the identity, or creates a key that exists.
 	if existing, err := n.shares.GetEntry(entry.PublicKey); err != nil || publicKey.IsIdentity() ||

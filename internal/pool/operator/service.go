@@ -27,14 +27,16 @@ type service struct {
 	checkLink func(signature.PublicKey) error
 }
 
-func (s *Share) convertToExport() control.Share {
+// ConvertToExport returns the share as `share export` prints it, including its secret.
+func (s *Share) ConvertToExport() control.Share {
 	var others []control.Share
 	for _, other := range s.OtherGenerations {
-		others = append(others, other.convertToExport())
+		others = append(others, other.ConvertToExport())
 	}
 	return control.Share{
 		PublicKey: s.PublicKey, Curve: s.Curve, Generation: s.Generation, LedgerIndex: s.LedgerIndex,
 		Index: int(s.Index), Share: s.Value.Append(nil), Unconfirmed: s.IsUnconfirmed, OtherGenerations: others,
+		TranscriptDigest: s.TranscriptDigest,
 	}
 }
 
@@ -92,7 +94,7 @@ func (s service) ExportShare(ctx context.Context, publicKey []byte, grant *proto
 		if err != nil {
 			return nil, err
 		}
-		return new(share.convertToExport()), nil
+		return new(share.ConvertToExport()), nil
 	}
 }
 
@@ -105,7 +107,7 @@ func (s service) ListShares(_ context.Context, visit func(control.Share) error) 
 	return s.node.shares.ScanEntries(func(entry *sharestore.Entry) error {
 		if share := epochs.openShare(entry); share != nil {
 			g, _ := group.Get(share.Curve) // The share's value was decoded in this group.
-			listed := share.convertToExport()
+			listed := share.ConvertToExport()
 			listed.Share, listed.PublicShare = nil, g.NewPoint().MultiplyBase(share.Value).Append(nil)
 			return visit(listed)
 		}

@@ -182,9 +182,7 @@ func (s *simulation) exportShares(publicKey []byte) (shares []control.Share) {
 				}
 				for _, share := range append(exported.OtherGenerations, exported) {
 					s.logger.Debug("export", "node", n.name, "generation", share.Generation, "index", share.LedgerIndex)
-					shares = append(shares, control.Share{PublicKey: share.PublicKey, Curve: share.Curve,
-						Generation: share.Generation, LedgerIndex: share.LedgerIndex, Index: int(share.Index),
-						Share: share.Value.Append(nil)})
+					shares = append(shares, share.ConvertToExport())
 				}
 			})
 		})

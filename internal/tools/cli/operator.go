@@ -122,8 +122,8 @@ func (c *controlInvocation) printShare(share *control.Share, err error) error {
 		return printJSONLine(c.stdout, share)
 	}
 	if count := len(share.OtherGenerations); count > 0 {
-		fmt.Fprintf(c.stderr, "note: --json also prints the shares of %s that the ledger lacks\n",
-			protocol.FormatCount(count, "generation", "generations"))
+		fmt.Fprintf(c.stderr, "note: --json also prints %s that the ledger lacks\n",
+			protocol.FormatCount(count, "other share", "other shares"))
 	}
 	_, err = fmt.Fprintf(c.stdout, "curve       %s\ngeneration  %d\nindex       %d\nshare       %x\n", share.Curve,
 		share.Generation, share.Index, []byte(share.Share))

@@ -77,11 +77,13 @@ func CombineShares(
 		result, err := interpolateSharing(g, publicKey, own, ownPoints, func(share control.Share) {
 			invalid = append(invalid, share)
 		})
-		if err != nil {
-			result = interpolateByRecord(g, publicKey, own)
-		}
-		if result == nil && commitments != nil {
-			result = searchSubsets(g, publicKey, own, len(points))
+		for _, candidates := range splitByTranscript(own) {
+			if result == nil {
+				result = interpolateByRecord(g, publicKey, candidates)
+			}
+			if result == nil && commitments != nil {
+				result = searchSubsets(g, publicKey, candidates, len(points))
+			}
 		}
 		if err == nil || result == nil || ownPoints == nil { // Otherwise they may belong to the sharing that yields the key.
 			for _, share := range invalid {
@@ -94,6 +96,21 @@ func CombineShares(
 		failures = append(failures, fmt.Errorf("generation %d: %w", generation, err))
 	}
 	return nil, errors.Join(failures...)
+}
+
+// splitByTranscript returns a subset of shares for each transcript digest. A share with a ledger index has no digest,
+// and is in every subset.
+func splitByTranscript(shares []control.Share) (subsets [][]control.Share) {
+	isSeen := make(map[string]bool)
+	for _, share := range shares {
+		if digest := string(share.TranscriptDigest); !isSeen[digest] {
+			isSeen[digest] = true
+			subsets = append(subsets, slices.DeleteFunc(slices.Clone(shares), func(other control.Share) bool {
+				return other.LedgerIndex == 0 && string(other.TranscriptDigest) != digest
+			}))
+		}
+	}
+	return subsets
 }
 
 // interpolateByRecord separates the shares of one generation number, which can have two records after a restore.

@@ -66,6 +66,8 @@ type Share struct {
 	Generation uint32 `json:"generation"`
 	// LedgerIndex is that of the record from which the share was derived.
 	LedgerIndex uint64 `json:"ledger_index"`
+	// TranscriptDigest distinguishes the sharings of a disputed reshare if LedgerIndex is 0.
+	TranscriptDigest Hex `json:"transcript_digest,omitempty"`
 	// Index is the evaluation point, from 1 to the committee size.
 	Index int `json:"index"`
 	// Share is the scalar in its RFC 9591 encoding.
@@ -74,7 +76,7 @@ type Share struct {
 	PublicShare Hex `json:"public_share,omitempty"`
 	// Unconfirmed is set by an export unless two replicas have answered and Generation is the current one.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
-	// OtherGenerations lists the operator's shares of other generations that the ledger lacks, after a restore.
+	// OtherGenerations lists the operator's shares of other generations and transcripts that a restored ledger lacks.
 	OtherGenerations []Share `json:"other_generations,omitempty"`
 }
 

@@ -68,8 +68,11 @@ type Entry struct {
 	// Pin is that of the share's descriptor, or the result of InheritPin. Store.GetPin decides what may use the share.
 	Pin   protocol.Digest
 	State State
-	// sealedShare is a nonce and an AES-256-GCM ciphertext that authenticates all other fields.
+	// sealedShare is a nonce and an AES-256-GCM ciphertext that authenticates the fields above.
 	sealedShare []byte
+	// TranscriptDigest distinguishes the unrecorded shares of one disputed reshare whose outcome is unknown. It is the
+	// suffix of their kv keys, and otherwise empty.
+	TranscriptDigest []byte
 }
 
 // Transcode implements wire.Value. PublicKey is the kv key, so it is not part of the value.

@@ -52,6 +52,15 @@ func (p *Pending) getRowKey() []byte {
 	return buildPendingKey(p.Input.Context, p.IsDisputed)
 }
 
+// ComputeTranscriptDigest returns the Entry.TranscriptDigest of the completed share. It is nil for a default row, and
+// for generation 0, whose transcripts have different public keys.
+func (p *Pending) ComputeTranscriptDigest() []byte {
+	if p.Generation == 0 || bytes.Equal(p.getRowKey(), buildPendingKey(p.Input.Context, p.IsDisputed)) {
+		return nil
+	}
+	return p.Input.ComputeDigest()
+}
+
 // ScanPending visits each pending share until visit fails. It is safe for concurrent use.
 func (s *Store) ScanPending(visit func(*Pending) error) error {
 	return s.database.Scan([]byte{prefixPending}, []byte{prefixPending + 1}, func(key, value []byte) (bool, error) {
@@ -63,20 +72,20 @@ func (s *Store) ScanPending(visit func(*Pending) error) error {
 	})
 }
 
-// AddPending stores a new pending share. Each disputed transcript of generation 0 gets its own row, because notices
-// can arrive in any order. Those of a reshare have one public key, and share the default row, as do those beyond
-// maxPendingRowCount.
+// AddPending stores a new pending share. Each disputed transcript gets its own row, because notices can arrive in any
+// order. Those beyond maxPendingRowCount share one row.
 func (t *Transaction) AddPending(pending *Pending) error {
-	if pending.IsDisputed && pending.Generation == 0 {
+	if pending.IsDisputed {
 		keys, err := t.listPendingKeys(pending.Input.Context)
 		if err != nil {
 			return err
 		}
 		key := append(buildPendingKey(pending.Input.Context, true), pending.Input.ComputeDigest()...)
 		isSameKey := func(other []byte) bool { return bytes.Equal(other, key) }
-		if len(keys) < maxPendingRowCount || slices.ContainsFunc(keys, isSameKey) {
-			pending.rowKey = key
+		if len(keys) >= maxPendingRowCount && !slices.ContainsFunc(keys, isSameKey) {
+			key = append(buildPendingKey(pending.Input.Context, true), 0)
 		}
+		pending.rowKey = key
 	}
 	t.PutPending(pending)
 	return nil

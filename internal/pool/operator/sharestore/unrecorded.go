@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -18,7 +19,7 @@ func buildUnrecordedPrefix(publicKey []byte) []byte {
 
 func buildUnrecordedKey(entry *Entry) []byte {
 	key := binary.BigEndian.AppendUint32(buildUnrecordedPrefix(entry.PublicKey), entry.Generation)
-	return append(binary.BigEndian.AppendUint64(key, entry.LedgerIndex), entry.SessionID[:]...)
+	return slices.Concat(binary.BigEndian.AppendUint64(key, entry.LedgerIndex), entry.SessionID[:], entry.TranscriptDigest)
 }
 
 // ScanUnrecorded visits the unrecorded shares of publicKey by ascending generation, or all if publicKey is nil,
@@ -33,6 +34,7 @@ func (s *Store) ScanUnrecorded(publicKey []byte, visit func(*Entry) error) error
 		if err != nil {
 			return false, err
 		}
+		entry.TranscriptDigest = append(entry.TranscriptDigest, key[len(buildUnrecordedKey(entry)):]...)
 		return true, visit(entry)
 	})
 }
