@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // listForkIndices returns the ledger size from which each known recovery continued. isFollowed is false if the operator
@@ -15,12 +14,7 @@ func (r *retention) listForkIndices() (forkIndices []uint64, isFollowed bool, er
 	}
 	isFollowed = true
 	err = r.scanRows(retainedRecoveryPrefix, 0, func(value []byte) (bool, error) {
-		var entry record.CertifiedEntry
-		var decoded record.Record
-		if err := wire.Decode(value, &entry); err != nil {
-			return false, err
-		}
-		err := wire.Decode(entry.Entry, &decoded)
+		decoded, err := decodeRetainedRecord(value)
 		if recovery := record.GetRecovery(decoded.Body); recovery != nil {
 			forkIndices, isFollowed = append(forkIndices, recovery.Size), isFollowed && recovery.RestartTerm <= r.restartTerm
 		}

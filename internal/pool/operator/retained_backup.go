@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 
@@ -40,4 +41,32 @@ func (r *retention) storeBackup(batch kv.Batch, entry *record.CertifiedEntry) (i
 	batch.Set([]byte(retainedBackupKey), wire.Encode(entry))
 	batch.Set([]byte(retainedBackupBranchKey), wire.Encode(&branch))
 	return true, nil
+}
+
+// deleteCoveredClosings deletes the certified closings that precede both backupSize and backupTime. The index alone
+// proves nothing, because a restored ledger can supply the backup record of another branch. Holders keep the rows under
+// retainedClosingPrefix, for the restore of a shorter backup.
+func deleteCoveredClosings(batch kv.Batch, backupSize uint64, backupTime record.Timestamp) error {
+	var keys [][]byte
+	end := buildRetentionKey(certifiedClosingPrefix, backupSize, nil)
+	err := batch.Scan([]byte(certifiedClosingPrefix), end, func(key, value []byte) (bool, error) {
+		closing, err := decodeRetainedRecord(value)
+		if err == nil && closing.Time <= backupTime {
+			keys = append(keys, bytes.Clone(key))
+		}
+		return true, err
+	})
+	for _, key := range keys {
+		batch.Delete(key)
+	}
+	return err
+}
+
+// decodeRetainedRecord returns the record of an encoded record.CertifiedEntry.
+func decodeRetainedRecord(value []byte) (decoded record.Record, err error) {
+	var entry record.CertifiedEntry
+	if err = wire.Decode(value, &entry); err == nil {
+		err = wire.Decode(entry.Entry, &decoded)
+	}
+	return decoded, err
 }

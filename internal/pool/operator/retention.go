@@ -188,7 +188,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	}
 	batch := n.options.Database.NewBatch()
 	defer batch.Close()
-	backupTime, backupSize := r.backupTime, uint64(0)
+	backupTime, backupSize, coveredTime := r.backupTime, uint64(0), record.Timestamp(0)
 	for _, entry := range page.Entries {
 		certified, err := validity.VerifyInclusion[record.Body](checkpoint, entry.Index, entry.Entry, entry.Proof)
 		if err != nil {
@@ -204,7 +204,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 		}
 		publicKey := record.GetClosedKey(certified.GetBody())
 		if backup, isBackup := certified.GetBody().(*record.Backup); isBackup {
-			backupSize = max(backupSize, backup.GetRecordedPrefix().Size)
+			backupSize, coveredTime = max(backupSize, backup.GetRecordedPrefix().Size), certified.GetTime()
 			isLatest, err := r.storeBackup(batch, &entry)
 			if err != nil {
 				n.stopOnError(fmt.Errorf("read the retained backup record: %w", err))
@@ -228,8 +228,9 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 				PublicKey: string(publicKey), Generation: message.ClosingGeneration, LedgerIndex: entry.Index}))
 		}
 	}
-	if backupSize > 0 { // Holders keep the rows under retainedClosingPrefix, for the restore of a shorter backup.
-		batch.DeleteRange([]byte(certifiedClosingPrefix), buildRetentionKey(certifiedClosingPrefix, backupSize, nil))
+	if err := deleteCoveredClosings(batch, backupSize, coveredTime); err != nil {
+		n.stopOnError(fmt.Errorf("read certified closings: %w", err))
+		return
 	}
 	previousIndex := r.nextIndex
 	r.copiedIndices[replica] = page.GetNextIndex()
