@@ -26,14 +26,7 @@ func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses repl
 	}
 	ledgerSize, version := statuses[endpoint].GetLedgerSize(), protocol.Version(statuses[endpoint].GetProtocolVersion())
 	reportedSize, pinnedSize := findReportedSize(missing), call.client.GetPinnedSize()
-	provenSize := uint64(0)
-	switch {
-	case version < protocol.Version4: // No record names an earlier recovery.
-	case missing.GetLatestRestartTerm() == 0:
-		provenSize = max(reportedSize, pinnedSize)
-	case version >= protocol.Version5: // Operators mark what an earlier recovery has lost.
-		provenSize = reportedSize
-	}
+	provenSize := findProvenSize(missing, version, pinnedSize)
 	seenSize, remedy := provenSize, ""
 	if !acceptsLoss && provenSize <= ledgerSize {
 		seenSize, remedy = max(reportedSize, pinnedSize), ". Only if an earlier recovery has lost those entries, add "+
@@ -49,6 +42,18 @@ func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses repl
 			strings.Join(silent, ", "))
 	}
 	return nil
+}
+
+// findProvenSize returns the ledger size that the disks must have even with --accept-loss.
+func findProvenSize(missing *keyforgev1.ListMissingKeysResponse, version protocol.Version, pinnedSize uint64) uint64 {
+	switch {
+	case version < protocol.Version4: // No record names an earlier recovery.
+	case missing.GetLatestRestartTerm() == 0:
+		return max(findReportedSize(missing), pinnedSize)
+	case version >= protocol.Version5: // Operators mark what an earlier recovery has lost.
+		return findReportedSize(missing)
+	}
+	return 0
 }
 
 // findReportedSize returns the ledger size that the listed entries require. It ignores a key with ledger index 0,
