@@ -93,7 +93,7 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 	case *message.OffsetRequest:
 		return evidenceCost + time.Duration(len(received.Inputs))*signatureCost
 	case *message.SessionQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery,
-		*message.ExportQuery, *message.ClosedKeyQuery, *message.RetainedRecordRequest:
+		*message.ExportQuery, *message.ClosedKeyQuery, *message.RetainedRecordRequest, *message.RetentionNotice:
 		if peer.Role == machine.RoleOperator && peer.Operator.IsRemoved() {
 			return abuseFactor * queryCost
 		}

@@ -13,7 +13,7 @@ func (n *Node) CheckRetention(endIndex uint64) error {
 	}
 	query := &inventory.RetentionQuery{EndIndex: endIndex}
 	n.router.DeliverEvent(query)
-	if query.ConfirmedCount >= query.RequiredCount {
+	if query.IsConfirmed {
 		return nil
 	}
 	remedy := "repeat the request once more are connected"

@@ -12,7 +12,8 @@ const (
 )
 
 // RetentionNotice tells an operator that the last record to retain has the ledger index EndIndex - 1. Every replica
-// sends it on a new link and after each such record, so never before protocol version 4.
+// sends it on a new link and after each such record, so never before protocol version 4. Sent to another replica, it
+// requests a RetentionConfirmation.
 type RetentionNotice struct {
 	EndIndex uint64
 }
@@ -21,7 +22,7 @@ type RetentionNotice struct {
 func (m *RetentionNotice) Transcode(c *wire.Codec) { wire.Uint(c, &m.EndIndex) }
 
 // RetentionConfirmation tells a replica that the operator has synced the retained records before ledger index EndIndex.
-// Only a replica that has sent a RetentionNotice gets it.
+// Only a replica that has sent a RetentionNotice gets it. From a replica, it says that a quorum of operators has.
 type RetentionConfirmation struct {
 	EndIndex uint64
 	// RestartTerm is that of the last lossy recovery that the operator has followed, or 0. Each repeats ledger indices.

@@ -22,4 +22,6 @@ type RetentionQuery struct {
 	ConfirmedCount, RequiredCount int
 	// OmitsAdmissions is set if the counts are those of an earlier pool, which a restored backup could show.
 	OmitsAdmissions bool
+	// IsConfirmed is set if these counts suffice, or those of two other replicas.
+	IsConfirmed bool
 }

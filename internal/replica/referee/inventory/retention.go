@@ -46,7 +46,7 @@ func StartRetentionServer(c *Context) {
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, confirmation *message.RetentionConfirmation) {
 		s.confirmations[from.Key] = *confirmation
 	})
-	machine.HandleEvent(c, s.countConfirmations)
+	startPeerConfirmations(s)
 	machine.HandleEvent(c, func(replica *status.Replica) {
 		// The read fails during a state transfer, which is a problem of its own.
 		if hasGap, _ := c.GetView().HasRetentionGap(); hasGap {
@@ -59,8 +59,7 @@ func StartRetentionServer(c *Context) {
 // countConfirmations requires a quorum of the active operators, including the lost ones. A recovery may not learn of
 // the admissions after its backup, so it also requires one of each pool since the latest recorded backup.
 func (s *retentionServer) countConfirmations(query *RetentionQuery) {
-	view := s.GetView()
-	operators := view.GetRegistry().Operators
+	operators := s.GetView().GetRegistry().Operators
 	admissionCount, err := s.countRecentAdmissions()
 	if err != nil {
 		s.ReportFailure(err)
@@ -72,14 +71,14 @@ func (s *retentionServer) countConfirmations(query *RetentionQuery) {
 	for index, operator := range operators { // They are in order of admission.
 		requiredCount := min(s.Genesis.ComputePoolQuorum(poolSize), poolSize)
 		if index >= len(operators)-admissionCount && query.ConfirmedCount < requiredCount {
-			earlier = &RetentionQuery{query.EndIndex, query.ConfirmedCount, requiredCount, true}
+			earlier = &RetentionQuery{EndIndex: query.EndIndex, ConfirmedCount: query.ConfirmedCount,
+				RequiredCount: requiredCount, OmitsAdmissions: true}
 		}
 		if operator.Status != ledger.StatusActive {
 			continue
 		}
 		poolSize++
-		confirmation := s.confirmations[operator.SigningKey]
-		if confirmation.EndIndex >= query.EndIndex && confirmation.RestartTerm == view.GetLatestRecovery().RestartTerm {
+		if s.coversIndex(s.confirmations[operator.SigningKey], query.EndIndex) {
 			query.ConfirmedCount++
 		}
 	}
@@ -87,6 +86,10 @@ func (s *retentionServer) countConfirmations(query *RetentionQuery) {
 	if earlier != nil && query.ConfirmedCount >= query.RequiredCount {
 		*query = *earlier
 	}
+}
+
+func (s *retentionServer) coversIndex(confirmation message.RetentionConfirmation, endIndex uint64) bool {
+	return confirmation.EndIndex >= endIndex && confirmation.RestartTerm == s.GetView().GetLatestRecovery().RestartTerm
 }
 
 // countRecentAdmissions counts the retained admissions that the latest recorded backup lacks.
@@ -118,9 +121,9 @@ func (s *retentionServer) broadcastChange() {
 	}
 }
 
-func (s *retentionServer) sendNotice(operator signature.PublicKey) {
-	if s.notice.EndIndex > 0 && s.IsConnected(operator) {
-		s.Send(operator, new(s.notice))
+func (s *retentionServer) sendNotice(peer signature.PublicKey) {
+	if s.notice.EndIndex > 0 && s.IsConnected(peer) {
+		s.Send(peer, new(s.notice))
 	}
 }
 
