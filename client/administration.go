@@ -83,7 +83,7 @@ func (c *Client) ValidateRecovery(
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return nil
 	}
-	return unwrapRefusal(err)
+	return classifyEndpointError(err)
 }
 
 // RecoverReplica sends an administrator's recovery to the replica at an index in Config.Endpoints. It does not retry.
@@ -95,5 +95,5 @@ func (c *Client) RecoverReplica(
 		return err
 	}
 	_, err = service.RecoverReplica(ctx, request)
-	return unwrapRefusal(err)
+	return classifyEndpointError(err)
 }

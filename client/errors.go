@@ -85,6 +85,14 @@ func unwrapRefusal(err error) error {
 	return err
 }
 
+// classifyEndpointError is unwrapRefusal for a call without retries, whose lost response is ErrUnavailable.
+func classifyEndpointError(err error) error {
+	if err != nil && parseRefusal(err) == nil && apilink.IsConnectionError(err) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return unwrapRefusal(err)
+}
+
 func newConflictError(format string, arguments ...any) error {
 	return &Error{Reason: keyforgev1.Reason_REASON_REJECTED, Message: fmt.Sprintf(format, arguments...)}
 }

@@ -28,7 +28,7 @@ func (c *Client) requestMissingKeys(
 		return nil, err
 	}
 	response, err := service.ListMissingKeys(ctx, request)
-	return response, unwrapRefusal(err)
+	return response, classifyEndpointError(err)
 }
 
 // ListUnappliedEntries returns the ledger entries that the waiting replica at an index in Config.Endpoints holds only
@@ -39,5 +39,5 @@ func (c *Client) ListUnappliedEntries(ctx context.Context, endpointIndex int) ([
 		return nil, err
 	}
 	response, err := service.ListUnappliedEntries(ctx, new(keyforgev1.ListUnappliedEntriesRequest))
-	return response.GetEntries(), unwrapRefusal(err)
+	return response.GetEntries(), classifyEndpointError(err)
 }

@@ -66,7 +66,7 @@ func (c *Client) GetReplicaConsistencyProof(ctx context.Context, endpointIndex i
 		return nil, err
 	}
 	status, err := service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true, PrefixSize: prefixSize})
-	return status.GetConsistencyProof(), err
+	return status.GetConsistencyProof(), classifyEndpointError(err)
 }
 
 // GetSession returns the progress or outcome of the session with a hex ID.

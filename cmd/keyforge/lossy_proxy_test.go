@@ -25,7 +25,7 @@ import (
 )
 
 var mutationPattern = regexp.MustCompile(`/(CreateKey|ReshareKey|CloseKey|Sign|AuthorizeExport|EnrollSpendingKey|` +
-	`CancelEnrollment|ReplaceSpendingKey|SubmitAdminAction)$`)
+	`CancelEnrollment|ReplaceSpendingKey|SubmitAdminAction|RecoverReplica|AcceptLoss)$`)
 
 // lossyProxy terminates the clients' TLS connections with the replicas' keys, so that it can drop single responses.
 type lossyProxy struct {

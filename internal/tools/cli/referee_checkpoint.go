@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,7 +36,19 @@ func chooseLedger(
 	ctx context.Context, call *clientInvocation, statuses map[int]*keyforgev1.GetStatusResponse, source string,
 ) (*replicaLedger, error) {
 	return selectLedger(statuses, source, func(endpoint int, prefixSize uint64) ([]byte, error) {
-		return call.client.GetReplicaConsistencyProof(ctx, endpoint, prefixSize)
+		proof, err := call.client.GetReplicaConsistencyProof(ctx, endpoint, prefixSize)
+		if err != nil {
+			return nil, err
+		}
+		// The proof is that of the replica's current ledger, which a running recovery extends.
+		current, err := call.client.GetReplicaStatus(ctx, endpoint)
+		if err == nil && current.GetLedgerRoot() != statuses[endpoint].GetLedgerRoot() {
+			err = errors.New("its ledger has just changed, as during an earlier recovery; repeat this command")
+		}
+		if err != nil {
+			return nil, command.WithExitStatus(command.ExitUnavailable, err)
+		}
+		return proof, nil
 	})
 }
 
