@@ -18,11 +18,11 @@ The procedure starts at most two disks, which never serve before the recovery. W
 
 Rejected: starting a recovery on serving replicas. They could not tell it from [a late repetition](repeated-recovery-restarts-on-serving-referee.md).
 
-**Not covered:** if administrators start three disks anyway, after an earlier recovery or at version 3, and the abandoned branch holds only keys, the command lists those and exits 0.
+**Not covered:** if administrators start three disks anyway, after an earlier recovery or at version 3, and the abandoned branch holds only keys, the command lists those and exits 0. It cannot tell them from the keys that the earlier recovery has lost: operators mark those only from version 5, and only after replaying the whole restored ledger. Failing on an unmarked key would thus tell administrators who repeat a finished procedure to stop all replicas again. A fix needs the operators to report that replay.
 
 ## Test
 
-`TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch` fails without the fix. `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` covers the limits.
+`TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch` fails without the fix. `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` covers the limits. The first test ends with the uncovered case, as an expected failure.
 
 ## Cost
 

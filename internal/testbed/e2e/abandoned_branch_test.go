@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
@@ -22,22 +23,28 @@ func TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch(t *test
 	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
 	certificate, _ := l.createAdministrator("revoked")
 	l.runClient("admin", "add-tenant", "revoked", certificate)
-	requireNoError(t, c.KillNodes(referees))
-	for _, node := range referees {
-		requireNoError(t, c.SaveOldDisk(node))
-	}
-	requireNoError(t, c.RestartNodes(referees))
-	lost := protocoltest.Require(l.createKey(0))
-	l.runClient("admin", "revoke-tenant", "revoked")
-	requireValidShares(t, ctx, c, lost)
+	rollBackAfter := func(extendLedger func()) {
+		requireNoError(t, c.KillNodes(referees))
+		for _, node := range referees {
+			requireNoError(t, c.SaveOldDisk(node))
+		}
+		requireNoError(t, c.RestartNodes(referees))
+		extendLedger()
 
-	requireNoError(t, c.KillNodes(referees))
-	for _, node := range referees {
-		requireNoError(t, c.ReplaceDisk(node, scenario.Old))
+		requireNoError(t, c.KillNodes(referees))
+		for _, node := range referees {
+			requireNoError(t, c.ReplaceDisk(node, scenario.Old))
+		}
+		requireNoError(t, errors.Join(c.RestartNodes(referees), c.WaitUntilReady(ctx, referees), c.Administrator.Close(),
+			os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
+		c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
 	}
-	requireNoError(t, errors.Join(c.RestartNodes(referees), c.WaitUntilReady(ctx, referees), c.Administrator.Close(),
-		os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
-	c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
+	var lost *client.Key
+	rollBackAfter(func() {
+		lost = protocoltest.Require(l.createKey(0))
+		l.runClient("admin", "revoke-tenant", "revoked")
+		requireValidShares(t, ctx, c, lost)
+	})
 
 	recovery := []string{"referee", "recover", "--from-backup", "--source", referees[0].Name}
 	output, err := runProgram(ctx, programs.Keyforge,
@@ -61,4 +68,21 @@ func TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch(t *test
 	}
 	l.runClient("key", "reconcile", "--accept-loss")
 	protocoltest.Require(l.createKey(1))
+
+	// After that recovery, a second branch holds only a key.
+	rollBackAfter(func() {
+		lost = protocoltest.Require(l.createKey(2))
+		requireValidShares(t, ctx, c, lost)
+	})
+	output, err = runProgram(ctx, programs.Keyforge,
+		append(recovery, "--accept-loss", "--profile", c.GetProfilePath())...)
+	if !strings.Contains(string(output), lost.PublicKey.String()) {
+		t.Fatalf("recover printed %q with error %v, expected it to list the key of the second branch", output, err)
+	}
+	knownissue.Bug{Name: "fork-procedure-skips-recovery"}.ExpectFailure(t, func() error {
+		if err == nil {
+			return errors.New("recover exits with status 0, although no recovery has accepted the loss of the key")
+		}
+		return nil
+	})
 }

@@ -29,7 +29,8 @@ func (c *Cluster) SaveOldDisk(node *cluster.Node) error {
 				break
 			}
 		}
-		err = copyDirectory(node.DataDirectory, c.getWorkPath(oldDisksName, node.Name))
+		destination := c.getWorkPath(oldDisksName, node.Name)
+		err = errors.Join(os.RemoveAll(destination), copyDirectory(node.DataDirectory, destination))
 	}
 	if err = errors.Join(err, resume()); err != nil {
 		return fmt.Errorf("copy the data directory of %s: %w", node.Name, err)
