@@ -30,4 +30,4 @@ Only an unrevoked certificate voids the token, and only delayed enrollments need
 
 ## Cost
 
-One more round trip for each enrollment, and three API fields. An enrollment has no token if an earlier release sends it, or answers the request for the token.
+One more round trip for each enrollment, and three API fields. An enrollment has no token if an earlier release sends it, or answers the request for the token. Such an enrollment can still follow a cancellation: `TestCancellationVoidsAnEnrollmentWithoutAToken` is an expected failure.

@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // connectTenantWithVault returns a client of alice, whose enrollments are delayed.
@@ -21,6 +23,13 @@ func (s *virtualService) connectTenantWithVault(t *testing.T) *client.Client {
 	alice := s.connectClient(t, "alice", s.endpoints[0])
 	measureCreate(t, alice, "vault")
 	return alice
+}
+
+func formatEnrollmentRequest(e *record.Enroll, token string) string {
+	return protojson.Format(&keyforgev1.EnrollSpendingKeyRequest{Sequence: e.ID.Sequence,
+		Identity:    &keyforgev1.SpendingSignature{Key: e.Identity.Key, Value: e.Identity.Value},
+		Credential:  &keyforgev1.SpendingSignature{Key: e.Credential.Key, Value: e.Credential.Value},
+		RecoveryKey: e.RecoveryKey, EnrollmentToken: token})
 }
 
 func TestCancellationVoidsAnEnrollmentInTransit(t *testing.T) {
@@ -32,10 +41,7 @@ func TestCancellationVoidsAnEnrollmentInTransit(t *testing.T) {
 				`{"only_enrollment_token": true}`)
 			issued := new(keyforgev1.GetSpendingKeyResponse)
 			requireSuccess(t, protojson.Unmarshal([]byte(body), issued))
-			return protojson.Format(&keyforgev1.EnrollSpendingKeyRequest{Sequence: e.ID.Sequence,
-				Identity:    &keyforgev1.SpendingSignature{Key: e.Identity.Key, Value: e.Identity.Value},
-				Credential:  &keyforgev1.SpendingSignature{Key: e.Credential.Key, Value: e.Credential.Value},
-				RecoveryKey: e.RecoveryKey, EnrollmentToken: issued.GetEnrollmentToken()})
+			return formatEnrollmentRequest(e, issued.GetEnrollmentToken())
 		}
 		const procedure = keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure
 		interrupted := formatEnrollment()
@@ -50,6 +56,23 @@ func TestCancellationVoidsAnEnrollmentInTransit(t *testing.T) {
 		s.leadership.Store(nil)
 		s.requireEffect(t, procedure, interrupted, 400, 0)
 		s.requireEffect(t, procedure, formatEnrollment(), 200, 1)
+	})
+}
+
+func TestCancellationVoidsAnEnrollmentWithoutAToken(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		alice := s.connectTenantWithVault(t)
+		e := ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), deriveSigner("spending"), nil)
+		protocoltest.Require(alice.CancelEnrollment(t.Context(), nil))
+		s.postJSON(s.newHTTPClient("alice", true), keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure,
+			formatEnrollmentRequest(e, ""))
+		status := protocoltest.Require(alice.GetSpendingKey(t.Context()))
+		knownissue.Bug{Name: "late-enrollment-follows-cancel"}.ExpectFailure(t, func() error {
+			if status.GetPendingKey() != "" {
+				return errors.New("an enrollment that was signed before the cancellation is pending")
+			}
+			return nil
+		})
 	})
 }
 
