@@ -473,14 +473,21 @@ A model that did not port them read the eleven ported reproductions beside their
 
 ## A suspended administrator, repeated actions and a late enrollment
 
-Review: Pending.
-
 | test | change |
 |---|---|
 | `TestStatusAndCreatesNameTheSuspension` | It required status 0 for a [suspended administrator](bugs/suspended-administrator-sees-ready.md). It now requires 1, and 0 after the acceptance or for an administrator that is no tenant |
 | `wait_for_readiness` of the scripts | It waited for that status 0. It now also accepts status 1 with the suspension, which only a completed recovery causes |
 | `TestExitStatusMatchesTheLedger` | It required [a record for each run](bugs/repeated-action-adds-record.md) of `set-protocol-version` and `exempt-keys`, and now requires one in all. The selection runs in a cluster of version 3 |
 | `TestCancellationVoidsAnEnrollmentInTransit` | The expected failure committed its enrollment past the API. The test now sends it through the API, where the [fix](bugs/late-enrollment-follows-cancel.md) is, with the token that the SDK sends |
+
+Review, by a model that wrote none of them:
+
+| test | verdict |
+|---|---|
+| `TestStatusAndCreatesNameTheSuspension` | **The product changed,** and the test is stricter: it requires the same text, and the exact status for both kinds of administrator |
+| `wait_for_readiness` | **Looser, and repaired.** The suspension excused every other blocking problem, such as operators that refuse to sign. It must now be the first problem, and any other blocking one would precede it |
+| `TestExitStatusMatchesTheLedger` | As strict. The pattern no longer names the version, but two records above version 3 can only select 4 and 5 |
+| `TestCancellationVoidsAnEnrollmentInTransit` | **Looser, and restored** as the expected failure `TestCancellationVoidsAnEnrollmentWithoutAToken`. The original enrollment had no token, and such a one still follows a cancellation. With a token, the test is stricter |
 
 ## An old machine that two peers reach
 
