@@ -142,7 +142,13 @@ func (m *manager) handleReceipt(from machine.Peer, receipt *message.TranscriptRe
 }
 
 // proposeAnnouncedKey first waits for evidence that has arrived during the key's check, or the wait for receipts.
+// A result or abort that has arrived meanwhile stays queued, for the case that the ledger rejects this key.
 func (m *manager) proposeAnnouncedKey(s *session, propose func(done func(error))) {
-	s.closing, s.announced.propose, s.isProposing = propose, nil, false
+	queued := s.closing
+	s.closing = func(done func(error)) {
+		s.closing = queued
+		propose(done)
+	}
+	s.announced.propose, s.isProposing = nil, false
 	m.proposeClosing(s)
 }

@@ -1,0 +1,44 @@
+package verdicts_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+// A dealer is ejected while the first result waits for receipts, and the runner's second result arrives before them.
+func TestResultThatFollowsAnEjectionNeedsNoSecondDispute(t *testing.T) {
+	options := refereetest.Options{OperatorCount: 8, CommitteeSize: 7, Threshold: 5}
+	e := &equivocation{Cluster: refereetest.StartCluster(t, options)}
+	dropsReceipts := true
+	e.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = protocol.ContainsParty(e.Genesis.Coordinators, m.To) ||
+			dropsReceipts && refereetest.HasType[*message.TranscriptReceipt](m)
+		if update, isUpdate := m.Content.(*message.DisputeUpdate); isUpdate && e.session == nil {
+			e.session = protocoltest.Require(protocol.NewSession(&update.Signed.Descriptor))
+		}
+	}
+	listResults := func() []*message.DisputeResult { return refereetest.ListSent[*message.DisputeResult](e.Cluster) }
+	e.SaturateProcessors() // A follower then runs the dispute.
+	call := e.StartCreate(e.Leader, "vault")
+	e.WaitUntil("the runner sends a result", 10*time.Second, func() bool { return len(listResults()) == 1 })
+	e.Loop.Advance(time.Second)
+	first := listResults()[0].Record.Headers[0]
+	second := first
+	e.signSecondHeader(&second)
+	e.SendMessage(e.getKey(2), e.Leader.GetIdentityKey(), &message.EvidenceSubmission{Culprit: e.getKey(1),
+		Evidence: *e.session.NewEquivocationEvidence(first, second)})
+	e.Loop.Advance(time.Second)
+	e.RequireEqual("the result count after the ejection", len(listResults()), 2)
+	acknowledgementCount := len(refereetest.ListSent[*message.AcknowledgementSubmission](e.Cluster))
+	dropsReceipts = false
+	e.RequireSuccess(e.WaitForCall(call, time.Minute))
+	e.RequireEqual("the acknowledgement count", len(refereetest.ListSent[*message.AcknowledgementSubmission](e.Cluster)),
+		acknowledgementCount)
+	e.RequireEqual("the qualified dealer count", e.GetKey(e.Leader, "vault").Record.GetQualified().Count(), 6)
+	e.requireOnlyEquivocatorEjected()
+}
