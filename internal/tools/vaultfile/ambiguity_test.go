@@ -226,3 +226,34 @@ func TestConfirmedChainsAndQuotedDelimitersAreAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestCurveNameConfirmsNoChainOrUnknownAlgorithm(t *testing.T) {
+	for _, content := range []string{
+		"vault_id,curve,chain,key_type\nv-1,secp256k1,Linea,secp256k1\n",
+		"vault_id,chain,key_type\nv-1,Linea,ed25519\n",
+		"vault_id,curve,algorithm\nv-1,ed25519,P-256\n",
+		"vault_id,curve,chain,address_type\nv-1,secp256k1,Bitcoin,Native SegWit\n",
+		"vault_id,curve,algorithm,address_type\nv-1,secp256k1,bip340,P2WSH\n",
+		"vault_id,chain,asset\nv-1,Solana,Wrapped BTC (Ethereum)\n",
+		"vault_id,curve,token_address\nv-1,ed25519,0xdAC17F958D2ee523a2206206994597C13D831ec7\n",
+	} {
+		requireRefusedLine(t, content, 2)
+	}
+}
+
+func TestAddressesAmountsAndWrappedAssetsNameNoChain(t *testing.T) {
+	for content, expected := range map[string]string{
+		"vault_id,chain,token\nv-1,Solana,7xKX2eTc9W87d97TXJSDpbD5jBkheTqA83TZRuJosgAs\n": "v-1/ed25519",
+
+		"vault_id,chain,asset\nv-1,Solana,Coinbase Wrapped BTC\n": "v-1/ed25519",
+		"vault_id,curve,token_count\nv-1,ed25519,12\n":            "v-1/ed25519",
+		"vault_id,curve,currency\nv-1,ed25519,Euro\n":             "v-1/ed25519",
+		"vault_id,key_type,asset\nv-1,ed25519,USDC\n":             "v-1/ed25519",
+		"note,vault_id\n\"line 1\nline 2\",\"auth0|123\"\n":       "auth0|123/ed25519",
+	} {
+		vaults, err := Parse([]byte(content), group.Ed25519)
+		if actual := formatVaults(vaults); err != nil || actual != expected {
+			t.Errorf("%q: received %q and error %v, expected %q", content, actual, err, expected)
+		}
+	}
+}

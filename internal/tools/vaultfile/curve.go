@@ -20,7 +20,7 @@ var (
 	keywordsByCurve = map[group.ID][]string{
 		group.Ed25519:   {"ed25519", "edwards25519", "eddsa"},
 		group.Secp256k1: {"secp256k", "bip340", "schnorr", "taproot", "p2tr"},
-		unsupported: {"ecdsa", "es256k", "p2pkh", "p2wpkh", "p2sh", "secp256r", "secp384", "prime256", "nistp",
+		unsupported: {"ecdsa", "es256k", "p2pkh", "p2wpkh", "p2sh", "p2wsh", "secp256r", "secp384", "prime256", "nistp",
 			"sr25519", "curve25519", "bls12381"},
 	}
 	// algorithmColumnPattern matches the normalized names of columns that select a curve.
@@ -36,6 +36,14 @@ var (
 		`(eth(er(eum)?)?|btc|bitcoin|solana)([-_ (]*(` + networkNames + `|` + ethereumNetworkNames + `)\)?)?$`)
 	// currencyColumnPattern matches the normalized names of columns that hold an asset or a national currency.
 	currencyColumnPattern = compileLazily(`currenc|token|symbol`)
+	// quantityColumnPattern excludes from those the columns that hold a number.
+	quantityColumnPattern = compileLazily(`(tokens?|currency)(count|amount|balance|quantity|qty|decimals|price|limit)`)
+	// currencyNamePattern matches the names of common national currencies.
+	currencyNamePattern = compileLazily(`(?i)^(euro|(us )?dollar|pound( sterling)?|(swiss )?franc|yen)s?$`)
+	// schemePattern matches the normalized cells that name a signature scheme, and not only a curve.
+	schemePattern = compileLazily(`eddsa|bip340|schnorr|taproot|p2tr`)
+	// foreignNamePattern matches addresses and wrapped assets, in which a ticker does not name the row's chain.
+	foreignNamePattern = compileLazily(`(?i)[a-z\d]{32,}|\b(wrapped|bridged|pegged) (btc|bitcoin|eth(er(eum)?)?)\b`)
 	// neutralWordPattern matches the common assets and network names that exist on several chains.
 	neutralWordPattern = compileLazily(`(?i)^(usd[ct]|dai|beta|` + networkNames + `)$`)
 	// chainPatterns matches the names and tickers of common chains, as any word of a cell.
@@ -63,6 +71,8 @@ const (
 	confirmedByAsset
 	// confirmedByChain needs a known chain or a signature scheme.
 	confirmedByChain
+	// confirmedByScheme needs a signature scheme.
+	confirmedByScheme
 )
 
 // checkCurve refuses a row whose other columns contradict curve, or name a chain or an asset for which no cell confirms
@@ -88,8 +98,12 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 		case slices.ContainsFunc(implied, func(other group.ID) bool { return other != curve }),
 			len(implied) == 0 && l.isAlgorithmColumn[column] && !isExplicit:
 			return l.newCurveError(current, column, fmt.Sprintf("does not match the key's curve %s; %s", curve, curveHint))
-		case len(implied) > 0 && len(listImpliedCurves(cell, false)) > 0:
-			actualLevel = confirmedByChain
+		case len(implied) == 0 && l.isAlgorithmColumn[column]:
+			requiredLevel, chainColumn = confirmedByScheme, column
+		case len(implied) > 0 && schemePattern().MatchString(normalizeColumnName(cell)):
+			actualLevel = confirmedByScheme
+		case len(implied) > 0 && !isChain && curve == group.Ed25519:
+			actualLevel = max(actualLevel, confirmedByCurve)
 		case isChain:
 			level := confirmedByAsset
 			if l.isNetworkColumn[column] {
@@ -122,7 +136,7 @@ const curveHint = "set a column named curve to ed25519 for Solana and other EdDS
 
 func isNationalCurrency(cell string) bool {
 	_, err := currency.ParseISO(cell)
-	return err == nil
+	return err == nil || currencyNamePattern().MatchString(cell)
 }
 
 // hasOnlyKnownWords reports whether cell has words, and each is neutral or names a chain on curve.
@@ -135,6 +149,9 @@ func hasOnlyKnownWords(cell string, curve group.ID) bool {
 
 func listImpliedCurves(cell string, isChain bool) (curves []group.ID) {
 	normalized := normalizeColumnName(cell)
+	if isChain {
+		cell = foreignNamePattern().ReplaceAllLiteralString(cell, " ")
+	}
 	for curve, keywords := range keywordsByCurve {
 		if slices.ContainsFunc(keywords, func(word string) bool { return strings.Contains(normalized, word) }) ||
 			isChain && chainPatterns[curve]().MatchString(cell) {

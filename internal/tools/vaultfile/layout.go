@@ -59,7 +59,8 @@ func parseHeader(header row) (*layout, error) {
 			columns.isAlgorithmColumn[index] = algorithmColumnPattern().MatchString(normalized)
 			columns.isChainColumn[index] = chainColumnPattern().MatchString(normalized)
 			columns.isNetworkColumn[index] = networkColumnPattern().MatchString(normalized)
-			columns.isCurrencyColumn[index] = currencyColumnPattern().MatchString(normalized)
+			columns.isCurrencyColumn[index] = currencyColumnPattern().MatchString(normalized) &&
+				!quantityColumnPattern().MatchString(normalized)
 			continue
 		}
 		if *column >= 0 {

@@ -24,7 +24,7 @@ type row struct {
 	cells []string
 	// fieldCount includes the empty cells at the end.
 	fieldCount int
-	// text is the row as the file has it, and offsets has the start of each field that begins on its first line.
+	// text is the row as the file has it, and offsets has the start of each field.
 	text      []byte
 	offsets   []int
 	delimiter rune
@@ -80,10 +80,13 @@ func visitRows(text []byte, visit func(row) error) error {
 		}
 		line, _ := reader.FieldPos(0)
 		offsets = offsets[:0]
+		currentLine, lineOffset := line, 0
 		for index := range cells {
-			if fieldLine, column := reader.FieldPos(index); fieldLine == line {
-				offsets = append(offsets, column-1)
+			fieldLine, column := reader.FieldPos(index)
+			for ; currentLine < fieldLine; currentLine++ {
+				lineOffset += bytes.IndexByte(text[int(rowOffset)+lineOffset:], '\n') + 1
 			}
+			offsets = append(offsets, min(lineOffset+column-1, int(reader.InputOffset()-rowOffset)))
 		}
 		current := row{line, trimCells(cells), len(cells), text[rowOffset:reader.InputOffset()], offsets, delimiter}
 		if len(current.cells) > 0 {
