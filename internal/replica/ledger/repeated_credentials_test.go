@@ -55,3 +55,18 @@ func TestShorterExportAuthorizationDoesNotHideALongerOne(t *testing.T) {
 		requireEqual(t, "the index", protocoltest.Require(f.GetView().FindExportRequest(f.publicKey)), c.expectedIndex)
 	}
 }
+
+func TestRequestFromBeforeThePinIsNotRepeated(t *testing.T) {
+	f := newUpgradedFixture(t)
+	f.commitDelayed(f.newEnroll("identity", "credential", "credential"))
+	request := f.newRequestBy("credential")
+	repeat := ledger.NewCommand(ledgertest.Now, new(*request))
+	f.CommitBody(request)
+	f.endDelay()
+	protocoltest.Require(f.GetView().FindRepeatedRequest(repeat))
+	f.createVault() // Reshares the key.
+	f.requirePinnedKeyCount(1)
+	if _, err := f.GetView().FindRepeatedRequest(repeat); err == nil || !strings.Contains(err.Error(), "new request ID") {
+		t.Errorf("the error is %v, expected the advice to use a new request ID", err)
+	}
+}

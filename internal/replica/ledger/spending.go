@@ -153,7 +153,7 @@ func newRequestKey(r *record.SpendingRequest) []byte {
 // same tenant, request ID, purpose, key, tweaks and message. It returns a rejection unless both are valid now.
 func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
 	r := command.Body.(*record.SpendingRequest)
-	enrollment, _, err := checkSpendingRequest(v, r, command)
+	enrollment, vault, err := checkSpendingRequest(v, r, command)
 	if err != nil {
 		return 0, err
 	}
@@ -177,6 +177,8 @@ func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
 	case first.Purpose == protocol.PurposeSign && recorded.Opening != nil && enrollment.Chain != nil &&
 		recorded.Opening.Chain.GetHighestLink().Sequence < enrollment.Chain.GetHighestLink().Sequence:
 		reason = "before the latest replacement of the spending key" // Holders refuse an earlier link for the same key too.
+	case recorded.Opening == nil && vault.IsPinned():
+		reason = "before the key was pinned" // Holders refuse a record without the credential chain.
 	default:
 		return index, nil
 	}
