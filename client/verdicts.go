@@ -10,6 +10,8 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -72,14 +74,28 @@ func (c *Client) WatchVerdictsAndOutages(
 		poll, cancel := context.WithTimeout(context.WithValue(ctx, longPollKey{}, true), watchOutageTimeout)
 		defer cancel()
 		verdicts, hasMore, err := c.readVerdictPage(poll, after, verdictPollTimeout)
-		if errors.Is(err, context.DeadlineExceeded) && getContextError(ctx) == nil {
+		isOutage := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, apilink.ErrReplacedKey)
+		if isOutage && getContextError(ctx) == nil {
 			onOutage(err)
-			if verdicts, hasMore, err = c.readVerdictPage(ctx, after, 0); err == nil {
+			if verdicts, hasMore, err = c.waitForVerdictPage(ctx, after); err == nil {
 				onOutage(nil)
 			}
 		}
 		return verdicts, hasMore, err
 	})
+}
+
+// waitForVerdictPage is readVerdictPage, but also waits for replicas that have yet to restart with their new keys.
+func (c *Client) waitForVerdictPage(ctx context.Context, cursor uint64) ([]Verdict, bool, error) {
+	for {
+		verdicts, hasMore, err := c.readVerdictPage(ctx, cursor, 0)
+		if !errors.Is(err, apilink.ErrReplacedKey) {
+			return verdicts, hasMore, err
+		}
+		if !eventloop.SleepUnlessDone(ctx, maxRetryDelay) {
+			return nil, false, fmt.Errorf("%w: every endpoint has a replaced key (%w)", ErrUnavailable, context.Cause(ctx))
+		}
+	}
 }
 
 func iterateVerdicts(

@@ -58,6 +58,12 @@ func (f *authorityFollower) closeReplacedConnections() {
 	}
 }
 
+func hasReplacedKey(authority *protocol.Authority, state tls.ConnectionState) bool {
+	key, err := identity.GetPeerKey(state)
+	hasKey := func(a *protocol.Authority) bool { return protocol.ContainsParty(a.Referees, key) }
+	return err == nil && !hasKey(authority) && authority.FindLatest(hasKey) != nil
+}
+
 func (f *authorityFollower) sendRequest(connection *http.ClientConn, request *http.Request) (*http.Response, error) {
 	if f == nil {
 		return connection.RoundTrip(request)

@@ -52,6 +52,9 @@ const (
 // ErrWrongServer is wrapped by the error of a request whose server presented an unacceptable certificate.
 var ErrWrongServer = errors.New("the server is not a referee replica of this cluster")
 
+// ErrReplacedKey accompanies ErrWrongServer for a former key of a replica, which may restart with its new one.
+var ErrReplacedKey = errors.New("its key has been replaced")
+
 // DialFunc opens a network connection, like net.Dialer.DialContext.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -106,6 +109,9 @@ func New(options Options) *Link {
 	options.TLS.NextProtos = []string{"h2"}
 	options.TLS.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verifyConnection(state); err != nil {
+			if options.Authority != nil && hasReplacedKey(options.Authority.GetAuthority(), state) {
+				err = fmt.Errorf("%w: %w", ErrReplacedKey, err)
+			}
 			return fmt.Errorf("%w: %w", ErrWrongServer, err)
 		}
 		return nil
