@@ -47,6 +47,7 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		keyforge sign vault --message 00 --spending-key spending.pem --profile second.toml
 		keyforge admin add-tenant custody third.crt --rotate
 		expect_failure "new certificate" sign vault --message 00 --spending-key spending.pem --profile second.toml
+		keyforge key address vault --chain solana --profile second.toml 2>&1 | grep "is suspended"
 		keyforge spending-key approve-certificate third.key --spending-key spending.pem --profile second.toml
 		keyforge sign vault --message 00 --spending-key spending.pem --profile third.toml
 		expect_failure revoked key get vault --profile first.toml

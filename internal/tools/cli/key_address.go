@@ -65,6 +65,9 @@ func (c *clientInvocation) warnWithoutSpendingKey(ctx context.Context) {
 	} else if status.GetActiveKey() == "" {
 		fmt.Fprintf(c.stderr, "warning: tenant %s has no active spending key, so it cannot spend a deposit yet; "+
 			"see `keyforge spending-key status`\n", status.GetTenant())
+	} else if status.GetSuspended() {
+		fmt.Fprintf(c.stderr, "warning: the spending key of tenant %s is suspended, so it cannot spend a deposit yet; "+
+			"see `keyforge spending-key status`\n", status.GetTenant())
 	}
 }
 
