@@ -20,7 +20,8 @@ func (c *Client) ResetCheckpoint() error {
 // ResetCheckpointWithContext accepts a ledger that was restored from a backup: it replaces the pinned checkpoint, and
 // that in Config.CheckpointFile, with the ledger's current one. With Config.IgnoreCheckpoint, that ledger must extend
 // the one that the client has read. Repeat the call if it fails.
-// It also drops the authority changes that three replicas lack.
+// It also drops the authority changes that three replicas lack, and makes the trusted chain pending again if the ledger
+// has lost its activation. Repeat EnrollCredentials in that case.
 // It also lets all clients of the tenant create keys again, which a recovery suspends.
 // Call it while no request of this client runs, once you know which of your keys that ledger lacks.
 func (c *Client) ResetCheckpointWithContext(ctx context.Context) error {
@@ -35,6 +36,9 @@ func (c *Client) ResetCheckpointWithContext(ctx context.Context) error {
 		return fmt.Errorf("reset the authority changes: %w", err)
 	}
 	accepted, err := c.fetchExtension(ctx, accepted)
+	if err == nil {
+		err = c.acceptRestoredChain(ctx)
+	}
 	if err == nil {
 		err = c.acceptLoss(ctx, accepted)
 	}

@@ -66,11 +66,18 @@ func (c *Client) updateChains(
 	if err := c.reloadChains(); err != nil || c.verifier == nil {
 		return err
 	}
-	if chain := c.chains.findChain(certificate.GetTenant()); chain == nil || !chain.IsPending ||
+	chain := c.chains.findChain(certificate.GetTenant())
+	if chain == nil || !chain.IsPending && c.ignoredFile == nil ||
 		certificate.GetLedgerIndex() < c.chains.pendingSize.Load() {
 		return nil
 	}
-	if !c.confirmInactiveChain(ctx) {
+	if !chain.IsPending {
+		restored, err := c.readRestoredChain(ctx)
+		if err != nil {
+			return err
+		}
+		c.chains.restored.Store(restored)
+	} else if !c.confirmInactiveChain(ctx) {
 		if _, err := c.readSpendingKey(ctx); err != nil {
 			return err
 		}

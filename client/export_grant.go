@@ -21,7 +21,7 @@ type ExportGrant struct {
 // GrantOptions holds the optional parameters of GrantExport.
 type GrantOptions struct {
 	// PublicKey names the vault's key, for a referee that is down or has lost it. Nothing is recorded then, and a client
-	// with a trusted chain makes no request at all.
+	// that has seen its trusted chain active makes no request at all.
 	PublicKey []byte
 }
 
@@ -65,7 +65,8 @@ func (c *Client) GrantExport(
 }
 
 // loadChain returns the chain with recoveryKey. It asks the referee unless that is the client's trusted chain. If
-// isOffline is set, it also takes a chain that was stored under an earlier certificate.
+// isOffline is set, it also takes a chain that was stored under an earlier certificate, and fails if a reachable
+// referee shows that a pending chain was superseded.
 func (c *Client) loadChain(ctx context.Context, recoveryKey crypto.Signer, isOffline bool) (*TrustedChain, error) {
 	key, err := protocol.NewSpendingKey(recoveryKey.Public())
 	if err != nil {
@@ -75,11 +76,23 @@ func (c *Client) loadChain(ctx context.Context, recoveryKey crypto.Signer, isOff
 	if chain == nil && isOffline {
 		chain = c.chains.findOnlyChain(key)
 	}
-	if chain != nil && bytes.Equal(chain.RecoveryKey, key) {
+	isOwn := chain != nil && bytes.Equal(chain.RecoveryKey, key)
+	if isOwn && (!isOffline || !chain.IsPending || chain.WasActive) {
 		return chain, nil
 	}
+	if isOwn {
+		timeout := confirmationTimeout
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			timeout = min(timeout, time.Until(deadline)/2)
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
 	status, err := c.readSpendingKey(ctx)
-	if err != nil {
+	if isOwn && status.GetRecoveryKey() == "" { // The referee is down, or may have lost the activation.
+		return chain, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return c.selectChain(status, key)

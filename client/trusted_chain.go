@@ -32,6 +32,8 @@ type TrustedChain struct {
 	Salt Hex `json:"salt"`
 	// IsPending is set until the client has seen the end of the enrollment delay.
 	IsPending bool `json:"pending,omitempty"`
+	// WasActive is set for a chain that is pending again, because a recovery has lost its activation.
+	WasActive bool `json:"was_active,omitempty"`
 	// StartIndex is the ledger index after which every session pins the chain.
 	StartIndex uint64 `json:"start_index"`
 }
@@ -60,7 +62,8 @@ func (t *TrustedChain) verifyDescriptor(vaultID string, descriptor *protocol.Des
 	case descriptor.Pin != protocol.Digest{}:
 		return t.newOpening(vaultID).VerifyPin(descriptor.ClusterID, descriptor.Pin)
 	case !t.IsPending && descriptor.OpenIndex >= t.StartIndex:
-		return fmt.Errorf("its session has no pin, although it follows the enrollment of recovery key %s", t.RecoveryKey)
+		return fmt.Errorf("its session has no pin, although it follows the enrollment of recovery key %s; if a "+
+			"disaster recovery has lost that, run `keyforge key reconcile`", t.RecoveryKey)
 	}
 	return nil
 }
@@ -73,8 +76,11 @@ type chainStore struct {
 	chains atomic.Pointer[[]*TrustedChain]
 	// isConfigured is set by Config.TrustedChain, which takes precedence over later changes of the file.
 	isConfigured bool
-	// pendingSize is the size of a ledger at which two replicas reported that the chain was still pending.
+	// pendingSize is the size of a ledger at which two replicas reported that the chain was still pending, or at which
+	// restored was read.
 	pendingSize atomic.Uint64
+	// restored, if set, verifies the pins of a client with Config.IgnoreCheckpoint. It is not saved.
+	restored atomic.Pointer[TrustedChain]
 
 	saveMutex sync.Mutex
 	// loaded is the content of the file when chains was last read from it.
@@ -208,6 +214,9 @@ func logUnsavedChain(err error) {
 // verifyPin accepts any pin if the client has never enrolled.
 func (s *chainStore) verifyPin(tenant, vaultID string, descriptor *protocol.Descriptor) error {
 	if chain := s.findChain(tenant); chain != nil {
+		if restored := s.restored.Load(); restored != nil && !chain.IsPending && restored.hasSameRoot(chain) {
+			chain = restored
+		}
 		return chain.verifyDescriptor(vaultID, descriptor)
 	}
 	return nil

@@ -77,7 +77,12 @@ and drops the profile's lost authority changes. Administrators and auditors run 
 		case acceptsLoss:
 			ctx, cancel := context.WithTimeout(ctx, call.timeout)
 			defer cancel()
-			return call.client.ResetCheckpointWithContext(ctx)
+			err := call.client.ResetCheckpointWithContext(ctx)
+			if chain := call.client.GetTrustedChain(); chain != nil && chain.WasActive {
+				fmt.Fprintf(call.stderr, "warning: the ledger has lost the activation of recovery key %s, so new keys have no "+
+					"pin; repeat `keyforge spending-key enroll`\n", chain.RecoveryKey)
+			}
+			return err
 		case differenceCount > 0:
 			return errors.New("stop deposits to the lost keys, keep this list, and repeat with --accept-loss")
 		}

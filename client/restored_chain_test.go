@@ -1,0 +1,62 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func TestOnlyAReconciliationAcceptsALostActivation(t *testing.T) {
+	f := newForgeryFixture(t)
+	status := f.reportOwnChain()
+	status.ChainStartIndex = 1
+	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+	status.ActiveKey, status.RecoveryKey, status.ChainStartIndex = "", "", 0
+	createUnpinnedKey := func(vaultID string) error {
+		f.IssueKey(vaultID, group.Ed25519)
+		f.certificates = nil
+		f.addResponse(vaultID, 0)
+		f.client.pin.latest.Store(new(record.Checkpoint))
+		return getError(f.client.GetKey(t.Context(), vaultID))
+	}
+	requireErrorText(t, createUnpinnedKey("before-reconciliation"), "has no pin")
+
+	f.client.ignoredFile = f.client.pin.file
+	requireErrorText(t, createUnpinnedKey("during-reconciliation"), "")
+	if f.client.GetTrustedChain().IsPending {
+		t.Fatal("the trusted chain is pending before ResetCheckpoint")
+	}
+	requireErrorText(t, f.client.ResetCheckpoint(), "")
+	f.client.ignoredFile = nil
+	requireErrorText(t, createUnpinnedKey("after-reset"), "")
+
+	f.reportOwnChain().ChainStartIndex = f.GetView().Size
+	requireErrorText(t, createUnpinnedKey("after-activation"), "has no pin")
+}
+
+func TestResetAdoptsTheIndexOfAReinstatedActivation(t *testing.T) {
+	f := newForgeryFixture(t)
+	f.reportOwnChain().ChainStartIndex = 1000
+	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+	f.reportOwnChain().ChainStartIndex = 1
+	f.IssueKey("vault", group.Ed25519)
+	f.addResponse("vault", 0)
+	requireErrorText(t, f.client.ResetCheckpoint(), "")
+	requireErrorText(t, getError(f.client.GetKey(t.Context(), "vault")), "has no pin")
+}
+
+func TestSupersededChainGrantsNoExport(t *testing.T) {
+	f := newForgeryFixture(t)
+	status := f.reportOwnChain()
+	status.PendingKey, status.PendingRecoveryKey = status.GetActiveKey(), status.GetRecoveryKey()
+	status.ActiveKey, status.RecoveryKey = "", ""
+	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+	grantExport := func() error {
+		return getError(f.client.GrantExport(t.Context(), "vault", ownRecoveryKey, GrantOptions{PublicKey: []byte{31: 1}}))
+	}
+	status.PendingKey, status.PendingRecoveryKey = "", "" // A recovery may have lost the activation.
+	requireErrorText(t, grantExport(), "")
+	f.reportOwnChain().RecoveryKey = formatPublicKey(foreignKey)
+	requireErrorText(t, grantExport(), "is not the recovery key")
+}
