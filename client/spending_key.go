@@ -103,12 +103,21 @@ func (c *Client) ApproveCertificate(
 	isApproved := func(status *SpendingKeyStatus) bool {
 		// If administrators added the certificate first, the record is an ordinary enrollment by it.
 		approvedKey := status.GetApprovedCertificateKey()
-		return status.GetRecoveryKey() != "" || status.GetPendingKey() == "" && (approvedKey == hex.EncodeToString(key) ||
-			approvedKey == "" && submittedSequence != 0 && status.GetSequence() == submittedSequence)
+		return status.GetRecoveryKey() != "" || status.GetPendingKey() == "" && !status.GetSuspended() &&
+			(approvedKey == hex.EncodeToString(key) ||
+				approvedKey == "" && submittedSequence != 0 && status.GetSequence() == submittedSequence)
 	}
 	status, err := c.GetSpendingKey(ctx)
 	if err != nil || status.GetRecoveryKey() != "" { // A recovery key is permanent, so even a stale status proves it.
 		return status, err
+	}
+	// The status does not show a used approval. The leader confirms one under the current sequence, without a record.
+	if status.GetActiveKey() != "" && !status.GetSuspended() && !isApproved(status) &&
+		(status.GetPendingKey() == "" || status.GetPendingEndorsed()) {
+		err := c.submitEnrollment(ctx, status.GetTenant(), status.GetSequence(), nil, certificateKey, current, current)
+		if !errors.Is(err, ErrConflict) {
+			return status, err
+		}
 	}
 	return c.changeEnrollment(ctx, isApproved, func(status *SpendingKeyStatus, sequence uint64) error {
 		err := c.submitEnrollment(ctx, status.GetTenant(), sequence, nil, certificateKey, current, current)
@@ -141,7 +150,7 @@ func (c *Client) submitEnrollment(
 
 // CancelEnrollment discards the pending credential, if there is one. signer is the current credential, or nil for
 // the key of the client's certificate. From protocol version 4, that must not be revoked.
-// It fails with ErrConflict if the enrollment delay has ended, and the enrolled keys are active.
+// It fails with ErrConflict if the enrolled keys are active already.
 func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*SpendingKeyStatus, error) {
 	if signer == nil {
 		signer = c.getIdentity()
@@ -161,6 +170,11 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 	})
 	if err == nil && (hasActivatedEnrollment(status, result) || result.GetActivatedAfterDelay() && submitErr != nil) {
 		return nil, newConflictError("nothing was canceled: the enrollment delay has ended, and spending key %s is "+
+			"active; see `keyforge spending-key status`", result.GetActiveKey())
+	}
+	if err == nil && result.GetSequence() != status.GetSequence() &&
+		(result.GetActiveKey() != status.GetActiveKey() || result.GetRecoveryKey() != status.GetRecoveryKey()) {
+		return nil, newConflictError("nothing was canceled: the enrollment needed no delay, and spending key %s is "+
 			"active; see `keyforge spending-key status`", result.GetActiveKey())
 	}
 	return result, err

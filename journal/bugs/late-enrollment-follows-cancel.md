@@ -14,9 +14,9 @@ An enrollment is valid until its sequence is used, and a cancellation with nothi
 
 ## Fix
 
-The leader keeps a random token for each tenant in memory. The SDK fetches it and sends it with the enrollment. A cancellation, or the end of the leadership, voids the token, and the leader rejects a delayed enrollment that has a void one. A running call then fetches another, which an interrupted one cannot. A cancellation also waits for an enrollment that the leader has proposed, and then fails with it in view.
+The leader keeps a random token for each tenant in memory. The SDK fetches it and sends it with the enrollment. A cancellation, or the end of the leadership, voids the token, and the leader rejects an enrollment that has a void one. A running call then fetches another, which an interrupted one cannot. A cancellation also waits for an enrollment that the leader has proposed, and then fails with it in view.
 
-Only an unrevoked certificate voids the token, and only delayed enrollments need it, so nobody can block an enrollment that it could not cancel. No ledger rule changes, so a version 4 cluster is protected too.
+Only an unrevoked certificate voids the token, which at first [only delayed enrollments needed](cancel-misses-immediate-enrollment.md). No ledger rule changes, so a version 4 cluster is protected too.
 
 | rejected option | why |
 |---|---|

@@ -9,7 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-// enrollmentToken lets a cancellation void a tenant's delayed enrollments that are in transit, without a record.
+// enrollmentToken lets a cancellation void a tenant's enrollments that are in transit, without a record.
 // See journal/bugs/late-enrollment-follows-cancel.md.
 type enrollmentToken struct {
 	// semaphore guards the other fields. An enrollment holds it until its proposal is decided.
@@ -65,8 +65,8 @@ func (s *server) invalidateEnrollmentToken(ctx context.Context, tenant string) e
 	return err
 }
 
-// submitDelayedEnrollment commits body, unless tokenValue is set and invalid.
-func (s *server) submitDelayedEnrollment(ctx context.Context, body *record.Enroll, tokenValue string) (uint64, error) {
+// commitEnrollment commits body, unless tokenValue is set and invalid.
+func (s *server) commitEnrollment(ctx context.Context, body *record.Enroll, tokenValue string) (uint64, error) {
 	token, err := s.lockEnrollmentToken(ctx, body.ID.Tenant)
 	if err != nil {
 		return 0, err

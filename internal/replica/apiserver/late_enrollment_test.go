@@ -35,27 +35,19 @@ func formatEnrollmentRequest(e *record.Enroll, token string) string {
 func TestCancellationVoidsAnEnrollmentInTransit(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		alice := s.connectTenantWithVault(t)
-		e := ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), deriveSigner("spending"), nil)
-		formatEnrollment := func() string {
-			_, body := s.postJSON(s.newHTTPClient("alice", true), keyforgev1.KeyforgeServiceGetSpendingKeyProcedure,
-				`{"only_enrollment_token": true}`)
-			issued := new(keyforgev1.GetSpendingKeyResponse)
-			requireSuccess(t, protojson.Unmarshal([]byte(body), issued))
-			return formatEnrollmentRequest(e, issued.GetEnrollmentToken())
-		}
 		const procedure = keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure
-		interrupted := formatEnrollment()
+		interrupted := s.formatEnrollment(t)
 		protocoltest.Require(alice.CancelEnrollment(t.Context(), nil))
 		s.requireEffect(t, procedure, interrupted, 400, 0)
 
 		// Another leader may have served a cancellation before this replica leads again.
 		leadership, endLeadership := context.WithCancel(t.Context())
 		s.leadership.Store(&leadership)
-		interrupted = formatEnrollment()
+		interrupted = s.formatEnrollment(t)
 		endLeadership()
 		s.leadership.Store(nil)
 		s.requireEffect(t, procedure, interrupted, 400, 0)
-		s.requireEffect(t, procedure, formatEnrollment(), 200, 1)
+		s.requireEffect(t, procedure, s.formatEnrollment(t), 200, 1)
 	})
 }
 

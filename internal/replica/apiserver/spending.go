@@ -226,10 +226,7 @@ func (s *server) submitEnrollment(ctx context.Context, body *record.Enroll, toke
 	if body.IsDelayed, err = view.RequiresEnrollmentDelay(body); err != nil {
 		return 0, err
 	}
-	if body.IsDelayed {
-		return s.submitDelayedEnrollment(ctx, body, tokenValue)
-	}
-	return s.Backend.SubmitTenantRecord(ctx, getCaller(ctx).key, body)
+	return s.commitEnrollment(ctx, body, tokenValue)
 }
 
 // CancelEnrollment implements keyforgev1.KeyforgeServiceHandler.

@@ -187,13 +187,14 @@ func (v *View) IsRepeatedEnrollment(e *record.Enroll) (bool, error) {
 	if enrollment.Chain != nil {
 		return hasSameKeys(enrollment.Active, enrollment.Chain.Root.RecoveryKey), nil
 	}
-	if v.Registry.findIdentity(e.ID.Tenant, e.Identity.Key) == nil { // An approval also discards a pending credential.
+	identity := v.Registry.findIdentity(e.ID.Tenant, e.Identity.Key)
+	if identity == nil { // An approval also discards a pending credential.
 		return hasSameKeys(enrollment.Active, nil) && enrollment.Pending == nil && !v.Registry.IsSuspended(enrollment) &&
 			len(e.Identity.Key) > 0 && bytes.Equal(v.Registry.FindApprovedKey(enrollment), e.Identity.Key), nil
 	}
 	if hasSameKeys(enrollment.Active, nil) {
 		if !v.Registry.IsSuspended(enrollment) {
-			return true, nil
+			return !identity.IsRevoked, nil
 		}
 		if requiresDelay, err := v.RequiresEnrollmentDelay(e); !requiresDelay || err != nil {
 			return false, err

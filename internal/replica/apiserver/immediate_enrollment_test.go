@@ -1,0 +1,52 @@
+package apiserver_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func TestCancellationVoidsAnImmediateEnrollmentInTransit(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+		interrupted := s.formatEnrollment(t)
+		protocoltest.Require(s.connectClient(t, "alice", s.endpoints[0]).CancelEnrollment(t.Context(), nil))
+		s.requireEffect(t, keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure, interrupted, 400, 0)
+		s.requireEffect(t, keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure, s.formatEnrollment(t), 200, 1)
+	})
+}
+
+func TestCancellationFailsDuringAnImmediateEnrollment(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+		alice := s.connectClient(t, "alice", s.endpoints[0])
+		s.enrollmentCommitDelay.Store(int64(time.Second))
+		defer time.Sleep(time.Second) // The server cannot stop in virtual time while a handler sleeps.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		if _, err := alice.EnrollCredentials(ctx, client.Enrollment{SpendingKey: deriveSigner("spending"),
+			RecoveryKey: ledgertest.GetRecoveryKey("alice").Public()}); ctx.Err() == nil {
+			t.Fatalf("the enrollment returned %v, expected a timeout", err)
+		}
+		requireError(t, selectError(alice.CancelEnrollment(t.Context(), nil)), client.ErrConflict, "nothing was canceled")
+	})
+}
+
+// formatEnrollment returns the JSON request of alice's next enrollment, with the current token.
+func (s *virtualService) formatEnrollment(t *testing.T) string {
+	e := ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), deriveSigner("spending"), nil)
+	_, body := s.postJSON(s.newHTTPClient("alice", true), keyforgev1.KeyforgeServiceGetSpendingKeyProcedure,
+		`{"only_enrollment_token": true}`)
+	issued := new(keyforgev1.GetSpendingKeyResponse)
+	requireSuccess(t, protojson.Unmarshal([]byte(body), issued))
+	return formatEnrollmentRequest(e, issued.GetEnrollmentToken())
+}
