@@ -107,10 +107,21 @@ func (n *Node) listDownReplicas() (down replicaSet) {
 	return 0
 }
 
-// isRejoinOverdue reports whether p has taken no grant of a leader for downTicks. Its announcements show a withdrawal
-// in no other way.
+// updateRejoinDeadline gives p downTicks to take a leader's grant, or no time if it is fenced already. An expired
+// deadline outlasts the outage of a third replica, which ends both the leadership and the fence.
+func (n *Node) updateRejoinDeadline(p *peer, announced phase) {
+	switch {
+	case announced == phaseRejoining && n.fence.replicas.containsReplica(p.id):
+		p.rejoinDeadlineTick = n.tickCount
+	case announced != phaseRejoining || p.phase != phaseRejoining ||
+		n.leadership.Leader == 0 && n.tickCount < p.rejoinDeadlineTick:
+		p.rejoinDeadlineTick = n.tickCount + downTicks
+	}
+}
+
+// isRejoinOverdue reports whether p has missed its deadline. Its announcements show a withdrawal in no other way.
 func (n *Node) isRejoinOverdue(p *peer) bool {
-	return n.isReachable(p) && n.tickCount >= p.rejoinStartTick+downTicks
+	return n.isReachable(p) && n.tickCount >= p.rejoinDeadlineTick
 }
 
 // inheritFence renews the promise that has just admitted this boot, so that the next boot can rejoin too, however

@@ -44,8 +44,8 @@ type peer struct {
 	appliedGrowth uint64
 	// downTick is the time from which the peer counts as down.
 	downTick uint64
-	// rejoinStartTick is the time since which the peer has stayed in phaseRejoining while a leader was known.
-	rejoinStartTick uint64
+	// rejoinDeadlineTick is the time from which the peer counts as down if it stays in phaseRejoining.
+	rejoinDeadlineTick uint64
 	// reportsSecondProcess is set once the peer has confirmed a later boot of the local replica.
 	reportsSecondProcess bool
 
@@ -190,9 +190,7 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 	if !n.isReachable(p) {
 		p.appliedGrowth = 0
 	}
-	if m.phase != phaseRejoining || p.phase != phaseRejoining || n.leadership.Leader == 0 {
-		p.rejoinStartTick = n.tickCount
-	}
+	n.updateRejoinDeadline(p, m.phase)
 	p.phase, p.appliedIndex, p.reachableUntil = m.phase, m.appliedIndex, n.tickCount+reachabilityTicks
 	n.proposeRejoins()
 	n.continueRejoin(p, m.grant)

@@ -131,3 +131,33 @@ func TestRestartBesideAWithdrawnAndADownReplicaNeedsNoAdministrator(t *testing.T
 		})
 	}
 }
+
+// Each outage of a third replica ends the leadership, and lasts until the two witnesses have dropped their fences.
+func TestWithdrawnReplicaIsFencedAgainAfterEachOutageOfARollingRestart(t *testing.T) {
+	for _, restartsWithdrawn := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restarted=%v", restartsWithdrawn), func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			c.closesLinks = true
+			withdrawn := ids[3]
+			c.getReplica(withdrawn).node.SetConflictingPeers(ids[:3], 0)
+			c.runUnderLoad(downTicks*tickInterval + 5*time.Second)
+			c.crashReplicas(ids[4])
+			if restartsWithdrawn {
+				c.crashReplicas(withdrawn)
+				c.startReplicas(withdrawn)
+			}
+			for index := range 2 * QuorumSize {
+				restarted := ids[index%QuorumSize]
+				c.runUnderLoad(2 * time.Second)
+				c.crashReplicas(restarted)
+				c.clock.Advance(2 * reachabilityTicks * tickInterval)
+				c.startReplicas(restarted)
+				c.waitForConvergence(ids[:3]...)
+			}
+			c.requireWaiting(withdrawn, "has withdrawn")
+			c.replaceDisk(withdrawn, newEmptyDisk())
+			c.startReplicas(ids[3:]...)
+			c.waitForConvergence(ids...)
+		})
+	}
+}
