@@ -8,6 +8,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 func printMissingKeys(call *clientInvocation, missing *keyforgev1.ListMissingKeysResponse) error {
@@ -45,14 +46,32 @@ func checkRecordedBackup(missing *keyforgev1.ListMissingKeysResponse, ledgerSize
 		"one; if none survives, add --accept-erased-secrets to --accept-loss", ledgerSize, missing.GetMissingBackupSize())
 }
 
-// checkUnrecordedLoss returns an error if a serving ledger lacks certified entries whose loss no recovery has accepted.
-// It considers keys only without an earlier recovery, because operators may not have marked those that one has lost.
-func checkUnrecordedLoss(missing *keyforgev1.ListMissingKeysResponse, version protocol.Version) error {
+// checkServingBranch returns an error unless enough operators confirm that the serving ledger needs no recovery.
+func checkServingBranch(
+	missing *keyforgev1.ListMissingKeysResponse, status *keyforgev1.GetStatusResponse, genesis *protocol.Genesis,
+	flags *recoverFlags,
+) error {
+	requiredCount := computeRequiredResponseCount(missing, genesis, flags)
+	// Before protocol version 4, operators keep no records, and a recovery does not wait for them either.
+	hasEnoughResponses := protocol.Version(status.GetProtocolVersion()) < protocol.Version4 ||
+		int(missing.GetRespondingOperatorCount()) >= requiredCount
+	if err := checkUnrecordedLoss(missing, status); err != nil || hasEnoughResponses {
+		return err
+	}
+	return fmt.Errorf("the referee serves, but %s responded, expected at least %d to rule out that it lacks the entries "+
+		"of another branch; start the operators, and repeat this command",
+		protocol.FormatCount(missing.GetRespondingOperatorCount(), "operator", "operators"), requiredCount)
+}
+
+// checkUnrecordedLoss returns an error if a serving ledger lacks entries whose loss no recovery has accepted. It
+// considers keys and closings only without an earlier recovery, because operators may not have marked those that one
+// has lost. A key counts also with ledger index 0, because a serving replica lists none of its own sessions.
+func checkUnrecordedLoss(missing *keyforgev1.ListMissingKeysResponse, status *keyforgev1.GetStatusResponse) error {
 	lacksRecord := slices.ContainsFunc(missing.GetRecords(), func(lost *keyforgev1.MissingRecord) bool {
 		return !lost.GetAbandoned()
 	})
-	lacksKey := version >= protocol.Version4 && missing.GetLatestRestartTerm() == 0 &&
-		slices.ContainsFunc(missing.GetKeys(), func(key *keyforgev1.MissingKey) bool { return key.GetLedgerIndex() > 0 })
+	hasRecovered := missing.GetLatestRestartTerm() != 0 || record.IsTermAfterRecovery(status.GetTerm())
+	lacksKey := !hasRecovered && len(missing.GetKeys())+len(missing.GetClosedVaults()) > 0
 	if !lacksRecord && !lacksKey {
 		return nil
 	}
@@ -61,25 +80,37 @@ func checkUnrecordedLoss(missing *keyforgev1.ListMissingKeysResponse, version pr
 		"and repeat this command")
 }
 
-// checkResponseCount returns an error if every operator that holds the record of the latest backup may be silent.
-// An override lowers the quorum, but only so far that one response is honest.
-func checkResponseCount(
+// computeMinimumResponseCount returns the number of responses of which one is honest.
+func computeMinimumResponseCount(genesis *protocol.Genesis) int {
+	return int(genesis.CommitteeSize-genesis.Threshold) + 1
+}
+
+// computeRequiredResponseCount returns the pool's quorum, or the count to which an override in flags lowers it.
+func computeRequiredResponseCount(
 	missing *keyforgev1.ListMissingKeysResponse, genesis *protocol.Genesis, flags *recoverFlags,
-) error {
-	poolSize, minimumCount := int(missing.GetOperatorCount()), int(genesis.CommitteeSize-genesis.Threshold)+1
+) int {
+	poolSize := int(missing.GetOperatorCount())
 	requiredCount := min(genesis.ComputePoolQuorum(poolSize), poolSize)
 	if flags.acceptsErasedSecrets {
 		requiredCount = 0
 	} else if flags.acceptedResponseCount > 0 {
 		requiredCount = min(requiredCount, int(flags.acceptedResponseCount))
 	}
-	requiredCount = max(requiredCount, minimumCount)
+	return max(requiredCount, computeMinimumResponseCount(genesis))
+}
+
+// checkResponseCount returns an error if every operator that holds the record of the latest backup may be silent.
+func checkResponseCount(
+	missing *keyforgev1.ListMissingKeysResponse, genesis *protocol.Genesis, flags *recoverFlags,
+) error {
+	requiredCount := computeRequiredResponseCount(missing, genesis, flags)
 	if int(missing.GetRespondingOperatorCount()) >= requiredCount {
 		return nil
 	}
 	return fmt.Errorf("%s responded, expected at least %d to rule out that a longer backup was recorded; start the "+
 		"operators, since the referee does not serve without them, or pass --accept-responses with at least %d",
-		protocol.FormatCount(missing.GetRespondingOperatorCount(), "operator", "operators"), requiredCount, minimumCount)
+		protocol.FormatCount(missing.GetRespondingOperatorCount(), "operator", "operators"), requiredCount,
+		computeMinimumResponseCount(genesis))
 }
 
 // mergeMissingRecords adds the records that only other lists.

@@ -169,7 +169,10 @@ func recoverFromBackup(
 		}
 		if missing.GetServing() {
 			if flags.source != "" { // This precedes the records of a second replica, which may only lag.
-				err = checkUnrecordedLoss(missing, protocol.Version(status.GetProtocolVersion()))
+				var administrator *adminInvocation
+				if administrator, err = newAdminInvocation(call); err == nil {
+					err = checkServingBranch(missing, status, administrator.genesis, flags)
+				}
 			}
 			confirmMissingRecords(ctx, call, endpoint, missing)
 			if err := cmp.Or(printMissingKeys(call, missing), err); err != nil {
