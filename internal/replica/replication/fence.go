@@ -110,10 +110,14 @@ func (n *Node) listDownReplicas() (down replicaSet) {
 // updateRejoinDeadline gives p downTicks to take a leader's grant, or no time if it is fenced already. An expired
 // deadline outlasts the outage of a third replica, which ends both the leadership and the fence.
 func (n *Node) updateRejoinDeadline(p *peer, announced phase) {
+	p.isRejoinStalled = announced != phaseRunning && p.isRejoinStalled ||
+		announced == phaseRejoining && p.phase == phaseCatchingUp
+	// A disk of another branch takes every grant, and then refuses each source.
+	isWaiting := announced == phaseRejoining || p.isRejoinStalled
 	switch {
-	case announced == phaseRejoining && n.fence.replicas.containsReplica(p.id):
+	case isWaiting && n.fence.replicas.containsReplica(p.id):
 		p.rejoinDeadlineTick = n.tickCount
-	case announced != phaseRejoining || p.phase != phaseRejoining ||
+	case !isWaiting || p.phase == phaseStopped || p.phase == phaseRunning ||
 		n.leadership.Leader == 0 && n.tickCount < p.rejoinDeadlineTick:
 		p.rejoinDeadlineTick = n.tickCount + downTicks
 	}
@@ -130,6 +134,8 @@ func (n *Node) inheritFence(absent replicaSet) {
 	for _, p := range n.peers {
 		if absent.containsReplica(p.id) && !n.isReachable(p) {
 			p.downTick = min(p.downTick, n.tickCount)
+		} else if absent.containsReplica(p.id) && p.phase != phaseRunning {
+			p.isRejoinStalled, p.rejoinDeadlineTick = true, n.tickCount
 		}
 	}
 	n.sendProbes()

@@ -132,7 +132,6 @@ func TestRestartBesideAWithdrawnAndADownReplicaNeedsNoAdministrator(t *testing.T
 	}
 }
 
-// Each outage of a third replica ends the leadership, and lasts until the two witnesses have dropped their fences.
 func TestWithdrawnReplicaIsFencedAgainAfterEachOutageOfARollingRestart(t *testing.T) {
 	for _, restartsWithdrawn := range []bool{false, true} {
 		t.Run(fmt.Sprintf("restarted=%v", restartsWithdrawn), func(t *testing.T) {
@@ -146,18 +145,51 @@ func TestWithdrawnReplicaIsFencedAgainAfterEachOutageOfARollingRestart(t *testin
 				c.crashReplicas(withdrawn)
 				c.startReplicas(withdrawn)
 			}
-			for index := range 2 * QuorumSize {
-				restarted := ids[index%QuorumSize]
-				c.runUnderLoad(2 * time.Second)
-				c.crashReplicas(restarted)
-				c.clock.Advance(2 * reachabilityTicks * tickInterval)
-				c.startReplicas(restarted)
-				c.waitForConvergence(ids[:3]...)
-			}
+			c.runRollingRestart(ids[:3])
 			c.requireWaiting(withdrawn, "has withdrawn")
 			c.replaceDisk(withdrawn, newEmptyDisk())
 			c.startReplicas(ids[3:]...)
 			c.waitForConvergence(ids...)
 		})
+	}
+}
+
+// A disk whose applied entry has another branch's term gets logMismatch from every source, and repeats its rejoin.
+func TestReplicaWhoseCatchUpsFailIsFenced(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.closesLinks = true
+	diverged, mismatchCount := ids[3], 0
+	c.intercept = func(from, to ReplicaID, content body, _ func()) bool {
+		response, isResponse := content.(*logResponse)
+		if !isResponse || to != diverged {
+			return false
+		}
+		response.result, response.entries = logMismatch, nil
+		mismatchCount++
+		c.clock.Schedule(0, func() { c.injectMessage(from, to, response) })
+		return true
+	}
+	c.crashReplicas(diverged)
+	c.startReplicas(diverged)
+	c.runUnderLoad(downTicks*tickInterval + 5*time.Second)
+	if mismatchCount < 2*ReplicaCount {
+		t.Fatalf("replica %d received %d responses, expected it to repeat its rejoin", diverged, mismatchCount)
+	}
+	c.crashReplicas(ids[4])
+	c.runRollingRestart(ids[:3])
+	c.intercept = nil
+	c.startReplicas(ids[4])
+	c.waitForConvergence(ids...)
+}
+
+// runRollingRestart restarts each of quorum twice. Each outage lasts until the two witnesses have dropped their fences.
+func (c *testCluster) runRollingRestart(quorum []ReplicaID) {
+	for index := range 2 * len(quorum) {
+		restarted := quorum[index%len(quorum)]
+		c.runUnderLoad(2 * time.Second)
+		c.crashReplicas(restarted)
+		c.clock.Advance(2 * reachabilityTicks * tickInterval)
+		c.startReplicas(restarted)
+		c.waitForConvergence(quorum...)
 	}
 }
