@@ -14,11 +14,11 @@ The manual said to start all honest replicas of the chosen branch on their disks
 
 ## Fix
 
-The procedure starts at most two disks, which never serve before the recovery. With `--source`, the command fails and says so if a serving ledger lacks a record that no recovery explains, or a key and has had no recovery.
+The procedure starts at most two disks, which never serve before the recovery. With `--source`, the command fails and says so if a serving ledger lacks a record that no recovery explains, or a key or closing and has had no recovery.
 
 Rejected: starting a recovery on serving replicas. They could not tell it from [a late repetition](repeated-recovery-restarts-on-serving-referee.md).
 
-**Not covered:** if administrators start three disks anyway, after an earlier recovery or at version 3, and the abandoned branch holds only keys, the command lists those and exits 0. It cannot tell them from the keys that the earlier recovery has lost: operators mark those only from version 5, and only after replaying the whole restored ledger. Failing on an unmarked key would thus tell administrators who repeat a finished procedure to stop all replicas again. A fix needs the operators to report that replay.
+**Not covered:** if administrators start three disks anyway, after an earlier recovery, and the abandoned branch holds only keys or closings, the command lists those and exits 0. It cannot tell them from the keys that the earlier recovery has lost: operators mark those only from version 5, and only after replaying the whole restored ledger. Failing on an unmarked key would thus tell administrators who repeat a finished procedure to stop all replicas again. A fix needs the operators to report that replay.
 
 ## Test
 
