@@ -28,6 +28,10 @@ const (
 		done`
 	acceptLoss    = "keyforge key reconcile --accept-loss"
 	backUpReferee = "rm -rf archive*; keyforge referee backup --output archive"
+
+	waitForRestoredReplicas = `until keyforge referee recover --from-backup 2>&1 | grep "would be lost"; do
+			sleep 0.2
+		done`
 )
 
 // restorableCluster serves the commands that TestExitStatusMatchesTheLedger cannot hold, because they need stopped
@@ -41,16 +45,22 @@ type restorableCluster struct {
 }
 
 func startRestorableCluster(t *testing.T) *restorableCluster {
+	c := startRestorableClusterWithoutProxy(t)
+	c.proxy = c.startLossyProxy()
+	c.runCommands("create_profile auditor; keyforge admin add-auditor auditor auditor.crt")
+	return c
+}
+
+func startRestorableClusterWithoutProxy(t *testing.T) *restorableCluster {
 	s := newShell(t)
 	s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")
-	c := &restorableCluster{s, s.startLossyProxy(), new(cluster.Cluster), make(map[string]int)}
+	c := &restorableCluster{s, nil, new(cluster.Cluster), make(map[string]int)}
 	s.requireNoError(json.Unmarshal([]byte(c.runCommands("cat cluster.json")), c.manifest))
 	for index, processID := range s.readProcessIDs("cluster") {
 		if node := c.manifest.Nodes[index]; node.Role == cluster.RoleReferee {
 			c.processIDs[node.Name] = processID
 		}
 	}
-	c.runCommands("create_profile auditor; keyforge admin add-auditor auditor auditor.crt")
 	return c
 }
 
@@ -70,28 +80,36 @@ func (c *restorableCluster) signalReplicas(signal syscall.Signal) {
 	}
 }
 
+func (c *restorableCluster) startReplica(node *cluster.Node) {
+	command := c.newCommand("cd cluster; exec " + strings.Join(node.GetCommand("keyforge"), " "))
+	c.requireNoError(command.Start())
+	c.processIDs[node.Name] = command.Process.Pid
+	exited := make(chan struct{})
+	go func() {
+		_ = command.Wait() // A later restore kills the replica.
+		close(exited)
+	}()
+	c.Cleanup(func() { <-exited })
+}
+
+func (c *restorableCluster) waitForExit(node *cluster.Node) {
+	for syscall.Kill(c.processIDs[node.Name], 0) == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 // restoreArchive returns once the replicas wait for a recovery, with the archive on one disk and the others empty.
 func (c *restorableCluster) restoreArchive() {
 	c.signalReplicas(syscall.SIGKILL)
 	for index, node := range c.manifest.ListNodes(cluster.RoleReferee) {
-		for syscall.Kill(c.processIDs[node.Name], 0) == nil {
-			time.Sleep(10 * time.Millisecond)
-		}
+		c.waitForExit(node)
 		c.runCommands(fmt.Sprintf("rm -r %q; mkdir -m 700 %[1]q", node.DataDirectory))
 		if index == 0 {
 			c.runCommands("keyforge referee restore archive --config " + node.Config)
 		}
-		command := c.newCommand("cd cluster; exec " + strings.Join(node.GetCommand("keyforge"), " "))
-		c.requireNoError(command.Start())
-		c.processIDs[node.Name] = command.Process.Pid
-		exited := make(chan struct{})
-		go func() {
-			_ = command.Wait() // A later restore kills the replica.
-			close(exited)
-		}()
-		c.Cleanup(func() { <-exited })
+		c.startReplica(node)
 	}
-	c.runCommands(`until keyforge referee recover --from-backup 2>&1 | grep "would be lost"; do sleep 0.2; done`)
+	c.runCommands(waitForRestoredReplicas)
 }
 
 func (c *restorableCluster) countRecords(matches func(record.Body) bool) (count int) {

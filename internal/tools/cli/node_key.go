@@ -40,6 +40,10 @@ func newNodeKeyCommand(isReferee bool) *cobra.Command {
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Created identity %s.\nKeep %s.key.json on this machine, as the "+
 				"node's key_file, and give %s.crt to the administrators.\n", node.GetPublicKey(), prefix, prefix)
+			if err == nil && isReferee {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "Copy %s.key.json to offline storage: a disaster recovery needs "+
+					"each replica's current key.\n", prefix)
+			}
 			return err
 		},
 	}

@@ -100,7 +100,8 @@ func probeReplicas(ctx context.Context, call *clientInvocation, names []string) 
 		cancel()
 		if err != nil {
 			probeErrors = append(probeErrors, fmt.Errorf(
-				"endpoint %d of the profile does not respond; start its replica or correct its address: %w", endpoint+1, err))
+				"endpoint %d of the profile does not respond; start its replica or correct its address, or replace its key "+
+					"if the current key file is lost: %w", endpoint+1, err))
 		} else if len(names) == 0 || slices.Contains(names, status.GetReplica()) {
 			statuses[endpoint] = status
 		}
