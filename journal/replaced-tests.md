@@ -494,3 +494,9 @@ Review, by a model that wrote none of them:
 `TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine` was an expected failure. It now gives the machines [different IDs](machine-generations.md), and requires the old one to exit. Its original steps, with equal IDs, remain an expected failure as `TestTwoPeersDoNotAdmitOldMachineWithSameMachineID`. The script `lost-machines-stop-version-3` is unchanged, and must now succeed.
 
 Review: Pending.
+
+## Keys that `recover --source` ignored
+
+`TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` expected no error for a key with ledger index 0, or for one at version 3. Without an earlier recovery, [both](bugs/fork-check-passes-with-loss.md) now [fail](bugs/old-recovery-reported-as-fork.md). The version 3 case remains as "unrecorded recovery", with the term of a recovery.
+
+Review: Pending.
