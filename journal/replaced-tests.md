@@ -500,3 +500,9 @@ Review: Pending.
 `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` expected no error for a key with ledger index 0, or for one at version 3. Without an earlier recovery, [both](bugs/fork-check-passes-with-loss.md) now [fail](bugs/old-recovery-reported-as-fork.md). The version 3 case remains as "unrecorded recovery", with the term of a recovery.
 
 Review: Pending.
+
+## The simulation's convergence after a disaster
+
+It [also requires](bugs/simulation-converges-during-replay.md) that each honest member has replayed the restored ledger. The deadline and the other conditions are unchanged.
+
+Review: Pending.
