@@ -104,6 +104,12 @@ func (r *reservation) shrinkTo(size int) {
 
 func (r *reservation) releaseMemory() { r.shrinkTo(0) }
 
+func (r *reservation) getSize() int {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	return r.size
+}
+
 // addSize requires the budget's mutex.
 func (r *reservation) addSize(change int) {
 	r.size += change

@@ -27,6 +27,8 @@ const (
 	streamBlockSize = 64 << 10
 	// retainedBlockCount covers the caller's flow control window and the blocks that are being written.
 	retainedBlockCount = apilink.StreamWindowSize/streamBlockSize + 4
+	// finishedStreamMemoryLimit bounds the memory of all streams that were written completely.
+	finishedStreamMemoryLimit = sharedMemoryLimit / 4
 )
 
 var errOffsetNotRetained = errors.New("the offset is outside the retained part of the stream")
@@ -51,6 +53,9 @@ type resumableStream struct {
 	endOffset   uint64
 	err         error
 }
+
+// isFinished requires streamTable.mutex.
+func (s *resumableStream) isFinished() bool { return s.reader == nil && s.completeSize.Load() > 0 }
 
 // readBlock returns the bytes from offset to the end of their block.
 func (s *resumableStream) readBlock(offset uint64) ([]byte, error) {
@@ -153,6 +158,32 @@ func (t *streamTable) detachReader(key signature.PublicKey, stream *resumableStr
 			t.discardStream(key, stream)
 		}
 	})
+	t.limitFinishedStreams()
+}
+
+// limitFinishedStreams enforces finishedStreamMemoryLimit. It discards the oldest finished streams of the callers that
+// hold the most, so that one caller cannot displace another's only stream. It requires t.mutex.
+func (t *streamTable) limitFinishedStreams() {
+	for {
+		var largestKey signature.PublicKey
+		totalSize, largestSize := 0, 0
+		for key, streams := range t.streamsByCaller {
+			size := 0
+			for _, stream := range streams {
+				if stream.isFinished() {
+					size += stream.memory.getSize()
+				}
+			}
+			if totalSize += size; size > largestSize {
+				largestKey, largestSize = key, size
+			}
+		}
+		if totalSize <= finishedStreamMemoryLimit {
+			return
+		}
+		streams := t.streamsByCaller[largestKey]
+		t.discardStream(largestKey, streams[slices.IndexFunc(streams, (*resumableStream).isFinished)])
+	}
 }
 
 // openStream starts the handler of request, independently of its connection.

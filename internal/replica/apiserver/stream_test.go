@@ -56,39 +56,45 @@ func TestBackupFailsIfItsReplicaIsLost(t *testing.T) {
 	})
 }
 
+// requestExport reads a resumable ledger export from offset. An empty id starts one.
+func (s *virtualService) requestExport(
+	t *testing.T, name, id, offset string, expectedStatus int,
+) (responseID string, body []byte) {
+	t.Helper()
+	request := protocoltest.Require(http.NewRequestWithContext(t.Context(), http.MethodPost,
+		"https://"+s.endpoints[0]+keyforgev1.KeyforgeServiceExportLedgerProcedure, bytes.NewReader(make([]byte, 5))))
+	request.Header = http.Header{"Content-Type": {"application/connect+proto"}, apilink.StreamIDHeader: {id},
+		apilink.StreamOffsetHeader: {offset}}
+	caller := s.newHTTPClient(name, true)
+	defer caller.CloseIdleConnections()
+	response, err := caller.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != expectedStatus {
+		t.Fatalf("%s got status %d at offset %s, expected %d", name, response.StatusCode, offset, expectedStatus)
+	}
+	return response.Header.Get(apilink.StreamIDHeader), protocoltest.Require(io.ReadAll(response.Body))
+}
+
 func TestOnlyItsCallerResumesAStreamWithinItsRetention(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		requestStream := func(name, id, offset string, expectedStatus int) (responseID string, body []byte) {
-			t.Helper()
-			request := protocoltest.Require(http.NewRequestWithContext(t.Context(), http.MethodPost,
-				"https://"+s.endpoints[0]+keyforgev1.KeyforgeServiceExportLedgerProcedure, bytes.NewReader(make([]byte, 5))))
-			request.Header = http.Header{"Content-Type": {"application/connect+proto"}, apilink.StreamIDHeader: {id},
-				apilink.StreamOffsetHeader: {offset}}
-			response, err := s.newHTTPClient(name, true).Do(request)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer response.Body.Close()
-			if response.StatusCode != expectedStatus {
-				t.Fatalf("%s got status %d at offset %s, expected %d", name, response.StatusCode, offset, expectedStatus)
-			}
-			return response.Header.Get(apilink.StreamIDHeader), protocoltest.Require(io.ReadAll(response.Body))
-		}
-		id, complete := requestStream("alice", "", "0", http.StatusOK)
-		if _, rest := requestStream("alice", id, "100", http.StatusOK); !bytes.Equal(rest, complete[100:]) {
+		id, complete := s.requestExport(t, "alice", "", "0", http.StatusOK)
+		if _, rest := s.requestExport(t, "alice", id, "100", http.StatusOK); !bytes.Equal(rest, complete[100:]) {
 			t.Error("the resumed export differs from the first response")
 		}
-		requestStream("bob", id, "100", http.StatusGone)
-		requestStream("alice", id, "999999999", http.StatusGone)
-		requestStream("alice", id, "-1", http.StatusBadRequest)
+		s.requestExport(t, "bob", id, "100", http.StatusGone)
+		s.requestExport(t, "alice", id, "999999999", http.StatusGone)
+		s.requestExport(t, "alice", id, "-1", http.StatusBadRequest)
 		var newestID string
 		for range 16 {
-			newestID, _ = requestStream("alice", "", "0", http.StatusOK)
+			newestID, _ = s.requestExport(t, "alice", "", "0", http.StatusOK)
 		}
-		requestStream("alice", id, "100", http.StatusGone)
-		requestStream("alice", newestID, "100", http.StatusOK)
+		s.requestExport(t, "alice", id, "100", http.StatusGone)
+		s.requestExport(t, "alice", newestID, "100", http.StatusOK)
 		time.Sleep(apilink.StreamRetention + time.Second)
-		requestStream("alice", newestID, "100", http.StatusGone)
+		s.requestExport(t, "alice", newestID, "100", http.StatusGone)
 	})
 }
 
