@@ -2,26 +2,34 @@ package apiserver
 
 import (
 	"bytes"
+	"cmp"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// parseApproval is parseOptionalSignature for the approval of a closing or a redraw. It returns nil for one by a key
-// of the tenant's pending chain: the certificate alone suffices until the enrollment delay ends, and a program must
-// work unchanged before and after that.
-func parseApproval(
-	view *ledger.View, tenant string, source *keyforgev1.SpendingSignature, name string,
-) (*protocol.SpendingSignature, error) {
-	approval, err := parseOptionalSignature(source, name)
-	if approval == nil || err != nil {
-		return nil, err
+// submitWithApproval calls submit with the approval of a closing or a redraw, or with nil for one by a key of the
+// tenant's pending chain in view: the certificate alone suffices until the enrollment delay ends, and a program must
+// work unchanged before and after that. If the delay has ended since view, it calls submit again with approval.
+func (s *server) submitWithApproval(
+	view *ledger.View, tenant string, approval *protocol.SpendingSignature, submit func(*protocol.SpendingSignature) error,
+) error {
+	if approval == nil {
+		return submit(nil)
 	}
 	enrollment, err := view.GetEnrollment(tenant)
-	if err != nil || len(enrollment.PendingRecoveryKey) > 0 &&
-		(bytes.Equal(approval.Key, enrollment.PendingRecoveryKey) || bytes.Equal(approval.Key, enrollment.Pending.Key)) {
-		return nil, err
+	if err != nil {
+		return err
 	}
-	return approval, nil
+	if len(enrollment.PendingRecoveryKey) > 0 &&
+		(bytes.Equal(approval.Key, enrollment.PendingRecoveryKey) || bytes.Equal(approval.Key, enrollment.Pending.Key)) {
+		submitErr := submit(nil)
+		if !isRejection(submitErr) {
+			return submitErr
+		}
+		if enrollment, err = s.Backend.GetView().GetEnrollment(tenant); err != nil || enrollment.Chain == nil {
+			return cmp.Or(err, submitErr)
+		}
+	}
+	return submit(approval)
 }

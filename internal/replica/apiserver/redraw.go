@@ -5,6 +5,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -28,11 +29,16 @@ func (s *server) runReshare(
 		return refusal.New(refusal.InvalidArgument, "redraw.nonce has %d bytes and redraw.signature %d, expected %d and %d",
 			len(nonce), len(signed), len(redraw.Nonce), len(redraw.Signature))
 	}
-	redraw.Approval, err = parseApproval(view, vault.Owner.Tenant, authorization.GetApproval(), "redraw.approval")
+	redraw.Approval, err = parseOptionalSignature(authorization.GetApproval(), "redraw.approval")
 	if err != nil {
 		return err
 	}
 	copy(redraw.Nonce[:], nonce)
 	copy(redraw.Signature[:], signed)
-	return s.Backend.RedrawKey(ctx, redraw)
+	return s.submitWithApproval(view, vault.Owner.Tenant, redraw.Approval,
+		func(approval *protocol.SpendingSignature) error {
+			attempt := *redraw
+			attempt.Approval = approval
+			return s.Backend.RedrawKey(ctx, &attempt)
+		})
 }

@@ -28,6 +28,9 @@ func (r *virtualReplica) SubmitTenantRecord(
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if hook := r.cluster.beforeTenantRecord.Load(); hook != nil {
+		(*hook)()
+	}
 	result := r.fixture.SubmitCommand(ledger.NewCommand(time.Now(), body))
 	return result.Index, machine.ConvertRejection(result.Rejection)
 }

@@ -11,6 +11,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -53,7 +54,11 @@ func (v issuedVault) readPublicKey() ([]byte, error) {
 // hasClosingRequestInEffect reports whether request is the vault's latest, and no expiry, revocation or recovery has
 // canceled it.
 func (v issuedVault) hasClosingRequestInEffect(request *record.RequestClosing) bool {
-	return bytes.Equal(wire.Encode(request), wire.Encode(&v.Closing.Request)) &&
+	repeated := *request
+	if v.Closing.Request.Approval == nil { // submitWithApproval may have omitted it.
+		repeated.Approval = nil
+	}
+	return bytes.Equal(wire.Encode(&repeated), wire.Encode(&v.Closing.Request)) &&
 		request.IsReopening == (v.view.GetVaultState(v.Vault) == ledger.VaultOpen)
 }
 
@@ -119,7 +124,7 @@ func (s *server) CloseKey(
 			body.PublicKey, err = vault.readPublicKey()
 		}
 		if err == nil {
-			body.Approval, err = parseApproval(vault.view, vault.Owner.Tenant, request.GetApproval(), "approval")
+			body.Approval, err = parseOptionalSignature(request.GetApproval(), "approval")
 		}
 		if err := cmp.Or(err, copyFixedField(body.Signature[:], request.GetSignature(), "signature")); err != nil {
 			return nil, err
@@ -129,7 +134,14 @@ func (s *server) CloseKey(
 				"a revocation has canceled the earlier closing of vault %q, and the replicas have yet to record that",
 				vault.Owner.VaultID)
 		}
-		index, err := s.Backend.SubmitTenantRecord(ctx, body.TenantKey, body)
+		var index uint64
+		err = s.submitWithApproval(vault.view, vault.Owner.Tenant, body.Approval,
+			func(approval *protocol.SpendingSignature) (err error) {
+				attempt := *body
+				attempt.Approval = approval
+				index, err = s.Backend.SubmitTenantRecord(ctx, body.TenantKey, &attempt)
+				return err
+			})
 		if isRejection(err) {
 			if vault, readErr := s.readVault(ctx, request.GetVaultId(), nil); readErr != nil {
 				return nil, readErr
