@@ -257,13 +257,14 @@ func (s *server) CancelEnrollment(
 	}, serviceClient.CancelEnrollment)
 }
 
-// isRepeatedCancellation confirms a positive result after a read barrier. refusalConfirmer confirms a negative one.
+// isRepeatedCancellation fails on a deposed leader, which has not voided the enrollment token of its successor.
 func (s *server) isRepeatedCancellation(ctx context.Context, body *record.CancelEnrollment) (bool, error) {
-	if isRepeated, err := s.Backend.GetView().IsRepeatedCancellation(body); !isRepeated || err != nil {
+	// The rejection precedes this barrier, so refusalConfirmer must not count it.
+	if err := s.waitForReadBarrier(context.WithValue(ctx, barrierContextKey{}, nil)); err != nil {
 		return false, err
 	}
-	if err := s.waitForReadBarrier(ctx); err != nil {
-		return false, err
+	if leader, isKnown := s.Backend.GetLeader(); !isKnown || leader != s.ownIndex {
+		return false, refusal.ErrNotLeader
 	}
 	return s.Backend.GetView().IsRepeatedCancellation(body)
 }
