@@ -1,34 +1,44 @@
-# Machine generations
+# Objections and generations
 
 ## Problem
 
 [Incarnations](one-process-per-replica.md) were ordered by start time. So a process that started on a replaced machine followed that of the replacement, and only a count of challengers kept it out. The count was patched twice, and still [lost a key](bugs/missed-address-lets-old-machine-take-over.md).
 
-## The rule
+The only process with a key must start on any disk, and a running replacement must not lose to the old machine. Incarnations alone keep two processes from voting. The rules here only select which one does.
 
-The upper 36 bits of an incarnation's number are a *generation*, and the rest is its age: in milliseconds for 37 hours, then in seconds. With seconds alone, a disk that was rolled back within a second of a boot exited once (simulation seed 115).
+## Objections
 
-- A disk that has not rejoined on its machine starts an even generation, from the wall clock, and above any that it learns of.
-- Its rejoin increments the generation, and the disk stores the machine ID. Restarts keep the generation.
-- A boot nonce starts with three bytes of the machine ID. A process whose disk has rejoined exits once it sees a later odd generation of another machine. That of its own machine means an old copy of the disk, and it adopts the generation. It also adopts an even one, so a lost machine can return until its replacement has rejoined.
-- A peer adopts a later odd generation without a handshake, and a process sends its own to each peer that it has not confirmed. So the proof reaches peers that dial the old machine, and through them that machine. Its exit closes their dialed link, and they send on the one from the replacement.
-- A process answers no poll in its first second, unless two peers run or neither side has a history. A running replacement dials it within 200 ms. This adds 1 s to a cold rejoin.
+- A disk stores its *rejoin number*: that of the last incarnation that started to catch up on it. An empty disk has zero.
+- Until a process answers challenges, and so supersedes earlier boots, it sends a *claim* with its boot nonce and rejoin number. Each peer relays that on all its links to that replica.
+- A process with a higher rejoin number signs an *objection*, which returns the same way, and the claimant exits. The signature covers the claimant's nonce, so no peer can forge or replay it. Nothing of it is stored.
+- The claimant waits 750 ms from the time when it has enough challengers. A live process dials a peer within 200 ms of that peer's start.
 
-The proof has the replica's own signature, so one lying replica can relay it but not invent it. Older builds compare the numbers as before. The nonce keeps 38 random bits.
+It does not wait in three cases:
 
-The machine ID is a digest of `/etc/machine-id`, the hostname, `listen` and the path of the data directory. An ID that changes by accident only starts a generation.
+- No replica has a history.
+- Three running peers know no boot after the disk's last rejoin. A later rejoin would have reached one of them. This is the ordinary restart. A running peer of an older build counts, because it relays nothing.
+- Two running peers each report that, for 300 ms, they have heard neither that replica nor a running quorum. This is a rejoin by fence, for which the referee waits.
+
+## Generations
+
+The lost machines of a disaster can confirm each other's boots before any recovered replica connects to object. So the upper 36 bits of an incarnation's number are a *generation*, which a replica takes from the wall clock at its first rejoin and at a disaster recovery. Other boots keep it, and an empty disk learns it from a peer. If no challenger knows one, as after a restore, the process starts one before it answers. Without that, a surviving disk that started late stopped it (disaster seeds 46, 55 and 124).
+
+The other bits are its age: in milliseconds for 37 hours, then in seconds. With seconds alone, a disk that was rolled back within a second of a boot exited once (simulation seed 115).
 
 ## Rejected
 
 | option | why not |
 |---|---|
+| A generation per machine, identified by `/etc/machine-id`, hostname, `listen` and path (05dc299e) | A stored proof outlives its process, and [stopped the only one](bugs/only-process-exits-at-every-start.md). An empty disk or a new hostname [bypassed it](bugs/machine-identity-admits-old-machine.md) |
 | Order by the address record | The old machine often holds that record too, and a move by DNS has none. A process cannot prove at which address it is. After a recovery, or while the referee is down, the right machine has no record and could never win |
 | Refuse to answer if the ledger has another address | A mistyped `set-address`, or a power failure before the new machine exists, would stop the replica |
-| Peers prefer the process that they currently hear | Two peers that do not hear it still admit the old machine, and their challenges race with the objections |
+| Peers prefer the process that they currently hear | Two peers that do not hear it still admit the old machine |
 | Store the refusal on the old disk | If the new machines are lost, that disk may be the best copy |
+| Wait 1 s unless three peers run | It delays each rejoin by fence, and the tests of those failed |
 
 ## Limits
 
-- If no running peer knows of the replacement, and that is down or unreachable for the peers' first second, the old machine rejoins. Its disk is then an old one. The replacement's rejoin had reached two peers, so with all five in the poll, that takes three old or empty disks, which is outside the fault model.
-- Only the count of challengers keeps out an old machine that last rejoined with 36c4681 or earlier, whose ID has changed since, or that has its replacement's ID. It cannot be told from a moved or restored disk. `TestTwoPeersDoNotAdmitOldMachineWithSameMachineID` is an expected failure.
-- The clock does not place an old disk after a later generation of the same machine, after a boot of the same second in a generation older than 37 hours, or after any boot in one older than four years. It then learns the number from a peer, as with a slow clock, and exits once if that happens late.
+- An empty old machine beside its replacement cannot be told from an empty replacement beside the old machine. So a process that still reaches its peers must be stopped before its replacement starts.
+- If no objection arrives in time, because the replacement is down, paused, or linked to none of the peers that the old machine reaches, the old machine rejoins as an old disk. The replacement then exits for as long as that process runs. `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` is an expected failure.
+- Of two processes with equal rejoin numbers, such as a copy of a running replica's disk, the later one wins.
+- The clock does not place an old disk after a later generation, after a boot of the same second in a generation older than 37 hours, or after any boot in one older than four years. It then learns the number from a peer, as with a slow clock, and exits once if that happens late.

@@ -493,6 +493,19 @@ Review, by a model that wrote none of them:
 
 `TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine` was an expected failure. It now gives the machines [different IDs](machine-generations.md), and requires the old one to exit. Its original steps, with equal IDs, remain an expected failure as `TestTwoPeersDoNotAdmitOldMachineWithSameMachineID`. The script `lost-machines-stop-version-3` is unchanged, and must now succeed.
 
+Review, by a model that did not write it. As strict. The script checked neither that the lost machines had connected nor that service continued. It now requires that one of them exits on a recovered replica's evidence, and that keys are issued afterwards.
+
+## Objections in place of machine IDs
+
+| test | change for [objections](machine-generations.md#objections) |
+|---|---|
+| `TestTwoEmptyDisksDoNotAdmitRestartedOldMachine` | Its empty replicas sent to the old machine even after that had exited, so it converged only if the replacement lost an election. It failed 6 of the seeds 0 to 9 before this change. After its unchanged assertion, it now delivers the messages for all links to both processes, and requires the old one to exit |
+| `TestOldMachineThatStartsDuringReplacementExits` | It waited for a redrawn boot. It now requires the exit, already before the replacement has rejoined |
+| `TestReplicaMovesBackWithEmptyOrOldDisk` | The old disk needs no other path |
+| `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` | The unchanged steps of `TestTwoPeersDoNotAdmitOldMachineWithSameMachineID` |
+| The other users of `dialOldMachine` | A message for all links reaches both processes, as in the transport |
+| `TestReplacedMachineCannotDropKeyOfItsReplacement` | It expects the new error text |
+
 Review: Pending.
 
 ## Keys that `recover --source` ignored

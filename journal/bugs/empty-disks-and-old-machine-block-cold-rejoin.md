@@ -14,7 +14,7 @@ The two dialed the old machine, and a replica sends only on its dialed link. The
 
 ## Fix
 
-They relay the replacement's [generation](../machine-generations.md) to the old machine, which exits. They then send on the links that the replacement has dialed.
+They relay the replacement's [objection](../machine-generations.md#objections) to the old machine, which exits. They then send on the links that the replacement has dialed.
 
 ## Test
 

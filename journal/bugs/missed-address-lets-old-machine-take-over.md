@@ -16,12 +16,12 @@ The stale replicas dialed the old machine, and were two challengers with a histo
 
 ## Fix
 
-[Generations](../machine-generations.md) order the machines before their processes. The old machine exits once any peer relays the replacement's. A cold rejoin leaves the replacement 1 s to dial its peers.
+The old machine exits once any peer relays the replacement's [objection](../machine-generations.md#objections). It leaves the replacement 750 ms to dial its peers.
 
 ## Test
 
-`TestReplacedMachineCannotDropKeyOfItsReplacement` loses the key on real processes without the fix. `TestPeersThatMissedReplacementDoNotAdmitOldMachine` fails without the generations, without the delay, and without the proof that a restarted replacement sends. `TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine` covers the lost links.
+`TestReplacedMachineCannotDropKeyOfItsReplacement` loses the key on real processes without the fix. `TestPeersThatMissedReplacementDoNotAdmitOldMachine` also covers old disks, a slow clock and a restarted replacement. `TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine` covers the lost links.
 
 ## Cost
 
-A cold rejoin takes 1 s more. The Raft store has one more row, which older builds ignore. To move a replica back, the old machine needs an empty or renamed data directory.
+The Raft store has one more row, which older builds ignore. See also the [cost of objections](only-process-exits-at-every-start.md#cost).

@@ -14,7 +14,7 @@ Both dialed the configured address, which was the old machine's. They [counted a
 
 ## Fix
 
-[Generations](../machine-generations.md). The old machine exits at the first announcement that carries the replacement's.
+The old machine exits on the replacement's [objection](../machine-generations.md#objections).
 
 ## Test
 

@@ -31,8 +31,6 @@ type Options struct {
 	Authority *protocol.AuthorityTracker
 	// Keys holds the replica's identity key and the referee secret.
 	Keys *identity.KeyFile
-	// MachineID is that of replication.Config.
-	MachineID protocol.Digest
 	// Storage was prepared by Bootstrap, or is that of a wiped replica.
 	Storage replication.Storage
 	Loop    eventloop.Loop
@@ -141,7 +139,7 @@ func NewNode(options Options) (*Node, error) {
 		IsReceiving: func(from replication.ReplicaID) bool {
 			return options.IsReceiving != nil && options.IsReceiving(genesis.Referees[from-1].Key)
 		},
-		SigningKey: options.Keys.SigningKey, WallClock: options.WallClock, MachineID: options.MachineID,
+		SigningKey: options.Keys.SigningKey, WallClock: options.WallClock,
 		GetPublicKey: func(id replication.ReplicaID) signature.PublicKey {
 			return options.Authority.GetAuthority().Referees[id-1].Key
 		},

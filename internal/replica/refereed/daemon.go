@@ -81,7 +81,7 @@ func RunWithMiddleware(
 		OnFailure: func(err error) { failures <- err }, OnDirectory: process.ApplyDirectory,
 		OnLeadershipChange: api.setLeadership, MeasureLoad: meter.MeasureLoad,
 		IsSaturatedByOwnWork: meter.IsSaturatedByOwnWork, IsReceiving: process.IsReceiving,
-		GetRoundTrip: process.Endpoint.GetRoundTrip, MachineID: computeMachineID(settings),
+		GetRoundTrip: process.Endpoint.GetRoundTrip,
 		OnSessionClosed: func(state ledger.SessionState, duration time.Duration) {
 			durations.WithLabelValues(state.String()).Observe(duration.Seconds())
 		}})

@@ -103,8 +103,6 @@ type Config struct {
 	// SigningKey is the replica's identity key, and GetPublicKey returns the current one of a peer.
 	SigningKey   *signature.PrivateKey
 	GetPublicKey func(ReplicaID) signature.PublicKey
-	// MachineID is constant across restarts, and differs between a machine and its replacement.
-	MachineID [32]byte
 	// WallClock numbers the boot. Safety does not depend on it.
 	WallClock func() time.Time
 	// Random supplies the boot nonce and election jitter. It must differ between boots.

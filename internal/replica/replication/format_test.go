@@ -15,7 +15,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		&logRequest{id: 1, target: genesisEntryID}, &logResponse{id: 1, entries: entries},
 		&probe{sendTime: 1}, &probeResponse{}, &fenceReport{}, &summaryRequest{}, &summaryResponse{},
 		&rebuildRequest{id: 1, payload: countKey}, &rebuildResponse{id: 1}, &failureReport{hasFailed: true},
-		&stateRequest{id: 1}, &stateChunk{id: 1, pairs: pairList{{countKey, []byte{1}}}},
+		&bootClaim{replica: 1}, &stateRequest{id: 1}, &stateChunk{id: 1, pairs: pairList{{countKey, []byte{1}}}},
 	} {
 		f.Add((&envelope{body: content}).encode())
 	}

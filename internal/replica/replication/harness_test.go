@@ -119,7 +119,6 @@ type testReplica struct {
 	syncDelay time.Duration
 	// clockOffset is added to the wall clock.
 	clockOffset time.Duration
-	machineID   [32]byte
 	// heldCommit and heldTerm are what any boot had. See checkRejoin.
 	heldCommit EntryID
 	heldTerm   uint64
@@ -239,7 +238,7 @@ func (c *testCluster) startReplicas(ids ...ReplicaID) {
 			Random: bytes.NewReader(seed[:]), Logger: c.newLogger(id),
 			Send:           func(to ReplicaID, message []byte) { c.sendMessage(id, to, message) },
 			SendOnAllLinks: func(to ReplicaID, message []byte) { c.sendMessage(id, to, message) },
-			SigningKey:     testKeys[id-1], GetPublicKey: getTestPublicKey, MachineID: r.machineID,
+			SigningKey:     testKeys[id-1], GetPublicKey: getTestPublicKey,
 			WallClock:          func() time.Time { return time.Unix(1<<30, 0).Add(c.clock.Now() + r.clockOffset) },
 			OnLeadershipChange: func(l Leadership) { c.checkLeadership(r, l) },
 			OnFailure:          func(err error) { r.failure = err },

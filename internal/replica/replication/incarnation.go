@@ -83,8 +83,8 @@ func (n *Node) startBoot(previous incarnation) {
 		p.closeOutgoingTransfer()
 	}
 	n.boot, n.peers, n.rejoin.poll = n.drawNonce(), nil, nil
+	n.answersChallenges, n.claim = false, claimState{}
 	n.boot[len(n.boot)-1] = n.boot[len(n.boot)-1]&^1 | 2 // It is even and not zero. See hasIncarnation.
-	copy(n.boot[:machineTagSize], n.config.MachineID[:])
 	for id := ReplicaID(1); id <= ReplicaCount; id++ {
 		if id != n.config.ID {
 			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: n.tickCount + exitTicks,
@@ -110,15 +110,24 @@ func (n *Node) signIncarnation(number uint64) {
 // the replacement. Nor must peers with empty disks, which do not know its address.
 func (n *Node) recordChallenge(from *peer, m *announcement) bool {
 	from.challengeExpiryTick, from.hasHistory = n.tickCount+reachabilityTicks, m.appliedIndex > genesisEntryID.Index
-	if !n.answersChallenges && n.hasEnoughChallengers() {
-		n.answersChallenges = true
-		for _, p := range n.peers {
-			if p != from && n.isChallenger(p) {
-				n.sendAnnouncement(p) // The response repeats the challenge.
-			}
+	n.startAnsweringChallenges(from)
+	return n.answersChallenges
+}
+
+// startAnsweringChallenges sets answersChallenges if that is due. The caller answers from, which may be nil.
+func (n *Node) startAnsweringChallenges(from *peer) {
+	if n.answersChallenges || !n.hasEnoughChallengers() || n.awaitsObjection() {
+		return
+	}
+	n.answersChallenges = true
+	if !n.hasGeneration() && n.hasClusterHistory() {
+		n.startGeneration() // A peer that starts later may know an earlier one.
+	}
+	for _, p := range n.peers {
+		if p != from && n.isChallenger(p) {
+			n.sendAnnouncement(p) // The response repeats the challenge.
 		}
 	}
-	return n.answersChallenges
 }
 
 func (n *Node) isChallenger(p *peer) bool { return n.tickCount < p.challengeExpiryTick }
@@ -144,7 +153,7 @@ func (n *Node) storeIncarnations() {
 }
 
 // mergeIncarnations adopts the later entries of a peer's table. That of the peer itself counts only once its boot is
-// confirmed, or if it proves a rejoin in a later generation. It reports whether the local boot continues.
+// confirmed. It reports whether the local boot continues.
 func (n *Node) mergeIncarnations(from *peer, table *incarnationTable) bool {
 	if own := &table[n.config.ID-1]; n.supersedesStored(n.config.ID, own) {
 		n.handleLaterIncarnation(*own)
@@ -153,7 +162,7 @@ func (n *Node) mergeIncarnations(from *peer, table *incarnationTable) bool {
 	from.hasStoredLocalBoot = from.hasStoredLocalBoot || table[n.config.ID-1].boot == n.boot
 	for _, p := range n.peers {
 		candidate := &table[p.id-1]
-		if (p != from || candidate.hasRejoinedAfter(&n.incarnations[p.id-1])) && n.supersedesStored(p.id, candidate) {
+		if (p != from || candidate.boot == p.boot) && n.supersedesStored(p.id, candidate) {
 			n.adoptIncarnation(p, *candidate)
 		}
 	}
@@ -173,12 +182,8 @@ func (n *Node) adoptIncarnation(p *peer, adopted incarnation) {
 	}
 }
 
-// handleLaterIncarnation stops the process, unless it has just started with a slow clock and an old or empty disk.
+// handleLaterIncarnation stops the process, unless it has just started with an old or empty disk.
 func (n *Node) handleLaterIncarnation(later incarnation) {
-	if n.isReplacedBy(&later) {
-		n.stopOnError(errReplaced)
-		return
-	}
 	holderCount := 0
 	for _, p := range n.peers {
 		if p.hasStoredLocalBoot {
@@ -191,6 +196,9 @@ func (n *Node) handleLaterIncarnation(later incarnation) {
 	}
 	n.startBoot(later)
 	n.storeIncarnations()
+	for _, p := range n.peers {
+		n.sendAnnouncement(p)
+	}
 }
 
 // isSuperseded reports whether boot has an incarnation, which is not the latest one of id.

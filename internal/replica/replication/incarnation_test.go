@@ -259,6 +259,8 @@ func TestTwoEmptyDisksDoNotAdmitRestartedOldMachine(t *testing.T) {
 	if receivedCount == 0 || replacement.failure != nil {
 		t.Fatalf("after %d messages to the old machine, the replacement has the error %v", receivedCount, replacement.failure)
 	}
+	c.dialOldMachine(old, wiped...)
+	c.requireOldMachineExit(old)
 	c.waitForConvergence(ids...)
 }
 

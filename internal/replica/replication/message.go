@@ -35,6 +35,7 @@ const (
 	kindRebuildRequest
 	kindRebuildResponse
 	kindFailureReport
+	kindBootClaim
 )
 
 // body is the content of a message between replicas.
@@ -77,6 +78,8 @@ func newBody(kind messageKind) body {
 		return &rebuildResponse{}
 	case kindFailureReport:
 		return &failureReport{}
+	case kindBootClaim:
+		return &bootClaim{}
 	default:
 		return nil
 	}

@@ -46,11 +46,12 @@ type Node struct {
 	// incarnationsVersion counts the changes of incarnations.
 	incarnations        incarnationTable
 	incarnationsVersion uint64
-	machine             machineRecord
+	rejoinNumber        rejoinNumber
 	// hasStartedCatchUp is set once the boot has left phaseRejoining. Its incarnation is final from then on.
 	hasStartedCatchUp bool
-	// answersChallenges is set once enough peers have challenged the process at the same time.
+	// answersChallenges is set once enough peers have challenged the boot at the same time, and no objection has arrived.
 	answersChallenges bool
+	claim             claimState
 	// tickCount is the node's clock. requestCount numbers its polls and catch-up requests.
 	tickCount, requestCount uint64
 	startTime, uptime       time.Duration
@@ -123,7 +124,7 @@ func (n *Node) loadStorage() (err error) {
 	if err := readRecord(config.Storage.Log, incarnationsKey, &n.incarnations); err != nil {
 		return err
 	}
-	if err := readRecord(config.Storage.Log, machineRecordKey, &n.machine); err != nil {
+	if err := readRecord(config.Storage.Log, rejoinNumberKey, &n.rejoinNumber); err != nil {
 		return err
 	}
 	if err := n.loadSkippedEntries(); err != nil {
@@ -182,7 +183,7 @@ func (n *Node) stopOnError(err error) {
 
 func (n *Node) enterPhase(next phase) {
 	n.phase, n.hasStartedCatchUp = next, n.hasStartedCatchUp || next != phaseRejoining
-	if next == phaseRunning {
+	if next != phaseRejoining {
 		n.recordRejoin()
 	}
 	for _, p := range n.peers {
@@ -202,7 +203,12 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 		return
 	}
 	if m, ok := e.body.(*announcement); ok {
+		n.updateClaimState(p, &e, m)
 		n.handleAnnouncement(p, &e, m)
+		return
+	}
+	if m, ok := e.body.(*bootClaim); ok {
+		n.handleClaim(p, m)
 		return
 	}
 	if e.senderBoot != p.boot || e.receiverBoot != n.boot || n.isSuperseded(p.id, p.boot) ||
@@ -273,7 +279,6 @@ func (n *Node) handleTick() {
 	if n.tickCount%announcementTicks == 0 {
 		for _, p := range n.peers {
 			n.sendAnnouncement(p)
-			n.sendGenerationProof(p)
 			n.expireOutgoingTransfer(p)
 		}
 		n.retryRejoin()
@@ -294,6 +299,7 @@ func (n *Node) handleTick() {
 	if n.tickCount%probeTicks == 0 && n.phase != phaseStopped {
 		n.tickHealth()
 	}
+	n.tickClaim()
 	n.tickFailedEntry()
 	n.tickReads()
 }

@@ -49,6 +49,9 @@ func (n *Node) startRaft() {
 	n.config.Logger.Info("replica is running", "term", n.log.term, "applied_index", n.applied.Index, "last_index",
 		n.log.lastIndex)
 	n.acknowledgeGrant()
+	if !n.hasGeneration() || n.rejoin.recovery.RestartTerm != 0 {
+		n.startGeneration()
+	}
 	n.raft, n.catchUp, n.rejoin, n.sourceError = node, nil, rejoinState{}, nil
 	n.failedEntry = nil // The new instance releases that entry again.
 	n.election = electionState{scale: 1}

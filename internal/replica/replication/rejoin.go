@@ -195,9 +195,6 @@ func (n *Node) describeLog(pollID uint64) *pollResponse {
 }
 
 func (n *Node) handlePollRequest(from *peer, m *pollRequest) {
-	if n.delaysPoll(from) {
-		return
-	}
 	if n.phase == phaseRunning && from.previousFence.replicas != 0 {
 		n.sendMessage(from, n.describeFences(m.id))
 	}

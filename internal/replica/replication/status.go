@@ -103,7 +103,7 @@ func (n *Node) describeUnreachable(peers []*peer, format string) string {
 	var names []string
 	for _, p := range peers {
 		// Too few challengers complete no handshake. See recordChallenge.
-		if !n.isReachable(p) && (!n.isChallenger(p) || n.hasEnoughChallengers()) {
+		if !n.isReachable(p) && (!n.isChallenger(p) || n.answersChallenges && n.hasEnoughChallengers()) {
 			names = append(names, n.getName(p.id))
 		}
 	}
@@ -120,7 +120,9 @@ func (n *Node) IsQuorumRejoining() bool {
 		waitingCount++
 	}
 	for _, p := range n.peers {
-		if n.isReachable(p) && p.phase != phaseRunning {
+		// No boot is confirmed while the local one awaits an objection.
+		if n.isReachable(p) && p.phase != phaseRunning ||
+			!n.answersChallenges && n.hasEnoughChallengers() && n.isChallenger(p) && !n.claim.isRunning[p.id-1] {
 			waitingCount++
 		}
 	}

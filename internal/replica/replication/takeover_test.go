@@ -10,12 +10,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// moveReplica crashes the machine of id, and starts one with another MachineID and an empty disk.
+// moveReplica crashes the machine of id, and starts one with an empty disk.
 func (c *testCluster) moveReplica(id ReplicaID, clockOffset time.Duration) (old *testReplica) {
 	c.crashReplicas(id)
 	old = c.getReplica(id)
-	c.replicas[id-1] = &testReplica{id: id, disk: newEmptyDisk(), clockOffset: clockOffset,
-		machineID: [32]byte{old.machineID[0] + 1}}
+	c.replicas[id-1] = &testReplica{id: id, disk: newEmptyDisk(), clockOffset: clockOffset}
 	c.startReplicas(id)
 	return old
 }
@@ -33,10 +32,20 @@ func (c *testCluster) startOldMachine(old *testReplica) {
 			}
 		})
 	}
+	old.node.config.SendOnAllLinks = old.node.config.Send
 }
 
 // dialOldMachine routes the messages of peers to the process of old instead of its replacement, until it exits.
+// A message on all links, from any replica, reaches both processes.
 func (c *testCluster) dialOldMachine(old *testReplica, peers ...ReplicaID) {
+	for _, from := range subtractElements(allReplicas, []ReplicaID{old.id}) {
+		c.getReplica(from).node.config.SendOnAllLinks = func(to ReplicaID, message []byte) {
+			c.sendMessage(from, to, message)
+			if to == old.id {
+				c.clock.Schedule(c.delay, func() { old.node.HandleMessage(from, message) })
+			}
+		}
+	}
 	for _, from := range peers {
 		config := &c.getReplica(from).node.config
 		config.Send = func(to ReplicaID, message []byte) {
@@ -141,16 +150,14 @@ func TestPeersWithOldOrEmptyDisksDoNotAdmitOldMachine(t *testing.T) {
 	}
 }
 
-// The old machine redraws its boot above that of a replacement that has not rejoined yet.
 func TestOldMachineThatStartsDuringReplacementExits(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() == kindStateChunk }
 	old := c.moveReplica(ids[2], 0)
 	c.clock.Advance(time.Second)
 	c.startOldMachine(old)
-	firstBoot := old.node.boot
 	c.dialOldMachine(old, ids[4])
-	c.waitUntil("the old machine redraws its boot", time.Second, func() bool { return old.node.boot != firstBoot })
+	c.requireOldMachineExit(old)
 	c.intercept = nil
 	c.waitForConvergence(ids...)
 	c.requireOldMachineExit(old)
@@ -167,10 +174,10 @@ func TestOldMachineReturnsIfReplacementNeverRejoined(t *testing.T) {
 	c.waitForConvergence(ids...)
 }
 
-func TestReplicaMovesBackWithEmptyOrRelocatedDisk(t *testing.T) {
+func TestReplicaMovesBackWithEmptyOrOldDisk(t *testing.T) {
 	for name, prepareMachine := range map[string]func(*testReplica){
-		"empty":     func(r *testReplica) { r.disk = newEmptyDisk() },
-		"relocated": func(r *testReplica) { r.machineID = [32]byte{9} },
+		"empty": func(r *testReplica) { r.disk = newEmptyDisk() },
+		"old":   func(*testReplica) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, ids := startCluster(t, 1, Limits{})
@@ -200,8 +207,8 @@ func TestDiskOfEarlierGenerationRejoinsOnSameMachine(t *testing.T) {
 	}
 }
 
-// The old machine takes the later generation for its own, and its disk for an old copy.
-func TestTwoPeersDoNotAdmitOldMachineWithSameMachineID(t *testing.T) {
+// No peer has links to both processes, so the old machine cannot tell that it is not the only one.
+func TestTwoPeersDoNotAdmitOldMachineWithoutRelay(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	id, peers := ids[2], subtractElements(ids, ids[2:3])
 	old, replacement := c.restartReplacedMachine(id)
@@ -231,6 +238,60 @@ func TestTwoPeersDoNotAdmitOldMachineWithSameMachineID(t *testing.T) {
 	})
 	c.commitCommands(c.waitForLeader(peers...), 3)
 	c.waitForConvergence(peers...)
+}
+
+func TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement(t *testing.T) {
+	for _, diskName := range []string{"old", "empty", "copied"} {
+		t.Run(diskName, func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			old := c.moveReplica(ids[2], 0)
+			switch diskName {
+			case "empty":
+				old.disk = newEmptyDisk()
+			case "copied":
+				c.replaceDisk(old.id, old.disk.clone())
+				c.startReplicas(old.id)
+			}
+			for range 3 { // The two machines exchange their roles.
+				c.waitForConvergence(ids...)
+				c.clock.Advance(time.Second)
+				c.startOldMachine(old)
+				c.dialOldMachine(old, ids[:2]...)
+				c.requireOldMachineExit(old)
+
+				c.crashReplicas(old.id)
+				c.replicas[old.id-1], old = &testReplica{id: old.id, disk: old.disk.clone()}, c.getReplica(old.id)
+				c.startReplicas(old.id)
+			}
+			c.waitForConvergence(ids...)
+		})
+	}
+}
+
+func TestPeerCannotForgeOrReplayObjection(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	id, liar := ids[1], ids[2]
+	earlierBoot := c.getReplica(id).node.boot
+	c.crashReplicas(id)
+	c.startReplicas(id)
+	r := c.getReplica(id)
+	sendObjection := func(signer ReplicaID, boot nonce, number rejoinNumber) {
+		claim := &bootClaim{replica: id, boot: boot, rejoinNumber: number}
+		claim.objection = testKeys[signer-1].Sign(r.node.computeObjectionDigest(claim))
+		r.node.HandleMessage(liar, (&envelope{body: claim}).encode())
+		claim.boot, claim.rejoinNumber = r.node.boot, r.node.rejoinNumber
+		r.node.HandleMessage(liar, (&envelope{body: claim}).encode())
+	}
+	sendObjection(liar, r.node.boot, r.node.rejoinNumber)
+	sendObjection(id, earlierBoot, r.node.rejoinNumber)
+	sendObjection(id, r.node.boot, 0)
+	if r.failure != nil {
+		t.Fatalf("an invalid objection caused the error %v", r.failure)
+	}
+	sendObjection(id, r.node.boot, r.node.rejoinNumber)
+	if !errors.Is(r.failure, errReplaced) {
+		t.Fatalf("a valid objection caused the error %v, expected %v", r.failure, errReplaced)
+	}
 }
 
 func TestLaterBootOfSameDiskCopyHasHigherNumberInSameGeneration(t *testing.T) {
