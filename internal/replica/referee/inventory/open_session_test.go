@@ -65,3 +65,27 @@ func TestSessionWhoseOffsetAListingRevealedAbortsIfTheLostDisksReturn(t *testing
 	}
 	c.RequireEqual("the aborted session count", int(c.Leader.GetView().Counters.AbortedSessions), 1)
 }
+
+// "referee recover --source" reports a fork for every key that a serving replica lists.
+func TestServingReplicaListsNoKeyOfAnOpenSession(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = refereetest.HasType[*message.Endorsement](m) ||
+			refereetest.HasType[*message.AcknowledgementSubmission](m)
+	}
+	c.StartCreate(c.Leader, "vault")
+	c.WaitUntil("every member stores a share", time.Second, func() bool {
+		return c.CountPendingShares() == len(c.Operators)
+	})
+	c.Loop.Advance(time.Millisecond)
+	c.CutOperatorPower()
+	c.Loop.Advance(time.Second)
+	for _, replica := range c.Replicas {
+		missing := c.ListMissingKeys(replica)
+		c.RequireEqual("the responding operator count", int(missing.RespondingOperatorCount), len(c.Operators))
+		c.RequireEqual("the missing key count", len(missing.Keys), 0)
+	}
+	c.RequireEqual("the offset request count", len(refereetest.ListSent[*message.OffsetRequest](c)),
+		len(c.Replicas)*len(c.Operators))
+	c.RequireEqual("the open session count", int(c.Leader.GetView().Counters.OpenSessions), 1)
+}
