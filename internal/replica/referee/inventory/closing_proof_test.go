@@ -1,6 +1,7 @@
 package inventory_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,19 +9,22 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// The operators copy the restored ledger's backup record before the replicas have collected the closing.
-func TestBackupRecordOfAnotherBranchDeletesNoClosing(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
-	publicKey, shortBackup := f.createKey("vault"), f.TakeBackup()
+// recoverFirstBranch closes a vault on a second branch, and returns to the first, whose backups were recorded with wall
+// clocks ahead by clockOffset. The operators copy those records before the replicas have collected the closing.
+func (f fixture) recoverFirstBranch(clockOffset time.Duration) (publicKey, shortBackup, longBackup []byte) {
+	publicKey, shortBackup = f.createKey("vault"), f.TakeBackup()
 	f.CreateKeys(f.Leader, 15)
+	f.WallClockOffset = clockOffset
 	_, recordedSize := f.takeRetainedBackup()
-	longBackup, _ := f.takeRetainedBackup()
+	longBackup, _ = f.takeRetainedBackup()
+	f.WallClockOffset = 0
 	f.recoverReferee(shortBackup)
 	f.closeVault(publicKey)
 	if size := int(f.Leader.GetView().Size); size >= recordedSize {
-		t.Fatalf("the second branch has %d entries, expected fewer than %d", size, recordedSize)
+		f.Fatalf("the second branch has %d entries, expected fewer than %d", size, recordedSize)
 	}
 	f.requireListedClosing(f.RestoreBackup(longBackup), publicKey)
 	deadline := f.Loop.Now() + 3*time.Second
@@ -30,7 +34,24 @@ func TestBackupRecordOfAnotherBranchDeletesNoClosing(t *testing.T) {
 	}
 	f.RestartAllReplicas()
 	f.AcceptLoss()
+	return publicKey, shortBackup, longBackup
+}
+
+func TestBackupRecordOfAnotherBranchDeletesNoClosing(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	publicKey, shortBackup, longBackup := f.recoverFirstBranch(0)
 	f.requireVaultState(publicKey, ledger.VaultClosed)
 	f.requireReinstatedClosing(longBackup, publicKey)
 	f.requireReinstatedClosing(shortBackup, publicKey)
+}
+
+func TestBackupRecordOfABranchWithFastClocksDeletesNoClosing(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	f.recoverFirstBranch(time.Hour)
+	knownissue.Bug{Name: "backup-of-another-branch-deletes-closing"}.ExpectFailure(t, func() error {
+		if state := f.getVaultState("vault"); state != ledger.VaultClosed {
+			return fmt.Errorf("the vault is %s, expected %s", state, ledger.VaultClosed)
+		}
+		return nil
+	})
 }
