@@ -512,10 +512,10 @@ Review: Pending.
 
 `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` expected no error for a key with ledger index 0, or for one at version 3. Without an earlier recovery, [both](bugs/fork-check-passes-with-loss.md) now [fail](bugs/old-recovery-reported-as-fork.md). The version 3 case remains as "unrecorded recovery", with the term of a recovery.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** and the test is stricter: both cases and a new one require an error, and the other three keep their results. The case with index 0 also stood for "an open session is no fork", which now rests on the replica's listing. `TestServingReplicaListsNoKeyOfAnOpenSession` requires that, and fails if a serving replica proves the offsets of its own sessions.
 
 ## The simulation's convergence after a disaster
 
 It [also requires](bugs/simulation-converges-during-replay.md) that each honest member has replayed the restored ledger. The deadline and the other conditions are unchanged.
 
-Review: Pending.
+Review, by a model that did not write it. As strict. The new condition returns an error and skips no member, so every share is still verified, and a replay that misses the deadline is now a violation. With a replay that was altered to keep the lost share, seed 82 fails as before. The checker already waited for the replacement of a lost share with another ledger index. Meanwhile the operator checks that share against the commitments before it signs, reshares or confirms with it, and an export is checked or marked as unconfirmed.

@@ -20,7 +20,7 @@ The deletion of a closed vault's shares is unchanged. A lost key whose closing i
 
 ## Test
 
-`TestBackupRecordOfAnotherBranchDeletesNoClosing` in `internal/replica/referee/inventory`, which fails without the fix.
+`TestBackupRecordOfAnotherBranchDeletesNoClosing` in `internal/replica/referee/inventory`, which fails without the fix. `TestBackupRecordOfABranchWithFastClocksDeletesNoClosing` is the expected failure for clocks that were an hour ahead.
 
 ## Cost
 

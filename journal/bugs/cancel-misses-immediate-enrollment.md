@@ -14,7 +14,7 @@ The leader checked [the token](late-enrollment-follows-cancel.md) only for delay
 
 ## Fix
 
-It checks the token of every enrollment. `CancelEnrollment` fails if an enrollment takes effect during the call. One that took effect without a delay before the call was never pending: the call succeeds, and returns its keys as active.
+It checks the token of every enrollment. `CancelEnrollment` fails if an enrollment takes effect during the call. One that took effect without a delay before the call was never pending: the call succeeds, and returns its keys as active. That is no bug. The call cannot tell it from an enrollment of a year ago, whose tenant must be able to void a request in transit and to repeat the cancellation.
 
 ## Test
 

@@ -20,7 +20,7 @@ A recovery still needs one of the five current keys, since no node or client tru
 
 ## Test
 
-`TestRecoveryReplacesALostReplicaKeyAndAsksForItsBackup` fails without the instruction, and runs the replacement during a recovery.
+`TestRecoveryReplacesALostReplicaKeyAndAsksForItsBackup` fails without the instruction, and runs the replacement during a recovery. `TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost` is the expected failure for the loss of all five keys.
 
 ## Cost
 
