@@ -148,7 +148,7 @@ func formatCompleteness(missing *keyforgev1.ListMissingKeysResponse) string {
 		text += fmt.Sprintf("  No response from %s. Start them, or raise --timeout.\n", protocol.FormatNames(silent))
 	}
 	if count := missing.GetUnconfirmedKeyCount(); count > 0 {
-		text += fmt.Sprintf("  Too few holders report %s to rule out a lie.\n",
+		text += fmt.Sprintf("  Too few holders report %s to rule out a lie, or the replica cannot complete their shares.\n",
 			protocol.FormatCount(count, "more key", "more keys"))
 	}
 	if missing.GetMayOmitOperators() {

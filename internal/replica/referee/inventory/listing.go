@@ -51,7 +51,7 @@ type listing struct {
 	responded map[signature.PublicKey]bool
 	// proving holds the operators whose offsets are being computed.
 	proving map[signature.PublicKey]bool
-	// unproven holds the contexts of the pending shares whose VRF key this replica lacks.
+	// unproven holds the contexts of the pending shares that got no offset, and may belong to a lost key.
 	unproven map[protocol.Digest]bool
 	// holderCounts counts the operators that report each generation, by the ledger index that they report.
 	holderCounts map[generation]map[uint64]uint32

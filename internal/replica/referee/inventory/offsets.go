@@ -11,7 +11,8 @@ import (
 )
 
 // proveOffsets recomputes the offsets of lost sessions. Unless the referee is stopped, it leaves out the ledger's own
-// sessions, because a member that learned the offset of an open one could bias the key.
+// sessions, because a member that learned the offset of an open one could bias the key. An offset that it
+// withholds makes the listing incomplete, unless the ledger shows that the session has no lost key.
 func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetRequest) {
 	l := r.findListing(from.Key, request.Request)
 	if l == nil || l.proving[from.Key] {
@@ -30,9 +31,11 @@ func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetReques
 		delete(l.proving, from.Key)
 		r.Send(from.Key, response)
 	}
-	computeProofs := func(isRecorded map[protocol.Digest]bool) {
+	computeProofs := func(isRecorded, isUndecided map[protocol.Digest]bool) {
 		for index, input := range request.Inputs {
 			switch {
+			case isUndecided[input.Context]:
+				unproven = append(unproven, input.Context)
 			case isRecorded[input.Context]:
 			case vrfKeys[index] == nil:
 				unproven = append(unproven, input.Context)
@@ -41,27 +44,35 @@ func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetReques
 			}
 		}
 	}
+	isQuorumRejoining := r.IsQuorumRejoining()
 	proveUnrecorded := func(err error) {
 		if err != nil {
+			for _, input := range request.Inputs {
+				unproven = append(unproven, input.Context)
+			}
 			sendResponse()
 			return
 		}
 		r.OffloadRead(func(view Ledger) error {
 			isRecorded, err := collectContexts(view, request.SessionIDs)
+			var isUndecided map[protocol.Digest]bool
+			if err == nil && isQuorumRejoining { // A lost entry may have closed a session that is open in this ledger.
+				isUndecided, err = collectContexts(view, nil)
+			}
 			if err == nil {
-				computeProofs(isRecorded)
+				computeProofs(isRecorded, isUndecided)
 			}
 			return err
 		}, sendResponse)
 	}
 	switch {
-	case !r.IsQuorumRejoining():
+	case !isQuorumRejoining:
 		// Members deal after a session's opening has committed, so the barrier covers every session with real headers.
 		r.RequestReadBarrier(proveUnrecorded)
 	case l.omitsOpenSessions:
 		proveUnrecorded(nil)
 	default:
-		r.Offload(func() { computeProofs(nil) }, sendResponse)
+		r.Offload(func() { computeProofs(nil, nil) }, sendResponse)
 	}
 }
 

@@ -26,6 +26,7 @@ func TestListingOfEndedSessionsRevealsNoOffsetOfAnOpenSession(t *testing.T) {
 	c.Replicas[0].ListMissingKeysOfEndedSessions(time.Second, func(missing *status.MissingKeys, err error) {
 		c.RequireSuccess(err)
 		c.RequireEqual("the responding operator count", int(missing.RespondingOperatorCount), len(c.Operators))
+		c.RequireEqual("UnconfirmedKeyCount", int(missing.UnconfirmedKeyCount), 1) // A lost disk may hold its key.
 		isListed = true
 	})
 	c.WaitUntil("the listing ends", 2*time.Second, func() bool { return isListed })

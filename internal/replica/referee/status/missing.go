@@ -34,7 +34,8 @@ type MissingKeys struct {
 	OperatorCount, RespondingOperatorCount uint32
 	// SilentOperators names those that did not respond and were not told to leave, including returned admissions.
 	SilentOperators []string
-	// UnconfirmedKeyCount counts the missing keys that too few operators report to rule out a lie.
+	// UnconfirmedKeyCount counts the missing keys that too few operators report to rule out a lie, and the sessions
+	// whose offset the replica has not proved, although their key may be lost.
 	UnconfirmedKeyCount uint32
 	IsTruncated         bool
 	// IsServing is set if the replica follows a leader, and no recovery is pending.
