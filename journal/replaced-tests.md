@@ -519,3 +519,9 @@ Review, by a model that did not write it. **The product changed,** and the test 
 It [also requires](bugs/simulation-converges-during-replay.md) that each honest member has replayed the restored ledger. The deadline and the other conditions are unchanged.
 
 Review, by a model that did not write it. As strict. The new condition returns an error and skips no member, so every share is still verified, and a replay that misses the deadline is now a violation. With a replay that was altered to keep the lost share, seed 82 fails as before. The checker already waited for the replacement of a lost share with another ledger index. Meanwhile the operator checks that share against the commitments before it signs, reshares or confirms with it, and an export is checked or marked as unconfirmed.
+
+## The rewritten authority file
+
+`TestDamagedAuthorityFileStopsItsNodeOrIsWrittenAgain` [killed the node before the write](bugs/authority-file-test-kills-before-write.md). It now requires the same content while the node runs, within the unchanged timeout.
+
+Review: Pending.

@@ -48,6 +48,8 @@ type damageFixture struct {
 	node          *cluster.Node
 	contentByPath map[string][]byte
 	keys          []*client.Key
+	// checkRewrite, if set, returns an error until the running node has written the damaged file again.
+	checkRewrite func() error
 }
 
 func (f *damageFixture) createKeys(t *testing.T, ctx context.Context, count int) {
@@ -167,6 +169,9 @@ func (f *damageFixture) requireStopOrAnswers(t *testing.T, path string) (hasStop
 		if err == nil {
 			err = f.checkAnswers(t, running)
 		}
+		if err == nil && f.checkRewrite != nil {
+			err = f.checkRewrite()
+		}
 		if isCorrect = err == nil; running.Err() != nil {
 			return ctx.Err()
 		}
@@ -244,15 +249,17 @@ func TestDamagedAuthorityFileStopsItsNodeOrIsWrittenAgain(t *testing.T) {
 			})
 			f.prepareFiles(t, ctx, 1)
 			f.contentByPath[path] = expected
+			f.checkRewrite = func() error { // An operator can be ready before it receives the authority changes.
+				content, err := os.ReadFile(path)
+				if err == nil && !bytes.Equal(content, expected) {
+					return fmt.Errorf("the node answered, and %s holds %q, expected %q", path, content, expected)
+				}
+				return err
+			}
 			for name, damage := range fileDamages {
 				t.Run(name, func(t *testing.T) {
 					f.restoreFiles(t, path, damage(expected))
-					if f.requireStopOrAnswers(t, path) {
-						return
-					}
-					if content, err := os.ReadFile(path); err != nil || !bytes.Equal(content, expected) {
-						t.Errorf("the node answered, and %s holds %q with error %v, expected %q", path, content, err, expected)
-					}
+					f.requireStopOrAnswers(t, path)
 				})
 			}
 		})
