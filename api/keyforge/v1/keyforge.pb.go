@@ -2760,7 +2760,7 @@ type ListMissingKeysResponse struct {
 	Records []*MissingRecord `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
 	// Names of the operators that did not respond.
 	SilentOperators []string `protobuf:"bytes,7,rep,name=silent_operators,json=silentOperators,proto3" json:"silent_operators,omitempty"`
-	// Further keys that too few operators report.
+	// Further keys that too few operators report, or whose sessions may still be open.
 	UnconfirmedKeyCount uint32 `protobuf:"varint,8,opt,name=unconfirmed_key_count,json=unconfirmedKeyCount,proto3" json:"unconfirmed_key_count,omitempty"`
 	// No operator is silent, no key is unconfirmed, nothing is truncated, and may_omit_operators is not set.
 	Complete bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
