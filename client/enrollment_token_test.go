@@ -37,3 +37,45 @@ func TestEnrollmentIsResentOnlyWithANewToken(t *testing.T) {
 		t.Fatalf("the tokens are %q and the error is %v, expected %q and ErrConflict", service.receivedTokens, err, expected)
 	}
 }
+
+// previousApprovalService confirms any certificate key under the current sequence, like a leader of 36c4681.
+type previousApprovalService struct {
+	chainService
+	// token is that of an upgraded leader, which is deposed before the first enrollment arrives.
+	token string
+}
+
+func (s *previousApprovalService) GetSpendingKey(
+	_ context.Context, request *keyforgev1.GetSpendingKeyRequest,
+) (*SpendingKeyStatus, error) {
+	if request.GetOnlyEnrollmentToken() && s.token != "" {
+		return &SpendingKeyStatus{EnrollmentToken: s.token}, nil
+	}
+	return s.status, nil
+}
+
+func (s *previousApprovalService) EnrollSpendingKey(
+	_ context.Context, request *keyforgev1.EnrollSpendingKeyRequest,
+) (*keyforgev1.EnrollSpendingKeyResponse, error) {
+	s.token = ""
+	if request.GetSequence() > s.status.GetSequence() {
+		s.status = &SpendingKeyStatus{Tenant: s.status.GetTenant(), Sequence: request.GetSequence(),
+			ActiveKey: s.status.GetActiveKey(), ApprovedCertificateKey: Hex(request.GetIdentity().GetKey()).String()}
+	}
+	return new(keyforgev1.EnrollSpendingKeyResponse), nil
+}
+
+func TestApprovalIsRecordedByALeaderOfThePreviousRelease(t *testing.T) {
+	for _, token := range []string{"", "deposed-leader"} {
+		f := newForgeryFixture(t)
+		service := &previousApprovalService{chainService{&f.scriptedService,
+			&SpendingKeyStatus{Tenant: "alice", Sequence: 1, ActiveKey: formatPublicKey(ownSpendingKey)}}, token}
+		for _, link := range f.client.replicas.links {
+			link.Service, link.hedgedService = service, service
+		}
+		status, err := f.client.ApproveCertificate(t.Context(), foreignKey, ownSpendingKey)
+		if err != nil || status.GetApprovedCertificateKey() != formatPublicKey(foreignKey) {
+			t.Errorf("token %q: the status is %v with error %v, expected an approval", token, status, err)
+		}
+	}
+}

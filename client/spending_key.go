@@ -114,8 +114,7 @@ func (c *Client) ApproveCertificate(
 	// The status does not show a used approval. The leader confirms one under the current sequence, without a record.
 	if status.GetActiveKey() != "" && !status.GetSuspended() && !isApproved(status) &&
 		(status.GetPendingKey() == "" || status.GetPendingEndorsed()) {
-		err := c.submitEnrollment(ctx, status.GetTenant(), status.GetSequence(), nil, certificateKey, current, current)
-		if !errors.Is(err, ErrConflict) {
+		if isConfirmed, err := c.confirmApproval(ctx, status, certificateKey, current); isConfirmed || err != nil {
 			return status, err
 		}
 	}
@@ -126,6 +125,25 @@ func (c *Client) ApproveCertificate(
 		}
 		return err
 	})
+}
+
+// confirmApproval reports whether the leader confirms an approval under the sequence of status. A leader of 36c4681
+// confirms any certificateKey, and has no token. The response therefore counts only between two equal tokens.
+func (c *Client) confirmApproval(
+	ctx context.Context, status *SpendingKeyStatus, certificateKey, current crypto.Signer,
+) (bool, error) {
+	token, err := c.fetchEnrollmentToken(ctx)
+	if err != nil || token == "" {
+		return false, err
+	}
+	err = c.submitEnrollment(ctx, status.GetTenant(), status.GetSequence(), nil, certificateKey, current, current)
+	if errors.Is(err, ErrConflict) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	laterToken, err := c.fetchEnrollmentToken(ctx)
+	return laterToken == token, err
 }
 
 // submitEnrollment sends the enrollment with sequence. signers are the identity key, the credential and, optionally,
@@ -150,7 +168,8 @@ func (c *Client) submitEnrollment(
 
 // CancelEnrollment discards the pending credential, if there is one. signer is the current credential, or nil for
 // the key of the client's certificate. From protocol version 4, that must not be revoked.
-// It fails with ErrConflict if the enrolled keys are active already.
+// It fails with ErrConflict if the latest enrollment has taken effect after its delay, or during the call. One that
+// needed no delay and preceded the call stays active: the call succeeds, and the result shows its keys.
 func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*SpendingKeyStatus, error) {
 	if signer == nil {
 		signer = c.getIdentity()
