@@ -257,3 +257,44 @@ func TestAddressesAmountsAndWrappedAssetsNameNoChain(t *testing.T) {
 		}
 	}
 }
+
+func TestEquivalentRowsGetTheSameCurveCheck(t *testing.T) {
+	for _, c := range []struct {
+		content, substring, replacement string
+		isValid                         bool
+	}{
+		{"vault_id,curve,chain,key_type\nv-1,secp256k1,Linea,secp256k1\n", "Linea,secp256k1", "Linea,", false},
+		{"vault_id,curve,algorithm\nv-2,ed25519,P-256\n", "P-256", "secp256r1", false},
+		{"vault_id,curve,chain,address_type\nv-3,secp256k1,Bitcoin,Native SegWit\n",
+			"Native SegWit", "P2WPKH", false},
+		{"vault_id,curve,chain,token_account,algorithm\n" +
+			"v-4,ed25519,Solana,7xKX2eTc9W87d97TXJSDpbD5jBkheTqA83TZRuJosgAs,eddsa\n",
+			"2eTc9", "2eTd9", true},
+		{"vault_id,curve,chain,asset,algorithm\nv-5,ed25519,Solana,Coinbase Wrapped BTC,eddsa\n",
+			"Coinbase Wrapped BTC", "cbBTC", true},
+		{"vault_id,curve,token_count\nv-6,ed25519,12\n", "token_count", "count", true},
+		{"note,vault_id\n\"line 1\nline 2\",\"auth0|123\"\n", "1\nline", "1 line", true},
+		{"vault_id,token_balance\nv-1,2.5 ETH\n", "token_balance", "token_value", false},
+		{"vault_id,currency_amount\nv-2,0.1 BTC\n", "currency_amount", "currency_total", false},
+		{"vault_id,curve,chain,algo_balance\nv-3,ed25519,Algorand,12\n", "algo_balance", "balance", true},
+		{"vault_id,curve,chain,algorand_network\nv-4,ed25519,Algorand,mainnet\n",
+			"algorand_network", "network", true},
+		{"vault_id,curve,chain,withdrawal_governance\nv-5,ed25519,Solana,2 of 3\n",
+			"withdrawal_governance", "governance", true},
+		{"vault_id,curve,chain,hash_algorithm\nv-6,secp256k1,Bitcoin,SHA-256\n", "hash_algorithm", "hash", true},
+		{"vault_id,curve,chain\nv-7,ed25519,Solana (Ed25519)\n", " (Ed25519)", "", true},
+		{"vault_id,token_balance\nv-1,5 XRP\n", "5 XRP", "5 eth", false},
+		{"vault_id,token_price\nv-1,5 USD\n", "5 USD", "N/A", true},
+		{"vault_id,curve,hash_algorithm\nv-1,secp256k1,ECDSA-SHA256\n", "hash_algorithm", "algo_used", false},
+		{"vault_id,curve,key_algo\nv-1,ed25519,P-256\n", "key_algo", "algo_name", false},
+		{"vault_id,curve,chain\nv-1,secp256k1,mainnet (secp256k1)\n", "mainnet", "Linea", false},
+	} {
+		for _, content := range []string{c.content, strings.ReplaceAll(c.content, c.substring, c.replacement)} {
+			if !c.isValid {
+				requireRefusedLine(t, content, 2)
+			} else if vaults, err := Parse([]byte(content), group.Ed25519); err != nil || len(vaults) != 1 {
+				t.Errorf("%q: received %q and error %v, expected one vault", content, formatVaults(vaults), err)
+			}
+		}
+	}
+}

@@ -24,8 +24,11 @@ var (
 			"sr25519", "curve25519", "bls12381"},
 	}
 	// algorithmColumnPattern matches the normalized names of columns that select a curve.
-	algorithmColumnPattern = compileLazily(
-		`curve|kurve|courbe|curva|algo|^alg$|^crv$|keytype|^(sig.*)?scheme$|addresstype`)
+	algorithmColumnPattern = compileLazily(`algo|` + schemeColumnNames)
+	// schemeColumnPattern omits from those the names in which "algo" is a ticker or a part of other words.
+	schemeColumnPattern = compileLazily(`algorit|algo(id|name|type)?$|` + schemeColumnNames)
+	// unrelatedAlgorithmPattern matches the normalized names of columns whose algorithm is no signature scheme.
+	unrelatedAlgorithmPattern = compileLazily(`hash|digest|checksum|encryption|compression|consensus`)
 	// chainColumnPattern matches the normalized names of columns that select a chain, and therefore a curve.
 	chainColumnPattern = compileLazily(`(^((block)?chain|network|asset|coin|token|(crypto)?currency|ticker|symbol)s?|` +
 		`chain|network|asset|coin|ticker)(id|name|type|code|symbol|ticker)?$`)
@@ -38,6 +41,10 @@ var (
 	currencyColumnPattern = compileLazily(`currenc|token|symbol`)
 	// quantityColumnPattern excludes from those the columns that hold a number.
 	quantityColumnPattern = compileLazily(`(tokens?|currency)(count|amount|balance|quantity|qty|decimals|price|limit)`)
+	// quantityUnitPattern captures the ticker or currency code that follows a number.
+	quantityUnitPattern = compileLazily(`\d\s*([A-Z]{3,5})$`)
+	// curveNamePattern matches the names of the supported curves.
+	curveNamePattern = compileLazily(`(?i)ed(wards)?25519|secp256k1`)
 	// currencyNamePattern matches the names of common national currencies.
 	currencyNamePattern = compileLazily(`(?i)^(euro|(us )?dollar|pound( sterling)?|(swiss )?franc|yen)s?$`)
 	// schemePattern matches the normalized cells that name a signature scheme, and not only a curve.
@@ -58,6 +65,7 @@ var (
 )
 
 const (
+	schemeColumnNames    = `curve|kurve|courbe|curva|^alg$|^crv$|keytype|^(sig.*)?scheme$|addresstype`
 	networkNames         = `test(net)?\d?|mainnet|devnet|signet|regtest`
 	ethereumNetworkNames = `sepolia|holesky|hoodi|goerli`
 )
@@ -85,7 +93,7 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 	}
 	for column, cell := range current.cells {
 		isChain := l.isChainColumn[column] || tickerPattern().MatchString(cell) ||
-			l.isCurrencyColumn[column] && !isNationalCurrency(cell)
+			l.isCurrencyColumn[column] && !isNationalCurrency(cell) || l.isQuantityColumn[column] && hasTicker(cell)
 		if column == l.vaultColumn || column == l.publicKeyColumn || column == l.curveColumn ||
 			cell == "" || isExplicit && !l.isAlgorithmColumn[column] && !isChain {
 			continue
@@ -98,7 +106,7 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 		case slices.ContainsFunc(implied, func(other group.ID) bool { return other != curve }),
 			len(implied) == 0 && l.isAlgorithmColumn[column] && !isExplicit:
 			return l.newCurveError(current, column, fmt.Sprintf("does not match the key's curve %s; %s", curve, curveHint))
-		case len(implied) == 0 && l.isAlgorithmColumn[column]:
+		case len(implied) == 0 && l.isSchemeColumn[column]:
 			requiredLevel, chainColumn = confirmedByScheme, column
 		case len(implied) > 0 && schemePattern().MatchString(normalizeColumnName(cell)):
 			actualLevel = confirmedByScheme
@@ -109,7 +117,8 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 			if l.isNetworkColumn[column] {
 				level = confirmedByChain
 			}
-			if isKnown := hasOnlyKnownWords(cell, curve); isKnown && len(implied) > 0 {
+			name := curveNamePattern().ReplaceAllLiteralString(cell, " ")
+			if isKnown := hasOnlyKnownWords(name, curve); isKnown && len(listImpliedCurves(name, true)) > 0 {
 				actualLevel = max(actualLevel, level)
 			} else if isKnown || l.isCurrencyColumn[column] && isNationalCurrency(cell) {
 				level = confirmedByCurve
@@ -137,6 +146,12 @@ const curveHint = "set a column named curve to ed25519 for Solana and other EdDS
 func isNationalCurrency(cell string) bool {
 	_, err := currency.ParseISO(cell)
 	return err == nil || currencyNamePattern().MatchString(cell)
+}
+
+// hasTicker reports whether quantity names a known chain, or has a unit that is no national currency.
+func hasTicker(quantity string) bool {
+	unit := quantityUnitPattern().FindStringSubmatch(quantity)
+	return unit != nil && !isNationalCurrency(unit[1]) || len(listImpliedCurves(quantity, true)) > 0
 }
 
 // hasOnlyKnownWords reports whether cell has words, and each is neutral or names a chain on curve.

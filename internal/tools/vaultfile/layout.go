@@ -18,12 +18,16 @@ type layout struct {
 	curveColumn, publicKeyColumn int
 	// isAlgorithmColumn says for each column of the header whether its name suggests that it selects a curve.
 	isAlgorithmColumn []bool
+	// isSchemeColumn says whether its name is so specific that an unknown value is an unknown signature scheme.
+	isSchemeColumn []bool
 	// isChainColumn says whether its name suggests a chain or an asset.
 	isChainColumn []bool
 	// isNetworkColumn says whether its name suggests a chain, and not an asset.
 	isNetworkColumn []bool
 	// isCurrencyColumn says whether its name suggests an asset that may also be a national currency.
 	isCurrencyColumn []bool
+	// isQuantityColumn says whether its name suggests a number, which may have a ticker.
+	isQuantityColumn []bool
 	// headerFieldCount is the header's row.fieldCount. firstRow is the first row after the header, without its cells.
 	headerFieldCount int
 	firstRow         row
@@ -50,6 +54,7 @@ func parseHeader(header row) (*layout, error) {
 		publicKeyColumn: slices.Index(header.cells, "public_key"), isAlgorithmColumn: make([]bool, len(header.cells)),
 		isChainColumn: make([]bool, len(header.cells)), isCurrencyColumn: make([]bool, len(header.cells)),
 		isNetworkColumn: make([]bool, len(header.cells)), headerFieldCount: header.fieldCount,
+		isSchemeColumn: make([]bool, len(header.cells)), isQuantityColumn: make([]bool, len(header.cells)),
 	}
 	for index, name := range header.cells {
 		column := &columns.curveColumn
@@ -57,10 +62,13 @@ func parseHeader(header row) (*layout, error) {
 			column = &columns.vaultColumn
 		} else if normalized := normalizeColumnName(name); normalized != "curve" {
 			columns.isAlgorithmColumn[index] = algorithmColumnPattern().MatchString(normalized)
+			columns.isSchemeColumn[index] = schemeColumnPattern().MatchString(normalized) &&
+				!unrelatedAlgorithmPattern().MatchString(normalized)
 			columns.isChainColumn[index] = chainColumnPattern().MatchString(normalized)
 			columns.isNetworkColumn[index] = networkColumnPattern().MatchString(normalized)
+			columns.isQuantityColumn[index] = quantityColumnPattern().MatchString(normalized)
 			columns.isCurrencyColumn[index] = currencyColumnPattern().MatchString(normalized) &&
-				!quantityColumnPattern().MatchString(normalized)
+				!columns.isQuantityColumn[index]
 			continue
 		}
 		if *column >= 0 {
