@@ -24,9 +24,9 @@ func (c *Client) readRestoredChain(ctx context.Context) (*TrustedChain, error) {
 	}
 	restored := *trusted
 	switch {
-	case claimed == nil || claimed.IsPending:
+	case claimed == nil || claimed.IsPending || !claimed.hasSameRoot(trusted):
 		restored.IsPending, restored.WasActive = true, true
-	case claimed.hasSameRoot(trusted) && claimed.StartIndex != trusted.StartIndex:
+	case claimed.StartIndex != trusted.StartIndex:
 		restored.StartIndex = claimed.StartIndex
 	default:
 		return nil, nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -59,4 +60,44 @@ func TestSupersededChainGrantsNoExport(t *testing.T) {
 	requireErrorText(t, grantExport(), "")
 	f.reportOwnChain().RecoveryKey = formatPublicKey(foreignKey)
 	requireErrorText(t, grantExport(), "is not the recovery key")
+}
+
+func TestReconciliationAllowsTheEnrollmentOfALaterChain(t *testing.T) {
+	f := newForgeryFixture(t)
+	f.reportOwnChain().ChainStartIndex = 1
+	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+	f.IssueKey("unpinned", group.Ed25519)
+	status := f.reportOwnChain()
+	status.ActiveKey, status.FirstSpendingKey = formatPublicKey(foreignKey), formatPublicKey(foreignKey)
+	status.ChainStartIndex = f.GetView().Size
+	enrollLaterKeys := func() error {
+		return getError(f.client.EnrollCredentials(t.Context(),
+			Enrollment{SpendingKey: foreignKey, RecoveryKey: ownRecoveryKey.Public()}))
+	}
+	requireErrorText(t, enrollLaterKeys(), "which this client enrolled")
+
+	f.client.ignoredFile = f.client.pin.file
+	f.client.pin.latest.Store(new(record.Checkpoint))
+	f.addResponse("unpinned", 0)
+	requireErrorText(t, getError(f.client.GetKey(t.Context(), "unpinned")), "")
+	requireErrorText(t, f.client.ResetCheckpoint(), "")
+	if chain := f.client.GetTrustedChain(); chain.FirstSpendingKey.String() != formatPublicKey(ownSpendingKey) {
+		t.Fatalf("ResetCheckpoint has changed link 0 to %+v", chain)
+	}
+	requireErrorText(t, enrollLaterKeys(), "")
+	if chain := f.client.GetTrustedChain(); chain.IsPending || chain.FirstSpendingKey.String() != status.GetActiveKey() {
+		t.Errorf("the trusted chain is %+v, expected the later one", chain)
+	}
+}
+
+func TestReconciliationRefusesThePinOfALaterChainWithARemedy(t *testing.T) {
+	f := newForgeryFixture(t)
+	f.reportOwnChain()
+	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+	f.CommitBody(ledgertest.NewEnroll(f.GetView(), ledgertest.Tenant, f.client.getIdentity(), foreignKey, nil))
+	f.reportOwnChain().FirstSpendingKey = formatPublicKey(foreignKey)
+	f.IssueKey("pinned", group.Ed25519)
+	f.addResponse("pinned", 0)
+	f.client.ignoredFile = f.client.pin.file
+	requireErrorText(t, getError(f.client.GetKey(t.Context(), "pinned")), "if you have enrolled other keys")
 }

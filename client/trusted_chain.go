@@ -60,7 +60,13 @@ func (t *TrustedChain) newOpening(vaultID string) *protocol.PinOpening {
 func (t *TrustedChain) verifyDescriptor(vaultID string, descriptor *protocol.Descriptor) error {
 	switch {
 	case descriptor.Pin != protocol.Digest{}:
-		return t.newOpening(vaultID).VerifyPin(descriptor.ClusterID, descriptor.Pin)
+		err := t.newOpening(vaultID).VerifyPin(descriptor.ClusterID, descriptor.Pin)
+		if err != nil && t.WasActive {
+			return fmt.Errorf("%w; the ledger has lost that chain: if you have enrolled other keys since, remove it from "+
+				"the profile's %s file, and run `keyforge key reconcile --accept-loss` and `keyforge spending-key enroll`",
+				err, chainFileSuffix)
+		}
+		return err
 	case !t.IsPending && descriptor.OpenIndex >= t.StartIndex:
 		return fmt.Errorf("its session has no pin, although it follows the enrollment of recovery key %s; if a "+
 			"disaster recovery has lost that, run `keyforge key reconcile`", t.RecoveryKey)
