@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestCancellationVoidsAnImmediateEnrollmentInTransit(t *testing.T) {
@@ -49,4 +51,30 @@ func (s *virtualService) formatEnrollment(t *testing.T) string {
 	issued := new(keyforgev1.GetSpendingKeyResponse)
 	requireSuccess(t, protojson.Unmarshal([]byte(body), issued))
 	return formatEnrollmentRequest(e, issued.GetEnrollmentToken())
+}
+
+func TestCurrentKeyIsReplacedDuringRepeatedCancellations(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+		alice, currentKey := s.connectClient(t, "alice", s.endpoints[0]), deriveSigner("spending")
+		protocoltest.Require(alice.EnrollSpendingKey(t.Context(), currentKey, nil))
+		s.queueDelay.Store(int64(10 * time.Millisecond))
+		var cancellations sync.WaitGroup
+		for index := range 200 {
+			cancellations.Go(func() {
+				time.Sleep(time.Duration(index) * 3 * time.Millisecond)
+				_, _ = alice.CancelEnrollment(t.Context(), nil) // It fails if the replacement succeeds concurrently.
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		err := selectError(alice.EnrollSpendingKey(t.Context(), deriveSigner("next"), currentKey))
+		cancellations.Wait()
+		if err != nil {
+			requireError(t, err, client.ErrConflict, "has voided enrollment_token")
+		}
+		knownissue.Bug{Name: "cancellations-block-immediate-enrollment"}.ExpectFailure(t, func() error { return err })
+		s.queueDelay.Store(0)
+		time.Sleep(time.Second) // The server cannot stop in virtual time while a handler sleeps.
+		protocoltest.Require(alice.EnrollSpendingKey(t.Context(), deriveSigner("next"), currentKey))
+	})
 }
