@@ -29,6 +29,9 @@ const (
 // fixedScripts must succeed, because their bugs are fixed.
 var fixedScripts = []string{"restore/lost-machines-stop-version-3"}
 
+// raceScripts can miss their bugs.
+var raceScripts = []string{"restore/old-release-machine-loses-key"}
+
 // TestScriptsShowTheirBugs runs each file testdata/AREA/NAME, which prints VIOLATION if its bug occurs.
 func TestScriptsShowTheirBugs(t *testing.T) {
 	programDirectory, scriptDirectory := buildPrograms(t), protocoltest.Require(filepath.Abs("testdata"))
@@ -45,7 +48,7 @@ func TestScriptsShowTheirBugs(t *testing.T) {
 				}
 				return
 			}
-			knownissue.Bug{Name: name}.ExpectFailure(t, func() error {
+			knownissue.Bug{Name: name, NeedsRace: slices.Contains(raceScripts, name)}.ExpectFailure(t, func() error {
 				output, err := runScript(t, path, programDirectory, scriptDirectory)
 				switch {
 				case err != nil && bytes.Contains(output, []byte("VIOLATION")):
@@ -60,7 +63,7 @@ func TestScriptsShowTheirBugs(t *testing.T) {
 	}
 }
 
-// buildPrograms returns a directory with this build, beside which the scripts find that of cb8afe3.
+// buildPrograms returns a directory with this build, beside which the scripts find that of 36c4681.
 func buildPrograms(t *testing.T) string {
 	runCommand := func(name string, arguments ...string) string {
 		process := exec.CommandContext(t.Context(), name, arguments...)
@@ -69,7 +72,7 @@ func buildPrograms(t *testing.T) string {
 	}
 	directory := filepath.Join(t.TempDir(), "bin")
 	runCommand("go", "build", "-buildvcs=false", "-o", directory+"/", "./cmd/...")
-	if err := os.Symlink(runCommand("scripts/build-previous-release", "cb8afe3"), directory+"-cb8afe3"); err != nil {
+	if err := os.Symlink(runCommand("scripts/build-previous-release", "36c4681"), directory+"-36c4681"); err != nil {
 		t.Fatal(err)
 	}
 	return directory
