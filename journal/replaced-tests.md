@@ -471,6 +471,18 @@ A model that did not port them read the eleven ported reproductions beside their
 | `manual-destroys-every-key-backup` | It takes the manual's added backup | As strict |
 | `known-5-last-action-lost-unlisted` | A retirement that exits with status 3 may be lost | **Looser.** It shows only that a lost action was not acknowledged, and now requires the warning that a restore could undo it. The loss is a known issue with an expected-failure test |
 
+Another model that did not port them read all fifteen after further changes, and ran none. Each had shown its bug at 36c4681. The verdicts above stand, and these are added:
+
+| script | change | verdict |
+|---|---|---|
+| `fast-clock-disables-backup-check` | It runs step 4 | As strict |
+| `revocation-confirmed-by-no-operator` | The revoked tenant tries step 4 | As strict; otherwise the suspension would hide a lost revocation. Like the original, it passes on any failed create |
+| `shared-checkpoint-overwritten` | Step 4 uses another checkpoint file | Stricter: the divergence must cause the last refusal |
+| `recovery-at-new-addresses-hangs` | A suspension counts as serving | As strict: only `sign` decides the result |
+| `known-2-resumed-session-related-key` | It restarts the operators and coordinators, and step 3 has 9 s in place of 15 | As strict: the assertion is unchanged, and the restart lets members deal again |
+| `recreated-vault-gets-exported-key` | One more lost signature at version 5 | As strict: it offsets the record of step 4. Like the original, it only logs whether the indices are equal |
+| Shared code | Readiness accepts a suspension that is the first problem, and a script has 900 s in place of 600 | No assertion of a bug changed |
+
 ## A suspended administrator, repeated actions and a late enrollment
 
 | test | change |
@@ -506,7 +518,16 @@ Review, by a model that did not write it. As strict. The script checked neither 
 | The other users of `dialOldMachine` | A message for all links reaches both processes, as in the transport |
 | `TestReplacedMachineCannotDropKeyOfItsReplacement` | It expects the new error text |
 
-Review: Pending.
+Review, by a model that wrote none of them:
+
+| test | verdict |
+|---|---|
+| `TestTwoEmptyDisksDoNotAdmitRestartedOldMachine` | As strict: it still fails if empty disks count as challengers, and now also without objections. The original ending fails 6 of 10 seeds before the change and 5 after it, because its routing withholds the messages for all links from a dialed process |
+| `TestOldMachineThatStartsDuringReplacementExits`, `TestReplicaMovesBackWithEmptyOrOldDisk` | Stricter. Both fail without objections |
+| `TestTwoPeersDoNotAdmitOldMachineWithoutRelay`, `TestReplacedMachineCannotDropKeyOfItsReplacement` | As strict |
+| `dialOldMachine` | **Looser, and repaired.** All four peers relayed to the old machine, although a test named one or two. Now only the named ones do |
+| `TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine` | **Looser, because the product changed.** Its original steps now stop the replacement, so it names one more peer that relays. Without a relay, it is the expected failure `TestTwoPeersDoNotAdmitOldMachineWithoutRelay`, and a known issue |
+| `lost-machines-stop-version-3` | Stricter: it adds empty disks, and requires a connection and later keys |
 
 ## Keys that `recover --source` ignored
 

@@ -18,7 +18,7 @@ It uses the time of the recovery's record. See [recovery-branches](../recovery-b
 
 ## Test
 
-`TestRecoveryWithAFastClockKeepsTheBackupCheck` in `internal/replica/referee/inventory`.
+`TestRecoveryWithAFastClockKeepsTheBackupCheck` in `internal/replica/referee/inventory`. The original script was ported to accept the tenant's loss after its first recovery; it still shows the bug at 36c4681.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The leader aborts every session that opened before the latest recovery, and open
 
 ## Test
 
-`TestRecoveryAbortsTheOpenSessionsOfTheBackup` in `internal/replica/referee/inventory`. `TestSessionFromBeforeARecoveryCannotIssue` in `internal/replica/ledger`.
+`TestRecoveryAbortsTheOpenSessionsOfTheBackup` in `internal/replica/referee/inventory`. `TestSessionFromBeforeARecoveryCannotIssue` in `internal/replica/ledger`. The original script was ported to restart the operators and coordinators, so that they forget the session's outcome, and to accept the tenant's loss; it still shows the bug at 36c4681.
 
 The script's port runs `key reconcile --accept-loss` before it creates keys again, and still shows the bug at 36c4681.
 

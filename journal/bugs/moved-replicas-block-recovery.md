@@ -20,7 +20,7 @@ Rejected: ignoring recorded addresses while a recovery is pending. The links wou
 
 ## Test
 
-`TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail` in `internal/testbed/e2e`, and `TestFallbackAddressServesOnlyWhileTheAddressFails` in `internal/network/transport`.
+`TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail` in `internal/testbed/e2e`, and `TestFallbackAddressServesOnlyWhileTheAddressFails` in `internal/network/transport`. The script `recovery-at-new-addresses-hangs` was ported to count a referee that only suspends creates as serving; it still shows the bug at 36c4681.
 
 ## Cost
 

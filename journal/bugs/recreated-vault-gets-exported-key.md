@@ -18,7 +18,7 @@ From version 5, the descriptor names the ledger's latest recovery. A dealing sti
 
 ## Test
 
-`TestSessionAtTheIndexOfALostOneIssuesAnotherKey` in `internal/replica/referee/inventory`.
+`TestSessionAtTheIndexOfALostOneIssuesAnotherKey` in `internal/replica/referee/inventory`. The original script was ported to accept the tenant's loss, and at version 5 to lose one more signature, which offsets that record's ledger index; it still shows the bug at 36c4681.
 
 The script's port runs `key reconcile --accept-loss` before it creates keys again, and still shows the bug at 36c4681.
 

@@ -18,7 +18,7 @@ Both sides use one [quorum](../confirmation-quorum.md), whose sets share at leas
 
 ## Test
 
-`TestConfirmedRevocationSurvivesTheLeastOverlap`, `TestLaterAdmissionsAloneConfirmNothingUntilABackupHoldsThem`, `TestRetirementsAfterTheBackupDoNotLowerTheResponseCount` and `TestRecoveryOfAVersion3BackupWaitsForOperatorsThatConnectLate`.
+`TestConfirmedRevocationSurvivesTheLeastOverlap`, `TestLaterAdmissionsAloneConfirmNothingUntilABackupHoldsThem`, `TestRetirementsAfterTheBackupDoNotLowerTheResponseCount` and `TestRecoveryOfAVersion3BackupWaitsForOperatorsThatConnectLate`. The original script was ported to try accepting the tenant's loss, since the suspension of creates would hide a lost revocation; it still shows the bug at 36c4681.
 
 `TestRecoveryDoesNotWaitForLostOperators` encoded the bug. `TestRecoveryWithoutLostOperatorsNeedsASignedOverride` replaces it: the same pool recovers with the override, and not with fewer responses than that names.
 

@@ -18,7 +18,7 @@ Every pinned call honors the file, and a save keeps what it has not confirmed. S
 
 ## Test
 
-`TestRunningClientHonorsTheCheckpointOfAnotherProcess` and `TestSaveKeepsASmallerCheckpointOfAnotherLedger` in `internal/replica/apiserver`.
+`TestRunningClientHonorsTheCheckpointOfAnotherProcess` and `TestSaveKeepsASmallerCheckpointOfAnotherLedger` in `internal/replica/apiserver`. The original script was ported to end the suspension of creates with another checkpoint file, and to require that the divergence causes the refusal; it still shows the bug at 36c4681.
 
 ## Cost
 

@@ -35,10 +35,9 @@ func (c *testCluster) startOldMachine(old *testReplica) {
 	old.node.config.SendOnAllLinks = old.node.config.Send
 }
 
-// dialOldMachine routes the messages of peers to the process of old instead of its replacement, until it exits.
-// A message on all links, from any replica, reaches both processes.
-func (c *testCluster) dialOldMachine(old *testReplica, peers ...ReplicaID) {
-	for _, from := range subtractElements(allReplicas, []ReplicaID{old.id}) {
+// linkOldMachine delivers the messages that peers send on all links to the process of old and to its replacement.
+func (c *testCluster) linkOldMachine(old *testReplica, peers ...ReplicaID) {
+	for _, from := range peers {
 		c.getReplica(from).node.config.SendOnAllLinks = func(to ReplicaID, message []byte) {
 			c.sendMessage(from, to, message)
 			if to == old.id {
@@ -46,6 +45,11 @@ func (c *testCluster) dialOldMachine(old *testReplica, peers ...ReplicaID) {
 			}
 		}
 	}
+}
+
+// dialOldMachine also routes the other messages of peers to old instead of its replacement, until old exits.
+func (c *testCluster) dialOldMachine(old *testReplica, peers ...ReplicaID) {
+	c.linkOldMachine(old, peers...)
 	for _, from := range peers {
 		config := &c.getReplica(from).node.config
 		config.Send = func(to ReplicaID, message []byte) {
@@ -77,6 +81,7 @@ func TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine(t *testing.T) {
 		c.blocked[peer][old.id], c.blocked[old.id][peer] = true, true
 	}
 	c.dialOldMachine(old, ids[:2]...)
+	c.linkOldMachine(old, ids[3])
 	for range 3 { // A supervisor restarts the process.
 		c.startOldMachine(old)
 		c.requireOldMachineExit(old)
