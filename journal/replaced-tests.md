@@ -546,3 +546,9 @@ Review, by a model that did not write it. As strict. The new condition returns a
 `TestDamagedAuthorityFileStopsItsNodeOrIsWrittenAgain` [killed the node before the write](bugs/authority-file-test-kills-before-write.md). It now requires the same content while the node runs, within the unchanged timeout.
 
 Review, by a model that did not write it. The content and the conditions on an exit are as strict, and a file that is never written fails at the timeout. **Looser in one point:** the file need not be written before the node's first answer, which the product does not ensure. Whether an operator can confirm an authority change before that write has not been examined.
+
+## A key without a ledger index
+
+The case "key of an unknown session" of `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` required an error for a listing that [a healthy cluster also returns](bugs/source-reports-false-fork.md). As "key of an aborted session", it now requires none. The original assertion remains as the expected failure `TestKeyOfAnotherBranchWithoutLedgerIndexIsUnrecorded`.
+
+Review: Pending.

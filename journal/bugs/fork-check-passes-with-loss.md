@@ -14,11 +14,11 @@ The check took an empty list as proof, and read neither the closings nor the key
 
 ## Fix
 
-From protocol version 4 it needs as many responses as a recovery, with the same overrides. Closings count like keys. So does a key with ledger index 0, because a serving replica proves no offset of its own sessions.
+From protocol version 4 it needs as many responses as a recovery, with the same overrides. Closings count like keys. Counting a key with ledger index 0 [reported false forks](source-reports-false-fork.md), and was undone.
 
 ## Test
 
-`TestServingBranchNeedsAsManyResponsesAsARecovery`, and the cases "closing" and "key of an unknown session" of `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded`.
+`TestServingBranchNeedsAsManyResponsesAsARecovery`, and the case "closing" of `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded`.
 
 ## Cost
 

@@ -65,13 +65,14 @@ func checkServingBranch(
 
 // checkUnrecordedLoss returns an error if a serving ledger lacks entries whose loss no recovery has accepted. It
 // considers keys and closings only without an earlier recovery, because operators may not have marked those that one
-// has lost. A key counts also with ledger index 0, because a serving replica lists none of its own sessions.
+// has lost. It ignores ledger index 0, which a listing during an outage gives to the keys of sessions that then abort.
 func checkUnrecordedLoss(missing *keyforgev1.ListMissingKeysResponse, status *keyforgev1.GetStatusResponse) error {
 	lacksRecord := slices.ContainsFunc(missing.GetRecords(), func(lost *keyforgev1.MissingRecord) bool {
 		return !lost.GetAbandoned()
 	})
 	hasRecovered := missing.GetLatestRestartTerm() != 0 || record.IsTermAfterRecovery(status.GetTerm())
-	lacksKey := !hasRecovered && len(missing.GetKeys())+len(missing.GetClosedVaults()) > 0
+	lacksKey := !hasRecovered && (len(missing.GetClosedVaults()) > 0 ||
+		slices.ContainsFunc(missing.GetKeys(), func(key *keyforgev1.MissingKey) bool { return key.GetLedgerIndex() > 0 }))
 	if !lacksRecord && !lacksKey {
 		return nil
 	}

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestOnlyALossThatNoRecoveryExplainsIsUnrecorded(t *testing.T) {
@@ -21,7 +23,8 @@ func TestOnlyALossThatNoRecoveryExplainsIsUnrecorded(t *testing.T) {
 	}{
 		"issued key":                   {&listing{Keys: issued}, protocol.Version4, 5, true},
 		"key at version 3":             {&listing{Keys: issued}, protocol.Version3, 5, true},
-		"key of an unknown session":    {&listing{Keys: []*keyforgev1.MissingKey{{}}}, protocol.Version4, 5, true},
+		"key of an aborted session":    {&listing{Keys: []*keyforgev1.MissingKey{{}}}, protocol.Version4, 5, false},
+		"issued and aborted keys":      {&listing{Keys: []*keyforgev1.MissingKey{issued[0], {}}}, protocol.Version4, 5, true},
 		"closing":                      {&listing{ClosedVaults: issued}, protocol.Version5, 5, true},
 		"key after a recovery":         {&listing{Keys: issued, LatestRestartTerm: 1}, protocol.Version4, 5, false},
 		"unrecorded recovery":          {&listing{Keys: issued}, protocol.Version3, restartTerm, false},
@@ -36,6 +39,18 @@ func TestOnlyALossThatNoRecoveryExplainsIsUnrecorded(t *testing.T) {
 			t.Errorf("%s: the error is %v, expected one: %t", name, err, test.expectsError)
 		}
 	}
+}
+
+// Another branch has issued the key, but no operator has its outcome. The listing equals that of an aborted session.
+func TestKeyOfAnotherBranchWithoutLedgerIndexIsUnrecorded(t *testing.T) {
+	missing := &keyforgev1.ListMissingKeysResponse{Keys: []*keyforgev1.MissingKey{{}}}
+	status := &keyforgev1.GetStatusResponse{ProtocolVersion: uint32(protocol.Version4), Term: 5}
+	knownissue.Bug{Name: "fork-check-ignores-key-without-index"}.ExpectFailure(t, func() error {
+		if checkUnrecordedLoss(missing, status) == nil {
+			return errors.New("checkUnrecordedLoss accepts a missing key with ledger index 0")
+		}
+		return nil
+	})
 }
 
 func TestServingBranchNeedsAsManyResponsesAsARecovery(t *testing.T) {
