@@ -40,6 +40,7 @@ The other bits are its age: in milliseconds for 37 hours, then in seconds. With 
 
 - An empty old machine beside its replacement cannot be told from an empty replacement beside the old machine. So a process that still reaches its peers must be stopped before its replacement starts.
 - If no objection arrives in time, because the replacement is down, paused, or linked to none of the peers that the old machine reaches, the old machine rejoins as an old disk. The replacement then exits for as long as that process runs. `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` is an expected failure.
+- If a peer's host has dropped SYNs, the replacement's next one can take 1.2 s, which exceeds the wait. A delay of 1.3 s admitted the old machine in the unit tests' harness, but real processes have not shown it. A wait of 1.5 s failed three tests of fences and polls, and was not kept.
 - A process of 36c4681 or earlier sends no claim, and [can take over](bugs/old-release-machine-loses-key.md).
 - Of two processes with equal rejoin numbers, such as a copy of a running replica's disk, the later one wins.
 - The clock does not place an old disk after a later generation, after a boot of the same second in a generation older than 37 hours, or after any boot in one older than four years. It then learns the number from a peer, as with a slow clock, and exits once if that happens late.
