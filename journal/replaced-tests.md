@@ -551,4 +551,4 @@ Review, by a model that did not write it. The content and the conditions on an e
 
 The case "key of an unknown session" of `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` required an error for a listing that [a healthy cluster also returns](bugs/source-reports-false-fork.md). As "key of an aborted session", it now requires none. The original assertion remains as the expected failure `TestKeyOfAnotherBranchWithoutLedgerIndexIsUnrecorded`.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** back to its earlier rule. The other cases are unchanged, and a new one requires the error for an issued key beside an aborted one.
