@@ -12,7 +12,7 @@ Each boot signs an *incarnation*: its nonce, and a number above those of all ear
 - Every other message carries the version of the sender's table, and is dropped until the receiver has merged that version. So a rejoin entry, a poll or a vote never arrives without the incarnations that its sender knew.
 - A replica drops all messages of a boot that is not the latest in its table. A process that sees a later incarnation of its own replica exits. That is only tidiness: it has no quorum without the notice either.
 
-The number comes from the replica's [generation](machine-generations.md#generations) and the wall clock, or is the stored number plus one if that is higher. A process that has an empty disk or a slow clock learns the higher number from its peers, and draws a new boot. It may do so only until it starts to catch up, or three peers have stored its incarnation. So a wrong clock costs a round trip, or at worst one exit, and never safety.
+The number comes from the replica's [generation](machine-generations.md#generations) and the wall clock, or is the stored number plus one if that is higher. A process that has an empty disk or a slow clock learns the higher number from its peers, and draws a new boot. It may do so only until it starts to catch up, or three peers have stored its incarnation. If the higher number has a later generation, [only peers with a history count](bugs/old-disk-exits-during-restore.md). So a wrong clock costs a round trip, or at worst one exit, and never safety.
 
 An incarnation that was signed with a replaced key is void, so a thief cannot use up the numbers.
 

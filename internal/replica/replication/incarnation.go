@@ -182,11 +182,13 @@ func (n *Node) adoptIncarnation(p *peer, adopted incarnation) {
 	}
 }
 
-// handleLaterIncarnation stops the process, unless it has just started with an old or empty disk.
+// handleLaterIncarnation stops the process, unless it has just started with an old or empty disk. An incarnation
+// of a later generation can be older than the process, and peers without a history are no evidence that it is not.
 func (n *Node) handleLaterIncarnation(later incarnation) {
+	isSameGeneration := later.getGeneration() == n.incarnations[n.config.ID-1].getGeneration()
 	holderCount := 0
 	for _, p := range n.peers {
-		if p.hasStoredLocalBoot {
+		if p.hasStoredLocalBoot && (p.hasHistory || isSameGeneration) {
 			holderCount++
 		}
 	}
