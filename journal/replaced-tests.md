@@ -552,3 +552,9 @@ Review, by a model that did not write it. The content and the conditions on an e
 The case "key of an unknown session" of `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` required an error for a listing that [a healthy cluster also returns](bugs/source-reports-false-fork.md). As "key of an aborted session", it now requires none. The original assertion remains as the expected failure `TestKeyOfAnotherBranchWithoutLedgerIndexIsUnrecorded`.
 
 Review, by a model that did not write it. **The product changed,** back to its earlier rule. The other cases are unchanged, and a new one requires the error for an issued key beside an aborted one.
+
+## The setup of `old-release-machine-loses-key`
+
+Before it kills the two stale replicas, it also waits until [no replica is fenced](bugs/ready-replica-is-still-fenced.md). Its faults, timeouts and assertion are unchanged.
+
+Review: Pending.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -368,4 +369,52 @@ func TestSecondCrashBesideAReturningReplicaNeedsNoAdministrator(t *testing.T) {
 	}
 	c.startReplicas(restarted)
 	c.waitForConvergence(ids[:4]...)
+}
+
+// The restart offsets cover the period of probes.
+func TestRestartedReplicaVotesAsSoonAsItIsReady(t *testing.T) {
+	for _, stoppedIndex := range []int{0, 3} {
+		for offset := time.Duration(0); offset < probeTicks*tickInterval; offset += 10 * time.Millisecond {
+			t.Run(fmt.Sprint("stopped=", stoppedIndex, ",offset=", offset), func(t *testing.T) {
+				c, ids := startCluster(t, 1, Limits{})
+				c.closesLinks = true
+				restarted, stopped := ids[2], ids[stoppedIndex:][:2]
+				c.crashReplicas(restarted)
+				c.clock.Advance(time.Second + offset)
+				c.startReplicas(restarted)
+				c.waitUntil("the replica is ready", 5*time.Second, func() bool {
+					return c.getReplica(restarted).node.GetStatus().WaitingFor == ""
+				})
+				c.crashReplicas(stopped...)
+				c.waitForConvergence(subtractElements(ids, stopped)...)
+			})
+		}
+	}
+}
+
+// The witnesses stop before they confirm the withdrawal, so the fence binds. Its subject does not know of it.
+func TestStatusOfFencedReplicaNamesTheWitnessesToStart(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.closesLinks = true
+	restarted, witnesses := ids[2], ids[3:]
+	c.crashReplicas(restarted)
+	c.clock.Advance(time.Second)
+	c.intercept = func(from, _ ReplicaID, content body, _ func()) bool {
+		return slices.Contains(witnesses, from) && content.getKind() == kindProbeResponse
+	}
+	c.startReplicas(restarted)
+	c.clock.Advance(time.Second)
+	c.crashReplicas(witnesses...)
+	c.intercept = nil
+	c.requireWaiting(restarted, "confirms its return; start one of "+testNames[slices.Min(witnesses)-1])
+	requireFencedPeerCount := func(expected int) {
+		t.Helper()
+		if actual := c.getReplica(ids[1]).node.GetStatus().FencedPeerCount; actual != expected {
+			t.Fatalf("FencedPeerCount is %d, expected %d", actual, expected)
+		}
+	}
+	requireFencedPeerCount(1)
+	c.startReplicas(witnesses...)
+	c.waitForConvergence(ids...)
+	requireFencedPeerCount(0)
 }

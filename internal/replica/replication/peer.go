@@ -194,6 +194,9 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 	}
 	n.updateRejoinDeadline(p, m.phase)
 	p.phase, p.appliedIndex, p.reachableUntil = m.phase, m.appliedIndex, n.tickCount+reachabilityTicks
+	if n.fence.replicas.containsReplica(p.id) && !n.listDownReplicas().containsReplica(p.id) {
+		n.sendProbes() // The holders must confirm the withdrawal before they stop, which they may once p is ready.
+	}
 	n.proposeRejoins()
 	n.continueRejoin(p, m.grant)
 }
