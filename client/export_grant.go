@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -33,7 +34,7 @@ func (c *Client) GrantExport(
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
-	chain, err := c.loadChain(ctx, recoveryKey, len(options.PublicKey) > 0)
+	chain, err := c.loadChain(ctx, recoveryKey, vaultID, options.PublicKey)
 	if err != nil {
 		return nil, err
 	}
@@ -65,19 +66,21 @@ func (c *Client) GrantExport(
 }
 
 // loadChain returns the chain with recoveryKey. It asks the referee unless that is the client's trusted chain. If
-// isOffline is set, it also takes a chain that was stored under an earlier certificate, and fails if a reachable
+// publicKey is set, it also takes a chain that was stored under an earlier certificate, and fails if a reachable
 // referee shows that a pending chain was superseded.
-func (c *Client) loadChain(ctx context.Context, recoveryKey crypto.Signer, isOffline bool) (*TrustedChain, error) {
+func (c *Client) loadChain(
+	ctx context.Context, recoveryKey crypto.Signer, vaultID string, publicKey []byte,
+) (*TrustedChain, error) {
 	key, err := protocol.NewSpendingKey(recoveryKey.Public())
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
-	chain := c.GetTrustedChain()
+	chain, isOffline := c.GetTrustedChain(), len(publicKey) > 0
 	if chain == nil && isOffline {
 		chain = c.chains.findOnlyChain(key)
 	}
 	isOwn := chain != nil && bytes.Equal(chain.RecoveryKey, key)
-	if isOwn && (!isOffline || !chain.IsPending || chain.WasActive) {
+	if isOwn && (!isOffline || !chain.IsPending) {
 		return chain, nil
 	}
 	if isOwn {
@@ -95,5 +98,17 @@ func (c *Client) loadChain(ctx context.Context, recoveryKey crypto.Signer, isOff
 	} else if err != nil {
 		return nil, err
 	}
+	if isOwn && chain.WasActive && !c.hasRefusedPin(ctx, vaultID, publicKey) { // A lost key pins the lost chain.
+		return chain, nil
+	}
 	return c.selectChain(status, key)
+}
+
+// hasRefusedPin reports whether the ledger has publicKey, and the key of vaultID fails against the trusted chain.
+func (c *Client) hasRefusedPin(ctx context.Context, vaultID string, publicKey Hex) bool {
+	if _, err := c.readVaultStatus(ctx, &keyforgev1.GetVaultRequest{PublicKey: publicKey.String()}); err != nil {
+		return false
+	}
+	_, err := c.GetKey(ctx, vaultID)
+	return errors.Is(err, ErrVerification)
 }

@@ -1,11 +1,23 @@
 package client
 
 import (
+	"context"
+	"crypto"
+	"encoding/hex"
+	"errors"
+	"fmt"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestOnlyAReconciliationAcceptsALostActivation(t *testing.T) {
@@ -100,4 +112,67 @@ func TestReconciliationRefusesThePinOfALaterChainWithARemedy(t *testing.T) {
 	f.addResponse("pinned", 0)
 	f.client.ignoredFile = f.client.pin.file
 	requireErrorText(t, getError(f.client.GetKey(t.Context(), "pinned")), "if you have enrolled other keys")
+}
+
+// vaultService finds only the vaults of its ledger.
+type vaultService struct{ chainService }
+
+func (s vaultService) GetVault(_ context.Context, request *keyforgev1.GetVaultRequest) (*VaultStatus, error) {
+	vault, err := s.fixture.GetView().FindVaultByPublicKey(protocoltest.Require(hex.DecodeString(request.GetPublicKey())))
+	if err != nil || vault == nil {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("no vault has the public key"))
+	}
+	return &VaultStatus{PublicKey: request.GetPublicKey()}, nil
+}
+
+// startWithSupersededChain returns a client whose chain is lost, and a ledger whose vault "pinned" pins a later one.
+func startWithSupersededChain(t *testing.T) (*forgeryFixture, *SpendingKeyStatus) {
+	f := newForgeryFixture(t)
+	status := f.reportOwnChain()
+	for _, link := range f.client.replicas.links {
+		service := vaultService{chainService{&f.scriptedService, status}}
+		link.Service, link.hedgedService = service, service
+	}
+	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+	status.ActiveKey, status.FirstSpendingKey = formatPublicKey(foreignKey), formatPublicKey(foreignKey)
+	requireErrorText(t, f.client.ResetCheckpoint(), "")
+	f.CommitBody(ledgertest.NewEnroll(f.GetView(), ledgertest.Tenant, f.client.getIdentity(), foreignKey, nil))
+	f.IssueKey("pinned", group.Ed25519)
+	return f, status
+}
+
+// checkGrantedChain returns an error unless the offline grant for publicKey opens the chain of expectedKey.
+func (f *forgeryFixture) checkGrantedChain(t *testing.T, publicKey []byte, expectedKey crypto.Signer) error {
+	f.addResponse("pinned", 0)
+	f.client.pin.latest.Store(new(record.Checkpoint))
+	granted, err := f.client.GrantExport(t.Context(), "pinned", ownRecoveryKey, GrantOptions{PublicKey: publicKey})
+	if err != nil {
+		return err
+	}
+	var grant protocol.Grant
+	requireErrorText(t, wire.Decode(granted.Grant, &grant), "")
+	if key := Hex(grant.Opening.Chain.Root.SpendingKey).String(); key != formatPublicKey(expectedKey) {
+		return fmt.Errorf("the grant opens the chain of spending key %s, expected %s", key, formatPublicKey(expectedKey))
+	}
+	return nil
+}
+
+func TestLostChainGrantsNoExportOfAKeyThatPinsItsSuccessor(t *testing.T) {
+	f, status := startWithSupersededChain(t)
+	pinned := protocoltest.Require(f.GetView().GetKey(f.Fixture.GetVault("pinned").Generations[0])).Record.PublicKey
+	lost := []byte{31: 1}
+	requireErrorText(t, f.checkGrantedChain(t, pinned, foreignKey), "")
+	requireErrorText(t, f.checkGrantedChain(t, lost, ownSpendingKey), "")
+	status.RecoveryKey = formatPublicKey(ownSpendingKey)
+	requireErrorText(t, f.checkGrantedChain(t, pinned, foreignKey), "is not the recovery key")
+	requireErrorText(t, f.checkGrantedChain(t, lost, ownSpendingKey), "")
+}
+
+func TestLostKeyIsGrantedAfterTheEnrollmentOfALaterChain(t *testing.T) {
+	f, _ := startWithSupersededChain(t)
+	requireErrorText(t, getError(f.client.EnrollCredentials(t.Context(),
+		Enrollment{SpendingKey: foreignKey, RecoveryKey: ownRecoveryKey.Public()})), "")
+	knownissue.Bug{Name: "later-enrollment-replaces-lost-chain"}.ExpectFailure(t, func() error {
+		return f.checkGrantedChain(t, []byte{31: 1}, ownSpendingKey)
+	})
 }
