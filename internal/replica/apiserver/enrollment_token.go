@@ -3,11 +3,18 @@ package apiserver
 import (
 	"context"
 	"crypto/rand"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
+
+// enrollmentRetryPeriod is how long cancellations wait for the retry of an enrollment whose token they have voided.
+// See journal/bugs/cancellations-block-immediate-enrollment.md.
+const enrollmentRetryPeriod = 2 * time.Second
 
 // enrollmentToken lets a cancellation void a tenant's enrollments that are in transit, without a record.
 // See journal/bugs/late-enrollment-follows-cancel.md.
@@ -17,6 +24,8 @@ type enrollmentToken struct {
 	// value is valid until leadership ends. leadership is nil after a cancellation.
 	value      string
 	leadership context.Context
+	// retryDeadline is the time until which a new cancellation waits before it voids value.
+	retryDeadline time.Time
 }
 
 func (t *enrollmentToken) isValid() bool { return t.leadership != nil && t.leadership.Err() == nil }
@@ -58,11 +67,24 @@ func (s *server) issueEnrollmentToken(
 // invalidateEnrollmentToken returns once no enrollment with an earlier token of tenant can be committed.
 func (s *server) invalidateEnrollmentToken(ctx context.Context, tenant string) error {
 	token, err := s.lockEnrollmentToken(ctx, tenant)
-	if err == nil {
-		token.leadership = nil
-		token.releaseLock()
+	if err != nil {
+		return err
 	}
-	return err
+	value := token.value
+	if delay := time.Until(token.retryDeadline); delay > 0 && token.isValid() {
+		token.releaseLock()
+		if !eventloop.SleepUnlessDone(ctx, delay) {
+			return ctx.Err()
+		}
+		if token, err = s.lockEnrollmentToken(ctx, tenant); err != nil {
+			return err
+		}
+	}
+	defer token.releaseLock()
+	if token.value == value { // Otherwise value is void already, and its successor was issued during this call.
+		token.leadership = nil
+	}
+	return nil
 }
 
 // commitEnrollment commits body, unless tokenValue is set and invalid.
@@ -73,6 +95,10 @@ func (s *server) commitEnrollment(ctx context.Context, body *record.Enroll, toke
 	}
 	defer token.releaseLock()
 	if tokenValue != "" && (!token.isValid() || tokenValue != token.value) {
+		command := &ledger.Command{Record: record.Record{Time: record.NewTimestamp(time.Now()), Body: body}}
+		if !body.IsDelayed && s.Backend.GetView().CheckCommand(command) == nil {
+			token.retryDeadline = time.Now().Add(enrollmentRetryPeriod)
+		}
 		return 0, refusal.New(refusal.Rejected,
 			"a cancellation or a change of the leader has voided enrollment_token; repeat the enrollment")
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestCancellationVoidsAnImmediateEnrollmentInTransit(t *testing.T) {
@@ -70,11 +69,35 @@ func TestCurrentKeyIsReplacedDuringRepeatedCancellations(t *testing.T) {
 		err := selectError(alice.EnrollSpendingKey(t.Context(), deriveSigner("next"), currentKey))
 		cancellations.Wait()
 		if err != nil {
-			requireError(t, err, client.ErrConflict, "has voided enrollment_token")
+			t.Errorf("the replacement failed: %v", err)
 		}
-		knownissue.Bug{Name: "cancellations-block-immediate-enrollment"}.ExpectFailure(t, func() error { return err })
 		s.queueDelay.Store(0)
 		time.Sleep(time.Second) // The server cannot stop in virtual time while a handler sleeps.
 		protocoltest.Require(alice.EnrollSpendingKey(t.Context(), deriveSigner("next"), currentKey))
+	})
+}
+
+func TestOnlyAValidEnrollmentDelaysACancellationWhichThenVoidsIt(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		const procedure = keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+		alice := s.connectClient(t, "alice", s.endpoints[0])
+		cancelEnrollment := func(expectsDelay bool) {
+			t.Helper()
+			startTime := time.Now()
+			protocoltest.Require(alice.CancelEnrollment(t.Context(), nil))
+			if duration := time.Since(startTime); duration > time.Second != expectsDelay {
+				t.Errorf("the cancellation took %v of virtual time, and expectsDelay is %v", duration, expectsDelay)
+			}
+		}
+		forged := ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), deriveSigner("spending"), nil)
+		forged.Credential.Value = forged.Identity.Value
+		s.requireEffect(t, procedure, formatEnrollmentRequest(forged, "void"), 400, 0)
+		first := s.formatEnrollment(t)
+		cancelEnrollment(false)
+		s.requireEffect(t, procedure, first, 400, 0)
+		interruptedRetry := s.formatEnrollment(t)
+		cancelEnrollment(true)
+		s.requireEffect(t, procedure, interruptedRetry, 400, 0)
 	})
 }
