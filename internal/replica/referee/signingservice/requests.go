@@ -26,6 +26,8 @@ const (
 	maxJobCount = 256
 	// maxJobsPerFreeJob limits a tenant's jobs by those that remain free: one tenant leaves 16 to the others.
 	maxJobsPerFreeJob = 15
+	// reservedJobCount is added to maxJobCount for tenants that have no running job.
+	reservedJobCount = 64
 	// requestTimeout is the time from a request's admission to its refusal.
 	requestTimeout = 10 * time.Second
 )
@@ -135,11 +137,14 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 	default:
 		d.requestCount++
 		j := &job{SignRequest: request, sequence: d.requestCount}
-		work := scheduler.Work{Flow: flow, Cost: jobCost, CanStart: func() bool {
-			return d.admittedByTenant[request.Record.Tenant] < maxJobsPerFreeJob*(maxJobCount-d.admittedCount)
-		}}
+		work := scheduler.Work{Flow: flow, Cost: jobCost, CanStart: func() bool { return d.canStartJob(j) }}
 		d.jobs[request], j.permit = j, d.limiter.EnqueueWork(work, scheduler.PriorityLive, func() { d.startJob(j) })
 	}
+}
+
+func (d *dispatcher) canStartJob(j *job) bool {
+	ownCount, freeCount := d.admittedByTenant[j.Record.Tenant], maxJobCount-d.admittedCount
+	return ownCount < maxJobsPerFreeJob*freeCount || ownCount == 0 && freeCount+reservedJobCount > 0
 }
 
 func (d *dispatcher) startJob(j *job) {

@@ -2,7 +2,6 @@ package signingservice_test
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // switchToNewTenant makes the fixture act for a new tenant with one vault.
@@ -82,12 +80,5 @@ func TestStalledSignaturesOfThreeTenantsLeaveJobsForAnother(t *testing.T) {
 	}
 	f.Loop.Advance(3 * time.Second)
 	f.publicKey = otherVault
-	call := f.startSignatureAs(otherKey, otherRequest)
-	f.Loop.Advance(5 * time.Second)
-	knownissue.Bug{Name: "three-tenants-fill-signing-jobs"}.ExpectFailure(t, func() error {
-		if !call.IsFinished {
-			return errors.New("another tenant has no signature after 5 s")
-		}
-		return call.Err
-	})
+	f.RequireSuccess(f.WaitForCall(f.startSignatureAs(otherKey, otherRequest), 5*time.Second))
 }
