@@ -5,6 +5,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,8 +22,10 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -71,7 +74,9 @@ func (f *damageFixture) prepareFiles(t *testing.T, ctx context.Context, keyCount
 		requireNoError(t, errors.Join(process.Process.Signal(unix.SIGTERM), process.Wait()))
 	}
 	f.contentByPath = make(map[string][]byte)
-	for _, root := range []string{f.node.DataDirectory, f.node.KeyFile} {
+	// The other nodes have read the shared genesis file at their start.
+	for _, root := range []string{f.node.DataDirectory, f.node.KeyFile,
+		filepath.Join(f.Directory, cluster.GenesisFileName)} {
 		requireNoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() {
 				f.contentByPath[path], err = os.ReadFile(path)
@@ -259,6 +264,56 @@ func TestDamagedAuthorityFileStopsItsNodeOrIsWrittenAgain(t *testing.T) {
 			for name, damage := range fileDamages {
 				t.Run(name, func(t *testing.T) {
 					f.restoreFiles(t, path, damage(expected))
+					f.requireStopOrAnswers(t, path)
+				})
+			}
+		})
+	}
+}
+
+// recoverWithLostAddress recovers c from a backup with an address at which moved accepts no link.
+func recoverWithLostAddress(t *testing.T, ctx context.Context, c *localcluster.Cluster, moved *cluster.Node) {
+	referees, path := c.ListNodes(cluster.RoleReferee), filepath.Join(t.TempDir(), "backup")
+	requireNoError(t, newLifecycle(ctx, t, c).runAdmin("set-address", moved.Name, moved.TelemetryAddress,
+		"--api-address", moved.APIAddress))
+	requireNoError(t, os.WriteFile(path, protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "backup",
+		"--profile", c.GetProfilePath())), 0o600))
+	requireNoError(t, c.KillNodes(c.Nodes))
+	for _, node := range referees {
+		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
+	}
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", referees[0].Config))
+	requireNoError(t, c.RestartNodes(c.Nodes))
+	waitForOutput(t, ctx, c, "31 of 31 operators responded", "referee", "recover", "--from-backup")
+	waitForOutput(t, ctx, c, "The referee serves", "referee", "recover", "--from-backup", "--accept-loss")
+	requireNoError(t, c.WaitUntilReady(ctx, c.Nodes))
+	requireNoError(t, c.Administrator.ResetCheckpointWithContext(ctx))
+}
+
+func TestDamagedAddressFileChangesNoAnswerAndIsWrittenAgain(t *testing.T) {
+	for _, role := range []cluster.Role{cluster.RoleReferee, cluster.RoleOperator} {
+		t.Run(string(role), func(t *testing.T) {
+			acquireClusterSlot(t)
+			ctx, c := startCluster(t)
+			moved := c.ListNodes(cluster.RoleReferee)[4]
+			recoverWithLostAddress(t, ctx, c, moved)
+			f := &damageFixture{Cluster: c, node: c.ListNodes(role)[0]}
+			path := filepath.Join(filepath.Dir(f.node.KeyFile), f.node.Name+".addresses")
+			f.checkRewrite = func() error {
+				var stored map[string]struct{ Recorded, Configured string }
+				content, err := os.ReadFile(path)
+				if err != nil || json.Unmarshal(content, &stored) != nil || stored[moved.Name].Configured != moved.Address ||
+					stored[moved.Name].Recorded != moved.TelemetryAddress {
+					return fmt.Errorf("%s holds %q, expected both addresses of %s; error: %w", path, content, moved.Name, err)
+				}
+				return nil
+			}
+			waitUntilSuccess(t, ctx, f.checkRewrite)
+			f.prepareFiles(t, ctx, 1)
+			f.contentByPath[path] = protocoltest.Require(os.ReadFile(path))
+			for name, damage := range fileDamages {
+				t.Run(name, func(t *testing.T) {
+					f.restoreFiles(t, path, damage(f.contentByPath[path]))
 					f.requireStopOrAnswers(t, path)
 				})
 			}
