@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // startKeyCheck starts a check of vault "0", and returns a function that waits for its result.
@@ -67,5 +68,45 @@ func TestKeyCheckChallengesHoldersThatConnectDuringIt(t *testing.T) {
 				t.Fatalf("the result is %+v, expected at least %d proofs", result, expectedCount)
 			}
 		})
+	}
+}
+
+func TestForgedRelayedProofsNeitherBlameNorHideAHolder(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	createGenerations(c, 1, 1)
+	leader, honest, forgedCount := c.Leader.GetIdentityKey(), c.Followers[0].GetIdentityKey(), 0
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == leader && m.To == c.Genesis.Operators[0].SigningKey
+		if relayed, isRelayed := m.Content.(*message.RelayedProof); isRelayed && m.From == honest {
+			m.Delay = time.Second
+		} else if isRelayed {
+			relayed.Proof.Proof = nil
+			forgedCount++
+		}
+	}
+	if result := startKeyCheck(c)(); result.Proved.Count() != 4 || result.Failed != 0 || forgedCount != 3 {
+		t.Fatalf("the result is %+v after %d forged proofs, expected 4 proofs after 3", result, forgedCount)
+	}
+}
+
+func TestFollowerRelaysNoChallengeWithTheNonceOfItsOwnCheck(t *testing.T) {
+	c := startRepairCluster(t, 7)
+	createGenerations(c, 4, 1)
+	follower := c.Followers[0]
+	var ownChallenge *message.PossessionChallenge
+	c.Intercept = func(m *refereetest.Message) {
+		if sent, isChallenge := m.Content.(*message.PossessionChallenge); isChallenge && m.From == follower.GetIdentityKey() {
+			ownChallenge, m.IsDropped = sent, true
+		} else if proof, isProof := m.Content.(*message.PossessionProof); isProof &&
+			m.From == c.Genesis.Operators[0].SigningKey {
+			proof.Proof = nil
+		}
+	}
+	c.WaitUntil("the follower checks the failing operator", 5*time.Minute, func() bool { return ownChallenge != nil })
+	for nonce, expectedCount := range map[protocol.Digest]int{ownChallenge.Nonce: 0, {1}: 1} {
+		c.Sent = nil
+		follower.HandleMessage(c.Leader.GetIdentityKey(), &message.RelayedChallenge{Nonce: nonce,
+			VaultHash: c.GetKey(c.Leader, "0").Session.VaultHash, Members: 1})
+		c.RequireEqual("the relayed challenges", len(refereetest.ListSent[*message.PossessionChallenge](c)), expectedCount)
 	}
 }

@@ -143,6 +143,8 @@ var prototypes = map[byte]Message{
 	115: (*ReturnReport)(nil),
 	116: (*DealProbe)(nil),
 	117: (*DealProbeResponse)(nil),
+	118: (*RelayedChallenge)(nil),
+	119: (*RelayedProof)(nil),
 }
 
 var kinds = wire.NewUnion(prototypes)

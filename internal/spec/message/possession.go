@@ -42,6 +42,31 @@ func (m *PossessionProof) Transcode(c *wire.Codec) {
 	c.Bytes(&m.Proof, maxPossessionProofSize)
 }
 
+// RelayedChallenge is the leader's request that a follower challenge Members of a vault's current generation.
+type RelayedChallenge struct {
+	Nonce, VaultHash protocol.Digest
+	Members          protocol.IndexSet
+}
+
+// Transcode implements wire.Value.
+func (m *RelayedChallenge) Transcode(c *wire.Codec) {
+	c.Fixed(m.Nonce[:])
+	c.Fixed(m.VaultHash[:])
+	wire.Uint(c, &m.Members)
+}
+
+// RelayedProof carries a member's unverified response to a RelayedChallenge from the follower to the leader.
+type RelayedProof struct {
+	Member protocol.Index
+	Proof  PossessionProof
+}
+
+// Transcode implements wire.Value.
+func (m *RelayedProof) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Member)
+	m.Proof.Transcode(c)
+}
+
 func (m *PossessionChallenge) computeLabel(member protocol.Index) []byte {
 	label := protocol.ComputeDigest("share-possession", m.Nonce[:], m.SessionID[:], m.PublicKey, []byte{byte(member)})
 	return label[:]

@@ -26,6 +26,7 @@ func StartObserver(c *Context) {
 	}
 	machine.HandleEvent(c, o.probeOperator)
 	machine.HandleEvent(c, o.probeReturn)
+	startChallengeRelay(o.checker)
 }
 
 func (o observer) probeReturn(event machine.ReturnSuspected) {

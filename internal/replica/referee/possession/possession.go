@@ -57,7 +57,9 @@ type possessionCheck struct {
 	// awaited lists the challenged members that have not responded.
 	awaited protocol.IndexSet
 	// unreached lists the members that were not online at the start of a foreground check, and have not connected since.
-	unreached    protocol.IndexSet
+	unreached protocol.IndexSet
+	// relayed lists, by the index of a follower, the members whose proof it may still relay.
+	relayed      [protocol.RefereeCount]protocol.IndexSet
 	pendingCount int
 	result       machine.CheckResult
 	timer        eventloop.Timer
@@ -125,6 +127,7 @@ func (p *checker) startCheck(request machine.CheckRequested) error {
 		p.onReadError(err)
 		return err
 	}
+	isForeground := request.Done != nil && request.Operators == nil
 	for index, member := range check.session.Members {
 		operator := p.GetView().GetRegistry().Operators[member.Operator]
 		isSelected := request.Operators == nil || slices.Contains(request.Operators, operator.ID)
@@ -136,9 +139,15 @@ func (p *checker) startCheck(request machine.CheckRequested) error {
 			check.awaited.Add(protocol.Index(index + 1))
 			p.Send(operator.SigningKey, check.challenge)
 		}
-		if reachability != liveness.Online && request.Done != nil && request.Operators == nil {
+		if reachability != liveness.Online && isForeground {
 			check.unreached.Add(protocol.Index(index + 1))
+			if !operator.IsUnavailable() { // The followers may reach it.
+				check.awaited.Add(protocol.Index(index + 1))
+			}
 		}
+	}
+	if isForeground {
+		p.Schedule(relayDelay, func() { p.requestRelays(check) })
 	}
 	check.requester, check.done, p.checks = request.Requester, request.Done, append(p.checks, check)
 	check.timer = p.Schedule(possessionTimeout, func() { p.finishCheck(check) })
@@ -167,27 +176,48 @@ func (p *checker) finishCompleteCheck(check *possessionCheck) {
 	}
 }
 
+// findCheck returns the running check with nonce, or nil.
+func (p *checker) findCheck(nonce protocol.Digest) *possessionCheck {
+	for _, check := range p.checks {
+		if check.challenge.Nonce == nonce {
+			return check
+		}
+	}
+	return nil
+}
+
+func (c *possessionCheck) removeAwaited(member protocol.Index) {
+	c.awaited.Remove(member)
+	c.unreached.Remove(member)
+}
+
 // handleProof verifies the first response of each challenged member.
 func (p *checker) handleProof(from machine.Peer, proof *message.PossessionProof) {
-	index := slices.IndexFunc(p.checks, func(check *possessionCheck) bool { return check.challenge.Nonce == proof.Nonce })
-	if index < 0 {
+	check := p.findCheck(proof.Nonce)
+	if check == nil {
 		return
 	}
-	check := p.checks[index]
 	member := ledger.FindMember(check.session.Members, from.Operator.ID)
 	if member == 0 || !check.awaited.Contains(member) {
 		return
 	}
-	check.awaited.Remove(member)
-	check.unreached.Remove(member)
-	check.pendingCount++
-	var isValid bool
-	p.Offload(func() { isValid = check.challenge.VerifyProof(check.group, check.commitments, member, proof) }, func() {
+	check.removeAwaited(member)
+	p.verifyProof(check, member, proof, func(isValid bool) {
 		if isValid {
 			check.result.Proved.Add(member)
 		} else {
 			check.result.Failed.Add(member)
 		}
+	})
+}
+
+func (p *checker) verifyProof(
+	check *possessionCheck, member protocol.Index, proof *message.PossessionProof, done func(isValid bool),
+) {
+	check.pendingCount++
+	var isValid bool
+	p.Offload(func() { isValid = check.challenge.VerifyProof(check.group, check.commitments, member, proof) }, func() {
+		done(isValid)
 		check.pendingCount--
 		p.finishCompleteCheck(check)
 	})

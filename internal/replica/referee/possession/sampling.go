@@ -27,6 +27,7 @@ func Start(c *Context) {
 	p.onResult = p.publishResult
 	machine.HandleEvent(c, p.handleRequest)
 	machine.HandleEvent(c, p.challengeConnectedMember)
+	machine.HandleMessage(c, machine.RoleReplica, p.handleRelayedProof)
 	machine.HandleEvent(c, p.sampleKeys)
 	machine.HandleEvent(c, func(event machine.OperatorExpired) {
 		delete(p.operators, event.Operator)

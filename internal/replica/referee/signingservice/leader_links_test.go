@@ -1,7 +1,6 @@
 package signingservice_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -59,12 +58,7 @@ func TestKeyCheckCountsHoldersThatOnlyTheLeaderLacks(t *testing.T) {
 		result = &checked
 	})
 	f.WaitUntil("the check ends", 5*time.Second, func() bool { return result != nil })
-	knownissue.Bug{Name: "key-check-needs-links-to-the-leader"}.ExpectFailure(t, func() error {
-		if count := result.Proved.Count(); count < int(f.Genesis.Threshold) {
-			return fmt.Errorf("%d holders have proved their shares, although the key signs", count)
-		}
-		return nil
-	})
+	f.RequireEqual("the number of proofs", result.Proved.Count(), int(f.Genesis.CommitteeSize))
 }
 
 func TestDisputedReshareIncludesHoldersThatOnlyTheLeaderLacks(t *testing.T) {
