@@ -22,4 +22,4 @@ It checks the token of every enrollment. `CancelEnrollment` fails if an enrollme
 
 ## Cost
 
-Until it is revoked, a leaked certificate can obstruct any enrollment with a flood of cancellations. A replacement by the recovery key needs no token.
+A flood of cancellations could at first [obstruct any enrollment](cancellations-block-immediate-enrollment.md). A replacement by the recovery key needs no token.

@@ -14,7 +14,11 @@ While four connections with a leaked certificate repeated `CancelEnrollment`, a 
 
 ## Fix
 
-Open. Revoking the certificate ends it. These options were considered, and not built:
+If a void token is the only reason to reject an enrollment without a delay, the cancellations of the next 2 s wait until that period ends. Each then voids the token that was current at its arrival, and no later one. A running call retries within the period, and the cancellations then see its enrollment. An interrupted retry is voided as before.
+
+The ledger's check must pass first, so a thief without the spending key cannot start the period, unless it could enroll at once anyway. A delayed enrollment starts none: any unrevoked certificate may discard it by design. A client whose token request and enrollment take over 2 s together can still be blocked.
+
+These options were rejected:
 
 | option | objection |
 |---|---|
@@ -24,8 +28,8 @@ Open. Revoking the certificate ends it. These options were considered, and not b
 
 ## Test
 
-`TestCurrentKeyIsReplacedDuringRepeatedCancellations` in `internal/replica/apiserver` is the expected failure.
+`TestCurrentKeyIsReplacedDuringRepeatedCancellations` and `TestOnlyAValidEnrollmentDelaysACancellationWhichThenVoidsIt` in `internal/replica/apiserver` fail without the fix.
 
 ## Cost
 
-None.
+After such a rejection, a cancellation takes up to 2 s longer.

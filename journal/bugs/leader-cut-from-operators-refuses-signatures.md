@@ -16,14 +16,16 @@ The leader counted holders by its own links, although they sign and deal through
 
 A holder is unreachable only if the ledger also shows it absent, which needs three observers. `status` names the operators that only the leader has lacked for 10 s.
 
-**Open:** `key check` still counts only the holders that reach the leader, which sends the challenges. By reading, a disputed session also fails while more than f of its members do not reach the leader. Two fixes were rejected:
+`key check` [needed a fix of its own](key-check-needs-links-to-the-leader.md).
+
+**Open:** a disputed session fails while more than f of its members do not reach the leader. Two fixes were rejected:
 
 - A handover whenever more than f operators are missing would let 11 faulty operators of a large pool [force endless handovers](operators-force-endless-handovers.md).
 - Relays for operators would let each of them hold megabytes of tunnels at every replica.
 
 ## Test
 
-`TestHoldersThatOnlyTheLeaderLacksSignAndReshare` and `TestStatusNamesOperatorsThatOnlyTheLeaderLacks` fail without the fix, and the finder's script passes. `TestKeyCheckCountsHoldersThatOnlyTheLeaderLacks` is an expected failure.
+`TestHoldersThatOnlyTheLeaderLacksSignAndReshare` and `TestStatusNamesOperatorsThatOnlyTheLeaderLacks` fail without the fix, and the finder's script passes. `TestDisputedReshareIncludesHoldersThatOnlyTheLeaderLacks` is an expected failure.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The limit of 256 running jobs applied to all tenants together, before the limite
 
 ## Fix
 
-A tenant starts a job only while it has fewer than 15 times as many as are free. One tenant therefore leaves 16 jobs. Three stalled tenants together can still fill all.
+A tenant starts a job only while it has fewer than 15 times as many as are free. One tenant therefore leaves 16 jobs. [Three stalled tenants](three-tenants-fill-signing-jobs.md) together still filled all.
 
 ## Test
 
