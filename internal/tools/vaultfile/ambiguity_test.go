@@ -288,6 +288,14 @@ func TestEquivalentRowsGetTheSameCurveCheck(t *testing.T) {
 		{"vault_id,curve,hash_algorithm\nv-1,secp256k1,ECDSA-SHA256\n", "hash_algorithm", "algo_used", false},
 		{"vault_id,curve,key_algo\nv-1,ed25519,P-256\n", "key_algo", "algo_name", false},
 		{"vault_id,curve,chain\nv-1,secp256k1,mainnet (secp256k1)\n", "mainnet", "Linea", false},
+		{"vault_id,curve,asset,token_price\nv-1,secp256k1,XRP,0.00002 BTC\n", "0.00002 BTC", "", false},
+		{"vault_id,curve,asset,token_amount\nv-1,secp256k1,WBTC,1.5 BTC\n", "1.5 BTC", "", false},
+		{"vault_id,asset,token_price\nv-1,XRP,0.01 SOL\n", "token_price", "token_balance", false},
+		{"vault_id,curve,chain,token_price\nv-1,ed25519,Solana,0.001 BTC\n", "0.001 BTC", "", true},
+		{"vault_id,curve,chain,token_amount\nv-1,ed25519,Solana,1000 base units\n", " base units", "", true},
+		{"vault_id,token_balance\nv-1,2.5 SOL\n", " SOL", "", true},
+		{"vault_id,curve,signing_algos\nv-1,secp256k1,ES256\n", "signing_algos", "algo_sig", false},
+		{"vault_id,curve,signature_hash_algorithm\nv-1,secp256k1,ES256\n", "_hash", "", false},
 	} {
 		for _, content := range []string{c.content, strings.ReplaceAll(c.content, c.substring, c.replacement)} {
 			if !c.isValid {

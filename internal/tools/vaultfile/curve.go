@@ -26,7 +26,7 @@ var (
 	// algorithmColumnPattern matches the normalized names of columns that select a curve.
 	algorithmColumnPattern = compileLazily(`algo|` + schemeColumnNames)
 	// schemeColumnPattern omits from those the names in which "algo" is a ticker or a part of other words.
-	schemeColumnPattern = compileLazily(`algorit|algo(id|name|type)?$|` + schemeColumnNames)
+	schemeColumnPattern = compileLazily(`algorit|algo(id|name|type)?s?$|sig.*algo|algo.*sig|` + schemeColumnNames)
 	// unrelatedAlgorithmPattern matches the normalized names of columns whose algorithm is no signature scheme.
 	unrelatedAlgorithmPattern = compileLazily(`hash|digest|checksum|encryption|compression|consensus`)
 	// chainColumnPattern matches the normalized names of columns that select a chain, and therefore a curve.
@@ -49,8 +49,9 @@ var (
 	currencyNamePattern = compileLazily(`(?i)^(euro|(us )?dollar|pound( sterling)?|(swiss )?franc|yen)s?$`)
 	// schemePattern matches the normalized cells that name a signature scheme, and not only a curve.
 	schemePattern = compileLazily(`eddsa|bip340|schnorr|taproot|p2tr`)
-	// foreignNamePattern matches addresses and wrapped assets, in which a ticker does not name the row's chain.
-	foreignNamePattern = compileLazily(`(?i)[a-z\d]{32,}|\b(wrapped|bridged|pegged) (btc|bitcoin|eth(er(eum)?)?)\b`)
+	// foreignNamePattern matches addresses, wrapped assets and units, in which a ticker does not name the row's chain.
+	foreignNamePattern = compileLazily(
+		`(?i)[a-z\d]{32,}|\b((wrapped|bridged|pegged) (btc|bitcoin|eth(er(eum)?)?)|base units?)\b`)
 	// neutralWordPattern matches the common assets and network names that exist on several chains.
 	neutralWordPattern = compileLazily(`(?i)^(usd[ct]|dai|beta|` + networkNames + `)$`)
 	// chainPatterns matches the names and tickers of common chains, as any word of a cell.
@@ -119,6 +120,9 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 			}
 			name := curveNamePattern().ReplaceAllLiteralString(cell, " ")
 			if isKnown := hasOnlyKnownWords(name, curve); isKnown && len(listImpliedCurves(name, true)) > 0 {
+				if l.isQuantityColumn[column] {
+					continue // Wrapped assets and values have such units too, so a quantity confirms no other cell.
+				}
 				actualLevel = max(actualLevel, level)
 			} else if isKnown || l.isCurrencyColumn[column] && isNationalCurrency(cell) {
 				level = confirmedByCurve

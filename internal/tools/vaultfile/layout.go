@@ -26,7 +26,7 @@ type layout struct {
 	isNetworkColumn []bool
 	// isCurrencyColumn says whether its name suggests an asset that may also be a national currency.
 	isCurrencyColumn []bool
-	// isQuantityColumn says whether its name suggests a number, which may have a ticker.
+	// isQuantityColumn says whether its name suggests a number whose unit may be the row's asset, unlike a price's.
 	isQuantityColumn []bool
 	// headerFieldCount is the header's row.fieldCount. firstRow is the first row after the header, without its cells.
 	headerFieldCount int
@@ -63,12 +63,12 @@ func parseHeader(header row) (*layout, error) {
 		} else if normalized := normalizeColumnName(name); normalized != "curve" {
 			columns.isAlgorithmColumn[index] = algorithmColumnPattern().MatchString(normalized)
 			columns.isSchemeColumn[index] = schemeColumnPattern().MatchString(normalized) &&
-				!unrelatedAlgorithmPattern().MatchString(normalized)
+				(strings.Contains(normalized, "sig") || !unrelatedAlgorithmPattern().MatchString(normalized))
 			columns.isChainColumn[index] = chainColumnPattern().MatchString(normalized)
 			columns.isNetworkColumn[index] = networkColumnPattern().MatchString(normalized)
-			columns.isQuantityColumn[index] = quantityColumnPattern().MatchString(normalized)
-			columns.isCurrencyColumn[index] = currencyColumnPattern().MatchString(normalized) &&
-				!columns.isQuantityColumn[index]
+			isNumeric := quantityColumnPattern().MatchString(normalized)
+			columns.isQuantityColumn[index] = isNumeric && !strings.Contains(normalized, "price")
+			columns.isCurrencyColumn[index] = currencyColumnPattern().MatchString(normalized) && !isNumeric
 			continue
 		}
 		if *column >= 0 {
