@@ -85,7 +85,8 @@ func TestInventedCulpritsAreBoundedAndHideNoEvidence(t *testing.T) {
 
 func TestJudgeReplacesAForgedSession(t *testing.T) {
 	cluster := protocoltest.NewCluster(4, 4, 3)
-	s, judge := cluster.NewSession(group.Ed25519), dispute.NewJudge(dispute.JudgeConfig{})
+	s := cluster.NewSession(group.Ed25519)
+	judge := dispute.NewJudge(dispute.JudgeConfig{SetHold: func(protocol.SessionID, bool) {}})
 	judge.StartSession(forgeSession(newHarness(t, cluster), s, func(d *protocol.Descriptor) { d.OpenIndex++ }).Session)
 	judge.StartSession(s.Session)
 	if !judge.HasEvidenceAllowance(s.GetMember(2).SigningKey,

@@ -89,11 +89,12 @@ type SessionFinished struct {
 	Duration time.Duration
 }
 
-// JudgmentStarted keeps a session open until the matching JudgmentFinished.
-type JudgmentStarted struct{ SessionID protocol.SessionID }
-
-// JudgmentFinished reports that evidence was refused, or that the ledger has decided on it.
-type JudgmentFinished struct{ SessionID protocol.SessionID }
+// SessionHold reports whether a session must stay open for evidence that is not yet refused, or decided by the ledger.
+// It follows each change, and each SessionStarted.
+type SessionHold struct {
+	SessionID protocol.SessionID
+	IsHeld    bool
+}
 
 // ActionQuery asks the leader's machines for a reason, beyond the ledger's rules, not to propose Action.
 type ActionQuery struct {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -13,17 +14,9 @@ import (
 // abortRetryDelay separates the attempts of abortSession.
 const abortRetryDelay = 100 * time.Millisecond
 
-// holdSession keeps an open session from closing until the matching call of releaseSession.
-func (m *manager) holdSession(id protocol.SessionID) {
-	if s := m.findRunningSession(id); s != nil {
-		s.holdCount++
-	}
-}
-
-// releaseSession ends one holdSession.
-func (m *manager) releaseSession(id protocol.SessionID) {
-	if s := m.findRunningSession(id); s != nil && s.holdCount > 0 { // The hold may have started before the term.
-		s.holdCount--
+func (m *manager) handleHold(event machine.SessionHold) {
+	if s := m.findRunningSession(event.SessionID); s != nil {
+		s.isHeld = event.IsHeld
 		m.proposeClosing(s)
 	}
 }
@@ -113,7 +106,7 @@ func (m *manager) newIssue(s *session, key *protocol.VerifiedKey) *ledger.Comman
 // proposeClosing keeps at most one proposal per session in flight.
 func (m *manager) proposeClosing(s *session) {
 	propose := s.closing
-	if propose == nil || s.isProposing || s.holdCount > 0 || s.phase == phaseFinished {
+	if propose == nil || s.isProposing || s.isHeld || s.phase == phaseFinished {
 		return
 	}
 	s.closing, s.isProposing = nil, true

@@ -52,8 +52,7 @@ func StartRunner(c *Context) {
 	routeMessage[*message.DealingRejection](c, machine.RoleOperator, runner.HandleMessage)
 	routeMessage[*message.JustificationSubmission](c, machine.RoleOperator, runner.HandleMessage)
 	machine.HandleEvent(c, func(peer machine.Connected) { runner.HandleConnect(peer.Key) })
-	machine.HandleEvent(c, func(event machine.JudgmentStarted) { runner.HoldSession(event.SessionID) })
-	machine.HandleEvent(c, func(event machine.JudgmentFinished) { runner.ReleaseSession(event.SessionID) })
+	machine.HandleEvent(c, func(event machine.SessionHold) { runner.SetHold(event.SessionID, event.IsHeld) })
 	// A leader announces its term in the step in which it resumes the open sessions.
 	var announcedTerm uint64
 	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, announcement *message.LeaderAnnouncement) {

@@ -68,9 +68,9 @@ type session struct {
 	// hasRunner is set once a runner of any term may have served dealings. A certificate then closes nothing, because it
 	// could overtake a complaint about them.
 	hasRunner bool
-	// holdCount counts evidence for this session that is not yet judged and applied. It delays the closing.
-	holdCount int
-	// closing proposes a finished record. It is set while that waits for holdCount, or for an earlier proposal.
+	// isHeld is set while evidence for this session is not yet judged and applied. It delays the closing.
+	isHeld bool
+	// closing proposes a finished record. It is set while that waits for a verdict, or for an earlier proposal.
 	closing     func(done func(error))
 	isProposing bool
 	// announced is nil until a dispute has a transcript. draftCounts limits the transcripts per replica.

@@ -56,8 +56,7 @@ func Start(c *Context, limiter *scheduler.Limiter) {
 	}
 	m.runners = scheduler.NewPool(c, c, protocol.RefereeCount, m.getRunnerLink)
 	machine.HandleEvent(c, m.handleDisconnect)
-	machine.HandleEvent(c, func(event machine.JudgmentStarted) { m.holdSession(event.SessionID) })
-	machine.HandleEvent(c, func(event machine.JudgmentFinished) { m.releaseSession(event.SessionID) })
+	machine.HandleEvent(c, m.handleHold)
 	machine.HandleEvent(c, func(event disputeStarted) { m.hadUnresponsiveMember = event.hasUnresponsiveMember })
 	machine.HandleEvent(c, m.handleRunnerAbort)
 	machine.HandleMessage(c, machine.RoleCoordinator, m.handleCertificate)

@@ -13,8 +13,9 @@ func Start(c *Context) {
 	v := &evidenceHandler{Context: c}
 	v.judge = dispute.NewJudge(dispute.JudgeConfig{
 		Loop: c, Sender: c, Ledger: judgeLedger{c}, Logger: c.Logger,
-		HoldSession:    func(id protocol.SessionID) { c.Publish(machine.JudgmentStarted{SessionID: id}) },
-		ReleaseSession: func(id protocol.SessionID) { c.Publish(machine.JudgmentFinished{SessionID: id}) },
+		SetHold: func(id protocol.SessionID, isHeld bool) {
+			c.Publish(machine.SessionHold{SessionID: id, IsHeld: isHeld})
+		},
 	})
 	machine.HandleEvent(c, func(event machine.SessionStarted) { v.judge.StartSession(event.Session) })
 	machine.HandleEvent(c, v.handleCommit)

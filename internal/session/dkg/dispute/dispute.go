@@ -57,8 +57,10 @@ type dispute struct {
 	recipients protocol.IndexSet
 	// trimmed lists the dealers that trimDealers has left out of any draft.
 	trimmed protocol.IndexSet
-	// pendingCount counts running verifications, and holdCount evidence that is not yet judged and applied.
+	// pendingCount counts running verifications, and holdCount the runner's own evidence that is not yet applied.
 	pendingCount, holdCount int
+	// isHeld is set while a member's evidence is not yet judged and applied.
+	isHeld bool
 	// unverified holds the justifications of the next batch, the first of which arrived at batchStartTime.
 	unverified     []*protocol.JustificationCheck
 	batchStartTime time.Duration
@@ -157,6 +159,8 @@ func (d *dispute) offloadVerification(work, done func()) {
 		d.evaluateRounds()
 	})
 }
+
+func (d *dispute) awaitsVerdict() bool { return d.isHeld || d.holdCount > 0 }
 
 func (d *dispute) convictDealer(evidence *protocol.Evidence) {
 	d.holdCount++

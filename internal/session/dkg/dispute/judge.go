@@ -34,15 +34,18 @@ type JudgeConfig struct {
 	Loop   eventloop.Loop
 	Sender message.Sender
 	Ledger JudgeLedger
-	// HoldSession and ReleaseSession enclose each judgment that must precede the closing of its session.
-	HoldSession, ReleaseSession func(protocol.SessionID)
-	Logger                      *slog.Logger
+	// SetHold receives whether a judgment must precede the closing of a session, at each change and each StartSession.
+	SetHold func(id protocol.SessionID, isHeld bool)
+	Logger  *slog.Logger
 }
 
 // Judge turns evidence and late headers into verdicts. It keeps no durable state.
 type Judge struct {
 	config   JudgeConfig
 	sessions map[protocol.SessionID]*judgedSession
+	// judgments lists the evidence that is being judged or proposed, by the session that it names. A judgment can start
+	// before the judge knows that session, and outlast a leader's term or a runner's dispute.
+	judgments map[protocol.SessionID][]*judgment
 	// pendingJudgments counts each peer's evidence and late headers under verification.
 	pendingJudgments map[signature.PublicKey]int
 	// pendingVerdicts holds, by culprit, a queue of evidence whose first element is being proposed.
@@ -59,11 +62,19 @@ type judgedSession struct {
 	accusations []accusation
 }
 
+type judgment struct {
+	accuser    signature.PublicKey
+	submission *message.EvidenceSubmission
+	// holdsSession is set if the submission has used an evidence allowance.
+	holdsSession bool
+}
+
 // NewJudge returns a judge without sessions.
 func NewJudge(config JudgeConfig) *Judge {
 	return &Judge{
 		config:           config,
 		sessions:         make(map[protocol.SessionID]*judgedSession),
+		judgments:        make(map[protocol.SessionID][]*judgment),
 		pendingJudgments: make(map[signature.PublicKey]int),
 		pendingVerdicts:  make(map[signature.PublicKey][]pendingVerdict),
 		falseAccusers:    make(map[signature.PublicKey]bool),
@@ -71,11 +82,28 @@ func NewJudge(config JudgeConfig) *Judge {
 	}
 }
 
-// StartSession grants the members of an open session their evidence allowances.
+// StartSession grants the members of an open session their evidence allowances, also for unfinished judgments.
 func (j *Judge) StartSession(session *protocol.Session) {
 	if known := j.sessions[session.SessionID]; known == nil || known.Context != session.Context {
 		j.sessions[session.SessionID] = &judgedSession{Session: session}
 	}
+	for _, pending := range j.judgments[session.SessionID] {
+		j.useAllowance(pending)
+	}
+	j.reportHold(session.SessionID)
+}
+
+// useAllowance makes pending hold its session, if its accuser has an allowance for it.
+func (j *Judge) useAllowance(pending *judgment) {
+	if evidence := &pending.submission.Evidence; j.HasEvidenceAllowance(pending.accuser, pending.submission) {
+		s := j.sessions[evidence.Descriptor.SessionID]
+		s.accusations = append(s.accusations, accusation{pending.accuser, evidence.Header.Dealer})
+		pending.holdsSession = true
+	}
+}
+
+func (j *Judge) reportHold(id protocol.SessionID) {
+	j.config.SetHold(id, slices.ContainsFunc(j.judgments[id], func(other *judgment) bool { return other.holdsSession }))
 }
 
 // FinishSession forgets a session once the ledger has closed it.
@@ -136,24 +164,28 @@ func (j *Judge) handleEvidence(from signature.PublicKey, submission *message.Evi
 		return
 	}
 	// The session that the evidence names does not close until the verdict is applied.
-	var held *judgedSession
-	if j.HasEvidenceAllowance(from, submission) {
-		held = j.sessions[submission.Evidence.Descriptor.SessionID]
-		held.accusations = append(held.accusations, accusation{from, submission.Evidence.Header.Dealer})
-		j.config.HoldSession(held.SessionID)
+	id, pending := submission.Evidence.Descriptor.SessionID, &judgment{accuser: from, submission: submission}
+	j.useAllowance(pending)
+	if pending.holdsSession {
+		j.config.SetHold(id, true)
 	} else if j.pendingJudgments[from] >= maxPendingJudgments {
 		return
 	}
+	j.judgments[id] = append(j.judgments[id], pending)
 	finishJudgment := func() {
 		reportIfSettled()
-		if held != nil {
-			j.config.ReleaseSession(held.SessionID)
+		j.judgments[id] = slices.DeleteFunc(j.judgments[id], func(other *judgment) bool { return other == pending })
+		if len(j.judgments[id]) == 0 {
+			delete(j.judgments, id)
+		}
+		if pending.holdsSession {
+			j.reportHold(id)
 		}
 	}
 	var verdict protocol.Verdict
 	var err error
 	j.offloadJudgment(from, func() { verdict, err = submission.Evidence.Judge() }, func() {
-		if held != nil && (err != nil || verdict.Culprit.SigningKey != submission.Culprit) {
+		if pending.holdsSession && (err != nil || verdict.Culprit.SigningKey != submission.Culprit) {
 			j.falseAccusers[from] = true
 		}
 		if err != nil {

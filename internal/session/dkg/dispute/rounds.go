@@ -169,7 +169,7 @@ func (d *dispute) isDraftDue(result qualification) bool {
 
 // closeIfDecided reports whether it has issued the key, aborted the dispute, or started another evaluation.
 func (d *dispute) closeIfDecided(result qualification) bool {
-	if d.holdCount > 0 {
+	if d.awaitsVerdict() {
 		return false
 	}
 	s, isVerifying := d.session, d.pendingCount > 0 || len(d.unverified) > 0

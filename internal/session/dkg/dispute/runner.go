@@ -230,18 +230,12 @@ func (r *Runner) HandleEjection(operator signature.PublicKey) {
 	}
 }
 
-// HoldSession keeps a dispute from closing until the matching call of ReleaseSession.
-func (r *Runner) HoldSession(id protocol.SessionID) {
-	if d := r.disputes[id]; d != nil {
-		d.holdCount++
-	}
-}
-
-// ReleaseSession ends one HoldSession.
-func (r *Runner) ReleaseSession(id protocol.SessionID) {
-	if d := r.disputes[id]; d != nil && d.holdCount > 0 { // On the leader, the hold may have started before the dispute.
-		d.holdCount--
-		d.evaluateRounds()
+// SetHold keeps a dispute from closing while isHeld is set.
+func (r *Runner) SetHold(id protocol.SessionID, isHeld bool) {
+	if d := r.disputes[id]; d != nil && d.isHeld != isHeld {
+		if d.isHeld = isHeld; !isHeld {
+			d.evaluateRounds()
+		}
 	}
 }
 
@@ -274,7 +268,7 @@ func (r *Runner) sendProgress(d *dispute) {
 func (r *Runner) sendResult(d *dispute) {
 	switch id := d.session.SessionID; {
 	case !d.isClosing || d.isFinished:
-	case d.holdCount > 0: // The end of the hold starts another evaluation.
+	case d.awaitsVerdict(): // The end of the hold starts another evaluation.
 		d.isClosing = false
 	case d.draft.err != nil:
 		r.config.Logger.Warn("the qualified dealings yield no valid key", "session", id, "error", d.draft.err)

@@ -66,8 +66,7 @@ func NewLeader(config Config) *Leader {
 		sessions: make(map[protocol.SessionID]*session)}
 	l.Judge = dispute.NewJudge(dispute.JudgeConfig{
 		Loop: config.Loop, Sender: config.Sender, Ledger: config.Ledger, Logger: config.Logger,
-		HoldSession:    func(id protocol.SessionID) { l.Runner.HoldSession(id) },
-		ReleaseSession: func(id protocol.SessionID) { l.Runner.ReleaseSession(id) },
+		SetHold: func(id protocol.SessionID, isHeld bool) { l.Runner.SetHold(id, isHeld) },
 	})
 	l.Runner = dispute.NewRunner(dispute.RunnerConfig{
 		Genesis: config.Genesis, Loop: config.Loop, Sender: l, Verifier: l.verifier, Logger: config.Logger,
