@@ -558,3 +558,14 @@ Review, by a model that did not write it. **The product changed,** back to its e
 Before it kills the two stale replicas, it also waits until [no replica is fenced](bugs/ready-replica-is-still-fenced.md). Its faults, timeouts and assertion are unchanged.
 
 Review: Pending.
+
+## The simulation's check of qualified dealers
+
+Two changes of `disqualification.go` each remove a false report:
+
+- It [matches evidence and cheats with a key by the session's context](bugs/simulation-confuses-sessions-with-one-id.md), instead of its ID. The cheat in `TestCheckDetectsAQualifiedEquivocator` now names its context, and the adversary's tests require that in each event of their session.
+- It [does not count a deposed leader](bugs/simulation-blames-deposed-leader.md) as the proposer, if another replica already led in a later term when the evidence arrived.
+
+`TestSeedsOfFixedBugsKeepPromises` replaces the expected failure `TestSeedsOfKnownIssuesShowTheirViolations`, and adds seed 8410.
+
+Review: Pending.

@@ -1,4 +1,4 @@
-# The simulation confuses two branches' sessions with one ID
+# The simulation confused two branches' sessions with one ID
 
 ## Found by
 
@@ -14,8 +14,12 @@ After the restore, two sessions had one ID and different contexts. `disqualifica
 
 ## Fix
 
-Open. The check should compare the contexts too.
+The check keeps its histories by context. Evidence names its descriptor, and a cheater's event now has the context of the session in which it cheated.
 
 ## Test
 
-`TestSeedsOfKnownIssuesShowTheirViolations`, an expected failure.
+`TestCheckIgnoresACheatInAnotherSessionWithTheSameID` and the seed in `TestSeedsOfFixedBugsKeepPromises` fail without the fix. `TestCheckDetectsAQualifiedEquivocator` requires the violation for the same cheat with the session's own context.
+
+## Cost
+
+None.

@@ -113,7 +113,7 @@ func (c *cheater) reportCheat(s *sessionPlan, node signature.PublicKey, stage ch
 	}
 	s.reported[reportKey{node, stage}] = true
 	event := cheat.Event{Time: c.Coalition.GetTime(), Stage: stage, Node: c.names[node], Behavior: s.groups[node].Behavior,
-		SessionID: s.SessionID.String()}
+		SessionID: s.SessionID.String(), Context: s.Context.String()}
 	for victim := range victims.All() {
 		event.Victims = append(event.Victims, c.names[s.GetMember(victim).SigningKey])
 	}

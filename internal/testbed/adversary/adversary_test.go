@@ -37,7 +37,13 @@ func runVariants(
 				cluster := protocoltest.NewCluster(9, 7, 5)
 				cluster.Genesis.ProtocolVersion = version
 				h := newHarness(t, cluster, uint64(seed), cheat.Group{Behavior: behavior, Nodes: names, Probability: 1})
-				test(t, h, cluster.NewSession(protocoltest.Curves[seed%2]))
+				session := cluster.NewSession(protocoltest.Curves[seed%2])
+				test(t, h, session)
+				for _, event := range h.events { // The simulation finds a cheat's session by its context.
+					if event.SessionID == session.SessionID.String() {
+						requireEqual(t, "context", event.Context, session.Context.String())
+					}
+				}
 			})
 		}
 	}

@@ -49,6 +49,8 @@ type Event struct {
 	Attack string `json:"attack,omitempty"`
 	// SessionID is hexadecimal. It is empty for a behavior that belongs to no session.
 	SessionID string `json:"session_id,omitempty"`
+	// Context is hexadecimal, and set for a cheat in a DKG session. After a restore, two sessions can have one ID.
+	Context string `json:"context,omitempty"`
 	// Victims names the honest operators that can detect the cheat. It is empty if every honest
 	// member or the referee can.
 	Victims []string `json:"victims,omitempty"`

@@ -35,11 +35,12 @@ type complaint struct {
 	arrivalTime record.Timestamp
 }
 
-func (s *simulation) getSessionHistory(id string) *sessionHistory {
-	if s.sessions[id] == nil {
-		s.sessions[id] = &sessionHistory{openTime: s.clock.Now()}
+// getSessionHistory takes a session's hexadecimal context, because sessions of two branches can have one ID.
+func (s *simulation) getSessionHistory(context string) *sessionHistory {
+	if s.sessions[context] == nil {
+		s.sessions[context] = &sessionHistory{openTime: s.clock.Now()}
 	}
-	return s.sessions[id]
+	return s.sessions[context]
 }
 
 // observeComplaint sees evidence as it reaches receiver.
@@ -48,11 +49,26 @@ func (s *simulation) observeComplaint(accuser *node, receiver *process, submissi
 		return
 	}
 	c := complaint{accuser: accuser, culprit: submission.Culprit}
-	if receiver.referee.IsLeading() && !receiver.node.isCheater && s.areClocksCorrect() {
+	if s.isLatestLeader(receiver) && !receiver.node.isCheater && s.areClocksCorrect() {
 		c.leader, c.term = receiver, receiver.referee.GetLeadership().Term
 		c.arrivalTime = record.NewTimestamp(receiver.readWallClock())
 	}
-	s.addComplaint(submission.Evidence.Descriptor.SessionID.String(), c)
+	descriptor := &submission.Evidence.Descriptor
+	s.addComplaint(descriptor.SessionID.String(), descriptor.ComputeContext().String(), c)
+}
+
+func (s *simulation) listLeaders() []*node {
+	return slices.DeleteFunc(slices.Clone(s.referees), func(n *node) bool {
+		return n.process == nil || !n.process.referee.IsLeading()
+	})
+}
+
+// isLatestLeader reports whether p leads, and no replica leads in a later term. That would have committed an entry of
+// its term, so no proposal that p still makes could commit.
+func (s *simulation) isLatestLeader(p *process) bool {
+	return p.referee.IsLeading() && !slices.ContainsFunc(s.listLeaders(), func(n *node) bool {
+		return n.process.referee.GetLeadership().Term > p.referee.GetLeadership().Term
+	})
 }
 
 // observeCheat counts a cheat that is on its way to its victims as their complaints, because a victim of an
@@ -64,13 +80,13 @@ func (s *simulation) observeCheat(event cheat.Event) {
 	culprit := protocoltest.NewKey(event.Node).GetPublicKey()
 	for _, n := range s.operators {
 		if slices.Contains(event.Victims, n.name) {
-			s.addComplaint(event.SessionID, complaint{accuser: n, culprit: culprit})
+			s.addComplaint(event.SessionID, event.Context, complaint{accuser: n, culprit: culprit})
 		}
 	}
 }
 
-func (s *simulation) addComplaint(id string, c complaint) {
-	session := s.getSessionHistory(id)
+func (s *simulation) addComplaint(id, context string, c complaint) {
+	session := s.getSessionHistory(context)
 	session.complaints = append(session.complaints, c)
 	s.reportViolation(session.checkHealthyAccusers(id))
 }
@@ -79,7 +95,7 @@ func (s *simulation) addComplaint(id string, c complaint) {
 func (s *simulation) checkQualifiedDealers(
 	descriptor *protocol.Descriptor, key *protocol.KeyRecord, proposalTime record.Timestamp,
 ) error {
-	session := s.getSessionHistory(descriptor.SessionID.String())
+	session := s.getSessionHistory(descriptor.ComputeContext().String())
 	for _, header := range key.Headers {
 		session.qualified = append(session.qualified, descriptor.GetDealers()[header.Dealer-1].SigningKey)
 	}

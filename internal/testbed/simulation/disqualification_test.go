@@ -32,12 +32,28 @@ func TestCheckDetectsALeaderThatIgnoresAComplaint(t *testing.T) {
 	s.requireViolation(t, "after the leader had received the evidence")
 }
 
+// observeEquivocation reports a cheat of the first dealer against the second member.
+func (s *simulation) observeEquivocation(descriptor *protocol.Descriptor) {
+	s.observeCheat(cheat.Event{Stage: cheat.StageDelivered, Behavior: cheat.Equivocate,
+		SessionID: descriptor.SessionID.String(), Context: descriptor.ComputeContext().String(),
+		Node:    s.findOperator(descriptor.GetDealers()[0].SigningKey).name,
+		Victims: []string{s.findOperator(descriptor.Members[1].SigningKey).name}})
+}
+
 func TestCheckDetectsAQualifiedEquivocator(t *testing.T) {
 	s := newHonestSimulation(t)
-	s.visitOpenSessions(func(_ *process, descriptor *protocol.Descriptor) {
-		s.observeCheat(cheat.Event{Stage: cheat.StageDelivered, Behavior: cheat.Equivocate,
-			SessionID: descriptor.SessionID.String(), Node: s.findOperator(descriptor.GetDealers()[0].SigningKey).name,
-			Victims: []string{s.findOperator(descriptor.Members[1].SigningKey).name}})
-	})
+	s.visitOpenSessions(func(_ *process, descriptor *protocol.Descriptor) { s.observeEquivocation(descriptor) })
 	s.requireViolation(t, "reached the healthy member")
+}
+
+func TestCheckIgnoresACheatInAnotherSessionWithTheSameID(t *testing.T) {
+	s := newHonestSimulation(t)
+	s.visitOpenSessions(func(_ *process, descriptor *protocol.Descriptor) {
+		other := *descriptor
+		other.OpenIndex++
+		s.observeEquivocation(&other)
+	})
+	if result := s.runToCompletion(); result.Violation != nil || result.Keys == 0 {
+		t.Fatalf("the run has %d keys and the violation %v, expected keys and none", result.Keys, result.Violation)
+	}
 }

@@ -1,31 +1,23 @@
 package simulation
 
-import (
-	"strings"
-	"testing"
+import "testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
-)
-
-func TestSeedsOfKnownIssuesShowTheirViolations(t *testing.T) {
+// Each seed once reported a violation, which the file of its name in journal/bugs explains.
+func TestSeedsOfFixedBugsKeepPromises(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed takes several seconds")
 	}
-	for name, test := range map[string]struct {
-		seed         uint64
-		expectedText string
-	}{
-		"dealer-qualifies-across-an-election":      {3915, "after the leader had received the evidence"},
-		"simulation-confuses-sessions-with-one-id": {3626, "although its cheat reached the healthy member"},
+	t.Parallel()
+	for name, seed := range map[string]uint64{
+		"dealer-qualifies-across-an-election":      3915,
+		"simulation-blames-deposed-leader":         8410,
+		"simulation-confuses-sessions-with-one-id": 3626,
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownissue.Bug{Name: name, NeedsRace: true}.ExpectFailure(t, func() error {
-				violation := RunSeed(test.seed, Options{HasDisaster: true}).Violation
-				if violation != nil && !strings.Contains(violation.Error(), test.expectedText) {
-					t.Errorf("seed %d reports %v, expected %q", test.seed, violation, test.expectedText)
-				}
-				return violation
-			})
+			t.Parallel()
+			if violation := RunSeed(seed, Options{HasDisaster: true}).Violation; violation != nil {
+				t.Fatalf("seed %d: %v", seed, violation)
+			}
 		})
 	}
 }

@@ -160,7 +160,7 @@ func (s *simulation) checkChosenDraw(issue *record.Issue) error {
 func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Open) error {
 	session, owner := protocoltest.Require(view.GetSession(index)),
 		protocoltest.Require(view.GetVault(open.VaultHash)).Owner
-	s.getSessionHistory(session.ID.String())
+	s.getSessionHistory(protocoltest.Require(view.GetDescriptor(session)).ComputeContext().String())
 	salt := protocol.DeriveVaultSalt(s.vaultHashKey, owner.Tenant, owner.VaultID)
 	if open.VaultHash != protocol.ComputeTenantVaultHash(salt, owner.Tenant, owner.VaultID) &&
 		open.VaultHash != protocol.ComputeVaultHash(salt, owner.VaultID) {

@@ -2,16 +2,9 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 )
-
-func (s *simulation) listLeaders() []*node {
-	return slices.DeleteFunc(slices.Clone(s.referees), func(n *node) bool {
-		return n.process == nil || !n.process.referee.IsLeading()
-	})
-}
 
 func TestRolledBackQuorumLosesNoKey(t *testing.T) {
 	for _, restartsAll := range []bool{false, true} {
