@@ -11,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
@@ -76,13 +75,8 @@ func TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch(t *test
 	})
 	output, err = runProgram(ctx, programs.Keyforge,
 		append(recovery, "--accept-loss", "--profile", c.GetProfilePath())...)
-	if !strings.Contains(string(output), lost.PublicKey.String()) {
-		t.Fatalf("recover printed %q with error %v, expected it to list the key of the second branch", output, err)
+	if err == nil || !strings.Contains(err.Error(), "at most two") ||
+		!strings.Contains(string(output), lost.PublicKey.String()) {
+		t.Fatalf("recover printed %q with error %v, expected a refusal that lists the key of the second branch", output, err)
 	}
-	knownissue.Bug{Name: "fork-procedure-skips-recovery"}.ExpectFailure(t, func() error {
-		if err == nil {
-			return errors.New("recover exits with status 0, although no recovery has accepted the loss of the key")
-		}
-		return nil
-	})
 }

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 func printMissingKeys(call *clientInvocation, missing *keyforgev1.ListMissingKeysResponse) error {
@@ -55,30 +53,12 @@ func checkServingBranch(
 	// Before protocol version 4, operators keep no records, and a recovery does not wait for them either.
 	hasEnoughResponses := protocol.Version(status.GetProtocolVersion()) < protocol.Version4 ||
 		int(missing.GetRespondingOperatorCount()) >= requiredCount
-	if err := checkUnrecordedLoss(missing, status); err != nil || hasEnoughResponses {
-		return err
+	if hasEnoughResponses {
+		return nil
 	}
 	return fmt.Errorf("the referee serves, but %s responded, expected at least %d to rule out that it lacks the entries "+
 		"of another branch; start the operators, and repeat this command",
 		protocol.FormatCount(missing.GetRespondingOperatorCount(), "operator", "operators"), requiredCount)
-}
-
-// checkUnrecordedLoss returns an error if a serving ledger lacks entries whose loss no recovery has accepted. It
-// considers keys and closings only without an earlier recovery, because operators may not have marked those that one
-// has lost. It ignores ledger index 0, which a listing during an outage gives to the keys of sessions that then abort.
-func checkUnrecordedLoss(missing *keyforgev1.ListMissingKeysResponse, status *keyforgev1.GetStatusResponse) error {
-	lacksRecord := slices.ContainsFunc(missing.GetRecords(), func(lost *keyforgev1.MissingRecord) bool {
-		return !lost.GetAbandoned()
-	})
-	hasRecovered := missing.GetLatestRestartTerm() != 0 || record.IsTermAfterRecovery(status.GetTerm())
-	lacksKey := !hasRecovered && (len(missing.GetClosedVaults()) > 0 ||
-		slices.ContainsFunc(missing.GetKeys(), func(key *keyforgev1.MissingKey) bool { return key.GetLedgerIndex() > 0 }))
-	if !lacksRecord && !lacksKey {
-		return nil
-	}
-	return errors.New("the replicas have rejoined by themselves, and serve without these entries of another branch; " +
-		"stop all five, copy their data directories, start at most two on their disks and the others with empty ones, " +
-		"and repeat this command")
 }
 
 // computeMinimumResponseCount returns the number of responses of which one is honest.

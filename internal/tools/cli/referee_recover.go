@@ -33,6 +33,8 @@ type recoverFlags struct {
 	acceptedResponseCount   uint16
 	// latestRestartTerm comes from the listing. The term in a proposal file must not be lower.
 	latestRestartTerm uint64
+	// lostEntryIDs is the result of listEntryIDs for that listing.
+	lostEntryIDs []string
 }
 
 // replicaStatuses holds the local status of each responding replica, by the index of its endpoint.
@@ -140,6 +142,10 @@ func sendRecovery(
 	if err := callReplicas(call.client.ValidateRecovery); err != nil {
 		return fmt.Errorf("the recovery was not started: %w", err)
 	}
+	if flags.fromBackup && flags.source != "" {
+		writeRecoveryReceipt(call, &recoveryReceipt{Source: flags.source, RestartTerm: request.GetRestartTerm(),
+			Time: time.Now(), EntryIDs: flags.lostEntryIDs})
+	}
 	if err := callReplicas(call.client.RecoverReplica); err != nil {
 		return fmt.Errorf("the recovery may have started on some replicas, so repeat this command: %w", err)
 	}
@@ -170,10 +176,7 @@ func recoverFromBackup(
 		}
 		if missing.GetServing() {
 			if flags.source != "" { // This precedes the records of a second replica, which may only lag.
-				var administrator *adminInvocation
-				if administrator, err = newAdminInvocation(call); err == nil {
-					err = checkServingBranch(missing, status, administrator.genesis, flags)
-				}
+				err = checkRepeatedRecovery(call, flags, missing, status)
 			}
 			confirmMissingRecords(ctx, call, endpoint, missing)
 			if err := cmp.Or(printMissingKeys(call, missing), err); err != nil {
@@ -217,7 +220,7 @@ func recoverFromBackup(
 	}
 	request := &keyforgev1.RecoverReplicaRequest{LedgerSize: chosen.Size, LedgerRoot: chosen.Root.String(),
 		RestartTerm: record.ChooseRestartTerm(time.Now(), missing.GetLatestRestartTerm())}
-	flags.latestRestartTerm = missing.GetLatestRestartTerm()
+	flags.latestRestartTerm, flags.lostEntryIDs = missing.GetLatestRestartTerm(), listEntryIDs(missing)
 	if err := sendRecovery(ctx, call, request, statuses, flags); err != nil {
 		return err
 	}

@@ -1,56 +1,63 @@
 package cli
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-func TestOnlyALossThatNoRecoveryExplainsIsUnrecorded(t *testing.T) {
-	type listing = keyforgev1.ListMissingKeysResponse
-	issued := []*keyforgev1.MissingKey{{LedgerIndex: 40}}
-	restartTerm := record.ChooseRestartTerm(time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC), 0)
+func TestOnlyARepetitionSucceedsOnAServingReferee(t *testing.T) {
+	type request struct {
+		*keyforgev1.ListMissingKeysResponse
+		receipt recoveryReceipt
+		status  *keyforgev1.GetStatusResponse
+	}
+	const restartTerm = 1000
+	now := time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
+	addKey := func(key *keyforgev1.MissingKey) func(*request) {
+		return func(r *request) { r.Keys = append(r.Keys, key) }
+	}
+	selectVersion3 := func(term uint64) func(*request) {
+		return func(r *request) { r.LatestRestartTerm, r.status.ProtocolVersion, r.status.Term = 0, 3, term }
+	}
 	for name, test := range map[string]struct {
-		missing      *listing
-		version      protocol.Version
-		term         uint64
-		expectsError bool
+		edit         func(*request)
+		isRepetition bool
 	}{
-		"issued key":                   {&listing{Keys: issued}, protocol.Version4, 5, true},
-		"key at version 3":             {&listing{Keys: issued}, protocol.Version3, 5, true},
-		"key of an aborted session":    {&listing{Keys: []*keyforgev1.MissingKey{{}}}, protocol.Version4, 5, false},
-		"issued and aborted keys":      {&listing{Keys: []*keyforgev1.MissingKey{issued[0], {}}}, protocol.Version4, 5, true},
-		"closing":                      {&listing{ClosedVaults: issued}, protocol.Version5, 5, true},
-		"key after a recovery":         {&listing{Keys: issued, LatestRestartTerm: 1}, protocol.Version4, 5, false},
-		"unrecorded recovery":          {&listing{Keys: issued}, protocol.Version3, restartTerm, false},
-		"unrecorded recovery, upgrade": {&listing{Keys: issued}, protocol.Version5, restartTerm, false},
-		"abandoned record": {&listing{Records: []*keyforgev1.MissingRecord{{Abandoned: true}}},
-			protocol.Version4, 5, false},
-		"record after a recovery": {&listing{Records: []*keyforgev1.MissingRecord{{}}, LatestRestartTerm: 1},
-			protocol.Version4, restartTerm, true},
+		"same listing":       {func(*request) {}, true},
+		"reinstated entries": {func(r *request) { r.Records, r.ClosedVaults = nil, nil }, true},
+		"earlier generation": {addKey(&keyforgev1.MissingKey{PublicKey: "a", LedgerIndex: 39}), true},
+		"version 3":          {selectVersion3(restartTerm + 1), true},
+		"no receipt, and an empty listing": {func(r *request) {
+			r.receipt, r.Keys, r.Records, r.ClosedVaults = recoveryReceipt{}, nil, nil, nil
+		}, false},
+		"issued key":               {addKey(&keyforgev1.MissingKey{PublicKey: "d", LedgerIndex: 40}), false},
+		"key without ledger index": {addKey(&keyforgev1.MissingKey{PublicKey: "d"}), false},
+		"key after choose-branch":  {addKey(&keyforgev1.MissingKey{PublicKey: "d", Abandoned: true}), false},
+		"later reshare":            {addKey(&keyforgev1.MissingKey{PublicKey: "b", Generation: 2, Reshare: true}), false},
+		"closing":                  {func(r *request) { r.ClosedVaults[0].PublicKey = "a" }, false},
+		"record":                   {func(r *request) { r.Records[0].Time = "later" }, false},
+		"misdated record":          {func(r *request) { r.Records[0].Time, r.Records[0].Abandoned = "earlier", true }, false},
+		"another source":           {func(r *request) { r.receipt.Source = "referee-2" }, false},
+		"expired receipt":          {func(r *request) { r.receipt.Time = now.Add(-recoveryValidity - 1) }, false},
+		"unrecorded recovery":      {func(r *request) { r.LatestRestartTerm-- }, false},
+		"no recovery at version 3": {selectVersion3(5), false},
 	} {
-		status := &keyforgev1.GetStatusResponse{ProtocolVersion: uint32(test.version), Term: test.term}
-		if err := checkUnrecordedLoss(test.missing, status); (err != nil) != test.expectsError {
-			t.Errorf("%s: the error is %v, expected one: %t", name, err, test.expectsError)
+		r := &request{ListMissingKeysResponse: &keyforgev1.ListMissingKeysResponse{LatestRestartTerm: restartTerm,
+			Keys: []*keyforgev1.MissingKey{{PublicKey: "b", Generation: 1, Reshare: true},
+				{PublicKey: "a", Generation: 1, LedgerIndex: 40}},
+			ClosedVaults: []*keyforgev1.MissingKey{{PublicKey: "c"}},
+			Records:      []*keyforgev1.MissingRecord{{Description: "revocation"}}},
+			status: &keyforgev1.GetStatusResponse{ProtocolVersion: uint32(protocol.Version4), Term: restartTerm + 1}}
+		r.receipt = recoveryReceipt{Source: "referee-1", RestartTerm: restartTerm, Time: now.Add(-time.Minute),
+			EntryIDs: listEntryIDs(r.ListMissingKeysResponse)}
+		test.edit(r)
+		if r.receipt.coversRequest("referee-1", now, r.ListMissingKeysResponse, r.status) != test.isRepetition {
+			t.Errorf("%s: coversRequest returns %t, expected %t", name, !test.isRepetition, test.isRepetition)
 		}
 	}
-}
-
-// Another branch has issued the key, but no operator has its outcome. The listing equals that of an aborted session.
-func TestKeyOfAnotherBranchWithoutLedgerIndexIsUnrecorded(t *testing.T) {
-	missing := &keyforgev1.ListMissingKeysResponse{Keys: []*keyforgev1.MissingKey{{}}}
-	status := &keyforgev1.GetStatusResponse{ProtocolVersion: uint32(protocol.Version4), Term: 5}
-	knownissue.Bug{Name: "fork-check-ignores-key-without-index"}.ExpectFailure(t, func() error {
-		if checkUnrecordedLoss(missing, status) == nil {
-			return errors.New("checkUnrecordedLoss accepts a missing key with ledger index 0")
-		}
-		return nil
-	})
 }
 
 func TestServingBranchNeedsAsManyResponsesAsARecovery(t *testing.T) {
