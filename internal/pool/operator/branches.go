@@ -14,7 +14,7 @@ func (r *retention) listForkIndices() (forkIndices []uint64, isFollowed bool, er
 	}
 	isFollowed = true
 	err = r.scanRows(retainedRecoveryPrefix, 0, func(value []byte) (bool, error) {
-		decoded, err := decodeRetainedRecord(value)
+		_, decoded, err := decodeRetainedRecord(value)
 		if recovery := record.GetRecovery(decoded.Body); recovery != nil {
 			forkIndices, isFollowed = append(forkIndices, recovery.Size), isFollowed && recovery.RestartTerm <= r.restartTerm
 		}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
@@ -58,14 +59,19 @@ func (n *Node) queryClosedKeys(publicKeys [][]byte, erasableEpoch uint32) {
 	n.loop.Schedule(time.Second, func() { n.queryClosedKeys(publicKeys[queryCount:], erasableEpoch) })
 }
 
-// handleClosedKeyProof deletes the share of a closed vault, if its epoch may be erased.
+// handleClosedKeyProof deletes the share of a closed vault if its epoch may be erased, and its certified closing if
+// the recorded backup holds that.
 func (n *Node) handleClosedKeyProof(proof *message.ClosedKeyProof) {
 	certified, err := validity.VerifyCertified[*record.AdvanceClosing](n.options.Authority, &proof.CertifiedEntry,
 		record.ErasureQuorum)
-	if err != nil || !certified.GetBody().ClosesVault() || n.checkBranch() != nil {
+	if err != nil || !certified.GetBody().ClosesVault() {
 		return
 	}
-	if n.updateShares(func(t *sharestore.Transaction) error {
+	if err := n.retention.deleteCoveredClosing(&proof.CertifiedEntry); err != nil {
+		n.stopOnError(fmt.Errorf("delete a certified closing: %w", err))
+		return
+	}
+	if n.checkBranch() == nil && n.updateShares(func(t *sharestore.Transaction) error {
 		return n.shares.DeleteClosed(t, certified.GetBody().PublicKey, n.erasure.erasableEpoch)
 	}) {
 		n.epochs.reconcileEpochs()

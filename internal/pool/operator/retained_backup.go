@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 
@@ -43,30 +42,10 @@ func (r *retention) storeBackup(batch kv.Batch, entry *record.CertifiedEntry) (i
 	return true, nil
 }
 
-// deleteCoveredClosings deletes the certified closings that precede both backupSize and backupTime. The index alone
-// proves nothing, because a restored ledger can supply the backup record of another branch. Holders keep the rows under
-// retainedClosingPrefix, for the restore of a shorter backup.
-func deleteCoveredClosings(batch kv.Batch, backupSize uint64, backupTime record.Timestamp) error {
-	var keys [][]byte
-	end := buildRetentionKey(certifiedClosingPrefix, backupSize, nil)
-	err := batch.Scan([]byte(certifiedClosingPrefix), end, func(key, value []byte) (bool, error) {
-		closing, err := decodeRetainedRecord(value)
-		if err == nil && closing.Time <= backupTime {
-			keys = append(keys, bytes.Clone(key))
-		}
-		return true, err
-	})
-	for _, key := range keys {
-		batch.Delete(key)
-	}
-	return err
-}
-
-// decodeRetainedRecord returns the record of an encoded record.CertifiedEntry.
-func decodeRetainedRecord(value []byte) (decoded record.Record, err error) {
-	var entry record.CertifiedEntry
+// decodeRetainedRecord decodes a record.CertifiedEntry, and its record.
+func decodeRetainedRecord(value []byte) (entry record.CertifiedEntry, decoded record.Record, err error) {
 	if err = wire.Decode(value, &entry); err == nil {
 		err = wire.Decode(entry.Entry, &decoded)
 	}
-	return decoded, err
+	return entry, decoded, err
 }

@@ -75,6 +75,8 @@ type retention struct {
 	replica  int
 	timer    eventloop.Timer
 	transfer transferTimeout
+	// closingTimer continues queryCoveredClosings.
+	closingTimer eventloop.Timer
 }
 
 func (r *retention) loadProgress() error {
@@ -188,7 +190,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	}
 	batch := n.options.Database.NewBatch()
 	defer batch.Close()
-	backupTime, backupSize, coveredTime := r.backupTime, uint64(0), record.Timestamp(0)
+	backupTime, hasLatestBackup := r.backupTime, false
 	for _, entry := range page.Entries {
 		certified, err := validity.VerifyInclusion[record.Body](checkpoint, entry.Index, entry.Entry, entry.Proof)
 		if err != nil {
@@ -203,15 +205,14 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 			batch.Set(buildRetentionKey(retainedRecoveryPrefix, ^recovery.RestartTerm, nil), wire.Encode(&entry))
 		}
 		publicKey := record.GetClosedKey(certified.GetBody())
-		if backup, isBackup := certified.GetBody().(*record.Backup); isBackup {
-			backupSize, coveredTime = max(backupSize, backup.GetRecordedPrefix().Size), certified.GetTime()
+		if _, isBackup := certified.GetBody().(*record.Backup); isBackup {
 			isLatest, err := r.storeBackup(batch, &entry)
 			if err != nil {
 				n.stopOnError(fmt.Errorf("read the retained backup record: %w", err))
 				return
 			}
 			if isLatest {
-				backupTime = certified.GetTime()
+				backupTime, hasLatestBackup = certified.GetTime(), true
 			}
 		} else if record.IsReinstated(certified.GetBody()) {
 			prefix, digest := retainedRecordPrefix, record.ComputeEntryDigest(entry.Entry)
@@ -228,15 +229,14 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 				PublicKey: string(publicKey), Generation: message.ClosingGeneration, LedgerIndex: entry.Index}))
 		}
 	}
-	if err := deleteCoveredClosings(batch, backupSize, coveredTime); err != nil {
-		n.stopOnError(fmt.Errorf("read certified closings: %w", err))
-		return
-	}
 	previousIndex := r.nextIndex
 	r.copiedIndices[replica] = page.GetNextIndex()
 	sorted := slices.Sorted(slices.Values(r.copiedIndices[:]))
 	r.nextIndex, r.backupTime = max(r.nextIndex, sorted[len(sorted)-2]), backupTime
 	r.commitBatch(batch)
+	if hasLatestBackup {
+		r.queryCoveredClosings(0)
+	}
 	if replica == r.replica || r.nextIndex > previousIndex { // Otherwise the latest request is still useful.
 		r.requestPage(n.stream.replica)
 	}

@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -70,6 +71,27 @@ func NewProof(hashes []tlog.Hash) Proof {
 		proof = append(proof, hash[:]...)
 	}
 	return proof
+}
+
+// PrecedesOnBranch reports whether the ledger of later holds e before it. Both inclusion proofs must be verified. The
+// result can be false for such an entry if the checkpoint of e does not cover later.
+func (e *CertifiedEntry) PrecedesOnBranch(later *CertifiedEntry) bool {
+	path, pathErr := e.Proof.splitHashes()
+	laterPath, laterErr := later.Proof.splitHashes()
+	// The proof of later has the hash of the largest complete subtree that contains e.Index, but not later.Index.
+	height := bits.Len64(e.Index^later.Index) - 1
+	if pathErr != nil || laterErr != nil || e.Index >= later.Index || len(path) < height {
+		return false
+	}
+	hash := tlog.RecordHash(e.Entry)
+	for level, sibling := range path[:height] {
+		if e.Index>>level&1 == 0 {
+			hash = tlog.NodeHash(hash, sibling)
+		} else {
+			hash = tlog.NodeHash(sibling, hash)
+		}
+	}
+	return slices.Contains(laterPath, hash)
 }
 
 func (p Proof) splitHashes() (hashes []tlog.Hash, err error) {

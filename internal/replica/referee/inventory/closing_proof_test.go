@@ -1,7 +1,6 @@
 package inventory_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // recoverFirstBranch closes a vault on a second branch, and returns to the first, whose backups were recorded with wall
@@ -47,11 +45,24 @@ func TestBackupRecordOfAnotherBranchDeletesNoClosing(t *testing.T) {
 
 func TestBackupRecordOfABranchWithFastClocksDeletesNoClosing(t *testing.T) {
 	f := startClosingFixture(t, protocol.Version5)
-	f.recoverFirstBranch(time.Hour)
-	knownissue.Bug{Name: "backup-of-another-branch-deletes-closing"}.ExpectFailure(t, func() error {
-		if state := f.getVaultState("vault"); state != ledger.VaultClosed {
-			return fmt.Errorf("the vault is %s, expected %s", state, ledger.VaultClosed)
-		}
-		return nil
-	})
+	publicKey, shortBackup, longBackup := f.recoverFirstBranch(time.Hour)
+	f.requireVaultState(publicKey, ledger.VaultClosed)
+	f.requireReinstatedClosing(longBackup, publicKey)
+	f.requireReinstatedClosing(shortBackup, publicKey)
+}
+
+func TestRecordedBackupDeletesTheProofOfAClosingThatIsDatedAfterIt(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	publicKeys, backup := [][]byte{f.createKey("first"), f.createKey("second")}, f.TakeBackup()
+	for _, publicKey := range publicKeys {
+		f.closeVault(publicKey)
+	}
+	f.WallClockOffset = -time.Hour
+	f.takeRetainedBackup()
+	f.WallClockOffset = 0
+	f.Loop.Advance(5 * time.Second)
+	f.recoverReferee(backup)
+	for _, publicKey := range publicKeys {
+		f.requireVaultState(publicKey, ledger.VaultOpen)
+	}
 }
