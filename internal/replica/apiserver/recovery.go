@@ -31,11 +31,33 @@ func (s *server) RecoverReplica(
 	return new(keyforgev1.RecoverReplicaResponse), s.handleRecovery(ctx, request, false)
 }
 
-// handleRecovery uses up the authorization only if the replica applies it. A repeat then succeeds without an effect.
 func (s *server) handleRecovery(ctx context.Context, request *keyforgev1.RecoverReplicaRequest, isDryRun bool) error {
 	if err := requireDirectAdministrator(ctx); err != nil {
 		return err
 	}
+	return s.applyRecovery(request, isDryRun)
+}
+
+// applyPendingRecoveries treats a peer's copy of an authorization as the administrators' request, which may have been
+// lost. Like that, it applies only if it has not expired and names the unused nonce of this process.
+func (s *server) applyPendingRecoveries(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case authorization := <-s.PendingRecoveries:
+			action := record.GetRecovery(authorization)
+			if err := s.applyRecovery(&keyforgev1.RecoverReplicaRequest{RestartTerm: action.RestartTerm,
+				LedgerSize: action.Size, LedgerRoot: action.Root.String(), Authorization: wire.Encode(authorization)},
+				false); err != nil {
+				s.Logger.Info("the pending recovery does not authorize a rebuild of this replica", "error", err)
+			}
+		}
+	}
+}
+
+// applyRecovery uses up the authorization only if the replica applies it. A repeat then succeeds without an effect.
+func (s *server) applyRecovery(request *keyforgev1.RecoverReplicaRequest, isDryRun bool) error {
 	s.recovery.mutex.Lock()
 	defer s.recovery.mutex.Unlock()
 	if s.recovery.isRepeat(request) {

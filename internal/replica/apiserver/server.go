@@ -24,6 +24,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/console"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const (
@@ -56,6 +57,8 @@ type Options struct {
 	DialTunnel func(ctx context.Context, index int) (net.Conn, error)
 	// UsesConfiguredAddress, if set, reports whether the replica at index is reachable only at its configured address.
 	UsesConfiguredAddress func(index int) bool
+	// PendingRecoveries, if set, supplies the authorizations of the lossy recoveries that the replica learns of.
+	PendingRecoveries <-chan *record.SignedAction
 }
 
 // server implements keyforgev1.KeyforgeServiceHandler.
@@ -144,6 +147,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 			_ = httpServer.Close() // Only reports the listener, which Shutdown has closed.
 		}
 	})
+	go s.applyPendingRecoveries(ctx)
 	if s.Tunnels != nil {
 		go func() { _ = httpServer.ServeTLS(s.Tunnels, "", "") }() // Ends when Shutdown closes the listener.
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
@@ -56,6 +57,8 @@ type Options struct {
 	OnDirectory func(*message.Directory)
 	// OnLeadershipChange, if set, receives each change of the term or the leader.
 	OnLeadershipChange func(replication.Leadership)
+	// OnPendingRecovery, if set, receives each lossy recovery that becomes pending, also by the notice of a peer.
+	OnPendingRecovery func(authorization *record.SignedAction)
 	// OnSessionClosed, if set, receives the duration of each session that closes while this replica leads.
 	OnSessionClosed func(ledger.SessionState, time.Duration)
 }

@@ -134,6 +134,8 @@ func (n *Node) setPendingRecovery(authorization *record.SignedAction) {
 	n.publishAddresses()
 	if authorization == nil {
 		n.reconnectReturnedOperators()
+	} else if n.options.OnPendingRecovery != nil {
+		n.options.OnPendingRecovery(authorization)
 	}
 	if n.process.IsLeader(n.config.ReplicaIndex) {
 		n.handleLeadershipChange(n.leadership)

@@ -28,6 +28,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const diskCheckInterval = time.Second
@@ -69,7 +70,7 @@ func RunWithMiddleware(
 		return err
 	}
 
-	failures := make(chan error, 1)
+	failures, pendingRecoveries := make(chan error, 1), make(chan *record.SignedAction, 1)
 	api := &backend{loop: process.Loop}
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "keyforge_referee_session_duration_seconds",
 		Help: "Time from the opening of a session to its closing record.", Buckets: prometheus.ExponentialBuckets(0.005, 2,
@@ -82,6 +83,13 @@ func RunWithMiddleware(
 		OnLeadershipChange: api.setLeadership, MeasureLoad: meter.MeasureLoad,
 		IsSaturatedByOwnWork: meter.IsSaturatedByOwnWork, IsReceiving: process.IsReceiving,
 		GetRoundTrip: process.Endpoint.GetRoundTrip,
+		OnPendingRecovery: func(authorization *record.SignedAction) {
+			select {
+			case <-pendingRecoveries: // It is superseded. The loop is the only sender, and so never blocks.
+			default:
+			}
+			pendingRecoveries <- authorization
+		},
 		OnSessionClosed: func(state ledger.SessionState, duration time.Duration) {
 			durations.WithLabelValues(state.String()).Observe(duration.Seconds())
 		}})
@@ -121,7 +129,7 @@ func RunWithMiddleware(
 		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
 			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
 			IsImpaired: node.GetReplica().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI,
-			UsesConfiguredAddress: process.UsesConfiguredAddress})
+			UsesConfiguredAddress: process.UsesConfiguredAddress, PendingRecoveries: pendingRecoveries})
 	})
 	tasks.Go(func() error {
 		for ticks := time.Tick(diskCheckInterval); ; {

@@ -8,7 +8,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// The recovery reaches only two of the three replicas with empty disks.
+// The recovery applies to only two of the three replicas with empty disks, as if the third had restarted since it was
+// proposed.
 func TestRunningSurvivorsElectOneOfTwoRebuiltReplicas(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.commitCommands(ids[0], 5)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
 // The command starts a recovery on no replica if one refuses it. A lagging one would pass it to the others later.
@@ -28,4 +29,21 @@ func TestServingReplicasRefuseARepetitionThatALaggingOneAccepts(t *testing.T) {
 	f.WaitForLeader()
 	f.AcceptLossAsTenant()
 	f.createKey("later")
+}
+
+// A replica applies a peer's authorization outside the loop, so a later one can be pending by then.
+func TestLateAuthorizationDoesNotReplaceALaterPendingRecovery(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.RestoreBackup(f.TakeBackup())
+	checkpoint, now := f.Replicas[0].GetView().ComputeCheckpoint(), f.ReadWallClock()
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.RecoveryNotice](m) }
+	for _, signingTime := range []time.Time{now, now.Add(-time.Second)} {
+		recovery, authorization := refereetest.SignRecovery(f.Genesis.GetAuthority(), checkpoint, signingTime)
+		for _, n := range f.Replicas {
+			f.RequireSuccess(n.Recover(recovery, authorization))
+		}
+	}
+	f.WaitForLeader()
+	f.Loop.Advance(10 * time.Second)
+	f.RequireEqual("the restart term", int(f.Leader.GetView().GetLatestRecovery().RestartTerm), int(now.Unix()))
 }

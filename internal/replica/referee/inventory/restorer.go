@@ -41,7 +41,11 @@ type restorer struct {
 func Start(c *Context) {
 	r := &restorer{Context: c}
 	machine.HandleEvent(c, r.startListing)
-	machine.HandleEvent(c, func(event RecoveryAuthorized) { r.setPending(event.Authorization) })
+	machine.HandleEvent(c, func(event RecoveryAuthorized) {
+		if record.GetRecovery(event.Authorization).RestartTerm >= r.findValidPendingTerm() {
+			r.setPending(event.Authorization)
+		}
+	})
 	machine.HandleEvent(c, func(machine.LeadershipChanged) { r.schedulePoll() })
 	machine.HandleEvent(c, func(machine.Committed) { r.finishRecovery() })
 	machine.HandleEvent(c, func(peer machine.Connected) {
@@ -153,10 +157,17 @@ func (r *restorer) handleNotice(from machine.Peer, notice *message.RecoveryNotic
 	if record.NewTimestamp(r.WallClock()) > authorization.Expiry && !hasSecondSender {
 		return
 	}
-	if r.pending == nil || action.RestartTerm > r.pending.action.RestartTerm ||
-		r.verifyAuthorization(r.pending.authorization) != nil {
+	if action.RestartTerm > r.findValidPendingTerm() {
 		r.setPending(authorization)
 	}
+}
+
+// findValidPendingTerm returns the restart term of the pending recovery if the current administrators signed it, or 0.
+func (r *restorer) findValidPendingTerm() uint64 {
+	if r.pending == nil || r.verifyAuthorization(r.pending.authorization) != nil {
+		return 0
+	}
+	return r.pending.action.RestartTerm
 }
 
 func (r *restorer) verifyAuthorization(signed *record.SignedAction) error {
