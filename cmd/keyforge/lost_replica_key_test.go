@@ -4,11 +4,11 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
@@ -56,19 +56,39 @@ func TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost(t *testing.T) {
 		c.startReplica(node)
 	}
 
-	// A replica that does not listen yet must not count as the bug.
+	// A replica that does not listen yet must not count as refused.
 	const probeReplicas = `while output=$(keyforge referee recover --from-backup 2>&1) || true
 			echo "$output" | grep "of the profile does not respond" | grep -q -v "wrong certificate"; do
 			sleep 0.1
 		done
 		echo "$output"`
-	c.runCommands(probeReplicas + "; keyforge referee new-key replacement --config " + replicas[0].Config)
-	knownissue.Bug{Name: "replaced-replica-keys-not-backed-up"}.ExpectFailure(t, func() error {
-		output := c.runCommands("keyforge admin replace-node-key " + replicas[0].Name +
-			" replacement.crt --timeout 3s 2>&1 || test $? != 2")
-		if strings.Count(c.runCommands(probeReplicas), "wrong certificate") == len(replicas) {
-			return fmt.Errorf("referee recover refuses every replica, and replace-node-key printed %q", output)
+	if output := c.runCommands(probeReplicas); strings.Count(output, "wrong certificate") != len(replicas) {
+		t.Fatalf("referee recover printed %q, expected it to refuse every replica", output)
+	}
+
+	operator := c.manifest.ListNodes(cluster.RoleOperator)[0]
+	for index, node := range replicas {
+		c.requireNoError(syscall.Kill(c.processIDs[node.Name], syscall.SIGKILL))
+		c.waitForExit(node)
+		replacement := `keyforge admin replace-node-key %[1]s new-%[1]s.crt --timeout 10s || test $? = 3`
+		if index == 0 {
+			replacement = `keyforge admin replace-node-key %[1]s new-%[1]s.crt --timeout 1s --output change.json
+				keyforge admin replace-node-key %[1]s new-%[1]s.crt --timeout 1s --output conflict.json
+				file="$(dirname %[2]q)/%[1]s.authority"
+				head -n -1 %[3]q > "$file"
+				(! keyforge admin append-change change.json "$file" 2>&1) | grep "copy the latest"
+				cp %[3]q "$file"
+				keyforge admin append-change change.json "$file"
+				keyforge admin append-change change.json "$file"
+				(! keyforge admin append-change conflict.json "$file" 2>&1) | grep "another authority change"`
 		}
-		return nil
-	})
+		c.runCommands(fmt.Sprintf("keyforge referee new-key new-%[1]s --config %[2]q\n"+replacement+`
+			mv new-%[1]s.key.json "$(dirname %[2]q)/key.json"`, node.Name, node.Config,
+			filepath.Join(filepath.Dir(operator.Config), operator.Name+".authority")))
+		c.startReplica(node)
+		c.runCommands(fmt.Sprintf(`until (! keyforge referee recover --from-backup 2>&1) |
+			grep -E "%d of the required replicas|would be lost"; do sleep 0.1; done`, index+1))
+	}
+	c.runCommands(waitForRestoredReplicas + "\n" + recoverReferee + "; " + acceptLoss +
+		"; keyforge key get vault; keyforge key create later-vault")
 }

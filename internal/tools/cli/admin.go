@@ -28,7 +28,7 @@ func newAdminCommand() *cobra.Command {
 		newAddAuditorCommand(), newRevokeAuditorCommand(), newAddArchivistCommand(), newRevokeArchivistCommand(),
 		newChangeAdministratorsCommand(), newReplaceNodeKeyCommand(), newReplaceVRFKeyCommand(),
 		newExemptKeysCommand(), newShowProposalCommand(), newApproveProposalCommand(),
-		addOverrideFlag(newSubmitProposalCommand()),
+		addOverrideFlag(newSubmitProposalCommand()), newAppendChangeCommand(),
 	)
 	cmd.Long = `Each change needs the signatures of a quorum of administrators.
 

@@ -200,7 +200,7 @@ func newApproveProposalCommand() *cobra.Command {
 				if proposal.IsStale(call.getAuthority()) {
 					return errors.New("the administrators have changed since this proposal was written; write a new one")
 				}
-				if err := call.checkChangeNumber(proposal); err != nil {
+				if err := checkChangeNumber(proposal, call.getAuthority()); err != nil {
 					return err
 				}
 			}
@@ -289,14 +289,14 @@ func (c *adminInvocation) printProposal(proposal *administration.Proposal) error
 	return err
 }
 
-// checkChangeNumber refuses an authority change whose number the client knows to be another's. A replica that has
+// checkChangeNumber refuses an authority change whose number is that of another in authority. A replica that has
 // missed that one could adopt it.
-func (c *adminInvocation) checkChangeNumber(proposal *administration.Proposal) error {
+func checkChangeNumber(proposal *administration.Proposal, authority *protocol.Authority) error {
 	change := getAuthorityChange(proposal)
 	if change == nil {
 		return nil
 	}
-	known := c.getAuthority().FindByNumber(change.Number)
+	known := authority.FindByNumber(change.Number)
 	if known == nil || known.Change == nil ||
 		bytes.Equal(wire.Encode(known.Change), wire.Encode(&change.AuthorityChange)) {
 		return nil
@@ -307,7 +307,7 @@ func (c *adminInvocation) checkChangeNumber(proposal *administration.Proposal) e
 
 // submitProposal commits the changes in order, and stops at the first uncommitted one. The timeout applies to each.
 func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administration.Proposal) error {
-	if err := c.checkChangeNumber(proposal); err != nil {
+	if err := checkChangeNumber(proposal, c.getAuthority()); err != nil {
 		return err
 	}
 	submit := c.client.SubmitAdminAction
