@@ -18,29 +18,14 @@ import (
 // closingQueryInterval is long, because all operators send their queries after the same record.
 const closingQueryInterval = 50 * time.Millisecond
 
-// readBackup returns the retained backup record, and the number of entries that it covers, which is 0 without one.
-func (r *retention) readBackup() (entry record.CertifiedEntry, size uint64, _ error) {
-	encoded, err := r.node.options.Database.Get([]byte(retainedBackupKey))
-	if errors.Is(err, kv.ErrNotFound) {
-		return entry, 0, nil
-	}
-	var decoded record.Record
-	if err == nil {
-		entry, decoded, err = decodeRetainedRecord(encoded)
-	}
-	if backup, isBackup := decoded.Body.(*record.Backup); isBackup {
-		size = backup.GetRecordedPrefix().Size
-	}
-	return entry, size, err
-}
-
 // queryCoveredClosings requests the proof of each closing from startIndex to the backup's size, one ledger index at a
 // time. A closing whose response is lost stays until the next backup record.
 func (r *retention) queryCoveredClosings(startIndex uint64) {
 	n := r.node
 	eventloop.StopTimer(r.closingTimer)
 	var publicKeys [][]byte
-	_, endIndex, backupErr := r.readBackup()
+	backup, backupErr := readRetainedBackup(n.options.Database)
+	endIndex := backup.prefix.Size
 	scanErr := r.scanRows(certifiedClosingPrefix, startIndex, func(value []byte) (bool, error) {
 		entry, decoded, err := decodeRetainedRecord(value)
 		if err != nil || entry.Index >= endIndex {
@@ -63,8 +48,8 @@ func (r *retention) queryCoveredClosings(startIndex uint64) {
 
 // deleteCoveredClosing deletes the stored copy of the verified closing, if the retained backup holds it.
 func (r *retention) deleteCoveredClosing(closing *record.CertifiedEntry) error {
-	backup, size, err := r.readBackup()
-	if err != nil || closing.Index >= size || !closing.PrecedesOnBranch(&backup) {
+	backup, err := readRetainedBackup(r.node.options.Database)
+	if err != nil || closing.Index >= backup.prefix.Size || !closing.PrecedesOnBranch(&backup.entry) {
 		return err
 	}
 	batch, digest := r.node.options.Database.NewBatch(), record.ComputeEntryDigest(closing.Entry)

@@ -98,7 +98,8 @@ func (i *inventory) sendEntries() {
 	n, response := i.node, &message.Inventory{Request: i.request}
 	startIndex := response.Request.StartIndex
 	forkIndices, isFollowed, err := n.retention.listForkIndices()
-	if err != nil {
+	backup, backupErr := readRetainedBackup(n.options.Database)
+	if err = errors.Join(err, backupErr); err != nil {
 		n.stopOnError(err)
 		return
 	}
@@ -106,7 +107,8 @@ func (i *inventory) sendEntries() {
 		startIndex = min(startIndex, n.retention.restoredSize)
 		startIndex = slices.Min(append(forkIndices, startIndex))
 	}
-	branch := &message.InventoryBranch{RestartTerm: n.retention.restartTerm, PinnedSize: n.shares.GetProgress().PinnedSize}
+	branch := &message.InventoryBranch{RestartTerm: n.retention.restartTerm, PinnedSize: n.shares.GetProgress().PinnedSize,
+		BackupRoot: backup.prefix.Root, BackupRestartTerm: uint64(backup.branch)}
 	if i.request.RequestsBranch {
 		response.Branch = branch
 	}

@@ -17,24 +17,48 @@ type backupBranch uint64
 
 func (b *backupBranch) Transcode(c *wire.Codec) { wire.Uint(c, b) }
 
-// storeBackup replaces the retained backup record with entry, unless that is earlier by its branch and ledger index.
-// After a restore, the copy repeats earlier records. Their times are leaders' claims, and order nothing.
-func (r *retention) storeBackup(batch kv.Batch, entry *record.CertifiedEntry) (isLatest bool, _ error) {
-	var stored record.CertifiedEntry
-	var branch, storedBranch backupBranch
-	for key, value := range map[string]wire.Value{retainedBackupKey: &stored, retainedBackupBranchKey: &storedBranch} {
-		encoded, err := batch.Get([]byte(key))
+// retainedBackup describes the record under retainedBackupKey. It is zero without one.
+type retainedBackup struct {
+	entry  record.CertifiedEntry
+	prefix record.BackupPrefix
+	branch backupBranch
+}
+
+func readRetainedBackup(reader kv.Reader) (stored retainedBackup, _ error) {
+	for key, value := range map[string]wire.Value{
+		retainedBackupKey: &stored.entry, retainedBackupBranchKey: &stored.branch,
+	} {
+		encoded, err := reader.Get([]byte(key))
 		if err == nil {
 			err = wire.Decode(encoded, value)
 		}
 		if err != nil && !errors.Is(err, kv.ErrNotFound) {
-			return false, err
+			return stored, err
 		}
 	}
+	if len(stored.entry.Entry) == 0 {
+		return stored, nil
+	}
+	var decoded record.Record
+	err := wire.Decode(stored.entry.Entry, &decoded)
+	if backup, isBackup := decoded.Body.(*record.Backup); isBackup {
+		stored.prefix = backup.GetRecordedPrefix()
+	}
+	return stored, err
+}
+
+// storeBackup replaces the retained backup record with entry, unless that is earlier by its branch and ledger index.
+// After a restore, the copy repeats earlier records. Their times are leaders' claims, and order nothing.
+func (r *retention) storeBackup(batch kv.Batch, entry *record.CertifiedEntry) (isLatest bool, _ error) {
+	stored, err := readRetainedBackup(batch)
+	if err != nil {
+		return false, err
+	}
+	var branch backupBranch
 	if entry.Index >= r.restoredSize {
 		branch = backupBranch(r.restartTerm)
 	}
-	if cmp.Or(cmp.Compare(branch, storedBranch), cmp.Compare(entry.Index, stored.Index)) < 0 {
+	if cmp.Or(cmp.Compare(branch, stored.branch), cmp.Compare(entry.Index, stored.entry.Index)) < 0 {
 		return false, nil
 	}
 	batch.Set([]byte(retainedBackupKey), wire.Encode(entry))

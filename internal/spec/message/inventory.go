@@ -75,6 +75,9 @@ type InventoryBranch struct {
 	RestartTerm, PinnedSize uint64
 	// AbandonedIndices holds the indices in Inventory.Entries of the records that an earlier recovery has lost.
 	AbandonedIndices []uint32
+	// BackupRoot is that of the retained backup record, which follows the recovery with BackupRestartTerm.
+	BackupRoot        protocol.Digest
+	BackupRestartTerm uint64
 }
 
 // Transcode implements wire.Value.
@@ -82,6 +85,8 @@ func (b *InventoryBranch) Transcode(c *wire.Codec) {
 	wire.Uint(c, &b.RestartTerm)
 	wire.Uint(c, &b.PinnedSize)
 	wire.UintList(c, &b.AbandonedIndices, MaxInventoryCount)
+	c.Fixed(b.BackupRoot[:])
+	wire.Uint(c, &b.BackupRestartTerm)
 }
 
 // MaxOffsetCount limits the elements of an OffsetRequest.

@@ -158,8 +158,9 @@ func (c *collection) mayOmitOperators() (bool, error) {
 }
 
 // findMissingBackupSize returns the size of a returned backup that the ledger does not extend, or 0. It disregards one
-// that was recorded before the ledger's latest recovery, whose administrators have accepted that.
-func (c *collection) findMissingBackupSize() (missingSize uint64, err error) {
+// that was recorded before the ledger's latest recovery, whose administrators have accepted that. Its time
+// decides that only without enough reports in backupCounts, which operators send from protocol version 5.
+func (c *collection) findMissingBackupSize(backupCounts map[protocol.Digest]int) (missingSize uint64, err error) {
 	view := c.GetView()
 	recoveryTime, err := findRecoveryTime(view)
 	if err != nil {
@@ -167,10 +168,13 @@ func (c *collection) findMissingBackupSize() (missingSize uint64, err error) {
 	}
 	for _, returned := range c.records {
 		backup, isBackup := returned.Body.(*record.Backup)
-		if !isBackup || returned.Time < recoveryTime {
+		if !isBackup {
 			continue
 		}
 		recorded := backup.GetRecordedPrefix()
+		if backupCounts[recorded.Root] <= int(c.Genesis.CommitteeSize-c.Genesis.Threshold) && returned.Time < recoveryTime {
+			continue
+		}
 		isExtended, err := extendsCheckpoint(view, recorded.Size, recorded.Root)
 		if err != nil {
 			return 0, err

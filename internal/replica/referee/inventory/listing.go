@@ -58,7 +58,9 @@ type listing struct {
 	// abandonedCounts and pinnedSizes hold the reports of the operators that follow the ledger's branch.
 	abandonedCounts map[generation]uint32
 	pinnedSizes     []uint64
-	result          status.MissingKeys
+	// backupCounts counts, by root, the reports of a backup that follows the ledger's latest recovery, or a later one.
+	backupCounts map[protocol.Digest]int
+	result       status.MissingKeys
 }
 
 func (r *restorer) startListing(request Request) {
@@ -91,7 +93,7 @@ func (r *restorer) requestInventories() {
 		done: r.listing.done, omitsOpenSessions: r.listing.omitsOpenSessions, awaited: make(map[signature.PublicKey]bool),
 		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
 		unproven: make(map[protocol.Digest]bool), holderCounts: make(map[generation]map[uint64]uint32),
-		abandonedCounts: make(map[generation]uint32)}
+		abandonedCounts: make(map[generation]uint32), backupCounts: make(map[protocol.Digest]int)}
 	r.listing = l
 	for _, member := range r.collection.listHolders() {
 		if r.IsConnected(member.key) {
@@ -132,7 +134,11 @@ func (r *restorer) addInventory(from machine.Peer, inventory *message.Inventory)
 	l.responded[from.Key] = true
 	l.result.IsTruncated = l.result.IsTruncated || len(inventory.Entries) == message.MaxInventoryCount
 	isAbandoned := make(map[uint32]bool)
-	if branch := inventory.Branch; branch != nil && branch.RestartTerm == r.GetView().GetLatestRecovery().RestartTerm {
+	branch, restartTerm := inventory.Branch, r.GetView().GetLatestRecovery().RestartTerm
+	if branch != nil && branch.BackupRestartTerm >= restartTerm {
+		l.backupCounts[branch.BackupRoot]++
+	}
+	if branch != nil && branch.RestartTerm == restartTerm {
 		l.pinnedSizes = append(l.pinnedSizes, branch.PinnedSize)
 		for _, index := range branch.AbandonedIndices {
 			isAbandoned[index] = true
@@ -187,7 +193,7 @@ func (r *restorer) finishListingIfComplete() {
 	}
 	recoveryTime, err := findRecoveryTime(view)
 	var backupErr, gapErr error
-	l.result.MissingBackupSize, backupErr = r.collection.findMissingBackupSize()
+	l.result.MissingBackupSize, backupErr = r.collection.findMissingBackupSize(l.backupCounts)
 	l.result.MayOmitOperators, gapErr = r.collection.mayOmitOperators()
 	r.Offload(func() {
 		err = errors.Join(err, backupErr, gapErr, l.addMissingKeys(view, records, recoveryTime),

@@ -1,0 +1,41 @@
+package inventory_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+)
+
+// loseMisdatedBackup records a recovery with fast clocks, and restores the first of two later backups.
+func (f fixture) loseMisdatedBackup() (reportedSize, recordedSize int) {
+	backup := f.TakeBackup()
+	f.WallClockOffset = time.Hour
+	f.recoverReferee(backup)
+	f.WallClockOffset = 0
+	backup, _ = f.takeRetainedBackup()
+	f.AcceptLossAsTenant()
+	f.createKey("vault")
+	_, recordedSize = f.takeRetainedBackup()
+	return int(f.RestoreBackup(backup).MissingBackupSize), recordedSize
+}
+
+func TestListingReportsAMissingBackupThatIsDatedBeforeItsRecovery(t *testing.T) {
+	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version5})
+	reportedSize, recordedSize := f.loseMisdatedBackup()
+	f.RequireEqual("MissingBackupSize", reportedSize, recordedSize)
+}
+
+func TestListingReportsAMisdatedBackupAtVersion4(t *testing.T) {
+	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4})
+	reportedSize, recordedSize := f.loseMisdatedBackup()
+	knownissue.Bug{Name: "fast-clocks-hide-missing-backup"}.ExpectFailure(t, func() error {
+		if reportedSize != recordedSize {
+			return fmt.Errorf("MissingBackupSize is %d, expected %d", reportedSize, recordedSize)
+		}
+		return nil
+	})
+}
