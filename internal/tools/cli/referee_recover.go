@@ -229,7 +229,11 @@ func recoverFromBackup(
 			"administrators or operators may return. Repeat every revocation and replacement since the backup. A longer "+
 			"backup may have been recorded: `keyforge key check` finds the keys whose secrets are erased.")
 	}
-	return reportRecovery(ctx, call, chosen.endpoint, restoredVersion)
+	var requiredTerm uint64
+	if flags.source != "" && restoredVersion >= protocol.Version4 {
+		requiredTerm = request.GetRestartTerm() // Replicas that have rejoined since the validation ignore the request.
+	}
+	return reportRecovery(ctx, call, chosen.endpoint, restoredVersion, requiredTerm)
 }
 
 func newLossError(ledgerSize, pinnedSize uint64) error {
@@ -283,8 +287,10 @@ func confirmMissingRecords(
 }
 
 // reportRecovery waits until the replica at endpoint serves, and says what remains to be done. restoredVersion is
-// that of the ledger before the recovery.
-func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int, restoredVersion protocol.Version) error {
+// that of the ledger before the recovery. It fails if the ledger then holds no recovery of requiredTerm or later.
+func reportRecovery(
+	ctx context.Context, call *clientInvocation, endpoint int, restoredVersion protocol.Version, requiredTerm uint64,
+) error {
 	for eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
 		status, err := call.client.GetReplicaStatus(ctx, endpoint)
 		if err != nil || status.GetLeader() == "" {
@@ -293,6 +299,9 @@ func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int, r
 		missing, err := call.client.ListMissingKeys(ctx, endpoint)
 		if err != nil || !missing.GetServing() {
 			continue
+		}
+		if missing.GetLatestRestartTerm() < requiredTerm {
+			return errUnrecordedRecovery
 		}
 		// The recovery may have reinstated the selection of a version.
 		if status, err = call.client.GetReplicaStatus(ctx, endpoint); err != nil {

@@ -67,7 +67,7 @@ func TestSessionWhoseOffsetAListingRevealedAbortsIfTheLostDisksReturn(t *testing
 	c.RequireEqual("the aborted session count", int(c.Leader.GetView().Counters.AbortedSessions), 1)
 }
 
-// "referee recover --source" reports a fork for every key that a serving replica lists.
+// A repetition of "referee recover --source" fails for every further key that a serving replica lists.
 func TestServingReplicaListsNoKeyOfAnOpenSession(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.Intercept = func(m *refereetest.Message) {
