@@ -16,7 +16,7 @@ The record of a recovery has three parts, and each has one use.
 
 - The command chooses a term above every recovery that the ledger holds, an operator returns, or a replica has pending. It uses the clock if that is higher, because a recovery at version 3 leaves no record. Otherwise it adds 2^20, which leaves room for the previous branch's elections and log indices.
 - An inventory starts at the lowest fork between the ledger and any responding operator, and starts over when a returned record lowers that. If the fork is unknown, it starts at the earliest recovery. A list that grows too long that way is called incomplete.
-- A backup is compared with the time of the recovery's record. Both come from replicas' clocks.
+- A backup follows a recovery if [operators report so](bugs/fast-clocks-hide-missing-backup.md), or if its record is dated later. It holds a closing only if [their inclusion proofs agree](bugs/backup-of-another-branch-deletes-closing.md).
 
 ## Rejected
 
@@ -25,6 +25,7 @@ The record of a recovery has three parts, and each has one use.
 
 ## Not done
 
-- A backup's record does not name its branch, so replicas whose clocks were far ahead during a recovery still hide the backups of that interval.
+- The listing marks a returned record as abandoned by its time, which `--intact` and the choice of Raft log entries read.
+- Before version 5, replicas whose clocks were far ahead during a recovery still hide the backups of that interval.
 - An operator does not follow a recovery whose term is below its own. That now needs a first recovery with a fast clock that none of the operators in the second one's listing has stored.
 - Before version 4 no record names a fork, and an inventory covers the last 4,096 entries.

@@ -14,14 +14,20 @@ An operator deleted every certified closing below the size of a backup record th
 
 ## Fix
 
-The closing must also be older than the backup record. A backup record names no branch, so this compares replicas' clocks, like [the check of a missing backup](../recovery-branches.md), and has the same limit: it fails if the first branch's clocks were ahead by more than the time between the two records.
+After a backup record, the operator asks a replica for a new inclusion proof of each closing below the backup's size, with the existing `ClosedKeyQuery`. It deletes the closing only if that proof leads to a hash in the inclusion proof of the backup record. Both are then in one ledger, whatever the clocks and whoever answers.
+
+| tried or rejected | why not |
+|---|---|
+| Require the closing to be older than the backup record, which was the first fix | It failed if the first branch's clocks were ahead, and kept a closing that was dated too late |
+| Name the latest recovery in the backup record | That helps only at version 5, and two branches of a fork have the same one |
+| Never delete a closing | In a disaster, each empty replica collects all retained records from every operator |
 
 The deletion of a closed vault's shares is unchanged. A lost key whose closing is lost too keeps its shares and stays listed on purpose: a return to a backup that holds the key has an open vault.
 
 ## Test
 
-`TestBackupRecordOfAnotherBranchDeletesNoClosing` in `internal/replica/referee/inventory`, which fails without the fix. `TestBackupRecordOfABranchWithFastClocksDeletesNoClosing` is the expected failure for clocks that were an hour ahead.
+`closing_proof_test.go` in `internal/replica/referee/inventory`. Its two tests with wrong clocks fail with the first fix. `TestEntryPrecedesOnlyTheLaterEntriesOfItsBranch` compares the proofs of all pairs of 21 entries.
 
 ## Cost
 
-A scan of the covered closings instead of one range deletion; not measured. A closing by a leader whose clock was ahead stays until a later backup.
+One query and one verified checkpoint for each closing and operator, at 20 a second per operator; not measured. A closing stays until the next backup record if its response is lost, or fewer than four replicas run. One of an abandoned branch stays permanently, with about 1 KB.

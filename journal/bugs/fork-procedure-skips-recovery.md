@@ -6,7 +6,7 @@ A model that tested recoveries. It was reproduced with real processes, on five r
 
 ## Symptom
 
-`recover --from-backup --source NAME --accept-loss` exited 0 and said that the referee needs no recovery. A tenant that the abandoned branch had revoked stayed valid, and creates were not suspended for its lost keys. The command did list the revocation and the key.
+`recover --from-backup --source NAME --accept-loss` exited 0 and said that the referee needs no recovery. A tenant that the abandoned branch had revoked stayed valid, and creates were not suspended for its lost keys. The command did list the revocation and the key. After a first fix, it still exited 0 after an earlier recovery, and for a key whose record had reached no operator.
 
 ## Cause
 
@@ -14,16 +14,21 @@ The manual said to start all honest replicas of the chosen branch on their disks
 
 ## Fix
 
-The procedure starts at most two disks, which never serve before the recovery. With `--source`, the command fails and says so if a serving ledger lacks a record that no recovery explains, or a key or closing and has had no recovery.
+The procedure starts at most two disks, which never serve before the recovery. With `--source`, the command fails on a serving referee, unless it repeats a recovery of its own profile. To tell, it stores the source, the restart term and the accepted list in a `.recovery` file before it sends a recovery. A repetition has the same source, comes within four hours, finds that term in the ledger, and lists nothing new. A run that sends a recovery also fails if the referee then serves without it.
 
-Rejected: starting a recovery on serving replicas. They could not tell it from [a late repetition](repeated-recovery-restarts-on-serving-referee.md).
+| tried or rejected | why not |
+|---|---|
+| Start a recovery on serving replicas | They could not tell it from [a late repetition](repeated-recovery-restarts-on-serving-referee.md) |
+| Infer a fork from the listing, which was the first fix | It erred in [both](fork-check-passes-with-loss.md) [directions](source-reports-false-fork.md). A session that aborted on this branch and issued a key on another looks like an ordinary abort |
+| Accept what operators mark as abandoned | They mark only from version 5, only after their replay, and also after `choose-branch`, which suspends no creates |
+| Always fail on a serving referee | A repetition after a lost response must succeed |
 
-**Not covered:** if administrators start three disks anyway, after an earlier recovery, and the abandoned branch holds only keys or closings, the command lists those and exits 0. It cannot tell them from the keys that the earlier recovery has lost: operators mark those only from version 5, and only after replaying the whole restored ledger. Failing on an unmarked key would thus tell administrators who repeat a finished procedure to stop all replicas again. A fix needs the operators to report that replay.
+**Limit:** a second fork within those four hours passes for a repetition if the same profile names the same source, and operators list nothing of its abandoned branch.
 
 ## Test
 
-`TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch` fails without the fix. `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` covers the limits. The first test ends with the uncovered case, as an expected failure.
+`TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch` fails without the fix, also in its last step, which follows an earlier recovery. `TestOnlyARepetitionSucceedsOnAServingReferee` has each condition. No test lets the replicas rejoin between the validation and the request.
 
 ## Cost
 
-Three replicas always copy the ledger after a fork.
+A repetition exits with status 1 on another profile, after four hours, or if late operators have added to the list. So does `--source` on a cluster without a fork. The error says that nothing is to be done in those cases. Three replicas always copy the ledger after a fork.

@@ -1,5 +1,7 @@
 # `recover --source` took the loss of a version 3 recovery for a fork
 
+A [later rule](fork-procedure-skips-recovery.md) has replaced the inference from listed keys, and its tests.
+
 ## Found by
 
 A model that tested the [check of the procedure for a fork](fork-procedure-skips-recovery.md), with real processes. No release has the bug.

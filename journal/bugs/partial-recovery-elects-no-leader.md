@@ -1,6 +1,6 @@
 # A recovery that reaches two of three empty replicas elects no leader
 
-Open.
+Open if the third has restarted since the recovery was proposed, or gets it only after its expiry.
 
 ## Found by
 
@@ -14,14 +14,22 @@ Two replicas run with entries, two have finished a recovery, and the fifth is em
 
 The survivors never vote for the start of a later log, and the fifth replica has no permission to rebuild.
 
-## Options
+## Fix
+
+Replicas already pass a pending recovery to each other. A replica now treats that copy as the administrators' request, with the same checks: the signatures, the expiry, and its own unused nonce. So it does nothing that a delayed request could not cause. It applies the copy outside its loop, so an authorization no longer replaces a pending one with a later term.
+
+A restarted replica has another nonce. With an empty disk, nothing that it sees distinguishes its case from the second row below, so only a new signature can authorize it.
+
 
 | option | why not |
 |---|---|
 | The survivors vote for the later log | That lost a committed entry |
 | The empty replica follows two peers on one unused log, or their `RecoveryNotice` | It sees the same messages if three replicas have served on the earlier log, and it has lost its disk since. It would then drop their commits. `TestUnusedLogWaitsForARecoveryAfterAnotherDiskIsLost` has that case |
-| It follows a notice that names its own recovery nonce | Probably safe, and not built: only the API server knows the nonce, and it does not help a replica that has restarted |
 
 ## Test
 
-`TestRunningSurvivorsElectOneOfTwoRebuiltReplicas` is an expected failure. It also shows that a repetition ends the wait.
+`TestReplicaThatMissesARecoveryReceivesItFromItsPeers` uses real processes, and hangs without the fix. `TestLateAuthorizationDoesNotReplaceALaterPendingRecovery` fails without its part. `TestRunningSurvivorsElectOneOfTwoRebuiltReplicas` is the expected failure for a replica without a valid authorization, and shows that a repetition ends the wait.
+
+## Cost
+
+A compromised replica can start a signed recovery that the command has only validated, until it expires. It could already make that one pending on all replicas.

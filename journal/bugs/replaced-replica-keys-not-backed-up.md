@@ -16,11 +16,11 @@ Only the first deployment asked for an offline copy. The procedure for a replace
 
 The procedure copies the key before it takes effect, and `new-key` says so. The changelog asks existing clusters to renew their copies. The manual describes the replacement of a lost key during a recovery, and the error of `referee recover` names it.
 
-A recovery still needs one of the five current keys, since no node or client trusts another. Without any, administrators would have to write a signed change into the replicas' `.authority` files, for which no command exists.
+If all five current keys are lost, `admin append-change` adds a signed replacement to a copy of an operator's `.authority` file. A replica that starts with that file offers the change in its TLS handshakes, and then accepts the other four replacements. The command extends an operator's file, and not the profile's, so that it refuses the change of an outdated profile before any node sees it.
 
 ## Test
 
-`TestRecoveryReplacesALostReplicaKeyAndAsksForItsBackup` fails without the instruction, and runs the replacement during a recovery. `TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost` is the expected failure for the loss of all five keys.
+`TestRecoveryReplacesALostReplicaKeyAndAsksForItsBackup` fails without the instruction, and runs the replacement during a recovery. `TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost` replaces all five keys and recovers, which no command could do before.
 
 ## Cost
 

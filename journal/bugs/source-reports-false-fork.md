@@ -1,5 +1,7 @@
 # `recover --source` reported a fork on a healthy cluster
 
+A [later rule](fork-procedure-skips-recovery.md) has replaced the inference from listed keys, and its tests.
+
 ## Found by
 
 A model that tested [an earlier fix](fork-check-passes-with-loss.md) with real processes. No release has the bug.
