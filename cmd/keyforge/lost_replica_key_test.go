@@ -67,8 +67,8 @@ func TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost(t *testing.T) {
 	}
 
 	operator := c.manifest.ListNodes(cluster.RoleOperator)[0]
+	c.signalReplicas(syscall.SIGKILL)
 	for index, node := range replicas {
-		c.requireNoError(syscall.Kill(c.processIDs[node.Name], syscall.SIGKILL))
 		c.waitForExit(node)
 		replacement := `keyforge admin replace-node-key %[1]s new-%[1]s.crt --timeout 10s || test $? = 3`
 		if index == 0 {
@@ -76,17 +76,17 @@ func TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost(t *testing.T) {
 				keyforge admin replace-node-key %[1]s new-%[1]s.crt --timeout 1s --output conflict.json
 				file="$(dirname %[2]q)/%[1]s.authority"
 				head -n -1 %[3]q > "$file"
-				(! keyforge admin append-change change.json "$file" 2>&1) | grep "copy the latest"
+				expect_failure "copy the latest" admin append-change change.json "$file"
 				cp %[3]q "$file"
 				keyforge admin append-change change.json "$file"
 				keyforge admin append-change change.json "$file"
-				(! keyforge admin append-change conflict.json "$file" 2>&1) | grep "another authority change"`
+				expect_failure "another authority change" admin append-change conflict.json "$file"`
 		}
 		c.runCommands(fmt.Sprintf("keyforge referee new-key new-%[1]s --config %[2]q\n"+replacement+`
 			mv new-%[1]s.key.json "$(dirname %[2]q)/key.json"`, node.Name, node.Config,
 			filepath.Join(filepath.Dir(operator.Config), operator.Name+".authority")))
 		c.startReplica(node)
-		c.runCommands(fmt.Sprintf(`until (! keyforge referee recover --from-backup 2>&1) |
+		c.runCommands(fmt.Sprintf(`until keyforge referee recover --from-backup 2>&1 |
 			grep -E "%d of the required replicas|would be lost"; do sleep 0.1; done`, index+1))
 	}
 	c.runCommands(waitForRestoredReplicas + "\n" + recoverReferee + "; " + acceptLoss +
