@@ -569,3 +569,9 @@ Two changes of `disqualification.go` each remove a false report:
 `TestSeedsOfFixedBugsKeepPromises` replaces the expected failure `TestSeedsOfKnownIssuesShowTheirViolations`, and adds seed 8410.
 
 Review: Pending.
+
+## `recover --source` on a serving referee
+
+`TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` required success for listings that [a fork can also cause](bugs/fork-procedure-skips-recovery.md). `TestOnlyARepetitionSucceedsOnAServingReferee` replaces it and the expected failure `TestKeyOfAnotherBranchWithoutLedgerIndexIsUnrecorded`. Every listing now fails unless the profile's own recovery has accepted it.
+
+Review: Pending.
