@@ -39,19 +39,26 @@ func readRetainedBackup(reader kv.Reader) (stored retainedBackup, _ error) {
 	if len(stored.entry.Entry) == 0 {
 		return stored, nil
 	}
-	var decoded record.Record
-	err := wire.Decode(stored.entry.Entry, &decoded)
-	if backup, isBackup := decoded.Body.(*record.Backup); isBackup {
-		stored.prefix = backup.GetRecordedPrefix()
-	}
+	var err error
+	stored.prefix, err = decodeRecordedPrefix(&stored.entry)
 	return stored, err
+}
+
+func decodeRecordedPrefix(entry *record.CertifiedEntry) (prefix record.BackupPrefix, _ error) {
+	var decoded record.Record
+	err := wire.Decode(entry.Entry, &decoded)
+	if backup, isBackup := decoded.Body.(*record.Backup); isBackup {
+		prefix = backup.GetRecordedPrefix()
+	}
+	return prefix, err
 }
 
 // storeBackup replaces the retained backup record with entry, unless that is earlier by its branch and ledger index.
 // After a restore, the copy repeats earlier records. Their times are leaders' claims, and order nothing.
 func (r *retention) storeBackup(batch kv.Batch, entry *record.CertifiedEntry) (isLatest bool, _ error) {
-	stored, err := readRetainedBackup(batch)
-	if err != nil {
+	stored, readErr := readRetainedBackup(batch)
+	prefix, err := decodeRecordedPrefix(entry)
+	if err := errors.Join(readErr, err); err != nil {
 		return false, err
 	}
 	var branch backupBranch
@@ -59,6 +66,11 @@ func (r *retention) storeBackup(batch kv.Batch, entry *record.CertifiedEntry) (i
 		branch = backupBranch(r.restartTerm)
 	}
 	if cmp.Or(cmp.Compare(branch, stored.branch), cmp.Compare(entry.Index, stored.entry.Index)) < 0 {
+		return false, nil
+	}
+	// A restored ledger can lack the records that made the stored prefix count, although secrets were erased for it. So
+	// the size decreases only for a prefix that extends into a later branch.
+	if prefix.Size < stored.prefix.Size && (branch == stored.branch || prefix.Size <= r.restoredSize) {
 		return false, nil
 	}
 	batch.Set([]byte(retainedBackupKey), wire.Encode(entry))

@@ -1,11 +1,13 @@
 package inventory_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -47,4 +49,27 @@ func TestBackupRecordOfAFastClockHidesNoLaterOne(t *testing.T) {
 	f.Loop.Advance(time.Second)
 	_, longSize := f.takeRetainedBackup()
 	f.RequireEqual("MissingBackupSize", int(f.RestoreBackup(shortBackup).MissingBackupSize), longSize)
+}
+
+// The first recovery loses both records of the backup, so the next record counts fewer entries.
+func TestUncountedBackupAfterARecoveryHidesNoRecordedOne(t *testing.T) {
+	for _, isFollowed := range []bool{false, true} {
+		t.Run(fmt.Sprint("isFollowed=", isFollowed), func(t *testing.T) {
+			f := startFixture(t, refereetest.Options{})
+			shortBackup := f.TakeBackup()
+			for _, name := range []string{"archivist", "stopped"} {
+				f.commitAction(&record.AddArchivist{Party: ledgertest.NewParty(name)})
+			}
+			f.createKey("vault")
+			countedBackup, countedSize := f.takeRetainedBackup()
+			f.recordArchivistBackup()
+			f.Intercept = func(m *refereetest.Message) {
+				m.IsDropped = !isFollowed && refereetest.HasType[*message.CertifiedAction](m)
+			}
+			f.recoverReferee(countedBackup)
+			f.AcceptLossAsTenant()
+			f.recordArchivistBackup()
+			f.RequireEqual("MissingBackupSize", int(f.RestoreBackup(shortBackup).MissingBackupSize), countedSize)
+		})
+	}
 }
