@@ -57,7 +57,7 @@ func (s *savedCheckpoint) listPrefixes() []ledgerPrefix {
 // checkpointFile is shared by the processes of a profile. It is safe for concurrent use.
 type checkpointFile struct {
 	authority      *protocol.AuthorityTracker
-	authorityStore *authorityStore
+	authorityStore *authorityfile.Store
 	// path is empty if the pin is not kept between runs.
 	path     string
 	lastRead atomic.Pointer[savedCheckpoint]
@@ -153,7 +153,7 @@ func (f *checkpointFile) replaceCheckpoint(fetchCurrent func() (*record.Checkpoi
 
 func (f *checkpointFile) writeCheckpoint(saved *savedCheckpoint) (err error) {
 	// No other process could verify a checkpoint whose signers' keys are not stored.
-	if err := f.authorityStore.saveChanges(); err != nil {
+	if err := f.authorityStore.SaveChanges(); err != nil {
 		return err
 	}
 	if saved.encoded, err = json.Marshal(saved); err != nil {

@@ -27,7 +27,10 @@ func replaceReplicaKey(previous *protocol.Authority, keyName string) *protocol.A
 func TestProcessesShareTheAuthorityFile(t *testing.T) {
 	genesis, path := ledgertest.NewCluster(5, 4, 3).Genesis, filepath.Join(t.TempDir(), "checkpoint")
 	openTracker := func() *protocol.AuthorityTracker {
-		return protocoltest.Require(authorityfile.OpenTracker(genesis, path+".authority", func(err error) { t.Error(err) }))
+		tracker := protocol.NewAuthorityTracker(genesis)
+		protocoltest.Require(authorityfile.OpenStore(tracker, path+".authority", t.Context().Done(),
+			func(err error) { t.Error(err) }))
+		return tracker
 	}
 	idle, active := openTracker(), openTracker()
 	pin := protocoltest.Require(loadCheckpointPin(idle, nil, path))

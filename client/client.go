@@ -20,6 +20,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/network/netdial"
+	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -112,7 +113,7 @@ type Client struct {
 	// keyChains is the value of chainStore.chains against which the pins in keys were verified.
 	keyChains        atomic.Pointer[[]*TrustedChain]
 	reads            *readBatcher
-	authorityStore   *authorityStore
+	authorityStore   *authorityfile.Store
 	isConflictLogged atomic.Bool
 	// createCount and readCount are the numbers of running calls that wait for a session, and of GetKey.
 	createCount, readCount atomic.Int32
@@ -190,7 +191,7 @@ func New(settings Config) (*Client, error) {
 // Close fails pending requests, closes the connections and saves the pinned checkpoint.
 func (c *Client) Close() error {
 	c.replicas.closeLinks()
-	return cmp.Or(c.pin.closePin(), c.authorityStore.saveChanges())
+	return cmp.Or(c.pin.closePin(), c.authorityStore.SaveChanges())
 }
 
 func (c *Client) getClusterID() protocol.ClusterID {

@@ -17,24 +17,6 @@ import (
 // maxFileSize allows for two digits per byte and the line ends.
 const maxFileSize = 3 * protocol.MaxAuthorityChainSize
 
-// OpenTracker returns a tracker with the changes in the file at path, which need not exist. The tracker writes each
-// later change to the file, and passes a failure to onWriteError. An empty path selects no file.
-func OpenTracker(genesis *protocol.Genesis, path string, onWriteError func(error)) (*protocol.AuthorityTracker, error) {
-	tracker := protocol.NewAuthorityTracker(genesis)
-	if path == "" {
-		return tracker, nil
-	}
-	if err := LoadChanges(tracker, path); err != nil {
-		return nil, err
-	}
-	tracker.AddSubscriber(func(authority *protocol.Authority) {
-		if err := ExtendFile(authority, path); err != nil {
-			onWriteError(fmt.Errorf("store authority change %d: %w", authority.Number, err))
-		}
-	})
-	return tracker, nil
-}
-
 // LoadChanges advances tracker by the changes in the file at path, which need not exist.
 func LoadChanges(tracker *protocol.AuthorityTracker, path string) error {
 	switch stored, err := ReadFile(tracker.GetAuthority().FindByNumber(0), path); {
@@ -46,8 +28,8 @@ func LoadChanges(tracker *protocol.AuthorityTracker, path string) error {
 	return nil
 }
 
-// ExtendFile stores the changes of authority, unless another process has stored those and more.
-func ExtendFile(authority *protocol.Authority, path string) error {
+// extendFile stores the changes of authority, unless another process has stored those and more.
+func extendFile(authority *protocol.Authority, path string) error {
 	return writeFileUnless(authority, path, func(stored *protocol.Authority) bool { return stored.Extends(authority) })
 }
 

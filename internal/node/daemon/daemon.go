@@ -70,9 +70,12 @@ type Options struct {
 type Process struct {
 	Environment
 	// Sender is the one that the state machine must use.
-	Sender     message.Sender
-	Endpoint   *transport.Endpoint
-	middleware Middleware
+	Sender   message.Sender
+	Endpoint *transport.Endpoint
+	// AuthorityStore writes NAME.authority, and repeats a failed write until cancelRetries is called.
+	AuthorityStore *authorityfile.Store
+	cancelRetries  context.CancelFunc
+	middleware     Middleware
 	// peers holds the configured addresses by node ID.
 	peers     map[signature.PublicKey]transport.Peer
 	addresses addressState
@@ -107,8 +110,11 @@ func Open(options Options) (*Process, error) {
 		return nil, err
 	}
 	authorityPath := filepath.Join(filepath.Dir(options.Node.KeyFile), options.Node.Name+".authority")
-	if s.Authority, err = authorityfile.OpenTracker(s.Genesis, authorityPath, func(err error) {
-		s.Logger.Error("after a restart, this node accepts replaced keys until it reaches a current peer", "error", err)
+	retries, cancelRetries := context.WithCancel(context.Background())
+	s.Authority, s.cancelRetries = protocol.NewAuthorityTracker(s.Genesis), cancelRetries
+	if s.AuthorityStore, err = authorityfile.OpenStore(s.Authority, authorityPath, retries.Done(), func(err error) {
+		s.Logger.Error("until a repeated write succeeds, a restart makes this node accept replaced keys, and an operator "+
+			"confirms no revocation", "error", err)
 	}); err != nil {
 		return nil, err
 	}
@@ -176,6 +182,7 @@ func (s *Process) Run(ctx context.Context, node message.Handler) {
 
 // Close closes the links and the loop, and waits for offloaded work. It may be called more than once.
 func (s *Process) Close() {
+	s.cancelRetries()
 	s.tunnels.Close()
 	s.Endpoint.Close()
 	s.Loop.Close()

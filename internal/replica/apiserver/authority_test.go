@@ -52,7 +52,8 @@ func TestClientDropsAReplacedReplicaAndRemembersIt(t *testing.T) {
 	_, _ = alice.GetKey(ctx, "absent")
 	_, err := alice.GetKey(ctx, "absent")
 	requireErrorText(t, err, "not a referee replica")
-	stored, err := authorityfile.OpenTracker(s.fixture.Genesis, checkpointPath+".authority", nil)
+	stored := protocol.NewAuthorityTracker(s.fixture.Genesis)
+	err = authorityfile.LoadChanges(stored, checkpointPath+".authority")
 	if err != nil || stored.GetAuthority().Referees[1] != replaced {
 		t.Errorf("the client did not store the change; error: %v", err)
 	}

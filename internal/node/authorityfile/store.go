@@ -1,0 +1,70 @@
+package authorityfile
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const saveRetryInterval = time.Second
+
+// Store writes the changes of a tracker to a file. It is safe for concurrent use. A nil Store has no file.
+type Store struct {
+	tracker      *protocol.AuthorityTracker
+	path         string
+	onWriteError func(error)
+
+	mutex sync.Mutex
+	// saved is the last authority that was loaded or saved. It is not saved again, which would undo a ReplaceFile.
+	saved     *protocol.Authority
+	isFailing bool
+}
+
+// OpenStore advances tracker by the file at path, which need not exist. It saves each later change, and repeats a
+// failed save until closing is closed. onWriteError receives the first of consecutive failures.
+func OpenStore(
+	tracker *protocol.AuthorityTracker, path string, closing <-chan struct{}, onWriteError func(error),
+) (*Store, error) {
+	err := LoadChanges(tracker, path)
+	s := &Store{tracker: tracker, path: path, onWriteError: onWriteError, saved: tracker.GetAuthority()}
+	tracker.AddSubscriber(func(*protocol.Authority) { s.saveWithRetry(closing) })
+	return s, err
+}
+
+func (s *Store) saveWithRetry(closing <-chan struct{}) {
+	if s.SaveChanges() == nil {
+		return
+	}
+	time.AfterFunc(saveRetryInterval, func() {
+		select {
+		case <-closing:
+		default:
+			s.saveWithRetry(closing)
+		}
+	})
+}
+
+// SaveChanges returns nil once the changes that the tracker holds are durable. The tracker applies a change earlier.
+func (s *Store) SaveChanges() error {
+	if s == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	authority := s.tracker.GetAuthority()
+	if authority == s.saved {
+		return nil
+	}
+	if err := extendFile(authority, s.path); err != nil {
+		err = fmt.Errorf("store authority change %d: %w", authority.Number, err)
+		if !s.isFailing {
+			s.onWriteError(err)
+		}
+		s.isFailing = true
+		return err
+	}
+	s.saved, s.isFailing = authority, false
+	return nil
+}
