@@ -181,6 +181,7 @@ func (s *server) getAPIAddress(index int) (string, error) {
 // requireCaller authenticates and limits every request, and names the leader in every response.
 func (s *server) requireCaller(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
+	refusals := &refusalWriter{errorWriter: errorWriter}
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if !s.handlers.TryRLock() {
 			_ = errorWriter.Write(response, request, s.encodeError(request.URL.Path, context.Canceled)) // Serve has returned.
@@ -205,14 +206,14 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 			s.refusals.recordRefusal(limitAuthentication, request.RemoteAddr)
 		}
 		if err != nil {
-			// Fails only if the client has disconnected.
-			_ = errorWriter.Write(deadlineWriter{response, refusalWriteTimeout}, request, s.encodeError(request.URL.Path, err))
+			refusals.writeRefusal(response, request, s.encodeError(request.URL.Path, err))
 			return
 		}
 		defer release()
 		ctx := context.WithValue(request.Context(), callMemoryContextKey{}, call)
-		next.ServeHTTP(deadlineWriter{response, writeTimeout},
-			request.WithContext(context.WithValue(ctx, callerContextKey{}, authenticated)))
+		writer := &deadlineWriter{ResponseWriter: response, timeout: writeTimeout}
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callerContextKey{}, authenticated)))
+		writer.waitUntilSent(request)
 	})
 }
 

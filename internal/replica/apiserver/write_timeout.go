@@ -20,15 +20,16 @@ const (
 type deadlineWriter struct {
 	http.ResponseWriter
 	timeout time.Duration
+	hasBody bool
 }
 
-func (w deadlineWriter) Write(data []byte) (total int, _ error) {
+func (w *deadlineWriter) Write(data []byte) (total int, _ error) {
 	for part := range slices.Chunk(data, maxWriteSize) {
 		if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(w.timeout)); err != nil {
 			return total, err
 		}
 		count, err := w.ResponseWriter.Write(part)
-		total += count
+		total, w.hasBody = total+count, true
 		if err != nil {
 			return total, err
 		}
@@ -37,9 +38,17 @@ func (w deadlineWriter) Write(data []byte) (total int, _ error) {
 }
 
 // Flush implements http.Flusher, which Connect requires for a stream.
-func (w deadlineWriter) Flush() {
+func (w *deadlineWriter) Flush() {
 	_ = http.NewResponseController(w.ResponseWriter).Flush() // The next Write reports the error.
 }
 
+// waitUntilSent must precede the release of a request's limits. Otherwise an HTTP/2 response that fits the server's
+// buffer waits for the caller's window after its handler has returned. HTTP/1 has one response per connection.
+func (w *deadlineWriter) waitUntilSent(request *http.Request) {
+	if w.hasBody && request.ProtoMajor == 2 {
+		w.Flush()
+	}
+}
+
 // Unwrap serves http.ResponseController.
-func (w deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
