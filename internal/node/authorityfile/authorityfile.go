@@ -28,8 +28,8 @@ func LoadChanges(tracker *protocol.AuthorityTracker, path string) error {
 	return nil
 }
 
-// extendFile stores the changes of authority, unless another process has stored those and more.
-func extendFile(authority *protocol.Authority, path string) error {
+// ExtendFile stores the changes of authority, unless another process has stored those and more.
+func ExtendFile(authority *protocol.Authority, path string) error {
 	return writeFileUnless(authority, path, func(stored *protocol.Authority) bool { return stored.Extends(authority) })
 }
 

@@ -57,7 +57,7 @@ func (s *Store) SaveChanges() error {
 	if authority == s.saved {
 		return nil
 	}
-	if err := extendFile(authority, s.path); err != nil {
+	if err := ExtendFile(authority, s.path); err != nil {
 		err = fmt.Errorf("store authority change %d: %w", authority.Number, err)
 		if !s.isFailing {
 			s.onWriteError(err)

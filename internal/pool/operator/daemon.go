@@ -63,7 +63,7 @@ func RunWithMiddleware(
 	process.Loop.Do(func() {
 		node, err = NewNode(ctx, Options{
 			Name: settings.Name, Genesis: process.Genesis, Authority: process.Authority, Keys: process.Keys,
-			Database: database,
+			AuthorityStore: process.AuthorityStore, Database: database,
 			UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
 				return identity.UpdateKeyFile(settings.KeyFile, update)
 			},

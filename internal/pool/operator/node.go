@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/leaderlink"
@@ -35,6 +36,8 @@ type Options struct {
 	Genesis *protocol.Genesis
 	// Authority holds the authority changes that the node knows. Nil starts from Genesis.
 	Authority *protocol.AuthorityTracker
+	// AuthorityStore, if set, makes the changes of Authority durable.
+	AuthorityStore *authorityfile.Store
 	// Keys is the content of the key file at the start.
 	Keys *identity.KeyFile
 	// UpdateKeyFile has the contract of identity.UpdateKeyFile. It is called outside the loop.

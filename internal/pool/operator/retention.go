@@ -199,6 +199,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 		if link, isLink := certified.GetBody().(*record.ExtendChain); isLink {
 			n.rememberChain(&link.Chain)
 		}
+		n.learnAuthorityChange(certified.GetBody())
 		n.epochs.lost.noteRotation(certified.GetBody(), entry.Entry)
 		entry.Checkpoint = *checkpoint.GetSigned()
 		if recovery := record.GetRecovery(certified.GetBody()); recovery != nil {
@@ -229,16 +230,27 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 				PublicKey: string(publicKey), Generation: message.ClosingGeneration, LedgerIndex: entry.Index}))
 		}
 	}
-	previousIndex := r.nextIndex
-	r.copiedIndices[replica] = page.GetNextIndex()
+	previousIndex, isAuthoritySaved := r.nextIndex, n.options.AuthorityStore.SaveChanges() == nil
+	if isAuthoritySaved { // Otherwise the page stays unconfirmed, and the retry requests it again.
+		r.copiedIndices[replica] = page.GetNextIndex()
+	}
 	sorted := slices.Sorted(slices.Values(r.copiedIndices[:]))
 	r.nextIndex, r.backupTime = max(r.nextIndex, sorted[len(sorted)-2]), backupTime
 	r.commitBatch(batch)
 	if hasLatestBackup {
 		r.queryCoveredClosings(0)
 	}
-	if replica == r.replica || r.nextIndex > previousIndex { // Otherwise the latest request is still useful.
+	if isAuthoritySaved && replica == r.replica || r.nextIndex > previousIndex { // Otherwise the running retry applies.
 		r.requestPage(n.stream.replica)
+	}
+}
+
+// learnAuthorityChange applies body if it is an authority change, whose announcement a link may have dropped.
+func (n *Node) learnAuthorityChange(body record.Body) {
+	if signed, isAction := body.(*record.SignedAction); isAction {
+		if _, isChange := signed.Action.(*record.ChangeAuthority); isChange {
+			validity.LearnAuthority(n.options.Authority, [][]byte{wire.Encode(signed)})
+		}
 	}
 }
 

@@ -246,7 +246,7 @@ func TestDamagedAuthorityFileStopsItsNodeOrIsWrittenAgain(t *testing.T) {
 			ctx, c := startCluster(t)
 			f := &damageFixture{Cluster: c, node: c.ListNodes(role)[0]}
 			requireNoError(t, newLifecycle(ctx, t, c).runAdmin("replace-vrf-key"))
-			path := filepath.Join(filepath.Dir(f.node.KeyFile), f.node.Name+".authority")
+			path := getAuthorityPath(f.node)
 			var expected []byte
 			waitUntilSuccess(t, ctx, func() (err error) {
 				expected, err = os.ReadFile(path)
