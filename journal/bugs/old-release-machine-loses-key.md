@@ -1,4 +1,4 @@
-# A replaced machine that runs 36c4681 can take over, and lose a key
+# A replaced machine that runs 36c4681 took over, and lost a key
 
 ## Found by
 
@@ -10,17 +10,16 @@ A replica on 36c4681 was replaced by a machine with this build while two peers w
 
 ## Cause
 
-An older build sends no claim, and `confirmSender` confirms any of its boots. Peers that dial the old machine therefore count its log in the cold rejoin, as a third old disk.
+An older build sends no claim, and `confirmSender` confirmed any of its boots. Peers that dialed the old machine therefore counted its log in the cold rejoin, as a third old disk.
 
 ## Fix
 
-Open. Two fixes were considered, and neither was built:
-
-- Refusing an older build once a replica has an incarnation forbids a rollback. Nor do these four peers know the replacement's incarnation.
-- A peer could refuse an older build's boot while it hears a new process with that key, and for 750 ms after its own start. That changes the handshake of every rolling upgrade and rollback, and could not be tested enough before the release.
-
-Step 4 of [replacing a machine](../../docs/referee.md#replacing-a-machine) prevents it.
+The peers [object in place of the replacement](../machine-generations.md#older-builds). A stored incarnation alone would not have helped: these four peers do not know the replacement's, and the old machine's own precedes a legitimate rollback.
 
 ## Test
 
-The script `old-release-machine-loses-key` in `internal/testbed/knownissue` is an expected failure. It needs a race, because the old process exits once two peers have confirmed the replacement.
+`TestOlderBuildDoesNotSupersedeLiveReplacement` and `TestOlderBuildFollowsStoppedProcessUnlessUpgradeIsFinal` fail without the fix. The script `old-release-machine-loses-key` in `internal/testbed/knownissue` lost the key in 4 of 4 runs before it, and must now pass.
+
+## Cost
+
+A replica's rollback takes up to 750 ms longer. A replica that was rolled back, and then missed the selection of version 5, waits until it is upgraded instead of halting, and its peers log why. No format changes.

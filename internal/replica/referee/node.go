@@ -142,7 +142,8 @@ func NewNode(options Options) (*Node, error) {
 		IsReceiving: func(from replication.ReplicaID) bool {
 			return options.IsReceiving != nil && options.IsReceiving(genesis.Referees[from-1].Key)
 		},
-		SigningKey: options.Keys.SigningKey, WallClock: options.WallClock,
+		ForbidsRollback: func() bool { return n.GetView().HasVersion5Rules() },
+		SigningKey:      options.Keys.SigningKey, WallClock: options.WallClock,
 		GetPublicKey: func(id replication.ReplicaID) signature.PublicKey {
 			return options.Authority.GetAuthority().Referees[id-1].Key
 		},

@@ -35,6 +35,7 @@ type peer struct {
 	incarnationsVersion uint64
 	// hasStoredLocalBoot is set once the peer's table has named the local boot.
 	hasStoredLocalBoot bool
+	olderBuild         olderBuildState
 
 	// The following fields come from the last announcement of boot.
 	phase          phase
@@ -135,6 +136,10 @@ func (n *Node) newAnnouncement(p *peer) *announcement {
 
 func (n *Node) sendAnnouncement(p *peer) { n.sendMessage(p, n.newAnnouncement(p)) }
 
+func (n *Node) sendSupersession(p *peer, boot nonce) {
+	n.config.SendOnAllLinks(p.id, n.newEnvelope(boot, &announcement{superseded: true}).encode())
+}
+
 // confirmSender runs the handshake. It reports whether the announcement e is from the latest boot of p, and to the
 // local one.
 func (n *Node) confirmSender(p *peer, e *envelope, m *announcement) bool {
@@ -142,10 +147,10 @@ func (n *Node) confirmSender(p *peer, e *envelope, m *announcement) bool {
 	isLatest := !n.isSuperseded(p.id, e.senderBoot)
 	isLater := hasTable && e.incarnations[p.id-1].boot == e.senderBoot && n.supersedesStored(p.id, &e.incarnations[p.id-1])
 	if slices.Contains(p.supersededBoots, e.senderBoot) || hasTable && !isLatest && !isLater {
-		n.config.SendOnAllLinks(p.id, n.newEnvelope(e.senderBoot, &announcement{superseded: true}).encode())
+		n.sendSupersession(p, e.senderBoot)
 		return false
 	}
-	if !n.recordChallenge(p, m) {
+	if !n.admitSender(p, e.senderBoot, m) || !n.recordChallenge(p, m) {
 		return false
 	}
 	p.echo = m.challenge

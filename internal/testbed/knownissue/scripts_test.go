@@ -27,10 +27,7 @@ const (
 )
 
 // fixedScripts must succeed, because their bugs are fixed.
-var fixedScripts = []string{"restore/lost-machines-stop-version-3"}
-
-// raceScripts can miss their bugs.
-var raceScripts = []string{"restore/old-release-machine-loses-key"}
+var fixedScripts = []string{"restore/lost-machines-stop-version-3", "restore/old-release-machine-loses-key"}
 
 // TestScriptsShowTheirBugs runs each file testdata/AREA/NAME, which prints VIOLATION if its bug occurs.
 func TestScriptsShowTheirBugs(t *testing.T) {
@@ -48,7 +45,7 @@ func TestScriptsShowTheirBugs(t *testing.T) {
 				}
 				return
 			}
-			knownissue.Bug{Name: name, NeedsRace: slices.Contains(raceScripts, name)}.ExpectFailure(t, func() error {
+			knownissue.Bug{Name: name}.ExpectFailure(t, func() error {
 				output, err := runScript(t, path, programDirectory, scriptDirectory)
 				switch {
 				case err != nil && bytes.Contains(output, []byte("VIOLATION")):
