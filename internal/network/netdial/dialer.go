@@ -24,6 +24,9 @@ const (
 type Dialer struct {
 	// SourceHost is the local IP address. Empty lets the kernel choose.
 	SourceHost string
+	// AttemptInterval, if not zero, is the period of further attempts while the first one has no result. The kernel
+	// retransmits a dropped SYN only after 1 s.
+	AttemptInterval time.Duration
 
 	mutex        sync.Mutex
 	lookupByHost map[string]*hostLookup
@@ -50,16 +53,48 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if source := net.ParseIP(d.SourceHost); source != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: source}
 	}
+	dialIP := func(ctx context.Context, ip string) (net.Conn, error) {
+		return dialRepeatedly(ctx, d.AttemptInterval, func(ctx context.Context) (net.Conn, error) {
+			return dialer.DialContext(ctx, network, net.JoinHostPort(ip, port))
+		})
+	}
 	if host == "" || net.ParseIP(host) != nil {
-		return dialer.DialContext(ctx, network, address)
+		return dialIP(ctx, host)
 	}
 	addresses, err := d.resolveHost(ctx, host)
 	if err != nil {
 		return nil, err
 	}
-	return dialFirstReachable(ctx, addresses, func(ctx context.Context, address string) (net.Conn, error) {
-		return dialer.DialContext(ctx, network, net.JoinHostPort(address, port))
-	})
+	return dialFirstReachable(ctx, addresses, dialIP)
+}
+
+// dialRepeatedly starts one attempt per interval, or only one if interval is 0, and returns the first result.
+func dialRepeatedly(
+	ctx context.Context, interval time.Duration, dial func(context.Context) (net.Conn, error),
+) (connection net.Conn, err error) {
+	if interval == 0 {
+		return dial(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var firstResult sync.Once
+	var attempts sync.WaitGroup
+	for {
+		attempts.Go(func() {
+			opened, dialErr := dial(ctx)
+			firstResult.Do(func() { connection, err = opened, dialErr })
+			cancel()
+			if dialErr == nil && opened != connection {
+				_ = opened.Close()
+			}
+		})
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			attempts.Wait()
+			return connection, err
+		}
+	}
 }
 
 // resolveHost waits for a query only if none has ever succeeded for host.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/network/netdial"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"golang.org/x/time/rate"
 )
@@ -26,6 +27,16 @@ const (
 
 // ErrRefused is wrapped by the error of a link whose peer answered and refused it.
 var ErrRefused = errors.New("the peer refused the link")
+
+// newDialer lets a node that listens reach a peer within maxRedialDelay even if that peer's host has dropped SYNs. A
+// replica must do so to object to a replaced machine. Operators are too numerous for that.
+func newDialer(options Options) *netdial.Dialer {
+	dialer := &netdial.Dialer{SourceHost: options.SourceHost}
+	if !options.IsOperator {
+		dialer.AttemptInterval = maxRedialDelay
+	}
+	return dialer
+}
 
 // redialUntilDone keeps one link to target open until ctx is done.
 func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerState) {

@@ -70,7 +70,7 @@ func New(options Options) (*Endpoint, error) {
 		options:  options,
 		logger:   options.Logger,
 		metrics:  newMetrics(options.Metrics),
-		dialer:   &netdial.Dialer{SourceHost: options.SourceHost},
+		dialer:   newDialer(options),
 		warnings: rate.Sometimes{First: 20, Interval: time.Second},
 		started:  make(chan struct{}),
 		peers:    make(map[signature.PublicKey]*peerState),
