@@ -20,7 +20,9 @@ const objectionTimeoutTicks = 15
 
 var (
 	rejoinNumberKey = []byte{'j'}
-	errReplaced     = errors.New("another process with this replica's key is running, and its disk has rejoined " +
+	// ErrReplaced results from an objection. A process that was restarted after it would take over at the next outage
+	// of the one that has objected.
+	ErrReplaced = errors.New("another process with this replica's key is running, and its disk has rejoined " +
 		"more recently: disable the service here, or stop that process to move the replica here")
 )
 
@@ -120,7 +122,7 @@ func (n *Node) handleClaim(from *peer, m *bootClaim) {
 		}
 	case !n.answersChallenges && m.boot == n.boot && m.rejoinNumber == n.rejoinNumber &&
 		signature.Verify(n.config.SigningKey.GetPublicKey(), n.computeObjectionDigest(m), m.objection):
-		n.stopOnError(errReplaced)
+		n.stopOnError(ErrReplaced)
 	}
 }
 

@@ -65,7 +65,7 @@ func (c *testCluster) dialOldMachine(old *testReplica, peers ...ReplicaID) {
 func (c *testCluster) requireOldMachineExit(old *testReplica) {
 	c.t.Helper()
 	c.clock.Advance(5 * time.Second)
-	if failure := c.getReplica(old.id).failure; failure != nil || !errors.Is(old.failure, errReplaced) ||
+	if failure := c.getReplica(old.id).failure; failure != nil || !errors.Is(old.failure, ErrReplaced) ||
 		old.node.hasStartedCatchUp {
 		c.t.Fatalf("the replacement has the error %v, and the old machine the error %v and the status %+v", failure,
 			old.failure, old.node.GetStatus())
@@ -294,8 +294,8 @@ func TestPeerCannotForgeOrReplayObjection(t *testing.T) {
 		t.Fatalf("an invalid objection caused the error %v", r.failure)
 	}
 	sendObjection(id, r.node.boot, r.node.rejoinNumber)
-	if !errors.Is(r.failure, errReplaced) {
-		t.Fatalf("a valid objection caused the error %v, expected %v", r.failure, errReplaced)
+	if !errors.Is(r.failure, ErrReplaced) {
+		t.Fatalf("a valid objection caused the error %v, expected %v", r.failure, ErrReplaced)
 	}
 }
 

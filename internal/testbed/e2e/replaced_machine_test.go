@@ -73,7 +73,8 @@ func TestReplacedMachineCannotDropKeyOfItsReplacement(t *testing.T) {
 	requireNoError(t, c.RestartNodes(peers))
 	requireNoError(t, c.WaitUntilReady(ctx, peers))
 	requireServiceResumes(t, ctx, c, key)
-	if err := <-oldExit; err == nil || !strings.Contains(err.Error(), "its disk has rejoined more recently") {
-		t.Fatalf("the old process exited with %v, expected the notice of its replacement", err)
+	if err := <-oldExit; err == nil || !strings.Contains(err.Error(), "its disk has rejoined more recently") ||
+		!strings.Contains(err.Error(), "exit status 6") {
+		t.Fatalf("the old process exited with %v, expected status 6 and the notice of its replacement", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 const (
@@ -15,8 +16,8 @@ const (
 )
 
 // WatchAll calls report, possibly concurrently, for each node that exits before ctx is done. If
-// shouldRestart is set it restarts the node, with exponential backoff. It requires StartAll, and
-// returns when ctx is done.
+// shouldRestart is set it restarts the node, with exponential backoff, except after ExitReplaced. It requires
+// StartAll, and returns when ctx is done.
 func (s *Supervisor) WatchAll(ctx context.Context, shouldRestart bool, report func(error)) {
 	var group sync.WaitGroup
 	for _, node := range s.cluster.Nodes {
@@ -35,7 +36,7 @@ func (s *Supervisor) watchNode(ctx context.Context, node *Node, shouldRestart bo
 		case <-process.Exited:
 		}
 		report(process.DescribeExit())
-		if !shouldRestart {
+		if !shouldRestart || process.State.ExitCode() == command.ExitReplaced {
 			return
 		}
 		if time.Since(start) > maxRestartDelay {

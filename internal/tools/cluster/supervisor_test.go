@@ -104,3 +104,19 @@ func TestWatchAllRestartsAKilledNode(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedReplicaIsNotRestarted(t *testing.T) {
+	c, supervisor := startScripts(t, "exit 6")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	exitCount := 0
+	supervisor.watchNode(ctx, c.Nodes[0], true, func(err error) {
+		expectError(t, err, "exit status 6")
+		if exitCount++; exitCount > 1 {
+			cancel()
+		}
+	})
+	if exitCount != 1 {
+		t.Fatalf("the node has exited %d times, expected 1", exitCount)
+	}
+}

@@ -26,6 +26,7 @@ const (
 	ExitUnavailable = 3 // the referee is unreachable or overloaded
 	ExitNotFound    = 4
 	ExitPartial     = 5 // only the intact part of a damaged backup was restored
+	ExitReplaced    = 6 // another machine runs this replica, so a supervisor must not restart it
 )
 
 type exitError struct {
