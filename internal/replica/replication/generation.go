@@ -31,6 +31,9 @@ func (n *Node) hasGeneration() bool {
 	return n.incarnations[n.config.ID-1].getGeneration() >= minGeneration
 }
 
+// needsGeneration is false for an upgraded disk, which may belong to a lost machine and start after the recovery.
+func (n *Node) needsGeneration() bool { return !n.hasGeneration() && !n.hasUpgradedDisk }
+
 func (n *Node) getTimeSinceEpoch() time.Duration {
 	return time.Duration(max(n.config.WallClock().UnixNano(), 0))
 }

@@ -1,9 +1,13 @@
 package replication
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestOldDiskLearnsLaterGenerationAfterEmptyDisksStoreItsBoot(t *testing.T) {
@@ -37,4 +41,96 @@ func TestOldDiskLearnsLaterGenerationAfterEmptyDisksStoreItsBoot(t *testing.T) {
 	if r.failure != nil {
 		t.Fatalf("the only process of replica %d has the error %v", id, r.failure)
 	}
+}
+
+// The lost machines are upgraded only after the recovery, and confirm each other's boots before a link connects the two
+// clusters.
+func TestLostDisksOfOlderBuildDoNotSupersedeRecoveredReplicas(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	lost := newTestCluster(t, 2, Limits{})
+	lost.allowsForks = true
+	for _, r := range lost.replicas {
+		r.disk, r.clockOffset = c.getReplica(r.id).disk.clone(), time.Hour
+		deleteIncarnations(t, r.disk)
+	}
+	c.loseAllDisks(ids)
+	c.acceptLoss(1000)
+	c.waitForConvergence(ids...)
+	lost.startReplicas(ids...)
+	lost.clock.Advance(3 * time.Second)
+	lost.waitForLeader(ids...)
+
+	deliverAnnouncement := func(from, to *testCluster) {
+		sender := from.getReplica(1).node
+		p := sender.getPeer(2)
+		to.getReplica(2).node.HandleMessage(1, sender.newEnvelope(p.boot, sender.newAnnouncement(p)).encode())
+	}
+	deliverAnnouncement(lost, c)
+	deliverAnnouncement(c, lost)
+	if recovered, old := c.getReplica(2).failure, lost.getReplica(2).failure; recovered != nil ||
+		!errors.Is(old, errSuperseded) {
+		t.Fatalf("the recovered replica has the error %v, and the lost machine the error %v", recovered, old)
+	}
+	c.waitForConvergence(ids...)
+}
+
+// deleteIncarnations converts disk to that of a build without incarnations.
+func deleteIncarnations(t *testing.T, disk testDisk) {
+	batch := disk.log.NewBatch()
+	batch.Delete(incarnationsKey)
+	batch.Delete(rejoinNumberKey)
+	if err := batch.Commit(kv.Sync); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestUpgradedDiskYieldsToReplacementAndRejoinsAfterIt(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.crashReplicas(ids...)
+	for _, r := range c.replicas {
+		deleteIncarnations(t, r.disk)
+	}
+	c.startReplicas(ids...)
+	c.waitForConvergence(ids...)
+	old := c.moveReplica(ids[2], -time.Hour)
+	c.waitForConvergence(ids...)
+	c.startOldMachine(old)
+	c.dialOldMachine(old, ids[:2]...)
+	c.requireOldMachineExit(old)
+
+	c.replaceDisk(old.id, old.disk.clone())
+	c.startReplicas(old.id)
+	c.waitForConvergence(ids...)
+}
+
+// Only one peer has stored a boot, which has stopped. That peer returns after a disk without the boot has rejoined.
+func TestOnlyProcessOutlastsIncarnationThatArrivesAfterItsRejoin(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	r, holder := c.getReplica(ids[3]), c.getReplica(ids[4])
+	oldDisk := r.disk.clone()
+	c.crashReplicas(r.id)
+	r.clockOffset = time.Hour
+	c.intercept = func(from, to ReplicaID, _ body, _ func()) bool {
+		return (from == r.id || from == holder.id) && to != r.id && to != holder.id
+	}
+	c.startReplicas(r.id)
+	c.waitUntil("one peer stores the boot", 5*time.Second, func() bool {
+		return holder.node.incarnations[r.id-1].boot == r.node.boot
+	})
+	c.partitionNetwork(holder.id)
+	c.replaceDisk(r.id, oldDisk)
+	c.intercept, r.clockOffset = nil, 0
+	c.clock.Advance(time.Second)
+	c.startReplicas(r.id)
+	c.waitForConvergence(ids[:4]...)
+
+	c.removePartition()
+	c.clock.Advance(time.Second)
+	if r.failure != nil && !errors.Is(r.failure, errSuperseded) {
+		t.Fatalf("the error is %v, expected none or %v", r.failure, errSuperseded)
+	}
+	knownissue.Bug{Name: "old-disk-exits-once"}.ExpectFailure(t, func() error { return r.failure })
+	c.crashReplicas(r.id)
+	c.startReplicas(r.id)
+	c.waitForConvergence(ids...)
 }

@@ -120,7 +120,7 @@ func (n *Node) startAnsweringChallenges(from *peer) {
 		return
 	}
 	n.answersChallenges = true
-	if !n.hasGeneration() && n.hasClusterHistory() {
+	if n.needsGeneration() && n.hasClusterHistory() {
 		n.startGeneration() // A peer that starts later may know an earlier one.
 	}
 	for _, p := range n.peers {

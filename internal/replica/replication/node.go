@@ -47,6 +47,8 @@ type Node struct {
 	incarnations        incarnationTable
 	incarnationsVersion uint64
 	rejoinNumber        rejoinNumber
+	// hasUpgradedDisk is set if the disk had a history but no generation at the start.
+	hasUpgradedDisk bool
 	// hasStartedCatchUp is set once the boot has left phaseRejoining. Its incarnation is final from then on.
 	hasStartedCatchUp bool
 	// answersChallenges is set once enough peers have challenged the boot at the same time, and no objection has arrived.
@@ -108,6 +110,7 @@ func NewNode(config Config) (*Node, error) {
 			fmt.Errorf("read the referee data directory: %w; if it is damaged, delete it, and the replica copies the state "+
 				"from its peers", err)
 	}
+	n.hasUpgradedDisk = n.log.initialized && n.log.lastIndex > genesisEntryID.Index && !n.hasGeneration()
 	n.startBoot(n.incarnations[config.ID-1])
 	return n, nil
 }

@@ -49,7 +49,7 @@ func (n *Node) startRaft() {
 	n.config.Logger.Info("replica is running", "term", n.log.term, "applied_index", n.applied.Index, "last_index",
 		n.log.lastIndex)
 	n.acknowledgeGrant()
-	if !n.hasGeneration() || n.rejoin.recovery.RestartTerm != 0 {
+	if n.needsGeneration() || n.rejoin.recovery.RestartTerm != 0 {
 		n.startGeneration()
 	}
 	n.raft, n.catchUp, n.rejoin, n.sourceError = node, nil, rejoinState{}, nil

@@ -314,3 +314,26 @@ func TestLaterBootOfSameDiskCopyHasHigherNumberInSameGeneration(t *testing.T) {
 		previous = next
 	}
 }
+
+// Isolated witnesses admit a process without a wait. They hold every commit, so it loses none.
+func TestOldMachineThatIsolatedWitnessesAdmitLosesNoCommand(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.crashReplicas(ids[3:]...)
+	c.clock.Advance(time.Minute)
+	old := c.moveReplica(ids[2], 0)
+	c.waitForConvergence(ids[:3]...)
+	c.commitCommands(c.findLeader(ids[:3]...), 5)
+	c.startOldMachine(old)
+	c.dialOldMachine(old, ids[:2]...)
+	c.requireOldMachineExit(old)
+
+	c.crashReplicas(old.id)
+	c.clock.Advance(time.Second)
+	c.replicas[old.id-1] = &testReplica{id: old.id, disk: old.disk.clone()}
+	c.startReplicas(old.id)
+	node := c.getReplica(old.id).node
+	c.waitUntil("the old machine skips the wait", objectionTimeoutTicks*tickInterval/2, func() bool {
+		return node.answersChallenges
+	})
+	c.waitForConvergence(ids[:3]...)
+}
