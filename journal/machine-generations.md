@@ -11,17 +11,25 @@ The only process with a key must start on any disk, and a running replacement mu
 - A disk stores its *rejoin number*: that of the last incarnation that started to catch up on it. An empty disk has zero.
 - Until a process answers challenges, and so supersedes earlier boots, it sends a *claim* with its boot nonce and rejoin number. Each peer relays that on all its links to that replica.
 - A process with a higher rejoin number signs an *objection*, which returns the same way, and the claimant exits. The signature covers the claimant's nonce, so no peer can forge or replay it. Nothing of it is stored.
-- The claimant waits 750 ms from the time when it has enough challengers. A live process dials a peer within 200 ms of that peer's start.
+- The claimant waits 750 ms from the time when it has enough challengers. A live process dials a peer within 200 ms of that peer's start, [also if its host has dropped SYNs](bugs/dropped-syn-admits-old-machine.md).
+- A supervisor [does not restart](bugs/supervisor-retries-old-machine.md) a process after an objection.
 
 It does not wait in three cases:
 
 - No replica has a history.
 - Three running peers know no boot after the disk's last rejoin. A later rejoin would have reached one of them. This is the ordinary restart. A running peer of an older build counts, because it relays nothing.
-- Two running peers each report that, for 300 ms, they have heard neither that replica nor a running quorum. This is a rejoin by fence, for which the referee waits.
+- Two running peers each report that they hear neither that replica nor a running quorum, and [nothing from a third replica](bugs/redialing-peers-admit-lost-machine.md) for 300 ms. No other challenger runs. This is a rejoin by fence, for which the referee waits. It lets the old machine replace a process that is paused or still starting, but the witnesses hold every commit (`TestOldMachineThatIsolatedWitnessesAdmitLosesNoCommand`).
+
+## Older builds
+
+A process of 36c4681 or earlier sends no claim, so each upgraded peer decides alone:
+
+- It confirms no such boot within 750 ms of an announcement by a process of this build that has that key and a history. If another announcement follows, both are alive, and it sends the older one a notice. Two notices stop that. In a cold rejoin, the peer's own wait gives the replacement time to connect.
+- Once its ledger has version 5, it confirms no such boot with a history for a replica whose incarnation it has stored, even if the replacement is down. Before version 5 that would forbid a rollback. A replica that was never upgraded, or has an empty disk, still gets far enough to halt with a request to upgrade.
 
 ## Generations
 
-The lost machines of a disaster can confirm each other's boots before any recovered replica connects to object. So the upper 36 bits of an incarnation's number are a *generation*, which a replica takes from the wall clock at its first rejoin and at a disaster recovery. Other boots keep it, and an empty disk learns it from a peer. If no challenger knows one, as after a restore, the process starts one before it answers. Without that, a surviving disk that started late stopped it (disaster seeds 46, 55 and 124).
+The lost machines of a disaster can confirm each other's boots before any recovered replica connects to object. So the upper 36 bits of an incarnation's number are a *generation*, which a replica takes from the wall clock at its first rejoin and at a disaster recovery. A disk of an older build [takes none at its upgrade](bugs/upgraded-lost-disks-supersede-recovery.md). Other boots keep it, and an empty disk learns it from a peer. If no challenger knows one, as after a restore, the process starts one before it answers. Without that, a surviving disk that started late stopped it (disaster seeds 46, 55 and 124).
 
 The other bits are its age: in milliseconds for 37 hours, then in seconds. With seconds alone, a disk that was rolled back within a second of a boot exited once (simulation seed 115).
 
@@ -34,13 +42,25 @@ The other bits are its age: in milliseconds for 37 hours, then in seconds. With 
 | Refuse to answer if the ledger has another address | A mistyped `set-address`, or a power failure before the new machine exists, would stop the replica |
 | Peers prefer the process that they currently hear | Two peers that do not hear it still admit the old machine |
 | Store the refusal on the old disk | If the new machines are lost, that disk may be the best copy |
+| Wait 1.5 s, to outlast a dropped SYN | It failed three tests of fences and polls |
 | Wait 1 s unless three peers run | It delays each rejoin by fence, and the tests of those failed |
+
+## What no rule can prevent
+
+While the replacement is silent, the other processes act only on their disks and on each other's messages. In each row those are the same in both histories, so a rule that refuses the old machine also refuses the rejoin on the right.
+
+| with a silent replacement | without one |
+|---|---|
+| The old machine starts beside running peers, which know a later incarnation | The replacement is destroyed, and the old disk is restored. It must rejoin without an administrator |
+| It starts beside two peers that were down since before the replacement, and two on snapshots from before it | No replacement was ever made, and all five stopped in those states. They must resume |
+
+The first loses nothing, because the old disk catches up before it votes. The second loses the keys that only the replacement holds, and takes three old disks, one more than a rejoin tolerates. No address record or version helps there, because none of the five disks holds it. A longer wait only needs a longer pause.
 
 ## Limits
 
 - An empty old machine beside its replacement cannot be told from an empty replacement beside the old machine. So a process that still reaches its peers must be stopped before its replacement starts.
 - If no objection arrives in time, because the replacement is down, paused, or linked to none of the peers that the old machine reaches, the old machine rejoins as an old disk. The replacement then exits for as long as that process runs. `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` is an expected failure.
-- If a peer's host has dropped SYNs, the replacement's next one can take 1.2 s, which exceeds the wait. A delay of 1.3 s admitted the old machine in the unit tests' harness, but real processes have not shown it. A wait of 1.5 s failed three tests of fences and polls, and was not kept.
-- A process of 36c4681 or earlier sends no claim, and [can take over](bugs/old-release-machine-loses-key.md).
+- Peers that run 36c4681 or earlier relay no claim, and confirm any boot.
+- A lost machine that starts this build with an empty disk, beside lost machines that know no generation of its replica, starts one after the recovery's.
 - Of two processes with equal rejoin numbers, such as a copy of a running replica's disk, the later one wins.
 - The clock does not place an old disk after a later generation, after a boot of the same second in a generation older than 37 hours, or after any boot in one older than four years. It then learns the number from a peer, as with a slow clock, and exits once if that happens late.

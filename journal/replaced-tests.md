@@ -555,7 +555,9 @@ Review, by a model that did not write it. **The product changed,** back to its e
 
 ## The setup of `old-release-machine-loses-key`
 
-Before it kills the two stale replicas, it also waits until [no replica is fenced](bugs/ready-replica-is-still-fenced.md). Its faults, timeouts and assertion are unchanged.
+Before it kills the two stale replicas, it also waits until [no replica is fenced](bugs/ready-replica-is-still-fenced.md). Its faults are unchanged.
+
+Its [bug](bugs/old-release-machine-loses-key.md) is fixed, so it is no longer an expected failure. It now requires the key within 60 s, where any result but "not found" within 10 s passed before.
 
 Review: Pending.
 
