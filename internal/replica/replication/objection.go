@@ -127,16 +127,19 @@ func (n *Node) handleClaim(from *peer, m *bootClaim) {
 }
 
 // isIsolated reports whether this replica runs, and has current announcements from no process of claimant and from too
-// few running peers for a quorum.
+// few running peers for a quorum. Another peer must be entirely silent, because links that are being redialed, or that
+// lead to lost machines, meet the other conditions too.
 func (n *Node) isIsolated(claimant *peer) bool {
-	isCurrent := func(p *peer) bool { return n.tickCount+reachabilityTicks < p.reachableUntil+announcementTicks*3/2 }
-	runningCount := 1
+	const silenceTicks = announcementTicks * 3 / 2
+	isCurrent := func(p *peer) bool { return n.tickCount+reachabilityTicks < p.reachableUntil+silenceTicks }
+	runningCount, hasAbsentPeer := 1, false
 	for _, p := range n.peers {
 		if isCurrent(p) && p.phase == phaseRunning {
 			runningCount++
 		}
+		hasAbsentPeer = hasAbsentPeer || p != claimant && n.tickCount >= p.messageTick+silenceTicks
 	}
-	return n.phase == phaseRunning && !isCurrent(claimant) && runningCount < QuorumSize
+	return n.phase == phaseRunning && !isCurrent(claimant) && runningCount < QuorumSize && hasAbsentPeer
 }
 
 // hasClusterHistory reports whether this replica or a challenger holds more than the genesis.
@@ -146,10 +149,14 @@ func (n *Node) hasClusterHistory() bool {
 }
 
 // awaitsObjection reports whether an objection may still arrive. None is expected at a cluster's first start, through
-// isolated witnesses, or if QuorumSize running peers know no boot after the disk's last rejoin.
+// isolated witnesses beside which no challenger runs, or if QuorumSize running peers know no boot after the disk's last
+// rejoin.
 func (n *Node) awaitsObjection() bool {
-	var confirmationCount, isolatedCount int
+	var confirmationCount, isolatedCount, runningCount int
 	for _, p := range n.peers {
+		if n.isChallenger(p) && n.claim.isRunning[p.id-1] {
+			runningCount++
+		}
 		if n.isChallenger(p) && n.claim.confirmsLastRejoin[p.id-1] {
 			confirmationCount++
 		}
@@ -158,5 +165,5 @@ func (n *Node) awaitsObjection() bool {
 		}
 	}
 	return n.tickCount < n.claim.deadlineTick && n.hasClusterHistory() && confirmationCount < QuorumSize &&
-		isolatedCount < witnessCount
+		(isolatedCount < witnessCount || runningCount > witnessCount)
 }

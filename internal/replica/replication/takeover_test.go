@@ -337,3 +337,29 @@ func TestOldMachineThatIsolatedWitnessesAdmitLosesNoCommand(t *testing.T) {
 	})
 	c.waitForConvergence(ids[:3]...)
 }
+
+// Two peers lose their links for one redial delay, as they do when they dial lost machines.
+func TestBrieflyIsolatedPeersDoNotAdmitOldMachine(t *testing.T) {
+	for _, hasDownPeer := range []bool{false, true} {
+		t.Run(fmt.Sprint("down=", hasDownPeer), func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			old := c.moveReplica(ids[2], 0)
+			c.waitForConvergence(ids...)
+			isolated, challengers := ids[3:], ids[3:]
+			if hasDownPeer {
+				c.crashReplicas(ids[1])
+				challengers = subtractElements(ids, ids[1:3])
+			}
+			c.clock.Advance(time.Second)
+			c.startOldMachine(old)
+			c.closesLinks = true
+			c.partitionNetwork(isolated...)
+			c.dialOldMachine(old, challengers...)
+			for _, id := range challengers {
+				c.getReplica(id).node.HandleConnect(old.id)
+			}
+			c.clock.Schedule(150*time.Millisecond, c.removePartition)
+			c.requireOldMachineExit(old)
+		})
+	}
+}
