@@ -545,7 +545,7 @@ Review, by a model that did not write it. As strict. The new condition returns a
 
 `TestDamagedAuthorityFileStopsItsNodeOrIsWrittenAgain` [killed the node before the write](bugs/authority-file-test-kills-before-write.md). It now requires the same content while the node runs, within the unchanged timeout.
 
-Review, by a model that did not write it. The content and the conditions on an exit are as strict, and a file that is never written fails at the timeout. **Looser in one point:** the file need not be written before the node's first answer, which the product does not ensure. Whether an operator can confirm an authority change before that write has not been examined.
+Review, by a model that did not write it. The content and the conditions on an exit are as strict, and a file that is never written fails at the timeout. **Looser in one point:** the file need not be written before the node's first answer, which the product does not ensure. An operator [confirms no change](bugs/unstored-authority-change-is-confirmed.md) before that write.
 
 ## A key without a ledger index
 
