@@ -22,4 +22,4 @@ Once a boot has returned from a catch-up to the rejoining phase, its later catch
 
 ## Cost
 
-Such a peer can stay fenced until it runs, and then votes one probe later.
+A healthy peer could [stay fenced](healthy-replica-stays-fenced.md) until it ran.

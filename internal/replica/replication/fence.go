@@ -16,6 +16,10 @@ const (
 	// when the process exits, or if it has not appeared within exitTicks of the start.
 	downTicks = 600
 	exitTicks = 3 * announcementTicks
+	// After one failed catch-up, the next counts as progress once it has lasted progressTicks. Each further failure
+	// doubles that, up to maxFailedCatchUpCount.
+	progressTicks         = 100
+	maxFailedCatchUpCount = 10
 )
 
 // replicaSet has the bit 1<<id for each member.
@@ -110,10 +114,17 @@ func (n *Node) listDownReplicas() (down replicaSet) {
 // updateRejoinDeadline gives p downTicks to take a leader's grant, or no time if it is fenced already. An expired
 // deadline outlasts the outage of a third replica, which ends both the leadership and the fence.
 func (n *Node) updateRejoinDeadline(p *peer, announced phase) {
-	p.isRejoinStalled = announced != phaseRunning && p.isRejoinStalled ||
-		announced == phaseRejoining && p.phase == phaseCatchingUp
+	switch {
+	case announced == phaseRunning:
+		p.failedCatchUpCount = 0
+	case announced == phaseRejoining && p.phase == phaseCatchingUp:
+		p.failedCatchUpCount = min(p.failedCatchUpCount+1, maxFailedCatchUpCount)
+	case announced == phaseCatchingUp && p.phase != phaseCatchingUp:
+		p.catchUpStartTick = n.tickCount
+	}
 	// A disk of another branch takes every grant, and then refuses each source.
-	isWaiting := announced == phaseRejoining || p.isRejoinStalled
+	isWaiting := announced == phaseRejoining ||
+		p.failedCatchUpCount > 0 && n.tickCount < p.catchUpStartTick+progressTicks<<(p.failedCatchUpCount-1)
 	switch {
 	case isWaiting && n.fence.replicas.containsReplica(p.id):
 		p.rejoinDeadlineTick = n.tickCount
@@ -135,7 +146,7 @@ func (n *Node) inheritFence(absent replicaSet) {
 		if absent.containsReplica(p.id) && !n.isReachable(p) {
 			p.downTick = min(p.downTick, n.tickCount)
 		} else if absent.containsReplica(p.id) && p.phase != phaseRunning {
-			p.isRejoinStalled, p.rejoinDeadlineTick = true, n.tickCount
+			p.failedCatchUpCount, p.rejoinDeadlineTick = max(p.failedCatchUpCount, 1), n.tickCount
 		}
 	}
 	n.sendProbes()

@@ -49,8 +49,10 @@ type peer struct {
 	downTick uint64
 	// rejoinDeadlineTick is the time from which the peer counts as down if its rejoin makes no progress.
 	rejoinDeadlineTick uint64
-	// isRejoinStalled is set once a catch-up of boot has failed, or the local rejoin has omitted it, until it runs.
-	isRejoinStalled bool
+	// failedCatchUpCount covers boot until it runs. It is at least 1 if the local rejoin has omitted boot.
+	failedCatchUpCount uint8
+	// catchUpStartTick is the time of the last change to phaseCatchingUp.
+	catchUpStartTick uint64
 	// reportsSecondProcess is set once the peer has confirmed a later boot of the local replica.
 	reportsSecondProcess bool
 
@@ -230,7 +232,7 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 		p.supersededBoots = append(p.supersededBoots[max(len(p.supersededBoots)+1-maxSupersededBoots, 0):], p.boot)
 	}
 	p.boot, p.challenge, p.incarnationsVersion = boot, n.drawNonce(), 0
-	p.phase, p.grant, p.proposedTerm, p.isRejoinStalled = phaseStopped, EntryID{}, 0, false
+	p.phase, p.grant, p.proposedTerm, p.failedCatchUpCount = phaseStopped, EntryID{}, 0, 0
 	p.previousFence = p.health.report.fence
 	if p.isDistrusted() && boot != p.unconfirmedBoot {
 		p.previousFence = fence{}

@@ -193,3 +193,48 @@ func (c *testCluster) runRollingRestart(quorum []ReplicaID) {
 		c.waitForConvergence(quorum...)
 	}
 }
+
+func TestReplicaWhoseLaterCatchUpContinuesIsNotFenced(t *testing.T) {
+	for _, failureCount := range []int{1, 2, 3} {
+		t.Run(fmt.Sprint("failures=", failureCount), func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			c.closesLinks = true
+			slow := c.getReplica(ids[2])
+			c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() == kindLogResponse }
+			c.crashReplicas(slow.id)
+			c.startReplicas(slow.id)
+			waitForPhase := func(expected phase) {
+				c.waitUntil("the phase changes", time.Minute, func() bool { return slow.node.phase == expected })
+				c.clock.Advance(time.Second)
+			}
+			for range failureCount {
+				waitForPhase(phaseCatchingUp)
+				for _, id := range ids {
+					c.blocked[id][slow.id] = true
+				}
+				waitForPhase(phaseRejoining)
+				c.removePartition()
+			}
+			waitForPhase(phaseCatchingUp)
+			c.clock.Advance(downTicks*tickInterval + 5*time.Second)
+			c.crashReplicas(ids[3:]...)
+			c.intercept = nil
+			c.waitForConvergence(ids[:3]...)
+		})
+	}
+}
+
+// Each source is refused only after 3 s, as after a state transfer.
+func TestReplicaWhoseLongCatchUpsFailIsFenced(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() == kindLogResponse }
+	c.crashReplicas(ids[3])
+	c.startReplicas(ids[3])
+	for index := range 40 {
+		c.clock.Advance(3 * time.Second)
+		c.getReplica(ids[3]).node.abandonSource()
+		if count := c.getReplica(ids[0]).node.GetStatus().FencedPeerCount; index >= 24 && count != 1 {
+			t.Fatalf("after %d sources, FencedPeerCount is %d, expected 1", index, count)
+		}
+	}
+}
