@@ -20,7 +20,7 @@ With 750 ms of silence, the boot in `TestAcknowledgementOfEarlierBootIsDropped` 
 
 ## Test
 
-`TestBrieflyIsolatedPeersDoNotAdmitOldMachine` fails without the fix.
+`TestBrieflyIsolatedPeersDoNotAdmitOldMachine` fails without the fix. The loop passed 140 reboots.
 
 ## Cost
 
