@@ -1,6 +1,7 @@
 package inventory_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // A leader can be the only replica with a certified checkpoint for a while, so that every operator asks it for a page.
@@ -37,4 +39,31 @@ func TestOneReplicaCannotHideARevocationFromAllOperators(t *testing.T) {
 	f.RestoreBackup(backup)
 	f.AcceptLoss()
 	f.requireRevokedAuditor("former")
+}
+
+// The leader of a recovery discards a revocation that every operator returns to every replica.
+func TestLeaderCannotOmitAReturnedRevocation(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup, tenant := f.TakeBackup(), f.Genesis.Tenants[0]
+	f.commitAction(&record.RevokeTenantKey{Party: tenant})
+	f.Loop.Advance(5 * time.Second)
+	f.RestoreBackup(backup)
+	f.Intercept = func(m *refereetest.Message) {
+		page, isPage := m.Content.(*message.RetainedRecords)
+		switch leader := f.Replicas[0].GetLeadership().Leader; {
+		case !isPage:
+		case leader == 0: // Any replica may become the leader.
+			m.IsDropped = true
+		case m.To == f.Genesis.Referees[leader-1].Key:
+			page.Entries = nil
+		}
+	}
+	f.AcceptLossAsAdministrators()
+	knownissue.Bug{Name: "leader-omits-returned-record"}.ExpectFailure(t, func() error {
+		if f.Followers[0].GetView().Registry.FindTenantByKey(tenant.Key).IsRevoked || f.countServingReplicas() <= 1 {
+			return nil
+		}
+		f.RequireEqual("the number of records that a follower lists", len(f.ListMissingKeys(f.Followers[0]).Records), 1)
+		return errors.New("followers serve a ledger in which the revoked certificate is valid")
+	})
 }

@@ -1,0 +1,43 @@
+package sessions_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+)
+
+// No protocol can pass this: see journal/complaint-windows.md.
+func TestEquivocationAfterTheLastEndorsementDisqualifies(t *testing.T) {
+	c := startCluster(t)
+	victim, cheater := c.Genesis.Operators[0].SigningKey, c.Genesis.Operators[1].SigningKey
+	var first *refereetest.Message
+	c.Intercept = func(m *refereetest.Message) { // For the victim, the session stays open.
+		m.IsDropped = m.To == victim && refereetest.HasType[*message.CertifiedOutcomeBatch](m)
+		if m.To == victim && refereetest.HasType[*message.JointProposal](m) {
+			first = m
+		}
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Second))
+	key := c.GetKey(c.Leader, "vault")
+	session := protocoltest.Require(protocol.NewSession(key.Descriptor))
+	dealer, second := protocol.FindIndex(session.Members, cheater), *first.Content.(*message.JointProposal)
+	second.Transcript.Headers = slices.Clone(second.Transcript.Headers)
+	second.Transcript.Headers[dealer-1] = signConflictingHeader(c, session, second.Transcript.Headers[dealer-1])
+	c.SendMessage(first.From, victim, &second)
+	c.WaitUntil("the equivocator is ejected", time.Second, func() bool {
+		return c.Leader.GetView().Registry.IsEjected(cheater)
+	})
+	knownissue.Bug{Name: "equivocation-after-the-last-answer"}.ExpectFailure(t, func() error {
+		if key.Record.GetQualified().Contains(dealer) {
+			return errors.New("the dealer is qualified, and was ejected only after the issue")
+		}
+		return nil
+	})
+}
