@@ -153,6 +153,6 @@ func (p *pendingShares) completeShare(
 	if err := entry.SealShare(n.epochs.set.findKeyring(entry.Epoch), share.Value, n.options.Random); err != nil {
 		return err
 	}
-	t.PutUnrecorded(&entry)
+	t.PutCompleted(pending, &entry)
 	return nil
 }

@@ -27,6 +27,7 @@ const (
 	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index. See replayEndKey.
 	prefixPending    = 'n' // Followed by the session's context.
 	prefixClosed     = 'q' // Followed by the session's context.
+	prefixCompleted  = 'u' // Followed by the session's context, and the key of an unrecorded share.
 	prefixPin        = 'p' // Followed by the public key.
 	prefixVaultPin   = 'h' // Followed by the vault's hash.
 	prefixRecipients = 'j' // See buildRecipientsKey.

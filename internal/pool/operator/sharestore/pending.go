@@ -2,6 +2,7 @@ package sharestore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -76,7 +77,7 @@ func (s *Store) ScanPending(visit func(*Pending) error) error {
 // order. Those beyond maxPendingRowCount share one row.
 func (t *Transaction) AddPending(pending *Pending) error {
 	if pending.IsDisputed {
-		keys, err := t.listPendingKeys(pending.Input.Context)
+		keys, err := t.listKeys(buildPendingKey(pending.Input.Context, false))
 		if err != nil {
 			return err
 		}
@@ -97,8 +98,7 @@ func (t *Transaction) PutPending(pending *Pending) {
 	t.restore.hasPending = true
 }
 
-func (t *Transaction) listPendingKeys(context protocol.Digest) (keys [][]byte, err error) {
-	prefix := buildPendingKey(context, false)
+func (t *Transaction) listKeys(prefix []byte) (keys [][]byte, err error) {
 	err = t.batch.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
 		keys = append(keys, bytes.Clone(key))
 		return true, nil
@@ -106,15 +106,39 @@ func (t *Transaction) listPendingKeys(context protocol.Digest) (keys [][]byte, e
 	return keys, err
 }
 
-// HasPending reports whether the session with context has a pending share.
+// PutCompleted stores entry, the unrecorded share of pending. That of a new key of protocol version 5, which has a
+// VRFKey, still counts as a pending share of its session. Before that version, an outcome with the same context may
+// follow a recovery that has lost the key.
+func (t *Transaction) PutCompleted(pending *Pending, entry *Entry) {
+	t.PutUnrecorded(entry)
+	if pending.VRFKey != (signature.PublicKey{}) {
+		t.batch.Set(slices.Concat(buildKey(prefixCompleted, pending.Input.Context[:]), buildUnrecordedKey(entry)), nil)
+	}
+}
+
+// listSessionKeys returns the keys of a session's pending and completed shares, and of the rows that name the latter.
+func (t *Transaction) listSessionKeys(context protocol.Digest) ([][]byte, error) {
+	keys, err := t.listKeys(buildPendingKey(context, false))
+	if !t.restore.hasUnrecorded {
+		return keys, err
+	}
+	prefix := buildKey(prefixCompleted, context[:])
+	completed, completedErr := t.listKeys(prefix)
+	for _, key := range completed {
+		keys = append(keys, key, key[len(prefix):])
+	}
+	return keys, errors.Join(err, completedErr)
+}
+
+// HasPending reports whether the session with context has a pending share, including those of PutCompleted.
 func (t *Transaction) HasPending(context protocol.Digest) (bool, error) {
-	keys, err := t.listPendingKeys(context)
+	keys, err := t.listSessionKeys(context)
 	return len(keys) > 0, err
 }
 
-// SettlePending drops the pending shares of the session with context.
+// SettlePending drops the shares that HasPending reports.
 func (t *Transaction) SettlePending(context protocol.Digest) error {
-	keys, err := t.listPendingKeys(context)
+	keys, err := t.listSessionKeys(context)
 	for _, key := range keys {
 		t.batch.Delete(key)
 	}
