@@ -32,6 +32,9 @@ const (
 	maxRescanDelay = time.Minute
 	// idleScanFactor times a scan's duration is the shortest delay after one without progress.
 	idleScanFactor = 9
+	// retirementDelay is the time after a retirement in which no repair starts. One command commits its retirements one
+	// by one, and a key that is reshared in between would need another reshare.
+	retirementDelay = 2 * time.Second
 )
 
 var repairsMetric = machine.NewMetric("referee_repairs_total",
@@ -75,7 +78,7 @@ type planner struct {
 	termStartTime      time.Duration
 	// nextCountTime is the earliest start of a scan that no change of live holders requires.
 	nextCountTime time.Duration
-	// nextStartTime spaces repairs at Settings.RepairRate.
+	// nextStartTime spaces repairs at Settings.RepairRate, and applies retirementDelay.
 	nextStartTime time.Duration
 	// hasClientRequest is set from the admission of a client's request until the next tick.
 	hasClientRequest  bool
