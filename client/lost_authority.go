@@ -44,12 +44,30 @@ func (c *Client) dropLostAuthorityChanges(ctx context.Context, checkpointPath st
 	return nil
 }
 
+// ListReplicaAuthorityChanges is like ListAuthorityChanges for the changes that the replica at an index in
+// Config.Endpoints follows, even if it does not serve. After a disaster it may lack some that the client holds.
+func (c *Client) ListReplicaAuthorityChanges(ctx context.Context, endpointIndex int) ([][]byte, error) {
+	authority, err := c.receiveAuthority(ctx, func(ctx context.Context) error {
+		_, err := c.GetReplicaStatus(ctx, endpointIndex)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return authority.ListChanges(0), nil
+}
+
 func (c *Client) requestAuthority(ctx context.Context, service serviceClient) (*protocol.Authority, error) {
-	changes, err := apilink.RequestAuthorityChanges(ctx, func(ctx context.Context) error {
+	return c.receiveAuthority(ctx, func(ctx context.Context) error {
 		// Without a pin the response is empty, and a replica of an earlier release then omits the changes.
 		_, err := requestCheckpoint(ctx, service, c.pin.newPin(new(record.Checkpoint)))
 		return err
 	})
+}
+
+// receiveAuthority returns the verified authority of the replica behind call.
+func (c *Client) receiveAuthority(ctx context.Context, call func(context.Context) error) (*protocol.Authority, error) {
+	changes, err := apilink.RequestAuthorityChanges(ctx, call)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
@@ -22,7 +24,8 @@ const recoveryValidity = 4 * time.Hour
 // authorizeRecovery adds a quorum's signatures to request. They come from the profile and from the file of
 // --proposal, if set, which it creates or updates if signatures are missing.
 func authorizeRecovery(
-	client *clientInvocation, request *keyforgev1.RecoverReplicaRequest, nonces []uint64, flags *recoverFlags,
+	ctx context.Context, client *clientInvocation, request *keyforgev1.RecoverReplicaRequest, endpoints []int,
+	nonces []uint64, flags *recoverFlags,
 ) error {
 	path := flags.proposalPath
 	call, err := newAdminInvocation(client)
@@ -45,10 +48,14 @@ func authorizeRecovery(
 			return err
 		}
 	}
+	authority, err := call.findRecoveryAuthority(ctx, endpoints)
+	if err != nil {
+		return err
+	}
 	proposal, err := call.readProposal(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		changes := []*administration.Change{newActionChange(expected, recoveryValidity)}
-		proposal, err = administration.NewProposal(call.getAuthority(), changes), nil
+		proposal, err = administration.NewProposal(authority, changes), nil
 	}
 	if err != nil {
 		return err
@@ -76,4 +83,33 @@ func authorizeRecovery(
 			path, request.GetRestartTerm(), flags.latestRestartTerm)
 	}
 	return nil
+}
+
+// findRecoveryAuthority returns the authority against which the replicas at endpoints verify a recovery: the one
+// that most of them follow. It warns of each change in the profile that this authority lacks.
+func (c *adminInvocation) findRecoveryAuthority(ctx context.Context, endpoints []int) (*protocol.Authority, error) {
+	agreed, counts := c.genesis.GetAuthority(), make(map[protocol.Digest]int)
+	for _, endpoint := range endpoints {
+		changes, err := c.client.ListReplicaAuthorityChanges(ctx, endpoint)
+		if err != nil {
+			return nil, fmt.Errorf("read the authority changes of endpoint %d of the profile: %w", endpoint+1, err)
+		}
+		authority, err := validity.ExtendAuthority(c.genesis.GetAuthority(), changes...)
+		if err != nil {
+			return nil, err
+		}
+		digest := authority.ComputeDigest()
+		if counts[digest]++; counts[digest] > counts[agreed.ComputeDigest()] {
+			agreed = authority
+		}
+	}
+	known := c.getAuthority()
+	for number := uint32(1); number <= known.Number; number++ {
+		if !agreed.Extends(known.FindByNumber(number)) {
+			fmt.Fprintf(c.stderr, "warning: the replicas lack authority change %d of this profile, so the administrators "+
+				"and keys that it replaced are valid. After the recovery, run `keyforge key reconcile --accept-loss`, and "+
+				"repeat that change.\n", number)
+		}
+	}
+	return agreed, nil
 }

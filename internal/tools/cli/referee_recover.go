@@ -127,7 +127,7 @@ func sendRecovery(
 	for _, endpoint := range endpoints {
 		nonces = append(nonces, statuses[endpoint].GetRecoveryNonce())
 	}
-	err := authorizeRecovery(call, request, nonces, flags)
+	err := authorizeRecovery(ctx, call, request, endpoints, nonces, flags)
 	if err != nil {
 		return err
 	}
