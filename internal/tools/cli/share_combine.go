@@ -71,7 +71,11 @@ against the key's commitments, and invalid ones are named and left out.`,
 			commitments = &rescue.Commitments{Generation: key.Generation, Points: key.Commitments}
 		}
 		result, err := rescue.CombineShares(publicKey, shares, commitments, func(share control.Share) {
-			cmd.PrintErrf("warning: %v is invalid\n", share)
+			if key != nil && canBelongToAnotherReshare(share, key) {
+				cmd.PrintErrf("note: %v does not match the commitments; it may belong to another reshare\n", share)
+			} else {
+				cmd.PrintErrf("warning: %v is invalid\n", share)
+			}
 		})
 		if err != nil && key == nil {
 			return fmt.Errorf("%w; pass --key to check each share", err)
@@ -92,6 +96,13 @@ against the key's commitments, and invalid ones are named and left out.`,
 		return err
 	}
 	return cmd
+}
+
+// canBelongToAnotherReshare reports whether share names the generation of key, but not its record. After a disaster
+// recovery, honest holders export the sharings of several reshares or transcripts under one generation number.
+func canBelongToAnotherReshare(share control.Share, key *client.Key) bool {
+	return bytes.Equal(share.PublicKey, key.PublicKey) && key.Generation > 0 && share.Generation == key.Generation &&
+		share.LedgerIndex != key.LedgerIndex
 }
 
 var errEmptyFile = errors.New("the file is empty")

@@ -47,3 +47,33 @@ func TestCombineWithTheKeyFileOfAnotherSharing(t *testing.T) {
 		}
 	}
 }
+
+func TestCombineAccusesNoShareOfAnotherReshareWithTheSameGeneration(t *testing.T) {
+	g := group.Ed25519Group
+	writeSharingFiles(t, g)
+	key := protocoltest.Require(readKeyFile("key.json"))
+	key.Generation, key.LedgerIndex = 1, 50
+	protocoltest.Require(0, os.WriteFile("key.json", protocoltest.Require(json.Marshal(key)), 0o600))
+	var content []byte
+	addShares := func(coefficient uint64, share control.Share, indices ...int) {
+		polynomial := vss.Polynomial{g.NewScalar().SetUint64(1), g.NewScalar().SetUint64(coefficient),
+			g.NewScalar().SetUint64(300)}
+		share.PublicKey, share.Curve, share.Generation = key.PublicKey, g.GetID(), 1
+		for _, share.Index = range indices {
+			share.Share = polynomial.Evaluate(g, share.Index).Append(nil)
+			content = append(content, protocoltest.Require(json.Marshal(share))...)
+		}
+	}
+	addShares(20, control.Share{TranscriptDigest: []byte{1}}, 1, 2, 3) // The sharing of key.json.
+	addShares(21, control.Share{TranscriptDigest: []byte{2}}, 1, 2, 3)
+	addShares(22, control.Share{}, 1, 2)
+	addShares(23, control.Share{LedgerIndex: 60}, 3)
+	addShares(24, control.Share{LedgerIndex: 50}, 4) // Only this share is invalid.
+	protocoltest.Require(0, os.WriteFile("shares.json", content, 0o600))
+	var output strings.Builder
+	status := Run(t.Context(), strings.Fields("share combine shares.json --key key.json"), &output, &output)
+	if text := output.String(); status != 0 || strings.Count(text, "is invalid") != 1 ||
+		!strings.Contains(text, "warning: share 4 ") || strings.Count(text, "may belong to another") != 6 {
+		t.Errorf("status %d, output %q; expected an accusation of share 4 alone, and 6 notes", status, text)
+	}
+}
