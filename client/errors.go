@@ -28,6 +28,9 @@ var (
 	ErrIncomplete = errors.New("session incomplete")
 	// ErrVerification means that a response failed a cryptographic check.
 	ErrVerification = errors.New("verification failed")
+	// ErrInactiveChain accompanies ErrVerification if a key pins another chain than the client's, which is pending or
+	// lost. If the tenant has enrolled other keys, call EnrollCredentials with them, after ResetCheckpoint if necessary.
+	ErrInactiveChain = errors.New("the client's chain is not active in the ledger")
 	// ErrLedgerDiverged means that the ledger does not extend the pinned checkpoint.
 	ErrLedgerDiverged = errors.New("the ledger does not extend the pinned checkpoint")
 	// ErrCreatesSuspended means that the tenant has yet to accept a disaster recovery with ResetCheckpoint. It says

@@ -6,6 +6,8 @@ import (
 	"crypto"
 	"crypto/rand"
 	"errors"
+	"log/slog"
+	"slices"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -17,12 +19,15 @@ import (
 type ExportGrant struct {
 	Expiry time.Time `json:"expiry"`
 	Grant  Hex       `json:"grant,omitempty"`
+	// AlternativeGrants open the client's other chains with the same recovery key, since only the holders know which one
+	// a lost key pins. Pass them to --grant with Grant, separated by commas. It is empty without GrantOptions.PublicKey.
+	AlternativeGrants []Hex `json:"alternative_grants,omitempty"`
 }
 
 // GrantOptions holds the optional parameters of GrantExport.
 type GrantOptions struct {
 	// PublicKey names the vault's key, for a referee that is down or has lost it. Nothing is recorded then, and a client
-	// that has seen its trusted chain active makes no request at all.
+	// that has only one chain with the recovery key, and has seen it active, makes no request at all.
 	PublicKey []byte
 }
 
@@ -34,7 +39,7 @@ func (c *Client) GrantExport(
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
-	chain, err := c.loadChain(ctx, recoveryKey, vaultID, options.PublicKey)
+	chains, err := c.loadChains(ctx, recoveryKey, vaultID, options.PublicKey)
 	if err != nil {
 		return nil, err
 	}
@@ -61,29 +66,35 @@ func (c *Client) GrantExport(
 			return nil, c.checkRefusal(ctx, err)
 		}
 	}
-	return &ExportGrant{Expiry: expiry.ToTime(),
-		Grant: wire.Encode(&protocol.Grant{Authorization: authorization, Opening: chain.newOpening(vaultID)})}, nil
+	var grants []Hex
+	for _, chain := range chains {
+		grant := &protocol.Grant{Authorization: authorization, Opening: chain.newOpening(vaultID)}
+		grants = append(grants, wire.Encode(grant))
+	}
+	return &ExportGrant{Expiry: expiry.ToTime(), Grant: grants[0], AlternativeGrants: grants[1:]}, nil
 }
 
-// loadChain returns the chain with recoveryKey. It asks the referee unless that is the client's trusted chain. If
-// publicKey is set, it also takes a chain that was stored under an earlier certificate, and fails if a reachable
-// referee shows that a pending chain was superseded.
-func (c *Client) loadChain(
+// loadChains returns at least one chain with recoveryKey. It asks the referee unless the only one is the client's
+// trusted chain. If publicKey is set, it also takes chains that were replaced, or stored under an earlier certificate.
+func (c *Client) loadChains(
 	ctx context.Context, recoveryKey crypto.Signer, vaultID string, publicKey []byte,
-) (*TrustedChain, error) {
+) ([]*TrustedChain, error) {
 	key, err := protocol.NewSpendingKey(recoveryKey.Public())
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
-	chain, isOffline := c.GetTrustedChain(), len(publicKey) > 0
-	if chain == nil && isOffline {
-		chain = c.chains.findOnlyChain(key)
+	var stored []*TrustedChain
+	if trusted := c.GetTrustedChain(); len(publicKey) > 0 {
+		if stored, err = c.chains.listOwnChains(key); err != nil {
+			slog.Warn("the Keyforge export grant omits the replaced credential chains", "error", err)
+		}
+	} else if trusted != nil && bytes.Equal(trusted.RecoveryKey, key) {
+		return []*TrustedChain{trusted}, nil
 	}
-	isOwn := chain != nil && bytes.Equal(chain.RecoveryKey, key)
-	if isOwn && (!isOffline || !chain.IsPending) {
-		return chain, nil
+	if len(stored) == 1 && !stored[0].IsPending && slices.Contains(*c.chains.chains.Load(), stored[0]) {
+		return stored, nil
 	}
-	if isOwn {
+	if len(stored) > 0 {
 		timeout := confirmationTimeout
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			timeout = min(timeout, time.Until(deadline)/2)
@@ -93,22 +104,37 @@ func (c *Client) loadChain(
 		defer cancel()
 	}
 	status, err := c.readSpendingKey(ctx)
-	if isOwn && status.GetRecoveryKey() == "" { // The referee is down, or may have lost the activation.
-		return chain, nil
+	if len(stored) > 0 && status.GetRecoveryKey() == "" { // The referee is down, or may have lost the activation.
+		return stored, nil
 	} else if err != nil {
 		return nil, err
 	}
-	if isOwn && chain.WasActive && !c.hasRefusedPin(ctx, vaultID, publicKey) { // A lost key pins the lost chain.
-		return chain, nil
+	active, err := c.selectChain(status, key)
+	if err == nil {
+		stored = slices.DeleteFunc(stored, active.hasSameOpenings)
 	}
-	return c.selectChain(status, key)
+	if len(stored) > 0 && !c.canPinLostChain(ctx, vaultID, publicKey, stored) {
+		stored = nil
+	}
+	if err == nil {
+		return append(stored, active), nil
+	} else if len(stored) == 0 {
+		return nil, err
+	}
+	return stored, nil
 }
 
-// hasRefusedPin reports whether the ledger has publicKey, and the key of vaultID fails against the trusted chain.
-func (c *Client) hasRefusedPin(ctx context.Context, vaultID string, publicKey Hex) bool {
+// canPinLostChain reports whether shares of publicKey may pin one of chains, none of which is the ledger's.
+func (c *Client) canPinLostChain(ctx context.Context, vaultID string, publicKey Hex, chains []*TrustedChain) bool {
 	if _, err := c.readVaultStatus(ctx, &keyforgev1.GetVaultRequest{PublicKey: publicKey.String()}); err != nil {
+		return true
+	}
+	if !slices.ContainsFunc(chains, (*TrustedChain).wasSeenActive) {
 		return false
 	}
-	_, err := c.GetKey(ctx, vaultID)
-	return errors.Is(err, ErrVerification)
+	key, err := c.GetKey(ctx, vaultID)
+	if err != nil {
+		return !errors.Is(err, ErrInactiveChain)
+	}
+	return !key.Pinned // A lost reshare may have pinned it.
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestOnlyAReconciliationAcceptsALostActivation(t *testing.T) {
@@ -172,7 +171,5 @@ func TestLostKeyIsGrantedAfterTheEnrollmentOfALaterChain(t *testing.T) {
 	f, _ := startWithSupersededChain(t)
 	requireErrorText(t, getError(f.client.EnrollCredentials(t.Context(),
 		Enrollment{SpendingKey: foreignKey, RecoveryKey: ownRecoveryKey.Public()})), "")
-	knownissue.Bug{Name: "later-enrollment-replaces-lost-chain"}.ExpectFailure(t, func() error {
-		return f.checkGrantedChain(t, []byte{31: 1}, ownSpendingKey)
-	})
+	requireErrorText(t, f.checkGrantedChain(t, []byte{31: 1}, ownSpendingKey), "")
 }

@@ -61,10 +61,10 @@ func (t *TrustedChain) verifyDescriptor(vaultID string, descriptor *protocol.Des
 	switch {
 	case descriptor.Pin != protocol.Digest{}:
 		err := t.newOpening(vaultID).VerifyPin(descriptor.ClusterID, descriptor.Pin)
-		if err != nil && t.WasActive {
-			return fmt.Errorf("%w; the ledger has lost that chain: if you have enrolled other keys since, remove it from "+
-				"the profile's %s file, and run `keyforge key reconcile --accept-loss` and `keyforge spending-key enroll`",
-				err, chainFileSuffix)
+		if err != nil && t.IsPending {
+			return fmt.Errorf("%w; %w: if you have enrolled other keys since, repeat `keyforge spending-key enroll` with "+
+				"them on this host; after a disaster recovery, run `keyforge key reconcile --accept-loss` before and after that",
+				err, ErrInactiveChain)
 		}
 		return err
 	case !t.IsPending && descriptor.OpenIndex >= t.StartIndex:
@@ -89,6 +89,8 @@ type chainStore struct {
 	restored atomic.Pointer[TrustedChain]
 
 	saveMutex sync.Mutex
+	// history holds the earlier values of chains. saveMutex guards it.
+	history []*TrustedChain
 	// loaded is the content of the file when chains was last read from it.
 	loaded atomic.Pointer[[]byte]
 }
@@ -113,13 +115,25 @@ func (s *chainStore) readChains() (chains []*TrustedChain, content []byte, err e
 	if s.path == "" {
 		return nil, nil, nil
 	}
-	content, err = fileio.ReadFile(s.path, maxChainFileSize)
+	return readChainFile(s.path)
+}
+
+func writeChainFile(path string, chains []*TrustedChain) error {
+	data, err := json.MarshalIndent(chains, "", "  ")
+	if err != nil {
+		return err
+	}
+	return fileio.ReplaceFile(path, data, 0o600)
+}
+
+func readChainFile(path string) (chains []*TrustedChain, content []byte, err error) {
+	content, err = fileio.ReadFile(path, maxChainFileSize)
 	if err == nil {
 		err = json.Unmarshal(content, &chains)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("credential chain %w %s: %w; if it is damaged, delete it and repeat "+
-			"`keyforge spending-key enroll`", errLocalFile, s.path, err)
+		return nil, nil, fmt.Errorf("credential chain %w %s: %w; if it is damaged, restore it, or rename it and "+
+			"repeat `keyforge spending-key enroll`", errLocalFile, path, err)
 	}
 	return slices.DeleteFunc(chains, func(chain *TrustedChain) bool { return chain == nil }), content, nil
 }
@@ -144,7 +158,7 @@ func (s *chainStore) reloadChains() error {
 			chains = append(chains, known)
 		}
 	}
-	s.chains.Store(&chains)
+	s.history = extendHistory(s.history, *s.chains.Swap(&chains))
 	s.loaded.Store(&content)
 	return nil
 }
@@ -163,17 +177,6 @@ func (s *chainStore) findChain(tenant string) *TrustedChain {
 	return nil
 }
 
-// findOnlyChain returns the chain with recoveryKey if there is exactly one, or nil. The caller must not modify it.
-func (s *chainStore) findOnlyChain(recoveryKey []byte) *TrustedChain {
-	matches := slices.DeleteFunc(slices.Clone(*s.chains.Load()), func(chain *TrustedChain) bool {
-		return !bytes.Equal(chain.RecoveryKey, recoveryKey)
-	})
-	if len(matches) != 1 {
-		return nil
-	}
-	return matches[0]
-}
-
 // bindCertificate stores the chain of tenant under the client's certificate, unless that has one. Two replicas must
 // have named tenant as the certificate's.
 func (s *chainStore) bindCertificate(tenant string) error {
@@ -184,12 +187,12 @@ func (s *chainStore) bindCertificate(tenant string) error {
 	return s.saveChain(new(*chain))
 }
 
-// saveChain replaces the chain of the client's tenant.
+// saveChain replaces the chain of the client's tenant. The history keeps both, for the export of lost keys.
 func (s *chainStore) saveChain(chain *TrustedChain) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
 	chain.CertificateKey = s.certificateKey
-	s.chains.Store(&[]*TrustedChain{chain})
+	s.history = extendHistory(s.history, *s.chains.Swap(&[]*TrustedChain{chain}))
 	if s.path == "" {
 		return nil
 	}
@@ -202,12 +205,11 @@ func (s *chainStore) saveChain(chain *TrustedChain) error {
 	if err != nil {
 		return err
 	}
-	chains = slices.DeleteFunc(chains, func(other *TrustedChain) bool { return s.isOwnChain(other, chain.Tenant) })
-	data, err := json.MarshalIndent(append(chains, chain), "", "  ")
-	if err != nil {
+	if err := s.saveHistory(slices.Concat(s.history, chains, []*TrustedChain{chain})); err != nil {
 		return err
 	}
-	return fileio.ReplaceFile(s.path, data, 0o600)
+	chains = slices.DeleteFunc(chains, func(other *TrustedChain) bool { return s.isOwnChain(other, chain.Tenant) })
+	return writeChainFile(s.path, append(chains, chain))
 }
 
 // logUnsavedChain logs an error of saveChain that must not fail the call. The client uses the chain nevertheless.

@@ -148,3 +148,4 @@ Each file records one design decision: the problem, the options with their figur
 | [speed-review](speed-review.md) | Review of the public field, the skipped verifications and the paused permits | |
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |
 | [checkpoint-file](checkpoint-file.md) | One checkpoint file for several processes | |
+| [chain-history](chain-history.md) | Keeping replaced credential chains | |

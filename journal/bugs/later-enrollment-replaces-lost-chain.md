@@ -1,12 +1,14 @@
-# A later enrollment replaces the chain that lost keys pin
+# A later enrollment replaced the chain that lost keys pin
 
 ## Found by
 
-A model that fixed [the opposite case](lost-chain-grants-export-of-later-key.md).
+A model that fixed [the opposite case](lost-chain-grants-export-of-later-key.md). Another reproduced it on a cluster.
 
 ## Symptom
 
-A recovery loses a chain's activation and keys that pin it. A host then enrolls other keys. Its `authorize-export --public-key` for a lost key prints a grant that opens the later chain, or fails if the recovery key differs.
+A recovery lost a chain's activation and keys that pin it. A host then enrolled other keys. Its `authorize-export --public-key` for a lost key printed a grant that all holders refused, or failed if the recovery key differed.
+
+The error for a key of the later chain told other hosts to delete the lost one. A host that had not seen the activation got no remedy.
 
 ## Cause
 
@@ -14,14 +16,14 @@ The `.chain` file holds one chain per tenant, and a grant one opening.
 
 ## Fix
 
-Open. A profile with an earlier copy of the file grants the export.
+A host keeps [every chain](../chain-history.md) in a second file, and issues a grant for each one with the recovery key. `share export` tries them in turn.
 
-Keeping both chains is not enough: with one recovery key, only the holders know which of them a lost key pins. A grant would have to carry both openings, which released holders do not decode.
+No error advises a deletion. If a key pins another chain than the host's pending or lost one, `key reconcile --accept-loss` resets the checkpoint before it fails, so that `spending-key enroll` can follow.
 
 ## Test
 
-`TestLostKeyIsGrantedAfterTheEnrollmentOfALaterChain` in `client` is the expected failure.
+`TestLostKeyIsGrantedAfterTheEnrollmentOfALaterChain` and those of `chain_history_test.go` in `client`, and `TestHostWithALostChainEnrollsTheLaterOneAndKeepsBoth` in `cmd/keyforge`.
 
 ## Cost
 
-None.
+Up to two more file writes per enrollment. A host with several chains of one recovery key waits up to 5 s for a referee that is down.

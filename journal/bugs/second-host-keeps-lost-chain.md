@@ -14,7 +14,7 @@ A recovery lost an activation, and the tenant enrolled another spending key. Onc
 
 ## Fix
 
-The reset makes the trusted chain pending in that case too, so `spending-key enroll` can replace it. If a key already pins the later chain, the reconciliation still refuses that key, and the error says to remove the lost chain from the `.chain` file. Adopting link 0 from the replicas was rejected: they could then name their own keys.
+The reset makes the trusted chain pending in that case too, so `spending-key enroll` can replace it. If a key already pins the later chain, the reconciliation still refuses that key, and the error [names the remedy](later-enrollment-replaces-lost-chain.md). Adopting link 0 from the replicas was rejected: they could then name their own keys.
 
 ## Test
 

@@ -72,16 +72,20 @@ and drops the profile's lost authority changes. Administrators and auditors run 
 			err = nil
 		}
 		switch {
-		case err != nil:
-			return err
-		case acceptsLoss:
+		// The enrollment that replaces an inactive chain needs the reset, so that error follows it.
+		case acceptsLoss && (err == nil || errors.Is(err, client.ErrInactiveChain)):
 			ctx, cancel := context.WithTimeout(ctx, call.timeout)
 			defer cancel()
-			err := call.client.ResetCheckpointWithContext(ctx)
+			resetErr := call.client.ResetCheckpointWithContext(ctx)
+			if resetErr == nil && err != nil {
+				return fmt.Errorf("the loss is accepted, but the keys are not compared: %w", err)
+			}
 			if chain := call.client.GetTrustedChain(); chain != nil && chain.WasActive {
 				fmt.Fprintf(call.stderr, "warning: the ledger has lost the activation of recovery key %s, so new keys have no "+
 					"pin; repeat `keyforge spending-key enroll`\n", chain.RecoveryKey)
 			}
+			return resetErr
+		case err != nil:
 			return err
 		case differenceCount > 0:
 			return errors.New("stop deposits to the lost keys, keep this list, and repeat with --accept-loss")

@@ -80,6 +80,9 @@ func newShareCommand() *cobra.Command {
 		newShareExportCommand(), newShareRecoverCommand(), newShareCombineCommand())
 }
 
+// grantSeparator separates the grants of a tenant that does not know which of its chains a lost key pins.
+const grantSeparator = ","
+
 func newShareExportCommand() *cobra.Command {
 	var grantText string
 	cmd := newControlCommand(&cobra.Command{
@@ -95,16 +98,29 @@ it is the stored one, and is marked as unconfirmed.`,
 		if err != nil {
 			return command.WithExitStatus(command.ExitUsage, err)
 		}
-		var grant *protocol.Grant
-		if grantText != "" {
-			if grant, err = protocol.ParseGrant(grantText); err != nil {
+		if grantText == "" {
+			return call.printShare(call.client.ExportShare(ctx, publicKey, nil))
+		}
+		var grants []*protocol.Grant
+		for text := range strings.SplitSeq(grantText, grantSeparator) {
+			grant, err := protocol.ParseGrant(text)
+			if err != nil {
 				return command.NewUsageError("--grant: %w", err)
 			}
+			grants = append(grants, grant)
 		}
-		return call.printShare(call.client.ExportShare(ctx, publicKey, grant))
+		var failures []error
+		for _, grant := range grants {
+			share, err := call.client.ExportShare(ctx, publicKey, grant)
+			if err == nil {
+				return call.printShare(share, nil)
+			}
+			failures = append(failures, err)
+		}
+		return errors.Join(failures...)
 	})
 	cmd.Flags().StringVar(&grantText, "grant", "",
-		"the tenant's authorization in `HEX`, with which a pinned key needs no referee")
+		"the tenant's authorization in `HEX`, with which a pinned key needs no referee; commas separate alternatives")
 	return cmd
 }
 

@@ -147,7 +147,11 @@ With --public-key, this command needs none either, on a host that has enrolled.`
 		}
 		text := fmt.Sprintf("The holders can run `keyforge share export` until %s.\n", grant.Expiry.Format(time.RFC3339))
 		if publicKeyText != "" {
-			text += fmt.Sprintf("They must add: --grant %s\n", grant.Grant)
+			text += fmt.Sprintf("They must add: --grant %s", grant.Grant)
+			for _, alternative := range grant.AlternativeGrants {
+				text += grantSeparator + alternative.String()
+			}
+			text += "\n"
 		} else if len(grant.Grant) > 0 {
 			text += fmt.Sprintf("Without the referee, they add: --grant %s\n", grant.Grant)
 		}
