@@ -140,6 +140,9 @@ func New(settings Config) (*Client, error) {
 	if settings.KeyCacheSize == 0 {
 		settings.KeyCacheSize = DefaultKeyCacheSize
 	}
+	if settings.CheckpointFile, err = resolveCheckpointPath(settings.CheckpointFile); err != nil {
+		return nil, err
+	}
 	client := &Client{replicas: &replicaSet{endpointCount: len(settings.Endpoints), closing: make(chan struct{})}}
 	client.authority = protocol.NewAuthorityTracker(genesis)
 	client.authorityStore, err = openAuthorityStore(client.authority, settings.CheckpointFile, client.replicas.closing)
