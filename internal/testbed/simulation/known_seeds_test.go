@@ -21,3 +21,14 @@ func TestSeedsOfFixedBugsKeepPromises(t *testing.T) {
 		})
 	}
 }
+
+// In this seed, one batch holds a draw and then an operator's absence.
+func TestCheckJudgesADrawByTheRecordsBeforeIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the seed takes several seconds")
+	}
+	t.Parallel()
+	if violation := RunSeed(1008, Options{}).Violation; violation != nil {
+		t.Fatal(violation)
+	}
+}

@@ -90,6 +90,29 @@ func isShownOffline(view *ledger.View, n *node) bool {
 	return operator != nil && operator.Availability == record.AvailabilityOffline
 }
 
+// readAvailabilityAt returns what the draw at index saw of operator. One batch can hold a draw and later transitions.
+func readAvailabilityAt(view *ledger.View, operator *ledger.Operator, index uint64) record.Availability {
+	if operator.AvailabilityIndex < index {
+		return operator.Availability
+	}
+	availability := record.AvailabilityOnline
+	for earlierIndex := range index {
+		var transitions []record.Transition
+		switch body := protocoltest.Require(view.GetRecord(earlierIndex)).Body.(type) {
+		case *record.SetAvailability:
+			transitions = body.Transitions
+		case *record.SetObservedAvailability:
+			transitions = body.Transitions
+		}
+		for _, transition := range transitions {
+			if transition.Operator == operator.ID {
+				availability = transition.Availability
+			}
+		}
+	}
+	return availability
+}
+
 // checkRecord checks a new ledger entry against what the run has really done, without the ledger's own rules.
 func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 	entry := protocoltest.Require(view.GetRecord(index))
@@ -172,7 +195,8 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 	if open.Generation == 0 {
 		for _, operator := range view.Registry.Operators {
 			n := s.findOperator(operator.SigningKey)
-			if s.clock.Now() > n.returnTime+maxReturnDelay && operator.IsDrawable() && isShownOffline(view, n) {
+			if s.clock.Now() > n.returnTime+maxReturnDelay && operator.IsDrawable() &&
+				readAvailabilityAt(view, operator, index) == record.AvailabilityOffline {
 				s.chosenSessions[session.ID] = append(s.chosenSessions[session.ID], chosenDraw{s.clock.Now(), n})
 			}
 		}
