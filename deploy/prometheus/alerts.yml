@@ -39,6 +39,13 @@ groups:
         annotations:
           summary: "At least {{ $value }} keys cannot sign"
           runbook: docs/runbooks.md#keyforgekeyscannotsign
+      - alert: KeyforgeNoCoordinator
+        expr: max(keyforge_referee_coordinators_connected) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator is connected to the leader, so nothing can sign
+          runbook: docs/runbooks.md#keyforgenocoordinator
       # Alertmanager notifies only of a new set of labels, so the labels of an event's alert change with each event.
       - alert: KeyforgeSpendingKeyPending
         expr: max by (tenant, sequence) (keyforge_referee_pending_enrollment) > 0

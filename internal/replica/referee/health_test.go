@@ -99,6 +99,10 @@ func TestStatusSaysThatNothingCanSignWithoutCoordinators(t *testing.T) {
 		if strings.HasPrefix(problem.Description, "nothing can sign") != (index == len(c.Genesis.Coordinators)-1) {
 			t.Errorf("with %d coordinators down, the first problem is %q", index+1, problem.Description)
 		}
+		actual, expected := c.GetMetric(c.Leader, "referee_coordinators_connected"), len(c.Genesis.Coordinators)-index-1
+		if actual != expected {
+			t.Errorf("referee_coordinators_connected is %d, expected %d", actual, expected)
+		}
 	}
 }
 

@@ -30,6 +30,10 @@ func (n *Node) ListMetrics() []machine.Sample {
 		query.AddSample("raft_round_trip_microseconds", "Mean round trip to a quorum.", uint64(latency.Microseconds()))
 	}
 	query.AddFlag("referee_leader", "1 if the replica leads.", n.term != nil)
+	if n.term != nil {
+		query.AddSample("referee_coordinators_connected", "Coordinators that are connected to the leader.",
+			n.countConnectedCoordinators())
+	}
 	query.AddFlag("referee_disk_low", "1 if free disk space is below the watermark.", n.isDiskLow)
 	n.router.DeliverEvent(query)
 	return query.ListSamples()

@@ -3,7 +3,6 @@ package referee
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -47,8 +46,7 @@ func (n *Node) GetStatus() *status.Replica {
 		replica.AddProblem(status.Blocking,
 			"start or reconnect the replicas; if one is permanently lost, see `keyforge referee recover`", "%s", waitingFor)
 	}
-	isConnected := func(party protocol.Party) bool { return n.connected[party.Key] }
-	if n.term != nil && !slices.ContainsFunc(n.config.Genesis.Coordinators, isConnected) {
+	if n.term != nil && n.countConnectedCoordinators() == 0 {
 		replica.AddProblem(status.Degraded, "start a coordinator or check the network",
 			"nothing can sign, and every session is a dispute, because no coordinator is connected")
 	}
@@ -77,4 +75,13 @@ func (n *Node) describeRequest(query *sessions.RequestQuery) (*status.Request, e
 	}
 	n.router.DeliverEvent(query)
 	return query.Result, nil
+}
+
+func (n *Node) countConnectedCoordinators() (count uint64) {
+	for _, party := range n.config.Genesis.Coordinators {
+		if n.connected[party.Key] {
+			count++
+		}
+	}
+	return count
 }

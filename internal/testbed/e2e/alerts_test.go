@@ -67,7 +67,8 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	p.waitUntilFiring(requestKeys, "KeyforgeOperatorEjected")
 	p.waitUntilClear()
 
-	checkOutage(c.ListNodes(cluster.RoleCoordinator), requestKeys, "KeyforgeNodeDown", "KeyforgeDisputesFrequent")
+	checkOutage(c.ListNodes(cluster.RoleCoordinator), requestKeys, "KeyforgeNodeDown", "KeyforgeDisputesFrequent",
+		"KeyforgeNoCoordinator")
 	checkOutage(referees[:3], nil, "KeyforgeNoLeader", "KeyforgeNodeNotReady")
 	removeDelay := c.DelaySyncs(referees[0], time.Second)
 	p.waitUntilFiring(nil, "KeyforgeReplicaImpaired")
