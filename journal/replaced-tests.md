@@ -577,3 +577,9 @@ Review: Pending.
 `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` required success for listings that [a fork can also cause](bugs/fork-procedure-skips-recovery.md). `TestOnlyARepetitionSucceedsOnAServingReferee` replaces it and the expected failure `TestKeyOfAnotherBranchWithoutLedgerIndexIsUnrecorded`. Every listing now fails unless the profile's own recovery has accepted it.
 
 Review: Pending.
+
+## The simulation's check of draws
+
+It [judges a draw by the records before it](bugs/simulation-reads-a-later-absence.md), instead of the registry at the end of its batch.
+
+Review: Pending.
