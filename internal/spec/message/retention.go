@@ -48,6 +48,7 @@ func (m *RetainedRecordRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.Start
 type RetainedRecords struct {
 	StartIndex uint64
 	// Entries is in ascending order of ledger indices. An operator can hold one entry per branch for an index.
+	// A replica's page starts with its latest lossy recovery if that precedes StartIndex.
 	// An operator's last page continues with the latest record.Backup and the lossy recoveries, whatever their indices.
 	Entries []record.CertifiedEntry
 	HasMore bool

@@ -26,11 +26,22 @@ const (
 type returnedRecord struct {
 	record.Record
 	digest protocol.Digest
-	// index is the lowest ledger index at which the record was certified. A record that an earlier recovery reinstated
-	// has two, and the lower one is in the order of the later branch.
+	// index is the lowest ledger index at which the record was certified. One that a recovery reinstated has several.
 	index uint64
+	// copies holds the verified entries, whose proofs show the record's branches.
+	copies map[copyID]*record.CertifiedEntry
 	// culprit is set for a verdict.
 	culprit signature.PublicKey
+}
+
+// copyID distinguishes the certified entries of one record.
+type copyID struct {
+	index uint64
+	root  protocol.Digest
+}
+
+func getCopyID(entry *record.CertifiedEntry) copyID {
+	return copyID{entry.Index, entry.Checkpoint.Root}
 }
 
 // source is the progress of one operator.
@@ -139,10 +150,10 @@ func (c *collection) restartFrom(startIndex uint64) *collection {
 	return next
 }
 
-// listRecords returns the records to reinstate, in the order of the lost ledger.
-func (c *collection) listRecords() []*returnedRecord {
+// listRecordsByIndex returns the records to reinstate. Their order is meaningful only within one branch.
+func (c *collection) listRecordsByIndex() []*returnedRecord {
 	records := slices.SortedFunc(maps.Values(c.records), func(a, b *returnedRecord) int {
-		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.Time, b.Time), slices.Compare(a.digest[:], b.digest[:]))
+		return cmp.Or(cmp.Compare(a.index, b.index), slices.Compare(a.digest[:], b.digest[:]))
 	})
 	return slices.DeleteFunc(records, func(returned *returnedRecord) bool {
 		return returned.index < c.startIndex || !record.IsReinstated(returned.Body)
@@ -169,7 +180,7 @@ func (c *collection) listPool() (pool []poolMember) {
 		}
 	}
 	isRetired, isEjected := make(map[string]bool), make(map[signature.PublicKey]bool)
-	for _, returned := range c.listRecords() {
+	for _, returned := range c.listRecordsByIndex() {
 		switch body := returned.Body.(type) {
 		case *record.Admit:
 			if registry.FindOperatorByKey(body.Admission.SigningKey) == nil {
@@ -235,14 +246,14 @@ func (c *collection) addPage(operator signature.PublicKey, page *message.Retaine
 // verifyNextPage skips invalid entries, and continues with the next page. An honest operator also returns the records
 // of abandoned branches, which replaced replica keys may have certified.
 func (c *collection) verifyNextPage() {
-	page, authority := c.queue[0], c.Authority.GetAuthority()
+	page, authority, view := c.queue[0], c.Authority.GetAuthority(), c.GetView()
 	var verified []*returnedRecord
 	var restartTerm uint64
 	c.Offload(func() { // Only this continuation writes c.records.
 		for index := range page.Entries {
 			entry := &page.Entries[index]
 			restartTerm = max(restartTerm, decodeRestartTerm(entry))
-			if known := c.records[record.ComputeEntryDigest(entry.Entry)]; known != nil && known.index <= entry.Index {
+			if c.isRedundant(view, entry) {
 				continue
 			}
 			if returned := c.verifyEntry(authority, entry); returned != nil {
@@ -251,9 +262,11 @@ func (c *collection) verifyNextPage() {
 		}
 	}, func() {
 		for _, returned := range verified {
-			if known := c.records[returned.digest]; known == nil || returned.index < known.index {
-				c.records[returned.digest] = returned
+			if known := c.records[returned.digest]; known != nil { // It stays unchanged, because other tasks may read it.
+				returned.index = min(returned.index, known.index)
+				maps.Copy(returned.copies, known.copies)
 			}
+			c.records[returned.digest] = returned
 			if admit, isAdmit := returned.Body.(*record.Admit); isAdmit {
 				c.Publish(AdmissionReturned{SigningKey: admit.Admission.SigningKey})
 			}
@@ -270,6 +283,23 @@ func (c *collection) verifyNextPage() {
 			c.verifyNextPage()
 		}
 	})
+}
+
+// isRedundant reports whether the record of entry is collected, and either has this copy or is in view at its index.
+func (c *collection) isRedundant(view Ledger, entry *record.CertifiedEntry) bool {
+	known := c.records[record.ComputeEntryDigest(entry.Entry)]
+	if known == nil {
+		return false
+	}
+	isRedundant := known.copies[getCopyID(entry)] != nil
+	if !isRedundant && entry.Index < view.GetRetentionEndIndex() && record.GetRecovery(known.Body) == nil {
+		// After a read error the entry is verified.
+		_ = view.ScanRetainedEntries(entry.Index, func(retained *ledger.RetainedEntry) bool {
+			isRedundant = retained.Digest == known.digest
+			return false
+		})
+	}
+	return isRedundant
 }
 
 // verifyEntry returns nil unless the entry is certified, by any replica keys since startIndex, and of a kind that
@@ -291,7 +321,8 @@ func (c *collection) verifyEntry(latest *protocol.Authority, entry *record.Certi
 		return nil
 	}
 	returned := &returnedRecord{Record: record.Record{Time: certified.GetTime(), Body: body},
-		digest: record.ComputeEntryDigest(entry.Entry), index: entry.Index}
+		digest: record.ComputeEntryDigest(entry.Entry), index: entry.Index,
+		copies: map[copyID]*record.CertifiedEntry{getCopyID(entry): new(*entry)}}
 	if conviction, isConviction := returned.Body.(record.Conviction); isConviction {
 		verdict, err := conviction.GetProof().Judge()
 		if err != nil {

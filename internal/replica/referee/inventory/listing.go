@@ -191,13 +191,13 @@ func (r *restorer) finishListingIfComplete() {
 	if index := len(l.pinnedSizes) - 1 - int(r.Genesis.CommitteeSize-r.Genesis.Threshold); index >= 0 {
 		l.result.SeenLedgerSize = l.pinnedSizes[index]
 	}
-	recoveryTime, err := findRecoveryTime(view)
+	isAbandoned, err := r.collection.findAbandonedRecords()
 	var backupErr, gapErr error
 	l.result.MissingBackupSize, backupErr = r.collection.findMissingBackupSize(l.backupCounts)
 	l.result.MayOmitOperators, gapErr = r.collection.mayOmitOperators()
 	r.Offload(func() {
-		err = errors.Join(err, backupErr, gapErr, l.addMissingKeys(view, records, recoveryTime),
-			l.addMissingRecords(view, records, recoveryTime))
+		err = errors.Join(err, backupErr, gapErr, l.addMissingKeys(view, records, isAbandoned),
+			l.addMissingRecords(view, records, isAbandoned))
 	}, func() {
 		if err != nil {
 			r.ReportFailure(err)
@@ -208,8 +208,8 @@ func (r *restorer) finishListingIfComplete() {
 
 // addMissingKeys adds the generations and closings that the ledger lacks. A key whose outcome reached no operator has
 // ledger index 0, and is listed last.
-func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord, recoveryTime record.Timestamp) error {
-	closingTimes := l.addCertifiedClosings(records)
+func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord, isAbandoned map[protocol.Digest]bool) error {
+	isCurrentByClosing := l.addCertifiedClosings(records, isAbandoned)
 	// At most this many operators may report one key falsely.
 	faultLimit := uint32(view.GetGenesis().CommitteeSize - view.GetGenesis().Threshold)
 	var keys, unconfirmed []status.MissingKey
@@ -227,9 +227,9 @@ func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord, recover
 		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 			return err
 		}
-		closingTime, isCertified := closingTimes[reported]
+		isCurrent, isCertified := isCurrentByClosing[reported]
 		key.IsReshare = err == nil
-		key.IsAbandoned = l.abandonedCounts[reported] > faultLimit || isCertified && closingTime < recoveryTime
+		key.IsAbandoned = l.abandonedCounts[reported] > faultLimit || isCertified && !isCurrent
 		isMissing := !key.IsReshare || isMissingFromVault(vault, reported.number)
 		switch {
 		case isMissing && (key.HolderCount > faultLimit || isCertified):
@@ -260,19 +260,22 @@ func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord, recover
 	return nil
 }
 
-// addCertifiedClosings adds the closings among records to holderCounts, and returns their times. They need no report.
-func (l *listing) addCertifiedClosings(records []*returnedRecord) map[generation]record.Timestamp {
-	closingTimes := make(map[generation]record.Timestamp)
+// addCertifiedClosings adds the closings among records to holderCounts. They need no report. The result says of each
+// whether it has a record that is not abandoned.
+func (l *listing) addCertifiedClosings(
+	records []*returnedRecord, isAbandoned map[protocol.Digest]bool,
+) map[generation]bool {
+	isCurrent := make(map[generation]bool)
 	for _, returned := range records {
 		if publicKey := record.GetClosedKey(returned.Body); publicKey != nil {
 			closing := generation{string(publicKey), message.ClosingGeneration}
-			closingTimes[closing] = max(closingTimes[closing], returned.Time)
+			isCurrent[closing] = isCurrent[closing] || !isAbandoned[returned.digest]
 			if l.holderCounts[closing] == nil {
 				l.holderCounts[closing] = map[uint64]uint32{returned.index: 0}
 			}
 		}
 	}
-	return closingTimes
+	return isCurrent
 }
 
 func isMissingFromVault(vault *ledger.Vault, generationNumber uint32) bool {
@@ -284,7 +287,9 @@ func isMissingFromVault(vault *ledger.Vault, generationNumber uint32) bool {
 
 // addMissingRecords adds the returned records that the ledger lacks, except for closings, and for the epochs that
 // accompany admissions.
-func (l *listing) addMissingRecords(view Ledger, records []*returnedRecord, recoveryTime record.Timestamp) error {
+func (l *listing) addMissingRecords(
+	view Ledger, records []*returnedRecord, isAbandoned map[protocol.Digest]bool,
+) error {
 	isMissing := make(map[protocol.Digest]bool)
 	for _, returned := range records {
 		_, isEpoch := returned.Body.(*record.RegisterEpoch)
@@ -303,7 +308,7 @@ func (l *listing) addMissingRecords(view Ledger, records []*returnedRecord, reco
 			break
 		}
 		l.result.Records = append(l.result.Records, status.MissingRecord{LedgerIndex: returned.index, Time: returned.Time,
-			Description: describeRecord(returned), IsAbandoned: returned.Time < recoveryTime})
+			Description: describeRecord(returned), IsAbandoned: isAbandoned[returned.digest]})
 	}
 	return err
 }

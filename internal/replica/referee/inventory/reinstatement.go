@@ -45,9 +45,14 @@ func (r *restorer) startReinstatement() {
 		r.ReportFailure(err)
 		return
 	}
+	isSuperseded, err := r.collection.findSupersededRecords()
+	if err != nil {
+		r.ReportFailure(err)
+		return
+	}
 	recovery.isProposing = true
 	queue := slices.DeleteFunc(r.collection.listRecords(), func(returned *returnedRecord) bool {
-		return isHeld[returned.digest] || recovery.isOmitted(returned)
+		return isHeld[returned.digest] || isSuperseded[returned.digest] || recovery.isOmitted(returned)
 	})
 	(&reinstatement{restorer: r, recovery: recovery, queue: queue}).proposeNext()
 }

@@ -148,7 +148,15 @@ func (s *retentionServer) serveRequest(from machine.Peer, request *message.Retai
 	})
 }
 
+// fillPage repeats the latest recovery under the page's checkpoint, which proves that the other entries follow it.
 func fillPage(page *message.RetainedRecords, view Ledger, log *ledger.CertifiedLog) error {
+	if index := view.GetLatestRecovery().Index; index > 0 && index < page.StartIndex {
+		recovery, err := log.ProveEntry(index)
+		if err != nil {
+			return err
+		}
+		page.AddEntry(recovery)
+	}
 	var proofErr error
 	scanErr := view.ScanRetainedEntries(page.StartIndex, func(retained *ledger.RetainedEntry) bool {
 		if retained.Index >= log.GetSize() {
