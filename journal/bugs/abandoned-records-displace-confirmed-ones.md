@@ -1,0 +1,27 @@
+# A second recovery let abandoned records displace confirmed ones
+
+## Found by
+
+A model that tested the clients across two recoveries.
+
+## Symptom
+
+A few operators stored a record, and were down during the first recovery. The second one reinstated it. An abandoned enrollment took the sequence number of a confirmed one, an abandoned closing closed a reopened vault, and an abandoned link replaced the spending key that the tenant had confirmed since. An abandoned `add-tenant` could also follow that tenant's revocation.
+
+## Cause
+
+The collection sorted the records of all branches by ledger index and time. The listing also marked a record as abandoned by its time. Neither is comparable across branches.
+
+## Fix
+
+A replica repeats its latest recovery in every page that an operator copies, so the operator can prove that its records follow that recovery. Records that are proven to share a ledger with the latest returned recovery are proposed first, in that ledger's order. The others come last, so their revocations still apply, and the listing marks them as abandoned. If the restored ledger holds that recovery and has protocol version 5, those that set a tenant's credential or a node's address are only listed. See the [design](../recovery-branches.md).
+
+**Open:** otherwise an abandoned record is still reinstated if the ledger accepts it last, such as a link above a key that the tenant has only confirmed. A missing proof is then not conclusive: a faulty operator can return a recovery without the records that it reinstated, and replicas of 36c4681 supplied no proofs. Omitting the link could bring a leaked key back. Before version 5, the mark also still needs an earlier time.
+
+## Test
+
+The tests of `record_order_test.go` in `internal/replica/referee/inventory` fail without the fix. `TestAbandonedReplacementIsNotReinstatedIntoTheSameBackup` is an expected failure.
+
+## Cost
+
+One more entry in each page after a recovery. A collection verifies a lost record once for each distinct checkpoint. No format changes.
