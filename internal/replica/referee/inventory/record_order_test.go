@@ -149,3 +149,12 @@ func TestListingMarksAbandonedRecordsWhateverTheirTime(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldersSignForTheActiveKeyAfterAnAbandonedReplacement(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.abandonReplacement()
+	publicKey := f.createKey("vault")
+	knownissue.Bug{Name: "lost-link-blocks-confirmed-spending-key"}.ExpectFailure(t, func() error {
+		return f.signMessage(publicKey, "kept")
+	})
+}
