@@ -177,7 +177,7 @@ func prepareRotatePool(view *View, r *record.RotatePool) (mutation, error) {
 }
 
 // NeedsBackup reports whether the erasure of an epoch waits for a backup of signer. So does an operator that has left
-// the pool, before it destroys its key file, and so do an admission, a backlog and the selection of version 4.
+// the pool, before it destroys its key file, and so do a new operator, a backlog and the selection of version 4.
 func (v *View) NeedsBackup(signer signature.PublicKey) (bool, error) {
 	if !v.HasVersion3Rules() {
 		return false, nil
@@ -192,8 +192,10 @@ func (v *View) NeedsBackup(signer signature.PublicKey) (bool, error) {
 	if hasBacklog, err := v.hasBackupBacklog(sizes.covered); hasBacklog || err != nil {
 		return hasBacklog, err
 	}
-	if admissionCount, err := v.CountRetainedAdmissions(sizes.covered); admissionCount > 0 || err != nil {
-		return admissionCount > 0, err
+	for _, operator := range v.Registry.Operators {
+		if joinIndex, err := v.FindJoinIndex(operator); joinIndex >= max(sizes.covered, 1) || err != nil {
+			return err == nil, err
+		}
 	}
 	states, err := v.listEpochStates(sizes.covered, v.Registry.Operators)
 	return slices.ContainsFunc(states, func(state EpochState) bool { return state.NeedsBackup }), err

@@ -41,26 +41,43 @@ func (v *View) ScanRetainedEntries(startIndex uint64, visit func(*RetainedEntry)
 	return scanRows(v, tableRetained.newIndexKey(min(startIndex, v.Size)), tableRetained.newIndexKey(v.Size), visit)
 }
 
-// CountRetainedAdmissions counts the retained admissions from ledger index startIndex on.
-func (v *View) CountRetainedAdmissions(startIndex uint64) (admissionCount int, err error) {
-	if len(v.Registry.Operators) == len(v.Genesis.Operators) {
+// IsQuorumMember reports whether the operator belongs to the pool of protocol.Genesis.ComputePoolQuorum. An admitted
+// operator joins it with its first epoch, because it may start long after its admission.
+func (o *Operator) IsQuorumMember(genesis *protocol.Genesis) bool {
+	return o.IsDrawable() || o.Status == StatusActive && int(o.ID) < len(genesis.Operators)
+}
+
+// FindJoinIndex returns the ledger index at which operator became a quorum member. It returns 0 if operator is none,
+// or has been one since before the first retained record.
+func (v *View) FindJoinIndex(operator *Operator) (uint64, error) {
+	if !operator.IsDrawable() || int(operator.ID) < len(v.Genesis.Operators) {
 		return 0, nil
 	}
-	var indices []uint64
-	err = v.ScanRetainedEntries(startIndex, func(retained *RetainedEntry) bool {
-		indices = append(indices, retained.Index)
-		return true
-	})
-	for _, index := range indices {
-		entry, err := v.GetRecord(index)
-		if err != nil {
-			return 0, err
-		}
-		if _, isAdmit := entry.Body.(*record.Admit); isAdmit {
-			admissionCount++
-		}
+	var first protocol.EpochKeys
+	err := scanRows(v, newEpochKey(record.EpochID{Operator: operator.ID}),
+		newEpochKey(record.EpochID{Operator: operator.ID + 1}), func(row *epochRow) bool {
+			first = cloneEpochKeys(row.Keys)
+			return false
+		})
+	if err != nil {
+		return 0, err
 	}
-	return admissionCount, err
+	canonicalKeys, err := first.ListCanonicalKeys()
+	if err != nil {
+		return 0, err
+	}
+	var registrationIndex indexRow
+	if _, err := v.findRow(tableEpochKeys.newKey(canonicalKeys[0]), &registrationIndex); err != nil {
+		return 0, err
+	}
+	var joinIndex uint64
+	err = v.ScanRetainedEntries(0, func(earliest *RetainedEntry) bool {
+		if earliest.Index <= uint64(registrationIndex) {
+			joinIndex = uint64(registrationIndex)
+		}
+		return false
+	})
+	return joinIndex, err
 }
 
 // HasActionBefore reports whether one of the first size entries holds signed.

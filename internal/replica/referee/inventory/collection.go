@@ -164,26 +164,34 @@ func (c *collection) listRecordsByIndex() []*returnedRecord {
 type poolMember struct {
 	name string
 	key  signature.PublicKey
-	// isExpected is false if the operator was told to leave, and may have stopped permanently.
+	// isExpected is false if the operator was told to leave, and may have stopped permanently, or has never started.
 	isExpected bool
-	// isActiveInLedger disregards the returned records.
-	isActiveInLedger bool
+	// isQuorumMember disregards the returned records.
+	isQuorumMember bool
 }
 
 // listPool omits the operators that the ledger has removed.
 func (c *collection) listPool() (pool []poolMember) {
 	registry := c.GetView().GetRegistry()
+	var keysByID []signature.PublicKey
 	for _, operator := range registry.Operators {
+		keysByID = append(keysByID, operator.SigningKey)
 		if !operator.IsRemoved() {
-			isActive := operator.Status == ledger.StatusActive
-			pool = append(pool, poolMember{operator.Name, operator.SigningKey, isActive, isActive})
+			pool = append(pool, poolMember{operator.Name, operator.SigningKey, operator.Status == ledger.StatusActive,
+				operator.IsQuorumMember(c.Genesis)})
 		}
 	}
+	hasStarted := make(map[signature.PublicKey]bool)
 	isRetired, isEjected := make(map[string]bool), make(map[signature.PublicKey]bool)
 	for _, returned := range c.listRecordsByIndex() {
 		switch body := returned.Body.(type) {
+		case *record.RegisterEpoch:
+			if int(body.Operator) < len(keysByID) {
+				hasStarted[keysByID[body.Operator]] = true
+			}
 		case *record.Admit:
 			if registry.FindOperatorByKey(body.Admission.SigningKey) == nil {
+				keysByID = append(keysByID, body.Admission.SigningKey)
 				pool = append(pool, poolMember{body.Admission.Name, body.Admission.SigningKey, true, false})
 			}
 		case *record.SignedAction:
@@ -195,7 +203,8 @@ func (c *collection) listPool() (pool []poolMember) {
 		}
 	}
 	for index, member := range pool {
-		pool[index].isExpected = member.isExpected && !isRetired[member.name] && !isEjected[member.key]
+		pool[index].isExpected = member.isExpected && !isRetired[member.name] && !isEjected[member.key] &&
+			(member.isQuorumMember || hasStarted[member.key] || c.IsConnected(member.key))
 	}
 	return pool
 }

@@ -11,7 +11,7 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
-	CountRetainedAdmissions(startIndex uint64) (admissionCount int, err error)
+	FindJoinIndex(operator *ledger.Operator) (uint64, error)
 	FindSession(id protocol.SessionID) (*ledger.Session, error)
 	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
 	GetAuthority() *protocol.Authority

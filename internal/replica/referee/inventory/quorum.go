@@ -15,7 +15,7 @@ func (c *collection) countResponses() (tally responseTally, totalResponseCount i
 	var restored, latest responseTally
 	restoredSize := 0
 	for _, member := range c.listPool() {
-		if member.isActiveInLedger {
+		if member.isQuorumMember {
 			restoredSize++
 		}
 		if !member.isExpected {
@@ -23,7 +23,7 @@ func (c *collection) countResponses() (tally responseTally, totalResponseCount i
 		}
 		hasResponded := c.hasReturnedRecords(member)
 		latest.addOperator(hasResponded)
-		if member.isActiveInLedger {
+		if member.isQuorumMember {
 			restored.addOperator(hasResponded)
 		}
 	}

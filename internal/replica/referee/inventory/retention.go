@@ -2,12 +2,14 @@ package inventory
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -18,23 +20,19 @@ type retentionServer struct {
 	// isServing holds the operators whose page is being read.
 	isServing map[signature.PublicKey]bool
 	// confirmations holds the latest one of each operator.
-	confirmations    map[signature.PublicKey]message.RetentionConfirmation
-	recentAdmissions admissionScan
-}
-
-// admissionScan counts the admissions from ledger index backupSize to the one before nextIndex.
-type admissionScan struct {
-	backupSize, nextIndex uint64
-	count                 int
+	confirmations map[signature.PublicKey]message.RetentionConfirmation
+	// joinIndices caches Ledger.FindJoinIndex for the quorum members.
+	joinIndices map[protocol.OperatorID]uint64
 }
 
 // StartRetentionServer starts that machine on a replica.
 func StartRetentionServer(c *Context) {
 	s := &retentionServer{Context: c, isServing: make(map[signature.PublicKey]bool),
-		confirmations: make(map[signature.PublicKey]message.RetentionConfirmation)}
+		confirmations: make(map[signature.PublicKey]message.RetentionConfirmation),
+		joinIndices:   make(map[protocol.OperatorID]uint64)}
 	machine.HandleEvent(c, func(machine.Committed) { s.broadcastChange() })
 	machine.HandleEvent(c, func(machine.LedgerReplaced) {
-		s.recentAdmissions = admissionScan{}
+		clear(s.joinIndices)
 		s.broadcastChange()
 	})
 	machine.HandleEvent(c, func(peer machine.Connected) {
@@ -47,6 +45,7 @@ func StartRetentionServer(c *Context) {
 		s.confirmations[from.Key] = *confirmation
 	})
 	startPeerConfirmations(s)
+	machine.HandleEvent(c, s.addQuorumStatus)
 	machine.HandleEvent(c, func(replica *status.Replica) {
 		// The read fails during a state transfer, which is a problem of its own.
 		if hasGap, _ := c.GetView().HasRetentionGap(); hasGap {
@@ -56,58 +55,86 @@ func StartRetentionServer(c *Context) {
 	})
 }
 
-// countConfirmations requires a quorum of the active operators, including the lost ones. A recovery may not learn of
-// the admissions after its backup, so it also requires one of each pool since the latest recorded backup.
-func (s *retentionServer) countConfirmations(query *RetentionQuery) {
-	operators := s.GetView().GetRegistry().Operators
-	admissionCount, err := s.countRecentAdmissions()
-	if err != nil {
-		s.ReportFailure(err)
-		query.RequiredCount = s.Genesis.ComputePoolQuorum(len(operators))
+// addQuorumStatus adds a problem if the operators that are online cannot confirm a record.
+func (s *retentionServer) addQuorumStatus(replica *status.Replica) {
+	if !s.GetView().HasVersion4Rules() {
 		return
 	}
+	var query RetentionQuery
+	err := s.countQuorumMembers(&query, func(operator *ledger.Operator) bool { return !operator.IsUnavailable() })
+	if err != nil || query.ConfirmedCount >= query.RequiredCount { // A state transfer fails the read.
+		return
+	}
+	remedy := "bring offline operators back, or retire those that will not return"
+	if query.OmitsAdmissions {
+		remedy = "bring offline operators back, or run `keyforge referee backup`, so that the new operators count"
+	}
+	replica.AddProblem(status.Degraded, remedy,
+		"administrator actions and enrollments cannot be confirmed: %d of the required %d operators are online",
+		query.ConfirmedCount, query.RequiredCount)
+}
+
+func (s *retentionServer) countConfirmations(query *RetentionQuery) {
+	err := s.countQuorumMembers(query, func(operator *ledger.Operator) bool {
+		return s.coversIndex(s.confirmations[operator.SigningKey], query.EndIndex)
+	})
+	if err != nil {
+		s.ReportFailure(err)
+		query.RequiredCount = s.Genesis.ComputePoolQuorum(len(s.GetView().GetRegistry().Operators))
+	}
+}
+
+// countQuorumMembers sets the counts of query. It requires a quorum of the members, including the lost ones. A recovery
+// may not learn of those that joined after its backup, so it also requires one of each pool since the latest recorded
+// backup.
+func (s *retentionServer) countQuorumMembers(query *RetentionQuery, isConfirming func(*ledger.Operator) bool) error {
+	backupSize, backupErr := s.GetView().GetBackupSize()
+	members, err := s.listQuorumMembers()
+	if err := cmp.Or(backupErr, err); err != nil {
+		return err
+	}
 	var earlier *RetentionQuery
-	poolSize := 0
-	for index, operator := range operators { // They are in order of admission.
+	for poolSize, member := range members {
 		requiredCount := min(s.Genesis.ComputePoolQuorum(poolSize), poolSize)
-		if index >= len(operators)-admissionCount && query.ConfirmedCount < requiredCount {
+		if s.joinIndices[member.ID] >= max(backupSize, 1) && query.ConfirmedCount < requiredCount {
 			earlier = &RetentionQuery{EndIndex: query.EndIndex, ConfirmedCount: query.ConfirmedCount,
 				RequiredCount: requiredCount, OmitsAdmissions: true}
 		}
-		if operator.Status != ledger.StatusActive {
-			continue
-		}
-		poolSize++
-		if s.coversIndex(s.confirmations[operator.SigningKey], query.EndIndex) {
+		if isConfirming(member) {
 			query.ConfirmedCount++
 		}
 	}
-	query.RequiredCount = s.Genesis.ComputePoolQuorum(poolSize)
+	query.RequiredCount = s.Genesis.ComputePoolQuorum(len(members))
 	if earlier != nil && query.ConfirmedCount >= query.RequiredCount {
 		*query = *earlier
 	}
+	return nil
 }
 
 func (s *retentionServer) coversIndex(confirmation message.RetentionConfirmation, endIndex uint64) bool {
 	return confirmation.EndIndex >= endIndex && confirmation.RestartTerm == s.GetView().GetLatestRecovery().RestartTerm
 }
 
-// countRecentAdmissions counts the retained admissions that the latest recorded backup lacks.
-func (s *retentionServer) countRecentAdmissions() (int, error) {
-	view, recent := s.GetView(), &s.recentAdmissions
-	backupSize, err := view.GetBackupSize()
-	if err != nil {
-		return 0, err
+// listQuorumMembers returns them in the order in which they joined, and adds them to s.joinIndices.
+func (s *retentionServer) listQuorumMembers() (members []*ledger.Operator, err error) {
+	view := s.GetView()
+	for _, operator := range view.GetRegistry().Operators {
+		if !operator.IsQuorumMember(s.Genesis) {
+			continue
+		}
+		if _, isCached := s.joinIndices[operator.ID]; !isCached {
+			joinIndex, err := view.FindJoinIndex(operator)
+			if err != nil {
+				return nil, err
+			}
+			s.joinIndices[operator.ID] = joinIndex
+		}
+		members = append(members, operator)
 	}
-	if recent.backupSize != backupSize {
-		*recent = admissionScan{backupSize: backupSize, nextIndex: backupSize}
-	}
-	admissionCount, err := view.CountRetainedAdmissions(recent.nextIndex)
-	if err != nil {
-		return 0, err
-	}
-	recent.count, recent.nextIndex = recent.count+admissionCount, max(recent.nextIndex, view.GetSize())
-	return recent.count, nil
+	slices.SortFunc(members, func(a, b *ledger.Operator) int {
+		return cmp.Compare(s.joinIndices[a.ID], s.joinIndices[b.ID])
+	})
+	return members, nil
 }
 
 func (s *retentionServer) broadcastChange() {
