@@ -40,7 +40,8 @@ var methodsWithoutCheckpoint = map[string]string{
 	"ResetCheckpoint": "recovery", "RecoverReplica": "recovery", "ListMissingKeys": "recovery",
 	"ValidateRecovery": "recovery", "ListMissingKeysOfEndedSessions": "recovery",
 	"ListUnappliedEntries": "recovery", "ResetCheckpointWithContext": "recovery",
-	"GetStatus": "diagnosis", "GetReplicaStatus": "diagnosis", "GetReplicaConsistencyProof": "diagnosis",
+	"ListReplicaAuthorityChanges": "recovery",
+	"GetStatus":                   "diagnosis", "GetReplicaStatus": "diagnosis", "GetReplicaConsistencyProof": "diagnosis",
 	"ReadArchivePage": "the archive is the pin", "SubmitBackupRecord": "the archive is the pin",
 	"TransferLeader": "no ledger",
 

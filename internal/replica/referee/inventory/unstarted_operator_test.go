@@ -70,6 +70,12 @@ func TestOperatorsThatStartAfterTheBackupReplaceNoEarlierOperator(t *testing.T) 
 	f.authorizeRecovery(f.Genesis.GetAuthority(), f.Replicas...)
 	f.requireServingCount("with only the rack", 0)
 	f.Intercept = nil
+	for _, n := range f.Operators[len(f.Genesis.Operators):] { // The fixture does not redial a link that was refused.
+		for index, replica := range f.Replicas[1:] {
+			replica.HandleConnect(f.KeyFiles[n.GetStatus().Name].SigningKey.GetPublicKey())
+			n.HandleConnect(f.Genesis.Referees[index+1].Key)
+		}
+	}
 	f.requireServingCount("with every operator", protocol.RefereeCount)
 	f.requireRevokedAuditor("former")
 }
