@@ -16,6 +16,7 @@ so confirmations + responses − N ≥ f + 1. That is 21 of 31, 28 of 45 and 156
 |---|---|---|
 | Lost operators | They count on both sides | The backup and the lost ledger can disagree on who is lost, and a lost operator can return without the record |
 | Admissions after the backup | A confirmation needs the quorum of each pool since the latest recorded backup, or since the genesis. A recovery needs that of the restored pool, and that of the pool with the returned admissions | A recovery may never learn of an admission, and then refuses that operator's link. Admissions after the confirmation would dilute the responses |
+| Admitted operators that have never started | They count on neither side. In the row above, an admission takes effect with the first epoch | They [blocked every confirmation](bugs/large-admission-blocks-confirmations.md) |
 | Removals after the backup | A recovery still needs the quorum of the restored pool's size, from the operators that remain, or all of those if they are fewer | A removed operator may have held the record. If the removal is lost too, that operator responds like an empty disk, which is why the bound includes it |
 | A restored ledger of version 3 | Until a response shows version 4, the recovery waits for f + 1 operators, and a connected one that is silent for 3 s counts | Earlier releases do not respond. One of those is honest, but may have missed the selection. Both q(N) and N − q(N) + 1 stopped the recovery of the archived clusters of versions 2 and 3 |
 
