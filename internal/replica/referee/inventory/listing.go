@@ -186,15 +186,32 @@ func (r *restorer) finishListingIfComplete() {
 	_, hasLeader := r.GetLeader()
 	l.result.IsServing = hasLeader && r.pending == nil
 	l.result.LatestRestartTerm = r.findLatestRestartTerm()
-	view, records := r.GetView(), r.collection.listRecords()
+	collected, records := r.collection, r.collection.listRecords()
 	slices.Sort(l.pinnedSizes)
 	if index := len(l.pinnedSizes) - 1 - int(r.Genesis.CommitteeSize-r.Genesis.Threshold); index >= 0 {
 		l.result.SeenLedgerSize = l.pinnedSizes[index]
 	}
-	isAbandoned, err := r.collection.findAbandonedRecords()
+	if !l.result.IsServing {
+		r.compareListing(l, collected, records)
+		return
+	}
+	// Operators hold only committed entries, so the barrier covers all that they have reported from this branch.
+	r.RequestReadBarrier(func(err error) {
+		if err != nil {
+			r.Defer(func() { l.done(nil, err) })
+		} else {
+			r.compareListing(l, collected, records)
+		}
+	})
+}
+
+// compareListing ends l with the reported entries that the local ledger lacks.
+func (r *restorer) compareListing(l *listing, collected *collection, records []*returnedRecord) {
+	view := r.GetView()
+	isAbandoned, err := collected.findAbandonedRecords()
 	var backupErr, gapErr error
-	l.result.MissingBackupSize, backupErr = r.collection.findMissingBackupSize(l.backupCounts)
-	l.result.MayOmitOperators, gapErr = r.collection.mayOmitOperators()
+	l.result.MissingBackupSize, backupErr = collected.findMissingBackupSize(l.backupCounts)
+	l.result.MayOmitOperators, gapErr = collected.mayOmitOperators()
 	r.Offload(func() {
 		err = errors.Join(err, backupErr, gapErr, l.addMissingKeys(view, records, isAbandoned),
 			l.addMissingRecords(view, records, isAbandoned))

@@ -1,0 +1,31 @@
+package inventory_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func TestLaggingFollowerListsNothingThatTheLedgerHolds(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	lagging, startTime := f.Followers[0], f.Loop.Now()
+	f.Intercept = func(m *refereetest.Message) { // The delay grows slowly, so that the follower keeps its leader.
+		if m.To == lagging.GetIdentityKey() && refereetest.HasType[*message.Replication](m) {
+			m.Delay += min((f.Loop.Now()-startTime)/10, 500*time.Millisecond)
+		}
+	}
+	f.Loop.Advance(5 * time.Second)
+	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "vault"), time.Second))
+	f.RequireSuccess(f.SubmitAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")}))
+	f.Loop.Advance(150 * time.Millisecond)
+	f.RequireEqual("the follower's key count", int(lagging.GetView().Counters.Keys), 0)
+	missing := f.ListMissingKeys(lagging)
+	if !missing.IsServing || len(missing.Keys)+len(missing.Records) > 0 {
+		t.Fatalf("IsServing is %t, with %d keys and %d records, expected true and none", missing.IsServing,
+			len(missing.Keys), len(missing.Records))
+	}
+}
