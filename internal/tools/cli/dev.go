@@ -88,9 +88,15 @@ func openOrCreateCluster(cmd *cobra.Command, directory string, spec cluster.Spec
 }
 
 func describeNodes(c *cluster.Cluster) string {
-	return fmt.Sprintf("referees=%d coordinators=%d operators=%d",
+	description := fmt.Sprintf("referees=%d coordinators=%d operators=%d",
 		len(c.ListNodes(cluster.RoleReferee)), len(c.ListNodes(cluster.RoleCoordinator)),
 		len(c.ListNodes(cluster.RoleOperator)))
+	for _, node := range c.Nodes {
+		if node.IsOperatorWithoutKey() {
+			description += "; " + node.Name + " has no key file"
+		}
+	}
+	return description
 }
 
 // superviseNodes starts all nodes of c from this executable, calls use, and stops them.

@@ -73,6 +73,12 @@ func (n *Node) GetCommand(executable string) []string {
 	return []string{executable, string(n.Role), "run", "--config", n.Config}
 }
 
+// IsOperatorWithoutKey reports whether the node is an operator whose key file does not exist, as after its retirement.
+func (n *Node) IsOperatorWithoutKey() bool {
+	_, err := os.Stat(n.KeyFile)
+	return n.Role == RoleOperator && n.KeyFile != "" && errors.Is(err, fs.ErrNotExist)
+}
+
 // Cluster is an open cluster directory. It holds the directory's lock until Close.
 type Cluster struct {
 	// Directory is absolute.

@@ -26,8 +26,12 @@ const (
 var probeClient = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // CheckReadiness asks the node's /readyz, and returns the reason if waiting for the node is useful.
-// That excludes a replica or coordinator without a telemetry listener, and an ejected or retired operator.
+// That excludes a replica or coordinator without a telemetry listener, and an operator that is ejected, retired or
+// without a key file.
 func (n *Node) CheckReadiness(ctx context.Context) error {
+	if n.IsOperatorWithoutKey() {
+		return nil
+	}
 	if n.TelemetryAddress == "" && n.Role == RoleOperator {
 		return n.checkOperatorStatus(ctx)
 	} else if n.TelemetryAddress == "" {

@@ -16,8 +16,8 @@ const (
 )
 
 // WatchAll calls report, possibly concurrently, for each node that exits before ctx is done. If
-// shouldRestart is set it restarts the node, with exponential backoff, except after ExitReplaced. It requires
-// StartAll, and returns when ctx is done.
+// shouldRestart is set it restarts the node, with exponential backoff, except after ExitReplaced, and an operator only
+// once it has a key file. It requires StartAll, and returns when ctx is done.
 func (s *Supervisor) WatchAll(ctx context.Context, shouldRestart bool, report func(error)) {
 	var group sync.WaitGroup
 	for _, node := range s.cluster.Nodes {
@@ -44,6 +44,11 @@ func (s *Supervisor) watchNode(ctx context.Context, node *Node, shouldRestart bo
 		}
 		if !eventloop.SleepUnlessDone(ctx, delay) {
 			return
+		}
+		for node.IsOperatorWithoutKey() {
+			if !eventloop.SleepUnlessDone(ctx, minRestartDelay) {
+				return
+			}
 		}
 		_, err := s.Start(node)
 		if err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -118,5 +119,35 @@ func TestReplacedReplicaIsNotRestarted(t *testing.T) {
 	})
 	if exitCount != 1 {
 		t.Fatalf("the node has exited %d times, expected 1", exitCount)
+	}
+}
+
+func TestOperatorWithoutAKeyFileIsNeitherAwaitedNorRestarted(t *testing.T) {
+	c, supervisor := startScripts(t, "exit 1")
+	operator := c.ListNodes(RoleOperator)[0]
+	process, backupPath := supervisor.GetProcess(operator), operator.KeyFile+".backup"
+	if err := os.Rename(operator.KeyFile, backupPath); err != nil {
+		t.Fatal(err)
+	}
+	if err := supervisor.WaitUntilReady(t.Context(), []*Node{operator}); err != nil {
+		t.Errorf("WaitUntilReady returned %v, expected nil", err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	watcher.Go(func() { supervisor.watchNode(ctx, operator, true, func(error) {}) })
+	time.Sleep(3 * minRestartDelay)
+	if supervisor.GetProcess(operator) != process {
+		t.Fatal("the operator was restarted without its key file")
+	}
+	if err := os.Rename(backupPath, operator.KeyFile); err != nil {
+		t.Fatal(err)
+	}
+	for supervisor.GetProcess(operator) == process {
+		time.Sleep(10 * time.Millisecond)
+		if ctx.Err() != nil {
+			t.Fatal("the operator was not restarted with its restored key file")
+		}
 	}
 }
