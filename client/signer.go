@@ -27,6 +27,9 @@ func bindSigner(ctx context.Context, signer crypto.Signer) crypto.Signer {
 		return signer
 	}
 	return &closureSigner{signer.Public, func(random io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+		if err := getContextError(ctx); err != nil { // The requests before this call have used the whole timeout.
+			return nil, new(retryState).explainTimeout(err)
+		}
 		var signed []byte
 		var err error
 		panicValues := make(chan any, 1)

@@ -90,3 +90,12 @@ func TestCanceledSignNamesItsRequestID(t *testing.T) {
 		requireErrorText(t, err, "context canceled; a retry with request ID")
 	})
 }
+
+func TestTimeoutBeforeTheSignerIsCalledIsUnavailability(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	_, err := collectSignatures(ctx, [32]byte{}, blockingSigner{stubVaultKey})
+	if !errors.Is(err, ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the error is %v, expected ErrUnavailable and context.DeadlineExceeded", err)
+	}
+}
