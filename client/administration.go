@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -55,6 +57,9 @@ func (c *Client) submitAction(ctx context.Context, request *keyforgev1.SubmitAdm
 	if errors.Is(err, ErrAccessDenied) && c.hasAuthorityChange(signed) {
 		return 0, &Error{Reason: keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, Message: "the change is in effect, but the " +
 			"replicas do not tell this certificate whether a restore could undo it; have a current administrator repeat it"}
+	}
+	if errors.Is(err, apilink.ErrReplacedKey) && !errors.Is(err, ErrUnavailable) {
+		err = fmt.Errorf("%w: a replica may have adopted the change: %w", ErrUnavailable, err)
 	}
 	return response.GetLedgerIndex(), err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,8 +30,9 @@ type retryState struct {
 	// cause is the most informative explanation so far.
 	cause error
 	// failoverCount is the number of failovers since a replica with a quorum last responded.
-	failoverCount    int
-	wrongServerCount int
+	failoverCount int
+	// wrongServers holds the indices of the links whose consecutive failures were apilink.ErrWrongServer.
+	wrongServers []int32
 	// invalidCount counts the responses that failed verification, and divergedCount the refusals of the pin.
 	invalidCount, divergedCount int
 	internalErrorCount          int
@@ -105,16 +107,16 @@ func (s *retryState) handleFailure(
 	case refusal != nil && !refusal.isRetryable():
 		return 0, refusal
 	case refusal != nil && !errors.Is(refusal, ErrUnavailable):
-		s.cause, s.failoverCount, s.wrongServerCount = refusal, 0, 0
+		s.cause, s.failoverCount, s.wrongServers = refusal, 0, nil
 		return s.computeDelay(refusal.RetryAfter), nil
 	case refusal != nil:
-		s.cause, s.wrongServerCount = fmt.Errorf("%w: %w", ErrUnavailable, refusal), 0
+		s.cause, s.wrongServers = fmt.Errorf("%w: %w", ErrUnavailable, refusal), nil
 	case getContextError(ctx) != nil:
 		return 0, s.explainTimeout(getContextError(ctx))
 	case connect.CodeOf(err) == connect.CodeUnimplemented && !connect.IsWireError(err):
 		// During an upgrade, another replica may implement the method.
-		s.cause, s.wrongServerCount = fmt.Errorf("%s lacks this method, so it may run an earlier release; upgrade the "+
-			"replicas before the clients: %w", replicas.links[index].GetAddress(), err), 0
+		s.cause, s.wrongServers = fmt.Errorf("%s lacks this method, so it may run an earlier release; upgrade the "+
+			"replicas before the clients: %w", replicas.links[index].GetAddress(), err), nil
 	case isInternalError(err):
 		s.cause = err
 		if s.internalErrorCount++; s.internalErrorCount == len(replicas.links) {
@@ -145,10 +147,12 @@ func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, er
 		err = failure.Unwrap()
 	}
 	address := replicas.links[index].GetAddress()
-	s.wrongServerCount++
 	if !errors.Is(err, apilink.ErrWrongServer) {
-		s.wrongServerCount = 0
-	} else if s.wrongServerCount == len(replicas.links) {
+		s.wrongServers = nil
+	} else if !slices.Contains(s.wrongServers, index) {
+		s.wrongServers = append(s.wrongServers, index)
+	}
+	if len(s.wrongServers) == len(replicas.links) {
 		return newVerificationError("%s: %w", address, err)
 	}
 	// A running replica's account of the missing quorum, or an invalid response, says more than a refused connection.

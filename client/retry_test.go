@@ -265,3 +265,12 @@ func TestPermanentFailuresAreNotRetried(t *testing.T) {
 		}
 	})
 }
+
+// Failed probes renew the penalty of a replica without a quorum, so that the failovers of a request can skip it.
+func TestWrongServerIsFinalOnlyAtEveryEndpoint(t *testing.T) {
+	replicas := newForgeryFixture(t).client.replicas
+	var state retryState
+	for range replicas.links {
+		requireErrorText(t, state.recordConnectionError(replicas, 0, apilink.ErrWrongServer), "")
+	}
+}
