@@ -180,7 +180,7 @@ func (s *server) GetKeys(
 		if vault.IsIssued() {
 			query := &keyforgev1.KeyQuery{Certificate: lookup.GetQuery().GetCertificate(),
 				CachedLedgerIndex: lookup.GetQuery().GetCachedLedgerIndex()}
-			if result.Key, result.Certificate, err = s.presentKey(read.view, vault, query); err != nil {
+			if result.Key, result.Certificate, err = s.presentKey(ctx, read.view, vault, query); err != nil {
 				return nil, err
 			}
 		}
@@ -237,7 +237,7 @@ func (s *server) ListKeys(
 	}
 	response := &keyforgev1.ListKeysResponse{HasMore: len(vaults) > pageSize, Ledger: proof}
 	for _, vault := range vaults[:min(len(vaults), pageSize)] {
-		key, certificate, err := s.presentKey(view, vault, &keyforgev1.KeyQuery{Certificate: request.GetCertificate()})
+		key, certificate, err := s.presentKey(ctx, view, vault, &keyforgev1.KeyQuery{Certificate: request.GetCertificate()})
 		if err == nil {
 			err = addResponsePart(ctx, &keyforgev1.KeyResult{Key: key, Certificate: certificate})
 		}
@@ -256,14 +256,17 @@ func (s *server) ListKeys(
 func (s *server) presentCertifiedKey(
 	ctx context.Context, vault issuedVault, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin,
 ) (*keyforgev1.Key, *keyforgev1.KeyCertificate, error) {
-	key, certificate, err := s.presentKey(vault.view, vault.Vault, query)
+	key, certificate, err := s.presentKey(ctx, vault.view, vault.Vault, query)
 	return key, certificate, cmp.Or(err, s.certifyKeys(ctx, pin, vault.proof, certificate))
 }
 
 // presentKey returns the current generation in the form that query selects, or nothing if the caller has it.
 func (s *server) presentKey(
-	view *ledger.View, vault *ledger.Vault, query *keyforgev1.KeyQuery,
+	ctx context.Context, view *ledger.View, vault *ledger.Vault, query *keyforgev1.KeyQuery,
 ) (*keyforgev1.Key, *keyforgev1.KeyCertificate, error) {
+	if err := s.waitForClosingRetention(ctx, view, vault); err != nil {
+		return nil, nil, err
+	}
 	// Both caches describe only open vaults.
 	generation, isOpen := vault.GetCurrentGeneration(), view.GetVaultState(vault) == ledger.VaultOpen
 	if isOpen && query.GetCachedLedgerIndex() == generation.IssueIndex {

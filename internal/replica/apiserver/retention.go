@@ -38,15 +38,34 @@ func (s *server) waitForRetention(ctx context.Context, submitErr error) error {
 
 // waitForVerdictRetention returns nil once a restore could no longer lose the verdicts up to ledgerIndex.
 func (s *server) waitForVerdictRetention(ctx context.Context, view *ledger.View, ledgerIndex uint64) error {
+	if !view.HasVersion4Rules() {
+		return nil
+	}
+	return s.waitForRecordRetention(ctx, view, "verdict", ledgerIndex)
+}
+
+// waitForClosingRetention returns nil unless vault is closed, and a restore could still reopen it. Before protocol
+// version 5, no recovery reinstates a closing.
+func (s *server) waitForClosingRetention(ctx context.Context, view *ledger.View, vault *ledger.Vault) error {
+	if vault.Closing.State != ledger.VaultClosed || !view.HasVersion5Rules() {
+		return nil
+	}
+	return s.waitForRecordRetention(ctx, view, "closing", vault.Closing.ChangeIndex)
+}
+
+// waitForRecordRetention returns nil once a recorded backup or a quorum of operators holds the record at ledgerIndex.
+func (s *server) waitForRecordRetention(
+	ctx context.Context, view *ledger.View, recordName string, ledgerIndex uint64,
+) error {
 	backupSize, err := view.GetBackupSize()
-	if err != nil || ledgerIndex < backupSize || !view.HasVersion4Rules() {
+	if err != nil || ledgerIndex < backupSize {
 		return err
 	}
 	err = s.pollRetention(ctx, ledgerIndex+1)
 	if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.TooFewOperators {
-		return refusal.New(refusal.TooFewOperators, "a restore could still lose the verdict at ledger index %d, because "+
+		return refusal.New(refusal.TooFewOperators, "a restore could still lose the %s at ledger index %d, because "+
 			"too few operators have stored it; repeat the request once more are connected, or once `keyforge referee "+
-			"backup` has recorded a backup", ledgerIndex)
+			"backup` has recorded a backup", recordName, ledgerIndex)
 	}
 	return err
 }

@@ -34,13 +34,7 @@ func TestStatusDoesNotCountClosedKeysAsUnpinned(t *testing.T) {
 		f.CommitCommand(command)
 		for number := range uint32(record.LastClosingStep + 1) {
 			requireUnpinnedCount(len(vaultIDs) - index)
-			advance := new(record.AdvanceClosing)
-			advance.ClosingID, advance.Number = request.ClosingID, number
-			for signer, replica := range f.Genesis.Referees[:record.ClockQuorum] {
-				advance.Approvals = append(advance.Approvals, protocol.Approval{Signer: uint8(signer),
-					Signature: protocoltest.NewKey(replica.Name).Sign(advance.ComputeDigest(f.Genesis.ClusterID))})
-			}
-			f.CommitBody(advance)
+			f.CommitBody(ledgertest.NewClosingStep(f.GetView(), request.ClosingID, number))
 		}
 		requireUnpinnedCount(len(vaultIDs) - index - 1)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -23,4 +24,15 @@ func NewClosingRequest(
 		request.Approval = SignDigest(GetRecoveryKey(identity.Name), request.ComputeDigest(view.Genesis.ClusterID))
 	}
 	return request
+}
+
+// NewClosingStep returns step number of closing id, signed by the first replicas of the genesis.
+func NewClosingStep(view *ledger.View, id record.ClosingID, number uint32) *record.AdvanceClosing {
+	advance := new(record.AdvanceClosing)
+	advance.ClosingID, advance.Number = id, number
+	for signer, replica := range view.Genesis.Referees[:record.ClockQuorum] {
+		advance.Approvals = append(advance.Approvals, protocol.Approval{Signer: uint8(signer),
+			Signature: protocoltest.NewKey(replica.Name).Sign(advance.ComputeDigest(view.GetStatementScope()))})
+	}
+	return advance
 }
