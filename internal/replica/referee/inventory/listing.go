@@ -311,6 +311,13 @@ func (l *listing) addMissingRecords(
 	for _, returned := range records {
 		_, isEpoch := returned.Body.(*record.RegisterEpoch)
 		isMissing[returned.digest] = !isEpoch && record.GetClosedKey(returned.Body) == nil
+		if signed, isAction := returned.Body.(*record.SignedAction); isAction { // The ledger may hold it with another time.
+			isHeld, err := view.HasActionBefore(signed, view.GetSize())
+			if err != nil {
+				return err
+			}
+			isMissing[returned.digest] = !isHeld
+		}
 	}
 	err := view.ScanRetainedEntries(0, func(retained *ledger.RetainedEntry) bool {
 		delete(isMissing, retained.Digest)
