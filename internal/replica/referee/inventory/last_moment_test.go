@@ -91,3 +91,24 @@ func TestDisputedReshareOfTheLastMomentIsListedAtVersion4(t *testing.T) {
 	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4})
 	knownissue.Bug{Name: "disputed-reshare-unlisted"}.ExpectFailure(t, f.checkLastReshareIsListed)
 }
+
+// One member is absent. Of the three that have acknowledged the key, one lies, and exports nothing.
+func TestDisputedKeyOfTheLastMomentIsExportedDespiteALiar(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup, absent := f.TakeBackup(), f.Genesis.Operators[3].SigningKey
+	f.Loop.Advance(10 * time.Second)
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = m.To == absent }
+	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "vault"), 10*time.Second))
+	f.RequireEqual("the disputed session count", int(f.Leader.GetView().Counters.DisputedSessions), 1)
+	publicKey := f.GetKey(f.Leader, "vault").Record.PublicKey
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = true }
+	f.CutOperatorPower()
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.CertifiedOutcomeBatch](m) }
+	f.RequireEqual("the missing key count", len(f.RestoreBackup(backup).Keys), 1)
+	knownissue.Bug{Name: "liar-withholds-lost-disputed-key"}.ExpectFailure(t, func() error {
+		if honestCount := len(f.ExportShares(publicKey)) - 1; honestCount < int(f.Genesis.Threshold) {
+			return fmt.Errorf("%d honest members export a share, and the threshold is %d", honestCount, f.Genesis.Threshold)
+		}
+		return nil
+	})
+}
