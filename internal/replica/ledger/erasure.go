@@ -192,6 +192,9 @@ func (v *View) NeedsBackup(signer signature.PublicKey) (bool, error) {
 	if hasBacklog, err := v.hasBackupBacklog(sizes.covered); hasBacklog || err != nil {
 		return hasBacklog, err
 	}
+	if admissionCount, err := v.CountRetainedAdmissions(sizes.covered); admissionCount > 0 || err != nil {
+		return admissionCount > 0, err
+	}
 	for _, operator := range v.Registry.Operators {
 		if joinIndex, err := v.FindJoinIndex(operator); joinIndex >= max(sizes.covered, 1) || err != nil {
 			return err == nil, err

@@ -41,6 +41,28 @@ func (v *View) ScanRetainedEntries(startIndex uint64, visit func(*RetainedEntry)
 	return scanRows(v, tableRetained.newIndexKey(min(startIndex, v.Size)), tableRetained.newIndexKey(v.Size), visit)
 }
 
+// CountRetainedAdmissions counts the retained admissions from ledger index startIndex on.
+func (v *View) CountRetainedAdmissions(startIndex uint64) (admissionCount int, err error) {
+	if len(v.Registry.Operators) == len(v.Genesis.Operators) {
+		return 0, nil
+	}
+	var indices []uint64
+	err = v.ScanRetainedEntries(startIndex, func(retained *RetainedEntry) bool {
+		indices = append(indices, retained.Index)
+		return true
+	})
+	for _, index := range indices {
+		entry, err := v.GetRecord(index)
+		if err != nil {
+			return 0, err
+		}
+		if _, isAdmit := entry.Body.(*record.Admit); isAdmit {
+			admissionCount++
+		}
+	}
+	return admissionCount, err
+}
+
 // IsQuorumMember reports whether the operator belongs to the pool of protocol.Genesis.ComputePoolQuorum. An admitted
 // operator joins it with its first epoch, because it may start long after its admission.
 func (o *Operator) IsQuorumMember(genesis *protocol.Genesis) bool {
