@@ -86,6 +86,12 @@ func (l *layout) isRepeatedHeader(candidate row) bool {
 	})
 }
 
+// isOutputRow recognizes a row of --csv output, which is no header even if its vault ID resembles a column name.
+func (l *layout) isOutputRow(candidate row) bool {
+	_, err := group.ParseID(candidate.getCell(l.curveColumn))
+	return err == nil && l.publicKeyColumn >= 0
+}
+
 func (r row) getCell(column int) string {
 	if column < 0 || column >= len(r.cells) {
 		return ""
@@ -149,7 +155,7 @@ func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err 
 	if err := l.checkWidth(current); err != nil {
 		return vault, err
 	}
-	if slices.ContainsFunc(current.cells, isVaultColumn) {
+	if slices.ContainsFunc(current.cells, isVaultColumn) && !l.isOutputRow(current) {
 		return vault, fmt.Errorf("the header %q differs from the first header %q", current.cells, l.header)
 	}
 	hasKey := publicKeyPattern().MatchString(current.getCell(l.publicKeyColumn))

@@ -109,9 +109,21 @@ func TestMarkAsText(t *testing.T) {
 	}
 }
 
+func TestWrittenVaultIDThatEqualsAColumnNameReadsBack(t *testing.T) {
+	for _, vaultID := range []string{"vault id", "vault_id", "Vault-IDs", "_vault_id"} {
+		for _, publicKey := range []string{"ab", ""} { // A dry run writes no key.
+			content := "vault_id,curve,public_key\n" + MarkAsText(vaultID) + ",ed25519," + publicKey + "\n"
+			if vaults, err := Parse([]byte(content+content), group.Ed25519); err != nil || len(vaults) != 1 ||
+				vaults[0].ID != vaultID {
+				t.Errorf("%q yields %q and error %v, expected %q", content, formatVaults(vaults), err, vaultID)
+			}
+		}
+	}
+}
+
 func TestWrittenCSVRoundTrips(t *testing.T) {
 	vaultIDs := rapid.String().Filter(func(vaultID string) bool {
-		return protocol.ValidateVaultID(vaultID) == nil && !isVaultColumn(vaultID)
+		return protocol.ValidateVaultID(vaultID) == nil
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		expected := rapid.SliceOfNDistinct(vaultIDs, 1, 20, rapid.ID).Draw(t, "vaultIDs")
