@@ -30,11 +30,11 @@ type knownKey struct {
 	Pinned bool `json:"pinned"`
 }
 
-// keyDifference is a known key that the ledger lacks, or whose closing or pin it lacks.
+// keyDifference is a known key that the ledger lacks or has for another vault, or whose closing or pin it lacks.
 type keyDifference struct {
 	VaultID   string     `json:"vault_id"`
 	PublicKey client.Hex `json:"public_key"`
-	// Difference is "lost", "reopened" or "unpinned".
+	// Difference is "lost", "mismatch", "reopened" or "unpinned".
 	Difference string `json:"difference"`
 }
 
@@ -46,8 +46,8 @@ func newKeyReconcileCommand() *cobra.Command {
 		Long: `Read the ledger although it does not extend the profile's pinned checkpoint.
 
 FILE holds your own records, as "key create" and "key list" print them with --json or --csv. The command
-prints each key that the ledger has lost, each closing or closed vault that is open again and, from JSON,
-each key that is no longer pinned. Its exit status is then 1. Without FILE it prints
+prints each key that the ledger has lost or has for another vault, each closing or closed vault that is open
+again and, from JSON, each key that is no longer pinned. Its exit status is then 1. Without FILE it prints
 the tenant's keys in the ledger, like "key list".
 
 With --accept-loss it then pins that ledger in place of the lost one, so that other commands accept it,
@@ -112,7 +112,7 @@ func printKeyDifferences(ctx context.Context, call *clientInvocation, path strin
 	}
 	currentByKey := make(map[string]knownKey)
 	if err := visitUnpinnedKeys(ctx, call, func(key *client.Key) error {
-		currentByKey[string(key.PublicKey)] = knownKey{State: key.State, Pinned: key.Pinned}
+		currentByKey[string(key.PublicKey)] = knownKey{VaultID: key.VaultID, State: key.State, Pinned: key.Pinned}
 		return nil
 	}); err != nil {
 		return 0, err
@@ -121,6 +121,8 @@ func printKeyDifferences(ctx context.Context, call *clientInvocation, path strin
 		difference := keyDifference{key.VaultID, key.PublicKey, "lost"}
 		switch current, found := currentByKey[string(key.PublicKey)]; {
 		case !found:
+		case key.VaultID != "" && key.VaultID != current.VaultID:
+			difference.Difference = "mismatch"
 		case current.State == client.StateOpen && (key.State == client.StateClosing || key.State == client.StateClosed):
 			difference.Difference = "reopened"
 		case key.Pinned && !current.Pinned:
