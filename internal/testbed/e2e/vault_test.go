@@ -84,6 +84,11 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 		{"key", "create", "v", "--curve", "secp256k1"}, {"key", "address", "v", "--chain", "bitcoin-taproot"}} {
 		requireOutput("error: closed", arguments...)
 	}
+	requireNoError(t, c.KillNodes(c.ListNodes(cluster.RoleOperator)[:1]))
+	waitForOutput(t, ctx, c, "30 of 31 holders proved possession", "key", "check", "v")
+	if output := requireOutput("The vault is closed", "key", "check", "v"); strings.Contains(output, "key reshare") {
+		t.Errorf("`key check` advises a reshare of a closed vault: %s", output)
+	}
 	table := requireOutput("vault_id,curve,public_key,state\nv,secp256k1,"+publicKey+",closed", "key", "list", "--csv")
 	tablePath := filepath.Join(t.TempDir(), "vaults.csv")
 	requireNoError(t, os.WriteFile(tablePath, []byte(table), 0o600))

@@ -177,7 +177,9 @@ func newKeyCheckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := call.printMessage(result, func() string { return formatKeyCheck(result) }); err != nil {
+		if err := call.printMessage(result, func() string {
+			return formatKeyCheck(result) + call.getRepairAdvice(ctx, result)
+		}); err != nil {
 			return err
 		}
 		if result.GetProvedCount() < result.GetThreshold() {
@@ -199,8 +201,19 @@ func formatKeyCheck(result *keyforgev1.CheckKeyResponse) string {
 				statustext.FormatEnum(holder.GetResult()))
 		}
 	}
-	if count := result.GetProvedCount(); count >= result.GetThreshold() && int(count) < len(result.GetHolders()) {
-		text.WriteString("`keyforge key reshare` moves the key to a complete committee.\n")
-	}
 	return text.String()
+}
+
+// getRepairAdvice returns a line for a usable key that lacks holders, unless the vault's state cannot be read.
+func (c *clientInvocation) getRepairAdvice(ctx context.Context, result *keyforgev1.CheckKeyResponse) string {
+	if count := result.GetProvedCount(); count < result.GetThreshold() || int(count) >= len(result.GetHolders()) {
+		return ""
+	}
+	switch key, err := c.client.GetKey(ctx, result.GetVaultId()); {
+	case err != nil:
+		return ""
+	case key.State == client.StateClosed:
+		return "The vault is closed, so its key is neither reshared nor repaired.\n"
+	}
+	return "`keyforge key reshare` moves the key to a complete committee.\n"
 }
