@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"path/filepath"
 	"testing"
 
@@ -26,7 +25,7 @@ func TestGrantNeedsNoRefereeAfterACertificateRotation(t *testing.T) {
 	f := newForgeryFixture(t)
 	settings, restartStore := rotateCertificate(t, f)
 	f.reportOwnChain().TenantSalt = "malformed" // A request to the referee would fail the call.
-	options := GrantOptions{PublicKey: bytes.Repeat([]byte{2}, 32)}
+	options := GrantOptions{PublicKey: lostPublicKey}
 	issued, err := f.client.GrantExport(t.Context(), "vault", ownRecoveryKey, options)
 	requireErrorText(t, err, "")
 	var grant protocol.Grant

@@ -17,7 +17,7 @@ import (
 // requireGrantedChains checks the first spending keys of the chains that the grants for a lost key open.
 func (f *forgeryFixture) requireGrantedChains(t *testing.T, expectedKeys ...crypto.Signer) {
 	t.Helper()
-	granted, err := f.client.GrantExport(t.Context(), "lost", ownRecoveryKey, GrantOptions{PublicKey: []byte{31: 1}})
+	granted, err := f.client.GrantExport(t.Context(), "lost", ownRecoveryKey, GrantOptions{PublicKey: lostPublicKey})
 	requireErrorText(t, err, "")
 	var actual, expected []string
 	for _, encoded := range append([]Hex{granted.Grant}, granted.AlternativeGrants...) {

@@ -208,7 +208,7 @@ func TestOfflineSignerSeesWhatItGrants(t *testing.T) {
 		requireErrorText(t, getError(ParseRecoveryRequest(text+"00")), "trailing")
 		return request.SignRequest(ownRecoveryKey)
 	}}
-	options := GrantOptions{PublicKey: []byte{0xab, 31: 0xcd}}
+	options := GrantOptions{PublicKey: lostPublicKey}
 	granted := protocoltest.Require(f.client.GrantExport(t.Context(), "lost", signer, options))
 	grant := protocoltest.Require(protocol.ParseGrant(granted.Grant.String()))
 	if !strings.Contains(description, "holders of key "+hex.EncodeToString(options.PublicKey)+" export") ||

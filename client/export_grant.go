@@ -6,11 +6,13 @@ import (
 	"crypto"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -28,6 +30,7 @@ type ExportGrant struct {
 type GrantOptions struct {
 	// PublicKey names the vault's key, for a referee that is down or has lost it. Nothing is recorded then, and a client
 	// that has only one chain with the recovery key, and has seen it active, makes no request at all.
+	// It must equal Key.PublicKey, and so cannot be x-only.
 	PublicKey []byte
 }
 
@@ -38,6 +41,11 @@ func (c *Client) GrantExport(
 ) (*ExportGrant, error) {
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
+	}
+	if len(options.PublicKey) > 0 {
+		if err := validatePublicKey(options.PublicKey); err != nil {
+			return nil, newArgumentError(err)
+		}
 	}
 	chains, err := c.loadChains(ctx, recoveryKey, vaultID, options.PublicKey)
 	if err != nil {
@@ -72,6 +80,19 @@ func (c *Client) GrantExport(
 		grants = append(grants, wire.Encode(grant))
 	}
 	return &ExportGrant{Expiry: expiry.ToTime(), Grant: grants[0], AlternativeGrants: grants[1:]}, nil
+}
+
+// validatePublicKey requires the RFC 9591 encoding, which is the only one that holders accept in a grant.
+func validatePublicKey(publicKey []byte) error {
+	curve := group.Ed25519Group
+	if len(publicKey) != curve.GetPointSize() {
+		curve = group.Secp256k1Group
+	}
+	if _, err := curve.DecodePublicPoint(publicKey); err != nil {
+		return fmt.Errorf("public key %.65x is neither an ed25519 key nor a compressed secp256k1 key; pass it as "+
+			"`keyforge key create` printed it, not as an x-only or Taproot output key", publicKey)
+	}
+	return nil
 }
 
 // loadChains returns at least one chain with recoveryKey. It asks the referee unless the only one is the client's

@@ -65,7 +65,7 @@ func TestSupersededChainGrantsNoExport(t *testing.T) {
 	status.ActiveKey, status.RecoveryKey = "", ""
 	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
 	grantExport := func() error {
-		return getError(f.client.GrantExport(t.Context(), "vault", ownRecoveryKey, GrantOptions{PublicKey: []byte{31: 1}}))
+		return getError(f.client.GrantExport(t.Context(), "vault", ownRecoveryKey, GrantOptions{PublicKey: lostPublicKey}))
 	}
 	status.PendingKey, status.PendingRecoveryKey = "", "" // A recovery may have lost the activation.
 	requireErrorText(t, grantExport(), "")
@@ -159,17 +159,16 @@ func (f *forgeryFixture) checkGrantedChain(t *testing.T, publicKey []byte, expec
 func TestLostChainGrantsNoExportOfAKeyThatPinsItsSuccessor(t *testing.T) {
 	f, status := startWithSupersededChain(t)
 	pinned := protocoltest.Require(f.GetView().GetKey(f.Fixture.GetVault("pinned").Generations[0])).Record.PublicKey
-	lost := []byte{31: 1}
 	requireErrorText(t, f.checkGrantedChain(t, pinned, foreignKey), "")
-	requireErrorText(t, f.checkGrantedChain(t, lost, ownSpendingKey), "")
+	requireErrorText(t, f.checkGrantedChain(t, lostPublicKey, ownSpendingKey), "")
 	status.RecoveryKey = formatPublicKey(ownSpendingKey)
 	requireErrorText(t, f.checkGrantedChain(t, pinned, foreignKey), "is not the recovery key")
-	requireErrorText(t, f.checkGrantedChain(t, lost, ownSpendingKey), "")
+	requireErrorText(t, f.checkGrantedChain(t, lostPublicKey, ownSpendingKey), "")
 }
 
 func TestLostKeyIsGrantedAfterTheEnrollmentOfALaterChain(t *testing.T) {
 	f, _ := startWithSupersededChain(t)
 	requireErrorText(t, getError(f.client.EnrollCredentials(t.Context(),
 		Enrollment{SpendingKey: foreignKey, RecoveryKey: ownRecoveryKey.Public()})), "")
-	requireErrorText(t, f.checkGrantedChain(t, []byte{31: 1}, ownSpendingKey), "")
+	requireErrorText(t, f.checkGrantedChain(t, lostPublicKey, ownSpendingKey), "")
 }

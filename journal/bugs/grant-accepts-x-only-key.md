@@ -1,0 +1,32 @@
+# An export grant was signed for an x-only key
+
+## Found by
+
+A model that tested the clients, as a lead. Another reproduced it.
+
+## Symptom
+
+`GrantExport`, and so `authorize-export --public-key`, succeeded for the 32-byte form of a secp256k1 key. Holders accept a grant only for the 33-byte form.
+
+## Cause
+
+Only the length was checked, and an Ed25519 key has 32 bytes too.
+
+## Fix
+
+`GrantExport` requires a valid point of either curve before the recovery key signs.
+
+**Open:** one x-only key in 16 is also a valid Ed25519 key, and still gets a useless grant. Nothing is exported then, and a repetition with the full key works.
+
+| rejected | why not |
+|---|---|
+| Ask the referee for the curve | The option exists for a referee that is down or has lost the key |
+| Let holders accept either form, or sign for both parities | An authorization names no curve, so one for an Ed25519 key would also export a secp256k1 key |
+
+## Test
+
+`TestGrantRefusesAnXOnlyKey` fails without the fix. `TestGrantRefusesAnXOnlyKeyThatIsAnEd25519Key` is an expected failure. Other tests of grants now pass a valid key in place of arbitrary bytes.
+
+## Cost
+
+None.
