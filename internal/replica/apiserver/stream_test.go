@@ -47,6 +47,39 @@ func TestBackupSurvivesPausesAndBrokenConnections(t *testing.T) {
 	}
 }
 
+func TestResumptionIsRepeatedWhileTheCallerIsOverloaded(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.setConditions(nettest.Conditions{BytesPerSecond: 2_500_000})
+		output, input := io.Pipe()
+		administrator := s.connectClient(t, s.getAdministratorName(), s.endpoints[0])
+		go func() { input.CloseWithError(administrator.BackUpReferee(t.Context(), input)) }()
+		time.Sleep(time.Second)
+		s.replicas[0].ResetConnections() // The client resumes only once output is read.
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for range 16 { // Requests with unfinished bodies use up the quota of bulk requests.
+			body, bodyWriter := io.Pipe()
+			context.AfterFunc(ctx, func() { bodyWriter.CloseWithError(ctx.Err()) })
+			caller := s.newHTTPClient(s.getAdministratorName(), true)
+			defer caller.CloseIdleConnections()
+			request := protocoltest.Require(http.NewRequestWithContext(ctx, http.MethodPost,
+				"https://"+s.endpoints[0]+keyforgev1.KeyforgeServiceBackUpRefereeProcedure, body))
+			request.Header.Set("Content-Type", "application/json")
+			go func() {
+				if response, err := caller.Do(request); err == nil {
+					_ = response.Body.Close()
+				}
+			}()
+		}
+		time.Sleep(time.Second)
+		if size, err := io.Copy(io.Discard, output); err != nil || size < backupSize || ctx.Err() == nil {
+			t.Errorf("received %d bytes and error %v, expected the whole backup after the other requests end (%v)", size,
+				err, ctx.Err())
+		}
+	})
+}
+
 func TestBackupFailsIfItsReplicaIsLost(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		s.setConditions(nettest.Conditions{BytesPerSecond: 2_500_000})
