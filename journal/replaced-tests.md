@@ -559,7 +559,7 @@ Before it kills the two stale replicas, it also waits until [no replica is fence
 
 Its [bug](bugs/old-release-machine-loses-key.md) is fixed, so it is no longer an expected failure. It now requires the key within 60 s, where any result but "not found" within 10 s passed before.
 
-Review: Pending.
+Review, by a model that did not write it. Stricter. With the refusal of older builds removed, the script still loses the key, so the added wait does not hide the bug. It passes with the refusal.
 
 ## The simulation's check of qualified dealers
 
@@ -570,16 +570,18 @@ Two changes of `disqualification.go` each remove a false report:
 
 `TestSeedsOfFixedBugsKeepPromises` replaces the expected failure `TestSeedsOfKnownIssuesShowTheirViolations`, and adds seed 8410.
 
-Review: Pending.
+Review, by a model that did not write it. Both reports were false, as replays at eb18123 show. In seed 3626 the accuser was down during the first session with that ID, and no victim in the second. In seed 8410 the victim sent its evidence to the new leader and the runner, but none of its messages reached the three replicas with a quorum in the 257 ms until the issue. Its dealer does qualify, which is the [known issue](bugs/known-15-paused-victim.md) of a victim that is cut off for its window. The rule still covers every leader that can commit a proposal.
+
+A victim that reaches the next leader does disqualify its dealer, also if its first evidence reached only the deposed one. The new `TestVictimThatComplainsToADeposedLeaderDisqualifies` requires that. Seed 8410 has another schedule since cfa35e08, and passes with the old rule too, so `TestCheckCountsOnlyTheLeaderOfTheLatestTerm` now tests the rule directly.
 
 ## `recover --source` on a serving referee
 
 `TestOnlyALossThatNoRecoveryExplainsIsUnrecorded` required success for listings that [a fork can also cause](bugs/fork-procedure-skips-recovery.md). `TestOnlyARepetitionSucceedsOnAServingReferee` replaces it and the expected failure `TestKeyOfAnotherBranchWithoutLedgerIndexIsUnrecorded`. Every listing now fails unless the profile's own recovery has accepted it.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** and the test is stricter. Without a receipt, even an empty listing fails, and the former expected failure is a normal case. Removing any of the four conditions of `coversRequest` fails it.
 
 ## The simulation's check of draws
 
 It [judges a draw by the records before it](bugs/simulation-reads-a-later-absence.md), instead of the registry at the end of its batch.
 
-Review: Pending.
+Review, by a model that did not write it. As strict. At cfa35e08 the old rule blames the draw at index 49 for the absence at index 50. `TestLyingLeaderCannotSkipAReturnedOperator` still sees a skipping draw. Seed 1008 has another schedule by now, and passes with the old rule too, so `TestAvailabilityIsReadFromTheRecordsBeforeAnIndex` checks every index around an absence and a return.

@@ -20,7 +20,7 @@ Evidence counts as received by the leader only if no replica leads in a later te
 
 ## Test
 
-The seed in `TestSeedsOfFixedBugsKeepPromises` fails without the fix. `TestCheckDetectsALeaderThatIgnoresAComplaint` is unchanged.
+`TestCheckCountsOnlyTheLeaderOfTheLatestTerm` fails without the fix. The seed shows the report at eb18123, but has another schedule by now. `TestCheckDetectsALeaderThatIgnoresAComplaint` is unchanged.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The checker reads an operator's availability from the records before the draw. I
 
 ## Test
 
-`TestCheckJudgesADrawByTheRecordsBeforeIt` fails without the change. `TestLyingLeaderCannotSkipAReturnedOperator` still requires that the checker sees a skipping draw.
+`TestAvailabilityIsReadFromTheRecordsBeforeAnIndex` fails without the change. The seed of `TestCheckJudgesADrawByTheRecordsBeforeIt` shows the report at b7606ea8, but has another schedule by now. `TestLyingLeaderCannotSkipAReturnedOperator` still requires that the checker sees a skipping draw.
 
 ## Cost
 

@@ -22,7 +22,7 @@ func TestSeedsOfFixedBugsKeepPromises(t *testing.T) {
 	}
 }
 
-// In this seed, one batch holds a draw and then an operator's absence.
+// In this seed, one batch once held a draw and then an operator's absence.
 func TestCheckJudgesADrawByTheRecordsBeforeIt(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the seed takes several seconds")
