@@ -14,11 +14,12 @@ The only process with a key must start on any disk, and a running replacement mu
 - The claimant waits 750 ms from the time when it has enough challengers. A live process dials a peer within 200 ms of that peer's start, [also if its host has dropped SYNs](bugs/dropped-syn-admits-old-machine.md).
 - A supervisor [does not restart](bugs/supervisor-retries-old-machine.md) a process after an objection.
 
-It does not wait in three cases:
+It does not wait in two cases:
 
 - No replica has a history.
 - Three running peers know no boot after the disk's last rejoin. A later rejoin would have reached one of them. This is the ordinary restart. A running peer of an older build counts, because it relays nothing.
-- Two running peers each report that they hear neither that replica nor a running quorum, and [nothing from a third replica](bugs/redialing-peers-admit-lost-machine.md) for 300 ms. No other challenger runs. This is a rejoin by fence, for which the referee waits. It lets the old machine replace a process that is paused or still starting, but the witnesses hold every commit (`TestOldMachineThatIsolatedWitnessesAdmitLosesNoCommand`).
+
+A rejoin by fence waits too. If it admits the old machine, the witnesses hold every commit (`TestOldMachineThatIsolatedWitnessesAdmitLosesNoCommand`).
 
 ## Older builds
 
@@ -43,7 +44,8 @@ The other bits are its age: in milliseconds for 37 hours, then in seconds. With 
 | Peers prefer the process that they currently hear | Two peers that do not hear it still admit the old machine |
 | Store the refusal on the old disk | If the new machines are lost, that disk may be the best copy |
 | Wait 1.5 s, to outlast a dropped SYN | It failed three tests of fences and polls |
-| Wait 1 s unless three peers run | It delays each rejoin by fence, and the tests of those failed |
+| Skip the wait if two peers report that they hear neither that replica nor a quorum | Peers that redial [report the same](bugs/redialing-peers-admit-lost-machine.md), also with [stricter conditions](bugs/down-replica-lets-lost-machine-skip-objection.md) |
+| Honor an objection after the first answer | That answer has superseded the objector, so both would exit |
 
 ## What no rule can prevent
 
@@ -61,6 +63,6 @@ The first loses nothing, because the old disk catches up before it votes. The se
 - An empty old machine beside its replacement cannot be told from an empty replacement beside the old machine. So a process that still reaches its peers must be stopped before its replacement starts.
 - If no objection arrives in time, because the replacement is down, paused, or linked to none of the peers that the old machine reaches, the old machine rejoins as an old disk. The replacement then exits for as long as that process runs. `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` is an expected failure.
 - Peers that run 36c4681 or earlier relay no claim, and confirm any boot.
-- A lost machine that starts this build with an empty disk, beside lost machines that know no generation of its replica, starts one after the recovery's.
+- A lost machine that starts this build with an empty disk, beside lost machines that know no generation of its replica, starts one after the recovery's. `TestLostMachineWithEmptyDiskDoesNotSupersedeRecoveredReplica` is an expected failure.
 - Of two processes with equal rejoin numbers, such as a copy of a running replica's disk, the later one wins.
 - The clock does not place an old disk after a later generation, after a boot of the same second in a generation older than 37 hours, or after any boot in one older than four years. It then learns the number from a peer, as with a slow clock, and exits once if that happens late.

@@ -14,6 +14,8 @@ The recovered replicas dialed the lost machines, and redialed each other as thos
 
 ## Fix
 
+This fix was incomplete, and [a later one](down-replica-lets-lost-machine-skip-objection.md) replaces it.
+
 The wait is skipped only in the conditions of a rejoin by fence. A peer reports isolation only if, from a third replica, no process has sent it anything for 300 ms. The claimant ignores the reports if more than two of its challengers run.
 
 With 750 ms of silence, the boot in `TestAcknowledgementOfEarlierBootIsDropped` was confirmed too late for that test.

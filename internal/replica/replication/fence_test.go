@@ -293,6 +293,7 @@ func TestInheritedFenceProvesNothingToLaggingWitnesses(t *testing.T) {
 	committed := c.lastCommit
 	c.replaceDisk(ids[2], newEmptyDisk())
 	c.startReplicas(ids[2])
+	c.expireObjectionTimeout(ids[2])
 	c.clock.Advance(500 * time.Millisecond)
 	held := c.getReplica(ids[0]).node.getPeer(ids[2]).health.report.fence
 	absent := replicaSet(1<<ids[3] | 1<<ids[4])

@@ -43,15 +43,18 @@ func TestOldDiskLearnsLaterGenerationAfterEmptyDisksStoreItsBoot(t *testing.T) {
 	}
 }
 
-// The lost machines are upgraded only after the recovery, and confirm each other's boots before a link connects the two
-// clusters.
-func TestLostDisksOfOlderBuildDoNotSupersedeRecoveredReplicas(t *testing.T) {
+// connectLostMachines upgrades the lost machines only after the recovery, and empties the disks of wiped. They confirm
+// each other's boots before replica 1 of each cluster sends an announcement to replica 2 of the other.
+func connectLostMachines(t *testing.T, wiped ...ReplicaID) (recovered, lost *testCluster) {
 	c, ids := startCluster(t, 1, Limits{})
-	lost := newTestCluster(t, 2, Limits{})
+	lost = newTestCluster(t, 2, Limits{})
 	lost.allowsForks = true
 	for _, r := range lost.replicas {
 		r.disk, r.clockOffset = c.getReplica(r.id).disk.clone(), time.Hour
 		deleteIncarnations(t, r.disk)
+		if slices.Contains(wiped, r.id) {
+			r.disk = newEmptyDisk()
+		}
 	}
 	c.loseAllDisks(ids)
 	c.acceptLoss(1000)
@@ -67,11 +70,25 @@ func TestLostDisksOfOlderBuildDoNotSupersedeRecoveredReplicas(t *testing.T) {
 	}
 	deliverAnnouncement(lost, c)
 	deliverAnnouncement(c, lost)
+	return c, lost
+}
+
+func TestLostMachineWithEmptyDiskDoesNotSupersedeRecoveredReplica(t *testing.T) {
+	recovered, _ := connectLostMachines(t, 2)
+	failure := recovered.getReplica(2).failure
+	if failure != nil && !errors.Is(failure, errSuperseded) {
+		t.Fatalf("the error is %v, expected none or %v", failure, errSuperseded)
+	}
+	knownissue.Bug{Name: "empty-lost-machine-starts-later-generation"}.ExpectFailure(t, func() error { return failure })
+}
+
+func TestLostDisksOfOlderBuildDoNotSupersedeRecoveredReplicas(t *testing.T) {
+	c, lost := connectLostMachines(t)
 	if recovered, old := c.getReplica(2).failure, lost.getReplica(2).failure; recovered != nil ||
 		!errors.Is(old, errSuperseded) {
 		t.Fatalf("the recovered replica has the error %v, and the lost machine the error %v", recovered, old)
 	}
-	c.waitForConvergence(ids...)
+	c.waitForConvergence(allReplicas...)
 }
 
 // deleteIncarnations converts disk to that of a build without incarnations.

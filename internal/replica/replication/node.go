@@ -205,7 +205,6 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 		n.config.Logger.Warn("dropped a replication message", "peer", n.getName(from), "error", err)
 		return
 	}
-	p.messageTick = n.tickCount
 	if m, ok := e.body.(*announcement); ok {
 		n.updateClaimState(p, &e, m)
 		n.handleAnnouncement(p, &e, m)

@@ -40,8 +40,6 @@ type claimState struct {
 	isRunning [ReplicaCount]bool
 	// confirmsLastRejoin marks the running peers that know no local boot after Node.rejoinNumber.
 	confirmsLastRejoin [ReplicaCount]bool
-	// isRelayIsolated holds that field of the last local claim that each peer has relayed.
-	isRelayIsolated [ReplicaCount]bool
 }
 
 // bootClaim is accepted from any boot, because a peer confirms at most one of the processes that it connects.
@@ -51,8 +49,6 @@ type bootClaim struct {
 	rejoinNumber rejoinNumber
 	// objection is zero until another process of replica has signed the fields above.
 	objection signature.Signature
-	// isRelayIsolated is the result of Node.isIsolated at the peer that has relayed the claim.
-	isRelayIsolated bool
 }
 
 func (*bootClaim) getKind() messageKind { return kindBootClaim }
@@ -62,7 +58,6 @@ func (m *bootClaim) Transcode(c *wire.Codec) {
 	c.Fixed(m.boot[:])
 	m.rejoinNumber.Transcode(c)
 	c.Fixed(m.objection[:])
-	c.Bool(&m.isRelayIsolated)
 }
 
 func (n *Node) computeObjectionDigest(m *bootClaim) protocol.Digest {
@@ -109,14 +104,10 @@ func (n *Node) tickClaim() {
 func (n *Node) handleClaim(from *peer, m *bootClaim) {
 	switch {
 	case m.replica == from.id:
-		m.isRelayIsolated = n.isIsolated(from)
 		n.sendClaim(from, m)
 	case m.replica != n.config.ID:
 	case m.objection == signature.Signature{}:
-		if m.boot == n.boot {
-			n.claim.isRelayIsolated[from.id-1] = m.isRelayIsolated
-			n.startAnsweringChallenges(nil)
-		} else if m.rejoinNumber < n.rejoinNumber {
+		if m.boot != n.boot && m.rejoinNumber < n.rejoinNumber {
 			m.objection = n.config.SigningKey.Sign(n.computeObjectionDigest(m))
 			n.sendClaim(from, m)
 		}
@@ -126,44 +117,20 @@ func (n *Node) handleClaim(from *peer, m *bootClaim) {
 	}
 }
 
-// isIsolated reports whether this replica runs, and has current announcements from no process of claimant and from too
-// few running peers for a quorum. Another peer must be entirely silent, because links that are being redialed, or that
-// lead to lost machines, meet the other conditions too.
-func (n *Node) isIsolated(claimant *peer) bool {
-	const silenceTicks = announcementTicks * 3 / 2
-	isCurrent := func(p *peer) bool { return n.tickCount+reachabilityTicks < p.reachableUntil+silenceTicks }
-	runningCount, hasAbsentPeer := 1, false
-	for _, p := range n.peers {
-		if isCurrent(p) && p.phase == phaseRunning {
-			runningCount++
-		}
-		hasAbsentPeer = hasAbsentPeer || p != claimant && n.tickCount >= p.messageTick+silenceTicks
-	}
-	return n.phase == phaseRunning && !isCurrent(claimant) && runningCount < QuorumSize && hasAbsentPeer
-}
-
 // hasClusterHistory reports whether this replica or a challenger holds more than the genesis.
 func (n *Node) hasClusterHistory() bool {
 	return n.log.lastIndex > genesisEntryID.Index ||
 		slices.ContainsFunc(n.peers, func(p *peer) bool { return p.hasHistory })
 }
 
-// awaitsObjection reports whether an objection may still arrive. None is expected at a cluster's first start, through
-// isolated witnesses beside which no challenger runs, or if QuorumSize running peers know no boot after the disk's last
-// rejoin.
+// awaitsObjection reports whether an objection may still arrive. None is expected at a cluster's first start, or if
+// QuorumSize running peers know no boot after the disk's last rejoin.
 func (n *Node) awaitsObjection() bool {
-	var confirmationCount, isolatedCount, runningCount int
+	confirmationCount := 0
 	for _, p := range n.peers {
-		if n.isChallenger(p) && n.claim.isRunning[p.id-1] {
-			runningCount++
-		}
 		if n.isChallenger(p) && n.claim.confirmsLastRejoin[p.id-1] {
 			confirmationCount++
 		}
-		if n.isChallenger(p) && n.claim.isRelayIsolated[p.id-1] {
-			isolatedCount++
-		}
 	}
-	return n.tickCount < n.claim.deadlineTick && n.hasClusterHistory() && confirmationCount < QuorumSize &&
-		(isolatedCount < witnessCount || runningCount > witnessCount)
+	return n.tickCount < n.claim.deadlineTick && n.hasClusterHistory() && confirmationCount < QuorumSize
 }

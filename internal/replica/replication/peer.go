@@ -43,8 +43,6 @@ type peer struct {
 	reachableUntil uint64
 	// appliedGrowth is the increase of appliedIndex since the announcement before.
 	appliedGrowth uint64
-	// messageTick is the time of the last message from any process with the peer's key.
-	messageTick uint64
 	// downTick is the time from which the peer counts as down.
 	downTick uint64
 	// rejoinDeadlineTick is the time from which the peer counts as down if its rejoin makes no progress.

@@ -90,6 +90,7 @@ func TestAcknowledgementOfEarlierBootIsDropped(t *testing.T) {
 	c.intercept = nil
 	c.replaceDisk(ids[2], newEmptyDisk())
 	c.startReplicas(ids[2])
+	c.expireObjectionTimeout(ids[2])
 	c.clock.Advance(100 * time.Millisecond)
 	for _, deliver := range delayed {
 		deliver()

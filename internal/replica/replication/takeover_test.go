@@ -62,6 +62,15 @@ func (c *testCluster) dialOldMachine(old *testReplica, peers ...ReplicaID) {
 	}
 }
 
+// expireObjectionTimeout lets the starting process of id answer as soon as it has enough challengers.
+func (c *testCluster) expireObjectionTimeout(id ReplicaID) {
+	if node := c.getReplica(id).node; node != nil && !node.answersChallenges {
+		node.claim.deadlineTick = 0
+		node.startAnsweringChallenges(nil)
+		c.clock.Schedule(time.Millisecond, func() { c.expireObjectionTimeout(id) })
+	}
+}
+
 func (c *testCluster) requireOldMachineExit(old *testReplica) {
 	c.t.Helper()
 	c.clock.Advance(5 * time.Second)
@@ -315,7 +324,7 @@ func TestLaterBootOfSameDiskCopyHasHigherNumberInSameGeneration(t *testing.T) {
 	}
 }
 
-// Isolated witnesses admit a process without a wait. They hold every commit, so it loses none.
+// Isolated witnesses admit a process to which none objects. They hold every commit, so it loses none.
 func TestOldMachineThatIsolatedWitnessesAdmitLosesNoCommand(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.crashReplicas(ids[3:]...)
@@ -331,10 +340,6 @@ func TestOldMachineThatIsolatedWitnessesAdmitLosesNoCommand(t *testing.T) {
 	c.clock.Advance(time.Second)
 	c.replicas[old.id-1] = &testReplica{id: old.id, disk: old.disk.clone()}
 	c.startReplicas(old.id)
-	node := c.getReplica(old.id).node
-	c.waitUntil("the old machine skips the wait", objectionTimeoutTicks*tickInterval/2, func() bool {
-		return node.answersChallenges
-	})
 	c.waitForConvergence(ids[:3]...)
 }
 
@@ -356,6 +361,29 @@ func TestBrieflyIsolatedPeersDoNotAdmitOldMachine(t *testing.T) {
 			c.partitionNetwork(isolated...)
 			c.dialOldMachine(old, challengers...)
 			for _, id := range challengers {
+				c.getReplica(id).node.HandleConnect(old.id)
+			}
+			c.clock.Schedule(150*time.Millisecond, c.removePartition)
+			c.requireOldMachineExit(old)
+		})
+	}
+}
+
+// Only the two peers that redial reach the old machine, so no other peer can relay an objection earlier.
+func TestRedialingPeersDoNotAdmitOldMachineWhileReplicasAreDown(t *testing.T) {
+	for _, downCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("down=", downCount), func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			old := c.moveReplica(ids[2], 0)
+			c.waitForConvergence(ids...)
+			c.closesLinks = true
+			c.crashReplicas(ids[:downCount]...)
+			c.waitForConvergence(ids[downCount:]...)
+			c.clock.Advance(time.Second)
+			c.startOldMachine(old)
+			c.partitionNetwork(ids[3:]...)
+			c.dialOldMachine(old, ids[3:]...)
+			for _, id := range ids[3:] {
 				c.getReplica(id).node.HandleConnect(old.id)
 			}
 			c.clock.Schedule(150*time.Millisecond, c.removePartition)
