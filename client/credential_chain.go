@@ -156,7 +156,7 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 		if err := c.trustActiveChain(status, spendingKey, recoveryKey); err != nil {
 			return nil, err
 		}
-		if err := c.submitLink(ctx, convertHighestLink(status)); !errors.Is(err, ErrConflict) {
+		if _, err := c.submitLink(ctx, convertHighestLink(status)); !errors.Is(err, ErrConflict) {
 			return status, err
 		}
 		// The status is stale, or the leader runs 36c4681, which rejects every repeated link.
@@ -232,20 +232,21 @@ func convertHighestLink(status *SpendingKeyStatus) protocol.ChainLink {
 	return link
 }
 
-// submitLink returns nil once link is the highest one and a restore cannot undo it. A repeated link adds no record.
-func (c *Client) submitLink(ctx context.Context, link protocol.ChainLink) error {
-	_, err := invokeWithRetry(ctx, c.replicas,
+// submitLink succeeds once link is the highest one and a restore cannot undo it. A repeated link adds no record.
+func (c *Client) submitLink(ctx context.Context, link protocol.ChainLink) (precedesRecovery bool, err error) {
+	response, err := invokeWithRetry(ctx, c.replicas,
 		func(service serviceClient) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
 			return service.ReplaceSpendingKey(ctx, &keyforgev1.ReplaceSpendingKeyRequest{Sequence: link.Sequence,
 				SpendingKey: link.SpendingKey, Signature: link.Signature})
 		})
-	return err
+	return response.GetPrecedesRecovery(), err
 }
 
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
 // may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
 // After ErrIncomplete, repeat the call: the key may be replaced, but a restore could still undo that.
-// If spendingKey is active already, the call confirms that, without a signature or a record.
+// If spendingKey is active already, the call confirms that, without a signature or a record. Only the first such call
+// after a recovery from a backup signs a link, which outranks any that the recovery has lost.
 func (c *Client) ReplaceSpendingKey(
 	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {
@@ -268,11 +269,11 @@ func (c *Client) ReplaceSpendingKey(
 	}
 	if status.GetActiveKey() == hex.EncodeToString(key) {
 		// After a rejection the status may be stale, which must not keep a leaked key active.
-		if err := c.submitLink(ctx, chain.GetHighestLink()); err == nil {
+		if precedesRecovery, err := c.submitLink(ctx, chain.GetHighestLink()); err == nil && !precedesRecovery {
 			_ = c.pinLedger(ctx) // The key is active, even if that cannot be pinned.
 			logUnsavedChain(c.chains.saveChain(trusted))
 			return status, nil
-		} else if !errors.Is(err, ErrConflict) {
+		} else if err != nil && !errors.Is(err, ErrConflict) {
 			return nil, err
 		}
 	}
@@ -284,7 +285,7 @@ func (c *Client) ReplaceSpendingKey(
 		return nil, err
 	}
 	link.Signature = signed.Value
-	submitErr := c.submitLink(ctx, link)
+	_, submitErr := c.submitLink(ctx, link)
 	// A retry conflicts with an attempt that was committed, so the status decides.
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
 		return nil, submitErr

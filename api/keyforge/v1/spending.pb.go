@@ -888,10 +888,13 @@ func (x *ReplaceSpendingKeyRequest) GetSignature() []byte {
 }
 
 type ReplaceSpendingKeyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LedgerIndex   uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	LedgerIndex uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
+	// The request repeats a link from before the latest recovery from a backup, which may have lost a higher link.
+	// Submit a new link for the same key to outrank that.
+	PrecedesRecovery bool `protobuf:"varint,2,opt,name=precedes_recovery,json=precedesRecovery,proto3" json:"precedes_recovery,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplaceSpendingKeyResponse) Reset() {
@@ -929,6 +932,13 @@ func (x *ReplaceSpendingKeyResponse) GetLedgerIndex() uint64 {
 		return x.LedgerIndex
 	}
 	return 0
+}
+
+func (x *ReplaceSpendingKeyResponse) GetPrecedesRecovery() bool {
+	if x != nil {
+		return x.PrecedesRecovery
+	}
+	return false
 }
 
 type CancelEnrollmentRequest struct {
@@ -1103,9 +1113,10 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x19ReplaceSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fspending_key\x18\x02 \x01(\fR\vspendingKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"?\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"l\n" +
 	"\x1aReplaceSpendingKeyResponse\x12!\n" +
-	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"s\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12+\n" +
+	"\x11precedes_recovery\x18\x02 \x01(\bR\x10precedesRecovery\"s\n" +
 	"\x17CancelEnrollmentRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12<\n" +
 	"\tsignature\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\tsignature\"=\n" +

@@ -66,12 +66,16 @@ func (s *server) ReplaceSpendingKey(
 		body := &record.ExtendChain{Chain: protocol.CredentialChain{
 			Root:   enrollment.Chain.Root,
 			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value}}}
-		index, err := s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
+		response := new(keyforgev1.ReplaceSpendingKeyResponse)
+		response.LedgerIndex, err = s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
 		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Rejected {
-			if isRepeated, readErr := s.Backend.GetView().IsRepeatedLink(body); isRepeated || readErr != nil {
-				index, err = 0, readErr
+			if isRepeated, readErr := s.Backend.GetView().IsRepeatedLink(body); readErr != nil {
+				err = readErr
+			} else if isRepeated {
+				response.LedgerIndex = 0
+				response.PrecedesRecovery, err = s.recentLinks.precedesRecovery(s.Backend.GetView(), tenant)
 			}
 		}
-		return &keyforgev1.ReplaceSpendingKeyResponse{LedgerIndex: index}, s.waitForRetention(ctx, err)
+		return response, s.waitForRetention(ctx, err)
 	}, serviceClient.ReplaceSpendingKey)
 }

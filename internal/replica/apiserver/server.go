@@ -74,6 +74,7 @@ type server struct {
 	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
 	taprootIndex  ledger.TaprootIndex
 	unpinnedKeys  unpinnedKeyCounter
+	recentLinks   recentLinkIndex
 	quotas        requestQuotas
 	memory        *memoryBudget
 	connections   *connectionTable

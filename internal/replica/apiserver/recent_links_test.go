@@ -1,0 +1,43 @@
+package apiserver_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func TestOnlyTheFirstConfirmationAfterARecoverySignsALink(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version4, protocol.LatestVersion} {
+		runVirtualService(t, func(t *testing.T, s *virtualService) {
+			s.fixture.CommitAction(&record.SetProtocolVersion{Version: version})
+			alice, key := s.connectClient(t, "alice", s.endpoints[0]), deriveSigner("kept")
+			commitRecovery := func(restartTerm uint64) {
+				s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: restartTerm, Size: s.fixture.GetView().Size})
+			}
+			confirmKey := func(expectedRecordCount uint64) (sequence uint64) {
+				t.Helper()
+				size := s.fixture.GetView().Size
+				status, err := alice.ReplaceSpendingKey(t.Context(), key.Public(), ledgertest.GetRecoveryKey("alice"))
+				if added := s.fixture.GetView().Size - size; err != nil || added != expectedRecordCount {
+					t.Fatalf("the error is %v after %d new records, expected nil and %d", err, added, expectedRecordCount)
+				}
+				return status.GetLinkSequence()
+			}
+			commitRecovery(5)
+			s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), key, nil))
+			confirmKey(0)
+			for _, restartTerm := range []uint64{6, 7} {
+				lostSequence := uint64(time.Now().UnixMilli())
+				time.Sleep(time.Second)
+				commitRecovery(restartTerm)
+				if sequence := confirmKey(1); sequence <= lostSequence {
+					t.Errorf("the link's sequence is %d, expected more than %d", sequence, lostSequence)
+				}
+				confirmKey(0)
+			}
+		})
+	}
+}
