@@ -104,17 +104,16 @@ func (c *collection) findSupersededRecords() (map[protocol.Digest]bool, error) {
 	isAbandoned, err := c.findAbandonedRecords()
 	isSuperseded := make(map[protocol.Digest]bool)
 	for digest, returned := range c.records {
-		isSuperseded[digest] = isAbandoned[digest] && setsCredentialOrAddress(returned.Body)
+		isSuperseded[digest] = isAbandoned[digest] && setsCertificateOrAddress(returned.Body)
 	}
 	return isSuperseded, err
 }
 
-func setsCredentialOrAddress(body record.Body) bool {
-	switch body := body.(type) {
-	case *record.Enroll, *record.ExtendChain:
-		return true
-	case *record.SignedAction:
-		switch body.Action.(type) {
+// setsCertificateOrAddress excludes links and enrollments: omitting one could bring a replaced spending key back, and
+// their sequences order them across branches.
+func setsCertificateOrAddress(body record.Body) bool {
+	if signed, isAction := body.(*record.SignedAction); isAction {
+		switch signed.Action.(type) {
 		case *record.AddTenant, *record.AddTenantKey, *record.SetAddress, *record.MoveNode:
 			return true
 		}

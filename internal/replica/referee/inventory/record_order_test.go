@@ -96,15 +96,33 @@ func (f fixture) abandonReplacement() []byte {
 	return backup
 }
 
-func TestAbandonedReplacementIsOnlyListedAndAnAbandonedRevocationIsReinstated(t *testing.T) {
-	f := startFixture(t, refereetest.Options{})
-	f.abandonReplacement()
-	f.recoverReferee(f.TakeBackup())
-	f.RequireSuccess(f.checkActiveKey("kept"))
-	f.requireRevokedAuditor("former")
-	f.RequireEqual("the count of records that were not reinstated", len(f.ListMissingKeys(f.Leader).Records), 1)
+// confirmKey commits the link that Client.ReplaceSpendingKey signs for the active key after a recovery.
+func (f fixture) confirmKey(name string) {
+	link := ledgertest.NewLink(f.Leader.GetView(), f.tenant, deriveSigner(name)) // It has the lost link's sequence.
+	link.Chain = ledgertest.ExtendChain(f.Genesis.ClusterID, link.Chain, deriveSigner(name),
+		ledgertest.GetRecoveryKey(f.tenant))
+	f.commitTenantRecord(link)
 }
 
+func TestConfirmationOutranksAnAbandonedReplacement(t *testing.T) {
+	for _, hasNewBackup := range []bool{false, true} {
+		t.Run(fmt.Sprint("new backup ", hasNewBackup), func(t *testing.T) {
+			f := startFixture(t, refereetest.Options{})
+			backup := f.abandonReplacement()
+			f.confirmKey("kept")
+			f.RequireSuccess(f.signMessage(f.createKey("vault"), "kept"))
+			if hasNewBackup {
+				backup = f.TakeBackup()
+			}
+			f.recoverReferee(backup)
+			f.RequireSuccess(f.checkActiveKey("kept"))
+			f.requireRevokedAuditor("former")
+			f.RequireEqual("the count of records that were not reinstated", len(f.ListMissingKeys(f.Leader).Records), 1)
+		})
+	}
+}
+
+// An enrollment with only the public recovery key adds no link.
 func TestAbandonedReplacementIsNotReinstatedIntoTheSameBackup(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	f.recoverReferee(f.abandonReplacement())
