@@ -14,9 +14,9 @@ The collection sorted the records of all branches by ledger index and time. The 
 
 ## Fix
 
-A replica repeats its latest recovery in every page that an operator copies, so the operator can prove that its records follow that recovery. Records that are proven to share a ledger with the latest returned recovery are proposed first, in that ledger's order. The others come last, so their revocations still apply, and the listing marks them as abandoned. If the restored ledger holds that recovery and has protocol version 5, those that set a tenant's credential or a node's address are only listed. See the [design](../recovery-branches.md).
+A replica repeats its latest recovery in every page that an operator copies, so the operator can prove that its records follow that recovery. Records that are proven to share a ledger with the latest returned recovery are proposed first, in that ledger's order. The others come last, so their revocations still apply, and the listing marks them as abandoned. If the restored ledger holds that recovery and has protocol version 5, those that set a tenant's certificate or a node's address are only listed. Links and enrollments [are always proposed](unproven-replacement-is-omitted.md). See the [design](../recovery-branches.md).
 
-**Open:** otherwise an abandoned record is still reinstated if the ledger accepts it last, such as a link above a key that the tenant has only confirmed. A missing proof is then not conclusive: a faulty operator can return a recovery without the records that it reinstated, and replicas of 36c4681 supplied no proofs. Omitting the link could bring a leaked key back. Before version 5, the mark also still needs an earlier time.
+**Open:** otherwise an abandoned record is still reinstated if the ledger accepts it last, such as an `add-tenant` after that tenant's revocation. A missing proof is then not conclusive: a faulty operator can return a recovery without the records that it reinstated, and replicas of 36c4681 supplied no proofs. An abandoned link returns unless the tenant has [signed a higher one](lost-link-blocks-confirmed-spending-key.md). Before version 5, the mark also still needs an earlier time.
 
 ## Test
 
