@@ -586,10 +586,6 @@ It [judges a draw by the records before it](bugs/simulation-reads-a-later-absenc
 
 Review, by a model that did not write it. As strict. At cfa35e08 the old rule blames the draw at index 49 for the absence at index 50. `TestLyingLeaderCannotSkipAReturnedOperator` still sees a skipping draw. Seed 1008 has another schedule by now, and passes with the old rule too, so `TestAvailabilityIsReadFromTheRecordsBeforeAnIndex` checks every index around an absence and a return.
 
-Review: Pending.
-
-Review: Pending.
-
 ## The wait for an objection beside two peers
 
 That wait is [no longer skipped](bugs/down-replica-lets-lost-machine-skip-objection.md). `TestOldMachineThatIsolatedWitnessesAdmitLosesNoCommand` required the skip, and has lost that one assertion.

@@ -112,6 +112,31 @@ func TestPeersThatMissedReplacementDoNotAdmitOldMachine(t *testing.T) {
 }
 
 func testMissedReplacement(t *testing.T, clockOffset time.Duration, restartsReplacement, hasOldDisks bool) {
+	c, old := startPeersBesideOldMachine(t, clockOffset, restartsReplacement, hasOldDisks)
+	c.clock.Advance(500 * time.Millisecond)
+	c.removePartition()
+	c.requireOldMachineExit(old)
+	c.waitForConvergence(allReplicas...)
+}
+
+// The peers have lost power without closing their links, so the replacement redials only after a retransmission.
+func TestHalfOpenLinksDoNotAdmitOldMachine(t *testing.T) {
+	c, old := startPeersBesideOldMachine(t, 0, false, true)
+	c.allowsForks = true
+	c.clock.Advance(1400 * time.Millisecond)
+	c.removePartition()
+	c.clock.Advance(5 * time.Second)
+	failure := c.getReplica(old.id).failure
+	if failure != nil && !errors.Is(failure, errSuperseded) {
+		t.Fatalf("the error is %v, expected none or %v", failure, errSuperseded)
+	}
+	knownissue.Bug{Name: "half-open-links-admit-old-machine"}.ExpectFailure(t, func() error { return failure })
+}
+
+// startPeersBesideOldMachine returns with the replacement partitioned from its four peers, which have just started.
+func startPeersBesideOldMachine(
+	t *testing.T, clockOffset time.Duration, restartsReplacement, hasOldDisks bool,
+) (*testCluster, *testReplica) {
 	c, _ := startCluster(t, 1, Limits{})
 	disks := []testDisk{newEmptyDisk(), newEmptyDisk()}
 	if hasOldDisks {
@@ -133,10 +158,7 @@ func testMissedReplacement(t *testing.T, clockOffset time.Duration, restartsRepl
 	c.partitionNetwork(3)
 	c.startReplicas(1, 2, 4, 5)
 	c.dialOldMachine(old, 1, 2, 4, 5)
-	c.clock.Advance(500 * time.Millisecond)
-	c.removePartition()
-	c.requireOldMachineExit(old)
-	c.waitForConvergence(allReplicas...)
+	return c, old
 }
 
 func TestPeersWithOldOrEmptyDisksDoNotAdmitOldMachine(t *testing.T) {

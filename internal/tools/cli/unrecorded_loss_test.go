@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestOnlyARepetitionSucceedsOnAServingReferee(t *testing.T) {
@@ -58,6 +60,19 @@ func TestOnlyARepetitionSucceedsOnAServingReferee(t *testing.T) {
 			t.Errorf("%s: coversRequest returns %t, expected %t", name, !test.isRepetition, test.isRepetition)
 		}
 	}
+}
+
+// The replicas have rejoined by themselves after a second fork, whose abandoned entries have reached no operator.
+func TestSecondForkDoesNotPassAsARepetition(t *testing.T) {
+	receipt := recoveryReceipt{Source: "referee-1", RestartTerm: 1000, Time: time.Unix(1<<30, 0)}
+	missing := &keyforgev1.ListMissingKeysResponse{Serving: true, LatestRestartTerm: receipt.RestartTerm}
+	status := &keyforgev1.GetStatusResponse{ProtocolVersion: uint32(protocol.Version5), Term: receipt.RestartTerm + 5}
+	knownissue.Bug{Name: "second-fork-passes-as-repetition"}.ExpectFailure(t, func() error {
+		if receipt.coversRequest(receipt.Source, receipt.Time.Add(time.Hour), missing, status) {
+			return errors.New("the receipt of the first fork covers the request for the second")
+		}
+		return nil
+	})
 }
 
 func TestServingBranchNeedsAsManyResponsesAsARecovery(t *testing.T) {

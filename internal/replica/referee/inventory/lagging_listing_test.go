@@ -1,6 +1,7 @@
 package inventory_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestLaggingFollowerListsNothingThatTheLedgerHolds(t *testing.T) {
@@ -28,4 +30,25 @@ func TestLaggingFollowerListsNothingThatTheLedgerHolds(t *testing.T) {
 		t.Fatalf("IsServing is %t, with %d keys and %d records, expected true and none", missing.IsServing,
 			len(missing.Keys), len(missing.Records))
 	}
+}
+
+func TestFollowerWithoutLeaderListsNoIssuedKey(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	isolated := f.Followers[0]
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == isolated.GetIdentityKey() && refereetest.HasType[*message.Replication](m)
+	}
+	f.Loop.Advance(10 * time.Second)
+	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "vault"), time.Second))
+	f.Loop.Advance(time.Second)
+	missing := f.ListMissingKeys(isolated)
+	if missing.IsServing {
+		t.Fatal("IsServing is true without a leader")
+	}
+	knownissue.Bug{Name: "leaderless-replica-lists-issued-keys"}.ExpectFailure(t, func() error {
+		if len(missing.Keys) > 0 {
+			return fmt.Errorf("the listing has %d lost keys, expected none", len(missing.Keys))
+		}
+		return nil
+	})
 }
