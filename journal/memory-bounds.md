@@ -54,6 +54,6 @@ An operator's queries wait in its own queue, and the queues take turns, so at mo
 
 ## Not bounded
 
-- A response without a body is sent after its handler has returned. It needs [no window](bugs/closed-window-is-unbounded.md), but a caller that stops reading its socket holds one goroutine for each, for 30 s.
+- The final empty frame of a response is sent after its handler has returned. [Later responses](bugs/unread-socket-is-unbounded.md) on a blocked socket are counted, but not those that were flushed just before it blocked.
 - Each link may hold one received frame, and up to 1 MiB unsent. The sum grows with the number of operators that misbehave.
 - Replicas' requests to each other are trusted not to flood.

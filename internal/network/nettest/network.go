@@ -106,6 +106,13 @@ func (h *Host) DialFrom(source netip.Addr) (net.Conn, error) {
 	return client, nil
 }
 
+// DialUnbuffered returns a connection on which each write waits for its reader. Conditions do not apply to it.
+func (h *Host) DialUnbuffered() net.Conn {
+	dialed, accepted := net.Pipe()
+	h.accepted <- accepted
+	return dialed
+}
+
 func (h *Host) getState() (_ Conditions, generation int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -9,32 +9,55 @@ import (
 	"connectrpc.com/connect"
 )
 
-// maxUnsentRefusalCount bounds the goroutines of the refused requests, which no quota accounts for.
-const maxUnsentRefusalCount = 1024
+// These limits bound the goroutines of the refused requests, which no quota accounts for.
+const (
+	maxUnsentRefusalCount = 1024
+	maxUnsentResetCount   = 4096
+)
 
-// refusalWriter sends the refusals of requests that were not admitted. At its limit it resets the oldest unsent one.
+// refusalWriter sends the refusals of requests that were not admitted. At maxUnsentRefusalCount it resets the oldest
+// unsent one. A reset waits for the socket, so at maxUnsentResetCount it closes the connection of the oldest reset.
 type refusalWriter struct {
 	errorWriter *connect.ErrorWriter
 
 	mutex sync.Mutex
-	// unsent lists a *http.ResponseController for each running writeRefusal, the oldest first.
-	unsent list.List
+	// Each running writeRefusal has an *unsentRefusal in unsent or in reset, the oldest first.
+	unsent, reset list.List
+}
+
+type unsentRefusal struct {
+	request  *http.Request
+	response http.ResponseWriter
+	element  *list.Element
 }
 
 func (w *refusalWriter) writeRefusal(response http.ResponseWriter, request *http.Request, refused error) {
-	w.mutex.Lock()
-	if w.unsent.Len() == maxUnsentRefusalCount {
-		oldest := w.unsent.Remove(w.unsent.Front()).(*http.ResponseController)
-		_ = oldest.SetWriteDeadline(time.Unix(0, 0)) // Fails only if its client has disconnected.
-	}
-	element := w.unsent.PushBack(http.NewResponseController(response))
-	w.mutex.Unlock()
-	defer func() {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.unsent.Remove(element)
-	}()
+	pending := &unsentRefusal{request: request, response: response}
+	w.addRefusal(pending)
+	defer w.removeRefusal(pending)
 	writer := &deadlineWriter{ResponseWriter: response, timeout: refusalWriteTimeout}
 	_ = w.errorWriter.Write(writer, request, refused) // Fails only if the client has disconnected.
 	writer.waitUntilSent(request)
+}
+
+func (w *refusalWriter) addRefusal(pending *unsentRefusal) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.reset.Len() == maxUnsentResetCount {
+		ctx := w.reset.Remove(w.reset.Front()).(*unsentRefusal).request.Context()
+		_ = ctx.Value(connectionKey{}).(*connectionEntry).connection.NetConn().Close() // It may be closed already.
+	}
+	if w.unsent.Len() == maxUnsentRefusalCount {
+		oldest := w.unsent.Remove(w.unsent.Front()).(*unsentRefusal)
+		_ = http.NewResponseController(oldest.response).SetWriteDeadline(time.Unix(0, 0)) // Fails only after a disconnect.
+		oldest.element = w.reset.PushBack(oldest)
+	}
+	pending.element = w.unsent.PushBack(pending)
+}
+
+func (w *refusalWriter) removeRefusal(pending *unsentRefusal) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.unsent.Remove(pending.element) // Remove ignores an element that is not in its list.
+	w.reset.Remove(pending.element)
 }

@@ -20,7 +20,6 @@ const (
 type deadlineWriter struct {
 	http.ResponseWriter
 	timeout time.Duration
-	hasBody bool
 }
 
 func (w *deadlineWriter) Write(data []byte) (total int, _ error) {
@@ -29,12 +28,18 @@ func (w *deadlineWriter) Write(data []byte) (total int, _ error) {
 			return total, err
 		}
 		count, err := w.ResponseWriter.Write(part)
-		total, w.hasBody = total+count, true
+		total += count
 		if err != nil {
 			return total, err
 		}
 	}
 	return total, nil
+}
+
+// WriteHeader sets a field, because an HTTP/2 flush does not wait for a header without one.
+func (w *deadlineWriter) WriteHeader(status int) {
+	w.Header().Set("Date", time.Now().UTC().Format(http.TimeFormat))
+	w.ResponseWriter.WriteHeader(status)
 }
 
 // Flush implements http.Flusher, which Connect requires for a stream.
@@ -43,9 +48,10 @@ func (w *deadlineWriter) Flush() {
 }
 
 // waitUntilSent must precede the release of a request's limits. Otherwise an HTTP/2 response that fits the server's
-// buffer waits for the caller's window after its handler has returned. HTTP/1 has one response per connection.
+// buffer waits for the caller's window or socket after its handler has returned. HTTP/1 has one per connection.
 func (w *deadlineWriter) waitUntilSent(request *http.Request) {
-	if w.hasBody && request.ProtoMajor == 2 {
+	if request.ProtoMajor == 2 {
+		w.Header().Set("Content-Length", "0") // It has no effect once the handler has written.
 		w.Flush()
 	}
 }
