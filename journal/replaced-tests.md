@@ -593,3 +593,9 @@ That wait is [no longer skipped](bugs/down-replica-lets-lost-machine-skip-object
 `TestAcknowledgementOfEarlierBootIsDropped` and `TestInheritedFenceProvesNothingToLaggingWitnesses` examine a boot that peers have confirmed 100 ms and 500 ms after its start, so they depended on the skip. They now end the wait themselves, with `expireObjectionTimeout`. Their durations, seeds and assertions are unchanged.
 
 Review: Pending.
+
+## An abandoned replacement
+
+`TestAbandonedReplacementIsOnlyListedAndAnAbandonedRevocationIsReinstated` required [the omission of a confirmed link](bugs/unproven-replacement-is-omitted.md). `TestConfirmationOutranksAnAbandonedReplacement` has its assertions after the tenant's confirmation, for both backups, and also requires a signature.
+
+Review: Pending.
