@@ -35,6 +35,8 @@ type restorer struct {
 	timer      eventloop.Timer
 	// noticedTerms holds the restart term of each replica's latest valid RecoveryNotice since a recovery last ended.
 	noticedTerms [protocol.RefereeCount]uint64
+	// finishedTerm is the restart term of the recovery that ended last. No ledger records that before protocol version 4.
+	finishedTerm uint64
 }
 
 // Start starts the machine of every replica.
@@ -148,7 +150,7 @@ func (r *restorer) handleNotice(from machine.Peer, notice *message.RecoveryNotic
 	}
 	action := record.GetRecovery(authorization)
 	if action == nil || action.RestartTerm <= r.GetView().GetLatestRecovery().RestartTerm ||
-		r.verifyAuthorization(authorization) != nil {
+		action.RestartTerm == r.finishedTerm || r.verifyAuthorization(authorization) != nil {
 		return
 	}
 	r.noticedTerms[from.Index] = 0
@@ -184,7 +186,7 @@ func (r *restorer) finishRecovery() {
 	_, hasLeader := r.GetLeader()
 	if view.GetLatestRecovery().RestartTerm >= action.RestartTerm ||
 		hasLeader && view.GetSize() >= action.Size && r.collection.isBeforeVersion4() && r.collection.isSettled(action) {
-		r.pending = nil
+		r.pending, r.finishedTerm = nil, action.RestartTerm
 		clear(r.noticedTerms[:])
 		r.Publish(PendingRecoveryChanged{})
 	}
