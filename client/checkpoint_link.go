@@ -1,7 +1,9 @@
 package client
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -12,22 +14,45 @@ const maxLinkCount = 40
 // resolveCheckpointPath follows the symbolic links at path, also to a file that does not exist yet. A save would
 // otherwise replace the link, and processes that name the file differently would not share its lock and chains.
 func resolveCheckpointPath(path string) (string, error) {
+	resolved, err := followLinks(path, linkChainFile)
+	if err != nil {
+		return "", fmt.Errorf("checkpoint %w %s: %w", errLocalFile, path, err)
+	}
+	return resolved, checkSharedChain(path+chainFileSuffix, resolved+chainFileSuffix)
+}
+
+// followLinks returns the last target of the symbolic links at path, and calls visitLink for each.
+func followLinks(path string, visitLink func(link, target string)) (string, error) {
 	resolved := path
 	for range maxLinkCount {
 		target, err := os.Readlink(resolved)
 		if err != nil { // The first read reports a path that is not accessible.
-			return resolved, checkSharedChain(path+chainFileSuffix, resolved+chainFileSuffix)
+			return resolved, nil
 		}
+		visitLink(resolved, target)
 		if !filepath.IsAbs(target) {
 			directory, err := filepath.EvalSymlinks(filepath.Dir(resolved)) // A ".." in target follows these links.
 			if err != nil {
-				return "", fmt.Errorf("checkpoint %w: %w", errLocalFile, err)
+				return "", err
 			}
 			target = filepath.Join(directory, target)
 		}
 		resolved = target
 	}
-	return "", fmt.Errorf("checkpoint %w %s: more than %d symbolic links", errLocalFile, path, maxLinkCount)
+	return "", fmt.Errorf("more than %d symbolic links", maxLinkCount)
+}
+
+// linkChainFile links the chain file beside link to the one beside target. Release 36c4681 reads the former, and its
+// save replaces link, after which nothing else names target.
+func linkChainFile(link, target string) {
+	link, target = link+chainFileSuffix, target+chainFileSuffix
+	if current, err := os.Readlink(link); err == nil && current != target {
+		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(link)
+		}
+	}
+	// checkSharedChain checks a file that exists, and no save can replace a link in a read-only directory.
+	_ = os.Symlink(target, link)
 }
 
 // checkSharedChain refuses a chain file at linkPath, unless it is the one at targetPath, which the client reads.

@@ -100,6 +100,11 @@ func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error
 	if settings.CheckpointFile != "" {
 		s.path = settings.CheckpointFile + chainFileSuffix
 	}
+	resolved, err := followLinks(s.path, func(_, _ string) {})
+	if err != nil {
+		return nil, fmt.Errorf("credential chain %w %s: %w", errLocalFile, s.path, err)
+	}
+	s.path = resolved
 	chains, content, err := s.readChains()
 	if s.isConfigured {
 		configured := *settings.TrustedChain
