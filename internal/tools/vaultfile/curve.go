@@ -41,6 +41,9 @@ var (
 	currencyColumnPattern = compileLazily(`currenc|token|symbol`)
 	// quantityColumnPattern excludes from those the columns that hold a number.
 	quantityColumnPattern = compileLazily(`(tokens?|currency)(count|amount|balance|quantity|qty|decimals|price|limit)`)
+	// priceColumnPattern matches the normalized names of columns whose currency is the unit of a value.
+	priceColumnPattern = compileLazily(
+		`price|pricing|quote|valu(e|ation)|cost|fee|(display|reporting|reference|counter|billing|settlement)(currenc|asset)`)
 	// quantityUnitPattern captures the ticker or currency code that follows a number.
 	quantityUnitPattern = compileLazily(`\d\s*([A-Z]{3,5})$`)
 	// curveNamePattern matches the names of the supported curves.
@@ -120,8 +123,11 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 			}
 			name := curveNamePattern().ReplaceAllLiteralString(cell, " ")
 			if isKnown := hasOnlyKnownWords(name, curve); isKnown && len(listImpliedCurves(name, true)) > 0 {
-				if l.isQuantityColumn[column] {
-					continue // Wrapped assets and values have such units too, so a quantity confirms no other cell.
+				if l.isQuantityColumn[column] || priceColumnPattern().MatchString(normalizeColumnName(l.header[column])) {
+					continue // Wrapped assets and values have such units too, so a unit confirms no other cell.
+				}
+				if !l.isChainColumn[column] && !l.isCurrencyColumn[column] && !l.isNetworkColumn[column] {
+					level = confirmedByCurve // The column's name does not show that the ticker is the row's asset.
 				}
 				actualLevel = max(actualLevel, level)
 			} else if isKnown || l.isCurrencyColumn[column] && isNationalCurrency(cell) {
