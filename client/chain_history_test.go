@@ -51,7 +51,11 @@ func TestReplacedChainGrantsExportsAfterARestart(t *testing.T) {
 				requireErrorText(t, f.client.chains.saveChain(chain), "")
 			}
 			restartStore()
-			f.requireGrantedChains(t, expectedKeys...)
+			if isPending && hasSameRecoveryKey { // The first enrollment may have been canceled.
+				f.requireGrantedChains(t, foreignKey, ownSpendingKey)
+			} else {
+				f.requireGrantedChains(t, expectedKeys...)
+			}
 
 			// An earlier release overwrites the chain file, and a second recovery loses the later chain too.
 			requireErrorText(t, os.WriteFile(f.client.chains.path, []byte("[]"), 0o600), "")

@@ -138,7 +138,10 @@ func (c *Client) loadChains(
 		stored = nil
 	}
 	if err == nil {
-		return append(stored, active), nil
+		// A chain that was never seen active may have been canceled, so it follows the ledger's.
+		pending := slices.DeleteFunc(slices.Clone(stored), (*TrustedChain).wasSeenActive)
+		stored = slices.DeleteFunc(stored, func(chain *TrustedChain) bool { return !chain.wasSeenActive() })
+		return slices.Concat(stored, []*TrustedChain{active}, pending), nil
 	} else if len(stored) == 0 {
 		return nil, err
 	}

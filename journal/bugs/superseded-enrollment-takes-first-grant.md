@@ -1,0 +1,25 @@
+# A canceled enrollment supplied the first export grant
+
+## Found by
+
+A model that tested the clients.
+
+## Symptom
+
+After a canceled enrollment and another with the same recovery key, all holders refused the `grant` of a lost key. The valid one was in `alternative_grants`.
+
+## Cause
+
+`loadChains` put the ledger's chain after all stored ones.
+
+## Fix
+
+Chains that the host never saw active follow the ledger's.
+
+## Test
+
+`TestReplacedChainGrantsExportsAfterARestart` in `client` requires that order.
+
+## Cost
+
+If a host missed an activation that a recovery then lost, that chain's grant is an alternative. For the same reason, the recovery key of a canceled enrollment still prints a grant, which holders refuse: the host cannot distinguish the two cases, and a refusal could block a rescue.
