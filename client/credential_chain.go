@@ -120,6 +120,9 @@ type Enrollment struct {
 	// KeepPending makes the call fail with ErrConflict if another recovery key is pending, instead of superseding it.
 	// Set it if each host generates its own RecoveryKey.
 	KeepPending bool
+	// AbandonLostChain allows other keys than those whose activation a disaster recovery has lost. A key that a lost
+	// reshare pinned to those can then only be exported.
+	AbandonLostChain bool
 }
 
 // checkPending enforces KeepPending. recoveryKey is the encoding of e.RecoveryKey.
@@ -174,6 +177,11 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 	}
 	expected := &TrustedChain{Tenant: status.GetTenant(), FirstSpendingKey: Hex(spendingKey),
 		RecoveryKey: Hex(recoveryKey)}
+	if !enrollment.AbandonLostChain {
+		if err := c.checkLostChain(status, expected); err != nil {
+			return nil, err
+		}
+	}
 	var claimed *TrustedChain
 	isEnrolled := func(status *SpendingKeyStatus) bool {
 		claimed, _ = convertChain(status) // nil after an error.

@@ -48,3 +48,19 @@ func (c *Client) acceptRestoredChain(ctx context.Context) error {
 	}
 	return err
 }
+
+// checkLostChain refuses to enroll expected in place of a chain that was active, unless status has it as pending. The
+// holders keep the pins of lost reshares, and the referee opens only the ledger's chain.
+func (c *Client) checkLostChain(status *SpendingKeyStatus, expected *TrustedChain) error {
+	lost := c.chains.findChain(expected.Tenant)
+	if lost == nil || !lost.wasSeenActive() || lost.hasSameRoot(expected) {
+		return nil
+	}
+	if pending, err := convertChain(status); err != nil || pending != nil && pending.hasSameRoot(expected) {
+		return err
+	}
+	return newConflictError("the ledger has lost the activation of spending key %s with recovery key %s; enroll those "+
+		"again, and replace the spending key once they are active; --abandon-lost-chain (SDK: AbandonLostChain) enrolls "+
+		"other keys, but a key that was reshared since that activation can then only be exported",
+		lost.FirstSpendingKey, lost.RecoveryKey)
+}

@@ -15,7 +15,8 @@ import (
 )
 
 func newSpendingKeyEnrollCommand() *cobra.Command {
-	return newRecoveryCommand(&cobra.Command{
+	var abandonLostChain bool
+	command := newRecoveryCommand(&cobra.Command{
 		Use:   "enroll FILE [--recovery-key FILE]",
 		Short: "Make the key in FILE the tenant's spending key",
 		Long: `Make the key in FILE the tenant's spending key.
@@ -30,12 +31,15 @@ Every later enrollment needs a signature by the recovery key, and takes effect a
 Repeat the command on each of the tenant's hosts. From then on that host refuses keys that pin other credentials.`,
 		Args: cobra.ExactArgs(1),
 	}, true, func(ctx context.Context, call *clientInvocation, keys tenantKeys) error {
-		return call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys))
+		return call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys, abandonLostChain))
 	})
+	command.Flags().BoolVar(&abandonLostChain, "abandon-lost-chain", false,
+		"allow other keys than those whose activation a recovery lost")
+	return command
 }
 
 func (c *clientInvocation) enrollSpendingKey(
-	ctx context.Context, path string, keys tenantKeys,
+	ctx context.Context, path string, keys tenantKeys, abandonLostChain bool,
 ) (*client.SpendingKeyStatus, error) {
 	spendingKey, err := identity.ReadSpendingKey(path)
 	if err != nil {
@@ -58,7 +62,7 @@ func (c *clientInvocation) enrollSpendingKey(
 	}
 	isReplacement := status.GetRecoveryKey() != "" && status.GetActiveKey() != hex.EncodeToString(encodedKey)
 	_, isOffline := keys.recovery.(*client.OfflineSigner)
-	enrollment := client.Enrollment{SpendingKey: spendingKey, CurrentKey: keys.spending}
+	enrollment := client.Enrollment{SpendingKey: spendingKey, CurrentKey: keys.spending, AbandonLostChain: abandonLostChain}
 	switch {
 	case keys.recovery == nil && !status.GetSupportsRecoveryKey():
 		return c.client.EnrollSpendingKey(ctx, spendingKey, keys.spending)
