@@ -599,3 +599,9 @@ Review: Pending.
 `TestAbandonedReplacementIsOnlyListedAndAnAbandonedRevocationIsReinstated` required [the omission of a confirmed link](bugs/unproven-replacement-is-omitted.md). `TestConfirmationOutranksAnAbandonedReplacement` has its assertions after the tenant's confirmation, for both backups, and also requires a signature.
 
 Review: Pending.
+
+## The order of export grants
+
+`TestReplacedChainGrantsExportsAfterARestart` required a chain that was never seen active [before the ledger's](bugs/superseded-enrollment-takes-first-grant.md). It now requires the same grants in the other order for that case.
+
+Review: Pending.

@@ -18,7 +18,7 @@ A host that saw the lost chain active refuses to enroll other keys, unless they 
 
 ## Open
 
-The key still freezes after that flag, or after an enrollment by an earlier release or a host that never saw the activation. It can be exported. Two designs for the holders were rejected without being built:
+The key still freezes after that flag, or after an enrollment by an earlier release or a host that never saw the activation. It can be exported. By `InheritPin`, the same applies to an unpinned new key of a lost vault that had such a reshare. Two designs for the holders were rejected without being built:
 
 - Dropping the pin at a recovery lets whoever can record one lift it.
 - Accepting any chain with the same recovery key lets replicas name their own spending key, because the recovery key does not sign link 0.
