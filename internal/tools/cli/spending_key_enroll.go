@@ -62,7 +62,8 @@ func (c *clientInvocation) enrollSpendingKey(
 	}
 	isReplacement := status.GetRecoveryKey() != "" && status.GetActiveKey() != hex.EncodeToString(encodedKey)
 	_, isOffline := keys.recovery.(*client.OfflineSigner)
-	enrollment := client.Enrollment{SpendingKey: spendingKey, CurrentKey: keys.spending, AbandonLostChain: abandonLostChain}
+	enrollment := client.Enrollment{SpendingKey: spendingKey, CurrentKey: keys.spending,
+		AbandonLostChain: abandonLostChain}
 	switch {
 	case keys.recovery == nil && !status.GetSupportsRecoveryKey():
 		return c.client.EnrollSpendingKey(ctx, spendingKey, keys.spending)
