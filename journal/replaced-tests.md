@@ -592,16 +592,22 @@ That wait is [no longer skipped](bugs/down-replica-lets-lost-machine-skip-object
 
 `TestAcknowledgementOfEarlierBootIsDropped` and `TestInheritedFenceProvesNothingToLaggingWitnesses` examine a boot that peers have confirmed 100 ms and 500 ms after its start, so they depended on the skip. They now end the wait themselves, with `expireObjectionTimeout`. Their durations, seeds and assertions are unchanged.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** and the tests are as strict. The first fails if the wait never ends, the second if messages of an earlier boot are accepted, and the third if the local log bounds an inherited fence. Without `expireObjectionTimeout`, the leader counts the earlier boot's acknowledgement before it has confirmed the new boot, and the cluster still converges. No test of the package fails without the `senderBoot` check alone, and neither did the second before this change.
 
 ## An abandoned replacement
 
 `TestAbandonedReplacementIsOnlyListedAndAnAbandonedRevocationIsReinstated` required [the omission of a confirmed link](bugs/unproven-replacement-is-omitted.md). `TestConfirmationOutranksAnAbandonedReplacement` has its assertions after the tenant's confirmation, for both backups, and also requires a signature.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** and the test is as strict after a confirmation. Omitting abandoned links fails the tests of `unproven_record_test.go`. Both new cases fail if the ledger accepts a lower sequence, and one if an abandoned revocation is omitted. The old scenario, without a confirmation, now activates the abandoned key from either backup. That is a known issue, whose expected failure covers only the first backup.
 
 ## The order of export grants
 
 `TestReplacedChainGrantsExportsAfterARestart` required a chain that was never seen active [before the ledger's](bugs/superseded-enrollment-takes-first-grant.md). It now requires the same grants in the other order for that case.
+
+Review: Pending.
+
+## The directory of a linked checkpoint file
+
+`TestLinkedCheckpointFileStaysShared` required that it holds only the link. It now requires exactly that link and [the chain file's](bugs/earlier-cli-detaches-linked-chain.md), with their targets, and removes the latter before it writes a conflicting chain file.
 
 Review: Pending.
