@@ -23,3 +23,5 @@ Chains that the host never saw active follow the ledger's.
 ## Cost
 
 If a host missed an activation that a recovery then lost, that chain's grant is an alternative. For the same reason, the recovery key of a canceled enrollment still prints a grant, which holders refuse: the host cannot distinguish the two cases, and a refusal could block a rescue.
+
+`TestGrantRefusesTheRecoveryKeyOfACanceledEnrollment` is the expected failure for that grant.
