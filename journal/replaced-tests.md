@@ -604,7 +604,7 @@ Review, by a model that did not write it. **The product changed,** and the test 
 
 `TestReplacedChainGrantsExportsAfterARestart` required a chain that was never seen active [before the ledger's](bugs/superseded-enrollment-takes-first-grant.md). It now requires the same grants in the other order for that case.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** and the test is as strict. It fails with the old order, and without the pending chain's grant.
 
 ## The directory of a linked checkpoint file
 
