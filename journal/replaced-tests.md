@@ -610,4 +610,4 @@ Review, by a model that did not write it. **The product changed,** and the test 
 
 `TestLinkedCheckpointFileStaysShared` required that it holds only the link. It now requires exactly that link and [the chain file's](bugs/earlier-cli-detaches-linked-chain.md), with their targets, and removes the latter before it writes a conflicting chain file.
 
-Review: Pending.
+Review, by reading, by a model that did not write the change. **The product changed.** A replaced link, or any regular file beside it, still fails the test.
