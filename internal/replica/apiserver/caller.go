@@ -32,7 +32,7 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 	if err != nil {
 		return caller{}, refusal.New(refusal.Unauthenticated, "client certificate: %v", err)
 	}
-	origin := caller{key: key, isForwarded: protocol.ContainsParty(s.getAuthority().Referees, key)}
+	origin := caller{key: key, isForwarded: s.hasCurrentKey(listReferees, key)}
 	if origin.isForwarded {
 		if err := origin.key.UnmarshalText([]byte(request.Header.Get(callerHeader))); err != nil {
 			return caller{}, refusal.New(refusal.Unauthenticated, "header %s: %v", callerHeader, err)
@@ -59,9 +59,23 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 	return origin, s.resolveCaller(&origin, s.Backend.GetView())
 }
 
+func listAdministrators(authority *protocol.Authority) []protocol.Party {
+	return authority.Administrators
+}
+
+func listReferees(authority *protocol.Authority) []protocol.Party { return authority.Referees }
+
+// hasCurrentKey reports whether the replica's authority lists key. If that conflicts with the ledger's, as after a
+// recovery that has met an abandoned change, a key that the ledger has removed stays invalid.
+func (s *server) hasCurrentKey(listParties func(*protocol.Authority) []protocol.Party, key signature.PublicKey) bool {
+	hasKey := func(authority *protocol.Authority) bool { return protocol.ContainsParty(listParties(authority), key) }
+	committed, followed := s.Backend.GetView().GetAuthority(), s.getAuthority()
+	return hasKey(followed) && (hasKey(committed) || committed.FindLatest(hasKey) == nil || followed.Extends(committed))
+}
+
 // resolveCaller sets the rights that view grants to the caller's key, and fails if there are none.
 func (s *server) resolveCaller(origin *caller, view *ledger.View) error {
-	origin.isAdministrator, origin.tenant = protocol.ContainsParty(s.getAuthority().Administrators, origin.key), ""
+	origin.isAdministrator, origin.tenant = s.hasCurrentKey(listAdministrators, origin.key), ""
 	origin.isAuditor = view.Registry.HasRole(origin.key, ledger.RoleAuditor)
 	origin.isArchivist = !origin.isAdministrator && view.Registry.HasRole(origin.key, ledger.RoleArchivist)
 	tenant, observer := view.Registry.FindTenantByKey(origin.key), view.Registry.FindObserverByKey(origin.key)

@@ -6,7 +6,6 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // A call is authenticated when its headers arrive. Its body can follow much later, and a stream can run for hours.
@@ -47,7 +46,7 @@ func (r reauthenticator) WrapStreamingHandler(next connect.StreamingHandlerFunc)
 // dropRemovedAdministrator returns ctx without that right if the caller has lost it. It may still be a tenant.
 func (s *server) dropRemovedAdministrator(ctx context.Context) context.Context {
 	origin := getCaller(ctx)
-	origin.isAdministrator = origin.isAdministrator && protocol.ContainsParty(s.getAuthority().Administrators, origin.key)
+	origin.isAdministrator = origin.isAdministrator && s.hasCurrentKey(listAdministrators, origin.key)
 	return context.WithValue(ctx, callerContextKey{}, origin)
 }
 
