@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -18,6 +19,8 @@ import (
 
 // maxReceiptSize exceeds the entry IDs of the longest listing.
 const maxReceiptSize = 16 << 20
+
+const reshareIDFormat = "reshare %s %d"
 
 var errUnrecordedRecovery = errors.New("the referee serves, and this command has recorded no recovery. If the " +
 	"replicas have rejoined by themselves after a fork, stop all five, copy their data directories, start at most two " +
@@ -38,7 +41,7 @@ type recoveryReceipt struct {
 func listEntryIDs(missing *keyforgev1.ListMissingKeysResponse) (entryIDs []string) {
 	for _, key := range missing.GetKeys() {
 		if key.GetReshare() {
-			entryIDs = append(entryIDs, fmt.Sprintf("reshare %s %d", key.GetPublicKey(), key.GetGeneration()))
+			entryIDs = append(entryIDs, fmt.Sprintf(reshareIDFormat, key.GetPublicKey(), key.GetGeneration()))
 		} else {
 			entryIDs = append(entryIDs, "key "+key.GetPublicKey())
 		}
@@ -103,8 +106,28 @@ func (r *recoveryReceipt) coversRequest(
 		latestTerm = status.GetTerm()
 	}
 	return r.Source == source && now.Sub(r.Time).Abs() <= recoveryValidity && r.RestartTerm <= latestTerm &&
-		!slices.ContainsFunc(listEntryIDs(missing), func(entryID string) bool {
-			_, isAccepted := slices.BinarySearch(r.EntryIDs, entryID)
-			return !isAccepted
-		})
+		!slices.ContainsFunc(listEntryIDs(missing), func(entryID string) bool { return !r.coversEntry(entryID) })
+}
+
+// coversEntry reports whether r has entryID or a later reshare of its key. A listing includes superseded reshares only
+// after the recovery.
+func (r *recoveryReceipt) coversEntry(entryID string) bool {
+	prefix, generation := splitEntryID(entryID)
+	index, _ := slices.BinarySearch(r.EntryIDs, prefix)
+	for _, acceptedID := range r.EntryIDs[index:] {
+		acceptedPrefix, acceptedGeneration := splitEntryID(acceptedID)
+		if acceptedPrefix != prefix || acceptedGeneration >= generation {
+			return acceptedPrefix == prefix
+		}
+	}
+	return false
+}
+
+// splitEntryID separates the generation from the ID of a reshare. It returns any other ID whole.
+func splitEntryID(entryID string) (prefix string, generation uint32) {
+	var publicKey string
+	if _, err := fmt.Sscanf(entryID, reshareIDFormat, &publicKey, &generation); err != nil {
+		return entryID, 0
+	}
+	return entryID[:strings.LastIndex(entryID, " ")+1], generation
 }

@@ -31,7 +31,12 @@ func TestOnlyARepetitionSucceedsOnAServingReferee(t *testing.T) {
 		"same listing":       {func(*request) {}, true},
 		"reinstated entries": {func(r *request) { r.Records, r.ClosedVaults = nil, nil }, true},
 		"earlier generation": {addKey(&keyforgev1.MissingKey{PublicKey: "a", LedgerIndex: 39}), true},
-		"version 3":          {selectVersion3(restartTerm + 1), true},
+		"earlier reshare": {func(r *request) {
+			r.Keys[0].Generation = 10
+			r.receipt.EntryIDs = listEntryIDs(r.ListMissingKeysResponse)
+			addKey(&keyforgev1.MissingKey{PublicKey: "b", Generation: 9, Reshare: true, Abandoned: true})(r)
+		}, true},
+		"version 3": {selectVersion3(restartTerm + 1), true},
 		"no receipt, and an empty listing": {func(r *request) {
 			r.receipt, r.Keys, r.Records, r.ClosedVaults = recoveryReceipt{}, nil, nil, nil
 		}, false},
