@@ -32,6 +32,30 @@ func TestRecoveryReplacesALostReplicaKeyAndAsksForItsBackup(t *testing.T) {
 		"; keyforge key get vault; keyforge key create later-vault")
 }
 
+// Only the profile knows a replacement of the replica's key, and the file of that key is lost.
+func TestRecoveryReplacesTheKeyOfALostAuthorityChange(t *testing.T) {
+	c := startRestorableClusterWithoutProxy(t)
+	lost := c.manifest.ListNodes(cluster.RoleReferee)[1]
+	c.runCommands("keyforge key create vault; " + backUpReferee)
+	c.runCommands(fmt.Sprintf(`for name in lost replacement; do keyforge referee new-key $name --config %q; done
+		keyforge admin replace-node-key %s lost.crt --output change.json`, lost.Config, lost.Name))
+	c.restoreArchive()
+	c.requireNoError(syscall.Kill(c.processIDs[lost.Name], syscall.SIGKILL))
+	c.waitForExit(lost)
+
+	output := c.runCommands(fmt.Sprintf(`checkpoint=$(find . -name admin.checkpoint); test -f "$checkpoint"
+		touch "$checkpoint.authority"
+		keyforge admin append-change change.json "$checkpoint.authority"
+		keyforge admin replace-node-key %s replacement.crt --timeout 10s 2>&1 || test $? = 3
+		mv replacement.key.json "$(dirname %q)/key.json"`, lost.Name, lost.Config))
+	if expected := "the replicas lack authority change 1"; !strings.Contains(output, expected) {
+		t.Fatalf("replace-node-key printed %q, expected it to contain %q", output, expected)
+	}
+	c.startReplica(lost)
+	c.runCommands(waitForRestoredReplicas + "\n" + recoverReferee + "; " + acceptLoss +
+		"; keyforge key get vault; keyforge key create later-vault")
+}
+
 // Each replica's key was replaced, and only the key files of the genesis survive the disaster.
 func TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost(t *testing.T) {
 	c := startRestorableClusterWithoutProxy(t)

@@ -314,11 +314,17 @@ func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administ
 	if c.hasOverride {
 		submit = c.client.SubmitAdminActionWithOverride
 	}
+	submitChange := func(change *administration.Change) (uint64, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		return submit(ctx, change.Encode())
+	}
 	var retentionErr error
 	for sliceIndex, change := range proposal.Changes {
-		changeContext, cancel := context.WithTimeout(ctx, c.timeout)
-		index, err := submit(changeContext, change.Encode())
-		cancel()
+		index, err := submitChange(change)
+		if errors.Is(err, client.ErrUnavailable) && c.resubmitLostChanges(ctx, getAuthorityChange(proposal)) {
+			index, err = submitChange(change)
+		}
 		switch {
 		case err != nil:
 			err = fmt.Errorf("change %d of %d: %w", sliceIndex+1, len(proposal.Changes), err)
