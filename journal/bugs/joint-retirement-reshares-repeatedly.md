@@ -25,3 +25,5 @@ One record for the whole list would need protocol version 5. Deferring the confi
 ## Cost
 
 Repairs pause while the command runs, and for 2 s after it. A change of leader, or more than 2 s between two retirements, can still cause a second reshare.
+
+`TestKnownIssueInterruptedRetirementsReshareAKeyTwice` shows both as expected failures.
