@@ -611,3 +611,9 @@ Review, by a model that did not write it. **The product changed,** and the test 
 `TestLinkedCheckpointFileStaysShared` required that it holds only the link. It now requires exactly that link and [the chain file's](bugs/earlier-cli-detaches-linked-chain.md), with their targets, and removes the latter before it writes a conflicting chain file.
 
 Review, by reading, by a model that did not write the change. **The product changed.** A replaced link, or any regular file beside it, still fails the test.
+
+## The signers of a simulated fork
+
+The lying replica now [corrects its false signatures for all four followers](bugs/simulation-waits-for-an-uncertified-fork.md) when it forks, instead of the two victims. `runFork`, its timeouts and its checks are unchanged. `TestEarlierFalseSignatureDoesNotPreventAFork` replaces the expected failure `TestSimulationEndsAForkOfOneReplica`, and adds the second seed.
+
+Review: Pending.

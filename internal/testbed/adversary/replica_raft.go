@@ -98,9 +98,13 @@ func (r *Replica) changeRole(shouldLead bool) {
 	r.reportAttack("take-leadership", cheat.StageInjected)
 }
 
+func (r *Replica) listPeers() []protocol.Party {
+	return slices.Delete(slices.Clone(r.Genesis.Referees), int(r.index), int(r.index)+1)
+}
+
 // drawFollowers selects the two victims, and returns their names.
 func (r *Replica) drawFollowers() (names []string) {
-	peers := slices.Delete(slices.Clone(r.Genesis.Referees), int(r.index), int(r.index)+1)
+	peers := r.listPeers()
 	r.followers = nil
 	for _, index := range r.random.Perm(len(peers))[:2] {
 		r.followers, names = append(r.followers, peers[index].Key), append(names, peers[index].Name)
@@ -127,9 +131,9 @@ func (r *Replica) forkLedger() {
 	} else if r.forkIndex == 0 {
 		r.forkIndex = r.node.GetReplica().GetStatus().LastIndex + 1
 		r.reportAttack(cheat.ForkAttack, cheat.StageInjected, r.drawFollowers()...)
-		// A victim that still holds a false signature would withdraw before it signs its branch, and no fork would arise.
-		for _, follower := range r.followers {
-			r.sendCheckpointSignature(follower, *r.node.GetView().ComputeCheckpoint())
+		// A follower that still holds a false signature would withdraw, and leave its branch with two signers.
+		for _, peer := range r.listPeers() {
+			r.sendCheckpointSignature(peer.Key, *r.node.GetView().ComputeCheckpoint())
 		}
 	}
 }

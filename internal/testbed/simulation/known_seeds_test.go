@@ -32,3 +32,17 @@ func TestCheckJudgesADrawByTheRecordsBeforeIt(t *testing.T) {
 		t.Fatal(violation)
 	}
 }
+
+// In these seeds, a follower on the lying replica's own branch once held a false signature of that replica at the fork.
+func TestEarlierFalseSignatureDoesNotPreventAFork(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes several seconds")
+	}
+	t.Parallel()
+	for _, seed := range []uint64{8388, 9873} {
+		if result := RunSeed(seed, Options{}); result.Violation != nil || result.Forks != 1 {
+			t.Errorf("seed %d reports %v after %d forks, expected no violation and one fork", seed, result.Violation,
+				result.Forks)
+		}
+	}
+}
