@@ -43,7 +43,7 @@ func TestClosingReportsTheDecisionOfTheReplicasClocks(t *testing.T) {
 			for _, replica := range replicas {
 				replica.closing = closing
 			}
-			status, err := client.requestClosing(t.Context(), &Key{VaultID: "vault"}, false, nil)
+			status, err := client.requestClosing(t.Context(), &Key{VaultID: "vault"}, nil)
 			if status.GetCloseTime() != decided.GetCloseTime() || (err == nil) != (expectedError == "") ||
 				err != nil && !strings.Contains(err.Error(), expectedError) {
 				t.Errorf("the result is %v, %v; expected %v, %q", status, err, decided, expectedError)

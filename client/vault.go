@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -24,7 +26,10 @@ const (
 	StateClosed = "closed"
 )
 
-const closingPollInterval = 100 * time.Millisecond
+const (
+	closingPollInterval     = 100 * time.Millisecond
+	reopeningBroadcastDelay = time.Second
+)
 
 // VaultStatus holds the state of a vault.
 type VaultStatus = keyforgev1.GetVaultResponse
@@ -72,16 +77,24 @@ func (c *Client) CloseKeyWithSigner(
 		return nil, newArgumentError(fmt.Errorf("%x is not the public key of vault %q; nothing was closed", publicKey,
 			vaultID))
 	}
-	return c.requestClosing(ctx, key, false, recoveryKey)
+	return c.requestClosing(ctx, key, recoveryKey)
 }
 
 // ReopenKey cancels the closing of a vault. It fails with ErrConflict once the vault is closed.
 func (c *Client) ReopenKey(ctx context.Context, vaultID string) (*VaultStatus, error) {
-	key, err := c.GetKey(ctx, vaultID)
-	if err != nil {
-		return nil, err
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return nil, newArgumentError(err)
 	}
-	return c.requestClosing(ctx, key, true, nil)
+	// Unlike GetKey and GetVault, this read does not fail because of one replica.
+	status, err := c.readVaultStatus(ctx, &keyforgev1.GetVaultRequest{VaultId: vaultID})
+	if err != nil {
+		return nil, c.checkRefusal(ctx, err)
+	}
+	publicKey, err := hex.DecodeString(status.GetPublicKey())
+	if err != nil {
+		return nil, newVerificationError("the public key of vault %q: %v", vaultID, err)
+	}
+	return c.submitClosingRequest(ctx, &Key{VaultID: vaultID, PublicKey: publicKey}, status, true, nil)
 }
 
 // waitForClosingDecision returns the vault's status once no closing request awaits the replicas' clocks, which reopen
@@ -96,18 +109,54 @@ func (c *Client) waitForClosingDecision(ctx context.Context, vaultID string) (*V
 	}
 }
 
-func (c *Client) requestClosing(
-	ctx context.Context, key *Key, isReopening bool, recoveryKey crypto.Signer,
+func (c *Client) requestClosing(ctx context.Context, key *Key, recoveryKey crypto.Signer) (*VaultStatus, error) {
+	status, err := c.waitForClosingDecision(ctx, key.VaultID)
+	if err != nil {
+		return nil, err
+	}
+	return c.submitClosingRequest(ctx, key, status, false, recoveryKey)
+}
+
+// sendClosingRequest sends a reopening to every endpoint after reopeningBroadcastDelay, or once confirm has failed.
+// Each replica keeps it, so that a faulty leader cannot omit it. confirm receives the first replica's result.
+func (c *Client) sendClosingRequest(
+	ctx context.Context, request *keyforgev1.CloseKeyRequest, confirm func(submitErr error) (*VaultStatus, error),
+) (*VaultStatus, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sendRequest := func(ctx context.Context, service serviceClient) (*keyforgev1.CloseKeyResponse, error) {
+		return service.CloseKey(ctx, request)
+	}
+	broadcastReopening := sync.OnceFunc(func() {
+		if !request.GetReopen() || c.GetEndpointCount() == 1 {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+		defer cancel()
+		responses := callEndpoints(ctx, c, sendRequest)
+		for range c.GetEndpointCount() {
+			<-responses
+		}
+	})
+	defer time.AfterFunc(reopeningBroadcastDelay, broadcastReopening).Stop()
+	_, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CloseKeyResponse, error) {
+		return sendRequest(ctx, service)
+	})
+	status, err := confirm(err)
+	if err != nil {
+		broadcastReopening()
+	}
+	return status, err
+}
+
+// submitClosingRequest sends the request even if status needs no change, because status may be stale.
+func (c *Client) submitClosingRequest(
+	ctx context.Context, key *Key, status *VaultStatus, isReopening bool, recoveryKey crypto.Signer,
 ) (*VaultStatus, error) {
 	isChanged := func(status *VaultStatus) bool { return (status.GetState() == StateOpen) == isReopening }
 	getStatus := c.waitForClosingDecision
 	if isReopening {
 		getStatus = c.GetVault
-	}
-	// The request is sent even if status needs no change, because status may be stale.
-	status, err := getStatus(ctx, key.VaultID)
-	if err != nil {
-		return nil, err
 	}
 	identityKey, err := protocol.NewSpendingKey(c.getIdentity().Public())
 	if err != nil {
@@ -130,17 +179,17 @@ func (c *Client) requestClosing(
 		}
 		approval = convertSpendingSignature(approved)
 	}
-	_, submitErr := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CloseKeyResponse, error) {
-		return service.CloseKey(ctx, &keyforgev1.CloseKeyRequest{VaultId: key.VaultID, Sequence: body.Sequence,
-			Reopen: isReopening, ExpiryMs: uint64(body.Expiry), Signature: signed.Value, Approval: approval})
+	request := &keyforgev1.CloseKeyRequest{VaultId: key.VaultID, Sequence: body.Sequence, Reopen: isReopening,
+		ExpiryMs: uint64(body.Expiry), Signature: signed.Value, Approval: approval}
+	return c.sendClosingRequest(ctx, request, func(submitErr error) (*VaultStatus, error) {
+		// A retry conflicts with an attempt that was committed, so the status decides.
+		if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
+			return nil, submitErr
+		}
+		if status, err = getStatus(ctx, key.VaultID); err != nil || isChanged(status) {
+			return status, err
+		}
+		return nil, cmp.Or(submitErr, newVerificationError("a replica confirmed the request, but vault %q is %s; check "+
+			"this machine's clock, and whether another client changes the vault", key.VaultID, status.GetState()))
 	})
-	// A retry conflicts with an attempt that was committed, so the status decides.
-	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
-		return nil, submitErr
-	}
-	if status, err = getStatus(ctx, key.VaultID); err != nil || isChanged(status) {
-		return status, err
-	}
-	return nil, cmp.Or(submitErr, newVerificationError("a replica confirmed the request, but vault %q is %s; check this "+
-		"machine's clock, and whether another client changes the vault", key.VaultID, status.GetState()))
 }

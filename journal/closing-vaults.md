@@ -23,4 +23,4 @@ A closing costs nine records. The first draft missed that operators keep an epoc
 
 ## Limits
 
-A faulty leader can omit a reopening while it commits the steps. The SDK then reports an error, since it confirms the state with two replicas, and administrators must move leadership within the delay.
+A faulty leader can delay a reopening, but [gets no further step signed](bugs/leader-omits-reopening.md).

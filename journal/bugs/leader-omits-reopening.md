@@ -1,4 +1,4 @@
-# A compromised leader omits a reopening, and commits the closing
+# A compromised leader omitted a reopening, and committed the closing
 
 ## Found by
 
@@ -6,21 +6,24 @@ A model, while it designed [the closing of vaults](../closing-vaults.md).
 
 ## Symptom
 
-The vault closes at its deadline, although its tenant asked to reopen it. `key reopen` fails, because the SDK confirms the state with two replicas.
+The vault closed at its deadline, although its tenant had asked to reopen it. `key reopen` failed, because the SDK confirms the state with two replicas.
 
 ## Cause
 
-Only the leader proposes a reopening. Followers sign each step of the delay from their ledgers alone.
+Only the leader saw a reopening. Followers signed each step of the delay from their ledgers alone.
 
 ## Fix
 
-Open. Administrators must replace that replica within the delay. These options were reasoned about, not built:
+A replica keeps each valid reopening until its ledger decides it, and signs no step of that closing. Every second it repeats the request to the other replicas, which verify it and do the same. An honest leader proposes it. The SDK sends a reopening to every endpoint once it has failed or taken a second, and reads the public key from two replicas, so that one cannot hide the vault.
 
-| option | outcome |
-|---|---|
-| A follower that has received the reopening signs no further step, and remembers that in memory | Too weak. A step needs the leader and two followers, so three followers must know. The SDK sends the request to one replica, which may be the leader, and a rolling restart within the seven days would forget it |
-| The same with a durable store, and a client that asks every replica | It would work, but is not small: a second store outside the ledger, rules for old and empty disks, and another API contract |
+Two objections had kept this from being built. A step needs only two followers, but the repetition reaches all four, and also refills an empty disk. A durable store seemed large, but is one row beside the Raft log. It needs no rule for old disks, because the ledger's sequence shows whether a request is obsolete.
+
+The request must reach one honest replica, and the tenant must be able to read the vault's sequence. A leader that blocks all reads for the whole delay prevents that. It can also still omit the reopening of an open vault, and commit the tenant's own interrupted closing, whose delay then starts.
 
 ## Test
 
-`TestLeaderCannotOmitAReopening`, an expected failure.
+`TestLeaderCannotOmitAReopening` and `TestOmittedReopeningSurvivesARestartOfAllReplicas` in `internal/replica/referee/closing`, and `TestOmittedReopeningReachesEveryFollower` in `internal/replica/apiserver`. Two more show that neither a forged request nor a revoked certificate's prevents a closing.
+
+## Cost
+
+One message type, which earlier releases discard with a warning. Nothing is stored or sent for a reopening that commits within a second. Under a faulty leader the vault stays `closing`.

@@ -51,6 +51,8 @@ type virtualService struct {
 	enrollmentCommitDelay atomic.Int64
 	// beforeTenantRecord, if set, runs before the ledger applies a record of SubmitTenantRecord.
 	beforeTenantRecord atomic.Pointer[func()]
+	// omitReopening, if set, replaces the leader's proposal of a reopening.
+	omitReopening atomic.Pointer[func(context.Context) error]
 }
 
 type virtualReplica struct {
@@ -60,6 +62,8 @@ type virtualReplica struct {
 	metrics                *prometheus.Registry
 	isIsolated, isImpaired atomic.Bool
 	servedCount            atomic.Int32
+	// reopeningCount counts the reopenings that the replica has received as a follower.
+	reopeningCount atomic.Int32
 	// staleView, if set, is the replica's ledger.
 	staleView atomic.Pointer[ledger.View]
 }

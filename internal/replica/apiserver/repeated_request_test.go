@@ -17,12 +17,22 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
 // SubmitTenantRecord applies body to the ledger.
 func (r *virtualReplica) SubmitTenantRecord(
-	_ context.Context, _ signature.PublicKey, body record.Body,
+	ctx context.Context, _ signature.PublicKey, body record.Body,
 ) (uint64, error) {
+	if request, isRequest := body.(*record.RequestClosing); isRequest && request.IsReopening {
+		if leader, _ := r.GetLeader(); leader != r.index {
+			r.reopeningCount.Add(1)
+			return 0, refusal.ErrNotLeader
+		}
+		if omit := r.cluster.omitReopening.Load(); omit != nil {
+			return 0, (*omit)(ctx)
+		}
+	}
 	if _, isEnroll := body.(*record.Enroll); isEnroll {
 		time.Sleep(time.Duration(r.cluster.enrollmentCommitDelay.Load()))
 	}

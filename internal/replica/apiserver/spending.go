@@ -25,6 +25,7 @@ type SpendingBackend interface {
 	SignMessage(ctx context.Context, request *signingservice.SignRequest) (signingservice.Signature, error)
 	// SubmitTenantRecord commits a record that carries a tenant's signatures, and returns its ledger index. It
 	// refuses a record that would follow the revocation of callerKey, which is zero where acceptsRevokedTenant holds.
+	// A follower returns refusal.ErrNotLeader, but keeps a valid reopening.
 	SubmitTenantRecord(ctx context.Context, callerKey signature.PublicKey, body record.Body) (uint64, error)
 }
 

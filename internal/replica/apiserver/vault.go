@@ -115,21 +115,47 @@ func (s *server) GetAddress(
 	return &keyforgev1.GetAddressResponse{Address: derived}, nil
 }
 
+func (v issuedVault) parseClosingRequest(
+	ctx context.Context, request *keyforgev1.CloseKeyRequest,
+) (body *record.RequestClosing, err error) {
+	body = &record.RequestClosing{ClosingID: record.ClosingID{Sequence: request.GetSequence()},
+		IsReopening: request.GetReopen(), Expiry: record.Timestamp(request.GetExpiryMs()), TenantKey: getCaller(ctx).key}
+	if body.PublicKey, err = v.readPublicKey(); err == nil {
+		body.Approval, err = parseOptionalSignature(request.GetApproval(), "approval")
+	}
+	return body, cmp.Or(err, copyFixedField(body.Signature[:], request.GetSignature(), "signature"))
+}
+
+// retainReopening passes request to this follower, in case the leader omits it. It uses no read barrier, which the
+// leader could withhold. The forwarded request reports any error.
+func (s *server) retainReopening(ctx context.Context, request *keyforgev1.CloseKeyRequest) {
+	vault := issuedVault{view: s.Backend.GetView()}
+	owner, err := getOwner(ctx, request.GetVaultId())
+	if err == nil {
+		vault.Vault, err = vault.view.GetOwnedVault(owner)
+	}
+	if err != nil || !vault.IsIssued() {
+		return
+	}
+	if body, err := vault.parseClosingRequest(ctx, request); err == nil {
+		_, _ = s.Backend.SubmitTenantRecord(ctx, body.TenantKey, body)
+	}
+}
+
 // CloseKey implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) CloseKey(
 	ctx context.Context, request *keyforgev1.CloseKeyRequest,
 ) (*keyforgev1.CloseKeyResponse, error) {
+	if leader, isKnown := s.Backend.GetLeader(); request.GetReopen() && (!isKnown || leader != s.ownIndex) {
+		s.retainReopening(ctx, request)
+	}
 	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.CloseKeyResponse, error) {
-		body := &record.RequestClosing{ClosingID: record.ClosingID{Sequence: request.GetSequence()},
-			IsReopening: request.GetReopen(), Expiry: record.Timestamp(request.GetExpiryMs()), TenantKey: getCaller(ctx).key}
 		vault, err := s.readVault(ctx, request.GetVaultId(), nil)
-		if err == nil {
-			body.PublicKey, err = vault.readPublicKey()
+		if err != nil {
+			return nil, err
 		}
-		if err == nil {
-			body.Approval, err = parseOptionalSignature(request.GetApproval(), "approval")
-		}
-		if err := cmp.Or(err, copyFixedField(body.Signature[:], request.GetSignature(), "signature")); err != nil {
+		body, err := vault.parseClosingRequest(ctx, request)
+		if err != nil {
 			return nil, err
 		}
 		if !body.IsReopening && vault.view.Registry.IsClosingCanceled(&vault.Closing) {

@@ -197,6 +197,9 @@ func (n *Node) Start() error {
 	if err := n.startRestoration(); err != nil {
 		return err
 	}
+	if err := n.startReopeningStore(); err != nil {
+		return err
+	}
 	machine.HandleEvent(n.process, n.chargeResponse)
 	machine.HandleMessage(n.process, machine.RoleReplica, n.recordClockSample)
 	machine.HandleMessage(n.process, machine.RoleReplica, n.handleLoadRequest)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/closing"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -43,6 +44,7 @@ func (n *Node) explainSignatureFailure(err error) error {
 }
 
 // SubmitTenantRecord commits a record that carries a tenant's signatures, and passes its ledger index to done.
+// A follower refuses it, but keeps a valid reopening until the ledger decides that.
 func (n *Node) SubmitTenantRecord(body record.Body, done func(index uint64, err error)) {
 	n.SubmitTenantRecordAs(signature.PublicKey{}, body, done)
 }
@@ -51,6 +53,9 @@ func (n *Node) SubmitTenantRecord(body record.Body, done func(index uint64, err 
 func (n *Node) SubmitTenantRecordAs(
 	callerKey signature.PublicKey, body record.Body, done func(index uint64, err error),
 ) {
+	if request, isRequest := body.(*record.RequestClosing); isRequest && request.IsReopening {
+		n.router.DeliverEvent(closing.ReopeningReceived{Request: request})
+	}
 	if n.term == nil {
 		done(0, refusal.ErrNotLeader)
 		return

@@ -18,6 +18,11 @@ func (m *ClosingReport) Transcode(c *wire.Codec) {
 	m.Approval.Transcode(c)
 }
 
+// ReopeningNotice gives another replica a tenant's request to reopen a vault, which the sender's ledger lacks.
+type ReopeningNotice struct {
+	record.RequestClosing
+}
+
 // ClosedKeyQuery asks a replica for a ClosedKeyProof. It has no response unless the key's vault is closed.
 type ClosedKeyQuery struct {
 	PublicKey []byte

@@ -114,6 +114,7 @@ var prototypes = map[byte]Message{
 	164: (*ClosingReport)(nil),
 	165: (*ClosedKeyQuery)(nil),
 	166: (*ClosedKeyProof)(nil),
+	167: (*ReopeningNotice)(nil),
 
 	96:  (*CheckpointSignature)(nil),
 	97:  (*CertifiedOutcomeRequest)(nil),

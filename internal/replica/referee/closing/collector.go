@@ -21,6 +21,9 @@ type collector struct {
 func StartCollector(context *Context) {
 	c := &collector{context, make(map[string]*quorum.SignatureCollector)}
 	machine.HandleEvent(context, c.handleReport)
+	machine.HandleEvent(context, func(due reopeningDue) {
+		c.CheckAndPropose(c.NewCommand(due.request), func(uint64, error) {})
+	})
 	machine.HandleMessage(context, machine.RoleReplica, func(_ machine.Peer, report *message.ClosingReport) {
 		c.handleReport(report)
 	})

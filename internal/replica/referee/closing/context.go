@@ -9,8 +9,10 @@ import (
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
+	CheckCommand(command *ledger.Command) error
 	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
 	GetAuthority() *protocol.Authority
+	GetClosingSequence(vault *ledger.Vault) uint64
 	GetRegistry() *ledger.Registry
 	GetSize() uint64
 	GetStatementScope() protocol.ClusterID

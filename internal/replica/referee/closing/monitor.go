@@ -31,13 +31,14 @@ type monitor struct {
 	// pending holds the closings in ledger.VaultClosing, by public key.
 	pending map[string]*ledger.Closing
 	// queues holds the steps that are due at once, and those that wait for an interval. Each is in order of due times.
-	queues [2][]pendingStep
-	timer  eventloop.Timer
+	queues     [2][]pendingStep
+	timer      eventloop.Timer
+	reopenings *reopeningRelay
 }
 
 // StartMonitor starts the machine of every replica.
 func StartMonitor(c *Context) {
-	m := &monitor{Context: c, pending: make(map[string]*ledger.Closing)}
+	m := &monitor{Context: c, pending: make(map[string]*ledger.Closing), reopenings: startReopeningRelay(c)}
 	machine.HandleEvent(c, m.loadClosings)
 	machine.HandleEvent(c, func(event machine.Committed) {
 		for index := range event.Results {
@@ -116,20 +117,23 @@ func (m *monitor) scheduleReports() {
 
 // reportDueSteps returns queue without the due steps that are no longer pending.
 func (m *monitor) reportDueSteps(queue []pendingStep) []pendingStep {
-	var reported []pendingStep
-	visitedCount := 0
+	var remaining []pendingStep
+	visitedCount, reportCount := 0, 0
 	for _, step := range queue {
-		if step.dueTime > m.Now() || len(reported) == maxReportCount {
+		if step.dueTime > m.Now() || reportCount == maxReportCount {
 			break
 		}
 		visitedCount++
 		if m.pending[string(step.Request.PublicKey)] == step.Closing {
-			reported = append(reported, step)
-			m.sendReport(step.Closing)
+			remaining = append(remaining, step)
+			if !m.reopenings.hasReopening(step.Closing) {
+				reportCount++
+				m.sendReport(step.Closing)
+			}
 		}
 	}
-	queue = queue[visitedCount-len(reported):]
-	copy(queue, reported)
+	queue = queue[visitedCount-len(remaining):]
+	copy(queue, remaining)
 	return queue
 }
 

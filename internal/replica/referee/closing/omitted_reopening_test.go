@@ -1,30 +1,81 @@
 package closing_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// Every follower receives a valid reopening, and the leader acts as if it had not.
+func (c cluster) newRequest(signer string, isReopening bool) *record.RequestClosing {
+	return ledgertest.NewClosingRequest(c.Leader.GetView(), c.key.Record.PublicKey, signer, isReopening,
+		c.ReadWallClock().Add(time.Minute))
+}
+
+// omitReopening gives reopening to one follower. Whichever replica leads acts as if it had not received it.
+func (c cluster) omitReopening(reopening *record.RequestClosing) {
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = refereetest.HasType[*message.ReopeningNotice](m) &&
+			c.Replicas[protocol.FindParty(c.Genesis.Referees, m.To)].IsLeading()
+	}
+	c.Loop.Advance(time.Second)
+	c.Followers[0].SubmitTenantRecord(reopening, func(uint64, error) {})
+	c.Loop.Advance(4 * time.Second)
+}
+
 func TestLeaderCannotOmitAReopening(t *testing.T) {
 	c := startClosing(t, time.Minute)
-	reopening := ledgertest.NewClosingRequest(c.Leader.GetView(), c.key.Record.PublicKey, c.Genesis.Tenants[0].Name,
-		true, c.ReadWallClock().Add(time.Minute))
-	c.RequireSuccess(c.Leader.GetView().CheckCommand(ledger.NewCommand(c.ReadWallClock(), reopening)))
-	c.Loop.Advance(time.Second)
-	for _, follower := range c.Followers {
-		follower.SubmitTenantRecord(reopening, func(uint64, error) {})
+	tenant := c.Genesis.Tenants[0].Name
+	c.omitReopening(c.newRequest(tenant, true))
+	for index, replica := range c.Replicas {
+		if replica != c.Leader {
+			c.ReplaceDisk(index)
+			c.Loop.Advance(10 * time.Second)
+		}
 	}
 	c.Loop.Advance(2 * closingDelay)
-	knownissue.Bug{Name: "leader-omits-reopening"}.ExpectFailure(t, func() error {
-		if c.getClosing().State == ledger.VaultClosed {
-			return errors.New("the vault closed with the signatures of followers that had received its reopening")
-		}
-		return nil
-	})
+	c.waitForState(ledger.VaultClosing, 0)
+
+	c.Intercept = nil
+	c.waitForState(ledger.VaultOpen, 3*time.Second)
+	c.Leader.SubmitTenantRecord(c.newRequest(tenant, false), func(uint64, error) {})
+	c.Loop.Advance(2 * time.Second)
+	c.Sent = nil
+	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.RequireEqual("the number of later notices", len(refereetest.ListSent[*message.ReopeningNotice](c.Cluster)), 0)
+}
+
+func TestOmittedReopeningSurvivesARestartOfAllReplicas(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	c.omitReopening(c.newRequest(c.Genesis.Tenants[0].Name, true))
+	c.RestartAllReplicas()
+	c.Intercept = nil
+	c.WaitForLeader()
+	c.waitForState(ledger.VaultOpen, 3*time.Second)
+}
+
+func TestForgedReopeningDoesNotPreventAClosing(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	forged := c.newRequest(c.Genesis.Tenants[0].Name, true)
+	forged.Expiry++
+	for _, replica := range append(c.Followers[1:], c.Leader) {
+		c.SendMessage(c.Followers[0].GetIdentityKey(), replica.GetIdentityKey(),
+			&message.ReopeningNotice{RequestClosing: *forged})
+	}
+	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+}
+
+func TestReopeningOfARevokedCertificateDoesNotPreventAClosing(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	second := protocol.Party{Name: c.Genesis.Tenants[0].Name, Key: protocoltest.NewKey("second").GetPublicKey()}
+	c.RequireSuccess(c.SubmitAction(&record.AddTenantKey{Party: second}))
+	c.omitReopening(c.newRequest("second", true))
+	c.RequireSuccess(c.SubmitAction(&record.RevokeTenantKey{Party: second}))
+	c.waitForState(ledger.VaultClosed, 2*closingDelay)
 }
