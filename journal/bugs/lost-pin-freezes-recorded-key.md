@@ -6,29 +6,31 @@ A model that tested the clients.
 
 ## Symptom
 
-A disaster lost an activation, and a reshare that pinned an older key. The tenant enrolled another spending key. The key then neither signed nor was reshared, and `admin rotate-pool` stalled.
+A disaster lost an activation, and a reshare that pinned an older key. The tenant enrolled another spending key. The key then neither signed nor was reshared, and `admin rotate-pool` stalled. By `InheritPin`, the new key of a lost vault with such a reshare froze too.
 
 ## Cause
 
-Holders keep the first pin that they deal into, so that replicas cannot lift it by withholding the outcome. The referee opens only the ledger's chain.
+Holders keep the first pin that they deal into, so that replicas cannot lift it by withholding the outcome. They dealt before any operator had stored the activation, and the referee opens only the ledger's chain.
 
 ## Fix
 
-A host that saw the lost chain active refuses to enroll other keys, unless they are pending already. The tenant repeats the enrollment, and then replaces the spending key with a link, which keeps the pin. `--abandon-lost-chain` serves a tenant that no longer has the first spending key.
+The leader starts a reshare that pins a key only once a quorum of operators or a recorded backup holds the activation. A recovery then reinstates the chain, which is permanent. The check precedes the proposal, so a refusal uses no attempt. It is repeated before the approvals, because the ledger selects the pin later. Creates need no check: a ledger that lacks the activation lacks those keys, and their pins govern no other share. No ledger rule changes, so version 4 has the fix too.
+
+A host that saw a lost chain active also refuses to enroll other keys without `--abandon-lost-chain`, unless they are pending already.
 
 ## Open
 
-The key still freezes after that flag, or after an enrollment by an earlier release or a host that never saw the activation. It can be exported. By `InheritPin`, the same applies to an unpinned new key of a lost vault that had such a reshare. Two designs for the holders were rejected without being built:
+The key still freezes if the tenant enrolls other keys after a recovery has lost a confirmed activation, by `--accept-responses` or a fork, or after a leader of 36c4681 ran the reshare. It can be exported. Two designs for the holders were rejected without being built:
 
 - Dropping the pin at a recovery lets whoever can record one lift it.
 - Accepting any chain with the same recovery key lets replicas name their own spending key, because the recovery key does not sign link 0.
 
-A complete fix needs a statement by the lost chain's recovery key, which requests and reshares carry to the holders.
+These cases need a statement by the lost chain's recovery key, which requests and reshares carry to the holders.
 
 ## Test
 
-`TestEnrollmentDoesNotReplaceALostChainImplicitly` in `client` fails without the fix. `TestKnownIssueLostPinFreezesRecordedKey` in `internal/pool/operator` is an expected failure.
+`TestKeySignsForOtherKeysAfterALostActivation`, `TestOpenReshareWaitsForTheRetentionOfTheActivation` and `TestEnrollmentDoesNotReplaceALostChainImplicitly` fail without the fixes. `TestKnownIssueLostPinFreezesRecordedKey` is the expected failure for the holders.
 
 ## Cost
 
-The first spending key is valid from the repeated activation until its replacement.
+After an activation, the tenant's unpinned keys are not reshared, even for a repair, until over half of the operators or a recorded backup hold it. That normally takes a few round trips.

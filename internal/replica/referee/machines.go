@@ -60,7 +60,7 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		inventory:     inventory.NewContext(scope, tracker, n.vrfKeys),
 		spending:      signingservice.NewContext(scope, signingKey),
 		verdicts:      verdicts.NewContext(scope),
-		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey, n.startTime),
+		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey, n.startTime, n.CheckRetention),
 		verification:  verification.NewContext(scope, signingKey, n.getVRFKey),
 	}
 }

@@ -16,7 +16,9 @@ type Ledger interface {
 	FindSession(id protocol.SessionID) (*ledger.Session, error)
 	GetAuthority() *protocol.Authority
 	GetAuthorityAt(index uint64) *protocol.Authority
+	GetBackupSize() (uint64, error)
 	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
+	GetEnrollment(tenant string) (*ledger.Enrollment, error)
 	GetLatestRecovery() ledger.LossyRecovery
 	GetProtocolVersion() protocol.Version
 	GetRegistry() *ledger.Registry
@@ -36,13 +38,15 @@ type Context struct {
 	GetVRFKey  func(openIndex uint64) *signature.PrivateKey
 	// ProcessStartTime is the loop's time at which the replica started.
 	ProcessStartTime time.Duration
+	// CheckRetention returns an error until a quorum of operators has synced the retained records before endIndex.
+	CheckRetention func(endIndex uint64) error
 }
 
 // NewContext returns the dependencies for the lifetime of scope.
 func NewContext(
 	scope *machine.Scope, signingKey *signature.PrivateKey, getVRFKey func(openIndex uint64) *signature.PrivateKey,
-	processStartTime time.Duration,
+	processStartTime time.Duration, checkRetention func(endIndex uint64) error,
 ) *Context {
 	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
-	return &Context{scope, reader, signingKey, getVRFKey, processStartTime}
+	return &Context{scope, reader, signingKey, getVRFKey, processStartTime, checkRetention}
 }

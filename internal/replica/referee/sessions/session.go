@@ -165,7 +165,7 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	} else if s.IsReshare() {
 		s.phase, s.approvals = phaseApproving, new(quorum.SignatureCollector)
 		s.approvals.AddOwnSignature(struct{}{}, protocol.ComputeApprovalDigest(s.Context), signed.Approvals[0])
-		m.requestApprovals(s)
+		m.startApprovals(s)
 	} else {
 		m.runSession(s)
 	}

@@ -1,0 +1,72 @@
+package signingservice_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+// startWithUnretainedActivation returns a backup that holds an unpinned key. No operator stores the later enrollment.
+func startWithUnretainedActivation(t *testing.T, version protocol.Version) (f *fixture, backup []byte) {
+	f = &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version})}
+	f.createVault()
+	backup = f.TakeBackup()
+	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "lost"), time.Second))
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.RetainedRecords](m) }
+	f.enrollAndEndDelay()
+	return f, backup
+}
+
+func TestKeySignsForOtherKeysAfterALostActivation(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+		for _, vaultID := range []string{"vault", "lost"} { // The new key of a lost vault inherits the pin of a reshare.
+			t.Run(fmt.Sprintf("version %d, %s", version, vaultID), func(t *testing.T) {
+				f, backup := startWithUnretainedActivation(t, version)
+				t.Log("the reshare's error:", f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), time.Minute))
+				f.Loop.Advance(time.Second)
+				f.RestoreBackup(backup)
+				f.Intercept = nil
+				f.AcceptLoss()
+				f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, vaultID), time.Minute))
+				f.publicKey = f.GetKey(f.Leader, vaultID).Record.PublicKey
+				tenant := f.Genesis.Tenants[0].Name
+				f.submitRecord(ledgertest.NewEnroll(f.Leader.GetView(), tenant, protocoltest.NewKey(tenant).GetSigner(),
+					successor, nil))
+				f.Loop.Advance(2 * time.Second)
+				f.WallClockOffset += protocol.DefaultEnrollmentDelay
+				f.Loop.Advance(2 * time.Second)
+				f.RequireSuccess(f.signWith(successor))
+				f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), time.Minute))
+			})
+		}
+	}
+}
+
+func TestRecordedBackupOfTheActivationAllowsTheFirstPin(t *testing.T) {
+	f, _ := startWithUnretainedActivation(t, protocol.Version5)
+	f.TakeBackup()
+	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute))
+	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 1)
+}
+
+// Such a session was proposed before the activation was applied, or by a leader of an earlier release.
+func TestOpenReshareWaitsForTheRetentionOfTheActivation(t *testing.T) {
+	f, _ := startWithUnretainedActivation(t, protocol.Version5)
+	vault := protocoltest.Require(f.Leader.GetView().FindVaultByPublicKey(f.publicKey))
+	open := vault.PlanOpen(vault.Curve)
+	open.ProveDraw(f.Genesis.ClusterID, f.KeyFiles[f.Genesis.Referees[0].Name].DeriveVRFKey())
+	f.submitRecord(open)
+	f.Loop.Advance(3 * time.Second)
+	f.RestartReplica(f.Leader)
+	f.Loop.Advance(3 * time.Second)
+	f.WaitForLeader()
+	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 0)
+	f.Intercept = nil
+	f.WaitUntil("the key is pinned", 5*time.Second, func() bool { return f.Leader.GetView().Counters.PinnedKeys == 1 })
+}
