@@ -107,8 +107,9 @@ func (h *translatingHandler) applyAuthority() *nodeKeys {
 		return keys
 	}
 	h.applied = keys
-	for id, key := range keys.keyByID {
-		if replaced := previous.getKey(id); replaced != key {
+	for _, node := range listNodes(h.Genesis.GetAuthority()) { // Dropping a change can restore a key of the genesis.
+		id := node.Key
+		if replaced := previous.getKey(id); replaced != keys.getKey(id) {
 			h.Endpoint.Disconnect(replaced)
 			h.disconnectNode(id)
 			h.dialPeer(id)

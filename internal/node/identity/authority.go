@@ -35,11 +35,11 @@ func (i *Identity) getServerCertificate(hello *tls.ClientHelloInfo) (*tls.Certif
 	if authority.Number == 0 {
 		return leaf, nil
 	}
-	if authority.Number != i.extendedRootNumber {
+	if authority != i.extendedRootAuthority {
 		if i.extendedRoot, err = i.createExtendedRoot(authority); err != nil {
 			return nil, fmt.Errorf("create a root certificate with %d authority changes: %w", authority.Number, err)
 		}
-		i.extendedRootNumber = authority.Number
+		i.extendedRootAuthority = authority
 	}
 	return &tls.Certificate{Certificate: [][]byte{leaf.Certificate[0], i.extendedRoot}, PrivateKey: leaf.PrivateKey}, nil
 }

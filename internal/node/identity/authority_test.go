@@ -55,6 +55,27 @@ func TestHandshakeCarriesTheLongestChainOfChanges(t *testing.T) {
 	}
 }
 
+func TestHandshakeOmitsADroppedChange(t *testing.T) {
+	genesis := ledgertest.NewCluster(4, 4, 3).Genesis
+	initial, known := genesis.GetAuthority(), protocol.NewAuthorityTracker(genesis)
+	server := protocoltest.Require(identity.New(protocoltest.NewKey("referee-1")))
+	server.SetAuthority(known)
+	listener := protocoltest.Require(tls.Listen("tcp", "127.0.0.1:0", server.NewServerConfig()))
+	defer listener.Close()
+	credentials := protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey("tenant")))
+	for _, name := range []string{"abandoned", "confirmed"} {
+		signed := ledgertest.SignCurrentAction(initial, ledgertest.NewAdministratorChange(initial, name))
+		known.ReplaceAuthority(protocoltest.Require(validity.ExtendAuthority(initial, wire.Encode(signed))))
+		go func() { _, _ = io.Copy(io.Discard, protocoltest.Require(listener.Accept())) }()
+		learned := protocol.NewAuthorityTracker(genesis)
+		config := identity.NewReplicaClientConfig(credentials.Certificate, learned)
+		protocoltest.Require(tls.Dial("tcp", listener.Addr().String(), config)).Close()
+		if actual := learned.GetAuthority().Administrators[0].Name; actual != name {
+			t.Errorf("the client has learned administrator %s, expected %s", actual, name)
+		}
+	}
+}
+
 func TestTrackerIgnoresUnsignedAndConflictingChanges(t *testing.T) {
 	tracker := protocol.NewAuthorityTracker(ledgertest.NewCluster(4, 4, 3).Genesis)
 	initial := tracker.GetAuthority()

@@ -46,9 +46,9 @@ type Identity struct {
 	mutex    sync.Mutex
 	leaf     *tls.Certificate
 	issuedAt time.Time
-	// extendedRoot is root with the first extendedRootNumber authority changes.
-	extendedRoot       []byte
-	extendedRootNumber uint32
+	// extendedRoot is root with the changes of extendedRootAuthority.
+	extendedRoot          []byte
+	extendedRootAuthority *protocol.Authority
 }
 
 // New returns the identity of key. Its leaf certificates are valid for loopback and for hosts (DNS

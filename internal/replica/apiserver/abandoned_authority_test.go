@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
@@ -11,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestAbandonedAuthorityChangeReadmitsNoAdministrator(t *testing.T) {
@@ -27,10 +25,4 @@ func TestAbandonedAuthorityChangeReadmitsNoAdministrator(t *testing.T) {
 			t.Errorf("the error for %s is %v, expected access only for the first administrator", administrator.Name, err)
 		}
 	}
-	knownissue.Bug{Name: "replica-follows-abandoned-change"}.ExpectFailure(t, func() error {
-		if !s.getAuthority().Extends(f.GetView().GetAuthority()) {
-			return errors.New("the replica follows the abandoned change, expected that of its ledger")
-		}
-		return nil
-	})
 }

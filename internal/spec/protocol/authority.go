@@ -85,6 +85,15 @@ func (a *Authority) Extends(earlier *Authority) bool {
 	return a != nil && a.ComputeDigest() == earlier.ComputeDigest()
 }
 
+// FindConflictNumber returns the lowest number for which a and other hold different changes, or 0.
+func (a *Authority) FindConflictNumber(other *Authority) (number uint32) {
+	a, other = a.FindByNumber(min(a.Number, other.Number)), other.FindByNumber(min(a.Number, other.Number))
+	for ; a.Number > 0 && a.ComputeDigest() != other.ComputeDigest(); a, other = a.Previous, other.Previous {
+		number = a.Number
+	}
+	return number
+}
+
 // VerifyHistorical returns nil if verify accepts a or one of its predecessors, and otherwise the error for a.
 // A replaced key passes, so it is only for data that the caller stored itself or that current keys vouch for.
 func (a *Authority) VerifyHistorical(verify func(*Authority) error) error {

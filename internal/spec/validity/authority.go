@@ -46,32 +46,33 @@ func LearnAuthority(tracker *protocol.AuthorityTracker, signedChanges [][]byte) 
 	next, _ := ExtendAuthority(known, signedChanges...)
 	tracker.AdvanceTo(next)
 	if tracker.GetConflictNumber() == 0 {
-		if number := findConflict(known, signedChanges); number > 0 {
-			tracker.RecordConflict(number)
+		if alternative := FindAlternativeAuthority(known, signedChanges); alternative != nil {
+			tracker.RecordConflict(alternative.Number)
 		}
 	}
 }
 
-// findConflict returns the number of a validly signed change that differs from that of known, or 0. It verifies at most
-// one change.
-func findConflict(known *protocol.Authority, signedChanges [][]byte) uint32 {
+// FindAlternativeAuthority returns the result of the first of signedChanges that differs from the change of known with
+// its number, or nil unless that is validly signed. It verifies at most one change.
+func FindAlternativeAuthority(known *protocol.Authority, signedChanges [][]byte) *protocol.Authority {
 	for _, encoded := range signedChanges {
 		var signed record.SignedAction
 		if wire.Decode(encoded, &signed) != nil {
-			return 0
+			return nil
 		}
 		change, isChange := signed.Action.(*record.ChangeAuthority)
 		if !isChange || change.Number == 0 || change.Number > known.Number {
-			return 0
+			return nil
 		}
 		own := known.FindByNumber(change.Number)
 		if bytes.Equal(wire.Encode(own.Change), wire.Encode(&change.AuthorityChange)) {
 			continue
 		}
-		if _, err := ExtendAuthority(own.Previous, encoded); err != nil {
-			return 0
+		alternative, err := ExtendAuthority(own.Previous, encoded)
+		if err != nil {
+			return nil
 		}
-		return change.Number
+		return alternative
 	}
-	return 0
+	return nil
 }

@@ -2,6 +2,7 @@
 package authority
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -29,24 +31,35 @@ const (
 
 type announcer struct {
 	*Context
-	// announcement holds the changes that connected peers have been sent, since announcementTime.
+	// announcement holds the changes of announced, which connected peers have been sent since announcementTime.
+	announced        *protocol.Authority
 	announcement     *message.AuthorityChanges
 	announcementTime time.Duration
 	// repeatAge is the age of announcement at its next repetition.
 	repeatAge time.Duration
+	// conflictingChains is indexed by the operator's key.
+	conflictingChains map[signature.PublicKey]conflictingChain
 }
 
 // StartAnnouncer starts the machine by which every replica learns signed changes from any peer, and tells all peers of
 // each one. No leader can therefore keep a change from the cluster, or give it to only a part.
 // It must precede the machines that send records which depend on a change.
 func StartAnnouncer(c *Context) {
-	a := &announcer{Context: c, announcement: new(message.AuthorityChanges)}
-	machine.HandleEvent(c, func(machine.Committed) { a.announceChanges() })
+	a := &announcer{Context: c, announcement: new(message.AuthorityChanges),
+		conflictingChains: make(map[signature.PublicKey]conflictingChain)}
+	machine.HandleEvent(c, func(event machine.Committed) {
+		a.followCommittedChange(event)
+		a.announceChanges()
+	})
 	machine.HandleEvent(c, func(machine.LedgerReplaced) { a.announceChanges() })
 	machine.HandleEvent(c, func(peer machine.Connected) { a.sendChanges(peer.Key) })
 	for _, role := range []machine.Role{machine.RoleReplica, machine.RoleCoordinator, machine.RoleOperator} {
-		machine.HandleMessage(c, role, func(_ machine.Peer, received *message.AuthorityChanges) {
-			validity.LearnAuthority(c.Authority, received.Changes)
+		machine.HandleMessage(c, role, func(from machine.Peer, received *message.AuthorityChanges) {
+			if role == machine.RoleOperator {
+				a.learnOperatorChanges(from.Key, received.Changes)
+			} else {
+				validity.LearnAuthority(c.Authority, received.Changes)
+			}
 			a.announceChanges()
 		})
 	}
@@ -66,11 +79,11 @@ func (a *announcer) pollTracker() {
 func (a *announcer) announceChanges() {
 	a.Authority.AdvanceTo(a.GetView().GetAuthority())
 	authority := a.Authority.GetAuthority()
-	if int(authority.Number) <= len(a.announcement.Changes) {
+	if authority.Number == 0 || authority == a.announced {
 		return
 	}
 	a.announcement, a.announcementTime = &message.AuthorityChanges{Changes: authority.ListChanges(0)}, a.Now()
-	a.repeatAge = firstRepeatAge
+	a.announced, a.repeatAge = authority, firstRepeatAge
 	a.broadcastChanges()
 }
 
@@ -112,17 +125,17 @@ func (a *announcer) reportProblems(replica *status.Replica) {
 // StartProposer starts the machine by which the leader commits the changes that it learned from its peers and its
 // ledger lacks, as after a restore from a backup. Otherwise the ledger would accept replaced keys again.
 func StartProposer(c *Context) {
-	var proposedNumber uint32
+	var proposedChange []byte
 	var hadVersion5Rules bool // Those accept a change that the ledger has rejected before.
 	proposeNextChange := func() {
 		view := c.GetView()
 		number := view.GetAuthority().Number
 		missing := c.Authority.GetAuthority().ListChanges(number)
-		if len(missing) == 0 || proposedNumber > number && hadVersion5Rules == view.HasVersion5Rules() ||
+		if len(missing) == 0 || bytes.Equal(missing[0], proposedChange) && hadVersion5Rules == view.HasVersion5Rules() ||
 			!view.HasVersion3Rules() {
 			return
 		}
-		proposedNumber, hadVersion5Rules = number+1, view.HasVersion5Rules()
+		proposedChange, hadVersion5Rules = missing[0], view.HasVersion5Rules()
 		signed := new(record.SignedAction)
 		_ = wire.Decode(missing[0], signed) // The tracker holds only changes that were decoded and verified.
 		c.ProposeCommand(c.NewCommand(signed), func(_ uint64, err error) {

@@ -68,9 +68,11 @@ type collection struct {
 	startIndex, restoredSize uint64
 	// authorityNumber is that of the ledger at startIndex. Replica keys that were replaced by then certify nothing.
 	authorityNumber uint32
-	startTime       time.Duration
-	records         map[protocol.Digest]*returnedRecord
-	sources         map[signature.PublicKey]*source
+	// authority is the latest one under which pages were verified. If the replica drops it, the collection restarts.
+	authority *protocol.Authority
+	startTime time.Duration
+	records   map[protocol.Digest]*returnedRecord
+	sources   map[signature.PublicKey]*source
 	// queue holds the unverified pages. They are verified one at a time, so that each record is verified once.
 	queue []receivedPage
 	// baseSize and overlapIndex are the results of findBaseSize and findOverlapIndex for the ledger whose first
@@ -81,8 +83,8 @@ type collection struct {
 
 func newCollection(c *Context, startIndex uint64) *collection {
 	return &collection{Context: c, startIndex: startIndex, restoredSize: startIndex, startTime: c.Now(),
-		authorityNumber: c.GetView().GetAuthorityAt(startIndex).Number,
-		records:         make(map[protocol.Digest]*returnedRecord), sources: make(map[signature.PublicKey]*source)}
+		authorityNumber: c.GetView().GetAuthorityAt(startIndex).Number, authority: c.Authority.GetAuthority(),
+		records: make(map[protocol.Digest]*returnedRecord), sources: make(map[signature.PublicKey]*source)}
 }
 
 // findBaseSize returns the size of the restored ledger without the aborts and reinstated kinds at its end. An
@@ -256,6 +258,9 @@ func (c *collection) addPage(operator signature.PublicKey, page *message.Retaine
 // of abandoned branches, which replaced replica keys may have certified.
 func (c *collection) verifyNextPage() {
 	page, authority, view := c.queue[0], c.Authority.GetAuthority(), c.GetView()
+	if authority.Extends(c.authority) {
+		c.authority = authority
+	}
 	var verified []*returnedRecord
 	var restartTerm uint64
 	c.Offload(func() { // Only this continuation writes c.records.

@@ -6,18 +6,23 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // Operators return the records of every branch. The current branch is the ledger that holds the latest recovery, and
 // inclusion proofs show which records it holds too. journal/recovery-branches.md has the rules.
 
 // listRecords returns the records to reinstate: those of the current branch in its order, and then the others.
+// Among those, the authority changes that the replica does not follow are last.
 func (c *collection) listRecords() []*returnedRecord {
 	indices := c.findCurrentIndices()
-	var current, others []*returnedRecord
+	var current, others, conflicting []*returnedRecord
 	for _, returned := range c.listRecordsByIndex() {
 		if _, isCurrent := indices[returned.digest]; isCurrent {
 			current = append(current, returned)
+		} else if c.isConflictingChange(returned.Body) {
+			conflicting = append(conflicting, returned)
 		} else {
 			others = append(others, returned)
 		}
@@ -25,7 +30,12 @@ func (c *collection) listRecords() []*returnedRecord {
 	slices.SortStableFunc(current, func(a, b *returnedRecord) int {
 		return cmp.Compare(indices[a.digest], indices[b.digest])
 	})
-	return append(current, others...)
+	return slices.Concat(current, others, conflicting)
+}
+
+func (c *collection) isConflictingChange(body record.Body) bool {
+	signed, _ := record.GetAuthorityChange(body)
+	return signed != nil && validity.FindAlternativeAuthority(c.authority, [][]byte{wire.Encode(signed)}) != nil
 }
 
 // findLatestRecovery returns the returned recovery with the highest term, or nil if the ledger has a later one.

@@ -25,6 +25,8 @@ type pendingRecovery struct {
 type reinstatement struct {
 	*restorer
 	recovery *pendingRecovery
+	// authority verified the queue. If the replica drops it, the queue may lack records that other keys have certified.
+	authority *protocol.Authority
 	// queue holds the records that this pass has yet to propose, and rejected those for the next pass.
 	queue, rejected []*returnedRecord
 	hasProgress     bool
@@ -54,7 +56,7 @@ func (r *restorer) startReinstatement() {
 	queue := slices.DeleteFunc(r.collection.listRecords(), func(returned *returnedRecord) bool {
 		return isHeld[returned.digest] || isSuperseded[returned.digest] || recovery.isOmitted(returned)
 	})
-	(&reinstatement{restorer: r, recovery: recovery, queue: queue}).proposeNext()
+	(&reinstatement{restorer: r, recovery: recovery, authority: r.collection.authority, queue: queue}).proposeNext()
 }
 
 // isOmitted reports whether returned is an earlier recovery with a later term, which would end this one prematurely.
@@ -66,7 +68,8 @@ func (p *pendingRecovery) isOmitted(returned *returnedRecord) bool {
 // proposeRecord passes done the ledger's rejection, or nil. After any other error, the next poll starts over.
 func (r *reinstatement) proposeRecord(proposed record.Record, done func(rejection error)) {
 	r.ProposeCommand(&ledger.Command{Record: proposed}, func(_ uint64, err error) {
-		if _, isRejection := errors.AsType[*ledger.Rejection](err); r.pending == r.recovery && (err == nil || isRejection) {
+		_, isRejection := errors.AsType[*ledger.Rejection](err)
+		if r.pending == r.recovery && (err == nil || isRejection) && r.Authority.GetAuthority().Extends(r.authority) {
 			done(err)
 		} else {
 			r.recovery.isProposing = false

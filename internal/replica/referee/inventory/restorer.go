@@ -115,7 +115,7 @@ func (r *restorer) updateCollection() {
 	forkIndex, err := r.collection.findForkIndex()
 	if err != nil {
 		r.ReportFailure(err)
-	} else if forkIndex < r.collection.startIndex {
+	} else if forkIndex < r.collection.startIndex || !r.Authority.GetAuthority().Extends(r.collection.authority) {
 		r.collection = r.collection.restartFrom(forkIndex)
 	}
 	r.collection.sendRequests()
