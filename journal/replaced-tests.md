@@ -600,6 +600,12 @@ Review, by a model that did not write it. **The product changed,** and the tests
 
 Review, by a model that did not write it. **The product changed,** and the test is as strict after a confirmation. Omitting abandoned links fails the tests of `unproven_record_test.go`. Both new cases fail if the ledger accepts a lower sequence, and one if an abandoned revocation is omitted. The old scenario, without a confirmation, now activates the abandoned key from either backup. That is a known issue, whose expected failure covers only the first backup.
 
+## An abandoned authority change
+
+The expected failure in `TestAbandonedAuthorityChangeReadmitsNoAdministrator` required that the API server alone follows a conflicting ledger. The [fix](bugs/replica-follows-abandoned-change.md) is in the replica's state machine, which that test does not run. `TestRestoredReplicasFollowTheAuthorityOfMostOperators` and `TestReplicasFollowAReinstatedChangeThatNoOperatorHasAnnounced` have the assertion, after two recoveries.
+
+Review: Pending.
+
 ## The order of export grants
 
 `TestReplacedChainGrantsExportsAfterARestart` required a chain that was never seen active [before the ledger's](bugs/superseded-enrollment-takes-first-grant.md). It now requires the same grants in the other order for that case.

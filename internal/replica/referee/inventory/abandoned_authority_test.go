@@ -1,6 +1,7 @@
 package inventory_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // conflictFixture is a cluster whose first recovery has lost an authority change.
@@ -151,6 +153,18 @@ func TestRecordsAreCollectedAgainUnderTheConfirmedReplicaKeys(t *testing.T) {
 	f.RequireEqual("the missing record count", len(f.ListMissingKeys(f.Replicas[0]).Records), 7)
 	f.AcceptLoss()
 	f.requireRevokedAuditor("later")
+}
+
+func TestKnownIssueBackupHoldsAnAbandonedChange(t *testing.T) {
+	f := startConflictFixture(t, protocol.Version5)
+	confirmed := f.confirmChanges()
+	f.RestoreBackup(f.abandonedBackup)
+	knownissue.Bug{Name: "replica-follows-abandoned-change"}.ExpectFailure(t, func() error {
+		if !f.Authorities[f.Genesis.Referees[0].Name].GetAuthority().Extends(confirmed) {
+			return errors.New("the replica follows the abandoned change of its backup, expected the confirmed ones")
+		}
+		return nil
+	})
 }
 
 func TestBackupOfTheAbandonedBranchDoesNotReplaceAConfirmedChange(t *testing.T) {
