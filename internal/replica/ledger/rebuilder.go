@@ -24,6 +24,9 @@ const (
 	maxListedInvalidRecords = 1000
 )
 
+// ErrInvalidKey is wrapped by the error about a record that only Rebuilder.VerifiesKeys refuses.
+var ErrInvalidKey = errors.New("a certified record of a key is invalid")
+
 // Rebuilder derives every table of a ledger from its entries, with every check that a replica makes to apply one.
 // Its memory does not grow with the ledger. It is not safe for concurrent use.
 //
@@ -31,8 +34,8 @@ const (
 type Rebuilder struct {
 	Report RebuildReport
 	// VerifiesKeys repeats the verification of each key from protocol version 3, as the outside checker does. It finds an
-	// invalid key that two compromised replicas have signed, at six times the CPU time. It is off for a restore, which
-	// must yield the ledger that the replicas had, and on for an inspection. See journal/restore-speed.md.
+	// invalid key that two compromised replicas have signed, at six times the CPU time. It is on for a restore, and off
+	// for an archive and a peer's copy, which must not stop at such a key. See journal/restore-speed.md.
 	VerifiesKeys bool
 
 	store           kv.Store
@@ -168,7 +171,7 @@ func (s *segmentReplay) replayEntry(entry *Entry) error {
 			return nil
 		}
 		if !isTolerated {
-			return fmt.Errorf("ledger index %d: %w", result.Index, err)
+			return fmt.Errorf("%w: ledger index %d: %w", ErrInvalidKey, result.Index, err)
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -38,8 +38,8 @@ type BackupReport struct {
 // RestoreOptions holds the optional arguments of RestoreBackup.
 type RestoreOptions struct {
 	VaultHashKey *protocol.Secret
-	// VerifiesKeys is that of ledger.Rebuilder.
-	VerifiesKeys bool
+	// SkipsKeyVerification clears ledger.Rebuilder.VerifiesKeys.
+	SkipsKeyVerification bool
 }
 
 // RestoreBackup fills the empty dataDirectory from the archive or the backup file at path. It checks every entry, and
@@ -92,7 +92,7 @@ func rebuildStorage(
 	if err != nil {
 		return nil, err
 	}
-	rebuilder.VerifiesKeys = options.VerifiesKeys
+	rebuilder.VerifiesKeys = !options.SkipsKeyVerification
 	damage := readBackup(ctx, path, rebuilder, filepath.Join(directory, scratchDirectoryName))
 	view := rebuilder.GetView()
 	if damage != nil && (!errors.Is(damage, archive.ErrDamaged) || view.Size == 1) {

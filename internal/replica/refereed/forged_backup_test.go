@@ -19,7 +19,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
@@ -47,24 +46,21 @@ func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
 	}
 }
 
-func TestOnlyAVerificationOfKeysRefusesAnInvalidKeyOfTwoReplicas(t *testing.T) {
+func TestRestoreRefusesAnInvalidKeyOfTwoReplicas(t *testing.T) {
 	f := ledgertest.NewFixture(protocoltest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	foreignKey := f.OpenSession("other", group.Ed25519).IssueUnanimous()
 	f.CommitCommand(ledgertest.NewIssueCommand(f.OpenSession("vault", group.Ed25519), foreignKey, nil))
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	backup := archivetest.EncodeLog(ledgertest.CertifyView(f.GetView(), record.CertificationQuorum))
 	protocoltest.Require(0, os.WriteFile(backupPath, backup, 0o600))
-	restoreBackup := func(options refereed.RestoreOptions) error {
-		_, err := refereed.RestoreBackup(t.Context(), f.Genesis, options, backupPath, t.TempDir())
-		return err
+	directory := t.TempDir()
+	_, err := refereed.RestoreBackup(t.Context(), f.Genesis, refereed.RestoreOptions{}, backupPath, directory)
+	if !errors.Is(err, ledger.ErrInvalidKey) {
+		t.Fatalf("the restore returned %v, expected ErrInvalidKey", err)
 	}
-	if restoreBackup(refereed.RestoreOptions{VerifiesKeys: true}) == nil {
-		t.Error("a restore with VerifiesKeys accepts the invalid key")
+	options := refereed.RestoreOptions{SkipsKeyVerification: true}
+	report := protocoltest.Require(refereed.RestoreBackup(t.Context(), f.Genesis, options, backupPath, directory))
+	if report.EntryCount != f.GetView().Size {
+		t.Errorf("the repeated restore has %d entries, expected %d", report.EntryCount, f.GetView().Size)
 	}
-	knownissue.Bug{Name: "restore-accepts-invalid-key"}.ExpectFailure(t, func() error {
-		if restoreBackup(refereed.RestoreOptions{}) == nil {
-			return errors.New("the restore accepts an invalid key that two replicas have signed")
-		}
-		return nil
-	})
 }

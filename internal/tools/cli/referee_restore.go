@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -28,7 +29,7 @@ func newVerifyBackupCommand() *cobra.Command {
 			return err
 		}
 		defer os.RemoveAll(directory)
-		report, err := restoreBackup(cmd, *genesisPath, refereed.RestoreOptions{VerifiesKeys: true}, arguments[0], directory)
+		report, err := restoreBackup(cmd, *genesisPath, refereed.RestoreOptions{}, arguments[0], directory)
 		if err == nil && report.Damage != nil {
 			return fmt.Errorf("%s: %w; `keyforge referee restore` restores the intact part", arguments[0], report.Damage)
 		}
@@ -43,6 +44,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Check every record of an archive or a backup file, and rebuild a stopped replica's empty data directory
 from them. Of a damaged backup, it restores the intact part, and exits with status 5.`}
 	path := cmd.Flags().String("config", "", "configuration `FILE` of the replica (required)")
+	skipsKeyVerification := cmd.Flags().Bool("skip-key-verification", false,
+		"accept each key that two replicas have signed, which takes a sixth of the CPU time")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *path == "" {
 			return command.NewUsageError("--config is required")
@@ -58,9 +61,12 @@ from them. Of a damaged backup, it restores the intact part, and exits with stat
 		if err != nil {
 			return err
 		}
-		report, err := restoreBackup(cmd, settings.Genesis, refereed.RestoreOptions{VaultHashKey: vaultHashKey}, arguments[0],
-			settings.DataDirectory)
-		if err != nil {
+		options := refereed.RestoreOptions{VaultHashKey: vaultHashKey, SkipsKeyVerification: *skipsKeyVerification}
+		report, err := restoreBackup(cmd, settings.Genesis, options, arguments[0], settings.DataDirectory)
+		if errors.Is(err, ledger.ErrInvalidKey) {
+			return fmt.Errorf("%w; replicas were compromised, and nobody may use that key. To restore the other keys with "+
+				"it, pass --skip-key-verification", err)
+		} else if err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(),
