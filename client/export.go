@@ -29,20 +29,30 @@ func (c *Client) ExportEvidence(ctx context.Context, ledgerIndex uint64) ([]byte
 
 // ExportKey returns the self-contained file of the vault's key. Package verify checks it.
 func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) {
-	// Another replica can start again. The timeout grows for a link whose outages would restart every attempt.
+	var file bytes.Buffer
+	if err := repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
+		file.Reset()
+		err := c.StreamKeyFile(ctx, vaultID, &file)
+		return file.Len() > 0, err
+	}); err != nil {
+		return nil, err
+	}
+	return file.Bytes(), nil
+}
+
+// repeatLostStream calls readStream again if its stream has started and cannot be resumed, so that another replica
+// serves it. The timeout of a resumption grows for a link whose outages would restart every attempt.
+func repeatLostStream(ctx context.Context, readStream func(context.Context) (hasStarted bool, err error)) error {
 	for timeout := time.Second; ; timeout = min(4*timeout, apilink.StreamRetention) {
-		var file bytes.Buffer
-		err := c.StreamKeyFile(context.WithValue(ctx, resumeTimeoutKey{}, timeout), vaultID, &file)
-		if err == nil {
-			return file.Bytes(), nil
-		}
-		if file.Len() == 0 || !errors.Is(err, ErrUnavailable) || getContextError(ctx) != nil {
-			return nil, err
+		hasStarted, err := readStream(context.WithValue(ctx, resumeTimeoutKey{}, timeout))
+		if !hasStarted || !errors.Is(err, ErrUnavailable) || getContextError(ctx) != nil {
+			return err
 		}
 	}
 }
 
-// StreamKeyFile is ExportKey without a copy of the file in memory. It fails over like ExportLedger.
+// StreamKeyFile is ExportKey without a copy of the file in memory. It fails over until the first byte is written;
+// after that, an error leaves a truncated file, which the checker refuses.
 func (c *Client) StreamKeyFile(ctx context.Context, vaultID string, output io.Writer) error {
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return newArgumentError(err)
@@ -68,13 +78,22 @@ func (c *Client) StreamKeyFile(ctx context.Context, vaultID string, output io.Wr
 	return err
 }
 
-// ExportLedger streams the whole ledger to output. Package verify checks it. The export fails over until
-// the first byte is written; after that, an error leaves a truncated file, which the checker refuses.
+// ExportLedger streams the whole ledger to output. Package verify checks it. If its replica is lost, another one
+// completes the file. An error leaves a truncated file, which the checker refuses.
 func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
-	return c.exportLedger(ctx, output, false)
+	splicer := newLedgerSplicer(output)
+	if err := repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
+		splicer.startStream()
+		err := c.exportLedger(ctx, splicer, false)
+		return len(splicer.stream.header) > 0, err
+	}); err != nil && !errors.Is(err, errExportComplete) {
+		return err
+	}
+	return splicer.checkCompletion()
 }
 
 // ExportLedgerWithRecoveryData is ExportLedger with all that operators need to derive their shares offline.
+// It fails over like StreamKeyFile, because a replica with a longer ledger may have released some of that data.
 func (c *Client) ExportLedgerWithRecoveryData(ctx context.Context, output io.Writer) error {
 	return c.exportLedger(ctx, output, true)
 }
@@ -87,7 +106,7 @@ func (c *Client) exportLedger(ctx context.Context, output io.Writer, includeReco
 }
 
 // BackUpReferee streams one replica's backup file, with every record that was committed before the call. It
-// verifies nothing, needs an administrator's certificate, and fails over like ExportLedger.
+// verifies nothing, needs an administrator's certificate, and fails over like StreamKeyFile.
 func (c *Client) BackUpReferee(ctx context.Context, output io.Writer) error {
 	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
 		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.BackUpRefereeResponse], error) {
