@@ -16,14 +16,18 @@ Each retirement is its own record, and now waits for the operators' confirmation
 
 The leader starts no repair for 2 s after a retirement. Urgent keys wait too: retiring operators are no live holders, so a long list makes most keys urgent.
 
+A new leader waits until 10 s after the time of the last retirement, because the command first has to find it.
+
+Waiting 10 s after every retirement and every election was tried. It passes the test's pause of 3 s, but only moves the limit, delays every urgent repair, and fails `TestScanIsRepeatedAfterAReadError`. No timeout can tell a paused command from a finished one.
+
 One record for the whole list would need protocol version 5. Deferring the confirmations to the end of the command would only shorten the race.
 
 ## Test
 
-`TestConsecutiveRetirementsReshareAKeyOnce` in `internal/replica/referee`.
+`TestConsecutiveRetirementsReshareAKeyOnce` and `TestRetirementsReshareAKeyOnceAcrossAChangeOfLeader` in `internal/replica/referee`.
 
 ## Cost
 
-Repairs pause while the command runs, and for 2 s after it. A change of leader, or more than 2 s between two retirements, can still cause a second reshare.
+Repairs pause while the command runs, and for 2 s after it. More than 2 s between two retirements under one leader can still cause a second reshare.
 
-`TestKnownIssueInterruptedRetirementsReshareAKeyTwice` shows both as expected failures.
+`TestKnownIssueInterruptedRetirementsReshareAKeyTwice` shows that as an expected failure.

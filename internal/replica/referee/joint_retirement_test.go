@@ -38,22 +38,22 @@ func TestConsecutiveRetirementsReshareAKeyOnce(t *testing.T) {
 	}
 }
 
-func TestKnownIssueInterruptedRetirementsReshareAKeyTwice(t *testing.T) {
-	for name, interrupt := range map[string]func(*refereetest.Cluster){
-		"pause": func(c *refereetest.Cluster) { c.Loop.Advance(3 * time.Second) },
-		"leader change": func(c *refereetest.Cluster) {
-			c.RestartReplica(c.Leader)
-			c.WaitForLeader()
-			c.Loop.Advance(1900 * time.Millisecond) // The command finds the new leader.
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.Bug{Name: "interrupted-retirement-reshares-twice"}.ExpectFailure(t, func() error {
-				if generation := retireCommittee(t, interrupt); generation > 1 {
-					return fmt.Errorf("the generation is %d, expected 1", generation)
-				}
-				return nil
-			})
-		})
+func TestRetirementsReshareAKeyOnceAcrossAChangeOfLeader(t *testing.T) {
+	if generation := retireCommittee(t, func(c *refereetest.Cluster) {
+		c.RestartReplica(c.Leader)
+		c.WaitForLeader()
+		c.Loop.Advance(1900 * time.Millisecond) // The command finds the new leader.
+	}); generation != 1 {
+		t.Fatalf("the generation is %d, expected 1", generation)
 	}
+}
+
+func TestKnownIssueInterruptedRetirementsReshareAKeyTwice(t *testing.T) {
+	generation := retireCommittee(t, func(c *refereetest.Cluster) { c.Loop.Advance(3 * time.Second) })
+	knownissue.Bug{Name: "interrupted-retirement-reshares-twice"}.ExpectFailure(t, func() error {
+		if generation > 1 {
+			return fmt.Errorf("the generation is %d, expected 1", generation)
+		}
+		return nil
+	})
 }

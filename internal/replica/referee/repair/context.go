@@ -10,7 +10,9 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	GetHolderChangeIndex() uint64
+	GetRecord(index uint64) (*record.Record, error)
 	GetRegistry() *ledger.Registry
+	GetRetentionEndIndex() uint64
 	GetSession(openIndex uint64) (*ledger.Session, error)
 	GetSize() uint64
 	GetVault(hash protocol.Digest) (*ledger.Vault, error)

@@ -32,9 +32,6 @@ const (
 	maxRescanDelay = time.Minute
 	// idleScanFactor times a scan's duration is the shortest delay after one without progress.
 	idleScanFactor = 9
-	// retirementDelay is the time after a retirement in which no repair starts. One command commits its retirements one
-	// by one, and a key that is reshared in between would need another reshare.
-	retirementDelay = 2 * time.Second
 )
 
 var repairsMetric = machine.NewMetric("referee_repairs_total",
@@ -90,6 +87,7 @@ func Start(c *Context) {
 	p := &planner{Context: c, rescanDelay: minRescanDelay, retiredEpochCounts: make(map[protocol.OperatorID]int),
 		termStartTime: c.Now(), failures: make(map[uint64]*failedKey), running: make(map[ledger.Generation]bool),
 		urgentRepairTimes: make(map[protocol.Digest]time.Duration)}
+	machine.HandleEvent(c, p.resumeRetirementDelay)
 	machine.HandleEvent(c, p.planRepairs)
 	machine.HandleEvent(c, p.startRepairs)
 	machine.HandleEvent(c, p.observeRequest)

@@ -132,10 +132,8 @@ func (p *planner) observeRecords(event machine.Committed) {
 		case *record.SignedAction, *record.RegisterEpoch: // An exemption or a new operator may unblock keys.
 			p.nextRescanTime = min(p.nextRescanTime, max(p.nextCountTime, p.Now()+minRescanDelay))
 		}
-		if signed, isAction := result.Command.Body.(*record.SignedAction); isAction {
-			if _, isRetirement := signed.Action.(*record.Retire); isRetirement {
-				p.nextStartTime = p.Now() + retirementDelay
-			}
+		if isRetirement(result.Command.Body) {
+			p.nextStartTime = p.Now() + retirementDelay
 		}
 		delete(p.failures, result.ReleasedIssueIndex)
 		closed := result.ClosedSession
