@@ -29,6 +29,8 @@ From protocol version 3, the first row is the third verification of each key. Th
 
 What is given up: a restore, a rebuild from a peer and a following archive no longer notice an invalid key that two compromised replicas signed. Noticing it had a price too. The archive stopped at that entry for good, and no later key could be restored.
 
+`referee restore` has since [returned to the full verification](bugs/restore-accepts-invalid-key.md). Its figures below now need `--skip-key-verification`.
+
 ## Result
 
 Alternating runs with `GOMAXPROCS=8` on 32 cores at a load of 115 to 140, before and after both changes. They were not timed apart; reading and verifying pages was a tenth of the serial part.

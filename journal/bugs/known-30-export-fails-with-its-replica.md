@@ -14,12 +14,14 @@ A stream resumes by byte offset, which only its own replica can serve. Another r
 
 ## Fix
 
-**Open.** It needs a [cursor for each format](../stream-resumption.md), and a request for the first replica's checkpoint. That was not built. The SDK cannot start again by itself, because it has written to the caller's output.
+No [cursor](../stream-resumption.md) was needed, because an entry's line is the same on every replica. After a second without its replica, the SDK starts another export. It discards that header, checks that the written entries repeat, and stops at the first checkpoint's size.
+
+**Still open with recovery data.** A longer ledger may have released data that the first checkpoint needs, so a joined file could silently lack a share. `StreamKeyFile` and `BackUpReferee` also still fail, because their proofs and frames depend on the checkpoint throughout.
 
 ## Test
 
-`TestLedgerExportFailsWithItsReplica` is an expected failure.
+`TestLedgerExportContinuesOnAnotherReplica` and `TestLedgerSplicerJoinsOnlyMatchingStreams`. `TestExportWithRecoveryDataFailsWithItsReplica` is an expected failure.
 
 ## Cost
 
-None.
+The written part is downloaded again, also after an outage of over a second that the first replica survives. That timeout grows fourfold each time.
