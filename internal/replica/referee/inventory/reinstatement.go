@@ -48,13 +48,15 @@ func (r *restorer) startReinstatement() {
 		return
 	}
 	isSuperseded, err := r.collection.findSupersededRecords()
-	if err != nil {
+	isRevoked, revocationErr := r.collection.findRevokedCertificates()
+	if err := errors.Join(err, revocationErr); err != nil {
 		r.ReportFailure(err)
 		return
 	}
 	recovery.isProposing = true
 	queue := slices.DeleteFunc(r.collection.listRecords(), func(returned *returnedRecord) bool {
-		return isHeld[returned.digest] || isSuperseded[returned.digest] || recovery.isOmitted(returned)
+		return isHeld[returned.digest] || isSuperseded[returned.digest] || isRevoked[returned.digest] ||
+			recovery.isOmitted(returned)
 	})
 	(&reinstatement{restorer: r, recovery: recovery, authority: r.collection.authority, queue: queue}).proposeNext()
 }
