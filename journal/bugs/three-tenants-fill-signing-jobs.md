@@ -14,12 +14,12 @@ Each tenant leaves a sixteenth of the free jobs, which rounds to none for the th
 
 ## Fix
 
-64 further jobs are reserved for tenants that have no running job. It now takes 67 stalled tenants to fill all. Beside three, another tenant signs one message at a time.
+The limit does not apply to a tenant's first job. An earlier fix reserved 64 jobs for those, which 67 stalled tenants filled. Beside three, another tenant signs one message at a time.
 
 ## Test
 
-`TestStalledSignaturesOfThreeTenantsLeaveJobsForAnother` fails without the fix.
+`TestStalledSignaturesOfThreeTenantsLeaveJobsForAnother` and `TestStalledSignaturesOfEightyTenantsLeaveAJobForAnother` fail without the fix.
 
 ## Cost
 
-Up to 320 jobs instead of 256, against a coordinator's 1,024 runs.
+One job per tenant beyond the 256, within the referee's adaptive limit. Beyond 1,024 runs a coordinator evicts its oldest one.

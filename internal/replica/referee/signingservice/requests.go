@@ -22,12 +22,11 @@ import (
 )
 
 const (
-	// maxJobCount keeps concurrent signatures well below the runs that a coordinator holds.
+	// maxJobCount keeps concurrent signatures well below the runs that a coordinator holds. It does not apply to
+	// a tenant's first job, which only the limiter delays.
 	maxJobCount = 256
 	// maxJobsPerFreeJob limits a tenant's jobs by those that remain free: one tenant leaves 16 to the others.
 	maxJobsPerFreeJob = 15
-	// reservedJobCount is added to maxJobCount for tenants that have no running job.
-	reservedJobCount = 64
 	// requestTimeout is the time from a request's admission to its refusal.
 	requestTimeout = 10 * time.Second
 )
@@ -144,7 +143,7 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 
 func (d *dispatcher) canStartJob(j *job) bool {
 	ownCount, freeCount := d.admittedByTenant[j.Record.Tenant], maxJobCount-d.admittedCount
-	return ownCount < maxJobsPerFreeJob*freeCount || ownCount == 0 && freeCount+reservedJobCount > 0
+	return ownCount < maxJobsPerFreeJob*freeCount || ownCount == 0
 }
 
 func (d *dispatcher) startJob(j *job) {

@@ -2,6 +2,7 @@ package signingservice_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -50,10 +51,23 @@ func TestStalledSignaturesOfOneTenantLeaveJobsForAnother(t *testing.T) {
 }
 
 func TestStalledSignaturesOfThreeTenantsLeaveJobsForAnother(t *testing.T) {
+	checkStalledTenants(t, 3)
+}
+
+func TestStalledSignaturesOfEightyTenantsLeaveAJobForAnother(t *testing.T) {
+	checkStalledTenants(t, 80)
+}
+
+// checkStalledTenants stalls 300 signatures of each of three tenants, and then one of each further tenant.
+func checkStalledTenants(t *testing.T, tenantCount int) {
 	f := startEnrolledCluster(t, refereetest.Options{})
 	otherKey, otherVault, otherRequest := f.Genesis.Tenants[0].Key, f.publicKey, f.newRequest(protocol.PurposeSign)
 	var stalledStarts []func()
-	for _, name := range []string{"first", "second", "third"} {
+	names := []string{"first", "second", "third"}
+	for len(names) < tenantCount {
+		names = append(names, fmt.Sprint("stalled-", len(names)))
+	}
+	for _, name := range names {
 		f.switchToNewTenant(name)
 		genesis, publicKey := f.Genesis, f.publicKey
 		stalledStarts = append(stalledStarts, func() {
@@ -73,12 +87,16 @@ func TestStalledSignaturesOfThreeTenantsLeaveJobsForAnother(t *testing.T) {
 	}
 	f.Loop.Advance(4 * time.Second)
 	isStalled = true
-	for _, startSignature := range stalledStarts {
+	for _, startSignature := range stalledStarts[:3] {
 		for range 300 {
 			startSignature()
 		}
 	}
-	f.Loop.Advance(3 * time.Second)
+	f.Loop.Advance(2 * time.Second)
+	for _, startSignature := range stalledStarts[3:] {
+		startSignature()
+	}
+	f.Loop.Advance(time.Second)
 	f.publicKey = otherVault
 	f.RequireSuccess(f.WaitForCall(f.startSignatureAs(otherKey, otherRequest), 5*time.Second))
 }
