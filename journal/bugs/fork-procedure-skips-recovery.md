@@ -27,7 +27,7 @@ The procedure starts at most two disks, which never serve before the recovery. W
 
 ## Test
 
-`TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch` fails without the fix, also in its last step, which follows an earlier recovery. `TestOnlyARepetitionSucceedsOnAServingReferee` has each condition. No test lets the replicas rejoin between the validation and the request.
+`TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch` fails without the fix, also in its last step, which follows an earlier recovery. `TestOnlyARepetitionSucceedsOnAServingReferee` has each condition. `TestRecoveryFromASourceFailsIfTheReplicasRejoinWithoutIt` lets the replicas rejoin between the validation and the request.
 
 ## Cost
 
