@@ -16,7 +16,9 @@ While four connections with a leaked certificate repeated `CancelEnrollment`, a 
 
 If a void token is the only reason to reject an enrollment without a delay, the cancellations of the next 2 s wait until that period ends. Each then voids the token that was current at its arrival, and no later one. A running call retries within the period, and the cancellations then see its enrollment. An interrupted retry is voided as before.
 
-The ledger's check must pass first, so a thief without the spending key cannot start the period, unless it could enroll at once anyway. A delayed enrollment starts none: any unrevoked certificate may discard it by design. A client whose token request and enrollment take over 2 s together can still be blocked.
+The ledger's check must pass first, so a thief without the spending key cannot start the period, unless it could enroll at once anyway. A delayed enrollment starts none: any unrevoked certificate may discard it by design.
+
+**Open:** a client whose token request and enrollment take over 2 s together can still be blocked. The leader cannot distinguish that enrollment from an interrupted one, so a cancellation that returns within any bound must void both. A longer period only moves the limit, and delays the owner's cancellations. Revoking the leaked certificate ends it.
 
 These options were rejected:
 
@@ -28,7 +30,7 @@ These options were rejected:
 
 ## Test
 
-`TestCurrentKeyIsReplacedDuringRepeatedCancellations` and `TestOnlyAValidEnrollmentDelaysACancellationWhichThenVoidsIt` in `internal/replica/apiserver` fail without the fix.
+`TestCurrentKeyIsReplacedDuringRepeatedCancellations` and `TestOnlyAValidEnrollmentDelaysACancellationWhichThenVoidsIt` in `internal/replica/apiserver` fail without the fix. `TestSlowEnrollmentSucceedsDuringRepeatedCancellations` is an expected failure.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestCancellationVoidsAnImmediateEnrollmentInTransit(t *testing.T) {
@@ -100,4 +102,25 @@ func TestOnlyAValidEnrollmentDelaysACancellationWhichThenVoidsIt(t *testing.T) {
 		cancelEnrollment(true)
 		s.requireEffect(t, procedure, interruptedRetry, 400, 0)
 	})
+}
+
+func TestSlowEnrollmentSucceedsDuringRepeatedCancellations(t *testing.T) {
+	var failure error
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+		alice, size := s.connectClient(t, "alice", s.endpoints[0]), s.fixture.GetView().Size
+		for range 4 {
+			request := s.formatEnrollment(t)
+			var cancellation sync.WaitGroup
+			cancellation.Go(func() { _, _ = alice.CancelEnrollment(t.Context(), nil) }) // It fails after an enrollment.
+			time.Sleep(3 * time.Second)
+			_, body := s.postJSON(s.newHTTPClient("alice", true), keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure, request)
+			cancellation.Wait()
+			if failure = nil; s.fixture.GetView().Size > size {
+				return
+			}
+			failure = fmt.Errorf("the enrollment was rejected after 3 s in transit: %s", body)
+		}
+	})
+	knownissue.Bug{Name: "cancellations-block-immediate-enrollment"}.ExpectFailure(t, func() error { return failure })
 }
