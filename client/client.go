@@ -54,6 +54,7 @@ type Config struct {
 	TrustedChain *TrustedChain
 	// IgnoreCheckpoint does not read the checkpoint in CheckpointFile, and writes it only in ResetCheckpoint. Such a
 	// client can list the keys of a ledger that was restored from a backup, and then accept that ledger.
+	// It also ignores the stored authority changes that three replicas lack, which only ResetCheckpoint deletes.
 	IgnoreCheckpoint bool
 	// KeyCacheSize is the number of verified keys to remember. A cached key is still read from the
 	// referee every time, but its certificate is not transferred or verified again.
@@ -115,6 +116,8 @@ type Client struct {
 	reads            *readBatcher
 	authorityStore   *authorityfile.Store
 	isConflictLogged atomic.Bool
+	// hasComparedAuthority is set once ignoreLostAuthorityChanges has succeeded.
+	hasComparedAuthority atomic.Bool
 	// createCount and readCount are the numbers of running calls that wait for a session, and of GetKey.
 	createCount, readCount atomic.Int32
 }
@@ -160,6 +163,7 @@ func New(settings Config) (*Client, error) {
 	}
 	client.keyChains.Store(client.chains.chains.Load())
 	if settings.IgnoreCheckpoint {
+		client.authorityStore.KeepConflictingFile()
 		client.ignoredFile = &checkpointFile{authority: client.authority, authorityStore: client.authorityStore,
 			path: settings.CheckpointFile}
 		settings.CheckpointFile = ""

@@ -16,32 +16,52 @@ import (
 // dropLostAuthorityChanges adopts the authority of a certification quorum of the replicas, if that lacks a change that
 // the client or the file beside checkpointPath holds. Fewer replicas must not bring a replaced key back.
 func (c *Client) dropLostAuthorityChanges(ctx context.Context, checkpointPath string) error {
+	stored := protocol.NewAuthorityTracker(c.authority.GetAuthority().Genesis)
 	if checkpointPath != "" {
-		if err := authorityfile.LoadChanges(c.authority, checkpointPath+authorityFileSuffix); err != nil {
+		if err := authorityfile.LoadChanges(stored, checkpointPath+authorityFileSuffix); err != nil {
 			return err
 		}
 	}
+	c.authority.AdvanceTo(stored.GetAuthority())
 	known := c.authority.GetAuthority()
 	if known.Number == 0 {
 		return nil
 	}
-	// This call waits until the referee serves.
-	if _, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*protocol.Authority, error) {
-		return c.requestAuthority(ctx, service)
-	}); err != nil {
+	current, err := c.waitForQuorumAuthority(ctx)
+	if current == nil {
 		return err
 	}
-	current := c.findQuorumAuthority(ctx)
-	if current == nil || current.Extends(known) {
-		return nil
-	}
-	if checkpointPath != "" {
+	if !current.Extends(stored.GetAuthority()) {
 		if err := authorityfile.ReplaceFile(current, checkpointPath+authorityFileSuffix); err != nil {
 			return err
 		}
 	}
-	c.authority.ReplaceAuthority(current)
+	if !current.Extends(known) {
+		c.authority.ReplaceAuthority(current)
+	}
 	return nil
+}
+
+// ignoreLostAuthorityChanges lets a client with Config.IgnoreCheckpoint verify a restored ledger. It changes no file.
+func (c *Client) ignoreLostAuthorityChanges(ctx context.Context) error {
+	if c.ignoredFile == nil || c.hasComparedAuthority.Load() {
+		return nil
+	}
+	if err := c.dropLostAuthorityChanges(ctx, ""); err != nil {
+		return err
+	}
+	c.hasComparedAuthority.Store(true)
+	return nil
+}
+
+// waitForQuorumAuthority calls findQuorumAuthority once the referee serves.
+func (c *Client) waitForQuorumAuthority(ctx context.Context) (*protocol.Authority, error) {
+	if _, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*protocol.Authority, error) {
+		return c.requestAuthority(ctx, service)
+	}); err != nil {
+		return nil, err
+	}
+	return c.findQuorumAuthority(ctx), nil
 }
 
 // ListReplicaAuthorityChanges is like ListAuthorityChanges for the changes that the replica at an index in

@@ -290,8 +290,11 @@ func invokePinned[Response pinnedResponse](
 func invokeCertified[Response pinnedResponse, Result any](
 	ctx context.Context, c *Client, choose replicaChooser, call func(serviceClient, *keyforgev1.Pin) (Response, error),
 	verify func(Response, *validity.CertifiedCheckpoint) (Result, error),
-) (Result, error) {
-	result, err := repeatAttempts(ctx, c.replicas, func() (Result, int32, error) {
+) (result Result, err error) {
+	if err := c.ignoreLostAuthorityChanges(ctx); err != nil {
+		return result, err
+	}
+	result, err = repeatAttempts(ctx, c.replicas, func() (Result, int32, error) {
 		return callReplica(c.replicas, choose, func(service serviceClient) (zero Result, _ error) {
 			pinned, err := c.pin.getPinned(ctx, service)
 			if err != nil {

@@ -20,6 +20,8 @@ type Store struct {
 	// saved is the last authority that was loaded or saved. It is not saved again, which would undo a ReplaceFile.
 	saved     *protocol.Authority
 	isFailing bool
+	// keepsConflictingFile is set by KeepConflictingFile.
+	keepsConflictingFile bool
 }
 
 // OpenStore advances tracker by the file at path, which need not exist. It saves each later change, and repeats a
@@ -31,6 +33,15 @@ func OpenStore(
 	s := &Store{tracker: tracker, path: path, onWriteError: onWriteError, saved: tracker.GetAuthority()}
 	tracker.AddSubscriber(func(*protocol.Authority) { s.saveWithRetry(closing) })
 	return s, err
+}
+
+// KeepConflictingFile makes later saves skip a file that holds another change than the tracker with the same number.
+func (s *Store) KeepConflictingFile() {
+	if s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.keepsConflictingFile = true
+	}
 }
 
 func (s *Store) saveWithRetry(closing <-chan struct{}) {
@@ -57,7 +68,9 @@ func (s *Store) SaveChanges() error {
 	if authority == s.saved {
 		return nil
 	}
-	if err := ExtendFile(authority, s.path); err != nil {
+	if err := writeFileUnless(authority, s.path, func(stored *protocol.Authority) bool {
+		return stored.Extends(authority) || s.keepsConflictingFile && !authority.Extends(stored)
+	}); err != nil {
 		err = fmt.Errorf("store authority change %d: %w", authority.Number, err)
 		if !s.isFailing {
 			s.onWriteError(err)

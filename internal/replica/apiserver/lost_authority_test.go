@@ -50,6 +50,43 @@ func TestResetDropsAnAuthorityChangeThatARestoreHasLost(t *testing.T) {
 	}
 }
 
+func TestClientThatIgnoresItsCheckpointListsKeysDespiteALostVRFChange(t *testing.T) {
+	for _, isRepeated := range []bool{true, false} {
+		s := startRestorableService(t)
+		replaceVRFKey := func(name string) {
+			s.fixture.CommitAction(ledgertest.NewVRFKeyChange(s.fixture.GetView().GetAuthority(), name))
+			s.fixture.VRFKey = protocoltest.NewKey(name)
+		}
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+		replaceVRFKey("lost")
+		requireSuccess(t, s.runCreateCommand(t, "lost"))
+		s.restoreLedger(t)
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+		if isRepeated {
+			replaceVRFKey("repeated")
+		}
+		s.issueKeys("new")
+		if isRepeated { // Two replicas must not remove a change.
+			c := s.openProcess(t, client.Config{IgnoreCheckpoint: true, Endpoints: s.endpoints[:2]})
+			requireError(t, findFirstError(c.ListKeys(t.Context(), "")), client.ErrVerification, "offset proof")
+		}
+		path := s.checkpointPath + ".authority"
+		stored := protocoltest.Require(os.ReadFile(path))
+		c := s.openProcess(t, client.Config{IgnoreCheckpoint: true, Endpoints: s.endpoints})
+		requireSuccess(t, findFirstError(c.ListKeys(t.Context(), "")))
+		if !slices.Equal(stored, protocoltest.Require(os.ReadFile(path))) {
+			t.Error("the listing has changed the authority file")
+		}
+		requireSuccess(t, errors.Join(c.ResetCheckpoint(), c.Close()))
+		restarted := s.openProcess(t, client.Config{})
+		if !slices.EqualFunc(restarted.ListAuthorityChanges(), s.fixture.GetView().GetAuthority().ListChanges(0),
+			slices.Equal) {
+			t.Error("after the reset, the authority file differs from the ledger's changes")
+		}
+		protocoltest.Require(restarted.GetKey(t.Context(), "new"))
+	}
+}
+
 func TestResetKeepsTheAuthorityFileIfTheReplicasHoldItsChanges(t *testing.T) {
 	s := startRestorableService(t)
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
