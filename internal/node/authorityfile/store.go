@@ -3,6 +3,7 @@ package authorityfile
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -15,11 +16,12 @@ type Store struct {
 	tracker      *protocol.AuthorityTracker
 	path         string
 	onWriteError func(error)
+	// writeError is that of the latest save, or nil. Reading it does not wait for a running save.
+	writeError atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// saved is the last authority that was loaded or saved. It is not saved again, which would undo a ReplaceFile.
-	saved     *protocol.Authority
-	isFailing bool
+	saved *protocol.Authority
 	// keepsConflictingFile is set by KeepConflictingFile.
 	keepsConflictingFile bool
 }
@@ -71,13 +73,23 @@ func (s *Store) SaveChanges() error {
 	if err := writeFileUnless(authority, s.path, func(stored *protocol.Authority) bool {
 		return stored.Extends(authority) || s.keepsConflictingFile && !authority.Extends(stored)
 	}); err != nil {
-		err = fmt.Errorf("store authority change %d: %w", authority.Number, err)
-		if !s.isFailing {
+		err = fmt.Errorf("cannot store authority change %d: %w", authority.Number, err)
+		if s.writeError.Swap(&err) == nil {
 			s.onWriteError(err)
 		}
-		s.isFailing = true
 		return err
 	}
-	s.saved, s.isFailing = authority, false
+	s.saved = authority
+	s.writeError.Store(nil)
+	return nil
+}
+
+// GetWriteError returns the error of the latest save.
+func (s *Store) GetWriteError() error {
+	if s != nil {
+		if err := s.writeError.Load(); err != nil {
+			return *err
+		}
+	}
 	return nil
 }

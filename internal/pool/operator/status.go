@@ -137,6 +137,9 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("administrators have signed two different authority changes with number "+
 			"%d, and this operator may follow the wrong one: tell them", number))
 	}
+	if err := n.options.AuthorityStore.GetWriteError(); err != nil {
+		warnings = append(warnings, fmt.Sprintf("this operator confirms no revocation, because it %v", err))
+	}
 	// After the operator has left the pool, the delay is part of the reason.
 	if delay := n.describeErasureDelay(); delay != "" && !n.hasLeftPool() {
 		warnings = append(warnings, delay)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -30,6 +31,8 @@ type Options struct {
 	Name string
 	// Authority holds the authority changes that the node knows. Nil starts from Genesis.
 	Authority *protocol.AuthorityTracker
+	// AuthorityStore, if set, makes the changes of Authority durable.
+	AuthorityStore *authorityfile.Store
 	// Keys holds the replica's identity key and the referee secret.
 	Keys *identity.KeyFile
 	// Storage was prepared by Bootstrap, or is that of a wiped replica.

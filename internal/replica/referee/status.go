@@ -54,6 +54,10 @@ func (n *Node) GetStatus() *status.Replica {
 	addDisconnected(n.config.Genesis.Coordinators, "signing needs one coordinator")
 	n.addImpairments(replica)
 	n.addRowErrors(replica)
+	if err := n.options.AuthorityStore.GetWriteError(); err != nil {
+		replica.AddNodeProblem(replica.Name, status.Degraded, "let it write in the directory of its key file", "%s %v",
+			replica.Name, err)
+	}
 	n.router.DeliverEvent(replica)
 	n.problems.SetStartTimes(replica.Problems, n.options.WallClock())
 	return replica

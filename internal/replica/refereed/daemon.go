@@ -82,7 +82,8 @@ func RunWithMiddleware(
 		OnFailure: func(err error) { failures <- err }, OnDirectory: process.ApplyDirectory,
 		OnLeadershipChange: api.setLeadership, MeasureLoad: meter.MeasureLoad,
 		IsSaturatedByOwnWork: meter.IsSaturatedByOwnWork, IsReceiving: process.IsReceiving,
-		GetRoundTrip: process.Endpoint.GetRoundTrip,
+		AuthorityStore: process.AuthorityStore,
+		GetRoundTrip:   process.Endpoint.GetRoundTrip,
 		OnPendingRecovery: func(authorization *record.SignedAction) {
 			select {
 			case <-pendingRecoveries: // It is superseded. The loop is the only sender, and so never blocks.

@@ -4,9 +4,11 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
@@ -15,6 +17,41 @@ import (
 
 func getAuthorityPath(node *cluster.Node) string {
 	return filepath.Join(filepath.Dir(node.KeyFile), node.Name+".authority")
+}
+
+func TestStatusReportsAnUnstoredAuthorityChange(t *testing.T) {
+	acquireClusterSlot(t)
+	ctx, c := startCluster(t)
+	l, operator := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)[0]
+	nodes := append(c.ListNodes(cluster.RoleReferee), operator)
+	waitForReports := func(isExpected bool) {
+		checkReport := func(output string, err error) error {
+			const text = "cannot store authority change 1"
+			if err == nil && strings.Contains(output, text) != isExpected {
+				return fmt.Errorf("the status is %q, expected the presence of %q to be %t", output, text, isExpected)
+			}
+			return err
+		}
+		for endpoint := range c.Administrator.GetEndpointCount() {
+			l.waitUntil(func() error {
+				status, err := c.Administrator.GetReplicaStatus(ctx, endpoint)
+				return checkReport(fmt.Sprint(status.GetProblems()), err)
+			})
+		}
+		l.waitUntil(func() error {
+			output, err := runProgram(ctx, programs.Keyforge, "operator", "status", "--config", operator.Config)
+			return checkReport(string(output), err)
+		})
+	}
+	for _, node := range nodes {
+		requireNoError(t, os.Mkdir(getAuthorityPath(node), 0o700))
+	}
+	l.waitUntil(func() error { return l.runAdmin("replace-vrf-key") })
+	waitForReports(true)
+	for _, node := range nodes {
+		requireNoError(t, os.Remove(getAuthorityPath(node)))
+	}
+	waitForReports(false)
 }
 
 func TestUnstoredAuthorityChangeIsUnconfirmedUntilItIsWrittenAgain(t *testing.T) {
