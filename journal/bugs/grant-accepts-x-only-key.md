@@ -21,6 +21,8 @@ Only the length was checked, and an Ed25519 key has 32 bytes too.
 | rejected | why not |
 |---|---|
 | Ask the referee for the curve | The option exists for a referee that is down or has lost the key |
+| Refuse a key that is valid in both forms | Half of all Ed25519 keys are also an x coordinate, and could then not be exported |
+| Look the key up in the profile | A profile stores no keys of vaults |
 | Let holders accept either form, or sign for both parities | An authorization names no curve, so one for an Ed25519 key would also export a secp256k1 key |
 
 ## Test

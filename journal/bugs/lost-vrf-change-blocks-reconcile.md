@@ -14,12 +14,14 @@ The command verifies the keys before it drops the lost authority changes.
 
 ## Fix
 
-Open, and not attempted. Delete the `.authority` file of the profile.
+Before its first verified read, a client with `IgnoreCheckpoint` adopts the authority that three replicas report, in memory. The reset compares that authority with the file too, and alone replaces it.
+
+Resetting before the listing was rejected: the tenant must see its lost keys before it accepts the loss, and the SDK's listing failed in the same way.
 
 ## Test
 
-`TestKnownIssueLostVRFChangeBlocksReconciliation` in `cmd/keyforge`, an expected failure.
+`TestReconciliationDropsALostVRFChange` in `cmd/keyforge`, and `TestClientThatIgnoresItsCheckpointListsKeysDespiteALostVRFChange` in `internal/replica/apiserver`.
 
 ## Cost
 
-None.
+Two more rounds of requests for such a client, if it holds an authority change.
