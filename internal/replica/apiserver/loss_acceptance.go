@@ -46,10 +46,11 @@ func (s *server) commitLossAcceptance(ctx context.Context, request *keyforgev1.A
 
 // hasUnacceptedLoss is a linearizable read. Its result is false for a caller that is not a tenant.
 func (s *server) hasUnacceptedLoss(ctx context.Context) (bool, error) {
-	if err := s.Backend.WaitForReadBarrier(ctx); err != nil {
+	tenant := getCaller(ctx).tenant
+	if err := s.Backend.WaitForReadBarrier(ctx); err != nil || tenant == "" {
 		return false, err
 	}
-	recoveryIndex, err := s.Backend.GetView().FindUnacceptedLoss(getCaller(ctx).tenant)
+	recoveryIndex, err := s.Backend.GetView().FindUnacceptedLoss(tenant)
 	return recoveryIndex != 0, err
 }
 
