@@ -43,6 +43,7 @@ type connectionEntry struct {
 	// authenticationTimer closes the connection of an unknown peer. TLS accepts any self-signed certificate.
 	authenticationTimer *time.Timer
 	isReservedSlotInUse atomic.Bool
+	runningRefusalCount atomic.Int32
 }
 
 type connectionKey struct{}

@@ -2,8 +2,10 @@ package apiserver
 
 import (
 	"container/list"
+	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,12 +15,16 @@ import (
 const (
 	maxUnsentRefusalCount = 1024
 	maxUnsentResetCount   = 4096
+	// maxRunningRefusalCount includes those that wait for the mutex. One connection alone never exceeds it.
+	maxRunningRefusalCount = maxStreamCount
 )
 
 // refusalWriter sends the refusals of requests that were not admitted. At maxUnsentRefusalCount it resets the oldest
 // unsent one. A reset waits for the socket, so at maxUnsentResetCount it closes the connection of the oldest reset.
+// Above maxRunningRefusalCount, it closes each connection that has more than an equal share.
 type refusalWriter struct {
-	errorWriter *connect.ErrorWriter
+	errorWriter  *connect.ErrorWriter
+	runningCount atomic.Int32
 
 	mutex sync.Mutex
 	// Each running writeRefusal has an *unsentRefusal in unsent or in reset, the oldest first.
@@ -26,13 +32,21 @@ type refusalWriter struct {
 }
 
 type unsentRefusal struct {
-	request  *http.Request
+	socket   net.Conn
 	response http.ResponseWriter
 	element  *list.Element
 }
 
 func (w *refusalWriter) writeRefusal(response http.ResponseWriter, request *http.Request, refused error) {
-	pending := &unsentRefusal{request: request, response: response}
+	entry := request.Context().Value(connectionKey{}).(*connectionEntry)
+	pending := &unsentRefusal{socket: entry.connection.NetConn(), response: response}
+	totalCount, ownCount := w.runningCount.Add(1), entry.runningRefusalCount.Add(1)
+	defer w.runningCount.Add(-1)
+	defer entry.runningRefusalCount.Add(-1)
+	if totalCount > maxRunningRefusalCount && ownCount > maxRunningRefusalCount/maxConnectionCount {
+		_ = pending.socket.Close() // It may be closed already.
+		return
+	}
 	w.addRefusal(pending)
 	defer w.removeRefusal(pending)
 	writer := &deadlineWriter{ResponseWriter: response, timeout: refusalWriteTimeout}
@@ -44,8 +58,7 @@ func (w *refusalWriter) addRefusal(pending *unsentRefusal) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.reset.Len() == maxUnsentResetCount {
-		ctx := w.reset.Remove(w.reset.Front()).(*unsentRefusal).request.Context()
-		_ = ctx.Value(connectionKey{}).(*connectionEntry).connection.NetConn().Close() // It may be closed already.
+		_ = w.reset.Remove(w.reset.Front()).(*unsentRefusal).socket.Close() // It may be closed already.
 	}
 	if w.unsent.Len() == maxUnsentRefusalCount {
 		oldest := w.unsent.Remove(w.unsent.Front()).(*unsentRefusal)

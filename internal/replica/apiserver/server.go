@@ -138,6 +138,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		BaseContext: func(net.Listener) context.Context {
 			return ctx
 		}}
+	httpServer.DisableGeneralOptionsHandler = true // It would serve "OPTIONS *" without requireCaller.
 	httpServer.TLSConfig.GetConfigForClient = s.connections.delayHandshake
 	stopped := make(chan struct{})
 	context.AfterFunc(ctx, func() {

@@ -67,3 +67,19 @@ func TestReplicaBoundsTheResponsesThatWaitForASocket(t *testing.T) {
 		})
 	}
 }
+
+func TestGeneralOptionsRequestIsAuthenticated(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		for _, usesHTTP2 := range []bool{false, true} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodOptions, "https://"+s.endpoints[0], nil)
+			requireSuccess(t, err)
+			request.URL.Path = "*"
+			response, err := s.newHTTPClient("stranger", usesHTTP2).Do(request)
+			requireSuccess(t, err)
+			requireSuccess(t, response.Body.Close())
+			if response.StatusCode != http.StatusUnauthorized {
+				t.Errorf("the status over %s is %d, expected %d", response.Proto, response.StatusCode, http.StatusUnauthorized)
+			}
+		}
+	})
+}
