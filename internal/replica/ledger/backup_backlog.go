@@ -1,5 +1,11 @@
 package ledger
 
+import (
+	"cmp"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
 // Nodes keep some data until a recorded backup covers it. From these counts on, that data calls for one.
 const (
 	// maxUncoveredReleaseCount limits the released recovery data on replicas, of up to about 100 KB each.
@@ -8,8 +14,8 @@ const (
 	maxUncoveredRetainedCount = 1024
 )
 
-// hasBackupBacklog reports whether the entries from backupSize on hold too much of that data, or a verdict. Until a
-// backup covers a verdict, the API returns it only on the word of a quorum of operators.
+// hasBackupBacklog reports whether the entries from backupSize on hold too much of that data, a verdict or a closing.
+// Until a backup covers one of those, the API returns it only on the word of a quorum of operators.
 func (v *View) hasBackupBacklog(backupSize uint64) (bool, error) {
 	if v.HasVersion4Rules() && len(v.Registry.ListVerdicts(max(backupSize, 1)-1, 1)) > 0 {
 		return true, nil
@@ -26,5 +32,19 @@ func (v *View) hasBackupBacklog(backupSize uint64) (bool, error) {
 			return err == nil, err
 		}
 	}
-	return false, nil
+	return v.hasRetainedClosing(backupSize)
+}
+
+// hasRetainedClosing is false before protocol version 5, where no recovery reinstates a closing.
+func (v *View) hasRetainedClosing(startIndex uint64) (isFound bool, err error) {
+	if !v.HasVersion5Rules() {
+		return false, nil
+	}
+	scanErr := v.ScanRetainedEntries(startIndex, func(entry *RetainedEntry) bool {
+		var retained *record.Record
+		retained, err = v.GetRecord(entry.Index)
+		isFound = err == nil && record.GetClosedKey(retained.Body) != nil
+		return err == nil && !isFound
+	})
+	return isFound, cmp.Or(scanErr, err)
 }

@@ -225,3 +225,21 @@ func TestClosedVaultStaysClosedAtVersion4(t *testing.T) {
 		return nil
 	})
 }
+
+// The API shows a vault as closed only once operators or a recorded backup hold its closing.
+func TestOneCompletedClosingCallsForABackup(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	requireNeedsBackup := func(description string, expected bool) {
+		f.Helper()
+		if actual := protocoltest.Require(f.Leader.GetView().NeedsBackup(f.Genesis.Administrators[0].Key)); actual != expected {
+			t.Fatalf("NeedsBackup is %t %s, expected %t", actual, description, expected)
+		}
+	}
+	f.requestClosing(f.createKey("vault"), false)
+	f.commitAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")})
+	requireNeedsBackup("during the delay", false)
+	f.Loop.Advance(2 * testClosingDelay)
+	requireNeedsBackup("after the closing", true)
+	f.takeRetainedBackup()
+	requireNeedsBackup("after a backup of the closing", false)
+}
