@@ -231,7 +231,8 @@ func TestOneCompletedClosingCallsForABackup(t *testing.T) {
 	f := startClosingFixture(t, protocol.Version5)
 	requireNeedsBackup := func(description string, expected bool) {
 		f.Helper()
-		if actual := protocoltest.Require(f.Leader.GetView().NeedsBackup(f.Genesis.Administrators[0].Key)); actual != expected {
+		actual := protocoltest.Require(f.Leader.GetView().NeedsBackup(f.Genesis.Administrators[0].Key))
+		if actual != expected {
 			t.Fatalf("NeedsBackup is %t %s, expected %t", actual, description, expected)
 		}
 	}
