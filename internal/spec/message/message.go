@@ -128,6 +128,8 @@ var prototypes = map[byte]Message{
 	105: (*CertifiedAction)(nil),
 	106: (*RestoredAddress)(nil),
 	107: (*ForkNotice)(nil),
+	108: (*LedgerStateQuery)(nil),
+	109: (*LedgerState)(nil),
 
 	128: (*AuthorityChanges)(nil),
 	136: (*ImpairmentNotice)(nil),

@@ -92,6 +92,7 @@ type collector struct {
 
 // Start starts the machine of every replica.
 func Start(context *Context) {
+	startFreshnessChecker(context)
 	c := &collector{Context: context}
 	machine.HandleEvent(context, func(event machine.LedgerReplaced) {
 		c.syncedSize, c.signatures[c.ReplicaIndex] = event.Size, nil

@@ -162,7 +162,11 @@ func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {
 				c.Followers[0].HandleDisconnect(c.Leader.GetIdentityKey())
 				c.Loop.Advance(time.Millisecond)
 			}
-			c.RequireEqual("the missing key count", len(listMissingKeys(c)), 0)
+			if strings.Contains(name, "follower") {
+				fixture{Cluster: c}.requireRefusedListing(c.Followers[0])
+			} else {
+				c.RequireEqual("the missing key count", len(listMissingKeys(c)), 0)
+			}
 			c.RequireEqual("the request count", len(refereetest.ListSent[*message.OffsetRequest](c)), 4)
 			for _, response := range refereetest.ListSent[*message.OffsetResponse](c) {
 				if slices.ContainsFunc(response.Proofs, func(p signature.VRFProof) bool { return p != signature.VRFProof{} }) {

@@ -191,18 +191,22 @@ func (r *restorer) finishListingIfComplete() {
 	if index := len(l.pinnedSizes) - 1 - int(r.Genesis.CommitteeSize-r.Genesis.Threshold); index >= 0 {
 		l.result.SeenLedgerSize = l.pinnedSizes[index]
 	}
-	if !l.result.IsServing {
-		r.compareListing(l, collected, records)
-		return
-	}
-	// Operators hold only committed entries, so the barrier covers all that they have reported from this branch.
-	r.RequestReadBarrier(func(err error) {
+	compareUnlessStale := func(err error) {
 		if err != nil {
 			r.Defer(func() { l.done(nil, err) })
 		} else {
 			r.compareListing(l, collected, records)
 		}
-	})
+	}
+	// Operators hold only certified entries, so either check covers all that they have reported from this branch.
+	switch {
+	case l.result.IsServing:
+		r.RequestReadBarrier(compareUnlessStale)
+	case r.IsQuorumRejoining(): // Administrators may continue from any ledger, and need to see what that one lacks.
+		r.compareListing(l, collected, records)
+	default:
+		r.RequestFreshnessCheck(compareUnlessStale)
+	}
 }
 
 // compareListing ends l with the reported entries that the local ledger lacks.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -12,7 +13,9 @@ func TestListingIsIncompleteAfterAFailedReadBarrier(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	backup, lost := f.TakeBackup(), createLateKey(f.Cluster, false)
 	f.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = protocol.ContainsParty(f.Genesis.Referees, m.From) && protocol.ContainsParty(f.Genesis.Referees, m.To)
+		m.IsDropped = protocol.ContainsParty(f.Genesis.Referees, m.From) &&
+			protocol.ContainsParty(f.Genesis.Referees, m.To) &&
+			!refereetest.HasType[*message.LedgerStateQuery](m) && !refereetest.HasType[*message.LedgerState](m)
 	}
 	missing := f.RestoreBackup(backup)
 	if len(missing.Keys) != 0 || missing.UnconfirmedKeyCount != 1 || missing.IsComplete() {
