@@ -1,6 +1,7 @@
 package leaderlink
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -17,13 +18,13 @@ type claim struct {
 	expiry, nextQueryTime time.Duration
 }
 
-// handleAnnouncement follows the replica that more of its peers report as their leader, and otherwise the higher term,
-// which any replica can forge. It asks for reports only while announcements contradict each other or those reports.
+// handleAnnouncement follows the replica that compareWithLeader prefers, and otherwise the higher term, which any
+// replica can forge. It asks for reports only while announcements contradict each other or those reports.
 func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {
 	now, received := l.options.Loop.Now(), &l.claims[l.FindReplica(from)]
 	received.term, received.expiry = term, now+announcementTimeout
 	if l.term > 0 && now-l.lastAnnouncement < announcementTimeout {
-		margin := l.countReports(from) - l.countReports(l.leader)
+		margin := l.compareWithLeader(from)
 		if from != l.leader && (term <= l.term || margin < 0) && now >= received.nextQueryTime {
 			received.nextQueryTime = now + minQueryInterval
 			for _, replica := range l.options.Referees {
@@ -40,9 +41,16 @@ func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {
 func (l *Link) handleLeaderReport(from, leader signature.PublicKey) {
 	l.reportedLeaders[from] = leader
 	if index := l.FindReplica(leader); index >= 0 && l.options.Loop.Now() < l.claims[index].expiry &&
-		l.countReports(leader) > l.countReports(l.leader) {
+		l.compareWithLeader(leader) > 0 {
 		l.followLeader(leader, l.claims[index].term)
 	}
+}
+
+// compareWithLeader is positive if replica has proven a later recovery than the leader, or the same one and more of its
+// peers report it as their leader.
+func (l *Link) compareWithLeader(replica signature.PublicKey) int {
+	return cmp.Or(cmp.Compare(l.restartTerms[replica], l.restartTerms[l.leader]),
+		l.countReports(replica)-l.countReports(l.leader))
 }
 
 // countReports returns the number of other replicas that have named replica as their leader.

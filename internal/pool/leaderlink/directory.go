@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -29,7 +30,7 @@ func (r certifiedRecovery) followsAddress(address certifiedAddress) bool {
 	return address.ledgerIndex < r.ledgerIndex || address.recordTime < r.recordTime
 }
 
-func (l *Link) handleAction(entry *record.CertifiedEntry, isRestored bool) {
+func (l *Link) handleAction(from signature.PublicKey, entry *record.CertifiedEntry, isRestored bool) {
 	certified, err := validity.VerifyCertified[*record.SignedAction](l.options.Authority, entry,
 		record.CertificationQuorum)
 	if err != nil {
@@ -37,6 +38,9 @@ func (l *Link) handleAction(entry *record.CertifiedEntry, isRestored bool) {
 	}
 	_, isChoice := certified.GetBody().Action.(*record.ChooseBranch)
 	recovery := record.GetRecovery(certified.GetBody())
+	if recovery != nil {
+		l.restartTerms[from] = max(l.restartTerms[from], recovery.RestartTerm)
+	}
 	if recovery != nil && recovery.RestartTerm > l.recovery.restartTerm {
 		l.recovery = certifiedRecovery{recovery.RestartTerm, certified.GetIndex(), certified.GetTime()}
 		if len(l.addresses) > 0 {

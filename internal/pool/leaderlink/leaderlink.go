@@ -48,6 +48,8 @@ type Link struct {
 	options     Options
 	isConnected []bool // By index in options.Referees.
 	claims      []claim
+	// restartTerms holds the term of the latest recovery that each replica has proven since it last connected.
+	restartTerms map[signature.PublicKey]uint64
 	// reportedLeaders holds each replica's latest message.LeaderReport.
 	reportedLeaders map[signature.PublicKey]signature.PublicKey
 
@@ -90,6 +92,7 @@ func New(options Options) *Link {
 		heartbeat:   message.Heartbeat{LatestVersion: options.LatestVersion},
 		claims:      make([]claim, len(options.Referees)),
 
+		restartTerms:    make(map[signature.PublicKey]uint64),
 		reportedLeaders: make(map[signature.PublicKey]signature.PublicKey),
 	}
 }
@@ -101,6 +104,10 @@ func (l *Link) FindReplica(key signature.PublicKey) int {
 
 // IsConnected reports whether the replica at index has a link.
 func (l *Link) IsConnected(index int) bool { return l.isConnected[index] }
+
+// GetRestartTerm returns the term of the latest recovery that the replica at index has proven on its link, or 0.
+// A lost machine has a replica's key, but proves no recovery that has abandoned its branch.
+func (l *Link) GetRestartTerm(index int) uint64 { return l.restartTerms[l.options.Referees[index].Key] }
 
 // GetLeader returns the leader, if it is connected and has announced itself recently.
 func (l *Link) GetLeader() (signature.PublicKey, bool) {
@@ -137,6 +144,7 @@ func (l *Link) SetRegistration(registration message.Registration) {
 func (l *Link) HandleConnect(peer signature.PublicKey) {
 	if index := l.FindReplica(peer); index >= 0 {
 		l.isConnected[index] = true
+		delete(l.restartTerms, peer)
 		l.ForgetLeader(peer) // If peer still leads, it announces that on the new link.
 		l.shareAuthority(index)
 	}
@@ -177,11 +185,11 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		l.shareAuthority(-1)
 	case *message.CertifiedAction:
 		if l.FindReplica(from) >= 0 {
-			l.handleAction(&m.CertifiedEntry, false)
+			l.handleAction(from, &m.CertifiedEntry, false)
 		}
 	case *message.RestoredAddress:
 		if l.FindReplica(from) >= 0 {
-			l.handleAction(&m.CertifiedEntry, true)
+			l.handleAction(from, &m.CertifiedEntry, true)
 		}
 	case *message.HeartbeatRequest:
 		if l.FindReplica(from) >= 0 {

@@ -74,10 +74,13 @@ func (s *outcomeStream) verifyBatch(
 		err = checkpoint.GetSigned().VerifyConsistency(&pin.Checkpoint, batch.ConsistencyProof)
 	}
 	if fork, isFork := errors.AsType[*validity.ForkError](err); isFork {
+		source := replica
 		if pin.source != nil {
-			replica, s.audit.unrelated = *pin.source, nil
+			source, s.audit.unrelated = *pin.source, nil
 		}
-		s.node.recordFork(fork, replica)
+		if !s.node.lacksRecovery(replica) && !s.node.lacksRecovery(source) {
+			s.node.recordFork(fork, source)
+		}
 	}
 	if err != nil {
 		return nil, nil, err

@@ -23,7 +23,7 @@ type erasureState struct {
 
 func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {
 	n.erasure.statuses[replica] = *status
-	if status.Erasure != nil {
+	if status.Erasure != nil && !n.lacksRecovery(replica) {
 		certified, err := validity.VerifyCertified[*record.EraseEpoch](n.options.Authority, status.Erasure,
 			record.ErasureQuorum)
 		if err != nil {

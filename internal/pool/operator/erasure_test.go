@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -39,5 +41,23 @@ func TestRetiredOperatorWithOnlyAPendingShareKeepsItsKeyFile(t *testing.T) {
 	f.requireEpochs(0)
 	if status := p.GetStatus(); status.KeyFileNeeded {
 		t.Fatalf("the status without a pending share is %+v", status)
+	}
+}
+
+func TestErasureFromAReplicaWithoutTheFollowedRecoveryIsIgnored(t *testing.T) {
+	for restartTerm, expectedEpoch := range map[uint64]uint32{0: 1, 1000: 0} {
+		f := newFixture(t)
+		p, genesis := f.startProcess(kvtest.NewMemory()), f.cluster.Genesis
+		p.retention.restartTerm = restartTerm
+		entry := &record.CertifiedEntry{
+			Entry: wire.Encode(&record.Record{Body: &record.EraseEpoch{SigningKey: p.signingKey, Epoch: 1}})}
+		entry.Checkpoint = record.Checkpoint{Size: 1, Root: record.ComputeEntryDigest(entry.Entry)}
+		entry.Checkpoint.Approvals = ledgertest.SignAsReplicas(genesis, entry.Checkpoint.ComputeDigest(genesis.ClusterID),
+			record.ErasureQuorum)
+		f.sendFromReplica(f.leader, &message.EpochStatus{Erasure: entry})
+		f.loop.Advance(time.Second)
+		if p.erasure.erasableEpoch != expectedEpoch {
+			t.Errorf("erasableEpoch is %d with restartTerm %d, expected %d", p.erasure.erasableEpoch, restartTerm, expectedEpoch)
+		}
 	}
 }

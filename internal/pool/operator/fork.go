@@ -79,6 +79,12 @@ func (n *Node) storeForks() {
 	n.syncer.syncNow()
 }
 
+// lacksRecovery reports whether replica has not proven the recovery that the operator follows, or a later one. It may
+// then be a lost machine on the abandoned branch.
+func (n *Node) lacksRecovery(replica int) bool {
+	return n.link.GetRestartTerm(replica) < n.retention.restartTerm
+}
+
 // recordFork stops the operator. An abandoned branch stays certified, so after the first resolution that needs two
 // sources. Each branch of a new fork has two honest replicas.
 func (n *Node) recordFork(fork *validity.ForkError, source int) {

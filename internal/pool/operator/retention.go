@@ -183,6 +183,9 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 		return
 	}
 	r.isAwaited[replica] = false
+	if n.lacksRecovery(replica) { // Its ledger indices must not advance nextIndex past records of the current branch.
+		return
+	}
 	checkpoint, err := validity.VerifyCertifiedCheckpoint(n.options.Authority, &page.Entries[0].Checkpoint,
 		record.CertificationQuorum)
 	if err != nil {
