@@ -73,8 +73,8 @@ func NewProof(hashes []tlog.Hash) Proof {
 	return proof
 }
 
-// PrecedesOnBranch reports whether the ledger of later holds e before it. Both inclusion proofs must be verified. The
-// result can be false for such an entry if the checkpoint of e does not cover later.
+// PrecedesOnBranch reports whether the ledger of later holds e, and all predecessors of e, before it. Both inclusion
+// proofs must be verified. The result can be false for such an entry if the checkpoint of e does not cover later.
 func (e *CertifiedEntry) PrecedesOnBranch(later *CertifiedEntry) bool {
 	path, pathErr := e.Proof.splitHashes()
 	laterPath, laterErr := later.Proof.splitHashes()
@@ -89,6 +89,15 @@ func (e *CertifiedEntry) PrecedesOnBranch(later *CertifiedEntry) bool {
 			hash = tlog.NodeHash(hash, sibling)
 		} else {
 			hash = tlog.NodeHash(sibling, hash)
+		}
+	}
+	// Above that subtree, both proofs must have the same left siblings, which cover the remaining predecessors.
+	for level, rest := height, path[height:]; len(rest) > 0 && e.Index>>level > 0; level++ {
+		switch subtreeIndex := e.Index >> level; {
+		case subtreeIndex&1 == 1 && !slices.Contains(laterPath, rest[0]):
+			return false
+		case subtreeIndex&1 == 1 || (subtreeIndex+1)<<level < e.Checkpoint.Size:
+			rest = rest[1:]
 		}
 	}
 	return slices.Contains(laterPath, hash)
