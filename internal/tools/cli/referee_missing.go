@@ -106,18 +106,31 @@ func mergeMissingRecords(missing, other *keyforgev1.ListMissingKeysResponse) {
 }
 
 func formatMissingRecords(missing *keyforgev1.ListMissingKeysResponse) string {
-	var text strings.Builder
-	switch {
-	case len(missing.GetRecords()) == 0:
-	case missing.GetServing():
-		text.WriteString("These records were not reinstated; repeat those that still apply:\n")
-	default:
-		text.WriteString("The operators return these records, which the recovery reinstates:\n")
+	if missing.GetServing() {
+		return formatRecordList("These records were not reinstated; repeat those that still apply", missing.GetRecords())
 	}
+	var current, abandoned []*keyforgev1.MissingRecord
 	for _, lost := range missing.GetRecords() {
+		if lost.GetAbandoned() {
+			abandoned = append(abandoned, lost)
+		} else {
+			current = append(current, lost)
+		}
+	}
+	return formatRecordList("The operators return these records, which the recovery reinstates", current) +
+		formatRecordList("An earlier recovery lost these records; this one may omit some, and lists those afterwards",
+			abandoned)
+}
+
+func formatRecordList(heading string, records []*keyforgev1.MissingRecord) string {
+	if len(records) == 0 {
+		return ""
+	}
+	var text strings.Builder
+	for _, lost := range records {
 		fmt.Fprintf(&text, "  %s  %s\n", lost.GetTime(), lost.GetDescription())
 	}
-	return text.String()
+	return heading + ":\n" + text.String()
 }
 
 func formatCompleteness(missing *keyforgev1.ListMissingKeysResponse) string {

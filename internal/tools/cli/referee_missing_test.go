@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -52,5 +53,19 @@ func TestRecoveryNeedsAQuorumOfResponsesOrAnOverride(t *testing.T) {
 					err, isAccepted)
 			}
 		}
+	}
+}
+
+func TestAbandonedRecordIsNotAnnouncedAsReinstated(t *testing.T) {
+	missing := &keyforgev1.ListMissingKeysResponse{Records: []*keyforgev1.MissingRecord{
+		{Description: "added tenant", Abandoned: true}, {Description: "revoked auditor"}}}
+	current, abandoned, _ := strings.Cut(formatMissingRecords(missing), "An earlier recovery")
+	if strings.Contains(current, "added tenant") || !strings.Contains(current, "revoked auditor") ||
+		!strings.Contains(abandoned, "added tenant") || strings.Contains(abandoned, "revoked auditor") {
+		t.Errorf("the sections are %q and %q, expected one record in each", current, abandoned)
+	}
+	missing.Serving = true
+	if text := formatMissingRecords(missing); strings.Count(text, "\n") != 3 {
+		t.Errorf("the text after the recovery is %q, expected one heading and both records", text)
 	}
 }
