@@ -479,8 +479,10 @@ type GetStatusResponse struct {
 	LedgerRoot string `protobuf:"bytes,31,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
 	// Shows that ledger_root extends the first prefix_size entries, if the replica has that many.
 	ConsistencyProof []byte `protobuf:"bytes,32,opt,name=consistency_proof,json=consistencyProof,proto3" json:"consistency_proof,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set for a local request: the restart term of the last recovery that this process has accepted, or 0.
+	AcceptedRestartTerm uint64 `protobuf:"varint,33,opt,name=accepted_restart_term,json=acceptedRestartTerm,proto3" json:"accepted_restart_term,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -693,6 +695,13 @@ func (x *GetStatusResponse) GetConsistencyProof() []byte {
 		return x.ConsistencyProof
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetAcceptedRestartTerm() uint64 {
+	if x != nil {
+		return x.AcceptedRestartTerm
+	}
+	return 0
 }
 
 // Problem is a condition and its remedy.
@@ -1283,7 +1292,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\x9f\t\n" +
+	"prefixSize\"\xd3\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1314,7 +1323,8 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x1e \x01(\x04R\rrecoveryNonce\x12\x1f\n" +
 	"\vledger_root\x18\x1f \x01(\tR\n" +
 	"ledgerRoot\x12+\n" +
-	"\x11consistency_proof\x18  \x01(\fR\x10consistencyProof\x1a@\n" +
+	"\x11consistency_proof\x18  \x01(\fR\x10consistencyProof\x122\n" +
+	"\x15accepted_restart_term\x18! \x01(\x04R\x13acceptedRestartTerm\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +

@@ -21,6 +21,8 @@ import (
 // recoveryGuard accepts each authorization once. Its nonce is not stored, since a recovery follows the loss of disks.
 type recoveryGuard struct {
 	nonce atomic.Uint64
+	// restartTerm is that of applied.
+	restartTerm atomic.Uint64
 	// mutex is held from verifyRecovery to consumeAuthorization, and guards applied, the last request passed to that.
 	mutex   sync.Mutex
 	applied *keyforgev1.RecoverReplicaRequest
@@ -29,6 +31,7 @@ type recoveryGuard struct {
 func (g *recoveryGuard) consumeAuthorization(request *keyforgev1.RecoverReplicaRequest) {
 	if len(request.GetAuthorization()) > 0 {
 		g.nonce.Store(0)
+		g.restartTerm.Store(request.GetRestartTerm())
 		g.applied = request
 	}
 }

@@ -68,7 +68,15 @@ func TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch(t *test
 	l.runClient("key", "reconcile", "--accept-loss")
 	protocoltest.Require(l.createKey(1))
 
-	// After that recovery, a second branch holds only a key.
+	// All replicas rejoin by themselves after a second fork, of whose abandoned branch operators list nothing.
+	rollBackAfter(func() {})
+	output, err = runProgram(ctx, programs.Keyforge,
+		append(recovery, "--accept-loss", "--profile", c.GetProfilePath())...)
+	if err == nil || !strings.Contains(err.Error(), "at most two") {
+		t.Fatalf("recover printed %q with error %v, expected a refusal after a restart of all replicas", output, err)
+	}
+
+	// Another branch holds only a key.
 	rollBackAfter(func() {
 		lost = protocoltest.Require(l.createKey(2))
 		requireValidShares(t, ctx, c, lost)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
@@ -83,21 +84,21 @@ func readRecoveryReceipt(path string) (receipt recoveryReceipt, _ error) {
 // checkRepeatedRecovery returns an error unless a run with flags.source has nothing to add to the serving ledger.
 func checkRepeatedRecovery(
 	call *clientInvocation, flags *recoverFlags, missing *keyforgev1.ListMissingKeysResponse,
-	status *keyforgev1.GetStatusResponse,
+	status *keyforgev1.GetStatusResponse, statuses replicaStatuses,
 ) error {
 	administrator, err := newAdminInvocation(call)
 	if err != nil {
 		return err
 	}
 	receipt, err := readRecoveryReceipt(administrator.receiptPath)
-	if err != nil || !receipt.coversRequest(flags.source, time.Now(), missing, status) {
+	if err != nil || !receipt.coversRequest(flags.source, time.Now(), missing, status) ||
+		!receipt.coversProcesses(statuses) {
 		return errors.Join(errUnrecordedRecovery, err)
 	}
 	return checkServingBranch(missing, status, administrator.genesis, flags)
 }
 
-// coversRequest reports whether the ledger holds the recovery of r, and lacks only what that has accepted. A receipt
-// expires, because a later fork can leave nothing to list.
+// coversRequest reports whether the ledger holds the recovery of r, and lacks only what that has accepted.
 func (r *recoveryReceipt) coversRequest(
 	source string, now time.Time, missing *keyforgev1.ListMissingKeysResponse, status *keyforgev1.GetStatusResponse,
 ) bool {
@@ -107,6 +108,22 @@ func (r *recoveryReceipt) coversRequest(
 	}
 	return r.Source == source && now.Sub(r.Time).Abs() <= recoveryValidity && r.RestartTerm <= latestTerm &&
 		!slices.ContainsFunc(listEntryIDs(missing), func(entryID string) bool { return !r.coversEntry(entryID) })
+}
+
+// coversProcesses reports whether a quorum of the processes that accepted the recovery of r still run, and no replica
+// reports a fork. A later fork can leave nothing to list, but its procedure restarts all five replicas.
+func (r *recoveryReceipt) coversProcesses(statuses replicaStatuses) bool {
+	isFork := func(problem *keyforgev1.Problem) bool { return problem.GetRemedy() == certification.ForkRemedy }
+	processCount := 0
+	for _, status := range statuses {
+		if slices.ContainsFunc(status.GetProblems(), isFork) {
+			return false
+		}
+		if status.GetAcceptedRestartTerm() >= r.RestartTerm {
+			processCount++
+		}
+	}
+	return processCount > protocol.RefereeCount/2
 }
 
 // coversEntry reports whether r has entryID or a later reshare of its key. A listing includes superseded reshares only

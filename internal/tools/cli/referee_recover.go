@@ -176,7 +176,7 @@ func recoverFromBackup(
 		}
 		if missing.GetServing() {
 			if flags.source != "" { // This precedes the records of a second replica, which may only lag.
-				err = checkRepeatedRecovery(call, flags, missing, status)
+				err = checkRepeatedRecovery(call, flags, missing, status, statuses)
 			}
 			confirmMissingRecords(ctx, call, endpoint, missing)
 			if err := cmp.Or(printMissingKeys(call, missing), err); err != nil {

@@ -1,13 +1,12 @@
 package cli
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestOnlyARepetitionSucceedsOnAServingReferee(t *testing.T) {
@@ -67,17 +66,30 @@ func TestOnlyARepetitionSucceedsOnAServingReferee(t *testing.T) {
 	}
 }
 
-// The replicas have rejoined by themselves after a second fork, whose abandoned entries have reached no operator.
+// The abandoned entries of a second fork may have reached no operator, so that the listing shows nothing new.
 func TestSecondForkDoesNotPassAsARepetition(t *testing.T) {
-	receipt := recoveryReceipt{Source: "referee-1", RestartTerm: 1000, Time: time.Unix(1<<30, 0)}
-	missing := &keyforgev1.ListMissingKeysResponse{Serving: true, LatestRestartTerm: receipt.RestartTerm}
-	status := &keyforgev1.GetStatusResponse{ProtocolVersion: uint32(protocol.Version5), Term: receipt.RestartTerm + 5}
-	knownissue.Bug{Name: "second-fork-passes-as-repetition"}.ExpectFailure(t, func() error {
-		if receipt.coversRequest(receipt.Source, receipt.Time.Add(time.Hour), missing, status) {
-			return errors.New("the receipt of the first fork covers the request for the second")
+	receipt := recoveryReceipt{RestartTerm: 1000}
+	for name, test := range map[string]struct {
+		acceptedTerms []uint64
+		remedy        string
+		isRepetition  bool
+	}{
+		"no restart":            {[]uint64{1000, 1000, 1000, 1000, 1000}, "", true},
+		"one restart, one down": {[]uint64{1000, 0, 1000, 1000}, "", true},
+		"three restarts":        {[]uint64{1000, 0, 0, 0, 1000}, "", false},
+		"five restarts":         {[]uint64{0, 0, 0, 0, 0}, "", false},
+		"earlier recovery":      {[]uint64{999, 999, 999, 999, 999}, "", false},
+		"running fork":          {[]uint64{1000, 1000, 1000, 1000, 1000}, certification.ForkRemedy, false},
+	} {
+		statuses := make(replicaStatuses)
+		for endpoint, term := range test.acceptedTerms {
+			statuses[endpoint] = &keyforgev1.GetStatusResponse{AcceptedRestartTerm: term}
 		}
-		return nil
-	})
+		statuses[1].Problems = []*keyforgev1.Problem{{Remedy: test.remedy}}
+		if receipt.coversProcesses(statuses) != test.isRepetition {
+			t.Errorf("%s: coversProcesses returns %t, expected %t", name, !test.isRepetition, test.isRepetition)
+		}
+	}
 }
 
 func TestServingBranchNeedsAsManyResponsesAsARecovery(t *testing.T) {
