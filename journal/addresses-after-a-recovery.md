@@ -25,4 +25,4 @@ A replica awaits a recovery while one is pending, and from a start on a restored
 
 ## Limits
 
-A lost machine is a valid replica for any node that dials it, except a replica that knows a later [generation](machine-generations.md). That still happens if the node's configuration names it, if the new machine has never answered that node, or at protocol version 3, whose ledger records no recovery. An operator or coordinator that has run since before the disaster prefers the recorded address until it learns of the recovery. So administrators must disable the lost machines. `TestLostMachinesDoNotStopAnOperatorThatDialsThem` is an expected failure. No test covers a coordinator.
+A lost machine is a valid replica for any node that dials it, except a replica that knows a later [generation](machine-generations.md). That still happens if the node's configuration names it, if the new machine has never answered that node, or at protocol version 3, whose ledger records no recovery. An operator or coordinator that has run since before the disaster prefers the recorded address until it learns of the recovery. So administrators must disable the lost machines. A node that has followed the recovery [ignores their branch](bugs/lost-machines-stop-operator.md).

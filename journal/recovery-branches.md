@@ -29,7 +29,6 @@ The record of a recovery has three parts, and each has one use.
 ## Not done
 
 - Before version 5, the listing marks a record without that proof as abandoned only if it is also dated before the recovery. `--intact` and the choice of Raft log entries read the mark.
-- A record that has the same index on two branches can make its abandoned predecessors count as current.
 - Before version 5, replicas whose clocks were far ahead during a recovery still hide the backups of that interval.
 - An operator does not follow a recovery whose term is below its own. That now needs a first recovery with a fast clock that none of the operators in the second one's listing has stored.
 - Before version 4 no record names a fork, and an inventory covers the last 4,096 entries.

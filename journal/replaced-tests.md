@@ -623,3 +623,15 @@ Review, by reading, by a model that did not write the change. **The product chan
 The lying replica now [corrects its false signatures for all four followers](bugs/simulation-waits-for-an-uncertified-fork.md) when it forks, instead of the two victims. `runFork`, its timeouts and its checks are unchanged. `TestEarlierFalseSignatureDoesNotPreventAFork` replaces the expected failure `TestSimulationEndsAForkOfOneReplica`, and adds the second seed.
 
 Review: Pending.
+
+## Listings of a replica without peers
+
+Such a replica now [refuses the listing](bugs/leaderless-replica-lists-issued-keys.md). `TestFollowerWithoutLeaderListsNoIssuedKey`, and the two cases of `TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession` with an isolated follower, require that refusal instead of an empty list. Their checks of the offsets are unchanged. `TestListingIsIncompleteAfterAFailedReadBarrier` lets the two new message types through its partition, and keeps its assertions.
+
+Review: Pending.
+
+## An operator that dials lost machines
+
+The expected failure `TestLostMachinesDoNotStopAnOperatorThatDialsThem` had two branches but no recovery, which is a fork at which an operator must stop. The test of that name in `refereetest` runs [a real recovery](bugs/lost-machines-stop-operator.md), and also requires a later key.
+
+Review: Pending.

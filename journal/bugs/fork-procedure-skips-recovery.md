@@ -23,7 +23,7 @@ The procedure starts at most two disks, which never serve before the recovery. W
 | Accept what operators mark as abandoned | They mark only from version 5, only after their replay, and also after `choose-branch`, which suspends no creates |
 | Always fail on a serving referee | A repetition after a lost response must succeed |
 
-**Limit:** a second fork within those four hours passes for a repetition if the same profile names the same source, and operators list nothing of its abandoned branch. `TestSecondForkDoesNotPassAsARepetition` is an expected failure.
+A second fork within those four hours needed [a further condition](second-fork-passes-as-repetition.md).
 
 ## Test
 

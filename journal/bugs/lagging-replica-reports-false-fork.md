@@ -14,7 +14,7 @@ The command repeats the listing at one replica, which had become a lagging follo
 
 ## Fix
 
-Such a replica passes a read barrier after it has collected the reports, and then compares them. If the barrier fails, so does the listing. A replica that knows no leader still compares with its own ledger, and says that it does not serve. A recovery needs that listing, and no barrier can precede it. `TestFollowerWithoutLeaderListsNoIssuedKey` is an expected failure.
+Such a replica passes a read barrier after it has collected the reports, and then compares them. If the barrier fails, so does the listing. A replica that knows no leader needed [another check](leaderless-replica-lists-issued-keys.md).
 
 ## Test
 
