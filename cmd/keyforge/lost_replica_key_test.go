@@ -34,11 +34,20 @@ func TestRecoveryReplacesALostReplicaKeyAndAsksForItsBackup(t *testing.T) {
 
 // Only the profile knows a replacement of the replica's key, and the file of that key is lost.
 func TestRecoveryReplacesTheKeyOfALostAuthorityChange(t *testing.T) {
+	checkReplacementAfterLostChange(t, "replace-node-key referee-2 lost.crt")
+}
+
+func TestRecoveryReplacesAKeyAfterALostVRFChange(t *testing.T) {
+	checkReplacementAfterLostChange(t, "replace-vrf-key")
+}
+
+// checkReplacementAfterLostChange replaces the key of referee-2 from a profile that alone holds lostCommand's change.
+func checkReplacementAfterLostChange(t *testing.T, lostCommand string) {
 	c := startRestorableClusterWithoutProxy(t)
 	lost := c.manifest.ListNodes(cluster.RoleReferee)[1]
 	c.runCommands("keyforge key create vault; " + backUpReferee)
 	c.runCommands(fmt.Sprintf(`for name in lost replacement; do keyforge referee new-key $name --config %q; done
-		keyforge admin replace-node-key %s lost.crt --output change.json`, lost.Config, lost.Name))
+		keyforge admin %s --output change.json`, lost.Config, lostCommand))
 	c.restoreArchive()
 	c.requireNoError(syscall.Kill(c.processIDs[lost.Name], syscall.SIGKILL))
 	c.waitForExit(lost)

@@ -14,7 +14,7 @@ The next change followed the lost one, which only the profile held.
 
 ## Fix
 
-If a submitted authority change finds the referee unavailable, the CLI resubmits the predecessors that every responding replica lacks, and then the change. It does so only if they replace the key of a replica, and no conflict is known.
+If a submitted authority change finds the referee unavailable, the CLI resubmits the predecessors that every responding replica lacks, and then the change. It does so only if they, or [the change itself](lost-change-blocks-key-replacement.md), replace the key of a replica, and no conflict is known.
 
 ## Test
 

@@ -14,18 +14,22 @@ import (
 )
 
 // resubmitLostChanges gives replicas that do not serve the predecessors of change that a disaster has lost, and reports
-// whether they have adopted those. It acts only if one replaces a replica's key, because the profile then refuses the
-// key that the nodes trust, and can neither recover the referee nor drop the change.
+// whether they have adopted those. It acts only if change or one of those replaces a replica's key: a recovery needs
+// the keys of all replicas, and the profile can drop a lost change only after the recovery.
 func (c *adminInvocation) resubmitLostChanges(ctx context.Context, change *record.ChangeAuthority) bool {
 	if change == nil {
 		return false
 	}
 	previous := c.getAuthority().FindByNumber(change.Number - 1)
-	if previous == nil || slices.Equal(previous.Referees, c.genesis.Referees) {
+	replacesReplicaKey := slices.ContainsFunc(change.Nodes, func(node protocol.Party) bool {
+		return protocol.FindPartyByName(c.genesis.Referees, node.Name) >= 0
+	})
+	if previous == nil || !replacesReplicaKey && slices.Equal(previous.Referees, c.genesis.Referees) {
 		return false
 	}
 	followed := c.findFollowedAuthority(ctx)
-	if followed == nil || !previous.Extends(followed) || slices.Equal(previous.Referees, followed.Referees) ||
+	if followed == nil || !previous.Extends(followed) || previous.Number == followed.Number ||
+		!replacesReplicaKey && slices.Equal(previous.Referees, followed.Referees) ||
 		c.client.CheckAuthorityConflict() != nil {
 		return false
 	}
