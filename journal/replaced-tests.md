@@ -635,3 +635,9 @@ Review: Pending.
 The expected failure `TestLostMachinesDoNotStopAnOperatorThatDialsThem` had two branches but no recovery, which is a fork at which an operator must stop. The test of that name in `refereetest` runs [a real recovery](bugs/lost-machines-stop-operator.md), and also requires a later key.
 
 Review: Pending.
+
+## A returned link
+
+The expected failures `TestHoldersSignForTheActiveKeyAfterAnAbandonedReplacement` and `TestAbandonedReplacementIsNotReinstatedIntoTheSameBackup` required that a replaced spending key stays active. The [fix](bugs/lost-link-blocks-confirmed-spending-key.md) completes the replacement instead. `TestOperatorsReturnALostLinkToTheServingLedger` requires that the active key signs, that the replaced one does not, and that a second recovery keeps the active key. `abandonRecords` now also drops the operators' link reports, so that its tests still depend on the second recovery.
+
+Review: Pending.

@@ -92,6 +92,7 @@ type Node struct {
 	pending   pendingShares
 	inventory inventory
 	retention retention
+	links     linkReporter
 	forks     forkState
 	// statements and statementLimiters are indexed by the replica that made the statements.
 	statements        [protocol.RefereeCount][]pendingStatement
@@ -129,7 +130,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
-	n.inventory.node, n.retention.node, n.pending = n, n, newPendingShares(n)
+	n.inventory.node, n.retention.node, n.links.node, n.pending = n, n, n, newPendingShares(n)
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
@@ -157,6 +158,9 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	}
 	n.stream.rewindForRestoredEpochs()
 	n.startRecovery()
+	if n.retention.restartTerm > 0 {
+		n.links.reportAllLinks()
+	}
 	return n, nil
 }
 
@@ -173,9 +177,14 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 }
 
 func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, received message.Message) {
+	if n.link.IsLeader(from) {
+		n.links.handleLeaderMessage(received)
+	}
 	switch received := received.(type) { // A replica whose ledger is refused may still send these.
 	case *message.CertifiedOutcomeBatch:
 		n.stream.handleBatch(replica, received)
+		return
+	case *message.LinkReceipt:
 		return
 	case *message.ImpairmentNotice:
 		n.stream.avoidReplica(replica)
@@ -267,6 +276,7 @@ func (n *Node) HandleDisconnect(peer signature.PublicKey) {
 
 func (n *Node) handleLeader() {
 	n.outbox.handleLeader()
+	n.links.sendReports()
 	n.epochs.reconcileEpochs()
 }
 

@@ -35,6 +35,7 @@ func (n *Node) acceptRestoredLedger() {
 	n.erasure = erasureState{}
 	n.outbox.resubmitSettled()
 	n.retention.rewindCopy()
+	n.links.reportAllLinks()
 }
 
 // reviewUnrecorded asks the referee about each key with an unrecorded reshare. The ledger may hold an earlier

@@ -23,6 +23,10 @@ func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bo
 	if recovery.Index == 0 {
 		return false, nil
 	}
+	returnedTime, err := view.GetReturnedLinkTime()
+	if err != nil {
+		return false, err
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.recovery != recovery {
@@ -36,7 +40,9 @@ func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bo
 		}
 		switch body := entry.Body.(type) {
 		case *record.ExtendChain:
-			x.hasLink[body.Chain.Root.Tenant] = true
+			if entry.Time != returnedTime { // Another operator may still return a higher link.
+				x.hasLink[body.Chain.Root.Tenant] = true
+			}
 		case *record.Enroll:
 			if len(body.RecoveryKey) > 0 {
 				x.hasLink[body.ID.Tenant] = true

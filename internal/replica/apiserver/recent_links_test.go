@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -40,4 +42,22 @@ func TestOnlyTheFirstConfirmationAfterARecoverySignsALink(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestConfirmationOutranksALinkThatAnOperatorReturned(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+		s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"),
+			deriveSigner("replaced"), nil))
+		s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: 5, Size: s.fixture.GetView().Size})
+		view, key := s.fixture.GetView(), deriveSigner("returned")
+		link := ledgertest.NewLink(view, "alice", key)
+		s.fixture.CommitCommand(&ledger.Command{Record: record.Record{Body: link,
+			Time: protocoltest.Require(view.GetReturnedLinkTime())}})
+		status := protocoltest.Require(s.connectClient(t, "alice", s.endpoints[0]).ReplaceSpendingKey(t.Context(),
+			key.Public(), ledgertest.GetRecoveryKey("alice")))
+		if sequence := link.Chain.Latest.Sequence; status.GetLinkSequence() <= sequence {
+			t.Errorf("the link's sequence is %d, expected more than %d", status.GetLinkSequence(), sequence)
+		}
+	})
 }

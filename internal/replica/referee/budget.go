@@ -80,7 +80,7 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 		return n.estimateEvidenceCost(peer, received)
 	case *message.SigningEvidenceSubmission:
 		return proofCost
-	case *message.AuthorityChanges:
+	case *message.AuthorityChanges, *message.LinkReport:
 		return evidenceCost
 	case *message.LateHeader:
 		return headerCost

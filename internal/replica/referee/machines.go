@@ -112,6 +112,7 @@ func (n *Node) startLeaderMachines(scope *machine.Scope) {
 	sessions.Start(c.sessions, limiter)
 	signingservice.StartDispatcher(c.spending, limiter)
 	signingservice.StartClockCollector(c.spending)
+	signingservice.StartLinkCollector(c.spending)
 	closing.StartCollector(c.closing)
 	ticker.Start(scope)
 	possession.Start(c.possession)

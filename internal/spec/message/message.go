@@ -110,6 +110,8 @@ var prototypes = map[byte]Message{
 	153: (*ExportQuery)(nil),
 	154: (*ExportResponse)(nil),
 	155: (*DelayNotice)(nil),
+	156: (*LinkReport)(nil),
+	157: (*LinkReceipt)(nil),
 
 	164: (*ClosingReport)(nil),
 	165: (*ClosedKeyQuery)(nil),

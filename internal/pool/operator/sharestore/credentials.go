@@ -1,6 +1,7 @@
 package sharestore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -26,6 +27,18 @@ func (s *Store) GetLink(rootDigest protocol.Digest) (link protocol.ChainLink, er
 		err = wire.Decode(encoded, &link)
 	}
 	return link, err
+}
+
+// ScanLinks visits the link of each credential chain.
+func (s *Store) ScanLinks(visit func(rootDigest protocol.Digest, link protocol.ChainLink)) error {
+	return s.database.Scan([]byte{prefixLink}, []byte{prefixLink + 1}, func(key, value []byte) (bool, error) {
+		var link protocol.ChainLink
+		err := wire.Decode(bytes.Clone(value), &link)
+		if err == nil {
+			visit(protocol.Digest(key[1:]), link)
+		}
+		return true, err
+	})
 }
 
 // PutLink replaces the highest known link of the credential chain with rootDigest.

@@ -13,20 +13,25 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// abandonRecords recovers from backup while the operators keep their records, but return none.
+// abandonRecords recovers from backup while the operators keep their records, but return none. They report no link
+// until Intercept changes.
 func (f fixture) abandonRecords(backup []byte) {
 	registry := f.Leader.GetView().Registry
 	f.Intercept = func(m *refereetest.Message) {
 		if page, isPage := m.Content.(*message.RetainedRecords); isPage && registry.FindOperatorByKey(m.From) != nil {
 			page.Entries = nil
 		}
+		dropLinkReport(m)
 	}
 	f.RestoreBackup(backup)
 	f.AcceptLoss()
-	f.Intercept = nil
+	f.Intercept = dropLinkReport
+}
+
+func dropLinkReport(m *refereetest.Message) {
+	m.IsDropped = refereetest.HasType[*message.LinkReport](m)
 }
 
 func (f fixture) checkActiveKey(name string) error {
@@ -122,15 +127,6 @@ func TestConfirmationOutranksAnAbandonedReplacement(t *testing.T) {
 	}
 }
 
-// An enrollment with only the public recovery key adds no link.
-func TestAbandonedReplacementIsNotReinstatedIntoTheSameBackup(t *testing.T) {
-	f := startFixture(t, refereetest.Options{})
-	f.recoverReferee(f.abandonReplacement())
-	knownissue.Bug{Name: "abandoned-records-displace-confirmed-ones"}.ExpectFailure(t, func() error {
-		return f.checkActiveKey("kept")
-	})
-}
-
 func TestAbandonedCertificateDoesNotUndoALaterRevocation(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	backup, abandoned := f.TakeBackup(), protocol.Party{Name: "other", Key: ledgertest.NewParty("abandoned").Key}
@@ -166,13 +162,4 @@ func TestListingMarksAbandonedRecordsWhateverTheirTime(t *testing.T) {
 			t.Errorf("IsAbandoned of %q is %t, expected %t", missing.Description, missing.IsAbandoned, expected)
 		}
 	}
-}
-
-func TestHoldersSignForTheActiveKeyAfterAnAbandonedReplacement(t *testing.T) {
-	f := startFixture(t, refereetest.Options{})
-	f.abandonReplacement()
-	publicKey := f.createKey("vault")
-	knownissue.Bug{Name: "lost-link-blocks-confirmed-spending-key"}.ExpectFailure(t, func() error {
-		return f.signMessage(publicKey, "kept")
-	})
 }

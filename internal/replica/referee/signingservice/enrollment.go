@@ -40,7 +40,7 @@ func StartEnrollmentMonitor(c *Context) {
 		}
 	})
 	machine.HandleEvent(c, func(event machine.Committed) {
-		if slices.ContainsFunc(event.Results, func(result ledger.Result) bool { return result.ChangesEnrollment }) {
+		if changesEnrollment(event) {
 			m.loadEnrollments()
 		}
 	})

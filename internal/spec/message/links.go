@@ -1,0 +1,39 @@
+package message
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// MaxReportedLinkCount limits the lists of a LinkReport and a LinkReceipt.
+const MaxReportedLinkCount = 256
+
+// ReportedLink is the highest link that an operator knows of the credential chain with RootDigest.
+type ReportedLink struct {
+	RootDigest protocol.Digest
+	Link       protocol.ChainLink
+}
+
+// Transcode implements wire.Value.
+func (l *ReportedLink) Transcode(c *wire.Codec) {
+	c.Fixed(l.RootDigest[:])
+	l.Link.Transcode(c)
+}
+
+// LinkReport passes an operator's links to the leader of a restored ledger, which may lack them.
+type LinkReport struct {
+	Links []ReportedLink
+}
+
+// Transcode implements wire.Value.
+func (m *LinkReport) Transcode(c *wire.Codec) { wire.List(c, &m.Links, MaxReportedLinkCount) }
+
+// LinkReceipt names the links of a LinkReport that the ledger holds, has outranked or rejects as invalid.
+type LinkReceipt struct {
+	RootDigests []protocol.Digest
+}
+
+// Transcode implements wire.Value.
+func (m *LinkReceipt) Transcode(c *wire.Codec) {
+	wire.ListFunc(c, &m.RootDigests, MaxReportedLinkCount, func(d *protocol.Digest, c *wire.Codec) { c.Fixed(d[:]) })
+}
