@@ -11,7 +11,7 @@ The only process with a key must start on any disk, and a running replacement mu
 - A disk stores its *rejoin number*: that of the last incarnation that started to catch up on it. An empty disk has zero.
 - Until a process answers challenges, and so supersedes earlier boots, it sends a *claim* with its boot nonce and rejoin number. Each peer relays that on all its links to that replica.
 - A process with a higher rejoin number signs an *objection*, which returns the same way, and the claimant exits. The signature covers the claimant's nonce, so no peer can forge or replay it. Nothing of it is stored.
-- The claimant waits 750 ms from the time when it has enough challengers. A live process dials a peer within 200 ms of that peer's start, [also if its host has dropped SYNs](bugs/dropped-syn-admits-old-machine.md), but [not while it has a half-open link](bugs/half-open-links-admit-old-machine.md).
+- The claimant waits 750 ms from the time when it has enough challengers. A live process dials a peer within 200 ms of that peer's start, [also if its host has dropped SYNs](bugs/dropped-syn-admits-old-machine.md) or [left a half-open link](bugs/half-open-links-admit-old-machine.md).
 - A supervisor [does not restart](bugs/supervisor-retries-old-machine.md) a process after an objection.
 
 It does not wait in two cases:

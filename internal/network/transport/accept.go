@@ -63,7 +63,7 @@ func (e *Endpoint) acceptLinks(listener net.Listener) {
 			releaseSlot(nil)
 			if err == nil {
 				e.serveAcceptedLink(l)
-			} else if e.ctx.Err() == nil {
+			} else if e.ctx.Err() == nil && !errors.Is(err, errClosedByPeer) { // waitForRestart may send no hello.
 				e.metrics.failedHandshakes.Inc()
 				e.logWarning("refused a connection", "address", tcpConn.RemoteAddr(), "error", err)
 			}
@@ -84,7 +84,7 @@ func (e *Endpoint) serveAcceptedLink(l *link) {
 }
 
 func (e *Endpoint) acceptLink(ctx context.Context, tcpConn net.Conn, config *tls.Config) (*link, error) {
-	wrap := func(conn net.Conn) *tls.Conn { return tls.Server(conn, config) }
+	wrap := func(socket *socket) *tls.Conn { return tls.Server(socket, config) }
 	return establishLink(ctx, tcpConn, wrap, func(conn *tls.Conn, socket *socket) (*link, error) {
 		remote, err := readHello(conn)
 		if err != nil {

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -52,7 +53,7 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 	var fallback fallbackDialer
 	defer fallback.stopDialing()
 	for delay := minRedialDelay; ; delay *= 2 {
-		l, err := e.dialLink(ctx, target, peer)
+		l, err := e.dialLink(ctx, target, peer, nil)
 		if err == nil {
 			fallback.stopDialing()
 		} else {
@@ -68,7 +69,7 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 		if err == nil {
 			logger.Info("link established")
 			start := time.Now()
-			if err = e.serveLink(ctx, l); ctx.Err() == nil {
+			if err = e.serveDialedLink(ctx, target, l); ctx.Err() == nil {
 				logger.Info("link closed", "cause", err)
 			}
 			relayTime = time.Now().Add(relayDelay)
@@ -92,12 +93,11 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 	}
 }
 
-func (e *Endpoint) dialLink(ctx context.Context, target Peer, peer *peerState) (*link, error) {
-	tcpConn, err := e.dialer.DialContext(ctx, "tcp", target.Address)
-	if err != nil {
-		return nil, err
-	}
-	l, err := e.secureDialedLink(ctx, tcpConn, target, peer)
+// dialLink returns errSameCertificate if the peer presents excludedLeaf, which may be nil.
+func (e *Endpoint) dialLink(
+	ctx context.Context, target Peer, peer *peerState, excludedLeaf *x509.Certificate,
+) (*link, error) {
+	l, err := e.dialUntilAnswered(ctx, target, peer, excludedLeaf)
 	if err == nil {
 		l.address = target.Address
 		if e.options.OnDialed != nil {
@@ -107,10 +107,19 @@ func (e *Endpoint) dialLink(ctx context.Context, target Peer, peer *peerState) (
 	return l, err
 }
 
-func (e *Endpoint) secureDialedLink(ctx context.Context, conn net.Conn, target Peer, peer *peerState) (*link, error) {
+func (e *Endpoint) secureDialedLink(
+	ctx context.Context, conn net.Conn, target Peer, peer *peerState, excludedLeaf *x509.Certificate,
+	onFirstRead func() error,
+) (*link, error) {
 	config := configureLinkTLS(e.options.Identity.NewDialConfig(target.Key))
-	wrap := func(conn net.Conn) *tls.Conn { return tls.Client(conn, config) }
+	wrap := func(socket *socket) *tls.Conn {
+		socket.onFirstRead = onFirstRead
+		return tls.Client(socket, config)
+	}
 	return establishLink(ctx, conn, wrap, func(conn *tls.Conn, socket *socket) (*link, error) {
+		if conn.ConnectionState().PeerCertificates[0].Equal(excludedLeaf) {
+			return nil, errSameCertificate
+		}
 		if err := e.writeHello(conn, peer.role, nil); err != nil {
 			return nil, err
 		}

@@ -70,7 +70,7 @@ func configureLinkTLS(config *tls.Config) *tls.Config {
 // establishLink runs the TLS handshake on tcpConn, then exchangeHellos. It closes tcpConn if either
 // fails, if handshakeTimeout passes, or if ctx is done first.
 func establishLink(
-	ctx context.Context, tcpConn net.Conn, wrap func(net.Conn) *tls.Conn, exchangeHellos func(*tls.Conn, *socket) (*link,
+	ctx context.Context, tcpConn net.Conn, wrap func(*socket) *tls.Conn, exchangeHellos func(*tls.Conn, *socket) (*link,
 		error),
 ) (l *link, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, fmt.Errorf("the handshake took more than %s",

@@ -35,6 +35,7 @@ type link struct {
 	ctx    context.Context // its cause is the reason why the link closed
 	cancel context.CancelCauseFunc
 
+	readCount   atomic.Uint64
 	hasReceived atomic.Bool // since the last tick
 	silentTicks int         // used only by checkLiveness
 
@@ -122,6 +123,8 @@ func (e *Endpoint) IsReceiving(key signature.PublicKey) bool {
 // chargeBytes accounts for ciphertext, so that TLS padding counts against the rate limit too.
 func (l *link) chargeBytes(count int) {
 	l.hasReceived.Store(true)
+	l.readCount.Add(1)
+	l.peer.readCount.Add(1)
 	l.endpoint.metrics.receivedBytes.Add(float64(count))
 	l.waitForTokens(l.peer.byteLimiter, count)
 }

@@ -80,6 +80,8 @@ type Options struct {
 	Authorize func(signature.PublicKey) (Role, error)
 	// IsOperator limits the rate of links from replicas, which then carry no replication, and halves the keepalives.
 	IsOperator bool
+	// IsReplica dials a peer again once it has been silent for restartCheckInterval, to detect its restart.
+	IsReplica bool
 	// DialRelay, if set, connects to the link port of a peer through another node. It is used while direct dials fail.
 	DialRelay func(context.Context, Peer) (net.Conn, error)
 	// OnDialed, if set, receives the Name and Address of each peer that was dialed without a relay. It must not block.

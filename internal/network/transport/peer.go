@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -29,6 +30,8 @@ type peerState struct {
 	byteLimiter    *rate.Limiter
 	messageLimiter *rate.Limiter
 	acceptLimiter  *rate.Limiter
+	// readCount is the number of socket reads on all links.
+	readCount atomic.Uint64
 	// eventMutex orders this peer's HandleConnect and HandleDisconnect calls.
 	eventMutex  sync.Mutex
 	isAnnounced bool // the handler regards the peer as connected

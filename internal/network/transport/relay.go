@@ -18,7 +18,7 @@ func (e *Endpoint) serveRelayedLink(ctx context.Context, target Peer, peer *peer
 	if err != nil {
 		return nil
 	}
-	relayed, err := e.secureDialedLink(ctx, conn, target, peer)
+	relayed, err := e.secureDialedLink(ctx, conn, target, peer, nil, nil)
 	if err != nil {
 		return nil
 	}
@@ -32,7 +32,7 @@ func (e *Endpoint) serveRelayedLink(ctx context.Context, target Peer, peer *peer
 	}()
 	var direct *link
 	for direct == nil && eventloop.SleepUnlessDone(ctx, relayDelay) {
-		direct, _ = e.dialLink(ctx, target, peer) // The warning above has the cause.
+		direct, _ = e.dialLink(ctx, target, peer, nil) // The warning above has the cause.
 	}
 	cancel()
 	<-closed

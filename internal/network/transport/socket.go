@@ -22,6 +22,8 @@ type socket struct {
 	net.Conn
 	raw syscall.RawConn
 
+	// onFirstRead, if not nil, runs when the first bytes of the handshake arrive. Its error fails the handshake.
+	onFirstRead func() error
 	// These two are set when the handshake completes, before any other goroutine has the socket.
 	isBuffering bool
 	afterRead   func(count int)
@@ -52,7 +54,14 @@ func newSocket(conn net.Conn) (*socket, error) {
 // Read implements net.Conn.
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.afterRead == nil || len(buffer) == 0 {
-		return s.Conn.Read(buffer)
+		count, err := s.Conn.Read(buffer)
+		if onFirstRead := s.onFirstRead; count > 0 && onFirstRead != nil {
+			s.onFirstRead = nil
+			if err := onFirstRead(); err != nil {
+				return 0, err
+			}
+		}
+		return count, err
 	}
 	s.readBuffer = buffer
 	s.isReading.Store(true)

@@ -135,7 +135,7 @@ func Open(options Options) (*Process, error) {
 		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
 		Authorize: s.translateAuthorization(options.Authorize), Logger: s.Logger, Metrics: options.Telemetry.Registry,
 		KeepaliveInterval: time.Second, IsOperator: options.Listen == "", DialRelay: dialRelay,
-		RelayListener: s.relayListener, OnDialed: s.handleDialedLink,
+		RelayListener: s.relayListener, OnDialed: s.handleDialedLink, IsReplica: options.ConnectAPI != nil,
 	})
 	if err != nil {
 		return nil, err

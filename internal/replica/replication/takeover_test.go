@@ -119,8 +119,8 @@ func testMissedReplacement(t *testing.T, clockOffset time.Duration, restartsRepl
 	c.waitForConvergence(allReplicas...)
 }
 
-// The peers have lost power without closing their links, so the replacement redials only after a retransmission.
-func TestHalfOpenLinksDoNotAdmitOldMachine(t *testing.T) {
+// The partition outlasts objectionTimeoutTicks.
+func TestPartitionOfReplacementDoesNotAdmitOldMachine(t *testing.T) {
 	c, old := startPeersBesideOldMachine(t, 0, false, true)
 	c.allowsForks = true
 	c.clock.Advance(1400 * time.Millisecond)
@@ -130,7 +130,7 @@ func TestHalfOpenLinksDoNotAdmitOldMachine(t *testing.T) {
 	if failure != nil && !errors.Is(failure, errSuperseded) {
 		t.Fatalf("the error is %v, expected none or %v", failure, errSuperseded)
 	}
-	knownissue.Bug{Name: "half-open-links-admit-old-machine"}.ExpectFailure(t, func() error { return failure })
+	knownissue.Bug{Name: "two-peers-admit-replaced-machine"}.ExpectFailure(t, func() error { return failure })
 }
 
 // startPeersBesideOldMachine returns with the replacement partitioned from its four peers, which have just started.
