@@ -30,7 +30,7 @@ A process of 36c4681 or earlier sends no claim, so each upgraded peer decides al
 
 ## Generations
 
-The lost machines of a disaster can confirm each other's boots before any recovered replica connects to object. So the upper 36 bits of an incarnation's number are a *generation*, which a replica takes from the wall clock at its first rejoin and at a disaster recovery. A disk of an older build [takes none at its upgrade](bugs/upgraded-lost-disks-supersede-recovery.md). Other boots keep it, and an empty disk learns it from a peer. If no challenger knows one, as after a restore, the process starts one before it answers. Without that, a surviving disk that started late stopped it (disaster seeds 46, 55 and 124).
+The lost machines of a disaster can confirm each other's boots before any recovered replica connects to object. So the upper 36 bits of an incarnation's number are a *generation*, which a replica takes from the wall clock at its first rejoin and at a disaster recovery. A disk of an older build [takes none at its upgrade](bugs/upgraded-lost-disks-supersede-recovery.md), and [nor does an empty disk beside it](bugs/empty-lost-machine-starts-later-generation.md). Other boots keep it, and an empty disk learns it from a peer. If no challenger knows one, as after a restore, the process starts one before it answers. Without that, a surviving disk that started late stopped it (disaster seeds 46, 55 and 124).
 
 The other bits are its age: in milliseconds for 37 hours, then in seconds. With seconds alone, a disk that was rolled back within a second of a boot exited once (simulation seed 115).
 
@@ -63,6 +63,5 @@ The first loses nothing, because the old disk catches up before it votes. The se
 - An empty old machine beside its replacement cannot be told from an empty replacement beside the old machine. So a process that still reaches its peers must be stopped before its replacement starts.
 - If no objection arrives in time, because the replacement is down, paused, or linked to none of the peers that the old machine reaches, the old machine rejoins as an old disk. The replacement then exits for as long as that process runs. `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` is an expected failure.
 - Peers that run 36c4681 or earlier relay no claim, and confirm any boot.
-- A lost machine that starts this build with an empty disk, beside lost machines that know no generation of its replica, starts one after the recovery's. `TestLostMachineWithEmptyDiskDoesNotSupersedeRecoveredReplica` is an expected failure.
 - Of two processes with equal rejoin numbers, such as a copy of a running replica's disk, the later one wins.
 - The clock does not place an old disk after a later generation, after a boot of the same second in a generation older than 37 hours, or after any boot in one older than four years. It then learns the number from a peer, as with a slow clock, and exits once if that happens late.

@@ -1,6 +1,9 @@
 package replication
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Generations order the processes of a recovered cluster after those of the lost machines, which can confirm each
 // other's boots without reaching a process that objects. See journal/machine-generations.md.
@@ -12,6 +15,8 @@ const (
 	generationInterval = 64 * time.Millisecond
 	// minGeneration exceeds the numbers without a generation, which are times in milliseconds.
 	minGeneration = 1 << 20
+	// upgradedDiskBit is Node.hasUpgradedDisk in the last byte of a boot's nonce.
+	upgradedDiskBit = 4
 )
 
 // computeBootNumber returns the number of the incarnation after previous, which is zero if there is none. The wall
@@ -27,12 +32,23 @@ func (n *Node) computeBootNumber(previous incarnation) uint64 {
 
 func (i *incarnation) getGeneration() uint64 { return i.number >> generationShift }
 
-func (n *Node) hasGeneration() bool {
-	return n.incarnations[n.config.ID-1].getGeneration() >= minGeneration
-}
+func (i *incarnation) hasGeneration() bool { return i.getGeneration() >= minGeneration }
+
+func (n *Node) hasGeneration() bool { return n.incarnations[n.config.ID-1].hasGeneration() }
 
 // needsGeneration is false for an upgraded disk, which may belong to a lost machine and start after the recovery.
-func (n *Node) needsGeneration() bool { return !n.hasGeneration() && !n.hasUpgradedDisk }
+// So may any disk beside such a peer, unless a replica has a generation.
+func (n *Node) needsGeneration() bool {
+	return !n.hasGeneration() && !n.hasUpgradedDisk && (!n.claim.hasUpgradedPeer ||
+		slices.ContainsFunc(n.peers, func(p *peer) bool { return n.incarnations[p.id-1].hasGeneration() }))
+}
+
+// precedesGenerations reports whether from, which has sent m, runs an older build, has the disk of one, or has rejoined
+// beside such a disk.
+func precedesGenerations(from ReplicaID, e *envelope, m *announcement) bool {
+	return !e.senderBoot.hasIncarnation() || e.senderBoot[len(e.senderBoot)-1]&upgradedDiskBit != 0 ||
+		m.phase == phaseRunning && e.incarnations != nil && !e.incarnations[from-1].hasGeneration()
+}
 
 func (n *Node) getTimeSinceEpoch() time.Duration {
 	return time.Duration(max(n.config.WallClock().UnixNano(), 0))

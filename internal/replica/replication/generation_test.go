@@ -74,12 +74,33 @@ func connectLostMachines(t *testing.T, wiped ...ReplicaID) (recovered, lost *tes
 }
 
 func TestLostMachineWithEmptyDiskDoesNotSupersedeRecoveredReplica(t *testing.T) {
-	recovered, _ := connectLostMachines(t, 2)
-	failure := recovered.getReplica(2).failure
-	if failure != nil && !errors.Is(failure, errSuperseded) {
-		t.Fatalf("the error is %v, expected none or %v", failure, errSuperseded)
+	for _, wiped := range [][]ReplicaID{{2}, {2, 3}} {
+		c, lost := connectLostMachines(t, wiped...)
+		if recovered, old := c.getReplica(2).failure, lost.getReplica(2).failure; recovered != nil ||
+			!errors.Is(old, errSuperseded) {
+			t.Fatalf("with the empty disks %v, the recovered replica has the error %v, and the lost machine the error %v",
+				wiped, recovered, old)
+		}
+		c.waitForConvergence(allReplicas...)
 	}
-	knownissue.Bug{Name: "empty-lost-machine-starts-later-generation"}.ExpectFailure(t, func() error { return failure })
+}
+
+func TestEmptyDiskThatMissesARecoveryBesideAnUpgradedDiskStartsAGeneration(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.commitCommands(ids[0], 5)
+	c.clock.Advance(time.Second)
+	c.crashReplicas(ids...)
+	deleteIncarnations(t, c.getReplica(ids[0]).disk)
+	for _, id := range ids[1:] {
+		c.replaceDisk(id, newEmptyDisk())
+	}
+	c.startReplicas(ids...)
+	c.requireWaiting(ids[4], "of 5")
+	c.recoverReplicas(1000, ids[:4]...)
+	c.waitForConvergence(ids...)
+	if !c.getReplica(ids[4]).node.hasGeneration() {
+		t.Fatalf("replica %d runs without a generation", ids[4])
+	}
 }
 
 func TestLostDisksOfOlderBuildDoNotSupersedeRecoveredReplicas(t *testing.T) {

@@ -84,7 +84,10 @@ func (n *Node) startBoot(previous incarnation) {
 	}
 	n.boot, n.peers, n.rejoin.poll = n.drawNonce(), nil, nil
 	n.answersChallenges, n.claim = false, claimState{}
-	n.boot[len(n.boot)-1] = n.boot[len(n.boot)-1]&^1 | 2 // It is even and not zero. See hasIncarnation.
+	n.boot[len(n.boot)-1] = n.boot[len(n.boot)-1]&^(1|upgradedDiskBit) | 2 // Even and not zero. See hasIncarnation.
+	if n.hasUpgradedDisk {
+		n.boot[len(n.boot)-1] |= upgradedDiskBit
+	}
 	for id := ReplicaID(1); id <= ReplicaCount; id++ {
 		if id != n.config.ID {
 			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: n.tickCount + exitTicks,

@@ -40,6 +40,8 @@ type claimState struct {
 	isRunning [ReplicaCount]bool
 	// confirmsLastRejoin marks the running peers that know no local boot after Node.rejoinNumber.
 	confirmsLastRejoin [ReplicaCount]bool
+	// hasUpgradedPeer is set once precedesGenerations has held for an announcement.
+	hasUpgradedPeer bool
 }
 
 // bootClaim is accepted from any boot, because a peer confirms at most one of the processes that it connects.
@@ -82,6 +84,7 @@ func (n *Node) updateClaimState(from *peer, e *envelope, m *announcement) {
 	if !n.hasEnoughChallengers() {
 		n.claim.deadlineTick = n.tickCount + objectionTimeoutTicks
 	}
+	n.claim.hasUpgradedPeer = n.claim.hasUpgradedPeer || precedesGenerations(from.id, e, m)
 	isOlderBuild := !e.senderBoot.hasIncarnation()
 	n.claim.isOlderBuild[from.id-1], n.claim.isRunning[from.id-1] = isOlderBuild, m.phase == phaseRunning
 	n.claim.confirmsLastRejoin[from.id-1] = m.phase == phaseRunning &&
