@@ -25,7 +25,7 @@ A rejoin by fence waits too. If it admits the old machine, the witnesses hold ev
 
 A process of 36c4681 or earlier sends no claim, so each upgraded peer decides alone:
 
-- It confirms no such boot within 750 ms of an announcement by a process of this build that has that key and a history. If another announcement follows, both are alive, and it sends the older one a notice. Two notices stop that. In a cold rejoin, the peer's own wait gives the replacement time to connect.
+- It confirms no such boot within 750 ms of an announcement by a process of this build that has that key and a history. If such announcements [continue for 750 ms](bugs/delayed-announcement-stops-rollback.md), both are alive, and it sends the older one a notice. Two notices stop that. In a cold rejoin, the peer's own wait gives the replacement time to connect.
 - Once its ledger has version 5, it confirms no such boot with a history for a replica whose incarnation it has stored, even if the replacement is down. Before version 5 that would forbid a rollback. A replica that was never upgraded, or has an empty disk, still gets far enough to halt with a request to upgrade.
 
 ## Generations

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,5 +105,24 @@ func TestOlderBuildFollowsStoppedProcessUnlessUpgradeIsFinal(t *testing.T) {
 					count, old.notifiers, test.expectedCount)
 			}
 		})
+	}
+}
+
+func TestDelayedAnnouncementsOfStoppedProcessDoNotStopItsRollback(t *testing.T) {
+	for delay := 50 * time.Millisecond; delay < time.Second; delay += 100 * time.Millisecond {
+		c, ids := startCluster(t, 1, Limits{})
+		old, peers := &olderProcess{cluster: c, id: ids[4], phase: phaseRejoining}, ids[:4]
+		stopped := c.getReplica(old.id).node
+		c.clock.Advance(time.Second)
+		c.crashReplicas(old.id)
+		old.announceBoot(peers, delay)
+		for _, id := range slices.Concat(peers, peers) {
+			p := stopped.getPeer(id)
+			c.getReplica(id).node.HandleMessage(old.id, stopped.newEnvelope(p.boot, stopped.newAnnouncement(p)).encode())
+		}
+		if count := old.announceBoot(peers, 3*time.Second); count != len(peers) || old.notifiers != 0 {
+			t.Errorf("with a delay of %v, %d peers have confirmed the older build, and the set %b has sent notices; "+
+				"expected %d and none", delay, count, old.notifiers, len(peers))
+		}
 	}
 }
