@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 func TestInvalidResponseMovesTheRequestToAnotherReplica(t *testing.T) {
@@ -35,6 +39,34 @@ func TestInvalidResponseMovesTheRequestToAnotherReplica(t *testing.T) {
 		}
 		if _, err := requestFrom("none"); !errors.Is(err, ErrVerification) || ctx.Err() != nil {
 			t.Errorf("received %v, expected ErrVerification before the deadline", err)
+		}
+	})
+}
+
+func TestPausedReplicasDelayNoRequestAfterTheOthersRefuseThePin(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		client, replicas := startStubReplicas(t, "")
+		for _, replica := range replicas[3:] {
+			replica.host.SetConditions(nettest.Conditions{PauseEnd: time.Now().Add(time.Hour)})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		refusal := connect.NewError(connect.CodeDataLoss, errors.New("the ledger lacks the pin"))
+		refusal.AddDetail(protocoltest.Require(connect.NewErrorDetail(
+			&keyforgev1.ErrorDetail{Reason: keyforgev1.Reason_REASON_LEDGER_BEHIND})))
+		for index, response := range []error{refusal, nil, refusal, nil} {
+			for _, replica := range replicas {
+				replica.setRefusal(func() error { return response })
+			}
+			startTime := time.Now()
+			_, err := invokeWithRetry(ctx, client.replicas, func(service serviceClient) (any, error) {
+				return service.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
+			})
+			if response == nil && err != nil || response != nil && !errors.Is(err, ErrLedgerDiverged) ||
+				time.Since(startTime) > 2*time.Second {
+				t.Errorf("request %d returned %v after %v of virtual time, expected %v within 2s", index, err,
+					time.Since(startTime), response)
+			}
 		}
 	})
 }

@@ -102,6 +102,17 @@ func (l *replicaLink) distrustFor(duration time.Duration) {
 
 func (l *replicaLink) isDistrusted() bool { return time.Now().Before(l.getHealth().distrustEnd) }
 
+// isMajorityDistrusted indicates a cause that the replicas share, such as a pin that their ledger has lost.
+func (s *replicaSet) isMajorityDistrusted() bool {
+	distrustedCount := 0
+	for _, link := range s.links {
+		if time.Until(link.getHealth().distrustEnd) > maxProbeDelay { // A refused hedge does not count.
+			distrustedCount++
+		}
+	}
+	return distrustedCount > len(s.links)/2
+}
+
 // isUsable reports whether the replica has responded well since its last penalty ended. If that is unknown,
 // it starts a probe, so that no request has to find out.
 func (l *replicaLink) isUsable() bool {
@@ -199,7 +210,7 @@ func (l *replicaLink) findAlternative() *replicaLink {
 		}
 		if alternative := l.set.findNextLink(l.index, func(other *replicaLink) bool {
 			other.startProbe()
-			return !other.getHealth().probeTime.Before(raceTime) && !other.isDistrusted()
+			return !other.getHealth().probeTime.Before(raceTime) && (!other.isDistrusted() || l.set.isMajorityDistrusted())
 		}); alternative != nil {
 			l.applyPenalty()
 			l.set.preferred.CompareAndSwap(l.index, alternative.index)

@@ -33,6 +33,7 @@ type stubReplica struct {
 	keyforgev1.UnimplementedKeyforgeServiceHandler
 	name            string
 	server          *http.Server
+	host            *nettest.Host
 	leader          *atomic.Int32
 	refuse          atomic.Pointer[func() error]
 	connectionCount atomic.Int32
@@ -119,7 +120,7 @@ func serveStubReplicas(t *testing.T, keyPrefix string) (Config, []*stubReplica) 
 			TLSConfig: protocoltest.Require(identity.New(protocoltest.NewKey(keyPrefix + referee.Name))).NewServerConfig(),
 		}
 		listener, address := nettest.NewHost(t.Context()), referee.Name+".test:1"
-		hostByAddress[address] = listener
+		hostByAddress[address], replica.host = listener, listener
 		go func() { _ = replica.server.ServeTLS(stubListener{listener, replica}, "", "") }()
 		t.Cleanup(func() { _ = replica.server.Close() })
 		replicas, settings.Endpoints = append(replicas, replica), append(settings.Endpoints, address)
