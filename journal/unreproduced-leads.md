@@ -5,5 +5,6 @@
 | An operator that reaches one follower only makes it refuse all draws | `TestOperatorsThatReachOneFollowerEachStopNoSession`, with one to four such operators, and up to one stopped follower | That follower refuses, as designed, but every create and reshare succeeds. The others suffice, and once two followers report, the leader records the operators as online. With two silent followers, [a reshare waited](bugs/reshare-waits-for-approval-forever.md) |
 | The coordinator sums a dealing without checking its body digest | `TestCoordinatorSumsNoBodyThatDiffersFromItsHeader` | True of 36c4681, and removed with [the basis of an endorsement](endorsement-basis.md). The test fails without that check. The dealer still causes a dispute without evidence, as silence does |
 | `admin submit` of an admission exits with status 3 after a refused certificate | The end of `TestProposalWithATakenNumberIsNeitherSignedNorSent` | The status is 1. The command no longer reads the cluster's status |
+| Two running replicas and three empty disks serve without `recover`, and lose keys | 600 seeds in the replication harness that wipe three disks in turn, under load, partitions and message loss. Fork seeds 8388 and 9873, with a minute's wait before the recovery | 124 of 480 seeds served, and none lost a command. The [rejoin by fence](rejoin.md) allows that if two replicas were down before the third stopped, because the running two then hold every commit. None of the 120 seeds that restart all five served, and neither fork did. The fork procedure stops all five |
 
 The floods of `ShareConfirmation` and `LateHeader` are [fixed](bugs/query-burst-exhausts-replica-memory.md), and so is [the approval without a timeout](bugs/reshare-waits-for-approval-forever.md).

@@ -16,6 +16,8 @@ Its disk lacks an earlier boot, and the clock does not place the new boot after 
 
 Open. The process receives the same table as one that was paused and replaced, and the peers that hold the higher number drop its messages. So it must give up its boot. To continue, it would have to discard its Raft instance and all else that the boot holds, draw a new one and wait for an objection. That is a restart, which the systemd unit and `keyforge up` already perform within a second. Waiting for all four peers before each rejoin would make a restart depend on every replica.
 
+Tried and undone: a running process leaves Raft and draws a new boot instead of exiting. That ended this exit, but superseded processes and lost machines then no longer stopped at once, and competed for the replica again. `TestReplacedProcessNeverVotesAgain`, `TestSecondProcessStopsTheFirst` and both tests of lost disks failed.
+
 ## Test
 
 `TestOnlyProcessOutlastsIncarnationThatArrivesAfterItsRejoin` is an expected failure. It also requires that the next start rejoins.
