@@ -27,7 +27,7 @@ A replica also starts another handshake every 300 ms until the first byte of an 
 
 ## Test
 
-`TestReplicaReplacesHalfOpenLinkToRestartedPeer` and `TestReplicaUsesFirstAnsweredHandshake` fail without the fix. `TestReplicaKeepsLinkToSilentPeerThatHasNotRestarted` covers a slow peer. The script passed with outages of 0.7, 1.9 and 3.6 s, and with an old machine on 36c4681. It needs a network namespace, and is not in the repository.
+`TestReplicaReplacesHalfOpenLinkToRestartedPeer` and `TestReplicaUsesFirstAnsweredHandshake` fail without the fix. `TestReplicaKeepsLinkToSilentPeerThatHasNotRestarted` covers a slow peer. The script passed with outages of 0.7, 1.9 and 3.6 s, with peers that were paused for 5.5 s before the outage, and with an old machine on 36c4681. It needs a network namespace, and is not in the repository.
 
 The former expected failure modeled the dead links as a partition of 1.4 s. A real partition [still admits the old machine](../machine-generations.md#what-no-rule-can-prevent), so that test remains, as `TestPartitionOfReplacementDoesNotAdmitOldMachine`.
 

@@ -53,12 +53,28 @@ func (p *testProxy) forwardConnection(accepted net.Conn, server *testNode) {
 	}()
 }
 
+// forwardUntilConnected also forwards the redundant connections that a replica opens if the test is descheduled.
+func (p *testProxy) forwardUntilConnected(server *testNode) {
+	p.t.Helper()
+	waitUntil(p.t, "the server has a link", func() bool {
+		if err := p.listener.SetDeadline(time.Now().Add(20 * time.Millisecond)); err != nil {
+			p.t.Fatal(err)
+		}
+		if accepted, err := p.listener.Accept(); err == nil {
+			p.forwardConnection(accepted, server)
+		}
+		server.mutex.Lock()
+		defer server.mutex.Unlock()
+		return server.connectCount > 0
+	})
+}
+
 func TestReplicaReplacesHalfOpenLinkToRestartedPeer(t *testing.T) {
 	t.Parallel()
 	server := startNode(t, 1)
 	replica, proxy := dialThroughProxy(t, server)
 	for restartCount := range 3 {
-		proxy.forwardConnection(proxy.acceptConnection(), server)
+		proxy.forwardUntilConnected(server)
 		replica.waitForEvents(t, restartCount+1, restartCount)
 		replica.Send(server.key, newTestMessage(1, 0))
 		server.expectMessage(t, 1)
@@ -72,7 +88,7 @@ func TestReplicaKeepsLinkToSilentPeerThatHasNotRestarted(t *testing.T) {
 	t.Parallel()
 	server := startNode(t, 1)
 	replica, proxy := dialThroughProxy(t, server)
-	proxy.forwardConnection(proxy.acceptConnection(), server)
+	proxy.forwardUntilConnected(server)
 	replica.waitForEvents(t, 1, 0)
 	for sequence := range uint64(3) {
 		proxy.forwardConnection(proxy.acceptConnection(), server)
