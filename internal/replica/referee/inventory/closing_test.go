@@ -244,3 +244,14 @@ func TestOneCompletedClosingCallsForABackup(t *testing.T) {
 	f.takeRetainedBackup()
 	requireNeedsBackup("after a backup of the closing", false)
 }
+
+func TestClosingFromBeforeVersion5IsReinstatedBeforeALaterRevocation(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version4)
+	publicKey := f.createKey("vault")
+	f.requestClosing(publicKey, false)
+	backup := f.TakeBackup()
+	f.Loop.Advance(2 * testClosingDelay)
+	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	f.commitAction(&record.RevokeTenant{Name: f.tenant})
+	f.requireReinstatedClosing(backup, publicKey)
+}

@@ -87,7 +87,7 @@ func (r *reinstatement) proposeNext() {
 		r.proposeAuthorityChange()
 		return
 	}
-	next := r.queue[0]
+	next, hadVersion5Rules := r.queue[0], r.GetView().HasVersion5Rules()
 	r.proposeRecord(next.Record, func(rejection error) {
 		if publicKey := record.GetClosedKey(next.Body); publicKey != nil && errors.Is(rejection, ledger.ErrSessionOpen) {
 			r.abortReshare(publicKey)
@@ -96,6 +96,9 @@ func (r *reinstatement) proposeNext() {
 		r.queue = r.queue[1:]
 		if rejection == nil {
 			r.hasProgress = true
+			if !hadVersion5Rules && r.GetView().HasVersion5Rules() { // Later records could invalidate a rejected closing.
+				r.queue, r.rejected = append(r.rejected, r.queue...), nil
+			}
 		} else if !errors.Is(rejection, ledger.ErrAlreadyApplied) {
 			r.rejected = append(r.rejected, next)
 		}
