@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -38,6 +39,11 @@ func (n *Node) compareClocks() {
 			n.sender.Send(party.Key, sample)
 		}
 	}
+}
+
+// newCallerCommand dates body by the median clock if this replica's is wrong, because that time decides its expiry.
+func (n *Node) newCallerCommand(body record.Body) *ledger.Command {
+	return ledger.NewCommand(n.options.WallClock().Add(-n.findClockError()), body)
 }
 
 // findClockError returns how far this replica's wall clock is ahead of the median one, or 0 within maxClockOffset.

@@ -83,7 +83,7 @@ func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err e
 		body = admit.ProveTicket(n.config.Genesis.ClusterID, n.getVRFKey(n.GetView().Size))
 	}
 	n.router.RunStep(func() {
-		n.process.CheckAndPropose(n.config.NewCommand(body), func(index uint64, err error) {
+		n.process.CheckAndPropose(n.newCallerCommand(body), func(index uint64, err error) {
 			if errors.Is(err, ledger.ErrAlreadyApplied) {
 				err = nil
 				if signed, isAction := body.(*record.SignedAction); isAction {

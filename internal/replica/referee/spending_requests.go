@@ -60,7 +60,7 @@ func (n *Node) SubmitTenantRecordAs(
 		done(0, refusal.ErrNotLeader)
 		return
 	}
-	command := n.config.NewCommand(body)
+	command := n.newCallerCommand(body)
 	command.CallerKey = callerKey
 	n.router.RunStep(func() {
 		n.process.CheckAndPropose(command, func(index uint64, err error) {

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
@@ -30,6 +32,26 @@ func TestLeaderWithAWrongClockTakesTheBlameAndHandsOver(t *testing.T) {
 			if problem := f.Leader.GetStatus().Problems[0]; problem.Node != name || problem.Remedy != "correct its clock" {
 				t.Errorf("the first problem is %+v, expected the clock of %s", problem, name)
 			}
+		})
+	}
+}
+
+func TestLeaderWithAWrongClockJudgesExpiriesByTheMedianClock(t *testing.T) {
+	for _, offset := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			f := startEnrolledCluster(t, refereetest.Options{})
+			f.ReplicaClockOffsets[slices.Index(f.Replicas, f.Leader)] = offset
+			expired := &record.SignedAction{Expiry: record.NewTimestamp(f.ReadWallClock().Add(-time.Second)),
+				Action: &record.AddAuditor{Party: ledgertest.NewParty("late")}}
+			expired.Approvals = ledgertest.SignAsQuorum(f.Genesis, expired.ComputeDigest(f.Genesis.ClusterID))
+			isFinished := false
+			f.Leader.SubmitAdminAction(expired, func(_ uint64, err error) {
+				isFinished = true
+				f.RequireRefusal(err, refusal.Rejected)
+			})
+			f.WaitUntil("the expired action finishes", time.Second, func() bool { return isFinished })
+			f.RequireSuccess(f.SubmitAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")}))
+			f.submitRecord(f.newRequest(protocol.PurposeExport))
 		})
 	}
 }
