@@ -13,9 +13,9 @@ import (
 // loseMisdatedBackup records a recovery with fast clocks, and restores the first of two later backups.
 func (f fixture) loseMisdatedBackup() (reportedSize, recordedSize int) {
 	backup := f.TakeBackup()
-	f.WallClockOffset = time.Hour
+	f.setWallClockOffset(time.Hour)
 	f.recoverReferee(backup)
-	f.WallClockOffset = 0
+	f.setWallClockOffset(0)
 	backup, _ = f.takeRetainedBackup()
 	f.AcceptLossAsTenant()
 	f.createKey("vault")

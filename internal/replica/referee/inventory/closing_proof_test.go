@@ -15,10 +15,10 @@ import (
 func (f fixture) recoverFirstBranch(clockOffset time.Duration) (publicKey, shortBackup, longBackup []byte) {
 	publicKey, shortBackup = f.createKey("vault"), f.TakeBackup()
 	f.CreateKeys(f.Leader, 15)
-	f.WallClockOffset = clockOffset
+	f.setWallClockOffset(clockOffset)
 	_, recordedSize := f.takeRetainedBackup()
 	longBackup, _ = f.takeRetainedBackup()
-	f.WallClockOffset = 0
+	f.setWallClockOffset(0)
 	f.recoverReferee(shortBackup)
 	f.closeVault(publicKey)
 	if size := int(f.Leader.GetView().Size); size >= recordedSize {
@@ -57,9 +57,9 @@ func TestRecordedBackupDeletesTheProofOfAClosingThatIsDatedAfterIt(t *testing.T)
 	for _, publicKey := range publicKeys {
 		f.closeVault(publicKey)
 	}
-	f.WallClockOffset = -time.Hour
+	f.setWallClockOffset(-time.Hour)
 	f.takeRetainedBackup()
-	f.WallClockOffset = 0
+	f.setWallClockOffset(0)
 	f.Loop.Advance(5 * time.Second)
 	f.recoverReferee(backup)
 	for _, publicKey := range publicKeys {

@@ -41,9 +41,9 @@ func TestRecoveryNeedsOnlyTheBackupThatASecondKeyHasRecorded(t *testing.T) {
 
 func TestBackupRecordOfAFastClockHidesNoLaterOne(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
-	f.WallClockOffset = 24 * time.Hour
+	f.setWallClockOffset(24 * time.Hour)
 	shortBackup, _ := f.takeRetainedBackup()
-	f.WallClockOffset = 0
+	f.setWallClockOffset(0)
 	f.createKey("vault")
 	f.CutOperatorPower()
 	f.Loop.Advance(time.Second)

@@ -157,3 +157,9 @@ func (f fixture) loseRevocation() {
 	f.commitAction(&record.RevokeAuditor{Name: "former"})
 	f.RestoreBackup(backup)
 }
+
+// setWallClockOffset moves all clocks, and waits for new samples, before which the leader distrusts its own clock.
+func (f fixture) setWallClockOffset(offset time.Duration) {
+	f.WallClockOffset = offset
+	f.Loop.Advance(2 * time.Second)
+}

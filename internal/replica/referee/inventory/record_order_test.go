@@ -147,11 +147,11 @@ func TestListingMarksAbandonedRecordsWhateverTheirTime(t *testing.T) {
 	f.enrollKey("leaked")
 	backup := f.TakeBackup()
 	f.CreateKeys(f.Leader, 10)
-	f.WallClockOffset = 2 * time.Hour
+	f.setWallClockOffset(2 * time.Hour)
 	f.commitAction(&record.AddAuditor{Party: ledgertest.NewParty("abandoned")})
-	f.WallClockOffset = time.Hour
+	f.setWallClockOffset(time.Hour)
 	f.abandonRecords(backup)
-	f.WallClockOffset = 0
+	f.setWallClockOffset(0)
 	backup = f.TakeBackup()
 	linkIndex := f.Leader.GetView().Size
 	f.commitTenantRecord(ledgertest.NewLink(f.Leader.GetView(), f.tenant, deriveSigner("successor")))

@@ -28,9 +28,9 @@ func (f fixture) checkCertificate(keyName string, expectsValid bool) error {
 func (f fixture) revokeAfterLostAddition(clockLead time.Duration) []byte {
 	backup := f.TakeBackup()
 	f.CreateKeys(f.Leader, 10)
-	f.WallClockOffset = clockLead
+	f.setWallClockOffset(clockLead)
 	f.commitAction(&record.AddTenant{Party: newCertificate("abandoned")})
-	f.WallClockOffset = 0
+	f.setWallClockOffset(0)
 	f.abandonRecords(backup)
 	f.commitAction(&record.AddTenant{Party: newCertificate("revoked")})
 	f.commitAction(&record.RevokeTenant{Name: "other"})
