@@ -49,7 +49,7 @@ func (l *Link) handleLeaderReport(from, leader signature.PublicKey) {
 // compareWithLeader is positive if replica has proven a later recovery than the leader, or the same one and more of its
 // peers report it as their leader.
 func (l *Link) compareWithLeader(replica signature.PublicKey) int {
-	return cmp.Or(cmp.Compare(l.restartTerms[replica], l.restartTerms[l.leader]),
+	return cmp.Or(cmp.Compare(l.recoveries[replica].restartTerm, l.recoveries[l.leader].restartTerm),
 		l.countReports(replica)-l.countReports(l.leader))
 }
 

@@ -16,18 +16,15 @@ type certifiedAddress struct {
 	// proposalTime orders addresses also across a restore of the ledger, after which ledgerIndex decreases.
 	proposalTime record.Timestamp
 	ledgerIndex  uint64
-	recordTime   record.Timestamp
+	// restartTerm is that of the recovery that is proven to precede the action on its branch, or 0.
+	restartTerm uint64
 }
 
-// certifiedRecovery locates the latest lossy recovery. It is zero if none is known.
+// certifiedRecovery is a replica's latest lossy recovery. It is zero if none is known.
 type certifiedRecovery struct {
-	restartTerm, ledgerIndex uint64
-	recordTime               record.Timestamp
-}
-
-// followsAddress also compares the times, because an address from the abandoned branch can have any index.
-func (r certifiedRecovery) followsAddress(address certifiedAddress) bool {
-	return address.ledgerIndex < r.ledgerIndex || address.recordTime < r.recordTime
+	restartTerm uint64
+	// entry has the checkpoint of the addresses that the replica sends next.
+	entry *record.CertifiedEntry
 }
 
 func (l *Link) handleAction(from signature.PublicKey, entry *record.CertifiedEntry, isRestored bool) {
@@ -38,11 +35,11 @@ func (l *Link) handleAction(from signature.PublicKey, entry *record.CertifiedEnt
 	}
 	_, isChoice := certified.GetBody().Action.(*record.ChooseBranch)
 	recovery := record.GetRecovery(certified.GetBody())
-	if recovery != nil {
-		l.restartTerms[from] = max(l.restartTerms[from], recovery.RestartTerm)
+	if recovery != nil && recovery.RestartTerm >= l.recoveries[from].restartTerm {
+		l.recoveries[from] = certifiedRecovery{recovery.RestartTerm, entry}
 	}
-	if recovery != nil && recovery.RestartTerm > l.recovery.restartTerm {
-		l.recovery = certifiedRecovery{recovery.RestartTerm, certified.GetIndex(), certified.GetTime()}
+	if recovery != nil && recovery.RestartTerm > l.restartTerm {
+		l.restartTerm = recovery.RestartTerm
 		if len(l.addresses) > 0 {
 			l.publishDirectory()
 		}
@@ -55,7 +52,11 @@ func (l *Link) handleAction(from signature.PublicKey, entry *record.CertifiedEnt
 	for _, party := range slices.Concat(genesis.Referees, genesis.Coordinators) {
 		if moved != nil && party.Name == moved.Node {
 			endpoint := message.Endpoint{Key: party.Key, Address: moved.Address, PrecedesRecovery: isRestored}
-			l.putAddress(certifiedAddress{endpoint, proposalTime, certified.GetIndex(), certified.GetTime()})
+			address := certifiedAddress{Endpoint: endpoint, proposalTime: proposalTime, ledgerIndex: entry.Index}
+			if latest := l.recoveries[from]; latest.entry != nil && latest.entry.PrecedesOnBranch(entry) {
+				address.restartTerm = latest.restartTerm
+			}
+			l.putAddress(address)
 		}
 	}
 }
@@ -66,20 +67,29 @@ func (l *Link) putAddress(received certifiedAddress) {
 		position, l.addresses = len(l.addresses), append(l.addresses, certifiedAddress{})
 	}
 	known := &l.addresses[position]
+	if l.followsRecovery(*known) && !l.followsRecovery(received) {
+		return
+	}
 	order := cmp.Or(cmp.Compare(received.proposalTime, known.proposalTime),
 		cmp.Compare(received.ledgerIndex, known.ledgerIndex))
 	// Nothing certifies that a replica awaits a recovery, so any other replica overrules it.
-	if order > 0 || order == 0 && known.PrecedesRecovery && !received.PrecedesRecovery {
+	if order > 0 || order == 0 && known.PrecedesRecovery && !received.PrecedesRecovery ||
+		l.followsRecovery(received) && !l.followsRecovery(*known) {
 		*known = received
 		l.publishDirectory()
 	}
+}
+
+// followsRecovery is also true if no recovery is known.
+func (l *Link) followsRecovery(address certifiedAddress) bool {
+	return address.restartTerm == l.restartTerm
 }
 
 // publishDirectory passes on the last directory, with only the certified addresses.
 func (l *Link) publishDirectory() {
 	directory := &message.Directory{Revision: l.heartbeat.DirectoryRevision, Operators: l.operators}
 	for _, address := range l.addresses {
-		address.PrecedesRecovery = address.PrecedesRecovery || l.recovery.followsAddress(address)
+		address.PrecedesRecovery = address.PrecedesRecovery || !l.followsRecovery(address)
 		directory.Endpoints = append(directory.Endpoints, address.Endpoint)
 	}
 	l.options.OnDirectory(directory)

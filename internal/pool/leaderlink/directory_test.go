@@ -86,3 +86,47 @@ func TestAddressesThatPrecedeARecoveryAreMarked(t *testing.T) {
 	requireMarks(&message.CertifiedAction{CertifiedEntry: recovery}, true, true)
 	requireMarks(&message.CertifiedAction{CertifiedEntry: certifyAddress(restored, 2)}, true, true, false)
 }
+
+func TestBranchDecidesWhetherAnAddressFollowsARecovery(t *testing.T) {
+	cluster := ledgertest.NewCluster(4, 4, 3)
+	restored := ledgertest.NewFixture(cluster, kvtest.NewMemory())
+	abandoned := ledgertest.NewFixture(cluster, kvtest.NewMemory())
+	commitAction := func(f *ledgertest.Fixture, clockOffset time.Duration, action record.Action) uint64 {
+		signed := f.SignAction(action)
+		signed.Expiry = record.NewTimestamp(ledgertest.Now.Add(clockOffset))
+		signed.Approvals = ledgertest.SignAsQuorum(f.Genesis, signed.ComputeDigest(f.Genesis.ClusterID))
+		return f.CommitCommand(ledger.NewCommand(ledgertest.Now.Add(clockOffset), signed)).Index
+	}
+	moved := cluster.Genesis.Coordinators[0]
+	commitMove := func(f *ledgertest.Fixture, clockOffset time.Duration, address string) uint64 {
+		return commitAction(f, clockOffset, &record.MoveNode{
+			SetAddress:   record.SetAddress{Node: moved.Name, Address: address},
+			ProposalTime: record.NewTimestamp(ledgertest.Now.Add(clockOffset))})
+	}
+	var endpoints []message.Endpoint
+	link := leaderlink.New(leaderlink.Options{Loop: new(eventloop.Virtual), Referees: cluster.Genesis.Referees,
+		Authority:   protocol.NewAuthorityTracker(cluster.Genesis),
+		OnDirectory: func(directory *message.Directory) { endpoints = directory.Endpoints }})
+	requireAddressAfter := func(expected string, replica int, f *ledgertest.Fixture, indices ...uint64) {
+		t.Helper()
+		for _, index := range indices {
+			entry := protocoltest.Require(ledgertest.CertifyView(f.GetView(), 3).ProveEntry(index))
+			link.HandleMessage(cluster.Genesis.Referees[replica].Key, &message.CertifiedAction{CertifiedEntry: *entry})
+		}
+		if !slices.Equal(endpoints, []message.Endpoint{{Key: moved.Key, Address: expected}}) {
+			t.Fatalf("the endpoints are %v, expected %s without a mark", endpoints, expected)
+		}
+	}
+	commitAction(restored, 0, &record.SetProtocolVersion{Version: 4})
+	recoveryIndex := commitAction(restored, time.Hour, &record.RecoverReferee{RestartTerm: 1})
+	for step, address := range []string{"first:1", "second:1", "third:1"} {
+		index := commitMove(restored, time.Duration(step)*time.Second, address)
+		requireAddressAfter(address, 0, restored, recoveryIndex, index)
+		requireAddressAfter(address, 1, restored, index) // This replica withholds the recovery.
+	}
+	commitAction(abandoned, 0, &record.SetProtocolVersion{Version: 4})
+	for step := range 8 { // The abandoned addresses reach later times and higher indices.
+		index := commitMove(abandoned, time.Duration(step)*time.Hour, "lost:1")
+		requireAddressAfter("third:1", 0, abandoned, index)
+	}
+}

@@ -48,8 +48,8 @@ type Link struct {
 	options     Options
 	isConnected []bool // By index in options.Referees.
 	claims      []claim
-	// restartTerms holds the term of the latest recovery that each replica has proven since it last connected.
-	restartTerms map[signature.PublicKey]uint64
+	// recoveries holds the latest recovery that each replica has proven since it last connected.
+	recoveries map[signature.PublicKey]certifiedRecovery
 	// reportedLeaders holds each replica's latest message.LeaderReport.
 	reportedLeaders map[signature.PublicKey]signature.PublicKey
 
@@ -62,7 +62,8 @@ type Link struct {
 	sharedNumber uint32
 
 	addresses []certifiedAddress
-	recovery  certifiedRecovery
+	// restartTerm is that of the latest recovery that any replica has proven, or 0.
+	restartTerm uint64
 	// operators is that of the last directory, or of the genesis.
 	operators []signature.PublicKey
 
@@ -92,7 +93,7 @@ func New(options Options) *Link {
 		heartbeat:   message.Heartbeat{LatestVersion: options.LatestVersion},
 		claims:      make([]claim, len(options.Referees)),
 
-		restartTerms:    make(map[signature.PublicKey]uint64),
+		recoveries:      make(map[signature.PublicKey]certifiedRecovery),
 		reportedLeaders: make(map[signature.PublicKey]signature.PublicKey),
 	}
 }
@@ -107,7 +108,9 @@ func (l *Link) IsConnected(index int) bool { return l.isConnected[index] }
 
 // GetRestartTerm returns the term of the latest recovery that the replica at index has proven on its link, or 0.
 // A lost machine has a replica's key, but proves no recovery that has abandoned its branch.
-func (l *Link) GetRestartTerm(index int) uint64 { return l.restartTerms[l.options.Referees[index].Key] }
+func (l *Link) GetRestartTerm(index int) uint64 {
+	return l.recoveries[l.options.Referees[index].Key].restartTerm
+}
 
 // GetLeader returns the leader, if it is connected and has announced itself recently.
 func (l *Link) GetLeader() (signature.PublicKey, bool) {
@@ -144,7 +147,7 @@ func (l *Link) SetRegistration(registration message.Registration) {
 func (l *Link) HandleConnect(peer signature.PublicKey) {
 	if index := l.FindReplica(peer); index >= 0 {
 		l.isConnected[index] = true
-		delete(l.restartTerms, peer)
+		delete(l.recoveries, peer)
 		l.ForgetLeader(peer) // If peer still leads, it announces that on the new link.
 		l.shareAuthority(index)
 	}
