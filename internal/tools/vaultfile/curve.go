@@ -41,9 +41,13 @@ var (
 	currencyColumnPattern = compileLazily(`currenc|token|symbol`)
 	// quantityColumnPattern excludes from those the columns that hold a number.
 	quantityColumnPattern = compileLazily(`(tokens?|currency)(count|amount|balance|quantity|qty|decimals|price|limit)`)
-	// priceColumnPattern matches the normalized names of columns whose currency is the unit of a value.
-	priceColumnPattern = compileLazily(
-		`price|pricing|quote|valu(e|ation)|cost|fee|(display|reporting|reference|counter|billing|settlement)(currenc|asset)`)
+	// confirmingColumnPattern matches the normalized names of columns that can hold only the row's own chain or asset.
+	confirmingColumnPattern = compileLazily(`^((` + assetColumnNames + `|vault|wallet|deposit|blockchain)?` +
+		`((block)?chain|network)|` + assetColumnNames + `|ticker|symbol)s?(id|name|type|code|symbol|ticker)?$`)
+	// ambiguousColumnPattern matches the normalized names of columns that may hold those, and reach confirmedByCurve.
+	ambiguousColumnPattern = compileLazily(`^(currency|protocol|platform)(id|name|type|code|symbol|ticker)?$`)
+	// assetColumnPattern matches the normalized names of columns whose asset only a chain can confirm.
+	assetColumnPattern = compileLazily(`^(` + assetColumnNames + `)s?(code|symbol|ticker)?$`)
 	// quantityUnitPattern captures the ticker or currency code that follows a number.
 	quantityUnitPattern = compileLazily(`\d\s*([A-Z]{3,5})$`)
 	// curveNamePattern matches the names of the supported curves.
@@ -70,6 +74,7 @@ var (
 
 const (
 	schemeColumnNames    = `curve|kurve|courbe|curva|^alg$|^crv$|keytype|^(sig.*)?scheme$|addresstype`
+	assetColumnNames     = `asset|coin|token|cryptocurrency`
 	networkNames         = `test(net)?\d?|mainnet|devnet|signet|regtest`
 	ethereumNetworkNames = `sepolia|holesky|hoodi|goerli`
 )
@@ -121,17 +126,19 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 			if l.isNetworkColumn[column] {
 				level = confirmedByChain
 			}
-			name := curveNamePattern().ReplaceAllLiteralString(cell, " ")
+			name, columnName := curveNamePattern().ReplaceAllLiteralString(cell, " "), normalizeColumnName(l.header[column])
 			if isKnown := hasOnlyKnownWords(name, curve); isKnown && len(listImpliedCurves(name, true)) > 0 {
-				if l.isQuantityColumn[column] || priceColumnPattern().MatchString(normalizeColumnName(l.header[column])) {
-					continue // Wrapped assets and values have such units too, so a unit confirms no other cell.
-				}
-				if !l.isChainColumn[column] && !l.isCurrencyColumn[column] && !l.isNetworkColumn[column] {
-					level = confirmedByCurve // The column's name does not show that the ticker is the row's asset.
+				if ambiguousColumnPattern().MatchString(columnName) {
+					level = confirmedByCurve
+				} else if !confirmingColumnPattern().MatchString(columnName) {
+					continue // The ticker may be the unit of a value or of a wrapped asset, so it confirms no other cell.
 				}
 				actualLevel = max(actualLevel, level)
-			} else if isKnown || l.isCurrencyColumn[column] && isNationalCurrency(cell) {
+			} else if isAsset := assetColumnPattern().MatchString(columnName); isKnown && (!isAsset || curve == group.Ed25519) ||
+				l.isCurrencyColumn[column] && isNationalCurrency(cell) {
 				level = confirmedByCurve
+			} else if isAsset {
+				level = confirmedByChain
 			}
 			if level > requiredLevel {
 				requiredLevel, chainColumn = level, column
