@@ -128,7 +128,7 @@ func New(options Options) *Link {
 // NewService returns a client of the API at address that sends its requests with httpClient.
 func NewService(httpClient connect.HTTPClient, address string) keyforgev1.KeyforgeServiceClient {
 	// Points and signatures do not compress.
-	return keyforgev1.NewKeyforgeServiceClient(httpClient, "https://"+address,
+	return keyforgev1.NewKeyforgeServiceClient(httpClient, "https://"+address, connect.WithCodec(clientCodec{}),
 		connect.WithReadMaxBytes(MaxResponseSize), connect.WithAcceptCompression("gzip", nil, nil))
 }
 

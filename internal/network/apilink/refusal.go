@@ -10,11 +10,14 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-// ParseRefusal returns a replica's refusal, or nil if err has another origin.
+// ParseRefusal returns the refusal of a replica or of clientCodec, or nil if err has another origin.
 func ParseRefusal(err error) *refusal.Error {
 	failure, ok := errors.AsType[*connect.Error](err)
 	if !ok {
 		return nil
+	}
+	if refused, isLocal := errors.AsType[*refusal.Error](failure); isLocal && failure.Code() == connect.CodeInternal {
+		return refused
 	}
 	for _, encoded := range failure.Details() {
 		value, _ := encoded.Value() // A detail of an unknown type is skipped.

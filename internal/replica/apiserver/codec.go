@@ -31,27 +31,3 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	}
 	return protojson.Unmarshal(data, message)
 }
-
-// binaryCodec equals Connect's default codec, which requestCodec cannot wrap because it is not exported.
-type binaryCodec struct{}
-
-func (binaryCodec) Name() string { return "proto" }
-
-func (c binaryCodec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
-
-// MarshalAppend lets Connect reuse its buffers.
-func (binaryCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return nil, fmt.Errorf("%T is not a protobuf message", value)
-	}
-	return proto.MarshalOptions{}.MarshalAppend(buffer, message)
-}
-
-func (binaryCodec) Unmarshal(data []byte, value any) error {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return fmt.Errorf("%T is not a protobuf message", value)
-	}
-	return proto.Unmarshal(data, message)
-}

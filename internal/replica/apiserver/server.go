@@ -115,7 +115,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		connect.WithInterceptors(errorInterceptor{s}, requestChecker{}, memoryInterceptor{s},
 			refusalConfirmer{s}, reauthenticator{s}),
 		connect.WithReadMaxBytes(maxRequestSize),
-		connect.WithCodec(requestCodec{binaryCodec{}}), connect.WithCodec(requestCodec{jsonCodec{"json"}}),
+		connect.WithCodec(requestCodec{apilink.BinaryCodec{}}), connect.WithCodec(requestCodec{jsonCodec{"json"}}),
 		connect.WithCodec(requestCodec{jsonCodec{"json; charset=utf-8"}}),
 		connect.WithCompression("gzip", nil, nil))
 	routes.Handle(path, service)
