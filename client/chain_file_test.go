@@ -52,8 +52,9 @@ func TestPendingChainRefusesAnUnpinnedKeyAfterTheDelay(t *testing.T) {
 	requireErrorText(t, getError(f.client.GetKey(t.Context(), "after")), "has no pin")
 }
 
-func TestProfileWithoutACheckpointFileKeepsItsChain(t *testing.T) {
-	f, directory := newForgeryFixture(t), t.TempDir()
+// writeProfile returns a directory with tenant.toml, which has no checkpoint_file.
+func (f *forgeryFixture) writeProfile(t *testing.T) string {
+	directory := t.TempDir()
 	protocoltest.Require(identity.CreateClientCredentials("tenant", filepath.Join(directory, "tenant.crt"),
 		filepath.Join(directory, "tenant.key")))
 	for name, content := range map[string]string{"genesis.json": string(protocoltest.EncodeGenesis(f.Genesis)),
@@ -61,6 +62,11 @@ func TestProfileWithoutACheckpointFileKeepsItsChain(t *testing.T) {
 			"private_key = 'tenant.key'\n"} {
 		requireErrorText(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600), "")
 	}
+	return directory
+}
+
+func TestProfileWithoutACheckpointFileKeepsItsChain(t *testing.T) {
+	directory := newForgeryFixture(t).writeProfile(t)
 	for _, isEnrolled := range []bool{false, true} {
 		c := protocoltest.Require(Open(filepath.Join(directory, "tenant.toml")))
 		if chain := c.GetTrustedChain(); (chain != nil) != isEnrolled {

@@ -29,27 +29,31 @@ func extendHistory(history, chains []*TrustedChain) []*TrustedChain {
 	return history
 }
 
+func (s *chainStore) readHistory() (history []*TrustedChain, err error) {
+	if s.path != "" {
+		history, _, err = readChainFile(s.path + historyFileSuffix)
+	}
+	return history, err
+}
+
 // saveHistory adds chains to the history file. The caller must hold the lock of the chain file.
 func (s *chainStore) saveHistory(chains []*TrustedChain) error {
-	saved, _, err := readChainFile(s.path + historyFileSuffix)
+	saved, err := s.readHistory()
 	if err != nil {
 		return err
 	}
 	if extended := extendHistory(saved, chains); !slices.Equal(extended, saved) {
-		return writeChainFile(s.path+historyFileSuffix, extended)
+		return s.writeChainFile(s.path+historyFileSuffix, extended)
 	}
 	return nil
 }
 
 // listOwnChains returns the client's current and replaced chains with recoveryKey, the newest first. If no chain names
 // the client's certificate, they must all have one tenant. An unreadable history yields an error and the other chains.
-func (s *chainStore) listOwnChains(recoveryKey []byte) (_ []*TrustedChain, err error) {
+func (s *chainStore) listOwnChains(recoveryKey []byte) ([]*TrustedChain, error) {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	var history []*TrustedChain
-	if s.path != "" {
-		history, _, err = readChainFile(s.path + historyFileSuffix)
-	}
+	history, err := s.readHistory()
 	history = extendHistory(history, s.history)
 	slices.Reverse(history)
 	chains := extendHistory(nil, slices.Concat(*s.chains.Load(), history))

@@ -70,7 +70,7 @@ func TestReplacedChainGrantsExportsAfterARestart(t *testing.T) {
 func TestChainIsNotReplacedUnlessTheHistoryHasIt(t *testing.T) {
 	settings := &Config{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint")}
 	store := protocoltest.Require(loadChainStore(settings, []byte{1}))
-	requireErrorText(t, writeChainFile(store.path, []*TrustedChain{{Tenant: "alice", RecoveryKey: Hex{1}}}), "")
+	requireErrorText(t, store.writeChainFile(store.path, []*TrustedChain{{Tenant: "alice", RecoveryKey: Hex{1}}}), "")
 	requireErrorText(t, os.WriteFile(store.path+historyFileSuffix, []byte("["), 0o600), "")
 	requireErrorText(t, store.saveChain(&TrustedChain{Tenant: "alice", RecoveryKey: Hex{2}}), "if it is damaged")
 	if chain := protocoltest.Require(loadChainStore(settings, []byte{1})).findChain("alice"); chain.RecoveryKey[0] != 1 {

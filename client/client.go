@@ -47,8 +47,9 @@ type Config struct {
 	// A second file, with the suffix .authority, keeps the signed replacements of keys, and a third, with the suffix
 	// .chain, the tenant's TrustedChain.
 	CheckpointFile string
-	// ChainFile keeps the TrustedChain if CheckpointFile is empty. LoadProfile selects the profile's path with the suffix
-	// .chain.
+	// ChainFile keeps the TrustedChain if CheckpointFile is empty, and a failed save is then only logged. Otherwise New
+	// reads from it the chains that the third file lacks. LoadProfile selects the profile's path, after its symbolic
+	// links, with the suffix .chain.
 	ChainFile string
 	// TrustedChain, if set, takes precedence over that file.
 	TrustedChain *TrustedChain
@@ -63,6 +64,9 @@ type Config struct {
 	SkipKeyVerification bool
 	// DialContext, if set, opens the network connections.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+
+	// privateKeyPath is set by LoadProfile.
+	privateKeyPath string
 }
 
 // Format implements fmt.Formatter. It omits Certificate, which holds the private key.
@@ -88,10 +92,13 @@ func LoadProfile(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
+	if path, err = followLinks(path, func(_, _ string) {}); err != nil {
+		return Config{}, fmt.Errorf("resolve the profile's path: %w", err)
+	}
 	key := credentials.Certificate.PrivateKey.(crypto.Signer)
 	credentials.Certificate.PrivateKey = &closureSigner{key.Public, key.Sign}
 	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: credentials.Certificate,
-		CheckpointFile: profile.CheckpointFile, ChainFile: path + chainFileSuffix}, nil
+		CheckpointFile: profile.CheckpointFile, ChainFile: path + chainFileSuffix, privateKeyPath: profile.PrivateKey}, nil
 }
 
 // Client calls one cluster as one tenant or administrator. It is safe for concurrent use, and should

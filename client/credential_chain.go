@@ -201,7 +201,10 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 	if err != nil {
 		return nil, err
 	}
-	return status, c.chains.saveChain(claimed)
+	if trusted := c.chains.findChain(claimed.Tenant); trusted != nil && claimed.IsPending && trusted.hasSameRoot(claimed) {
+		claimed.WasActive = trusted.wasSeenActive() // checkLostChain applies until the repeated enrollment is active.
+	}
+	return status, c.chains.saveEnrolledChain(claimed)
 }
 
 // trustActiveChain saves the chain in status, if its highest link shows that the caller's own keys made it.
@@ -217,7 +220,7 @@ func (c *Client) trustActiveChain(status *SpendingKeyStatus, spendingKey, recove
 	if _, err := c.verifyHighestLink(status, trusted); err != nil {
 		return err
 	}
-	return c.chains.saveChain(trusted)
+	return c.chains.saveEnrolledChain(trusted)
 }
 
 // verifyHighestLink returns trusted with the link that names the active key in status.

@@ -38,3 +38,21 @@ func TestEnrollmentDoesNotReplaceALostChainImplicitly(t *testing.T) {
 		}
 	}
 }
+
+func setChainPending(status *SpendingKeyStatus) {
+	status.PendingKey, status.PendingRecoveryKey = status.GetActiveKey(), status.GetRecoveryKey()
+	status.ActiveKey, status.FirstSpendingKey, status.RecoveryKey = "", "", ""
+}
+
+func TestRepeatedEnrollmentKeepsTheCheckOfALostChain(t *testing.T) {
+	f := newForgeryFixture(t)
+	status := f.reportOwnChain()
+	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+	setChainPending(status)
+	requireErrorText(t, f.client.acceptRestoredChain(t.Context()), "")
+	for range 2 {
+		requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+		requireErrorText(t, getError(f.client.EnrollCredentials(t.Context(),
+			Enrollment{SpendingKey: foreignKey, RecoveryKey: ownRecoveryKey.Public()})), "--abandon-lost-chain")
+	}
+}

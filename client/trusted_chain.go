@@ -80,6 +80,10 @@ type chainStore struct {
 	// path is empty if the chains are not kept between runs.
 	path   string
 	chains atomic.Pointer[[]*TrustedChain]
+	// isProfileFile is set if path is Config.ChainFile, whose directory may be read-only or belong to another user.
+	isProfileFile bool
+	// privateKeyPath selects the owner and the readers of such a file. The key's readers can request the salt anyway.
+	privateKeyPath string
 	// isConfigured is set by Config.TrustedChain, which takes precedence over later changes of the file.
 	isConfigured bool
 	// pendingSize is the size of a ledger at which two replicas reported that the chain was still pending, or at which
@@ -96,8 +100,19 @@ type chainStore struct {
 }
 
 func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error) {
-	s := &chainStore{certificateKey: certificateKey, path: settings.ChainFile, isConfigured: settings.TrustedChain != nil}
-	if settings.CheckpointFile != "" {
+	s := &chainStore{certificateKey: certificateKey, path: settings.ChainFile, isConfigured: settings.TrustedChain != nil,
+		isProfileFile: settings.CheckpointFile == "", privateKeyPath: settings.privateKeyPath}
+	var inherited []*TrustedChain
+	if !s.isProfileFile {
+		// The host may have enrolled before its profile had a checkpoint file.
+		previous, err := loadChainStore(&Config{ChainFile: settings.ChainFile}, certificateKey)
+		if err != nil {
+			return nil, err
+		}
+		if s.history, err = previous.readHistory(); err != nil {
+			return nil, err
+		}
+		inherited = *previous.chains.Load()
 		s.path = settings.CheckpointFile + chainFileSuffix
 	}
 	resolved, err := followLinks(s.path, func(_, _ string) {})
@@ -106,6 +121,7 @@ func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error
 	}
 	s.path = resolved
 	chains, content, err := s.readChains()
+	chains = appendMissingTenants(chains, inherited)
 	if s.isConfigured {
 		configured := *settings.TrustedChain
 		configured.CertificateKey = certificateKey
@@ -123,10 +139,13 @@ func (s *chainStore) readChains() (chains []*TrustedChain, content []byte, err e
 	return readChainFile(s.path)
 }
 
-func writeChainFile(path string, chains []*TrustedChain) error {
+func (s *chainStore) writeChainFile(path string, chains []*TrustedChain) error {
 	data, err := json.MarshalIndent(chains, "", "  ")
 	if err != nil {
 		return err
+	}
+	if s.isProfileFile {
+		return fileio.ReplaceFileWithAccessOf(s.privateKeyPath, path, data)
 	}
 	return fileio.ReplaceFile(path, data, 0o600)
 }
@@ -136,7 +155,9 @@ func readChainFile(path string) (chains []*TrustedChain, content []byte, err err
 	if err == nil {
 		err = json.Unmarshal(content, &chains)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, nil, fmt.Errorf("credential chain %w %s: %w; let this user read it", errLocalFile, path, err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf("credential chain %w %s: %w; if it is damaged, restore it, or rename it and "+
 			"repeat `keyforge spending-key enroll`", errLocalFile, path, err)
 	}
@@ -158,14 +179,20 @@ func (s *chainStore) reloadChains() error {
 	if err != nil || bytes.Equal(content, *s.loaded.Load()) {
 		return err
 	}
-	for _, known := range *s.chains.Load() {
-		if !slices.ContainsFunc(chains, func(chain *TrustedChain) bool { return chain.Tenant == known.Tenant }) {
-			chains = append(chains, known)
-		}
-	}
+	chains = appendMissingTenants(chains, *s.chains.Load())
 	s.history = extendHistory(s.history, *s.chains.Swap(&chains))
 	s.loaded.Store(&content)
 	return nil
+}
+
+// appendMissingTenants appends the elements of fallbacks whose tenant has none in chains.
+func appendMissingTenants(chains, fallbacks []*TrustedChain) []*TrustedChain {
+	for _, fallback := range fallbacks {
+		if !slices.ContainsFunc(chains, func(chain *TrustedChain) bool { return chain.Tenant == fallback.Tenant }) {
+			chains = append(chains, fallback)
+		}
+	}
+	return chains
 }
 
 func (s *chainStore) isOwnChain(chain *TrustedChain, tenant string) bool {
@@ -214,7 +241,16 @@ func (s *chainStore) saveChain(chain *TrustedChain) error {
 		return err
 	}
 	chains = slices.DeleteFunc(chains, func(other *TrustedChain) bool { return s.isOwnChain(other, chain.Tenant) })
-	return writeChainFile(s.path, append(chains, chain))
+	return s.writeChainFile(s.path, append(chains, chain))
+}
+
+// saveEnrolledChain is saveChain for an enrollment, which fails only if the caller has named a file to write.
+func (s *chainStore) saveEnrolledChain(chain *TrustedChain) error {
+	if s.isProfileFile {
+		logUnsavedChain(s.saveChain(chain))
+		return nil
+	}
+	return s.saveChain(chain)
 }
 
 // logUnsavedChain logs an error of saveChain that must not fail the call. The client uses the chain nevertheless.

@@ -14,7 +14,7 @@ Since 1e71e14 and fe843ca, more calls update the chain file, and each returned t
 
 ## Fix
 
-A status and a replacement log the error, and use the chain in memory. `EnrollCredentials` still fails, because saving the chain is its purpose on further hosts.
+A status and a replacement log the error, and use the chain in memory. `EnrollCredentials` still fails, because saving the chain is its purpose on further hosts, but [only with a checkpoint file](profile-chain-file-breaks-hosts.md).
 
 ## Test
 

@@ -53,12 +53,23 @@ func ReadRemainder(file *os.File, maxSize int64) ([]byte, error) {
 // loss; after a crash or an error path has either its old or its new content. A replaced file keeps
 // its owner, and a new one gets the owner that InheritOwner selects.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
-	return publishFile(path, content, mode, os.Rename)
+	return publishFile(path, path, content, mode, os.Rename)
+}
+
+// ReplaceFileWithAccessOf is ReplaceFile for a file that the readers of referencePath must be able to read. A new file
+// gets the owner and the readers of referencePath, if that is a regular file, and a replaced one keeps its own.
+func ReplaceFileWithAccessOf(referencePath, path string, content []byte) error {
+	for _, candidate := range []string{path, referencePath} {
+		if info, err := os.Stat(candidate); err == nil && info.Mode().IsRegular() {
+			return publishFile(candidate, path, content, 0o600|info.Mode()&0o004, os.Rename)
+		}
+	}
+	return ReplaceFile(path, content, 0o600)
 }
 
 // CreateFile is ReplaceFile, except that it fails with fs.ErrExist if path exists.
 func CreateFile(path string, content []byte, mode fs.FileMode) error {
-	return publishFile(path, content, mode, func(temporaryPath, path string) error {
+	return publishFile(path, path, content, mode, func(temporaryPath, path string) error {
 		if err := os.Link(temporaryPath, path); errors.Is(err, fs.ErrExist) {
 			return fs.ErrExist
 		} else if err != nil {
@@ -68,14 +79,16 @@ func CreateFile(path string, content []byte, mode fs.FileMode) error {
 	})
 }
 
-func publishFile(path string, content []byte, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
+func publishFile(
+	referencePath, path string, content []byte, mode fs.FileMode, publish func(temporaryPath, path string) error,
+) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, getTemporaryPrefix(path))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	_, err = file.Write(content)
-	if err = errors.Join(err, copyAccess(file, path, mode), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, copyAccess(file, referencePath, mode), file.Sync(), file.Close()); err == nil {
 		err = publish(file.Name(), path)
 	}
 	if err != nil {

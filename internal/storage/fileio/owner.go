@@ -90,7 +90,7 @@ func copyOwner(reference fs.FileInfo, changeOwner func(uid, gid int) error) erro
 	return nil
 }
 
-// copyAccess gives file, which will become path, the owner and the group's permissions of the file that it replaces.
+// copyAccess gives file the owner and the group's permissions of the file at path, or else its directory's owner.
 func copyAccess(file *os.File, path string, mode fs.FileMode) error {
 	reference, err := os.Stat(selectOwnerReference(path))
 	if err != nil {

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"io/fs"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+func openProfileChains(t *testing.T, profilePath, checkpointPath string) *chainStore {
+	settings := protocoltest.Require(LoadProfile(profilePath))
+	settings.CheckpointFile = checkpointPath
+	client := protocoltest.Require(New(settings))
+	requireErrorText(t, client.Close(), "")
+	return client.chains
+}
+
+func TestLinkedProfileSharesTheChain(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	requireErrorText(t, os.Symlink("tenant.toml", "link.toml"), "")
+	requireErrorText(t, openProfileChains(t, "tenant.toml", "").saveChain(&TrustedChain{Tenant: ledgertest.Tenant}), "")
+	if openProfileChains(t, "link.toml", "").findChain("") == nil {
+		t.Error("link.toml has no chain, expected that of tenant.toml")
+	}
+}
+
+func TestAddedCheckpointFileKeepsTheChainAndItsHistory(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	otherTenant := protocoltest.Require(loadChainStore(&Config{CheckpointFile: "checkpoint"}, []byte("other")))
+	for index, checkpointPath := range []string{"", "", "checkpoint"} {
+		chain := &TrustedChain{Tenant: ledgertest.Tenant, RecoveryKey: Hex{byte(index)}}
+		requireErrorText(t, openProfileChains(t, "tenant.toml", checkpointPath).saveChain(chain), "")
+		store := openProfileChains(t, "tenant.toml", "checkpoint")
+		requireErrorText(t, otherTenant.saveChain(&TrustedChain{Tenant: "other", StartIndex: uint64(index)}), "")
+		requireErrorText(t, store.reloadChains(), "")
+		if actual := store.findChain(""); actual == nil || !actual.hasSameRoot(chain) {
+			t.Errorf("enrollment %d: the chain is %v, expected %v", index, actual, chain)
+		}
+		if first := protocoltest.Require(store.listOwnChains([]byte{0})); len(first) != 1 {
+			t.Errorf("enrollment %d: %d chains have the first recovery key, expected 1", index, len(first))
+		}
+	}
+}
+
+func TestProfileChainHasTheAccessOfThePrivateKey(t *testing.T) {
+	for _, mode := range []fs.FileMode{0o600, 0o640, 0o644} {
+		t.Chdir(newForgeryFixture(t).writeProfile(t))
+		store := openProfileChains(t, "tenant.toml", "")
+		requireErrorText(t, os.Chmod("tenant.key", mode), "")
+		_ = os.Chown("tenant.key", 65534, 65534) // Only root can change the owner.
+		getAccess := func(path string) [3]uint32 {
+			info := protocoltest.Require(os.Stat(path))
+			return [3]uint32{info.Sys().(*syscall.Stat_t).Uid, info.Sys().(*syscall.Stat_t).Gid, uint32(info.Mode())}
+		}
+		for index := range byte(2) {
+			requireErrorText(t, store.saveChain(&TrustedChain{Tenant: ledgertest.Tenant, RecoveryKey: Hex{index}}), "")
+			for _, path := range []string{store.path, store.path + historyFileSuffix} {
+				if actual, expected := getAccess(path), getAccess("tenant.key"); actual != expected {
+					t.Errorf("save %d: %s has owner, group and mode %o, expected %o", index, path, actual, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestEnrollmentNeedsAWritableChainFileOnlyWithACheckpointFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	requireErrorText(t, os.Symlink("missing/lock", "state.chain.lock"), "")
+	for expectedText, settings := range map[string]*Config{
+		"": {ChainFile: "state.chain"}, "save the credential chain": {CheckpointFile: "state"},
+	} {
+		for _, isPending := range []bool{false, true} {
+			f := newForgeryFixture(t)
+			f.client.chains = protocoltest.Require(loadChainStore(settings, f.client.chains.certificateKey))
+			if status := f.reportOwnChain(); isPending {
+				setChainPending(status)
+			}
+			requireErrorText(t, f.enrollOwnKeys(t.Context()), expectedText)
+			if f.client.GetTrustedChain() == nil {
+				t.Errorf("isPending %t: the client has no chain in memory", isPending)
+			}
+		}
+	}
+}
