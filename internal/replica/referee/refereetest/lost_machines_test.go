@@ -1,6 +1,7 @@
 package refereetest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // switchMachines links all nodes to replicas on storages for a minute.
@@ -27,7 +29,7 @@ func (c *Cluster) switchMachines(storages [protocol.RefereeCount]replication.Sto
 }
 
 // dialLostMachines returns a recovered cluster whose nodes were linked to the longer, abandoned branch for a minute.
-func dialLostMachines(t *testing.T, version protocol.Version, restartsOperators bool) *Cluster {
+func dialLostMachines(t *testing.T, version protocol.Version, restartsOperators, hasRecoveredKey bool) *Cluster {
 	c := StartCluster(t, Options{ProtocolVersion: version})
 	backup := c.TakeBackup()
 	c.CreateKeys(c.Leader, 10)
@@ -37,6 +39,10 @@ func dialLostMachines(t *testing.T, version protocol.Version, restartsOperators 
 	c.Loop.Schedule(time.Second, func() { c.Intercept = nil })
 	c.RestoreBackup(backup)
 	c.AcceptLoss()
+	if hasRecoveredKey {
+		c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "recovered"), 10*time.Second))
+		c.Loop.Advance(10 * time.Second)
+	}
 	recovered := c.storages
 	c.switchMachines(lost, restartsOperators)
 	c.switchMachines(recovered, restartsOperators)
@@ -47,13 +53,15 @@ func TestLostMachinesDoNotStopAnOperatorThatDialsThem(t *testing.T) {
 	for name, test := range map[string]struct {
 		version           protocol.Version
 		restartsOperators bool
+		hasRecoveredKey   bool
 	}{
-		"running":   {protocol.LatestVersion, false},
-		"restarted": {protocol.LatestVersion, true},
-		"version 4": {protocol.Version4, true},
+		"running":    {protocol.LatestVersion, false, false},
+		"restarted":  {protocol.LatestVersion, true, false},
+		"version 4":  {protocol.Version4, true, false},
+		"with a key": {protocol.LatestVersion, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := dialLostMachines(t, test.version, test.restartsOperators)
+			c := dialLostMachines(t, test.version, test.restartsOperators, test.hasRecoveredKey)
 			for _, n := range c.Operators {
 				c.RequireEqual("the fork count", len(n.GetStatus().Forks), 0)
 			}
@@ -62,8 +70,21 @@ func TestLostMachinesDoNotStopAnOperatorThatDialsThem(t *testing.T) {
 	}
 }
 
+// At version 3 no record names a recovery.
+func TestKnownIssueLostMachinesStopAnOperatorAtVersion3(t *testing.T) {
+	c := dialLostMachines(t, protocol.Version3, true, true)
+	knownissue.Bug{Name: "lost-machines-stop-operator"}.ExpectFailure(t, func() error {
+		for id, n := range c.Operators {
+			if forkCount := len(n.GetStatus().Forks); forkCount > 0 {
+				return fmt.Errorf("operator %d reports %d forks, expected none", id, forkCount)
+			}
+		}
+		return nil
+	})
+}
+
 func TestOperatorThatDialedLostMachinesStoresWhatItConfirms(t *testing.T) {
-	c := dialLostMachines(t, protocol.LatestVersion, false)
+	c := dialLostMachines(t, protocol.LatestVersion, false, false)
 	backup, tenant := c.TakeBackup(), c.Genesis.Tenants[0]
 	c.RequireSuccess(c.SubmitAction(&record.RevokeTenant{Name: tenant.Name}))
 	c.Loop.Advance(5 * time.Second)
