@@ -12,11 +12,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-func TestRequestWithInvalidUTF8IsAnInvalidArgument(t *testing.T) {
+func newUnreachableClient(t *testing.T) *Client {
 	client := protocoltest.Require(New(Config{Endpoints: []string{"replica.test:1", "replica.test:2"},
 		Genesis:     protocoltest.EncodeGenesis(ledgertest.NewCluster(5, 4, 3).Genesis),
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}))
-	defer client.Close()
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func TestRequestWithInvalidUTF8IsAnInvalidArgument(t *testing.T) {
+	client := newUnreachableClient(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	listEvents := func(ctx context.Context, service serviceClient) (*keyforgev1.ListAuditEventsResponse, error) {

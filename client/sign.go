@@ -71,6 +71,8 @@ func (c *Client) Sign(
 	if size := len(options.RequestID); size != 0 && size != RequestIDSize {
 		return nil, newArgumentError(fmt.Errorf("the request ID has %d bytes, expected %d", size, RequestIDSize))
 	}
+	ctx, cancel := context.WithTimeout(ctx, authorizationLifetime)
+	defer cancel()
 	key, err := c.getAnyGeneration(ctx, vaultID)
 	if err != nil {
 		return nil, err

@@ -103,3 +103,14 @@ func TestSignRefusesAnUnusableCredentialAndAnOversizeMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestSignWithoutACachedKeyEndsAfterFiveMinutes(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), authorizationLifetime+time.Second)
+		defer cancel()
+		_, err := newUnreachableClient(t).Sign(ctx, "vault", nil, ownSpendingKey, SignOptions{})
+		if !errors.Is(err, ErrUnavailable) || getContextError(ctx) != nil {
+			t.Errorf("the error is %v with context error %v, expected ErrUnavailable and none", err, getContextError(ctx))
+		}
+	})
+}
