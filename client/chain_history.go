@@ -59,7 +59,8 @@ func (s *chainStore) listOwnChains(recoveryKey []byte) ([]*TrustedChain, error) 
 	chains := extendHistory(nil, slices.Concat(*s.chains.Load(), history))
 	own := s.findChain("")
 	chains = slices.DeleteFunc(chains, func(chain *TrustedChain) bool {
-		return !bytes.Equal(chain.RecoveryKey, recoveryKey) || own != nil && !s.isOwnChain(chain, own.Tenant)
+		return !bytes.Equal(chain.RecoveryKey, recoveryKey) || !chain.matchesCluster(s.clusterID) ||
+			own != nil && !s.isOwnChain(chain, own.Tenant)
 	})
 	hasOtherTenant := func(chain *TrustedChain) bool { return chain.Tenant != chains[0].Tenant }
 	if own == nil && slices.ContainsFunc(chains, hasOtherTenant) {

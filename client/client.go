@@ -6,6 +6,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto"
@@ -168,6 +169,7 @@ func New(settings Config) (*Client, error) {
 	if client.chains, err = loadChainStore(&settings, tenant.key[:]); err != nil {
 		return nil, err
 	}
+	client.chains.clusterID = bytes.Clone(genesis.ClusterID[:])
 	client.keyChains.Store(client.chains.chains.Load())
 	if settings.IgnoreCheckpoint {
 		client.authorityStore.KeepConflictingFile()

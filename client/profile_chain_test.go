@@ -85,3 +85,23 @@ func TestEnrollmentNeedsAWritableChainFileOnlyWithACheckpointFile(t *testing.T) 
 		}
 	}
 }
+
+func TestProfileKeepsOneChainPerCluster(t *testing.T) {
+	f := newForgeryFixture(t)
+	t.Chdir(f.writeProfile(t))
+	for _, isEnrolled := range []bool{false, true} {
+		for index := range 2 {
+			genesis := protocoltest.NewCluster(5, 4, 3).Genesis
+			genesis.ClusterID[1] = byte(index)
+			requireErrorText(t, os.WriteFile("genesis.json", protocoltest.EncodeGenesis(genesis), 0o600), "")
+			store := openProfileChains(t, "tenant.toml", "")
+			expected := &TrustedChain{Tenant: ledgertest.Tenant, RecoveryKey: Hex{1}, Salt: Hex{byte(index)}}
+			chain, listed := store.findChain(ledgertest.Tenant), protocoltest.Require(store.listOwnChains([]byte{1}))
+			if !isEnrolled && (chain != nil || len(listed) > 0) ||
+				isEnrolled && (chain == nil || !chain.hasSameOpenings(expected) || len(listed) != 1) {
+				t.Errorf("cluster %d has chain %v and lists %d with isEnrolled %t", index, chain, len(listed), isEnrolled)
+			}
+			requireErrorText(t, store.saveChain(expected), "")
+		}
+	}
+}

@@ -24,6 +24,8 @@ const (
 // refuses every key that another party could spend from. It holds no private key.
 type TrustedChain struct {
 	Tenant string `json:"tenant"`
+	// ClusterID is empty if release 36c4681 saved the chain. A client ignores the stored chains of other clusters.
+	ClusterID Hex `json:"cluster_id,omitempty"`
 	// CertificateKey is that of the client. It selects the chain even if replicas lie about the tenant's name.
 	CertificateKey   Hex `json:"certificate_key"`
 	FirstSpendingKey Hex `json:"first_spending_key"`
@@ -46,6 +48,11 @@ func (t *TrustedChain) getRoot() *protocol.ChainRoot {
 func (t *TrustedChain) hasSameRoot(other *TrustedChain) bool {
 	return t.Tenant == other.Tenant && bytes.Equal(t.FirstSpendingKey, other.FirstSpendingKey) &&
 		bytes.Equal(t.RecoveryKey, other.RecoveryKey)
+}
+
+// matchesCluster is true unless both IDs are known and differ.
+func (t *TrustedChain) matchesCluster(clusterID []byte) bool {
+	return len(t.ClusterID) == 0 || len(clusterID) == 0 || bytes.Equal(t.ClusterID, clusterID)
 }
 
 // newOpening omits the chain's later links, which decide only who signs messages.
@@ -76,7 +83,7 @@ func (t *TrustedChain) verifyDescriptor(vaultID string, descriptor *protocol.Des
 
 // chainStore holds the trusted chains of the tenants that share a checkpoint file. It is safe for concurrent use.
 type chainStore struct {
-	certificateKey []byte
+	certificateKey, clusterID []byte
 	// path is empty if the chains are not kept between runs.
 	path   string
 	chains atomic.Pointer[[]*TrustedChain]
@@ -124,7 +131,7 @@ func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error
 	chains = appendMissingTenants(chains, inherited)
 	if s.isConfigured {
 		configured := *settings.TrustedChain
-		configured.CertificateKey = certificateKey
+		configured.CertificateKey, configured.ClusterID = certificateKey, nil // It is never ignored.
 		chains = slices.Insert(chains, 0, &configured)
 	}
 	s.chains.Store(&chains)
@@ -188,7 +195,9 @@ func (s *chainStore) reloadChains() error {
 // appendMissingTenants appends the elements of fallbacks whose tenant has none in chains.
 func appendMissingTenants(chains, fallbacks []*TrustedChain) []*TrustedChain {
 	for _, fallback := range fallbacks {
-		if !slices.ContainsFunc(chains, func(chain *TrustedChain) bool { return chain.Tenant == fallback.Tenant }) {
+		if !slices.ContainsFunc(chains, func(chain *TrustedChain) bool {
+			return chain.Tenant == fallback.Tenant && chain.matchesCluster(fallback.ClusterID)
+		}) {
 			chains = append(chains, fallback)
 		}
 	}
@@ -196,7 +205,8 @@ func appendMissingTenants(chains, fallbacks []*TrustedChain) []*TrustedChain {
 }
 
 func (s *chainStore) isOwnChain(chain *TrustedChain, tenant string) bool {
-	return chain.Tenant == tenant || bytes.Equal(chain.CertificateKey, s.certificateKey)
+	return chain.matchesCluster(s.clusterID) &&
+		(chain.Tenant == tenant || bytes.Equal(chain.CertificateKey, s.certificateKey))
 }
 
 // findChain returns the chain of the client's certificate or of tenant, or nil. The caller must not modify it.
@@ -223,7 +233,7 @@ func (s *chainStore) bindCertificate(tenant string) error {
 func (s *chainStore) saveChain(chain *TrustedChain) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	chain.CertificateKey = s.certificateKey
+	chain.CertificateKey, chain.ClusterID = s.certificateKey, s.clusterID
 	s.history = extendHistory(s.history, *s.chains.Swap(&[]*TrustedChain{chain}))
 	if s.path == "" {
 		return nil

@@ -11,8 +11,9 @@ With a profile without `checkpoint_file`:
 - Through a symbolic link to it, or once `checkpoint_file` was added, an enrolled host checked no pin.
 - After an enrollment by root in a directory of root, every call of a service's client failed.
 - On a read-only mount, an enrollment was committed and returned an error, as did each repetition.
+- After the profile was edited for another cluster, the first cluster's chain refused enrollments and keys.
 
-The last two worked with 36c4681.
+The last three worked with 36c4681.
 
 ## Cause
 
@@ -22,6 +23,7 @@ The last two worked with 36c4681.
 
 - The file is beside the target of the profile's links.
 - A client with a checkpoint file also reads it and its history, for tenants that the checkpoint's chain file lacks.
+- Each saved chain names its cluster, and a client ignores those of others.
 - A new file gets the owner and the readers of `private_key`.
 - An enrollment logs a failed save of this file, and uses the chain in memory. With `checkpoint_file` it fails, as in 36c4681.
 
@@ -32,7 +34,7 @@ The last two worked with 36c4681.
 
 ## Test
 
-The four tests of `client/profile_chain_test.go` fail without the fix.
+The five tests of `client/profile_chain_test.go` fail without the fix.
 
 ## Cost
 
