@@ -604,7 +604,7 @@ Review, by a model that did not write it. **The product changed,** and the test 
 
 The expected failure in `TestAbandonedAuthorityChangeReadmitsNoAdministrator` required that the API server alone follows a conflicting ledger. The [fix](bugs/replica-follows-abandoned-change.md) is in the replica's state machine, which that test does not run. `TestRestoredReplicasFollowTheAuthorityOfMostOperators` and `TestReplicasFollowAReinstatedChangeThatNoOperatorHasAnnounced` have the assertion, after two recoveries.
 
-Review: Pending.
+Review, by a model that did not write it. As strict. No fix in the state machine could pass the old test, and its rule, to always follow the ledger, would let a backup of the abandoned branch readmit administrators. The new tests compare the digests of all five replicas. The first fails without the rule of the pool's majority, and the second without that of the committed change. The API's assertions are unchanged.
 
 ## The order of export grants
 
@@ -622,22 +622,22 @@ Review, by reading, by a model that did not write the change. **The product chan
 
 The lying replica now [corrects its false signatures for all four followers](bugs/simulation-waits-for-an-uncertified-fork.md) when it forks, instead of the two victims. `runFork`, its timeouts and its checks are unchanged. `TestEarlierFalseSignatureDoesNotPreventAFork` replaces the expected failure `TestSimulationEndsAForkOfOneReplica`, and adds the second seed.
 
-Review: Pending.
+Review, by a model that did not write it. As strict. The old attack was incomplete, because `runFork` requires a proof, which needs two certified branches. With it, both seeds still fail with the original message. The new test also requires that the fork took place. The simulation no longer draws a fork of which one branch loses a signer in this way, but it never checked the end of one.
 
 ## Listings of a replica without peers
 
 Such a replica now [refuses the listing](bugs/leaderless-replica-lists-issued-keys.md). `TestFollowerWithoutLeaderListsNoIssuedKey`, and the two cases of `TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession` with an isolated follower, require that refusal instead of an empty list. Their checks of the offsets are unchanged. `TestListingIsIncompleteAfterAFailedReadBarrier` lets the two new message types through its partition, and keeps its assertions.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** and the tests are as strict: a refusal lists no issued key, and its reason is required. Both tests fail without the check of the peers' ledgers. A current replica without a leader must still list, so refusing always would fail too. The third test still fails its read barrier, since it requires the unconfirmed key.
 
 ## An operator that dials lost machines
 
 The expected failure `TestLostMachinesDoNotStopAnOperatorThatDialsThem` had two branches but no recovery, which is a fork at which an operator must stop. The test of that name in `refereetest` runs [a real recovery](bugs/lost-machines-stop-operator.md), and also requires a later key.
 
-Review: Pending.
+Review, by a model that did not write it. The old test was wrong from version 4 on, and the new one fails in each case without the fix. **Looser in two points, and repaired.** The recovered ledger had no key of its own, which a further case now has. And at version 3, where no record names a recovery, the old scenario is real: `TestKnownIssueLostMachinesStopAnOperatorAtVersion3` is its expected failure.
 
 ## A returned link
 
 The expected failures `TestHoldersSignForTheActiveKeyAfterAnAbandonedReplacement` and `TestAbandonedReplacementIsNotReinstatedIntoTheSameBackup` required that a replaced spending key stays active. The [fix](bugs/lost-link-blocks-confirmed-spending-key.md) completes the replacement instead. `TestOperatorsReturnALostLinkToTheServingLedger` requires that the active key signs, that the replaced one does not, and that a second recovery keeps the active key. `abandonRecords` now also drops the operators' link reports, so that its tests still depend on the second recovery.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** and the test is stricter. The old assertions were wrong, because a key that the recovery key has replaced must never sign again. All four cases fail if the leader records no returned link. Dropping the link reports gives the other tests their earlier conditions, and the time before a report is an expected failure.
