@@ -1,4 +1,4 @@
-# Holders reshare to retired and ejected operators
+# Holders reshared to retired and ejected operators
 
 ## Found by
 
@@ -6,21 +6,27 @@ A model, in the [review of version 4](../version-4-review.md).
 
 ## Symptom
 
-With three replicas' approvals, every holder deals to a committee with an operator that was retired or ejected earlier.
+With three replicas' approvals, every holder dealt to a committee with an operator that was retired or ejected earlier.
 
 ## Cause
 
-A holder verifies only each recipient's admission, which never ends. Honest replicas approve only the ledger's draw, so this takes three compromised ones.
+A holder verified only each recipient's admission, which never ends. Honest replicas approve only the ledger's draw, so this took three compromised ones.
 
 ## Fix
 
-Open. These options were reasoned about, not built:
+An operator lists the retirements and verdicts among the records that it copies, and deals to nobody in that list. Two cases would have stalled honest reshares:
 
-| option | outcome |
+| case | rule |
 |---|---|
-| A holder refuses the operators that its retained verdicts and retirements name | It narrows the attack, but does not remove it. A holder has those records only if replicas served them, and loses them with its data directory. An honest reshare also continues with a member that is ejected after its draw. To allow that, the holder would compare the verdict with the descriptor's open index, which the three replicas choose |
-| Admissions expire, unless administrators sign them again | It would work, but changes every admission's format, and stops repair whenever administrators miss a renewal |
+| A member is removed after its draw | A reshare with an earlier open index is accepted, but only for ten minutes after the operator has copied the removal, because the replicas choose that index. Later, or after a restart, the session aborts and the next one replaces the member |
+| A recovery loses the removal, so the referee draws that operator again | The list is separate from the retained records, and is emptied whenever the operator follows another branch |
+
+A holder cannot refuse a removal that it has never been served. Replicas that are already compromised can withhold one, also from a holder with a new disk. Expiring admissions would close that, but would stop repair whenever administrators miss a renewal.
 
 ## Test
 
-`TestHoldersRefuseAReshareToARemovedOperator`, an expected failure for both states.
+`TestHoldersRefuseAReshareToARemovedOperator`, also after a restart and an upgrade. `TestRefusedReshareIsRepeatedWithoutTheRemovedMember` and `TestLostRetirementDoesNotBlockReshares` cover the two cases.
+
+## Cost
+
+Every operator judges each verdict's evidence. After its upgrade, it copies the retained records once more. The refused reshare of the test took 4 s longer.

@@ -63,6 +63,7 @@ func (p *retentionProgress) Transcode(c *wire.Codec) {
 type retention struct {
 	node *Node
 	retentionProgress
+	removed removalList
 	// synced describes the progress that survives a power loss.
 	synced message.RetentionConfirmation
 	// endIndices holds the content of each replica's last RetentionNotice.
@@ -88,7 +89,7 @@ func (r *retention) loadProgress() error {
 		return fmt.Errorf("read the progress of the retained records: %w", err)
 	}
 	r.synced = r.buildConfirmation()
-	return nil
+	return r.loadRemovals()
 }
 
 func (r *retention) buildConfirmation() message.RetentionConfirmation {
@@ -115,6 +116,7 @@ func (r *retention) sendConfirmation(replica int) {
 // commitBatch adds the progress to batch, and syncs at once: the records may have no other copy.
 func (r *retention) commitBatch(batch kv.Batch) {
 	batch.Set([]byte(retentionProgressKey), wire.Encode(&r.retentionProgress))
+	r.storeRemovals(batch)
 	if err := batch.Commit(kv.NoSync); err != nil {
 		r.node.stopOnError(fmt.Errorf("write retained records: %w", err))
 		return
@@ -203,6 +205,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 			n.rememberChain(&link.Chain)
 		}
 		n.learnAuthorityChange(certified.GetBody())
+		r.addRemoval(certified.GetBody(), entry.Index)
 		n.epochs.lost.noteRotation(certified.GetBody(), entry.Entry)
 		entry.Checkpoint = *checkpoint.GetSigned()
 		if recovery := record.GetRecovery(certified.GetBody()); recovery != nil {
@@ -337,6 +340,7 @@ func (r *retention) scanClosings(startIndex uint64, visit func(message.Inventory
 func (r *retention) rewindCopy() {
 	r.nextIndex, r.copiedIndices = 0, [protocol.RefereeCount]uint64{}
 	clear(r.isAwaited[:])
+	r.removed = removalList{}
 	r.commitBatch(r.node.options.Database.NewBatch())
 	r.requestPage(r.node.stream.replica)
 }

@@ -87,6 +87,8 @@ func (h memberHost) SyncRecipients(done func())     { done() }
 func (h memberHost) HasCurrentOutcomes() bool       { return !h.cutOff[h.key] }
 func (h memberHost) SendToLeader(m message.Message) { h.Send(h.leader, m) }
 
+func (memberHost) CheckRecipients(*protocol.SignedDescriptor) error { return nil }
+
 func (h memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	return h.previousShares[protocol.FindIndex(reshare.GetDealers(), h.key)-1]
 }

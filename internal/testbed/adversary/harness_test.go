@@ -76,6 +76,8 @@ func (p *port) SendToLeader(m message.Message) {
 	p.interceptor.Send(p.cluster.Genesis.Referees[0].Key, m)
 }
 
+func (*port) CheckRecipients(*protocol.SignedDescriptor) error { return nil }
+
 func (p *port) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	return p.previousShares[protocol.FindIndex(reshare.GetDealers(), p.key)-1]
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
 // RestoreOperator replaces an operator of the genesis by a process with an empty disk, and with the key file from
@@ -17,6 +18,15 @@ func (c *Cluster) RestartOperator(id protocol.OperatorID) {
 	c.replaceOperator(id, func(name string) {
 		c.startOperatorOn(name, c.KeyFiles[name], c.operatorDisks[name].CloneDurable())
 	})
+}
+
+// DeleteOperatorRow deletes the row with key from the disk of an operator of the genesis.
+func (c *Cluster) DeleteOperatorRow(id protocol.OperatorID, key string) {
+	batch := c.operatorDisks[c.Genesis.Operators[id].Name].NewBatch()
+	_, err := batch.Get([]byte(key))
+	c.RequireSuccess(err)
+	batch.Delete([]byte(key))
+	c.RequireSuccess(batch.Commit(kv.Sync))
 }
 
 func (c *Cluster) replaceOperator(id protocol.OperatorID, startOperator func(name string)) {

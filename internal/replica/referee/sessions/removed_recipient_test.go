@@ -1,7 +1,6 @@
 package sessions_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,15 +11,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // forgeReshare returns a reshare of key to a committee with recipient, which three replicas approve.
-func forgeReshare(c *refereetest.Cluster, key *ledger.Key, recipient protocol.OperatorID) *protocol.SignedDescriptor {
+func forgeReshare(
+	c *refereetest.Cluster, key *ledger.Key, recipient protocol.OperatorID, openIndex uint64,
+) *protocol.SignedDescriptor {
 	view := c.Leader.GetView()
 	generation := protocoltest.Require(view.GetVault(key.Session.VaultHash)).GetCurrentGeneration()
 	session := *protocoltest.Require(view.GetSession(generation.OpenIndex))
-	session.ID, session.OpenIndex = protocol.DeriveSessionID(session.VaultHash, 1, 0), view.Size
+	session.ID, session.OpenIndex = protocol.DeriveSessionID(session.VaultHash, 1, uint32(openIndex)), openIndex
 	session.Generation, session.Previous = 1, generation
 	session.Members = append(slices.Clone(session.Members[1:]), record.EpochID{Operator: recipient, Epoch: 1})
 	signed := &protocol.SignedDescriptor{Descriptor: *protocoltest.Require(view.GetDescriptor(&session)),
@@ -33,12 +33,22 @@ func forgeReshare(c *refereetest.Cluster, key *ledger.Key, recipient protocol.Op
 	return signed
 }
 
+func countDealings(c *refereetest.Cluster, key *ledger.Key, reshare *protocol.SignedDescriptor) int {
+	c.Sent = nil
+	for _, holder := range key.Descriptor.Members {
+		c.SendMessage(c.Genesis.Coordinators[0].Key, holder.SigningKey, &message.DealRequest{Signed: reshare})
+	}
+	c.Loop.Advance(time.Second)
+	return len(refereetest.ListSent[*message.DealResponse](c))
+}
+
 func TestHoldersRefuseAReshareToARemovedOperator(t *testing.T) {
 	for _, status := range []ledger.Status{ledger.StatusRetired, ledger.StatusEjected} {
 		t.Run(status.String(), func(t *testing.T) {
 			c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
 			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 			key := c.GetKey(c.Leader, "vault")
+			earlyIndex := c.Leader.GetView().Size - 1
 			var id protocol.OperatorID
 			for protocol.FindIndex(key.Descriptor.Members, c.Genesis.Operators[id].SigningKey) != 0 {
 				id++
@@ -47,7 +57,7 @@ func TestHoldersRefuseAReshareToARemovedOperator(t *testing.T) {
 				c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: removed.Name, Immediate: true}))
 			} else {
 				descriptor := *key.Descriptor
-				descriptor.Members = forgeReshare(c, key, id).Descriptor.Members
+				descriptor.Members = forgeReshare(c, key, id, earlyIndex).Descriptor.Members
 				session := protocoltest.Require(protocol.NewSession(&descriptor))
 				header := protocol.Header{Dealer: protocol.FindIndex(session.Members, removed.SigningKey),
 					BodyDigest: protocol.ComputeBodyDigest(nil)}
@@ -57,18 +67,63 @@ func TestHoldersRefuseAReshareToARemovedOperator(t *testing.T) {
 			}
 			c.Loop.Advance(10 * time.Second)
 			c.RequireEqual("the status", int(c.Leader.GetView().Registry.Operators[id].Status), int(status))
-			request := &message.DealRequest{Signed: forgeReshare(c, key, id)}
-			c.Sent = nil
-			for _, holder := range key.Descriptor.Members {
-				c.SendMessage(c.Genesis.Coordinators[0].Key, holder.SigningKey, request)
+			c.RequireEqual("the dealing count", countDealings(c, key, forgeReshare(c, key, id, c.Leader.GetView().Size)), 0)
+			c.RequireEqual("the dealing count of an earlier reshare",
+				countDealings(c, key, forgeReshare(c, key, id, earlyIndex)), len(key.Descriptor.Members))
+			c.Loop.Advance(10 * time.Minute)
+			backdated := forgeReshare(c, key, id, earlyIndex-1)
+			c.RequireEqual("the dealing count after the grace period", countDealings(c, key, backdated), 0)
+			for _, holder := range key.Session.Members {
+				c.RestartOperator(holder.Operator)
 			}
-			c.Loop.Advance(time.Second)
-			knownissue.Bug{Name: "holders-reshare-to-removed-operators"}.ExpectFailure(t, func() error {
-				if count := len(refereetest.ListSent[*message.DealResponse](c)); count >= int(c.Genesis.Threshold) {
-					return fmt.Errorf("%d holders dealt to an operator that is %s", count, status)
-				}
-				return nil
-			})
+			c.Loop.Advance(10 * time.Second)
+			c.RequireEqual("the dealing count after a restart", countDealings(c, key, backdated), 0)
+			for _, holder := range key.Session.Members {
+				c.DeleteOperatorRow(holder.Operator, "Retention/removals")
+				c.RestartOperator(holder.Operator)
+			}
+			c.Loop.Advance(10 * time.Second)
+			c.RequireEqual("the dealing count after an upgrade",
+				countDealings(c, key, forgeReshare(c, key, id, c.Leader.GetView().Size)), 0)
+			c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "vault", 0), 10*time.Second))
 		})
+	}
+}
+
+func TestLostRetirementDoesNotBlockReshares(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	backup, id := c.TakeBackup(), c.GetKey(c.Leader, "vault").Session.Members[0].Operator
+	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Genesis.Operators[id].Name}))
+	c.Loop.Advance(time.Second)
+	c.Intercept = func(m *refereetest.Message) {
+		if page, isPage := m.Content.(*message.RetainedRecords); isPage && protocol.ContainsParty(c.Genesis.Referees, m.To) {
+			page.Entries = nil
+		}
+	}
+	c.RestoreBackup(backup)
+	c.AcceptLoss()
+	c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "vault", 0), 10*time.Second))
+	c.RequireEqual("the first member", int(c.GetKey(c.Leader, "vault").Session.Members[0].Operator), int(id))
+}
+
+// The restart ends the holders' grace period while the reshare is open.
+func TestRefusedReshareIsRepeatedWithoutTheRemovedMember(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	members := c.GetKey(c.Leader, "vault").Session.Members
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.DealResponse](m) }
+	call := c.StartReshare(c.Leader, "vault", 0)
+	c.Loop.Advance(50 * time.Millisecond)
+	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Genesis.Operators[members[0].Operator].Name}))
+	c.Loop.Advance(200 * time.Millisecond)
+	for _, holder := range members {
+		c.RestartOperator(holder.Operator)
+	}
+	c.Intercept = nil
+	c.RequireSuccess(c.WaitForCall(call, 2*time.Minute))
+	if session := c.GetKey(c.Leader, "vault").Session; session.Attempt == 0 || session.Members[0] == members[0] {
+		t.Errorf("attempt %d has the members %v, expected a later one without %v", session.Attempt, session.Members,
+			members[0])
 	}
 }

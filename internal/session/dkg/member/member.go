@@ -23,6 +23,8 @@ type Host interface {
 	GetKeyring(epoch uint32) *protocol.Keyring
 	// GetPreviousShare returns the share that a reshare deals from, or nil if the operator does not hold it.
 	GetPreviousShare(reshare *protocol.Session) group.Scalar
+	// CheckRecipients returns an error if the operator must not deal to a member of reshare, which is verified.
+	CheckRecipients(reshare *protocol.SignedDescriptor) error
 	// ReportEvidence sends evidence to the leader at once, stores it durably, and resends it until it is settled.
 	// It may be called repeatedly for one culprit.
 	ReportEvidence(submission *message.EvidenceSubmission)
@@ -172,6 +174,10 @@ func (m *Member) prepareDealing(s *session) bool {
 	}
 	var previousShare group.Scalar
 	if s.IsReshare() {
+		if err := m.config.Host.CheckRecipients(s.Signed); err != nil {
+			m.config.Logger.Warn("refused a reshare", "session", s.SessionID, "error", err)
+			return false
+		}
 		previousShare = m.config.Host.GetPreviousShare(s.Session)
 	}
 	keyring, err := m.getKeyring(s.GetDealer(index))

@@ -1,0 +1,115 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// removalsKey holds a removalList.
+const removalsKey = "Retention/removals"
+
+// removalGracePeriod is how long after a removal the operator still deals in reshares that were opened before it. It is
+// bounded, because the replicas that approve a reshare choose its open index.
+const removalGracePeriod = 10 * time.Minute
+
+// removal is a retirement, which has a name, or a verdict, which has a signing key.
+type removal struct {
+	name        string
+	signingKey  signature.PublicKey
+	ledgerIndex uint64
+	// graceEnd is on the monotonic clock, and is not stored.
+	graceEnd time.Duration
+}
+
+func (r *removal) Transcode(c *wire.Codec) {
+	c.String(&r.name, protocol.MaxNameSize)
+	c.Fixed(r.signingKey[:])
+	wire.Uint(c, &r.ledgerIndex)
+}
+
+// removalList holds the removals of the ledger that the operator follows. Unlike the retained records, it omits those
+// of abandoned branches, whose operators the referee may still draw.
+type removalList struct {
+	removals []removal
+	// restartTerm is that of the retentionProgress with which the list was stored.
+	restartTerm uint64
+	isStored    bool
+}
+
+func (l *removalList) Transcode(c *wire.Codec) {
+	wire.Uint(c, &l.restartTerm)
+	wire.List(c, &l.removals, math.MaxInt32)
+}
+
+// loadRemovals restarts the copy if an earlier release, which keeps no such list, has made it.
+func (r *retention) loadRemovals() error {
+	encoded, err := r.node.options.Database.Get([]byte(removalsKey))
+	if err == nil {
+		err = wire.Decode(encoded, &r.removed)
+	}
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
+		return fmt.Errorf("read the removed operators: %w", err)
+	}
+	if r.removed.isStored = err == nil && r.removed.restartTerm == r.restartTerm; !r.removed.isStored {
+		r.removed, r.nextIndex = removalList{}, 0
+	}
+	return nil
+}
+
+func (r *retention) storeRemovals(batch kv.Batch) {
+	if !r.removed.isStored || r.removed.restartTerm != r.restartTerm {
+		r.removed.isStored, r.removed.restartTerm = true, r.restartTerm
+		batch.Set([]byte(removalsKey), wire.Encode(&r.removed))
+	}
+}
+
+// addRemoval does nothing unless body is a retirement or a verdict.
+func (r *retention) addRemoval(body record.Body, ledgerIndex uint64) {
+	added := removal{ledgerIndex: ledgerIndex, graceEnd: r.node.loop.Now() + removalGracePeriod}
+	switch body := body.(type) {
+	case *record.SignedAction:
+		retire, isRetire := body.Action.(*record.Retire)
+		if !isRetire {
+			return
+		}
+		added.name = retire.Operator
+	case record.Conviction:
+		verdict, err := body.GetProof().Judge()
+		if err != nil {
+			return
+		}
+		added.signingKey = verdict.Culprit.SigningKey
+	default:
+		return
+	}
+	if !slices.ContainsFunc(r.removed.removals, func(known removal) bool {
+		return known.name == added.name && known.signingKey == added.signingKey
+	}) {
+		r.removed.removals, r.removed.isStored = append(r.removed.removals, added), false
+	}
+}
+
+// CheckRecipients implements member.Host.
+func (h *memberHost) CheckRecipients(reshare *protocol.SignedDescriptor) error {
+	for _, removed := range h.node.retention.removed.removals {
+		if reshare.Descriptor.OpenIndex < removed.ledgerIndex && h.node.loop.Now() < removed.graceEnd {
+			continue
+		}
+		for index := range reshare.Credentials {
+			admission := &reshare.Credentials[index].Admission
+			if admission.Name == removed.name || admission.SigningKey == removed.signingKey {
+				return fmt.Errorf("recipient %s was retired or ejected at ledger index %d", admission.Name, removed.ledgerIndex)
+			}
+		}
+	}
+	return nil
+}
