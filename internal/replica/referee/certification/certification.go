@@ -88,6 +88,8 @@ type collector struct {
 	authorityNumber  uint32
 	requests         []request
 	isRetryScheduled bool
+	// unverifiedTerm is that of the last machine.UnverifiedRecoveryChanged.
+	unverifiedTerm uint64
 }
 
 // Start starts the machine of every replica.
@@ -103,6 +105,12 @@ func Start(context *Context) {
 	})
 	machine.HandleEvent(context, c.handleDisconnect)
 	machine.HandleEvent(context, func(machine.LeadershipChanged) { c.signDueSizes() })
+	machine.HandleEvent(context, func(event machine.UnverifiedRecoveryChanged) {
+		if c.unverifiedTerm = event.RestartTerm; c.unverifiedTerm == 0 {
+			c.signSize(c.syncedSize)
+			c.signDueSizes()
+		}
+	})
 	machine.HandleEvent(context, c.handleConnect)
 	machine.HandleEvent(context, c.handleCommit)
 	machine.HandleEvent(context, c.handleSync)
@@ -166,6 +174,10 @@ func (c *collector) signSize(size uint64) {
 	own, view := &c.signatures[c.ReplicaIndex], c.GetView()
 	if _, hasLeader := c.GetLeader(); !hasLeader || size == 0 || size > c.syncedSize ||
 		own.findSignature(size) != nil || len(*own) == maxSignatureCount && size < (*own)[0].Size {
+		return
+	}
+	if latest := view.GetLatestRecovery(); c.unverifiedTerm != 0 && latest.RestartTerm >= c.unverifiedTerm &&
+		size > latest.Index {
 		return
 	}
 	checkpoint, err := view.ComputePrefixCheckpoint(size)
