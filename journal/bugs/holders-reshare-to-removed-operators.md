@@ -21,7 +21,7 @@ An operator lists the retirements and verdicts among the records that it copies,
 | A member is removed after its draw | A reshare with an earlier open index is accepted, but only for ten minutes after the operator has copied the removal, because the replicas choose that index. Later, or after a restart, the session aborts and the next one replaces the member |
 | A recovery loses the removal, so the referee draws that operator again | The list is separate from the retained records, and is emptied whenever the operator follows another branch |
 
-A holder cannot refuse a removal that it has never been served. Replicas that are already compromised can withhold one, also from a holder with a new disk. Expiring admissions would close that, but would stop repair whenever administrators miss a renewal.
+A holder cannot refuse a removal that it has never been served, such as one from before protocol version 4. Replicas that are already compromised can withhold one, also from a holder with a new disk. Expiring admissions would close that, but would stop repair whenever administrators miss a renewal.
 
 ## Test
 
