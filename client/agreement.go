@@ -20,6 +20,8 @@ const (
 	confirmationTimeout = 5 * time.Second
 	// agreementGracePeriod is how long a round waits for a higher sequence after two endpoints agree.
 	agreementGracePeriod = 100 * time.Millisecond
+	// spareLinkDelay precedes each probe by which a round looks for a further replica.
+	spareLinkDelay = minProbeDelay + stallMargin
 )
 
 type agreedRead[T any] func(context.Context, serviceClient) (*T, error)
@@ -66,34 +68,88 @@ func (r endpointResponse[T]) isFinalRefusal() bool {
 	return refusal != nil && !refusal.isRetryable()
 }
 
-// callEndpoints calls read for every endpoint at once. The channel receives one response from each, and at most one
-// result from each replica.
+// endpointRound is the state of one callEndpoints.
+type endpointRound[T any] struct {
+	read agreedRead[T]
+	// reached holds the keys of the replicas that have sent a response header, and respondents of those whose result or
+	// final refusal counts.
+	reached, respondents sync.Map
+}
+
+// callEndpoints calls read for every endpoint at once. The channel receives at most one result or final refusal from
+// each replica, and is closed once every endpoint's call has ended. While one is overdue, the spare links look for
+// further replicas behind the same addresses.
 func callEndpoints[T any](ctx context.Context, c *Client, read agreedRead[T]) <-chan endpointResponse[T] {
-	responses := make(chan endpointResponse[T], c.GetEndpointCount())
-	var respondents sync.Map
-	for _, link := range c.replicas.links[:c.GetEndpointCount()] {
-		go func() {
-			var serverKey signature.PublicKey
-			result, err := read(context.WithValue(ctx, serverKeyKey{}, &serverKey), link.Service)
-			if err == nil && serverKey != (signature.PublicKey{}) {
-				if _, isRepeated := respondents.LoadOrStore(serverKey, nil); isRepeated {
-					result, err = nil, errRepeatedReplica
-				}
+	responses, round := make(chan endpointResponse[T], len(c.replicas.links)), &endpointRound[T]{read: read}
+	spareContext, cancelSpareCalls := context.WithCancel(ctx)
+	var endpointCalls, spareCalls sync.WaitGroup
+	for index, link := range c.replicas.links {
+		if index < c.GetEndpointCount() {
+			endpointCalls.Go(func() { responses <- round.callLink(ctx, link) })
+			continue
+		}
+		spareCalls.Go(func() {
+			if round.waitForOtherReplica(spareContext, link) {
+				responses <- round.callLink(spareContext, link)
 			}
-			// A load balancer keeps an established connection, also to a replica that cannot serve.
-			if refusal := parseRefusal(err); err != nil && !errors.Is(err, context.Canceled) &&
-				(refusal == nil || errors.Is(refusal, ErrUnavailable)) && c.replicas.hasSharedAddresses() {
-				link.RetireConnections()
-			}
-			responses <- endpointResponse[T]{result, err}
-		}()
+		})
 	}
+	go func() {
+		endpointCalls.Wait()
+		cancelSpareCalls()
+		spareCalls.Wait()
+		close(responses)
+	}()
 	return responses
+}
+
+func (r *endpointRound[T]) callLink(ctx context.Context, link *replicaLink) endpointResponse[T] {
+	var serverKey signature.PublicKey
+	result, err := r.read(context.WithValue(ctx, serverKeyKey{}, func(key signature.PublicKey) {
+		serverKey = key
+		r.reached.Store(key, nil)
+	}), link.Service)
+	if (err == nil || endpointResponse[T]{err: err}.isFinalRefusal()) && serverKey != (signature.PublicKey{}) {
+		if _, isRepeated := r.respondents.LoadOrStore(serverKey, nil); isRepeated {
+			result, err = nil, errRepeatedReplica
+		}
+	}
+	// A load balancer keeps an established connection, also to a replica that cannot serve.
+	if refusal := parseRefusal(err); err != nil && !errors.Is(err, context.Canceled) &&
+		(refusal == nil || errors.Is(refusal, ErrUnavailable)) && link.set.hasSharedAddresses() {
+		link.RetireConnections()
+	}
+	return endpointResponse[T]{result, err}
+}
+
+// waitForOtherReplica reconnects link until it leads to a replica with a quorum that the round has not reached, or ctx
+// ends. It sends only probes, so that a slow response is not transferred twice.
+func (r *endpointRound[T]) waitForOtherReplica(ctx context.Context, link *replicaLink) (found bool) {
+	var serverKey signature.PublicKey
+	ctx = context.WithValue(ctx, serverKeyKey{}, func(key signature.PublicKey) { serverKey = key })
+	for eventloop.SleepUnlessDone(ctx, spareLinkDelay) {
+		request, err := link.newProbeRequest(ctx)
+		if err != nil {
+			return false
+		}
+		response, err := identifyingClient{link.Link}.Do(request)
+		if err != nil {
+			continue
+		}
+		_ = response.Body.Close()
+		if response.StatusCode < http.StatusInternalServerError {
+			if _, isRepeated := r.reached.LoadOrStore(serverKey, nil); !isRepeated {
+				return true
+			}
+		}
+		link.RetireConnections()
+	}
+	return false
 }
 
 var errRepeatedReplica = errors.New("another endpoint reaches the same replica")
 
-// serverKeyKey is the context key of a *signature.PublicKey that receives the key of the responding replica.
+// serverKeyKey is the context key of a func(signature.PublicKey) that receives the key of the responding replica.
 type serverKeyKey struct{}
 
 // identifyingClient serves serverKeyKey.
@@ -102,8 +158,9 @@ type identifyingClient struct{ *apilink.Link }
 // Do implements connect.HTTPClient.
 func (c identifyingClient) Do(request *http.Request) (*http.Response, error) {
 	response, err := c.Link.Do(request)
-	if serverKey, ok := request.Context().Value(serverKeyKey{}).(*signature.PublicKey); ok && err == nil {
-		*serverKey, _ = identity.GetPeerKey(*response.TLS) // The handshake has verified the key.
+	if receiveKey, ok := request.Context().Value(serverKeyKey{}).(func(signature.PublicKey)); ok && err == nil {
+		serverKey, _ := identity.GetPeerKey(*response.TLS) // The handshake has verified the key.
+		receiveKey(serverKey)
 	}
 	return response, err
 }
@@ -118,11 +175,14 @@ func findAgreedResult[T any](
 	var received []*T
 	var graceEnd <-chan time.Time
 	refusalCount := 0
-	for range c.GetEndpointCount() {
+	for {
 		select {
 		case <-graceEnd:
 			return agreed
-		case r := <-responses:
+		case r, isOpen := <-responses:
+			if !isOpen {
+				return agreed
+			}
 			if r.isFinalRefusal() {
 				refusalCount++
 			} else if r.err == nil {
@@ -137,7 +197,6 @@ func findAgreedResult[T any](
 			graceEnd = time.After(agreementGracePeriod)
 		}
 	}
-	return agreed
 }
 
 func getSequence(result any) uint64 {

@@ -195,8 +195,7 @@ func (c *Client) findJoinedPage(ctx context.Context, query auditQuery) *auditPag
 		}
 		return query.verifyPage(response, checkpoint)
 	})
-	for range c.GetEndpointCount() {
-		response := <-responses
+	for response := range responses {
 		if page := response.result; response.err == nil {
 			for _, other := range received {
 				if other.tenant == page.tenant && other.publicKey == page.publicKey {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
+// pausedIndex stands for a replica that accepts a connection and sends nothing.
+const pausedIndex = -1
+
 // openBalancedClient returns a client of two load balancers. Their first connections reach the replicas with
 // firstIndices, and all later ones the last replica.
 func openBalancedClient(t *testing.T, settings Config, firstIndices [2]int) *Client {
@@ -21,6 +25,11 @@ func openBalancedClient(t *testing.T, settings Config, firstIndices [2]int) *Cli
 	var isConnected [2]atomic.Bool
 	settings.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if balancer := address[0] - '0'; !isConnected[balancer].Swap(true) {
+			if firstIndices[balancer] == pausedIndex {
+				socket, peer := net.Pipe()
+				go func() { _, _ = io.Copy(io.Discard, peer) }()
+				return socket, nil
+			}
 			return dial(ctx, network, addresses[firstIndices[balancer]])
 		}
 		return dial(ctx, network, addresses[len(addresses)-1])
@@ -28,6 +37,13 @@ func openBalancedClient(t *testing.T, settings Config, firstIndices [2]int) *Cli
 	c := protocoltest.Require(New(settings))
 	t.Cleanup(func() { _ = c.Close() })
 	return c
+}
+
+func readAgreedStatus(ctx context.Context, c *Client) error {
+	return getError(readAgreed(ctx, c, "status",
+		func(ctx context.Context, service serviceClient) (*keyforgev1.GetStatusResponse, error) {
+			return service.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
+		}, func(_, _ *keyforgev1.GetStatusResponse) bool { return true }))
 }
 
 func TestAgreementBehindTwoLoadBalancersReachesTwoWorkingReplicas(t *testing.T) {
@@ -45,13 +61,39 @@ func TestAgreementBehindTwoLoadBalancersReachesTwoWorkingReplicas(t *testing.T) 
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			_, err := readAgreed(ctx, openBalancedClient(t, settings, firstIndices), "status",
-				func(ctx context.Context, service serviceClient) (*keyforgev1.GetStatusResponse, error) {
-					return service.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
-				}, func(_, _ *keyforgev1.GetStatusResponse) bool { return true })
+			err := readAgreedStatus(ctx, openBalancedClient(t, settings, firstIndices))
 			if err != nil || callCounts[firstIndices[1]].Load() == 0 || callCounts[4].Load() == 0 {
 				t.Errorf("%s: the error is %v after %d calls to the last replica, expected its confirmation", name, err,
 					callCounts[4].Load())
+			}
+		})
+	}
+}
+
+func TestAgreementBehindTwoLoadBalancersBypassesAPausedReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstIndex        int
+		refusal, expected error
+	}{
+		"result":      {},
+		"refusal":     {0, newWireRefusal(keyforgev1.Reason_REASON_NOT_FOUND, "no such vault", 0), ErrNotFound},
+		"one replica": {4, nil, ErrUnavailable},
+	} {
+		runInVirtualTime(t, func(t *testing.T) {
+			settings, replicas := serveStubReplicas(t, "")
+			var callCounts [5]atomic.Int32
+			for index, replica := range replicas {
+				replica.setRefusal(func() error {
+					callCounts[index].Add(1)
+					return test.refusal
+				})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), confirmationTimeout/2)
+			defer cancel()
+			err := readAgreedStatus(ctx, openBalancedClient(t, settings, [2]int{test.firstIndex, pausedIndex}))
+			if !errors.Is(err, test.expected) || callCounts[4].Load() != 1 {
+				t.Errorf("%s: the error is %v after %d calls to the last replica, expected %v after 1", name, err,
+					callCounts[4].Load(), test.expected)
 			}
 		})
 	}

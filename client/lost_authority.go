@@ -104,8 +104,8 @@ func (c *Client) findQuorumAuthority(ctx context.Context) (agreed *protocol.Auth
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	responses, counts := callEndpoints(ctx, c, c.requestAuthority), make(map[protocol.Digest]int)
-	for range c.GetEndpointCount() {
-		if response := <-responses; response.err == nil {
+	for response := range responses {
+		if response.err == nil {
 			digest := response.result.ComputeDigest()
 			if counts[digest]++; counts[digest] == record.CertificationQuorum {
 				agreed = response.result

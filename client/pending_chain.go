@@ -17,12 +17,14 @@ func (c *Client) confirmInactiveChain(ctx context.Context) (isInactive bool) {
 	defer cancel()
 	responses := callEndpoints(ctx, c, requestSpendingKey)
 	var timeout <-chan time.Time
-	for range c.GetEndpointCount() {
+	for {
 		select {
 		case <-timeout:
 			return true
-		case r := <-responses:
+		case r, isOpen := <-responses:
 			switch {
+			case !isOpen:
+				return isInactive
 			case r.err != nil:
 			case r.result.GetRecoveryKey() != "":
 				return false
@@ -33,7 +35,6 @@ func (c *Client) confirmInactiveChain(ctx context.Context) (isInactive bool) {
 			}
 		}
 	}
-	return isInactive
 }
 
 func requestSpendingKey(ctx context.Context, service serviceClient) (*SpendingKeyStatus, error) {

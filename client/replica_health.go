@@ -170,10 +170,14 @@ func (l *replicaLink) startProbe() {
 	}()
 }
 
+func (l *replicaLink) newProbeRequest(ctx context.Context) (*http.Request, error) {
+	return http.NewRequestWithContext(ctx, http.MethodGet, "https://"+l.GetAddress()+apilink.ProbePath, nil)
+}
+
 func (l *replicaLink) sendProbe() (isHealthy bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+l.GetAddress()+apilink.ProbePath, nil)
+	request, err := l.newProbeRequest(ctx)
 	if err != nil {
 		return false
 	}

@@ -133,9 +133,7 @@ func (c *Client) sendClosingRequest(
 		}
 		ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 		defer cancel()
-		responses := callEndpoints(ctx, c, sendRequest)
-		for range c.GetEndpointCount() {
-			<-responses
+		for range callEndpoints(ctx, c, sendRequest) {
 		}
 	})
 	defer time.AfterFunc(reopeningBroadcastDelay, broadcastReopening).Stop()
