@@ -80,7 +80,7 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 		return n.estimateEvidenceCost(peer, received)
 	case *message.SigningEvidenceSubmission:
 		return proofCost
-	case *message.AuthorityChanges, *message.LinkReport:
+	case *message.AuthorityChanges, *message.LinkReport, *message.RelayedCheckpoint:
 		return evidenceCost
 	case *message.LateHeader:
 		return headerCost
@@ -92,7 +92,7 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 		}
 	case *message.OffsetRequest:
 		return evidenceCost + time.Duration(len(received.Inputs))*signatureCost
-	case *message.SessionQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery,
+	case *message.SessionQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery, *message.CheckpointRequest,
 		*message.ExportQuery, *message.ClosedKeyQuery, *message.RetainedRecordRequest, *message.RetentionNotice:
 		if peer.Role == machine.RoleOperator && peer.Operator.IsRemoved() {
 			return abuseFactor * queryCost

@@ -78,6 +78,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	relay.StartClient(c.relay)
 	pool.StartDirectoryRelay(c.pool)
 	pool.StartReporter(c.pool)
+	pool.StartReplicaLinkMonitor(c.pool)
 	pool.StartConfirmer(c.pool)
 	pool.StartObserver(c.pool)
 	possession.StartObserver(c.possession)

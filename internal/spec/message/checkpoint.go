@@ -3,6 +3,7 @@ package message
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -23,3 +24,12 @@ func (m *CheckpointSignature) Transcode(c *wire.Codec) {
 	c.Fixed(m.Signature[:])
 	c.Bool(&m.IsRepeated)
 }
+
+// CheckpointRequest asks another replica for a RelayedCheckpoint of at least MinSize entries, if it has one.
+type CheckpointRequest struct{ MinSize uint64 }
+
+// Transcode implements wire.Value.
+func (m *CheckpointRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.MinSize) }
+
+// RelayedCheckpoint is the sender's largest certified checkpoint.
+type RelayedCheckpoint struct{ record.Checkpoint }

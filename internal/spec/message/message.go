@@ -78,6 +78,7 @@ var prototypes = map[byte]Message{
 	45: (*ApprovalRequest)(nil),
 	46: (*ApprovalResponse)(nil),
 	47: (*ReplicaReport)(nil),
+	54: (*MissingPeers)(nil),
 
 	64: (*InventoryRequest)(nil),
 	65: (*Inventory)(nil),
@@ -132,6 +133,8 @@ var prototypes = map[byte]Message{
 	107: (*ForkNotice)(nil),
 	108: (*LedgerStateQuery)(nil),
 	109: (*LedgerState)(nil),
+	110: (*CheckpointRequest)(nil),
+	111: (*RelayedCheckpoint)(nil),
 
 	128: (*AuthorityChanges)(nil),
 	136: (*ImpairmentNotice)(nil),

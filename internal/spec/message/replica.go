@@ -59,6 +59,19 @@ func (m *ReplicaReport) Transcode(c *wire.Codec) {
 	c.Bool(&m.IsDiskLow)
 }
 
+// MissingPeers accompanies a ReplicaReport while the follower lacks a link to another replica.
+type MissingPeers struct {
+	// IsMissing is indexed like the replicas of the genesis.
+	IsMissing [protocol.RefereeCount]bool
+}
+
+// Transcode implements wire.Value.
+func (m *MissingPeers) Transcode(c *wire.Codec) {
+	for index := range m.IsMissing {
+		c.Bool(&m.IsMissing[index])
+	}
+}
+
 // KeyRequest (from a follower) relays a client's request for one generation of a vault's key to the leader.
 type KeyRequest struct {
 	// ID is random.

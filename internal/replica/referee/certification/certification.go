@@ -82,6 +82,8 @@ type collector struct {
 	// comparisons is indexed by signer.
 	comparisons           [protocol.RefereeCount]comparison
 	isComparisonScheduled bool
+	// relayed holds, by sender, an unverified checkpoint that exceeds syncedSize, or nil.
+	relayed [protocol.RefereeCount]*record.Checkpoint
 	// logByQuorum holds the largest log with at least that many signatures, or nil.
 	logByQuorum [protocol.RefereeCount + 1]*ledger.CertifiedLog
 	// authorityNumber is that of the keys in logByQuorum.
@@ -117,6 +119,8 @@ func Start(context *Context) {
 	machine.HandleEvent(context, c.addProblems)
 	machine.HandleEvent(context, c.handleRequest)
 	machine.HandleMessage(context, machine.RoleReplica, c.handleSignature)
+	machine.HandleMessage(context, machine.RoleReplica, c.relayCheckpoint)
+	machine.HandleMessage(context, machine.RoleReplica, c.handleRelayedCheckpoint)
 	machine.HandleStop(context, func() {
 		for _, r := range c.requests {
 			c.Defer(func() { r.Done(nil, refusal.New(refusal.NoQuorum, "the replica is stopping")) })
@@ -152,6 +156,7 @@ func (c *collector) handleSync(event machine.LedgerSynced) {
 	}
 	c.signDueSizes()
 	c.comparePendingRoots()
+	c.adoptRelayedCheckpoints()
 }
 
 // signDueSizes signs each peer's largest durable size, and the whole ledger if a request needs more. It also does
@@ -168,16 +173,19 @@ func (c *collector) signDueSizes() {
 	}
 }
 
-// signSize does nothing unless the replica has synced size entries and knows a leader, which implies that it has
+// canSignSize requires that the replica has synced size entries and knows a leader, which implies that it has
 // rejoined: an old or restored disk signs nothing.
+func (c *collector) canSignSize(size uint64) bool {
+	if _, hasLeader := c.GetLeader(); !hasLeader || size == 0 || size > c.syncedSize {
+		return false
+	}
+	latest := c.GetView().GetLatestRecovery()
+	return c.unverifiedTerm == 0 || latest.RestartTerm < c.unverifiedTerm || size <= latest.Index
+}
+
 func (c *collector) signSize(size uint64) {
 	own, view := &c.signatures[c.ReplicaIndex], c.GetView()
-	if _, hasLeader := c.GetLeader(); !hasLeader || size == 0 || size > c.syncedSize ||
-		own.findSignature(size) != nil || len(*own) == maxSignatureCount && size < (*own)[0].Size {
-		return
-	}
-	if latest := view.GetLatestRecovery(); c.unverifiedTerm != 0 && latest.RestartTerm >= c.unverifiedTerm &&
-		size > latest.Index {
+	if own.findSignature(size) != nil || len(*own) == maxSignatureCount && size < (*own)[0].Size || !c.canSignSize(size) {
 		return
 	}
 	checkpoint, err := view.ComputePrefixCheckpoint(size)
@@ -297,6 +305,7 @@ func (c *collector) scheduleRetry() {
 		if own := c.signatures[c.ReplicaIndex]; len(own) > 0 && len(c.requests) > 0 &&
 			c.requests[0].deadline == oldestDeadline {
 			sendToPeers(c.Context, own.repeatLargest())
+			c.requestRelayedCheckpoint()
 		}
 		c.completeRequests()
 		c.scheduleRetry()

@@ -121,7 +121,7 @@ func (c *collector) setConflictSize(signer int, size uint64) {
 }
 
 func (c *collector) resetComparison(signer int) {
-	c.comparisons[signer].pending = nil
+	c.comparisons[signer].pending, c.relayed[signer] = nil, nil
 	c.setConflictSize(signer, 0)
 }
 
