@@ -134,14 +134,15 @@ func (n *Node) followBranch(choice *validity.Certified[*record.SignedAction]) {
 		return
 	}
 	n.logger.Warn("following the branch that the administrators chose", "ledger_index", choice.GetIndex())
-	n.switchBranch(choice.GetCheckpoint())
+	n.switchBranch(choice)
 }
 
-// switchBranch replays the ledger that extends checkpoint, whatever the operator has pinned before.
-func (n *Node) switchBranch(checkpoint *validity.CertifiedCheckpoint) {
+// switchBranch replays the ledger that holds action, whatever the operator has pinned before.
+func (n *Node) switchBranch(action *validity.Certified[*record.SignedAction]) {
 	n.ReplayOutcomes(true)
-	n.stream.pinned = checkpoint
+	n.stream.pinned = action.GetCheckpoint()
 	n.stream.rewindStream(func(t *sharestore.Transaction) {
+		t.SetBranchIndex(action.GetIndex())
 		t.Progress.PinnedSize, t.Progress.PinnedRoot = n.stream.pinned.GetSize(), n.stream.pinned.GetSigned().Root
 	})
 }

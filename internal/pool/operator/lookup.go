@@ -54,8 +54,10 @@ type lookup struct {
 	// done runs once the lookup is complete or has timed out.
 	done func()
 	// outcome is the latest of those that responders have sent, or nil.
-	outcome    *validity.Outcome
-	responders []int
+	outcome *validity.Outcome
+	// minLedgerIndex is the lowest one of the responders' outcomes, or 0 if one has sent none.
+	minLedgerIndex uint64
+	responders     []int
 
 	queryID   [8]byte
 	startTime time.Duration
@@ -84,6 +86,23 @@ func (n *Node) readShare(publicKey []byte) *Share {
 		return nil
 	}
 	return n.epochs.set.openShare(entry)
+}
+
+// readRecordedShare is readShare, but returns nil for a reshare that a restored ledger may have lost. Only a lookup can
+// distinguish that from its repetition: see matchesOutcome.
+func (n *Node) readRecordedShare(publicKey []byte) *Share {
+	share := n.readShare(publicKey)
+	if share == nil || share.Generation == 0 {
+		return share
+	}
+	isUnmarked, err := n.shares.IsUnmarked(publicKey)
+	if err != nil {
+		n.stopOnError(err)
+	}
+	if isUnmarked || err != nil {
+		return nil
+	}
+	return share
 }
 
 // openShare returns the share in entry, or nil if there is none that the set decrypts.
@@ -164,14 +183,19 @@ func (n *Node) handleOutcomeResponse(replica int, response *message.CertifiedOut
 	if err != nil {
 		return // The next replica is asked after queryRetryInterval.
 	}
+	var ledgerIndex uint64
 	if certified != nil {
 		outcome := certified.GetOutcome()
+		ledgerIndex = outcome.LedgerIndex
 		if outcome.Record == nil || !bytes.Equal(outcome.Record.PublicKey, l.publicKey) {
 			return
 		}
 		if l.outcome == nil || l.isChallenged(certified) || outcome.LedgerIndex > l.outcome.GetOutcome().LedgerIndex {
 			l.outcome = certified
 		}
+	}
+	if len(l.responders) == 0 || ledgerIndex < l.minLedgerIndex {
+		l.minLedgerIndex = ledgerIndex
 	}
 	l.responders = append(l.responders, replica)
 	n.continueLookup(l)

@@ -48,7 +48,7 @@ func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	}
 	publicKey := constant.AppendPublic(nil)
 	isPrevious := func(entry *sharestore.Entry) bool { return entry.Generation+1 == reshare.Generation }
-	if stored := h.node.readShare(publicKey); stored != nil && isPrevious(stored.Entry) {
+	if stored := h.node.readRecordedShare(publicKey); stored != nil && isPrevious(stored.Entry) {
 		return h.node.releaseToReshare(stored, reshare)
 	}
 	repeated := h.delivery

@@ -36,11 +36,16 @@ func (n *Node) startRecovery() {
 	})
 }
 
-// storeRecovery stores the result of a recovery, unless a reshare has superseded its generation meanwhile.
+// storeRecovery stores the result of a recovery, unless another outcome has replaced its own meanwhile.
 func (n *Node) storeRecovery(transaction *sharestore.Transaction, d *derivation) error {
-	current, err := n.shares.GetEntry(d.entry.PublicKey)
-	if err != nil || current == nil || current.SessionID != d.entry.SessionID {
+	isAwaited, err := n.shares.HasRecovery(d.outcome)
+	if !isAwaited {
 		return err
 	}
-	return n.storeDerivation(transaction, d)
+	isUnmarked, err := n.shares.IsUnmarked(d.entry.PublicKey)
+	err = errors.Join(err, n.storeDerivation(transaction, d))
+	if isUnmarked {
+		transaction.UnmarkEntry(d.entry.PublicKey)
+	}
+	return err
 }

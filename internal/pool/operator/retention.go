@@ -359,7 +359,7 @@ func (n *Node) followRecovery(certified *validity.Certified[*record.SignedAction
 		return
 	}
 	n.logger.Warn("following the ledger that the administrators restored from a backup", "ledger_size", recovery.Size)
-	n.switchBranch(certified.GetCheckpoint())
+	n.switchBranch(certified)
 	batch := n.options.Database.NewBatch()
 	defer batch.Close()
 	// Every later inventory lists the lost closings, whatever its start index.

@@ -63,7 +63,8 @@ func (n *Node) reviewKeys(publicKeys [][]byte) {
 		if !l.isComplete() {
 			n.loop.Schedule(fetchTimeout, func() { n.reviewKeys(publicKeys) })
 		} else if l.outcome == nil || n.updateShares(func(t *sharestore.Transaction) error {
-			return t.SetRecordedIndex(l.publicKey, l.outcome.GetOutcome().LedgerIndex)
+			// One replica can serve an outcome of the lost branch.
+			return t.SetRecordedIndex(l.publicKey, l.minLedgerIndex)
 		}) {
 			n.reviewKeys(publicKeys[1:])
 		}

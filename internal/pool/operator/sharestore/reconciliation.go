@@ -2,6 +2,7 @@ package sharestore
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -13,7 +14,8 @@ import (
 // sweepPageSize bounds the duration of one SweepUnmarked call.
 const sweepPageSize = 1024
 
-// reconciliationKey exists during a reconciliation. The marks follow it.
+// reconciliationKey exists during a reconciliation. Its value is 1 and the argument of SetBranchIndex, if any.
+// The marks follow it.
 var reconciliationKey = []byte{prefixMark}
 
 // restoreState caches which of the tables that only a lost referee fills have rows, so that other writes skip them.
@@ -38,6 +40,28 @@ func (t *Transaction) StartReconciliation() {
 	t.batch.Set(reconciliationKey, []byte{1})
 	t.restore.isReconciling = true
 }
+
+// SetBranchIndex notes a ledger index after which every outcome follows the restore that t is reconciling with.
+func (t *Transaction) SetBranchIndex(ledgerIndex uint64) {
+	if t.restore.isReconciling {
+		t.batch.Set(reconciliationKey, binary.AppendUvarint([]byte{1}, ledgerIndex))
+	}
+}
+
+// IsUnmarked reports whether a reconciliation has yet to find the entry of publicKey in the ledger.
+func (s *Store) IsUnmarked(publicKey []byte) (bool, error) {
+	if !s.restore.isReconciling {
+		return false, nil
+	}
+	_, err := s.database.Get(buildKey(prefixMark, publicKey))
+	if errors.Is(err, kv.ErrNotFound) {
+		return true, nil
+	}
+	return false, err
+}
+
+// UnmarkEntry reverts the mark of a PutEntry whose outcome did not come from the replay.
+func (t *Transaction) UnmarkEntry(publicKey []byte) { t.batch.Delete(buildKey(prefixMark, publicKey)) }
 
 // IsReconciling reports whether a sweep is due once the outcome stream has caught up.
 func (s *Store) IsReconciling() bool { return s.restore.isReconciling }
@@ -82,15 +106,33 @@ func (s *Store) SweepUnmarked(start []byte) (next []byte, err error) {
 	if len(publicKeys) == sweepPageSize {
 		next = append(bytes.Clone(publicKeys[sweepPageSize-1]), 0)
 	}
-	return next, s.Update(func(t *Transaction) error {
+	err = s.Update(func(t *Transaction) error {
 		for _, publicKey := range publicKeys {
 			if _, err := t.readCurrentEntry(publicKey); err != nil {
 				return err
 			}
 		}
-		if next == nil {
-			t.batch.DeleteRange(reconciliationKey, []byte{prefixMark + 1})
-			t.restore.isReconciling = false
+		return nil
+	})
+	if next == nil && err == nil {
+		err = s.Update(s.endReconciliation)
+	}
+	return next, err
+}
+
+// endReconciliation makes the branch index the recorded index of each key with an unrecorded reshare, because the
+// ledger may have reshared that key during the replay.
+func (s *Store) endReconciliation(t *Transaction) error {
+	encoded, err := s.database.Get(reconciliationKey)
+	if err != nil {
+		return err
+	}
+	t.batch.DeleteRange(reconciliationKey, []byte{prefixMark + 1})
+	t.restore.isReconciling = false
+	branchIndex, _ := binary.Uvarint(encoded[1:])
+	return s.ScanUnrecorded(nil, func(entry *Entry) error {
+		if entry.Generation > 0 {
+			t.putRecordedIndex(entry.PublicKey, branchIndex)
 		}
 		return nil
 	})

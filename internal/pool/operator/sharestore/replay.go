@@ -1,7 +1,5 @@
 package sharestore
 
-import "encoding/binary"
-
 // replayEndKey holds the highest cursor from which the stream was rewound since the latest reconciliation began.
 // Outcomes up to it may precede a restore, so they prove nothing about the generation that the ledger returned to.
 var replayEndKey []byte // The empty public key of the table prefixRecorded.
@@ -12,7 +10,7 @@ func (t *Transaction) recordRewind() error {
 		return nil
 	}
 	replayEnd, err := readRecordedIndex(t.batch, replayEndKey)
-	t.batch.Set(buildKey(prefixRecorded, replayEndKey), binary.AppendUvarint(nil, max(replayEnd, t.startCursor)))
+	t.putRecordedIndex(replayEndKey, max(replayEnd, t.startCursor))
 	return err
 }
 

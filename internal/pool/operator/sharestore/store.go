@@ -78,6 +78,19 @@ func (s *Store) FindRecovery() (outcome *protocol.Outcome, err error) {
 	return outcome, err
 }
 
+// HasRecovery reports whether outcome is that of an entry in StateRecovering.
+func (s *Store) HasRecovery(outcome *protocol.Outcome) (bool, error) {
+	encoded, err := s.database.Get(buildKey(prefixRecovery, outcome.Record.PublicKey))
+	if errors.Is(err, kv.ErrNotFound) {
+		return false, nil
+	}
+	var stored protocol.Outcome
+	if err == nil {
+		err = wire.Decode(encoded, &stored)
+	}
+	return err == nil && bytes.Equal(wire.Encode(&stored), wire.Encode(outcome)), err
+}
+
 // Update commits the changes that update makes, atomically and without a sync, unless update fails.
 func (s *Store) Update(update func(*Transaction) error) error {
 	t := &Transaction{Progress: s.metadata.progress, batch: s.database.NewBatch(), epochs: slices.Clone(s.metadata.epochs),

@@ -100,15 +100,22 @@ func (s *Store) HasUnrecordedShares() bool {
 	return err != nil || stored.hasUnrecorded
 }
 
-// SetRecordedIndex notes the ledger index of the current generation of a key that also has unrecorded shares.
-// An increase shows that the ledger's sharing was usable, so it drops them.
+// SetRecordedIndex notes a lower bound of the ledger index of the current generation of a key that also has unrecorded
+// shares. An increase shows that the ledger's sharing was usable, so it drops them.
 func (t *Transaction) SetRecordedIndex(publicKey []byte, ledgerIndex uint64) error {
-	previous, err := readRecordedIndex(t.batch, publicKey)
-	t.batch.Set(buildKey(prefixRecorded, publicKey), binary.AppendUvarint(nil, ledgerIndex))
-	if previous > 0 && ledgerIndex > previous {
-		return t.deleteUnrecorded(publicKey)
+	switch previous, err := readRecordedIndex(t.batch, publicKey); {
+	case err != nil || ledgerIndex <= previous:
+		return err
+	case previous == 0: // The pinned ledger holds the generation that the restore returned to.
+		t.putRecordedIndex(publicKey, max(ledgerIndex+1, t.Progress.PinnedSize)-1)
+		return nil
 	}
-	return err
+	t.putRecordedIndex(publicKey, ledgerIndex)
+	return t.deleteUnrecorded(publicKey)
+}
+
+func (t *Transaction) putRecordedIndex(publicKey []byte, ledgerIndex uint64) {
+	t.batch.Set(buildKey(prefixRecorded, publicKey), binary.AppendUvarint(nil, ledgerIndex))
 }
 
 func readRecordedIndex(reader kv.Reader, publicKey []byte) (uint64, error) {

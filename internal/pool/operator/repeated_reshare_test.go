@@ -1,0 +1,102 @@
+package operator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/session/signing"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+)
+
+// repeatLostReshare returns a process that holds a lost reshare, and receives no batch of the ledger that repeats it.
+func repeatLostReshare(t *testing.T) (f *fixture, p *process, repeated issuedKey) {
+	f = newFixture(t)
+	issued := f.issueKeys(1)[0]
+	f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 0))
+	p = f.startProcess(kvtest.NewMemory())
+	f.loop.Advance(2 * lazySyncDelay)
+	f.dropBatches()
+	f.outcomes = f.outcomes[:1]
+	return f, p, f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 0))
+}
+
+func (f *fixture) dropBatches() {
+	f.transmit = func(replica int, m message.Message) {
+		if _, isBatch := m.(*message.CertifiedOutcomeBatch); !isBatch {
+			f.sendToOperator(f.cluster.Genesis.Referees[replica].Key, m)
+		}
+	}
+}
+
+func TestRepeatedReshareSignsDuringAReconciliation(t *testing.T) {
+	f, p, repeated := repeatLostReshare(t)
+	p.ReplayOutcomes(true)
+	var share *Share
+	p.findSigningShare(repeated.record.PublicKey, repeated.session.SessionID, func(found signing.Share) {
+		share = &Share{Entry: &sharestore.Entry{Index: found.Index}, Value: found.Value}
+	})
+	f.loop.Advance(time.Second)
+	f.requireValidShare(repeated, share)
+}
+
+func TestLostShareIsNotDealtDuringAReconciliation(t *testing.T) {
+	f, p, repeated := repeatLostReshare(t)
+	p.ReplayOutcomes(true)
+	next := f.cluster.NewReshare(repeated.session, repeated.record, 0)
+	if share := p.host.GetPreviousShare(next.Session); share != nil || len(p.lookups) != 1 {
+		t.Errorf("GetPreviousShare started %d lookups, expected 1 and no stored share", len(p.lookups))
+	}
+}
+
+func TestRepeatedReshareIsProvenBeforeItsReplay(t *testing.T) {
+	for name, interrupt := range map[string]func(*process){
+		"reconciliation": func(p *process) { p.ReplayOutcomes(true) },
+		"restart":        func(p *process) { p.fixture.startProcess(p.crashProcess(0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, p, repeated := repeatLostReshare(t)
+			share := protocoltest.Require(p.exportShare(repeated))
+			interrupt(p)
+			challenge := &message.PossessionChallenge{SessionID: share.SessionID, PublicKey: share.PublicKey}
+			f.sendFromReplica(0, challenge)
+			f.loop.Advance(time.Second)
+			expected := challenge.CreateProof(repeated.session.Group, share.Index, share.Value).PublicShare
+			proofs := listReceived[*message.PossessionProof](f)
+			if len(proofs) != 1 || string(proofs[0].PublicShare) != string(expected) {
+				t.Errorf("the proofs are %v, expected one with the public share %x", proofs, expected)
+			}
+		})
+	}
+}
+
+func TestDecryptionOfALostReshareYieldsNoRecordedShare(t *testing.T) {
+	for name, isRepeated := range map[string]bool{"before the replay": false, "after the repetition": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			current := f.issueKeys(1)[0]
+			reshare, self := f.cluster.NewReshare(current.session, current.record, 0), protocol.NewIndexRange(1)
+			reshare.Dealings[1] = reshare.CorruptShares(2, self, 1)
+			record, recovery := reshare.IssueDisputed(reshare.GetAllIndices()&^self, self)
+			lost := f.commitRecord(reshare, record, recovery)
+			p := f.startProcess(kvtest.NewMemory())
+			p.heldWork = new([]func())
+			f.loop.Advance(time.Second)
+			f.outcomes = f.outcomes[:1]
+			p.ReplayOutcomes(true)
+			if isRepeated {
+				current = f.commitUnanimous(f.cluster.NewReshare(current.session, current.record, 0))
+				f.loop.Advance(time.Second)
+			}
+			(*p.heldWork)[0]()
+			f.loop.Advance(time.Second)
+			p.requireShares(current)
+			if !isRepeated {
+				f.requireValidShare(lost, p.listUnrecorded(record.PublicKey)[0])
+			}
+		})
+	}
+}
