@@ -34,7 +34,14 @@ func (v *View) IsRedundantAction(command *Command) (isRedundant bool, err error)
 
 func (v *View) hasExemptions(issueIndices []uint64) (bool, error) {
 	for _, issueIndex := range issueIndices {
-		if isFound, err := v.findRow(tableExemptions.newIndexKey(issueIndex), new(indexRow)); !isFound || err != nil {
+		var stored exemptionRow
+		isFound, err := v.findRow(tableExemptions.newIndexKey(issueIndex), &stored)
+		if !isFound || err != nil || issueIndex >= v.Size {
+			return false, err
+		}
+		var closed ClosedSession
+		err = v.readRow(tableClosedSessions.newIndexKey(issueIndex), &closed)
+		if err != nil || v.newExemptionRow(issueIndex, closed.Members).members&^stored.members != 0 {
 			return false, err
 		}
 	}

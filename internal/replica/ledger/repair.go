@@ -65,7 +65,7 @@ type RepairScan struct {
 	freshHolderCount   int
 	repairable         keyRanking
 	report             RepairReport
-	exemptKeys         map[uint64]*ClosedSession
+	exemptKeys         map[uint64]exemptKey
 	// isNeeded is indexed by operator ID: a key that needs a reshare or an open session names the operator.
 	isNeeded []bool
 	// isRedrawBlocking is set if the ledger rejects every session of a key with a pending redraw.
@@ -129,7 +129,7 @@ func (v *View) NeedsRepair(committee []record.EpochID, minLiveHolderCount int) b
 
 func (s *RepairScan) addKey(closed *ClosedSession) error {
 	registry, threshold := s.view.Registry, int(s.view.Genesis.Threshold)
-	dealerCount, onlineCount, hasRetiringMember := 0, 0, false
+	dealerCount, onlineCount := 0, 0
 	for _, member := range closed.Members {
 		operator := registry.Operators[member.Operator]
 		if !operator.IsRemoved() && operator.Availability != record.AvailabilityLost {
@@ -138,7 +138,6 @@ func (s *RepairScan) addKey(closed *ClosedSession) error {
 		if !operator.IsUnavailable() {
 			onlineCount++
 		}
-		hasRetiringMember = hasRetiringMember || operator.Status == StatusRetiring
 	}
 	if onlineCount < threshold {
 		s.report.Unavailable.AddKey(closed.CloseIndex)
@@ -146,8 +145,11 @@ func (s *RepairScan) addKey(closed *ClosedSession) error {
 	if !s.view.NeedsRepair(closed.Members, s.minLiveHolderCount) {
 		return nil
 	}
-	if hasRetiringMember && s.exemptKeys[closed.CloseIndex] == nil {
-		s.markNeeded(closed.Members)
+	waitingMembers := registry.findRetiringMembers(closed.Members) &^ s.exemptKeys[closed.CloseIndex].exemptMembers
+	for index := range waitingMembers.All() {
+		s.isNeeded[closed.Members[index-1].Operator] = true
+	}
+	if waitingMembers != 0 {
 		s.report.BlockingRetirement.AddKey(closed.CloseIndex)
 	}
 	if dealerCount < threshold {

@@ -1,8 +1,39 @@
 package ledger
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
+
+// exemptionRow is the latest exemption of a generation.
+type exemptionRow struct {
+	issueIndex uint64
+	// members holds those that were retiring when it was applied. It is empty before protocol version 5.
+	members protocol.IndexSet
+}
+
+func (r *exemptionRow) Transcode(c *wire.Codec) {
+	wire.Uint(c, &r.issueIndex)
+	if c.HasSuffix(r.members != 0) {
+		wire.Uint(c, &r.members)
+	}
+}
+
+// exemptKey is a current generation, with the members whose retirements do not wait for it.
+type exemptKey struct {
+	committee     []record.EpochID
+	exemptMembers protocol.IndexSet
+}
+
+func (r *Registry) findRetiringMembers(committee []record.EpochID) (members protocol.IndexSet) {
+	for index, member := range committee {
+		if r.Operators[member.Operator].Status == StatusRetiring {
+			members.Add(protocol.Index(index + 1))
+		}
+	}
+	return members
+}
 
 // CountKeys returns the number of current generations that name the operator. It can be newer than the view.
 func (o *Operator) CountKeys() (keyCount int64) {
@@ -24,8 +55,8 @@ func prepareDrainedRetirement(view *View, r *record.CompleteRetirement) (mutatio
 	}
 	operator := view.Registry.Operators[r.Operator]
 	keyCount, sessionCount := operator.CountKeys(), int64(0)
-	for _, closed := range exemptKeys {
-		if FindMember(closed.Members, operator.ID) != 0 {
+	for _, key := range exemptKeys {
+		if index := FindMember(key.committee, operator.ID); index != 0 && key.exemptMembers.Contains(index) {
 			keyCount--
 		}
 	}
@@ -39,22 +70,23 @@ func prepareDrainedRetirement(view *View, r *record.CompleteRetirement) (mutatio
 	return retire, nil
 }
 
-// loadExemptKeys returns the current generations that retirements do not wait for, by issue index.
-// They may be beyond the view.
-func (v *View) loadExemptKeys() (map[uint64]*ClosedSession, error) {
-	var issueIndices []uint64
-	err := scanTable(v, tableExemptions, func(row *indexRow) { issueIndices = append(issueIndices, uint64(*row)) })
-	if err != nil {
+// loadExemptKeys returns the current generations with an exemption, by issue index. They may be beyond the view.
+func (v *View) loadExemptKeys() (map[uint64]exemptKey, error) {
+	var rows []exemptionRow
+	if err := scanTable(v, tableExemptions, func(row *exemptionRow) { rows = append(rows, *row) }); err != nil {
 		return nil, err
 	}
-	keys := make(map[uint64]*ClosedSession)
-	for _, issueIndex := range issueIndices {
-		closed := new(ClosedSession)
-		if err := v.readRow(tableClosedSessions.newIndexKey(issueIndex), closed); err != nil {
+	keys := make(map[uint64]exemptKey)
+	for _, row := range rows {
+		var closed ClosedSession
+		if err := v.readRow(tableClosedSessions.newIndexKey(row.issueIndex), &closed); err != nil {
 			return nil, err
 		}
+		if !v.HasVersion5Rules() {
+			row.members = protocol.NewIndexRange(len(closed.Members))
+		}
 		if closed.IsCurrent() {
-			keys[issueIndex] = closed
+			keys[row.issueIndex] = exemptKey{closed.Members, row.members}
 		}
 	}
 	return keys, nil
@@ -84,6 +116,7 @@ func prepareExemptBranchKeys(view *View, e *record.ExemptBranchKeys) (mutation, 
 // prepareExemption requires indices below size. It accepts a superseded generation, because a key may move while
 // administrators sign.
 func prepareExemption(view *View, e *record.ExemptKeys, size uint64) (mutation, error) {
+	var rows []exemptionRow
 	for _, issueIndex := range e.IssueIndices {
 		var closed ClosedSession
 		if _, err := view.findRow(tableClosedSessions.newIndexKey(issueIndex), &closed); err != nil {
@@ -92,10 +125,19 @@ func prepareExemption(view *View, e *record.ExemptKeys, size uint64) (mutation, 
 		if issueIndex >= size || !closed.State.IsIssued() {
 			return nil, newRejection(ErrUnknownTarget, "no key was issued at ledger index %d", issueIndex)
 		}
+		rows = append(rows, view.newExemptionRow(issueIndex, closed.Members))
 	}
 	return func(t *transaction) {
-		for _, issueIndex := range e.IssueIndices {
-			t.writeRow(tableExemptions.newIndexKey(issueIndex), (*indexRow)(&issueIndex))
+		for _, row := range rows {
+			t.writeRow(tableExemptions.newIndexKey(row.issueIndex), &row)
 		}
 	}, nil
+}
+
+func (v *View) newExemptionRow(issueIndex uint64, committee []record.EpochID) exemptionRow {
+	row := exemptionRow{issueIndex: issueIndex}
+	if v.HasVersion5Rules() {
+		row.members = v.Registry.findRetiringMembers(committee)
+	}
+	return row
 }
