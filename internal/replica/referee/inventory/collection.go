@@ -73,6 +73,8 @@ type collection struct {
 	startTime time.Duration
 	records   map[protocol.Digest]*returnedRecord
 	sources   map[signature.PublicKey]*source
+	// isRegistrant caches the signature checks of findRegistrant.
+	isRegistrant map[registrantID]bool
 	// queue holds the unverified pages. They are verified one at a time, so that each record is verified once.
 	queue []receivedPage
 	// baseSize and overlapIndex are the results of findBaseSize and findOverlapIndex for the ledger whose first
@@ -84,7 +86,8 @@ type collection struct {
 func newCollection(c *Context, startIndex uint64) *collection {
 	return &collection{Context: c, startIndex: startIndex, restoredSize: startIndex, startTime: c.Now(),
 		authorityNumber: c.GetView().GetAuthorityAt(startIndex).Number, authority: c.Authority.GetAuthority(),
-		records: make(map[protocol.Digest]*returnedRecord), sources: make(map[signature.PublicKey]*source)}
+		records: make(map[protocol.Digest]*returnedRecord), sources: make(map[signature.PublicKey]*source),
+		isRegistrant: make(map[registrantID]bool)}
 }
 
 // findBaseSize returns the size of the restored ledger without the aborts and reinstated kinds at its end. An
@@ -175,9 +178,8 @@ type poolMember struct {
 // listPool omits the operators that the ledger has removed.
 func (c *collection) listPool() (pool []poolMember) {
 	registry := c.GetView().GetRegistry()
-	var keysByID []signature.PublicKey
+	keysByID := c.listOperatorKeys()
 	for _, operator := range registry.Operators {
-		keysByID = append(keysByID, operator.SigningKey)
 		if !operator.IsRemoved() {
 			pool = append(pool, poolMember{operator.Name, operator.SigningKey, operator.Status == ledger.StatusActive,
 				operator.IsQuorumMember(c.Genesis)})
@@ -188,8 +190,8 @@ func (c *collection) listPool() (pool []poolMember) {
 	for _, returned := range c.listRecordsByIndex() {
 		switch body := returned.Body.(type) {
 		case *record.RegisterEpoch:
-			if int(body.Operator) < len(keysByID) {
-				hasStarted[keysByID[body.Operator]] = true
+			if id := c.findRegistrant(returned.digest, body, keysByID); int(id) < len(keysByID) {
+				hasStarted[keysByID[id]] = true
 			}
 		case *record.Admit:
 			if registry.FindOperatorByKey(body.Admission.SigningKey) == nil {

@@ -61,7 +61,7 @@ func (c *collection) listOmittedRecords() (*message.RetainedRecords, error) {
 	for _, returned := range candidates {
 		// The first condition avoids judging evidence inside the loop.
 		if view.GetRegistry().IsEjected(returned.culprit) ||
-			view.CheckCommand(&ledger.Command{Record: returned.Record}) != nil {
+			view.CheckCommand(&ledger.Command{Record: c.renumberRecord(returned)}) != nil {
 			continue
 		}
 		id := slices.MaxFunc(slices.Collect(maps.Keys(returned.copies)), func(a, b copyID) int {
@@ -116,8 +116,8 @@ func (r *restorer) proposeOmittedRecords(from machine.Peer, page *message.Retain
 			r.ReportFailure(err)
 			return
 		}
-		for _, returned := range late {
-			r.ProposeCommand(&ledger.Command{Record: returned.Record}, func(uint64, error) {}) // The sender repeats it.
+		for _, returned := range late { // The sender repeats a record that fails.
+			r.ProposeCommand(&ledger.Command{Record: verifier.renumberRecord(returned)}, func(uint64, error) {})
 		}
 	})
 }

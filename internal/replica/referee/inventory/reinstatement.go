@@ -25,6 +25,8 @@ type pendingRecovery struct {
 type reinstatement struct {
 	*restorer
 	recovery *pendingRecovery
+	// origin yielded the queue. The restorer can replace its own collection meanwhile.
+	origin *collection
 	// authority verified the queue. If the replica drops it, the queue may lack records that other keys have certified.
 	authority *protocol.Authority
 	// queue holds the records that this pass has yet to propose, and rejected those for the next pass.
@@ -58,7 +60,8 @@ func (r *restorer) startReinstatement() {
 		return isHeld[returned.digest] || isSuperseded[returned.digest] || isRevoked[returned.digest] ||
 			recovery.isOmitted(returned)
 	})
-	(&reinstatement{restorer: r, recovery: recovery, authority: r.collection.authority, queue: queue}).proposeNext()
+	(&reinstatement{restorer: r, recovery: recovery, origin: r.collection, authority: r.collection.authority,
+		queue: queue}).proposeNext()
 }
 
 // isOmitted reports whether returned is an earlier recovery with a later term, which would end this one prematurely.
@@ -88,7 +91,7 @@ func (r *reinstatement) proposeNext() {
 		return
 	}
 	next, hadVersion5Rules := r.queue[0], r.GetView().HasVersion5Rules()
-	r.proposeRecord(next.Record, func(rejection error) {
+	r.proposeRecord(r.origin.renumberRecord(next), func(rejection error) {
 		if publicKey := record.GetClosedKey(next.Body); publicKey != nil && errors.Is(rejection, ledger.ErrSessionOpen) {
 			r.abortReshare(publicKey)
 			return
