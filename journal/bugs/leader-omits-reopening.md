@@ -22,7 +22,7 @@ The request must reach one honest replica, and the tenant must be able to read t
 
 ## Test
 
-`TestLeaderCannotOmitAReopening` and `TestOmittedReopeningSurvivesARestartOfAllReplicas` in `internal/replica/referee/closing`, and `TestOmittedReopeningReachesEveryFollower` in `internal/replica/apiserver`. Two more show that neither a forged request nor a revoked certificate's prevents a closing.
+`TestLeaderCannotOmitAReopening` and `TestOmittedReopeningSurvivesARestartOfAllReplicas` in `internal/replica/referee/closing`, and `TestOmittedReopeningReachesEveryFollower` in `internal/replica/apiserver`. Two more show that neither a forged request nor a revoked certificate's prevents a closing. `TestLeaderCannotOmitTheReopeningOfAnOpenVault` is an expected failure.
 
 ## Cost
 

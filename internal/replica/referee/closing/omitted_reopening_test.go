@@ -1,6 +1,7 @@
 package closing_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func (c cluster) newRequest(signer string, isReopening bool) *record.RequestClosing {
@@ -78,4 +80,21 @@ func TestReopeningOfARevokedCertificateDoesNotPreventAClosing(t *testing.T) {
 	c.omitReopening(c.newRequest("second", true))
 	c.RequireSuccess(c.SubmitAction(&record.RevokeTenantKey{Party: second}))
 	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+}
+
+func TestLeaderCannotOmitTheReopeningOfAnOpenVault(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	tenant := c.Genesis.Tenants[0].Name
+	c.Leader.SubmitTenantRecord(c.newRequest(tenant, true), func(uint64, error) {})
+	c.waitForState(ledger.VaultOpen, time.Second)
+	interrupted := c.newRequest(tenant, false)
+	c.omitReopening(c.newRequest(tenant, true))
+	c.Leader.SubmitTenantRecord(interrupted, func(uint64, error) {})
+	c.Loop.Advance(2 * closingDelay)
+	knownissue.Bug{Name: "leader-omits-reopening"}.ExpectFailure(t, func() error {
+		if state := c.getClosing().State; state == ledger.VaultClosed {
+			return fmt.Errorf("the vault is %s, although its tenant has reopened it", state)
+		}
+		return nil
+	})
 }

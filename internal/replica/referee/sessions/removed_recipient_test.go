@@ -1,6 +1,7 @@
 package sessions_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // forgeReshare returns a reshare of key to a committee with recipient, which three replicas approve.
@@ -49,10 +51,7 @@ func TestHoldersRefuseAReshareToARemovedOperator(t *testing.T) {
 			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 			key := c.GetKey(c.Leader, "vault")
 			earlyIndex := c.Leader.GetView().Size - 1
-			var id protocol.OperatorID
-			for protocol.FindIndex(key.Descriptor.Members, c.Genesis.Operators[id].SigningKey) != 0 {
-				id++
-			}
+			id := findNonMember(key)
 			if removed := c.Genesis.Operators[id]; status == ledger.StatusRetired {
 				c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: removed.Name, Immediate: true}))
 			} else {
@@ -126,4 +125,31 @@ func TestRefusedReshareIsRepeatedWithoutTheRemovedMember(t *testing.T) {
 		t.Errorf("attempt %d has the members %v, expected a later one without %v", session.Attempt, session.Members,
 			members[0])
 	}
+}
+
+func TestHoldersRefuseAReshareToAnOperatorWhoseRemovalIsWithheld(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	key := c.GetKey(c.Leader, "vault")
+	id := findNonMember(key)
+	c.Intercept = func(m *refereetest.Message) {
+		if page, isPage := m.Content.(*message.RetainedRecords); isPage {
+			page.Entries = nil
+		}
+	}
+	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Genesis.Operators[id].Name, Immediate: true}))
+	c.Loop.Advance(10 * time.Second)
+	knownissue.Bug{Name: "holders-reshare-to-removed-operators"}.ExpectFailure(t, func() error {
+		if dealingCount := countDealings(c, key, forgeReshare(c, key, id, c.Leader.GetView().Size)); dealingCount > 0 {
+			return fmt.Errorf("%d holders dealt to a retired operator, expected 0", dealingCount)
+		}
+		return nil
+	})
+}
+
+func findNonMember(key *ledger.Key) (id protocol.OperatorID) {
+	for ledger.FindMember(key.Session.Members, id) != 0 {
+		id++
+	}
+	return id
 }
