@@ -14,14 +14,16 @@ The ledger compares an expiry with the time that the leader gives the record. On
 
 ## Fix
 
-Such a leader dates the records of administrators and tenants by the replicas' median clock. Refusing them instead would delay a revocation.
+Until a majority's samples confirm its clock, a leader temporarily refuses export authorizations, and actions that can expire. Clients repeat them.
 
-Two wrong clocks beside a stopped replica leave no majority for either time. That is three faulty replicas, and is not corrected.
+Dating the records by the median clock failed: [a pause](paused-leader-backdates-records.md) makes samples look current.
+
+Two wrong clocks beside a stopped replica leave no majority for either time. That is three faulty replicas, and is not detected. A slow leader can still record an expired signature request, which holders refuse.
 
 ## Test
 
-`TestLeaderWithAWrongClockJudgesExpiriesByTheMedianClock` fails without the fix.
+`TestLeaderJudgesNoExpiryWithAnUnconfirmedClock` fails without the fix.
 
 ## Cost
 
-None. No ledger rule changes.
+Those requests, including revocations, wait for the handover of such a leader, and for up to a second after all replicas have restarted. No ledger rule changes.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
 const (
@@ -31,6 +31,7 @@ func (n *Node) recordClockSample(from machine.Peer, sample *message.ClockSample)
 func (n *Node) compareClocks() {
 	n.replica.SetWrongClock(n.findClockError() != 0)
 	if !n.GetView().HasVersion4Rules() {
+		n.clockSampleDueTime = n.options.Loop.Now() + clockSampleLifetime
 		return
 	}
 	sample := &message.ClockSample{Time: record.NewTimestamp(n.options.WallClock())}
@@ -41,20 +42,38 @@ func (n *Node) compareClocks() {
 	}
 }
 
-// newCallerCommand dates body by the median clock if this replica's is wrong, because that time decides its expiry.
-func (n *Node) newCallerCommand(body record.Body) *ledger.Command {
-	return ledger.NewCommand(n.options.WallClock().Add(-n.findClockError()), body)
+// checkClock returns a temporary refusal unless a majority of the replicas confirms this one's clock, by which the
+// ledger judges an expiry. Before protocol version 4, replicas send no samples.
+func (n *Node) checkClock() error {
+	name := n.config.Genesis.Referees[n.config.ReplicaIndex].Name
+	if offset := n.findClockError(); offset != 0 {
+		return refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
+			"the clock of the leader, %s, differs from those of the other replicas by %v; correct it", name,
+			offset.Abs().Round(time.Second))
+	}
+	areSamplesDue := n.GetView().HasVersion4Rules() && n.options.Loop.Now() >= n.clockSampleDueTime
+	if areSamplesDue && len(n.listClockOffsets()) <= len(n.config.Genesis.Referees)/2 {
+		return refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
+			"the leader, %s, has not yet compared its clock with those of the other replicas", name)
+	}
+	return nil
 }
 
-// findClockError returns how far this replica's wall clock is ahead of the median one, or 0 within maxClockOffset.
-// That takes a majority of the running replicas, so one peer cannot cause it.
-func (n *Node) findClockError() time.Duration {
+// listClockOffsets returns how far this replica's wall clock is ahead of itself and of each peer with a current sample.
+func (n *Node) listClockOffsets() []time.Duration {
 	offsets, wallTime := []time.Duration{0}, n.options.WallClock()
 	for _, sample := range n.clockSamples {
 		if age := n.options.Loop.Now() - sample.receiveTime; !sample.wallTime.IsZero() && age < clockSampleLifetime {
 			offsets = append(offsets, wallTime.Sub(sample.wallTime.Add(age)))
 		}
 	}
+	return offsets
+}
+
+// findClockError returns how far this replica's wall clock is ahead of the median one, or 0 within maxClockOffset.
+// That takes a majority of the running replicas, so one peer cannot cause it.
+func (n *Node) findClockError() time.Duration {
+	offsets := n.listClockOffsets()
 	slices.Sort(offsets)
 	switch lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]; {
 	case lower > maxClockOffset:

@@ -99,6 +99,8 @@ type Node struct {
 	connectedOperators map[signature.PublicKey]bool
 	problems           status.History
 	clockSamples       [protocol.RefereeCount]clockSample
+	// clockSampleDueTime gives the peers time for their first samples after the selection of protocol version 4.
+	clockSampleDueTime time.Duration
 	problemTimer       eventloop.Timer
 	isDiskLow          bool
 	isStopped          bool

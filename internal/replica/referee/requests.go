@@ -83,7 +83,7 @@ func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err e
 		body = admit.ProveTicket(n.config.Genesis.ClusterID, n.getVRFKey(n.GetView().Size))
 	}
 	n.router.RunStep(func() {
-		n.process.CheckAndPropose(n.newCallerCommand(body), func(index uint64, err error) {
+		n.process.CheckAndPropose(n.config.NewCommand(body), func(index uint64, err error) {
 			if errors.Is(err, ledger.ErrAlreadyApplied) {
 				err = nil
 				if signed, isAction := body.(*record.SignedAction); isAction {
@@ -114,6 +114,9 @@ func (n *Node) checkAdminAction(body record.Body) error {
 	case *record.Backup, *record.Admit:
 		return nil
 	case *record.SignedAction:
+		if err := n.checkClock(); err != nil && body.CanExpire() {
+			return err
+		}
 		query := &machine.ActionQuery{Action: body.Action}
 		n.router.DeliverEvent(query)
 		return query.Refusal

@@ -1,8 +1,8 @@
 package referee
 
 import (
+	"cmp"
 	"errors"
-	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/closing"
@@ -34,11 +34,8 @@ func (n *Node) explainSignatureFailure(err error) error {
 		return err
 	}
 	n.metrics.RecordValue(signatureFailuresMetric, 1)
-	refused, isRefusal := errors.AsType[*refusal.Error](err)
-	if offset := n.findClockError(); isRefusal && refused.Reason == refusal.Rejected && offset != 0 {
-		return refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
-			"the clock of the leader, %s, differs from those of the other replicas by %v; correct it",
-			n.config.Genesis.Referees[n.config.ReplicaIndex].Name, offset.Abs().Round(time.Second))
+	if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Rejected {
+		return cmp.Or(n.checkClock(), err)
 	}
 	return err
 }
@@ -60,7 +57,13 @@ func (n *Node) SubmitTenantRecordAs(
 		done(0, refusal.ErrNotLeader)
 		return
 	}
-	command := n.newCallerCommand(body)
+	if _, canExpire := body.(*record.SpendingRequest); canExpire {
+		if err := n.checkClock(); err != nil {
+			done(0, err)
+			return
+		}
+	}
+	command := n.config.NewCommand(body)
 	command.CallerKey = callerKey
 	n.router.RunStep(func() {
 		n.process.CheckAndPropose(command, func(index uint64, err error) {

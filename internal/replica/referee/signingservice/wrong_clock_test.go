@@ -8,6 +8,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -36,20 +37,50 @@ func TestLeaderWithAWrongClockTakesTheBlameAndHandsOver(t *testing.T) {
 	}
 }
 
-func TestLeaderWithAWrongClockJudgesExpiriesByTheMedianClock(t *testing.T) {
-	for _, offset := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
-		t.Run(offset.String(), func(t *testing.T) {
+func TestLeaderJudgesNoExpiryWithAnUnconfirmedClock(t *testing.T) {
+	for name, test := range map[string]struct {
+		offset, sampleAge time.Duration
+		dropsSamples      bool
+	}{
+		"a fast clock": {offset: 2 * time.Hour}, "a slow clock": {offset: -2 * time.Hour},
+		"a slow clock without samples": {offset: -2 * time.Hour, dropsSamples: true},
+		"samples from before a pause":  {sampleAge: 68 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
 			f := startEnrolledCluster(t, refereetest.Options{})
-			f.ReplicaClockOffsets[slices.Index(f.Replicas, f.Leader)] = offset
+			index := slices.Index(f.Replicas, f.Leader)
+			sampleCount := 0
+			f.Intercept = func(m *refereetest.Message) {
+				if sample, isSample := m.Content.(*message.ClockSample); isSample && m.To == f.Genesis.Referees[index].Key {
+					m.Content = &message.ClockSample{Time: record.NewTimestamp(sample.Time.ToTime().Add(-test.sampleAge))}
+					m.IsDropped = test.dropsSamples
+					sampleCount++
+				}
+			}
+			f.WaitUntil("the followers send samples", 2*time.Second, func() bool { return sampleCount >= 4 })
+			f.Loop.Advance(10 * time.Millisecond)
+			if test.dropsSamples {
+				f.Loop.Advance(4 * time.Second)
+			}
+			f.ReplicaClockOffsets[index] = test.offset
 			expired := &record.SignedAction{Expiry: record.NewTimestamp(f.ReadWallClock().Add(-time.Second)),
 				Action: &record.AddAuditor{Party: ledgertest.NewParty("late")}}
 			expired.Approvals = ledgertest.SignAsQuorum(f.Genesis, expired.ComputeDigest(f.Genesis.ClusterID))
-			isFinished := false
-			f.Leader.SubmitAdminAction(expired, func(_ uint64, err error) {
-				isFinished = true
-				f.RequireRefusal(err, refusal.Rejected)
-			})
-			f.WaitUntil("the expired action finishes", time.Second, func() bool { return isFinished })
+			requireRefusal := func(submit func(record.Body, func(uint64, error)), body record.Body, expected refusal.Reason) {
+				isFinished := false
+				submit(body, func(_ uint64, err error) {
+					isFinished = true
+					f.RequireRefusal(err, expected)
+				})
+				f.WaitUntil("the request finishes", time.Second, func() bool { return isFinished })
+			}
+			requireRefusal(f.Leader.SubmitAdminAction, expired, refusal.InProgress)
+			requireRefusal(f.Leader.SubmitTenantRecord, f.newRequest(protocol.PurposeExport), refusal.InProgress)
+
+			f.Intercept = nil
+			f.Loop.Advance(5 * time.Second)
+			f.WaitForLeader()
+			requireRefusal(f.Leader.SubmitAdminAction, expired, refusal.Rejected)
 			f.RequireSuccess(f.SubmitAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")}))
 			f.submitRecord(f.newRequest(protocol.PurposeExport))
 		})
