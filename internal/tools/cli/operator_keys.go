@@ -31,7 +31,9 @@ func newOperatorInitCommand() *cobra.Command {
 		Short: "Generate an operator's key file and join request",
 		Long: `Write NAME.key.json, which is secret, and NAME.join.json, which goes to the administrators.
 
-An existing key file is never replaced: the join request is then signed with its key.
+An existing key file is never replaced: the join request is then signed with its key. Nor is a missing one,
+if DIR still holds the operator's join request or data directory: the command skips that operator, and
+fails if it skips all.
 
 With --template, DIR becomes a bundle that "keyforge up" runs.`,
 		Args: cobra.NoArgs,
@@ -58,16 +60,27 @@ With --template, DIR becomes a bundle that "keyforge up" runs.`,
 			*failureDomain)); err != nil {
 			return command.WithExitStatus(command.ExitUsage, err)
 		}
+		var initializedNames []string
 		for _, name := range names {
 			prefix := filepath.Join(*directory, name)
 			keyPath, requestPath := prefix+".key.json", prefix+".join.json"
+			if path := findOrphanedPath(keyPath, requestPath, cluster.GetOperatorDataDirectory(*directory, name)); path != "" {
+				cmd.PrintErrf("warning: skipped %s: %s exists, but %s does not. If it is lost, run \"keyforge operator "+
+					"restore\". A new key needs a new name or, if this one was never admitted, the removal of %[2]s\n", name, path,
+					keyPath)
+				continue
+			}
+			initializedNames = append(initializedNames, name)
 			if err := initializeOperator(name, *failureDomain, keyPath, requestPath); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: keep %s secret; send %s to the administrators\n", name, keyPath, requestPath)
 		}
+		if len(initializedNames) == 0 {
+			return errors.New("no operator was initialized")
+		}
 		if *templatePath != "" {
-			if err := cluster.AddOperators(*directory, names, *templatePath); err != nil {
+			if err := cluster.AddOperators(*directory, initializedNames, *templatePath); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "After the admission, run \"keyforge up %s\".\n", *directory)
@@ -75,6 +88,19 @@ With --template, DIR becomes a bundle that "keyforge up" runs.`,
 		return nil
 	}
 	return cmd
+}
+
+// findOrphanedPath returns the first of paths that exists although keyPath does not, or "".
+func findOrphanedPath(keyPath string, paths ...string) string {
+	for _, path := range paths {
+		if _, err := os.Stat(path); err != nil {
+			continue
+		}
+		if _, err := os.Stat(keyPath); errors.Is(err, fs.ErrNotExist) { // A concurrent run creates keyPath first.
+			return path
+		}
+	}
+	return ""
 }
 
 func initializeOperator(name, failureDomain, keyPath, requestPath string) error {

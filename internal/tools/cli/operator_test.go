@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -86,4 +87,27 @@ func TestShareExportErrors(t *testing.T) {
 	requireOperatorOutput(t, command.ExitUsage, "--config", "share", "export", strings.Repeat("00", 32))
 	requireOperatorOutput(t, command.ExitFailure, "not running", "share", "export", strings.Repeat("00", 32), "--config",
 		path)
+}
+
+func TestOperatorInitDoesNotReplaceAMissingKeyFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	requireInit := func(expectedStatus int, expectedText, name, count string) {
+		t.Helper()
+		requireOperatorOutput(t, expectedStatus, expectedText, "operator", "init", "--name", name, "--failure-domain", "east",
+			"--count", count)
+	}
+	requireInit(0, "acme-002.key.json", "acme", "2")
+	expected := protocoltest.Require(os.ReadFile("acme-001.join.json"))
+	if err := errors.Join(os.Remove("acme-001.key.json"), os.Remove("acme-002.key.json"), os.Remove("acme-002.join.json"),
+		os.MkdirAll("operators/acme-002/data", 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	requireInit(0, "warning: skipped acme-001", "acme", "3")
+	requireInit(1, "keyforge operator restore", "acme-002", "0")
+	if paths := protocoltest.Require(filepath.Glob("*.key.json")); len(paths) != 1 || paths[0] != "acme-003.key.json" {
+		t.Errorf("the key files are %v, expected only that of acme-003", paths)
+	}
+	if !bytes.Equal(protocoltest.Require(os.ReadFile("acme-001.join.json")), expected) {
+		t.Error("the join request of acme-001 has changed")
+	}
 }

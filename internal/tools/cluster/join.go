@@ -110,3 +110,8 @@ func installGenesis(directory, sourcePath string) error {
 	}
 	return err
 }
+
+// GetOperatorDataDirectory returns the data directory that AddOperators configures for name in the bundle at directory.
+func GetOperatorDataDirectory(directory, name string) string {
+	return filepath.Join(directory, RoleOperator.getDirectoryName(), name, dataDirectoryName)
+}
