@@ -102,6 +102,9 @@ type Node struct {
 	exports *exportGuard
 	// reportedDelays holds the sorted content of each replica's latest DelayNotice.
 	reportedDelays [protocol.RefereeCount][]record.Timestamp
+	// observedDelays is indexed by the certified start.
+	observedDelays map[record.Timestamp]*observedDelay
+	delayTimer     eventloop.Timer
 
 	// otherLinks holds the connected peers that are not referee replicas.
 	otherLinks   map[signature.PublicKey]bool
@@ -152,7 +155,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		SigningKey: n.signingKey}); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.retention.loadProgress(),
+	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.retention.loadProgress(), n.loadDelays(),
 		n.stream.loadCertification(), headerStore{n}.restoreHeaders(), n.epochs.loadLostRegistration()); err != nil {
 		return nil, err
 	}

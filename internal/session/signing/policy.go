@@ -22,7 +22,7 @@ type Policy struct {
 	// EnrollmentDelay is the holder's own setting. Zero selects protocol.DefaultEnrollmentDelay.
 	EnrollmentDelay time.Duration
 	// ReadObservedDelayStart returns when the holder learned of the delay with certifiedStart, or 0 if it did not while
-	// the delay ran. If the read fails, CheckBranch must fail.
+	// the delay ran.
 	ReadObservedDelayStart func(certifiedStart record.Timestamp) record.Timestamp
 	// ReadLink returns the argument of the last StoreLink for a chain's root digest, or the zero link.
 	ReadLink func(rootDigest protocol.Digest) (protocol.ChainLink, error)
