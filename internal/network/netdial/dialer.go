@@ -4,6 +4,7 @@ package netdial
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -30,6 +31,8 @@ type Dialer struct {
 
 	mutex        sync.Mutex
 	lookupByHost map[string]*hostLookup
+	// dialCounts is indexed by HOST:PORT.
+	dialCounts map[string]uint
 }
 
 // hostLookup is one query. Dialer.mutex guards its fields.
@@ -65,7 +68,20 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if err != nil {
 		return nil, err
 	}
-	return dialFirstReachable(ctx, addresses, dialIP)
+	return dialFirstReachable(ctx, d.rotateAddresses(address, addresses), dialIP)
+}
+
+// rotateAddresses starts each dial of target at the next of addresses. The kernel of a paused peer still accepts
+// connections, so a fixed order would never leave it.
+func (d *Dialer) rotateAddresses(target string, addresses []string) []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.dialCounts == nil {
+		d.dialCounts = make(map[string]uint)
+	}
+	firstIndex := d.dialCounts[target] % uint(max(len(addresses), 1))
+	d.dialCounts[target]++
+	return slices.Concat(addresses[firstIndex:], addresses[:firstIndex])
 }
 
 // dialRepeatedly starts one attempt per interval, or only one if interval is 0, and returns the first result.

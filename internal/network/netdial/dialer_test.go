@@ -82,3 +82,33 @@ func TestDroppedSYNDelaysTheResultByOneInterval(t *testing.T) {
 		})
 	}
 }
+
+// The kernel of a paused process still accepts connections, so the caller's next dial must reach another address.
+func TestSuccessiveDialsReachEveryAddressOfAHost(t *testing.T) {
+	expected := []string{"127.93.41.1", "127.93.41.2", "127.93.41.3"}
+	nettest.ReplaceResolver(t, func() []string { return expected })
+	port := "0"
+	for _, ip := range expected {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", net.JoinHostPort(ip, port))
+		if errors.Is(err, syscall.EADDRNOTAVAIL) {
+			t.Skipf("%s is not a local address", ip)
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+		_, port, _ = net.SplitHostPort(listener.Addr().String())
+	}
+	var dialer Dialer
+	isReached := make(map[string]bool)
+	for dialCount := 0; len(isReached) < len(expected); dialCount++ {
+		if dialCount == 30 {
+			t.Fatalf("%d dials reached %v, expected %v", dialCount, isReached, expected)
+		}
+		connection, err := dialer.DialContext(t.Context(), "tcp", "referee.test.:"+port)
+		if err != nil {
+			t.Fatal(err)
+		}
+		isReached[connection.RemoteAddr().String()] = true
+		_ = connection.Close()
+	}
+}
