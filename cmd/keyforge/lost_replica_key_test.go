@@ -65,6 +65,37 @@ func checkReplacementAfterLostChange(t *testing.T, lostCommand string) {
 		"; keyforge key get vault; keyforge key create later-vault")
 }
 
+// Only the proposal tells the second signer's profile of the lost change.
+func TestSecondSignerResubmitsALostAuthorityChange(t *testing.T) {
+	c := startRestorableClusterWithoutProxy(t)
+	lost := c.manifest.ListNodes(cluster.RoleReferee)[1]
+	c.runCommands(fmt.Sprintf(`create_profile bob
+		keyforge admin change-administrators --add bob=bob.crt --quorum 2
+		keyforge key create vault; %s
+		for name in lost replacement; do keyforge referee new-key $name --config %q; done
+		keyforge admin replace-node-key %s lost.crt --output lost.json
+		keyforge admin approve lost.json --profile bob.toml`, backUpReferee, lost.Config, lost.Name))
+	c.restoreArchive()
+	c.requireNoError(syscall.Kill(c.processIDs[lost.Name], syscall.SIGKILL))
+	c.waitForExit(lost)
+
+	output := c.runCommands(fmt.Sprintf(`keyforge admin append-change lost.json "$(find . -name admin.checkpoint).authority"
+		keyforge admin replace-node-key %s replacement.crt --output change.json
+		keyforge admin approve change.json --profile bob.toml
+		keyforge admin submit change.json --profile bob.toml --timeout 10s 2>&1 || test $? = 3
+		mv replacement.key.json "$(dirname %q)/key.json"`, lost.Name, lost.Config))
+	if expected := "the replicas lack authority change 2"; !strings.Contains(output, expected) {
+		t.Fatalf("admin submit printed %q, expected it to contain %q", output, expected)
+	}
+	c.startReplica(lost)
+	c.runCommands(waitForRestoredReplicas + `
+		recover="referee recover --from-backup --accept-loss --proposal recovery.json"
+		expect_failure "lacks 1 signature" $recover
+		keyforge admin approve recovery.json --profile bob.toml
+		keyforge $recover
+		keyforge key get vault`)
+}
+
 // Each replica's key was replaced, and only the key files of the genesis survive the disaster.
 func TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost(t *testing.T) {
 	c := startRestorableClusterWithoutProxy(t)

@@ -218,5 +218,8 @@ func (p *Proposal) IsStale(current *protocol.Authority) bool {
 	return changed != nil && p.authority.FindLatest(isSameChange) == nil
 }
 
+// GetAuthority returns the verified authority under which the proposal was written.
+func (p *Proposal) GetAuthority() *protocol.Authority { return p.authority }
+
 // GetQuorum returns the number of signatures that the proposal needs.
 func (p *Proposal) GetQuorum() int { return int(p.authority.AdministratorQuorum) }

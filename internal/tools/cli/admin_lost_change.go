@@ -13,14 +13,19 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
 )
 
-// resubmitLostChanges gives replicas that do not serve the predecessors of change that a disaster has lost, and reports
-// whether they have adopted those. It acts only if change or one of those replaces a replica's key: a recovery needs
-// the keys of all replicas, and the profile can drop a lost change only after the recovery.
-func (c *adminInvocation) resubmitLostChanges(ctx context.Context, change *record.ChangeAuthority) bool {
+// resubmitLostChanges gives replicas that do not serve the predecessors of proposal that a disaster has lost, and
+// reports whether they have adopted those. It acts only if proposal or one of those replaces a replica's key: a
+// recovery needs the keys of all replicas, and the profile can drop a lost change only after the recovery.
+func (c *adminInvocation) resubmitLostChanges(ctx context.Context, proposal *administration.Proposal) bool {
+	change := getAuthorityChange(proposal)
 	if change == nil {
 		return false
 	}
-	previous := c.getAuthority().FindByNumber(change.Number - 1)
+	known := c.getAuthority()
+	if proposal.GetAuthority().Extends(known) { // Another profile may have written proposal.
+		known = proposal.GetAuthority()
+	}
+	previous := known.FindByNumber(change.Number - 1)
 	replacesReplicaKey := slices.ContainsFunc(change.Nodes, func(node protocol.Party) bool {
 		return protocol.FindPartyByName(c.genesis.Referees, node.Name) >= 0
 	})
@@ -34,7 +39,7 @@ func (c *adminInvocation) resubmitLostChanges(ctx context.Context, change *recor
 		return false
 	}
 	for offset, encoded := range previous.ListChanges(followed.Number) {
-		fmt.Fprintf(c.stderr, "note: the replicas lack authority change %d of this profile; submitting it again\n",
+		fmt.Fprintf(c.stderr, "note: the replicas lack authority change %d; submitting it again\n",
 			int(followed.Number)+offset+1)
 		signed := new(record.SignedAction)
 		_ = wire.Decode(encoded, signed) // The client has verified it.

@@ -322,7 +322,7 @@ func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administ
 	var retentionErr error
 	for sliceIndex, change := range proposal.Changes {
 		index, err := submitChange(change)
-		if errors.Is(err, client.ErrUnavailable) && c.resubmitLostChanges(ctx, getAuthorityChange(proposal)) {
+		if errors.Is(err, client.ErrUnavailable) && c.resubmitLostChanges(ctx, proposal) {
 			index, err = submitChange(change)
 		}
 		switch {
