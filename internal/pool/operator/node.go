@@ -107,9 +107,10 @@ type Node struct {
 	delayTimer     eventloop.Timer
 
 	// otherLinks holds the connected peers that are not referee replicas.
-	otherLinks   map[signature.PublicKey]bool
-	lookups      []*lookup
-	isRecovering bool
+	otherLinks         map[signature.PublicKey]bool
+	coordinatorNotices coordinatorNotices
+	lookups            []*lookup
+	isRecovering       bool
 	// sweepTimer is set between the pages of a reconciliation.
 	sweepTimer eventloop.Timer
 }
@@ -161,6 +162,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	}
 	n.stream.rewindForRestoredEpochs()
 	n.startRecovery()
+	n.updateCoordinatorNotices()
 	if n.retention.restartTerm > 0 {
 		n.links.reportAllLinks()
 	}
@@ -263,6 +265,7 @@ func (n *Node) HandleConnect(peer signature.PublicKey) {
 		n.stream.handleLinkChange(replica)
 	} else {
 		n.otherLinks[peer] = true
+		n.updateCoordinatorNotices()
 	}
 }
 
@@ -274,6 +277,7 @@ func (n *Node) HandleDisconnect(peer signature.PublicKey) {
 		n.stream.handleLinkChange(replica)
 	} else {
 		delete(n.otherLinks, peer)
+		n.updateCoordinatorNotices()
 	}
 }
 

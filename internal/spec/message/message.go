@@ -113,6 +113,7 @@ var prototypes = map[byte]Message{
 	155: (*DelayNotice)(nil),
 	156: (*LinkReport)(nil),
 	157: (*LinkReceipt)(nil),
+	159: (*CoordinatorNotice)(nil),
 
 	164: (*ClosingReport)(nil),
 	165: (*ClosedKeyQuery)(nil),

@@ -92,6 +92,16 @@ func (m *Heartbeat) Transcode(c *wire.Codec) {
 	m.Registration.Transcode(c)
 }
 
+// CoordinatorNoticeInterval is the time between two CoordinatorNotice messages.
+const CoordinatorNoticeInterval = 5 * time.Second
+
+// CoordinatorNotice is sent to the leader while an operator has no link to any coordinator, and once when that ends.
+// It affects only the status.
+type CoordinatorNotice struct{ IsConnected bool }
+
+// Transcode implements wire.Value.
+func (m *CoordinatorNotice) Transcode(c *wire.Codec) { c.Bool(&m.IsConnected) }
+
 // Membership is an operator's state in the pool.
 type Membership uint8
 

@@ -71,6 +71,8 @@ type operatorState struct {
 	absenceLimit    liveness.AbsenceLimit
 	// forkNoticeExpiry is forkNoticeLifetime after the last message.ForkNotice.
 	forkNoticeExpiry time.Duration
+	// coordinatorNoticeExpiry is the time until which the operator counts as reaching no coordinator.
+	coordinatorNoticeExpiry time.Duration
 }
 
 // Start starts the leader's machine.
@@ -93,6 +95,8 @@ func Start(c *Context) {
 	machine.HandleEvent(c, p.addReadinessProblems)
 	machine.HandleEvent(c, p.addClockProblem)
 	machine.HandleEvent(c, p.addForkProblem)
+	machine.HandleEvent(c, p.addCoordinatorLinkProblem)
+	machine.HandleMessage(c, machine.RoleOperator, p.recordCoordinatorNotice)
 	machine.HandleMessage(c, machine.RoleOperator, p.recordForkNotice)
 	machine.HandleMessage(c, machine.RoleOperator, p.recordClockSample)
 	machine.HandleMessage(c, machine.RoleReplica, p.handleObservation)
