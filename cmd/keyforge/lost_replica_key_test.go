@@ -79,7 +79,8 @@ func TestSecondSignerResubmitsALostAuthorityChange(t *testing.T) {
 	c.requireNoError(syscall.Kill(c.processIDs[lost.Name], syscall.SIGKILL))
 	c.waitForExit(lost)
 
-	output := c.runCommands(fmt.Sprintf(`keyforge admin append-change lost.json "$(find . -name admin.checkpoint).authority"
+	output := c.runCommands(fmt.Sprintf(`checkpoint=$(find . -name admin.checkpoint)
+		keyforge admin append-change lost.json "$checkpoint.authority"
 		keyforge admin replace-node-key %s replacement.crt --output change.json
 		keyforge admin approve change.json --profile bob.toml
 		keyforge admin submit change.json --profile bob.toml --timeout 10s 2>&1 || test $? = 3
