@@ -2,6 +2,8 @@
 
 | suspicion | attempt | result |
 |---|---|---|
+| A one-way cut between the leader and the coordinators stalls signing for longer than promised | Real processes, with packets dropped in each direction in turn | The first signature took 5.9 to 7.3 s, and the next 0.1 s, with the cut still in place. A silent link closes after 4 to 5 s, and another replica then relays it. No request failed, and no document bounds a signature's time under a fault |
+| An erasure that lags by a minute breaks a promise | Calling `sweepClosedKeys` in the operator's fixture, before and after its outcome stream had caught up | An operator that is behind when the permission arrives does not ask about closed vaults. By reading, it does when the leader repeats the permission, within a minute. The secret is only kept longer, and no document bounds that time. Not run with real processes |
 | An operator that reaches one follower only makes it refuse all draws | `TestOperatorsThatReachOneFollowerEachStopNoSession`, with one to four such operators, and up to one stopped follower | That follower refuses, as designed, but every create and reshare succeeds. The others suffice, and once two followers report, the leader records the operators as online. With two silent followers, [a reshare waited](bugs/reshare-waits-for-approval-forever.md) |
 | The coordinator sums a dealing without checking its body digest | `TestCoordinatorSumsNoBodyThatDiffersFromItsHeader` | True of 36c4681, and removed with [the basis of an endorsement](endorsement-basis.md). The test fails without that check. The dealer still causes a dispute without evidence, as silence does |
 | `admin submit` of an admission exits with status 3 after a refused certificate | The end of `TestProposalWithATakenNumberIsNeitherSignedNorSent` | The status is 1. The command no longer reads the cluster's status |
