@@ -1,4 +1,4 @@
-# A compromised leader omitted a returned record in a recovery
+# A compromised leader omits a returned record in a recovery
 
 ## Found by
 
@@ -6,29 +6,22 @@ A model, while it designed [the recovery](../lossy-recovery.md).
 
 ## Symptom
 
-Every operator returned a revocation, and the recovered referee served without it. `referee recover` then listed it as not reinstated, because it asks two replicas.
+Every operator returns a revocation, and the recovered referee serves without it. `referee recover` then lists it as not reinstated, because it asks two replicas.
 
 ## Cause
 
-The leader proposes the returned records, and then the recovery. A follower served once it had applied that, whatever its own collection held.
+The leader proposes the returned records, and then the recovery. A follower serves once it has applied that, whatever its own collection holds.
 
 ## Fix
 
-After the recovery's record, each replica waits for its own quorum of operators, and checks that the ledger would accept none of their records. Until then it neither serves nor signs a checkpoint that covers the recovery, so operators do not follow that ledger. Two cases would have stalled an honest recovery:
+Open. Administrators must replace that replica, and repeat what is listed.
 
-| case | rule |
-|---|---|
-| An operator returns a record only to followers | They send it to the leader, which proposes it after the recovery. It stops accepting such records once two peers have signed |
-| A follower reaches too few operators | It serves once two peers have signed the recovery, because one of them is honest and has checked |
+**829ef800 was an attempt, and is reverted.** After the recovery's record, each replica waited for its own quorum of operators, and checked that the ledger would accept none of their records. Until then it neither served nor signed a checkpoint that covers the recovery. It sent omitted records to the leader, which proposed them after the recovery, and it skipped the check once two peers had signed.
 
-A first version also reinstated the certificates that an honest leader omits after an earlier recovery, which `TestRevocationOutranksOnlyTheLostCertificatesBeforeIt` caught. The check now skips certificates and addresses once there has been one.
+That protected revocations, removals and spending keys. It did not protect a completed closing or an enrollment, which cannot follow the recovery's record, nor a record that the leader reorders so that the ledger rejects it. It also had to skip certificates and addresses after an earlier recovery, because an honest leader omits some. And it [stalled an honest recovery](stalled-followers-reported-as-serving.md) whose operators reach only the leader. That needs no compromised node and was reported as a success, whereas an omission is listed.
 
-**Still open for a completed closing and for enrollments.** The recovery's record voids or cancels them, so they cannot follow it, and a follower that insisted would never serve after the first case. Checking before that record would need followers' signatures in it. A leader can also reorder records so that the ledger rejects one. All of these are listed.
+Another option was reasoned about, not built: the administrators sign the listed records, and the ledger requires them before the recovery. It changes the signed action and its command. The ledger rightly rejects some returned records and stores no rejection, so it cannot tell those from omitted ones.
 
 ## Test
 
-`TestLeaderCannotOmitAReturnedRevocation` and `TestRepeatedRecoveryReinstatesAnOmittedRevocation`. `TestRecordThatOnlyFollowersReceiveIsReinstated` and `TestFollowersWithoutOperatorsCompleteARecovery` cover the two cases. `TestKnownIssueLeaderOmitsAReturnedClosing` is an expected failure.
-
-## Cost
-
-A quorum of operators must reach two replicas, not one. If some operators are absent, followers can serve up to 3 s later. A leader of an earlier release discards forwarded records, so `status` then asks to stop it.
+`TestLeaderCannotOmitAReturnedRevocation` and `TestKnownIssueLeaderOmitsAReturnedClosing`, both expected failures. They also require that a follower lists the record.

@@ -44,8 +44,7 @@ type RetainedRecordRequest struct {
 // Transcode implements wire.Value.
 func (m *RetainedRecordRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.StartIndex) }
 
-// RetainedRecords responds to a RetainedRecordRequest. A replica also sends the leader one with the records that a
-// recovery has omitted, in the order of their reinstatement.
+// RetainedRecords responds to a RetainedRecordRequest.
 type RetainedRecords struct {
 	StartIndex uint64
 	// Entries is in ascending order of ledger indices. An operator can hold one entry per branch for an index.
@@ -62,19 +61,15 @@ func (m *RetainedRecords) Transcode(c *wire.Codec) {
 	c.Bool(&m.HasMore)
 }
 
-// IsFull reports whether the page has reached a limit.
-func (m *RetainedRecords) IsFull() bool {
+// AddEntry appends entry and returns true, or sets HasMore if the page is full. It keeps the entries of one ledger
+// index on one page.
+func (m *RetainedRecords) AddEntry(entry *record.CertifiedEntry) bool {
 	size := 0
 	for index := range m.Entries {
 		size += len(m.Entries[index].Entry)
 	}
-	return len(m.Entries) >= retainedPageCount || size >= retainedPageSize
-}
-
-// AddEntry appends entry and returns true, or sets HasMore if the page is full. It keeps the entries of one ledger
-// index on one page.
-func (m *RetainedRecords) AddEntry(entry *record.CertifiedEntry) bool {
-	m.HasMore = m.IsFull() && entry.Index >= m.GetNextIndex()
+	isFull := len(m.Entries) >= retainedPageCount || size >= retainedPageSize
+	m.HasMore = isFull && entry.Index >= m.GetNextIndex()
 	if !m.HasMore {
 		m.Entries = append(m.Entries, *entry)
 	}

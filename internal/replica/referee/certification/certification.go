@@ -90,8 +90,6 @@ type collector struct {
 	authorityNumber  uint32
 	requests         []request
 	isRetryScheduled bool
-	// unverifiedTerm is that of the last machine.UnverifiedRecoveryChanged.
-	unverifiedTerm uint64
 }
 
 // Start starts the machine of every replica.
@@ -107,12 +105,6 @@ func Start(context *Context) {
 	})
 	machine.HandleEvent(context, c.handleDisconnect)
 	machine.HandleEvent(context, func(machine.LeadershipChanged) { c.signDueSizes() })
-	machine.HandleEvent(context, func(event machine.UnverifiedRecoveryChanged) {
-		if c.unverifiedTerm = event.RestartTerm; c.unverifiedTerm == 0 {
-			c.signSize(c.syncedSize)
-			c.signDueSizes()
-		}
-	})
 	machine.HandleEvent(context, c.handleConnect)
 	machine.HandleEvent(context, c.handleCommit)
 	machine.HandleEvent(context, c.handleSync)
@@ -176,11 +168,8 @@ func (c *collector) signDueSizes() {
 // canSignSize requires that the replica has synced size entries and knows a leader, which implies that it has
 // rejoined: an old or restored disk signs nothing.
 func (c *collector) canSignSize(size uint64) bool {
-	if _, hasLeader := c.GetLeader(); !hasLeader || size == 0 || size > c.syncedSize {
-		return false
-	}
-	latest := c.GetView().GetLatestRecovery()
-	return c.unverifiedTerm == 0 || latest.RestartTerm < c.unverifiedTerm || size <= latest.Index
+	_, hasLeader := c.GetLeader()
+	return hasLeader && size > 0 && size <= c.syncedSize
 }
 
 func (c *collector) signSize(size uint64) {

@@ -15,7 +15,6 @@ type Ledger interface {
 	ComputeCheckpoint() *record.Checkpoint
 	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
 	GetAuthority() *protocol.Authority
-	GetLatestRecovery() ledger.LossyRecovery
 	GetRecord(index uint64) (*record.Record, error)
 	GetRegistry() *ledger.Registry
 	GetSize() uint64

@@ -10,7 +10,6 @@ import (
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	CheckCommand(command *ledger.Command) error
 	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
 	FindJoinIndex(operator *ledger.Operator) (uint64, error)
 	FindSession(id protocol.SessionID) (*ledger.Session, error)

@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -38,19 +37,11 @@ type restorer struct {
 	noticedTerms [protocol.RefereeCount]uint64
 	// finishedTerm is the restart term of the recovery that ended last. No ledger records that before protocol version 4.
 	finishedTerm uint64
-	// nextCheckTime is 0 until verifyReinstatement has found a record that the pending recovery omits.
-	nextCheckTime time.Duration
-	// maxStartIndex bounds that of a pending recovery's collection, so that it covers what a replaced one has omitted.
-	maxStartIndex uint64
-	// peerSizes covers the signatures since a recovery last became pending.
-	peerSizes *machine.PeerSizes
-	// isVerifyingOmissions is indexed by the replica that has sent the records.
-	isVerifyingOmissions [protocol.RefereeCount]bool
 }
 
 // Start starts the machine of every replica.
 func Start(c *Context) {
-	r := &restorer{Context: c, peerSizes: machine.TrackPeerSizes(c)}
+	r := &restorer{Context: c}
 	machine.HandleEvent(c, r.startListing)
 	machine.HandleEvent(c, func(event RecoveryAuthorized) {
 		if record.GetRecovery(event.Authorization).RestartTerm >= r.findValidPendingTerm() {
@@ -71,7 +62,6 @@ func Start(c *Context) {
 		}
 	})
 	machine.HandleMessage(c, machine.RoleReplica, r.handleNotice)
-	machine.HandleMessage(c, machine.RoleReplica, r.proposeOmittedRecords)
 	for _, role := range []machine.Role{machine.RoleOperator, machine.RoleReturnedOperator} {
 		machine.HandleMessage(c, role, func(from machine.Peer, page *message.RetainedRecords) {
 			if r.collection != nil {
@@ -107,9 +97,7 @@ func (r *restorer) advanceState() {
 	}
 	r.updateCollection()
 	r.finishListingIfComplete()
-	if r.pending != nil && !r.isRecorded() {
-		r.startReinstatement()
-	}
+	r.startReinstatement()
 	r.finishRecovery()
 }
 
@@ -125,9 +113,6 @@ func (r *restorer) updateCollection() {
 		r.collection = newCollection(r.Context, startIndex)
 	}
 	forkIndex, err := r.collection.findForkIndex()
-	if r.pending != nil {
-		forkIndex = min(forkIndex, r.maxStartIndex)
-	}
 	if err != nil {
 		r.ReportFailure(err)
 	} else if forkIndex < r.collection.startIndex || !r.Authority.GetAuthority().Extends(r.collection.authority) {
@@ -138,15 +123,8 @@ func (r *restorer) updateCollection() {
 
 // setPending precedes every Raft message of the recovery, so no peer can lead or serve without knowing of it.
 func (r *restorer) setPending(authorization *record.SignedAction) {
-	if r.pending == nil {
-		r.maxStartIndex = math.MaxUint64
-	} else if r.isRecorded() {
-		r.maxStartIndex = r.collection.startIndex
-	}
 	r.pending = &pendingRecovery{authorization: authorization, action: record.GetRecovery(authorization)}
-	r.collection, r.nextCheckTime = nil, 0
-	clear(r.peerSizes[:])
-	r.Publish(machine.UnverifiedRecoveryChanged{RestartTerm: r.pending.action.RestartTerm})
+	r.collection = nil
 	r.Publish(PendingRecoveryChanged{Authorization: authorization})
 	for index, replica := range r.Genesis.Referees {
 		if index != r.ReplicaIndex {
@@ -199,18 +177,17 @@ func (r *restorer) verifyAuthorization(signed *record.SignedAction) error {
 		signed.Approvals)
 }
 
-// finishRecovery lets the replica serve once its ledger records the complete recovery, or cannot ever record it.
+// finishRecovery lets the replica serve once its ledger records the recovery, or cannot ever record it.
 func (r *restorer) finishRecovery() {
 	if r.pending == nil {
 		return
 	}
 	view, action := r.GetView(), r.pending.action
 	_, hasLeader := r.GetLeader()
-	if r.isRecorded() && r.verifyReinstatement() ||
+	if view.GetLatestRecovery().RestartTerm >= action.RestartTerm ||
 		hasLeader && view.GetSize() >= action.Size && r.collection.isBeforeVersion4() && r.collection.isSettled(action) {
 		r.pending, r.finishedTerm = nil, action.RestartTerm
 		clear(r.noticedTerms[:])
-		r.Publish(machine.UnverifiedRecoveryChanged{})
 		r.Publish(PendingRecoveryChanged{})
 	}
 }
@@ -228,11 +205,6 @@ func (r *restorer) addProblem(replica *status.Replica) {
 		replica.AddProblem(status.Blocking, BackupSwitchRemedy,
 			"the recovery names %d ledger entries, but the replicas already run on %d", r.pending.action.Size,
 			r.GetView().GetSize())
-		return
-	}
-	if r.nextCheckTime > 0 {
-		replica.AddProblem(status.Blocking, "if this lasts, stop the leader and replace its key",
-			"the leader has omitted lost records that the operators have returned")
 		return
 	}
 	tally, _ := r.collection.countResponses()

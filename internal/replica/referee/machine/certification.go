@@ -10,9 +10,6 @@ import (
 // LedgerSynced reports that the first Size entries of the local ledger survive a power loss.
 type LedgerSynced struct{ Size uint64 }
 
-// UnverifiedRecoveryChanged reports the term of the lossy recovery whose record this replica must not sign yet, or 0.
-type UnverifiedRecoveryChanged struct{ RestartTerm uint64 }
-
 // CertificationRequested is the event of Scope.RequestCertification.
 type CertificationRequested struct {
 	Size   uint64
