@@ -641,3 +641,9 @@ Review, by a model that did not write it. The old test was wrong from version 4 
 The expected failures `TestHoldersSignForTheActiveKeyAfterAnAbandonedReplacement` and `TestAbandonedReplacementIsNotReinstatedIntoTheSameBackup` required that a replaced spending key stays active. The [fix](bugs/lost-link-blocks-confirmed-spending-key.md) completes the replacement instead. `TestOperatorsReturnALostLinkToTheServingLedger` requires that the active key signs, that the replaced one does not, and that a second recovery keeps the active key. `abandonRecords` now also drops the operators' link reports, so that its tests still depend on the second recovery.
 
 Review, by a model that did not write it. **The product changed,** and the test is stricter. The old assertions were wrong, because a key that the recovery key has replaced must never sign again. All four cases fail if the leader records no returned link. Dropping the link reports gives the other tests their earlier conditions, and the time before a report is an expected failure.
+
+## The reverted check for omitted records
+
+The followers' check is [reverted](bugs/stalled-followers-reported-as-serving.md). `TestLeaderCannotOmitAReturnedRevocation` is again the expected failure from before 829ef800. `TestRepeatedRecoveryReinstatesAnOmittedRevocation` and `TestRecordThatOnlyFollowersReceiveIsReinstated` tested only that check, and are deleted with it. `TestFollowersWithoutOperatorsCompleteARecovery` keeps its case, gains one in which operators reach no follower, and also requires a new key.
+
+Review: Pending.

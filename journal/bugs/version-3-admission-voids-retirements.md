@@ -14,7 +14,7 @@ Nobody retains A's admission, so B got A's operator ID. The ledger rejected B's 
 
 ## Fix
 
-A recovery proposes a returned registration under the ID of the operator that has signed its keys. So do the check for omitted records and the count of expected operators. No ledger rule changes.
+A recovery proposes a returned registration under the ID of the operator that has signed its keys. The count of expected operators uses that ID too. No ledger rule changes.
 
 Still open: if the pool fills no committee without A, the ledger refuses the retirement, and `referee recover` lists it. The ledger cannot tell a reinstated retirement from a new one, and accepting it would leave a pool that issues no key.
 
