@@ -44,7 +44,7 @@ func (l *Link) handleAction(from signature.PublicKey, entry *record.CertifiedEnt
 			l.publishDirectory()
 		}
 	}
-	if (isChoice || recovery != nil) && l.options.OnBranch != nil {
+	if (isChoice && !l.isIgnored(from) || recovery != nil) && l.options.OnBranch != nil {
 		l.options.OnBranch(certified)
 	}
 	moved, proposalTime := record.GetAddress(certified.GetBody().Action)

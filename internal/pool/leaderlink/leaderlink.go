@@ -64,6 +64,8 @@ type Link struct {
 	addresses []certifiedAddress
 	// restartTerm is that of the latest recovery that any replica has proven, or 0.
 	restartTerm uint64
+	// requiredRestartTerm is the argument of the last RequireRecovery.
+	requiredRestartTerm uint64
 	// operators is that of the last directory, or of the genesis.
 	operators []signature.PublicKey
 
@@ -110,6 +112,20 @@ func (l *Link) IsConnected(index int) bool { return l.isConnected[index] }
 // A lost machine has a replica's key, but proves no recovery that has abandoned its branch.
 func (l *Link) GetRestartTerm(index int) uint64 {
 	return l.recoveries[l.options.Referees[index].Key].restartTerm
+}
+
+// RequireRecovery makes the Link ignore each replica until it proves a recovery of at least restartTerm.
+func (l *Link) RequireRecovery(restartTerm uint64) {
+	l.requiredRestartTerm = restartTerm
+	for _, replica := range l.options.Referees {
+		if l.isIgnored(replica.Key) {
+			l.ForgetLeader(replica.Key)
+		}
+	}
+}
+
+func (l *Link) isIgnored(peer signature.PublicKey) bool {
+	return l.recoveries[peer].restartTerm < l.requiredRestartTerm && l.FindReplica(peer) >= 0
 }
 
 // GetLeader returns the leader, if it is connected and has announced itself recently.
@@ -172,8 +188,15 @@ func (l *Link) ForgetLeader(peer signature.PublicKey) {
 	}
 }
 
-// HandleMessage reports whether m is of a type that the Link consumes.
+// HandleMessage reports whether the Link consumes m: it is of one of the Link's types, or from an ignored replica.
 func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
+	switch m.(type) {
+	case *message.AuthorityChanges, *message.CertifiedAction, *message.RestoredAddress: // A later recovery needs these.
+	default:
+		if l.isIgnored(from) {
+			return true
+		}
+	}
 	switch m := m.(type) {
 	case *message.LeaderAnnouncement:
 		if l.FindReplica(from) >= 0 {

@@ -89,6 +89,7 @@ func (r *retention) loadProgress() error {
 		return fmt.Errorf("read the progress of the retained records: %w", err)
 	}
 	r.synced = r.buildConfirmation()
+	r.node.link.RequireRecovery(r.restartTerm)
 	return r.loadRemovals()
 }
 
@@ -372,5 +373,6 @@ func (n *Node) followRecovery(certified *validity.Certified[*record.SignedAction
 		return
 	}
 	r.restartTerm, r.restoredSize = recovery.RestartTerm, recovery.Size
+	n.link.RequireRecovery(r.restartTerm)
 	r.commitBatch(batch)
 }

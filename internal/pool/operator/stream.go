@@ -304,6 +304,8 @@ func (s *outcomeStream) commitBatch(
 	progress := sharestore.Progress{Cursor: batch.Through, PinnedSize: checkpoint.GetSize(),
 		PinnedRoot: checkpoint.GetSigned().Root}
 	s.pinned, s.failureCount, s.refusals[s.replica] = checkpoint, 0, refusal{}
+	// After a reset of the checkpoint, the pinned ledger can lack the followed recovery.
+	n.link.RequireRecovery(min(n.retention.restartTerm, n.link.GetRestartTerm(s.replica)))
 	s.audit.recordBatch(batch, derivations)
 	// Evidence is written before the cursor passes its outcome, so that a crash cannot lose only the evidence.
 	var confirmed []protocol.SessionID

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
@@ -93,5 +94,30 @@ func TestOperatorThatDialedLostMachinesStoresWhatItConfirms(t *testing.T) {
 	c.AcceptLoss()
 	if !c.Leader.GetView().Registry.FindTenantByKey(tenant.Key).IsRevoked {
 		t.Fatal("the second recovery has lost the confirmed revocation")
+	}
+}
+
+func TestOperatorsDoNotDealForLostMachines(t *testing.T) {
+	for name, restartsOperators := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			c := StartCluster(t, Options{ProtocolVersion: protocol.LatestVersion})
+			backup := c.TakeBackup()
+			c.CreateKeys(c.Leader, 10)
+			lost := c.storages
+			c.RestoreBackup(backup)
+			c.AcceptLoss()
+			c.Loop.Advance(5 * time.Second)
+			c.Intercept = func(m *Message) { // An operator that streams from a recovered replica sees no lost ledger.
+				_, m.IsDropped = m.Content.(*message.CertifiedOutcomeBatch)
+			}
+			c.switchMachines(lost, restartsOperators)
+			if c.WaitForCall(c.StartCreate(c.Leader, "abandoned"), time.Minute) == nil {
+				t.Fatal("the lost machines have issued a key")
+			}
+			c.Intercept = nil
+			c.RestoreBackup(backup) // It lacks the first recovery.
+			c.AcceptLoss()
+			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "later"), 10*time.Second))
+		})
 	}
 }
