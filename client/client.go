@@ -68,6 +68,9 @@ type Config struct {
 
 	// privateKeyPath is set by LoadProfile.
 	privateKeyPath string
+	// linkChainFiles maps the ChainFile that LoadProfile selected to the chain files beside the profile's symbolic links.
+	// A caller that changes ChainFile thus uses none of them.
+	linkChainFiles map[string][]string
 }
 
 // Format implements fmt.Formatter. It omits Certificate, which holds the private key.
@@ -93,13 +96,16 @@ func LoadProfile(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	if path, err = followLinks(path, func(_, _ string) {}); err != nil {
+	var linkChainFiles []string
+	path, err = followLinks(path, func(link, _ string) { linkChainFiles = append(linkChainFiles, link+chainFileSuffix) })
+	if err != nil {
 		return Config{}, fmt.Errorf("resolve the profile's path: %w", err)
 	}
 	key := credentials.Certificate.PrivateKey.(crypto.Signer)
 	credentials.Certificate.PrivateKey = &closureSigner{key.Public, key.Sign}
 	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: credentials.Certificate,
-		CheckpointFile: profile.CheckpointFile, ChainFile: path + chainFileSuffix, privateKeyPath: profile.PrivateKey}, nil
+		CheckpointFile: profile.CheckpointFile, ChainFile: path + chainFileSuffix, privateKeyPath: profile.PrivateKey,
+		linkChainFiles: map[string][]string{path + chainFileSuffix: linkChainFiles}}, nil
 }
 
 // Client calls one cluster as one tenant or administrator. It is safe for concurrent use, and should
@@ -170,6 +176,7 @@ func New(settings Config) (*Client, error) {
 		return nil, err
 	}
 	client.chains.clusterID = bytes.Clone(genesis.ClusterID[:])
+	client.chains.copyOwnChain()
 	client.keyChains.Store(client.chains.chains.Load())
 	if settings.IgnoreCheckpoint {
 		client.authorityStore.KeepConflictingFile()

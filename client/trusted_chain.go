@@ -38,6 +38,8 @@ type TrustedChain struct {
 	WasActive bool `json:"was_active,omitempty"`
 	// StartIndex is the ledger index after which every session pins the chain.
 	StartIndex uint64 `json:"start_index"`
+	// IsCopy is set for an entry that a client copied from another chain file, which takes precedence while it exists.
+	IsCopy bool `json:"copy,omitempty"`
 }
 
 func (t *TrustedChain) getRoot() *protocol.ChainRoot {
@@ -91,6 +93,8 @@ type chainStore struct {
 	isProfileFile bool
 	// privateKeyPath selects the owner and the readers of such a file. The key's readers can request the salt anyway.
 	privateKeyPath string
+	// linkStores read the files beside the symbolic links to the profile, if isProfileFile is set.
+	linkStores []*chainStore
 	// isConfigured is set by Config.TrustedChain, which takes precedence over later changes of the file.
 	isConfigured bool
 	// pendingSize is the size of a ledger at which two replicas reported that the chain was still pending, or at which
@@ -109,18 +113,15 @@ type chainStore struct {
 func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error) {
 	s := &chainStore{certificateKey: certificateKey, path: settings.ChainFile, isConfigured: settings.TrustedChain != nil,
 		isProfileFile: settings.CheckpointFile == "", privateKeyPath: settings.privateKeyPath}
-	var inherited []*TrustedChain
+	inheritedPaths := settings.linkChainFiles[settings.ChainFile]
 	if !s.isProfileFile {
 		// The host may have enrolled before its profile had a checkpoint file.
-		previous, err := loadChainStore(&Config{ChainFile: settings.ChainFile}, certificateKey)
-		if err != nil {
-			return nil, err
-		}
-		if s.history, err = previous.readHistory(); err != nil {
-			return nil, err
-		}
-		inherited = *previous.chains.Load()
+		inheritedPaths = slices.Concat([]string{settings.ChainFile}, inheritedPaths)
 		s.path = settings.CheckpointFile + chainFileSuffix
+	}
+	inherited, err := s.inheritChains(inheritedPaths)
+	if err != nil {
+		return nil, err
 	}
 	resolved, err := followLinks(s.path, func(_, _ string) {})
 	if err != nil {
@@ -176,6 +177,9 @@ func (s *chainStore) reloadChains() error {
 	if s.path == "" || s.isConfigured {
 		return nil
 	}
+	if err := s.reloadLinkStores(); err != nil {
+		return err
+	}
 	content, err := fileio.ReadFile(s.path, maxChainFileSize)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(content, *s.loaded.Load()) {
 		return nil
@@ -192,13 +196,16 @@ func (s *chainStore) reloadChains() error {
 	return nil
 }
 
-// appendMissingTenants appends the elements of fallbacks whose tenant has none in chains.
+// appendMissingTenants appends the elements of fallbacks whose tenant has none in chains. They also replace those
+// with IsCopy.
 func appendMissingTenants(chains, fallbacks []*TrustedChain) []*TrustedChain {
 	for _, fallback := range fallbacks {
-		if !slices.ContainsFunc(chains, func(chain *TrustedChain) bool {
+		if index := slices.IndexFunc(chains, func(chain *TrustedChain) bool {
 			return chain.Tenant == fallback.Tenant && chain.matchesCluster(fallback.ClusterID)
-		}) {
+		}); index < 0 {
 			chains = append(chains, fallback)
+		} else if chains[index].IsCopy {
+			chains[index] = fallback
 		}
 	}
 	return chains
@@ -233,18 +240,27 @@ func (s *chainStore) bindCertificate(tenant string) error {
 func (s *chainStore) saveChain(chain *TrustedChain) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	chain.CertificateKey, chain.ClusterID = s.certificateKey, s.clusterID
+	chain.CertificateKey, chain.ClusterID, chain.IsCopy = s.certificateKey, s.clusterID, false
 	s.history = extendHistory(s.history, *s.chains.Swap(&[]*TrustedChain{chain}))
 	if s.path == "" {
 		return nil
 	}
+	err := s.writeChain(chain, false)
+	for _, destination := range s.linkStores {
+		s.copyChain(destination.path, chain, false)
+	}
+	return err
+}
+
+// writeChain stores chain and the history under the lock of the chain file. keepOriginal enables isRedundantCopy.
+func (s *chainStore) writeChain(chain *TrustedChain, keepOriginal bool) error {
 	lock, err := fileio.LockFileWithTimeout(s.path + ".lock")
 	if err != nil {
 		return fmt.Errorf("save the credential chain: %w", err)
 	}
 	defer lock.Close()
 	chains, _, err := s.readChains()
-	if err != nil {
+	if err != nil || keepOriginal && s.isRedundantCopy(chains, chain) {
 		return err
 	}
 	if err := s.saveHistory(slices.Concat(s.history, chains, []*TrustedChain{chain})); err != nil {

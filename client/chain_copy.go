@@ -1,0 +1,74 @@
+package client
+
+import (
+	"reflect"
+	"slices"
+)
+
+// inheritChains returns the chains of the files at paths, of which earlier ones take precedence, and adds their
+// histories to that of s.
+func (s *chainStore) inheritChains(paths []string) (inherited []*TrustedChain, err error) {
+	for _, path := range paths {
+		source, err := loadChainStore(&Config{ChainFile: path}, s.certificateKey)
+		if err != nil {
+			return nil, err
+		}
+		history, err := source.readHistory()
+		if err != nil {
+			return nil, err
+		}
+		s.history = extendHistory(s.history, history)
+		inherited = appendMissingTenants(inherited, *source.chains.Load())
+		if s.isProfileFile {
+			s.linkStores = append(s.linkStores, source)
+		}
+	}
+	return inherited, nil
+}
+
+// reloadLinkStores adopts an enrollment that followed a change of the profile's target.
+func (s *chainStore) reloadLinkStores() error {
+	if len(s.linkStores) == 0 || s.findChain("") != nil {
+		return nil
+	}
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	for _, source := range s.linkStores {
+		previous := source.chains.Load()
+		if err := source.reloadChains(); err != nil {
+			return err
+		}
+		if current := source.chains.Load(); current != previous {
+			s.chains.Store(new(appendMissingTenants(slices.Clone(*s.chains.Load()), *current)))
+		}
+	}
+	return nil
+}
+
+// copyOwnChain makes the client's chain independent of the file from which it was loaded. New calls it.
+func (s *chainStore) copyOwnChain() {
+	if chain := s.findChain(""); chain != nil && !s.isConfigured {
+		for _, destination := range append([]*chainStore{s}, s.linkStores...) {
+			s.copyChain(destination.path, chain, true)
+		}
+	}
+}
+
+// copyChain writes chain with IsCopy, and the history, to path. A new file gets the access of the private key.
+// Errors are ignored: the directory may be read-only, and the next client repeats the attempt.
+func (s *chainStore) copyChain(path string, chain *TrustedChain, keepOriginal bool) {
+	chain = new(*chain)
+	chain.IsCopy = true
+	destination := &chainStore{certificateKey: s.certificateKey, clusterID: s.clusterID, path: path, isProfileFile: true,
+		privateKeyPath: s.privateKeyPath, history: s.history}
+	if saved, _, err := destination.readChains(); err == nil && (!keepOriginal || !s.isRedundantCopy(saved, chain)) {
+		_ = destination.writeChain(chain, keepOriginal)
+	}
+}
+
+// isRedundantCopy is true if saved holds the copy chain already, or an original of the client's tenant.
+func (s *chainStore) isRedundantCopy(saved []*TrustedChain, chain *TrustedChain) bool {
+	return slices.ContainsFunc(saved, func(other *TrustedChain) bool {
+		return s.isOwnChain(other, chain.Tenant) && (!other.IsCopy || reflect.DeepEqual(other, chain))
+	})
+}
