@@ -12,8 +12,12 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
+
+// maxFailoverTimeout keeps the failover of a stream within a caller's progress timeout.
+const maxFailoverTimeout = 3 * time.Second
 
 // ExportEvidence returns the self-contained evidence file of the verdict at ledgerIndex. Package verify checks it.
 func (c *Client) ExportEvidence(ctx context.Context, ledgerIndex uint64) ([]byte, error) {
@@ -30,7 +34,7 @@ func (c *Client) ExportEvidence(ctx context.Context, ledgerIndex uint64) ([]byte
 // ExportKey returns the self-contained file of the vault's key. Package verify checks it.
 func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) {
 	var file bytes.Buffer
-	if err := repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
+	if err := c.repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
 		file.Reset()
 		err := c.StreamKeyFile(ctx, vaultID, &file)
 		return file.Len() > 0, err
@@ -41,10 +45,19 @@ func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) 
 }
 
 // repeatLostStream calls readStream again if its stream has started and cannot be resumed, so that another replica
-// serves it. The timeout of a resumption grows for a link whose outages would restart every attempt.
-func repeatLostStream(ctx context.Context, readStream func(context.Context) (hasStarted bool, err error)) error {
-	for timeout := time.Second; ; timeout = min(4*timeout, apilink.StreamRetention) {
-		hasStarted, err := readStream(context.WithValue(ctx, resumeTimeoutKey{}, timeout))
+// serves it. The timeout of a resumption starts once any replica responds, so an outage of the client's link restarts
+// no stream.
+func (c *Client) repeatLostStream(
+	ctx context.Context, readStream func(context.Context) (hasStarted bool, err error),
+) error {
+	for timeout := time.Second; ; timeout = min(2*timeout, maxFailoverTimeout) {
+		hasStarted, err := readStream(context.WithValue(ctx, failoverWaitKey{}, func(ctx context.Context) {
+			// A refusal is a response too.
+			_, _ = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetStatusResponse, error) {
+				return service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true})
+			})
+			eventloop.SleepUnlessDone(ctx, timeout)
+		}))
 		if !hasStarted || !errors.Is(err, ErrUnavailable) || getContextError(ctx) != nil {
 			return err
 		}
@@ -82,7 +95,7 @@ func (c *Client) StreamKeyFile(ctx context.Context, vaultID string, output io.Wr
 // completes the file. An error leaves a truncated file, which the checker refuses.
 func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
 	splicer := newLedgerSplicer(output)
-	if err := repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
+	if err := c.repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
 		splicer.startStream()
 		err := c.exportLedger(ctx, splicer, false)
 		return len(splicer.stream.header) > 0, err

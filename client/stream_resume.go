@@ -7,14 +7,13 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
-// resumeTimeoutKey is the context key of a time.Duration that replaces apilink.StreamRetention in resumeStream.
-type resumeTimeoutKey struct{}
+// failoverWaitKey is the context key of a func(context.Context) whose return ends resumeStream.
+type failoverWaitKey struct{}
 
 // resumableBody is the body of a streaming response, which continues on a new connection if its own breaks.
 type resumableBody struct {
@@ -61,12 +60,14 @@ func (b *resumableBody) Close() error {
 // behind a load balancer the client reconnects until it reaches that replica.
 func (b *resumableBody) resumeStream(cause error) error {
 	_ = b.current.Body.Close()
-	timeout, isSet := b.request.Context().Value(resumeTimeoutKey{}).(time.Duration)
-	if !isSet {
-		timeout = apilink.StreamRetention
-	}
-	ctx, cancel := context.WithTimeout(b.request.Context(), timeout)
+	ctx, cancel := context.WithTimeout(b.request.Context(), apilink.StreamRetention)
 	defer cancel()
+	if waitForFailover, isSet := ctx.Value(failoverWaitKey{}).(func(context.Context)); isSet {
+		go func() {
+			waitForFailover(ctx)
+			cancel()
+		}()
+	}
 	b.request.Header.Set(apilink.StreamOffsetHeader, strconv.FormatInt(b.offset, 10))
 	b.request.Header.Set(apilink.StreamIDHeader, b.current.Header.Get(apilink.StreamIDHeader))
 	replica := b.current.Header.Get(apilink.StreamReplicaHeader)

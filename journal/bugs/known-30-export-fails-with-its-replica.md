@@ -24,4 +24,4 @@ No [cursor](../stream-resumption.md) was needed, because an entry's line is the 
 
 ## Cost
 
-The written part is downloaded again, also after an outage of over a second that the first replica survives. That timeout grows fourfold each time.
+The written part is downloaded again, also after an outage of over a second that the first replica survives. That timeout grew fourfold each time, which [a later fix](export-failover-exceeds-timeout.md) replaced.

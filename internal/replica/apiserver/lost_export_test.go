@@ -2,8 +2,11 @@ package apiserver_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,6 +41,54 @@ func TestLedgerExportContinuesOnAnotherReplica(t *testing.T) {
 		requireSuccess(t, s.connectClient(t, "alice", s.endpoints[0]).ExportLedger(t.Context(), &expected))
 		s.loseExportingReplica()
 		if err := alice.ExportLedger(t.Context(), &actual); err != nil || actual.String() != expected.String() {
+			t.Errorf("the export returned %v with %d bytes, expected the %d of an uninterrupted one", err, actual.Len(),
+				expected.Len())
+		}
+	})
+}
+
+// progressBuffer restarts timer at each write, with the CLI's default progress timeout.
+type progressBuffer struct {
+	bytes.Buffer
+	timer *time.Timer
+}
+
+func (b *progressBuffer) Write(data []byte) (int, error) {
+	b.timer.Reset(10 * time.Second)
+	return b.Buffer.Write(data)
+}
+
+func TestLedgerExportFailsOverAfterLinkOutages(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		var expected bytes.Buffer
+		requireSuccess(t, s.connectExporter(t).ExportLedger(t.Context(), &expected))
+		var reachableIndex atomic.Int32 // It is -1 during an outage.
+		alice := s.openClient(t, "alice", client.Config{Endpoints: s.endpoints,
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				if index := reachableIndex.Load(); index < 0 || address != s.endpoints[index] {
+					return nil, net.ErrClosed
+				}
+				return s.dialAddress(ctx, network, address)
+			}})
+		s.replicas[0].SetConditions(nettest.Conditions{BytesPerSecond: 40_000})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		actual, result := &progressBuffer{timer: time.AfterFunc(time.Minute, cancel)}, make(chan error, 1)
+		go func() { result <- alice.ExportLedger(ctx, actual) }()
+		for range 3 {
+			time.Sleep(3 * time.Second)
+			reachableIndex.Store(-1)
+			s.replicas[0].ResetConnections()
+			time.Sleep(5 * time.Second)
+			reachableIndex.Store(0)
+		}
+		time.Sleep(3 * time.Second)
+		if len(result) > 0 {
+			t.Fatalf("the export returned %v before the loss of its replica", <-result)
+		}
+		reachableIndex.Store(1)
+		requireSuccess(t, s.replicas[0].Close())
+		if err := <-result; err != nil || actual.String() != expected.String() {
 			t.Errorf("the export returned %v with %d bytes, expected the %d of an uninterrupted one", err, actual.Len(),
 				expected.Len())
 		}
