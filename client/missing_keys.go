@@ -13,11 +13,13 @@ func (c *Client) ListMissingKeys(ctx context.Context, endpointIndex int) (*keyfo
 }
 
 // ListMissingKeysOfEndedSessions is ListMissingKeys without the pending keys of the sessions that are open in the
-// replica's ledger, so that their members do not learn their results.
+// replica's ledger, so that their members do not learn their results. With allowsStale, a replica without a leader may
+// list entries that its peers hold, so the caller must compare their ledger sizes afterwards.
 func (c *Client) ListMissingKeysOfEndedSessions(
-	ctx context.Context, endpointIndex int,
+	ctx context.Context, endpointIndex int, allowsStale bool,
 ) (*keyforgev1.ListMissingKeysResponse, error) {
-	return c.requestMissingKeys(ctx, endpointIndex, &keyforgev1.ListMissingKeysRequest{OmitOpenSessions: true})
+	return c.requestMissingKeys(ctx, endpointIndex,
+		&keyforgev1.ListMissingKeysRequest{OmitOpenSessions: true, AllowStale: allowsStale})
 }
 
 func (c *Client) requestMissingKeys(

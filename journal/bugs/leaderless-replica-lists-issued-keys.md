@@ -34,4 +34,4 @@ These fail without the fix:
 
 ## Cost
 
-Two message types, and a round trip per such listing. A restored replica lists nothing before it reaches two peers. Earlier releases do not answer the query, so beside them a listing without a leader needs three waiting replicas.
+Two message types, and a round trip per such listing. A restored replica lists nothing before it reaches two peers. Earlier releases do not answer the query, so beside them a listing without a leader needs three waiting replicas. That [broke `recover --intact`](mixed-replicas-refuse-intact.md).

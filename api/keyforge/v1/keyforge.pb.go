@@ -2703,8 +2703,11 @@ type ListMissingKeysRequest struct {
 	// Omits the pending keys of the sessions that are open in the replica's ledger. Listing those tells members their
 	// results, so set this if the replicas may continue without a recovery that accepts a loss.
 	OmitOpenSessions bool `protobuf:"varint,1,opt,name=omit_open_sessions,json=omitOpenSessions,proto3" json:"omit_open_sessions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With omit_open_sessions, a replica without a leader does not compare its ledger with those of its peers, so the
+	// list may hold entries that they have. The caller must compare the replicas' ledger sizes after the response.
+	AllowStale    bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMissingKeysRequest) Reset() {
@@ -2740,6 +2743,13 @@ func (*ListMissingKeysRequest) Descriptor() ([]byte, []int) {
 func (x *ListMissingKeysRequest) GetOmitOpenSessions() bool {
 	if x != nil {
 		return x.OmitOpenSessions
+	}
+	return false
+}
+
+func (x *ListMissingKeysRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
 	}
 	return false
 }
@@ -3417,9 +3427,11 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"F\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"g\n" +
 	"\x16ListMissingKeysRequest\x12,\n" +
-	"\x12omit_open_sessions\x18\x01 \x01(\bR\x10omitOpenSessions\"\x88\x05\n" +
+	"\x12omit_open_sessions\x18\x01 \x01(\bR\x10omitOpenSessions\x12\x1f\n" +
+	"\vallow_stale\x18\x02 \x01(\bR\n" +
+	"allowStale\"\x88\x05\n" +
 	"\x17ListMissingKeysResponse\x12+\n" +
 	"\x04keys\x18\x01 \x03(\v2\x17.keyforge.v1.MissingKeyR\x04keys\x12%\n" +
 	"\x0eoperator_count\x18\x02 \x01(\rR\roperatorCount\x12:\n" +

@@ -53,7 +53,10 @@ type Backend interface {
 	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.
 	ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
 	// ListMissingKeysOfEndedSessions is ListMissingKeys without revealing the offsets of open sessions.
-	ListMissingKeysOfEndedSessions(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
+	// allowsStale omits the comparison with the peers' ledgers that a replica without a leader makes.
+	ListMissingKeysOfEndedSessions(
+		ctx context.Context, timeout time.Duration, allowsStale bool,
+	) (*status.MissingKeys, error)
 	// ListUnappliedEntries returns the ledger entries that a waiting replica holds only in its Raft log.
 	ListUnappliedEntries(ctx context.Context) ([]status.UnappliedEntry, error)
 

@@ -112,7 +112,9 @@ func (s *server) ListMissingKeys(
 	}
 	listKeys := s.Backend.ListMissingKeys
 	if request.GetOmitOpenSessions() {
-		listKeys = s.Backend.ListMissingKeysOfEndedSessions
+		listKeys = func(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error) {
+			return s.Backend.ListMissingKeysOfEndedSessions(ctx, timeout, request.GetAllowStale())
+		}
 	}
 	missing, err := listKeys(ctx, getResponseTimeout(ctx, inventoryTimeout))
 	if err != nil {

@@ -131,8 +131,11 @@ func (n *Node) ListMissingKeys(timeout time.Duration, done func(*status.MissingK
 }
 
 // ListMissingKeysOfEndedSessions is ListMissingKeys without the sessions that are open in the local ledger.
-func (n *Node) ListMissingKeysOfEndedSessions(timeout time.Duration, done func(*status.MissingKeys, error)) {
-	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done, OmitsOpenSessions: true})
+func (n *Node) ListMissingKeysOfEndedSessions(
+	timeout time.Duration, allowsStale bool, done func(*status.MissingKeys, error),
+) {
+	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done, OmitsOpenSessions: true,
+		AllowsStale: allowsStale})
 }
 
 // RequestReadBarrier calls done(nil) once the local ledger holds every record that was committed

@@ -227,10 +227,10 @@ func (b *backend) ListMissingKeys(ctx context.Context, timeout time.Duration) (*
 }
 
 func (b *backend) ListMissingKeysOfEndedSessions(
-	ctx context.Context, timeout time.Duration,
+	ctx context.Context, timeout time.Duration, allowsStale bool,
 ) (*status.MissingKeys, error) {
 	return waitForResult(ctx, b.loop, func(done func(*status.MissingKeys, error)) func() {
-		b.node.ListMissingKeysOfEndedSessions(timeout, done)
+		b.node.ListMissingKeysOfEndedSessions(timeout, allowsStale, done)
 		return nil
 	})
 }

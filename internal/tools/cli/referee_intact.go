@@ -20,7 +20,10 @@ func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses repl
 	endpoint := slices.MaxFunc(slices.Sorted(maps.Keys(statuses)), func(a, b int) int {
 		return cmp.Compare(statuses[a].GetLedgerSize(), statuses[b].GetLedgerSize())
 	})
-	missing, err := waitForMissingKeys(ctx, call, endpoint, call.client.ListMissingKeysOfEndedSessions)
+	missing, err := waitForMissingKeys(ctx, call, endpoint,
+		func(ctx context.Context, endpoint int) (*keyforgev1.ListMissingKeysResponse, error) {
+			return call.client.ListMissingKeysOfEndedSessions(ctx, endpoint, true)
+		})
 	if err != nil || missing.GetServing() {
 		return err
 	}
@@ -33,6 +36,9 @@ func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses repl
 			"--accept-loss"
 	}
 	if seenSize > ledgerSize {
+		if err := checkLongestLedger(ctx, call, statuses, ledgerSize); err != nil {
+			return err
+		}
 		return cmp.Or(printMissingKeys(call, missing), fmt.Errorf("a named disk has lost writes: the longest ledger of "+
 			"these replicas has %d entries, but operators or this profile have seen %d. Start the other replicas on their "+
 			"disks, or use --from-backup%s", ledgerSize, seenSize, remedy))
@@ -40,6 +46,27 @@ func checkIntactDisks(ctx context.Context, call *clientInvocation, statuses repl
 	if silent := missing.GetSilentOperators(); len(silent) > 0 {
 		fmt.Fprintf(call.stderr, "warning: these operators did not confirm that the disks lack nothing: %s\n",
 			strings.Join(silent, ", "))
+	}
+	return nil
+}
+
+// checkLongestLedger fails if a replica of statuses now has more than ledgerSize entries, and so may hold the listed
+// ones. It replaces the listing replica's own check, which peers of an earlier release do not answer.
+func checkLongestLedger(
+	ctx context.Context, call *clientInvocation, statuses replicaStatuses, ledgerSize uint64,
+) error {
+	for endpoint, earlier := range statuses {
+		probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+		status, err := call.client.GetReplicaStatus(probe, endpoint)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("read the ledger size of %s: %w", earlier.GetReplica(), err)
+		}
+		if status.GetLedgerSize() > ledgerSize {
+			return fmt.Errorf("the ledger of %s has grown from %d to %d entries during the check; repeat the command unless "+
+				"`keyforge status` shows that the referee serves", earlier.GetReplica(), earlier.GetLedgerSize(),
+				status.GetLedgerSize())
+		}
 	}
 	return nil
 }

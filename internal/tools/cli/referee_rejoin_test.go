@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,7 +45,7 @@ func (r *rejoiningReplica) ListMissingKeys(
 	context.Context, *keyforgev1.ListMissingKeysRequest,
 ) (*keyforgev1.ListMissingKeysResponse, error) {
 	missing := &keyforgev1.ListMissingKeysResponse{Serving: r.requestedTerm.Load() > 0, OperatorCount: 4,
-		RespondingOperatorCount: 4}
+		RespondingOperatorCount: 4, SeenLedgerSize: 10}
 	if !r.ignoresRecovery {
 		missing.LatestRestartTerm = r.requestedTerm.Load()
 	}
@@ -100,5 +101,17 @@ func TestRecoveryFromASourceFailsIfTheReplicasRejoinWithoutIt(t *testing.T) {
 		if err := recoverFromBackup(t.Context(), call, flags, statuses, probeErr); !errors.Is(err, expected) {
 			t.Errorf("the error is %v, expected %v", err, expected)
 		}
+	}
+}
+
+func TestIntactRecoveryReportsNoLostWritesIfALedgerHasGrown(t *testing.T) {
+	call, _ := startRejoiningReplicas(t, false)
+	statuses := protocoltest.Require(probeReplicas(t.Context(), call, nil))
+	for _, status := range statuses {
+		status.LedgerSize--
+	}
+	err := checkIntactDisks(t.Context(), call, statuses, false)
+	if err == nil || !strings.Contains(err.Error(), "has grown from 9 to 10 entries") {
+		t.Errorf("the error is %v, expected one that names the new ledger size", err)
 	}
 }

@@ -32,6 +32,8 @@ type Request struct {
 	Done    func(*status.MissingKeys, error)
 	// OmitsOpenSessions proves no offset of the ledger's open sessions, because they may continue.
 	OmitsOpenSessions bool
+	// AllowsStale omits the freshness check, because the caller compares the ledgers of three replicas itself.
+	AllowsStale bool
 }
 
 type generation struct {
@@ -45,8 +47,8 @@ type listing struct {
 	deadline time.Duration
 	done     func(*status.MissingKeys, error)
 	awaited  map[signature.PublicKey]bool
-	// omitsOpenSessions is that of the Request.
-	omitsOpenSessions bool
+	// omitsOpenSessions and allowsStale are those of the Request.
+	omitsOpenSessions, allowsStale bool
 	// responded holds the operators whose inventory has arrived.
 	responded map[signature.PublicKey]bool
 	// proving holds the operators whose offsets are being computed.
@@ -75,7 +77,8 @@ func (r *restorer) startListing(request Request) {
 	}
 	r.updateCollection() // An operator's first page of records therefore precedes its inventory.
 	r.listing = &listing{request: message.InventoryRequest{StartIndex: math.MaxUint64},
-		deadline: r.Now() + request.Timeout, done: request.Done, omitsOpenSessions: request.OmitsOpenSessions}
+		deadline: r.Now() + request.Timeout, done: request.Done, omitsOpenSessions: request.OmitsOpenSessions,
+		allowsStale: request.AllowsStale}
 	r.requestInventories()
 	r.schedulePoll()
 }
@@ -93,7 +96,8 @@ func (r *restorer) requestInventories() {
 		done: r.listing.done, omitsOpenSessions: r.listing.omitsOpenSessions, awaited: make(map[signature.PublicKey]bool),
 		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
 		unproven: make(map[protocol.Digest]bool), holderCounts: make(map[generation]map[uint64]uint32),
-		abandonedCounts: make(map[generation]uint32), backupCounts: make(map[protocol.Digest]int)}
+		abandonedCounts: make(map[generation]uint32), backupCounts: make(map[protocol.Digest]int),
+		allowsStale: r.listing.allowsStale}
 	r.listing = l
 	for _, member := range r.collection.listHolders() {
 		if r.IsConnected(member.key) {
@@ -202,7 +206,8 @@ func (r *restorer) finishListingIfComplete() {
 	switch {
 	case l.result.IsServing:
 		r.RequestReadBarrier(compareUnlessStale)
-	case r.IsQuorumRejoining(): // Administrators may continue from any ledger, and need to see what that one lacks.
+	case l.allowsStale || r.IsQuorumRejoining():
+		// Administrators may continue from any ledger, and need to see what that one lacks.
 		r.compareListing(l, collected, records)
 	default:
 		r.RequestFreshnessCheck(compareUnlessStale)

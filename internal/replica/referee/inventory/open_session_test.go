@@ -23,7 +23,7 @@ func TestListingOfEndedSessionsRevealsNoOffsetOfAnOpenSession(t *testing.T) {
 	c.RestartAllReplicas()
 	c.Loop.Advance(10 * time.Second)
 	isListed := false
-	c.Replicas[0].ListMissingKeysOfEndedSessions(time.Second, func(missing *status.MissingKeys, err error) {
+	c.Replicas[0].ListMissingKeysOfEndedSessions(time.Second, true, func(missing *status.MissingKeys, err error) {
 		c.RequireSuccess(err)
 		c.RequireEqual("the responding operator count", int(missing.RespondingOperatorCount), len(c.Operators))
 		c.RequireEqual("UnconfirmedKeyCount", int(missing.UnconfirmedKeyCount), 1) // A lost disk may hold its key.
