@@ -14,13 +14,13 @@ Holders keep the first pin that they deal into, so that replicas cannot lift it 
 
 ## Fix
 
-The leader starts a reshare that pins a key only once a quorum of operators or a recorded backup holds the activation. A recovery then reinstates the chain, which is permanent. The check precedes the proposal, so a refusal uses no attempt. It is repeated before the approvals, because the ledger selects the pin later. Creates need no check: a ledger that lacks the activation lacks those keys, and their pins govern no other share. No ledger rule changes, so version 4 has the fix too.
+Except for a repair, the leader starts a reshare that pins a key only once a quorum of operators or a recorded backup holds the activation. A recovery then reinstates the chain, which is permanent. The check precedes the proposal, so a refusal uses no attempt. It is repeated before the approvals, because the ledger selects the pin later. Creates need no check: a ledger that lacks the activation lacks those keys, and their pins govern no other share. No ledger rule changes, so version 4 has the fix too.
 
 A host that saw a lost chain active also refuses to enroll other keys without `--abandon-lost-chain`, unless they are pending already.
 
 ## Open
 
-The key still freezes if the tenant enrolls other keys after a recovery has lost a confirmed activation, by `--accept-responses` or a fork, or after a leader of 36c4681 ran the reshare. It can be exported. Two designs for the holders were rejected without being built:
+The key still freezes if the tenant enrolls other keys after a recovery has lost a confirmed activation, by `--accept-responses` or a fork, or an unconfirmed one if the reshare was a [repair](stored-activation-stalls-repair.md) or its leader ran 36c4681. It can be exported. Two designs for the holders were rejected without being built:
 
 - Dropping the pin at a recovery lets whoever can record one lift it.
 - Accepting any chain with the same recovery key lets replicas name their own spending key, because the recovery key does not sign link 0.
@@ -33,4 +33,4 @@ These cases need a statement by the lost chain's recovery key, which requests an
 
 ## Cost
 
-After an activation, the tenant's unpinned keys are not reshared, even for a repair, until over half of the operators or a recorded backup hold it. That normally takes a few round trips.
+After an activation, the tenant's unpinned keys are reshared only for a repair, until over half of the operators or a recorded backup hold it. That normally takes a few round trips.

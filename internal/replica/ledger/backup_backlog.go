@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -16,6 +17,7 @@ const (
 
 // hasBackupBacklog reports whether the entries from backupSize on hold too much of that data, a verdict or a closing.
 // Until a backup covers one of those, the API returns it only on the word of a quorum of operators.
+// The activation of a credential chain counts too, because a reshare that pins a key waits likewise.
 func (v *View) hasBackupBacklog(backupSize uint64) (bool, error) {
 	if v.HasVersion4Rules() && len(v.Registry.ListVerdicts(max(backupSize, 1)-1, 1)) > 0 {
 		return true, nil
@@ -31,6 +33,11 @@ func (v *View) hasBackupBacklog(backupSize uint64) (bool, error) {
 		if remainingCount == 0 || err != nil {
 			return err == nil, err
 		}
+	}
+	enrollments, err := v.ListEnrollments()
+	isUncovered := func(enrollment *Enrollment) bool { return enrollment.ChainIndex >= max(backupSize, 1) }
+	if err != nil || slices.ContainsFunc(enrollments, isUncovered) {
+		return err == nil, err
 	}
 	return v.hasRetainedClosing(backupSize)
 }

@@ -117,13 +117,14 @@ func (p *planner) startDueRepairs(now time.Duration) {
 		return
 	}
 	var generation ledger.Generation
-	if len(p.belowMargin) > 0 {
+	isBelowMargin := len(p.belowMargin) > 0
+	if isBelowMargin {
 		generation, p.belowMargin = p.belowMargin[0].Generation, p.belowMargin[1:]
 	} else {
 		generation, p.outdated = p.outdated[0], p.outdated[1:]
 	}
 	p.nextStartTime += time.Second / time.Duration(p.Settings.RepairRate)
-	if err := p.startRepair(generation); err != nil {
+	if err := p.startRepair(generation, isBelowMargin); err != nil {
 		p.ReportFailure(err)
 		return
 	}
@@ -139,7 +140,7 @@ func (p *planner) getRepairLimit() int {
 	return backgroundRepairCount
 }
 
-func (p *planner) startRepair(generation ledger.Generation) error {
+func (p *planner) startRepair(generation ledger.Generation, isBelowMargin bool) error {
 	view := p.GetView()
 	session, err := view.GetSession(generation.OpenIndex)
 	if err != nil {
@@ -153,7 +154,8 @@ func (p *planner) startRepair(generation ledger.Generation) error {
 	requestReshare := func() {
 		p.Publish(machine.KeyRequested{KeyRequest: &machine.KeyRequest{VaultHash: vault.Hash, Owner: vault.Owner,
 			Generation: session.Generation + 1, Priority: scheduler.PriorityRepair,
-			Done: func(err error) { p.finishRepair(generation, err) }}})
+			IsRepair: isBelowMargin || p.failures[generation.IssueIndex] != nil,
+			Done:     func(err error) { p.finishRepair(generation, err) }}})
 	}
 	if vault.AbortCount < maxUncheckedAbortCount {
 		requestReshare()

@@ -12,9 +12,10 @@ const activationPollInterval = 100 * time.Millisecond
 
 // checkFirstPin refuses a reshare that would pin vault to a credential chain whose activation a recovery could lose,
 // because dealers keep that pin permanently. It must precede the effects of its step, which CheckRetention executes.
+// A repair passes: a key with a lost pin can be exported, and one with too few holders cannot.
 // See journal/bugs/lost-pin-freezes-recorded-key.md.
-func (m *manager) checkFirstPin(vault *ledger.Vault) error {
-	if vault.IsPinned() {
+func (m *manager) checkFirstPin(r *request, vault *ledger.Vault) error {
+	if r.isRepair || vault.IsPinned() {
 		return nil
 	}
 	enrollment, err := m.GetView().GetEnrollment(vault.Owner.Tenant)
@@ -50,7 +51,7 @@ func (m *manager) startApprovals(s *session) {
 
 // requestFirstPinApprovals is requestApprovals once checkFirstPin passes.
 func (m *manager) requestFirstPinApprovals(s *session, vault *ledger.Vault) {
-	if err := m.checkFirstPin(vault); err == nil {
+	if err := m.checkFirstPin(s.request, vault); err == nil {
 		m.requestApprovals(s)
 	} else if m.Now()-s.startTime >= approvalTimeout {
 		m.abortSession(s, "too few operators have stored the enrollment that the reshare would pin")

@@ -38,6 +38,8 @@ type request struct {
 	generation uint32
 	curve      group.ID
 	priority   scheduler.Priority
+	// isRepair is set once a machine.KeyRequest with IsRepair has joined.
+	isRepair bool
 	// callerKeys holds machine.KeyRequest.TenantKey of every past and present waiter, each once.
 	callerKeys []signature.PublicKey
 	// firstDrawProof, if set, is the draw proof of the generation's attempt 0, from a follower.
@@ -87,6 +89,7 @@ func (m *manager) submitRequest(event machine.KeyRequested) {
 		respond(err)
 		return
 	}
+	r.isRepair = r.isRepair || event.IsRepair
 	removeWaiter := r.waiters.AddWaiter(respond)
 	m.waiterCount++
 	m.waiters[event.KeyRequest] = waiter{m.waiterCount, func() {
@@ -266,7 +269,7 @@ func (m *manager) proposeOpen(r *request) error {
 		if err := m.checkDealers(vault); err != nil {
 			return err
 		}
-		if err := m.checkFirstPin(vault); err != nil {
+		if err := m.checkFirstPin(r, vault); err != nil {
 			return err
 		}
 	}

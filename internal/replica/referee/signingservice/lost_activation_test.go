@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -69,4 +71,36 @@ func TestOpenReshareWaitsForTheRetentionOfTheActivation(t *testing.T) {
 	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 0)
 	f.Intercept = nil
 	f.WaitUntil("the key is pinned", 5*time.Second, func() bool { return f.Leader.GetView().Counters.PinnedKeys == 1 })
+}
+
+func TestRepairDoesNotWaitForTheRetentionOfTheActivation(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+		t.Run(fmt.Sprintf("version %d", version), func(t *testing.T) {
+			f := &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version,
+				OperatorCount: 9, CommitteeSize: 7, Threshold: 5, Settings: machine.Settings{LostAfter: 20 * time.Second}})}
+			f.createVault()
+			isOffline := map[signature.PublicKey]bool{}
+			f.Intercept = func(m *refereetest.Message) {
+				m.IsDropped = refereetest.HasType[*message.RetainedRecords](m) || isOffline[m.From] || isOffline[m.To]
+			}
+			f.enrollAndEndDelay()
+			for _, member := range f.GetKey(f.Leader, "vault").Session.Members[:2] {
+				isOffline[f.Genesis.Operators[member.Operator].SigningKey] = true
+			}
+			f.WaitUntil("the key is repaired", 2*time.Minute, func() bool {
+				return f.GetKey(f.Leader, "vault").Session.Generation > 0
+			})
+		})
+	}
+}
+
+func TestActivationNeedsARecordedBackup(t *testing.T) {
+	f, _ := startWithUnretainedActivation(t, protocol.Version5)
+	for _, expected := range []bool{true, false} {
+		actual := protocoltest.Require(f.Leader.GetView().NeedsBackup(f.Genesis.Administrators[0].Key))
+		if actual != expected {
+			t.Fatalf("NeedsBackup returned %t, expected %t", actual, expected)
+		}
+		f.TakeBackup()
+	}
 }
