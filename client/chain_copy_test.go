@@ -1,12 +1,14 @@
 package client
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // retargetProfileLink points current.toml to target, a copy of tenant.toml.
@@ -84,4 +86,39 @@ func TestCopyKeepsAConcurrentEnrollment(t *testing.T) {
 	saveRecoveryKey(t, openProfileChains(t, "tenant.toml", "checkpoint"), 2)
 	starting.copyOwnChain()
 	requireRecoveryKey(t, openProfileChains(t, "tenant.toml", "checkpoint"), 2)
+}
+
+func TestRetargetedDirectoryLinkKeepsTheChain(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	link, targets := filepath.Join(t.TempDir(), "current"), []string{t.TempDir(), t.TempDir()}
+	var stores []*chainStore
+	for _, target := range targets {
+		requireErrorText(t, errors.Join(os.CopyFS(target, os.DirFS(".")), os.RemoveAll(link), os.Symlink(target, link)), "")
+		stores = append(stores, openProfileChains(t, filepath.Join(link, "tenant.toml"), ""))
+		if len(stores) == 1 {
+			saveRecoveryKey(t, stores[0], 1)
+		}
+	}
+	knownissue.Bug{Name: "retargeted-profile-link-drops-chain"}.ExpectFailure(t, func() error {
+		if stores[1].findChain("") == nil {
+			return errors.New("the profile in the new directory has no chain")
+		}
+		return nil
+	})
+}
+
+func TestProfileLinkThatReturnsKeepsTheLatestChain(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	for recoveryKey, target := range []string{"v1.toml", "v2.toml"} {
+		retargetProfileLink(t, target)
+		saveRecoveryKey(t, openProfileChains(t, "current.toml", ""), byte(recoveryKey))
+	}
+	retargetProfileLink(t, "v1.toml")
+	chain := openProfileChains(t, "current.toml", "").findChain("")
+	knownissue.Bug{Name: "retargeted-profile-link-drops-chain"}.ExpectFailure(t, func() error {
+		if chain.RecoveryKey[0] != 1 {
+			return errors.New("the profile has the chain of the first enrollment")
+		}
+		return nil
+	})
 }

@@ -23,7 +23,7 @@ A client also reads the chain file beside each link to its profile. When it star
 
 ## Test
 
-The first three tests of `client/chain_copy_test.go` fail without the fix.
+The first three tests of `client/chain_copy_test.go` fail without the fix. Two expected failures there show the link that returns, and a new directory, in which nothing names the earlier chain file.
 
 ## Cost
 
