@@ -2,6 +2,7 @@ package inventory_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +16,10 @@ func TestKnownIssueReturnedLinkIsListedAsMissing(t *testing.T) {
 	f.Intercept = nil
 	f.requireReplacement("kept", "abandoned", 6*time.Second)
 	knownissue.Bug{Name: "returned-link-is-listed-as-missing"}.ExpectFailure(t, func() error {
-		if records := f.ListMissingKeys(f.Leader).Records; len(records) > 0 {
-			return fmt.Errorf("the missing records are %v, expected none", records)
+		for _, missing := range f.ListMissingKeys(f.Leader).Records {
+			if strings.Contains(missing.Description, "replaced its spending key") {
+				return fmt.Errorf("the active link is listed as missing: %s", missing.Description)
+			}
 		}
 		return nil
 	})
