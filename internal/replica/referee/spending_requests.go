@@ -50,14 +50,15 @@ func (n *Node) SubmitTenantRecord(body record.Body, done func(index uint64, err 
 func (n *Node) SubmitTenantRecordAs(
 	callerKey signature.PublicKey, body record.Body, done func(index uint64, err error),
 ) {
-	if request, isRequest := body.(*record.RequestClosing); isRequest && request.IsReopening {
+	request, isRequest := body.(*record.RequestClosing)
+	if isRequest && request.IsReopening {
 		n.router.DeliverEvent(closing.ReopeningReceived{Request: request})
 	}
 	if n.term == nil {
 		done(0, refusal.ErrNotLeader)
 		return
 	}
-	if _, canExpire := body.(*record.SpendingRequest); canExpire {
+	if _, canExpire := body.(*record.SpendingRequest); canExpire || isRequest && !request.IsReopening {
 		if err := n.checkClock(); err != nil {
 			done(0, err)
 			return
