@@ -12,8 +12,8 @@ const (
 )
 
 // RetentionNotice tells an operator that the last record to retain has the ledger index EndIndex - 1. Every replica
-// sends it on a new link and after each such record, so never before protocol version 4. Sent to another replica, it
-// requests a RetentionConfirmation.
+// sends it on a new link and after each such record, so never before protocol version 4, and repeats it while it needs
+// a missing confirmation. Sent to another replica, it requests a RetentionConfirmation.
 type RetentionNotice struct {
 	EndIndex uint64
 }

@@ -40,7 +40,8 @@ func startPeerConfirmations(s *retentionServer) {
 	})
 }
 
-// answerQuery also asks the other replicas if the records are unconfirmed, so that a repetition of query can succeed.
+// answerQuery also asks the operators and the other replicas if the records are unconfirmed, so that a repetition of
+// query can succeed.
 func (p *peerConfirmations) answerQuery(query *RetentionQuery) {
 	p.countConfirmations(query)
 	reportCount := 0
@@ -54,6 +55,7 @@ func (p *peerConfirmations) answerQuery(query *RetentionQuery) {
 		return
 	}
 	p.nextQueryTime = p.Now() + peerQueryInterval
+	p.repeatNotice()
 	for index, replica := range p.Genesis.Referees {
 		if index != p.ReplicaIndex {
 			p.sendNotice(replica.Key)

@@ -3,6 +3,7 @@ package inventory
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -13,10 +14,19 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
+// The interval between repetitions of a notice doubles within these bounds. A notice can restart an operator's page
+// request, so the interval must let the operator try every replica, and finish a transfer on a slow link.
+const (
+	minNoticeInterval = 5 * time.Second
+	maxNoticeInterval = time.Minute
+)
+
 // retentionServer lets operators copy the records that they retain, and notes how far each has synced them.
 type retentionServer struct {
 	*Context
 	notice message.RetentionNotice
+	// noticeTime is that of the last broadcast or repetition of notice. The next repetition waits for noticeInterval.
+	noticeTime, noticeInterval time.Duration
 	// isServing holds the operators whose page is being read.
 	isServing map[signature.PublicKey]bool
 	// confirmations holds the latest one of each operator.
@@ -143,8 +153,23 @@ func (s *retentionServer) broadcastChange() {
 		return
 	}
 	s.notice.EndIndex = view.GetRetentionEndIndex()
+	s.noticeTime, s.noticeInterval = s.Now(), minNoticeInterval
 	for _, operator := range view.GetRegistry().Operators {
 		s.sendNotice(operator.SigningKey)
+	}
+}
+
+// repeatNotice sends the notice, at most once per s.noticeInterval, to the operators that have not confirmed it.
+// The notice or the confirmation may have been lost, and an operator repeats a confirmation only on a notice.
+func (s *retentionServer) repeatNotice() {
+	if s.Now() < s.noticeTime+s.noticeInterval {
+		return
+	}
+	s.noticeTime, s.noticeInterval = s.Now(), min(2*s.noticeInterval, maxNoticeInterval)
+	for _, operator := range s.GetView().GetRegistry().Operators {
+		if !s.coversIndex(s.confirmations[operator.SigningKey], s.notice.EndIndex) {
+			s.sendNotice(operator.SigningKey)
+		}
 	}
 }
 
