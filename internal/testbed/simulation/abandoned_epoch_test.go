@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // The lost branch registers epochs 2 and 3, and the recovered one only the latter.
@@ -31,6 +32,42 @@ func TestAbandonedEpochIsErasableOnlyAfterARecordedBackup(t *testing.T) {
 	s.takeBackup()
 	s.advanceBy(2 * time.Minute)
 	if n.readKeyFile().Epochs[0].Epoch < 3 || !s.abandonedEpochs[operatorEpoch{n.key, 2}] {
+		t.Error("epoch 2 was not erased as an abandoned one")
+	}
+}
+
+// The lost branch registers epoch 2, and the recovered one removes the operator at epoch 1.
+func TestAbandonedEpochOfARemovedOperatorIsErasableOnlyAfterARecordedBackup(t *testing.T) {
+	s := newDisasterSimulation(t)
+	s.hasSingleDisaster = true
+	n := s.operators[0]
+	abandoned := operatorEpoch{n.key, 2}
+	s.clock.Schedule(16*time.Second, func() { protocoltest.Require(n.process.operator.RotateEpoch()) })
+	s.clock.Schedule(18*time.Second, func() {
+		n.isRetiring = true
+		s.commitAction(&record.Retire{Operator: n.name, Immediate: true}, nil)
+	})
+	var forgetRetirement func() // The lost branch also retires epoch 2, which the check would accept.
+	forgetRetirement = func() {
+		if s.isRecovering {
+			delete(s.retiredEpochs, abandoned)
+		} else {
+			s.clock.Schedule(monitorInterval, forgetRetirement)
+		}
+	}
+	s.clock.Schedule(faultDuration, forgetRetirement)
+	s.requirePromises(t)
+	if !s.registeredEpochs[abandoned] || len(n.readKeyFile().Epochs) < 2 {
+		t.Fatalf("%s has not registered and kept epoch 2", n.name)
+	}
+	s.advanceBy(time.Minute)
+	if isEpochSkipped(s.history.view, s.backups.latestRecorded, abandoned) {
+		t.Error("the check allows the erasure while the lost branch extends the recorded backup")
+	}
+	s.backups.areStopped = false
+	s.takeBackup()
+	s.advanceBy(2 * time.Minute)
+	if len(n.readKeyFile().Epochs) > 0 || !s.abandonedEpochs[abandoned] {
 		t.Error("epoch 2 was not erased as an abandoned one")
 	}
 }

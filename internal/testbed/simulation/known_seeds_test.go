@@ -12,6 +12,7 @@ func TestSeedsOfFixedBugsKeepPromises(t *testing.T) {
 		"dealer-qualifies-across-an-election":      3915,
 		"simulation-blames-deposed-leader":         8410,
 		"simulation-confuses-sessions-with-one-id": 3626,
+		"simulation-rejects-final-erasure":         9653,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

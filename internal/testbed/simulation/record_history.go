@@ -243,16 +243,27 @@ func (s *simulation) markAbandonedEpochs(view *ledger.View, erasure *record.Eras
 	}
 }
 
-// isEpochSkipped reports whether recorded is a prefix of view that registers a later epoch than id, but not id.
+// isEpochSkipped reports whether recorded is a prefix of view that lacks id, and after which no branch can register it.
+// That prefix registers a later epoch, or retires the last epoch of an operator that has been removed.
 func isEpochSkipped(view *ledger.View, recorded *backup, id operatorEpoch) bool {
+	operator := view.Registry.FindOperatorByKey(id.operator)
 	if recorded == nil || !hasPrefix(view, recorded.size, recorded.root) {
 		return false
 	}
+	var lastEpoch uint32
 	for index := range recorded.size {
-		registration, isRegistration := protocoltest.Require(view.GetRecord(index)).Body.(*record.RegisterEpoch)
-		if isRegistration && view.Registry.Operators[registration.Operator].SigningKey == id.operator &&
-			registration.Keys.Epoch >= id.epoch {
-			return registration.Keys.Epoch > id.epoch
+		switch body := protocoltest.Require(view.GetRecord(index)).Body.(type) {
+		case *record.RegisterEpoch:
+			if body.Operator != operator.ID {
+				continue
+			}
+			if lastEpoch = body.Keys.Epoch; lastEpoch >= id.epoch {
+				return lastEpoch > id.epoch
+			}
+		case *record.RetireEpoch:
+			if body.Operator == operator.ID && body.Epoch == lastEpoch {
+				return operator.IsRemoved()
+			}
 		}
 	}
 	return false
