@@ -647,3 +647,9 @@ Review, by a model that did not write it. **The product changed,** and the test 
 The followers' check is [reverted](bugs/stalled-followers-reported-as-serving.md). `TestLeaderCannotOmitAReturnedRevocation` is again the expected failure from before 829ef800. `TestRepeatedRecoveryReinstatesAnOmittedRevocation` and `TestRecordThatOnlyFollowersReceiveIsReinstated` tested only that check, and are deleted with it. `TestFollowersWithoutOperatorsCompleteARecovery` keeps its case, gains one in which operators reach no follower, and also requires a new key.
 
 Review, by a model that did not write it. **The product changed,** back to its earlier rule, so a leader can again omit a revocation, which is a known issue. The expected failure has its earlier assertions, and both deleted tests depended on the removed check. The kept test is stricter. With the check restored, its new case fails with one serving replica, and the expected failure no longer occurs.
+
+## The final erasure of an abandoned epoch
+
+The simulation's check of erasures [also accepts](bugs/simulation-rejects-final-erasure.md) an epoch that only a lost branch registered, once a recorded backup retires the last epoch of its removed operator and the final erasure is recorded. No branch with that epoch extends such a backup. `TestAbandonedEpochOfARemovedOperatorIsErasableOnlyAfterARecordedBackup` requires that the rule does not apply before the backup. With `NeedsBackup` forced to false after a recovery, the check reports the early erasure in that test.
+
+Review: Pending.
