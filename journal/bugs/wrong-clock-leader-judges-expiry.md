@@ -18,7 +18,7 @@ Until a majority's samples confirm its clock, a leader temporarily refuses expor
 
 Dating the records by the median clock failed: [a pause](paused-leader-backdates-records.md) makes samples look current.
 
-Two wrong clocks beside a stopped replica leave no majority for either time. That is three faulty replicas, and is not detected. A slow leader can still record an expired signature request, which holders refuse.
+Two wrong clocks beside a stopped replica leave no majority for either time. That is three faulty replicas, and is not detected. Signature requests got [a narrower check](slow-clock-records-expired-request.md).
 
 ## Test
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -57,6 +58,14 @@ func (n *Node) checkClock() error {
 			"the leader, %s, has not yet compared its clock with those of the other replicas", name)
 	}
 	return nil
+}
+
+// checkClockForExpiry is checkClock, but accepts a wrong clock if authorization has not expired by the median one.
+func (n *Node) checkClockForExpiry(authorization *protocol.Authorization) error {
+	if offset := n.findClockError(); offset != 0 && authorization.CheckExpiry(n.options.WallClock().Add(-offset)) == nil {
+		return nil
+	}
+	return n.checkClock()
 }
 
 // listClockOffsets returns how far this replica's wall clock is ahead of itself and of each peer with a current sample.

@@ -21,6 +21,8 @@ func (n *Node) SignMessage(request *signingservice.SignRequest) (cancel func()) 
 	request.Done = func(result signingservice.Signature, err error) { done(result, n.explainSignatureFailure(err)) }
 	if n.term == nil {
 		request.Done(signingservice.Signature{}, refusal.ErrNotLeader)
+	} else if err := n.checkClockForExpiry(&request.Record.Authorization); err != nil {
+		request.Done(signingservice.Signature{}, err)
 	} else {
 		n.router.DeliverEvent(signingservice.SignRequested{SignRequest: request})
 	}

@@ -86,3 +86,32 @@ func TestLeaderJudgesNoExpiryWithAnUnconfirmedClock(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderWithASlowClockRecordsNoExpiredSignatureRequest(t *testing.T) {
+	for name, dropsSamples := range map[string]bool{"with samples": false, "without samples": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startEnrolledCluster(t, refereetest.Options{})
+			expired := f.newRequest(protocol.PurposeSign)
+			f.Intercept = func(m *refereetest.Message) {
+				m.IsDropped = dropsSamples && refereetest.HasType[*message.ClockSample](m)
+			}
+			f.Loop.Advance(2 * time.Minute)
+			f.ReplicaClockOffsets[slices.Index(f.Replicas, f.Leader)] = -3 * time.Minute
+			size := int(f.Leader.GetView().GetSize())
+			f.RequireRefusal(f.WaitForCall(f.startSignature(expired), time.Minute), refusal.InProgress)
+			f.RequireEqual("the ledger size", int(f.Leader.GetView().GetSize()), size)
+
+			f.Intercept = nil
+			f.Loop.Advance(5 * time.Second)
+			f.WaitForLeader()
+			f.RequireRefusal(f.WaitForCall(f.startSignature(expired), time.Second), refusal.Rejected)
+			f.requireSignature(time.Second)
+		})
+	}
+}
+
+func TestLeaderWithASlowClockSignsAnUnexpiredRequest(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	f.ReplicaClockOffsets[slices.Index(f.Replicas, f.Leader)] = -3 * time.Minute
+	f.requireSignature(time.Second)
+}
