@@ -18,7 +18,7 @@ A replica whose certification is overdue asks its peers for their largest certif
 
 A follower tells the leader which replicas it has lacked for 5 s. `status` names a link that both of its ends report.
 
-Relaying with every commit was rejected on paper, because it costs a healthy cluster messages. The four signatures that erasures and closings need are not relayed: the leader collects them itself.
+Relaying with every commit was rejected on paper, because it costs a healthy cluster messages. The four signatures that erasures and closings need are not relayed: [the leader collects them itself](erasure-needs-links-to-the-leader.md).
 
 ## Test
 

@@ -24,4 +24,4 @@ Another option was reasoned about, not built: the administrators sign the listed
 
 ## Test
 
-`TestLeaderCannotOmitAReturnedRevocation` and `TestKnownIssueLeaderOmitsAReturnedClosing`, both expected failures. They also require that a follower lists the record.
+`TestLeaderCannotOmitAReturnedRevocation`, `TestKnownIssueLeaderOmitsAReturnedClosing`, `TestKnownIssueLeaderOmitsAReturnedEnrollment` and `TestKnownIssueLeaderReordersReturnedRecords`, all expected failures. They also require that a follower lists the record.

@@ -18,6 +18,8 @@ Open. The process receives the same table as one that was paused and replaced, a
 
 Tried and undone: a running process leaves Raft and draws a new boot instead of exiting. That ended this exit, but superseded processes and lost machines then no longer stopped at once, and competed for the replica again. `TestReplacedProcessNeverVotesAgain`, `TestSecondProcessStopsTheFirst` and both tests of lost disks failed.
 
+Rejected on paper: the process keeps its boot, and signs a higher number for it. It cannot learn that the other boot never voted, because peers keep only the latest incarnation. A paused process would do the same after its replacement had voted.
+
 ## Test
 
 `TestOnlyProcessOutlastsIncarnationThatArrivesAfterItsRejoin` is an expected failure. It also requires that the next start rejoins.

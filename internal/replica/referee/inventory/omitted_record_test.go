@@ -10,7 +10,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
@@ -88,4 +90,58 @@ func TestKnownIssueLeaderOmitsAReturnedClosing(t *testing.T) {
 		f.requireListedClosing(f.ListMissingKeys(f.Followers[0]), publicKey)
 		return errors.New("followers serve a ledger in which the closed vault is open")
 	})
+}
+
+func TestKnownIssueLeaderOmitsAReturnedEnrollment(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup := f.TakeBackup()
+	f.enrollKey("confirmed")
+	f.Loop.Advance(5 * time.Second)
+	f.RestoreBackup(backup)
+	f.hideReturnedRecords()
+	f.AcceptLossAsAdministrators()
+	knownissue.Bug{Name: "leader-omits-returned-record"}.ExpectFailure(t, f.checkEnrollmentIsReinstated)
+}
+
+// checkEnrollmentIsReinstated also requires that a follower lists a missing enrollment, and nothing else.
+func (f fixture) checkEnrollmentIsReinstated() error {
+	err := f.checkActiveKey("confirmed")
+	if err == nil || f.countServingReplicas() <= 1 {
+		return nil
+	}
+	f.RequireEqual("the number of records that a follower lists", len(f.ListMissingKeys(f.Followers[0]).Records), 1)
+	return err
+}
+
+// The leader proposes every returned record, but revokes a certificate before the enrollment that it has signed.
+func TestKnownIssueLeaderReordersReturnedRecords(t *testing.T) {
+	for name, isReordered := range map[string]bool{"in order": false, "reordered": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, refereetest.Options{})
+			backup := f.TakeBackup()
+			f.enrollKey("confirmed")
+			f.commitAction(&record.RevokeTenantKey{Party: f.Genesis.Tenants[0]})
+			view := f.Leader.GetView()
+			revocation := &ledger.Command{Record: *protocoltest.Require(view.GetRecord(view.Size - 1))}
+			f.Loop.Advance(5 * time.Second)
+			f.RestoreBackup(backup)
+			f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.RetainedRecords](m) }
+			f.AuthorizeRecovery(f.Replicas[0].GetView().ComputeCheckpoint())
+			f.Loop.Advance(5 * time.Second)
+			if leader := f.Replicas[f.Replicas[0].GetLeadership().Leader-1]; isReordered {
+				f.RequireSuccess(leader.GetReplica().Propose(wire.Encode(revocation), func(any, error) {}))
+			}
+			f.Intercept = nil
+			f.WaitForLeader()
+			f.Loop.Advance(10 * time.Second)
+			if !f.Leader.GetView().Registry.FindTenantByKey(f.Genesis.Tenants[0].Key).IsRevoked {
+				t.Fatal("the revocation is not reinstated")
+			}
+			if isReordered {
+				knownissue.Bug{Name: "leader-omits-returned-record"}.ExpectFailure(t, f.checkEnrollmentIsReinstated)
+			} else {
+				f.RequireSuccess(f.checkActiveKey("confirmed"))
+			}
+		})
+	}
 }
