@@ -18,7 +18,7 @@ An operator's link ignores a replica until it proves the followed recovery, or a
 
 No record names the recovery from a backup at protocol version 3. So each batch that extends the pinned checkpoint limits the requirement to what its replica has proven. An abandoned branch extends it only after `operator replay --reset-checkpoint`.
 
-**Not covered:** an operator requires no proof while it streams from a replica that withholds its own. Requests that a coordinator relays name no branch. Administrators must still disable lost machines.
+**Not covered:** an operator requires no proof while it streams from a replica that withholds its own. Requests that [a coordinator relays](coordinators-relay-for-lost-machines.md) name no branch. Administrators must still disable lost machines.
 
 ## Test
 

@@ -74,7 +74,8 @@ func NewNode(options Options) *Node {
 // HandleMessage implements message.Handler.
 func (n *Node) HandleMessage(from signature.PublicKey, received message.Message) {
 	_, isAssignment := received.(*message.Assignment)
-	if isAssignment && !n.link.IsLeader(from) && !n.meter.AdmitWork(from, assignmentCost, n.loop.Now()) {
+	if isAssignment && !n.link.IsLeader(from) &&
+		(n.link.LacksLeaderRecovery(from) || !n.meter.AdmitWork(from, assignmentCost, n.loop.Now())) {
 		return
 	}
 	if !n.link.HandleMessage(from, received) {

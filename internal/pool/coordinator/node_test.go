@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
@@ -47,7 +48,8 @@ func TestLostMachinesDoNotDisplaceTheRecoveredLeader(t *testing.T) {
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: 4}))
 	index := f.CommitBody(f.SignAction(&record.RecoverReferee{RestartTerm: 1000})).Index
 	recovery := protocoltest.Require(ledgertest.CertifyView(f.GetView(), record.CertificationQuorum).ProveEntry(index))
-	node := NewNode(Options{Genesis: f.Genesis, Loop: new(eventloop.Virtual), Sender: new(requestCounter),
+	requests := new(requestCounter)
+	node := NewNode(Options{Genesis: f.Genesis, Loop: new(eventloop.Virtual), Sender: requests,
 		Logger: slog.New(slog.DiscardHandler)})
 	lost, recovered := f.Genesis.Referees[:3], f.Genesis.Referees[3:]
 	for _, replica := range lost {
@@ -69,6 +71,14 @@ func TestLostMachinesDoNotDisplaceTheRecoveredLeader(t *testing.T) {
 		}
 		if !node.link.IsLeader(recovered[0].Key) {
 			t.Fatal("the coordinator sends its heartbeats to a lost machine")
+		}
+	}
+	assignment := &message.Assignment{Signed: protocoltest.NewCluster(4, 4, 3).NewSession(group.Ed25519).Signed}
+	for from, expectedCount := range map[protocol.Party]int{lost[0]: 0, recovered[0]: 4, recovered[1]: 4} {
+		requests.count = 0
+		node.HandleMessage(from.Key, assignment)
+		if requests.count != expectedCount {
+			t.Errorf("the assignment of %s caused %d requests, expected %d", from.Name, requests.count, expectedCount)
 		}
 	}
 }

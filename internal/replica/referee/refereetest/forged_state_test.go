@@ -20,15 +20,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
-// enrolledCluster has one key, and a tenant whose spending key is named "enrolled". It runs protocol version 3, in
-// which only the referee's tables decide who may spend.
+// enrolledCluster has one key, and a tenant whose spending key is named "enrolled".
 type enrolledCluster struct {
 	*Cluster
 	publicKey []byte
 }
 
+// startEnrolledCluster selects protocol version 3, in which only the referee's tables decide who may spend.
 func startEnrolledCluster(t *testing.T) enrolledCluster {
-	c := StartCluster(t, Options{OperatorCount: 8, ProtocolVersion: protocol.Version3})
+	return enrollTenant(StartCluster(t, Options{OperatorCount: 8, ProtocolVersion: protocol.Version3}))
+}
+
+func enrollTenant(c *Cluster) enrolledCluster {
 	tenant := c.Genesis.Tenants[0].Name
 	c.Leader.SubmitTenantRecord(ledgertest.NewEnroll(c.Leader.GetView(), tenant, protocoltest.NewKey(tenant).GetSigner(),
 		protocoltest.NewKey("enrolled").GetSigner(), nil), func(_ uint64, err error) { c.RequireSuccess(err) })

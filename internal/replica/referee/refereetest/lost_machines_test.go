@@ -1,6 +1,7 @@
 package refereetest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,12 +10,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// switchMachines links all nodes to replicas on storages for a minute.
-func (c *Cluster) switchMachines(storages [protocol.RefereeCount]replication.Storage, restartsOperators bool) {
+// replaceMachines links all nodes to replicas on storages.
+func (c *Cluster) replaceMachines(storages [protocol.RefereeCount]replication.Storage) {
 	for index := range c.Replicas {
 		c.stopReplica(index)
 	}
@@ -22,6 +24,11 @@ func (c *Cluster) switchMachines(storages [protocol.RefereeCount]replication.Sto
 	for index, storage := range storages {
 		c.startReplicaOn(index, storage)
 	}
+}
+
+// switchMachines links all nodes to replicas on storages for a minute.
+func (c *Cluster) switchMachines(storages [protocol.RefereeCount]replication.Storage, restartsOperators bool) {
+	c.replaceMachines(storages)
 	for id := 0; restartsOperators && id < len(c.Operators); id++ {
 		c.RestartOperator(protocol.OperatorID(id))
 	}
@@ -120,4 +127,31 @@ func TestOperatorsDoNotDealForLostMachines(t *testing.T) {
 			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "later"), 10*time.Second))
 		})
 	}
+}
+
+// The coordinators reach no recovered replica, and the lost machines have not yet recorded the operators as offline.
+func TestKnownIssueCoordinatorsRelayForLostMachines(t *testing.T) {
+	c := enrollTenant(StartCluster(t, Options{}))
+	backup, lost := c.TakeBackup(), c.storages
+	c.RestoreBackup(backup)
+	c.AcceptLoss()
+	c.RequireSuccess(c.SubmitAction(&record.RevokeTenant{Name: c.Genesis.Tenants[0].Name}))
+	c.Loop.Advance(5 * time.Second)
+	c.Intercept = func(m *Message) { m.IsDropped = HasType[*message.CertifiedOutcomeBatch](m) }
+	c.replaceMachines(lost)
+	c.WaitForLeader()
+	c.Loop.Advance(time.Second)
+	create, bug := c.StartCreate(c.Leader, "abandoned"), knownissue.Bug{Name: "coordinators-relay-for-lost-machines"}
+	bug.ExpectFailure(t, func() error {
+		if c.requestSignature(protocoltest.NewKey("enrolled").GetSigner()) != nil {
+			return nil
+		}
+		return errors.New("the lost machines have obtained a signature for a revoked tenant")
+	})
+	bug.ExpectFailure(t, func() error {
+		if c.WaitForCall(create, time.Minute) != nil {
+			return nil
+		}
+		return errors.New("the lost machines have issued a key")
+	})
 }
