@@ -55,3 +55,58 @@ func TestExemptionDoesNotCoverALaterRetirementAtVersion4(t *testing.T) {
 		return nil
 	})
 }
+
+// commitLateExemption signs an exemption during the retirement of one holder, and commits it during that of a second.
+func commitLateExemption(t *testing.T, hasEarlierExemption bool) {
+	f := newVersion3Fixture(ledgertest.NewCluster(10, 7, 5))
+	key := f.commitUnsignedKey("vault")
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	first, second := key.Members[0].Operator, key.Members[1].Operator
+	f.retireOperator(first, false)
+	if hasEarlierExemption {
+		f.CommitAction(ledgertest.NewExemption(f.GetView(), key.CloseIndex))
+	}
+	late := f.SignAction(ledgertest.NewExemption(f.GetView(), key.CloseIndex))
+	f.retireOperator(second, false)
+	requireEqual(t, "IsRedundantAction",
+		protocoltest.Require(f.GetView().IsRedundantAction(ledger.NewCommand(ledgertest.Now, late))), hasEarlierExemption)
+	f.CommitBody(late)
+	f.requireRejection(t, &record.CompleteRetirement{Operator: second, ScanSize: f.GetView().Size}, ledger.ErrEpochInUse)
+	retirements := f.scanForRepairs(6).Retirements
+	requireEqual(t, "the count of proposed retirements", len(retirements), 1)
+	requireEqual(t, "the operator of the proposed retirement", retirements[0].Operator, first)
+	f.CommitBody(retirements[0])
+}
+
+func TestExemptionDoesNotCoverARetirementAfterItsCheckpoint(t *testing.T) {
+	t.Run("late", func(t *testing.T) { commitLateExemption(t, false) })
+	t.Run("repeated", func(t *testing.T) { commitLateExemption(t, true) })
+}
+
+func TestLateExemptionDoesNotNarrowAnother(t *testing.T) {
+	f := newVersion3Fixture(ledgertest.NewCluster(10, 7, 5))
+	key := f.commitUnsignedKey("vault")
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	f.retireOperator(key.Members[0].Operator, false)
+	late := ledgertest.NewExemption(f.GetView(), key.CloseIndex)
+	f.retireOperator(key.Members[1].Operator, false)
+	f.CommitAction(ledgertest.NewExemption(f.GetView(), key.CloseIndex))
+	f.CommitAction(late)
+	requireEqual(t, "the count of proposed retirements", len(f.scanForRepairs(6).Retirements), 2)
+}
+
+func TestExemptionStillCoversItsRetirementAfterTheSelectionOfVersion5(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version3, protocol.Version4} {
+		f := newVersion3Fixture(ledgertest.NewCluster(10, 7, 5))
+		key := f.commitUnsignedKey("vault")
+		f.CommitAction(&record.SetProtocolVersion{Version: version})
+		f.retireOperator(key.Members[0].Operator, false)
+		f.CommitAction(ledgertest.NewExemption(f.GetView(), key.CloseIndex))
+		f.retireOperator(key.Members[1].Operator, false)
+		f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+		retirements := f.scanForRepairs(6).Retirements
+		requireEqual(t, "the count of proposed retirements", len(retirements), 1)
+		requireEqual(t, "the operator of the proposed retirement", retirements[0].Operator, key.Members[0].Operator)
+		f.CommitBody(retirements[0])
+	}
+}

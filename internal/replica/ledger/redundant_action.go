@@ -28,20 +28,17 @@ func (v *View) IsRedundantAction(command *Command) (isRedundant bool, err error)
 		isRedundant, err = v.hasExemptions(action.IssueIndices)
 	case *record.ExemptBranchKeys:
 		isRedundant, err = v.hasExemptions(action.IssueIndices)
+		if isRedundant && v.HasVersion5Rules() && v.CheckCommand(command) == nil {
+			extendsCoverage, err := v.extendsCoverage(action)
+			return !extendsCoverage && err == nil, err
+		}
 	}
 	return isRedundant && v.CheckCommand(command) == nil, err
 }
 
 func (v *View) hasExemptions(issueIndices []uint64) (bool, error) {
 	for _, issueIndex := range issueIndices {
-		var stored exemptionRow
-		isFound, err := v.findRow(tableExemptions.newIndexKey(issueIndex), &stored)
-		if !isFound || err != nil || issueIndex >= v.Size {
-			return false, err
-		}
-		var closed ClosedSession
-		err = v.readRow(tableClosedSessions.newIndexKey(issueIndex), &closed)
-		if err != nil || v.newExemptionRow(issueIndex, closed.Members).members&^stored.members != 0 {
+		if isFound, err := v.findRow(tableExemptions.newIndexKey(issueIndex), new(indexRow)); !isFound || err != nil {
 			return false, err
 		}
 	}

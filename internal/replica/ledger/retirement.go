@@ -3,22 +3,7 @@ package ledger
 import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
-
-// exemptionRow is the latest exemption of a generation.
-type exemptionRow struct {
-	issueIndex uint64
-	// members holds those that were retiring when it was applied. It is empty before protocol version 5.
-	members protocol.IndexSet
-}
-
-func (r *exemptionRow) Transcode(c *wire.Codec) {
-	wire.Uint(c, &r.issueIndex)
-	if c.HasSuffix(r.members != 0) {
-		wire.Uint(c, &r.members)
-	}
-}
 
 // exemptKey is a current generation, with the members whose retirements do not wait for it.
 type exemptKey struct {
@@ -70,24 +55,37 @@ func prepareDrainedRetirement(view *View, r *record.CompleteRetirement) (mutatio
 	return retire, nil
 }
 
-// loadExemptKeys returns the current generations with an exemption, by issue index. They may be beyond the view.
+// loadExemptKeys returns the current generations with an exemption and a retiring member, by issue index. They may be
+// beyond the view.
 func (v *View) loadExemptKeys() (map[uint64]exemptKey, error) {
-	var rows []exemptionRow
-	if err := scanTable(v, tableExemptions, func(row *exemptionRow) { rows = append(rows, *row) }); err != nil {
+	var issueIndices []uint64
+	err := scanTable(v, tableExemptions, func(row *indexRow) { issueIndices = append(issueIndices, uint64(*row)) })
+	if err != nil {
 		return nil, err
 	}
 	keys := make(map[uint64]exemptKey)
-	for _, row := range rows {
+	for _, issueIndex := range issueIndices {
+		if issueIndex >= v.Size { // The registry may lack its members.
+			break
+		}
 		var closed ClosedSession
-		if err := v.readRow(tableClosedSessions.newIndexKey(row.issueIndex), &closed); err != nil {
+		if err := v.readRow(tableClosedSessions.newIndexKey(issueIndex), &closed); err != nil {
 			return nil, err
 		}
-		if !v.HasVersion5Rules() {
-			row.members = protocol.NewIndexRange(len(closed.Members))
+		if members := v.Registry.findRetiringMembers(closed.Members); closed.IsCurrent() && members != 0 {
+			keys[issueIndex] = exemptKey{closed.Members, members}
 		}
-		if closed.IsCurrent() {
-			keys[row.issueIndex] = exemptKey{closed.Members, row.members}
-		}
+	}
+	if len(keys) == 0 || !v.HasVersion5Rules() {
+		return keys, nil
+	}
+	history, err := v.loadExemptionHistory()
+	if err != nil {
+		return nil, err
+	}
+	for issueIndex, key := range keys {
+		key.exemptMembers = history.findCoveredMembers(key.committee, history.signedSizes[issueIndex])
+		keys[issueIndex] = key
 	}
 	return keys, nil
 }
@@ -116,7 +114,6 @@ func prepareExemptBranchKeys(view *View, e *record.ExemptBranchKeys) (mutation, 
 // prepareExemption requires indices below size. It accepts a superseded generation, because a key may move while
 // administrators sign.
 func prepareExemption(view *View, e *record.ExemptKeys, size uint64) (mutation, error) {
-	var rows []exemptionRow
 	for _, issueIndex := range e.IssueIndices {
 		var closed ClosedSession
 		if _, err := view.findRow(tableClosedSessions.newIndexKey(issueIndex), &closed); err != nil {
@@ -125,19 +122,10 @@ func prepareExemption(view *View, e *record.ExemptKeys, size uint64) (mutation, 
 		if issueIndex >= size || !closed.State.IsIssued() {
 			return nil, newRejection(ErrUnknownTarget, "no key was issued at ledger index %d", issueIndex)
 		}
-		rows = append(rows, view.newExemptionRow(issueIndex, closed.Members))
 	}
 	return func(t *transaction) {
-		for _, row := range rows {
-			t.writeRow(tableExemptions.newIndexKey(row.issueIndex), &row)
+		for _, issueIndex := range e.IssueIndices {
+			t.writeRow(tableExemptions.newIndexKey(issueIndex), (*indexRow)(&issueIndex))
 		}
 	}, nil
-}
-
-func (v *View) newExemptionRow(issueIndex uint64, committee []record.EpochID) exemptionRow {
-	row := exemptionRow{issueIndex: issueIndex}
-	if v.HasVersion5Rules() {
-		row.members = v.Registry.findRetiringMembers(committee)
-	}
-	return row
 }

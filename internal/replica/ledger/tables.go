@@ -62,7 +62,7 @@ const (
 	tableRequestIDs        table = 'q' // Request ID, tenant name: ledger index.
 	tableExportRequests    table = 'r' // Public key: ledger index of its latest export request.
 	tableRedraws           table = 'm' // Vault hash: redrawRow.
-	tableExemptions        table = 'n' // Issue index: exemptionRow.
+	tableExemptions        table = 'n' // Issue index: the same index.
 	tableClosedSessions    table = 'v' // Close index: ClosedSession.
 	tableHashes            table = 'w' // Ledger index: the Merkle hashes that the entry completes, from the leaf up.
 	tableSessions          table = 'x' // Open index: Session.
