@@ -121,9 +121,11 @@ var commandsWithoutRotation = map[string]ledgerCommand{
 		isCumulative: true, mayMergeTwins: true, reversal: moveCoordinator + "2"},
 	"choose-branch": {setup: "keyforge ledger export > $n.ledger", command: "keyforge admin choose-branch $n.ledger",
 		effect: "chose the ledger branch", isCumulative: true},
-	"exempt-keys": {setup: addTenant + createVault, effect: "let operators retire",
-		command: `keyforge admin exempt-keys \
-			$(keyforge_as $n key get vault --json | grep -o '"ledger_index":[0-9]*' | head -n 1 | cut -d : -f 2)`},
+	// Without a retirement, only the exemption of a superseded generation is accepted.
+	"exempt-keys": {effect: "let operators retire", command: "keyforge admin exempt-keys $(cat $n.index)",
+		setup: addTenant + createVault + `keyforge_as $n key get vault --json | grep -o '"ledger_index":[0-9]*' |
+			head -n 1 | cut -d : -f 2 > $n.index
+			keyforge_as $n key reshare vault`},
 	// An admission makes the ledger wait for a backup. Two runs cannot share an archive.
 	"backup": {setup: "keyforge admin admit $n.json", command: "keyforge referee backup --output $n.archive",
 		state:  `keyforge status | sed -n 's/.*the latest recorded //p' >> $n.sizes; sort -u $n.sizes`,

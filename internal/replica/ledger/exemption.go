@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -18,21 +20,37 @@ type exemptionHistory struct {
 	signedSizes map[uint64]uint64
 }
 
-func (v *View) loadExemptionHistory() (*exemptionHistory, error) {
+// loadExemptionHistory is complete for the operators with a status up to maxStatus. It reads the actions in reverse
+// order, and stops at the earliest of their retirements, which no earlier exemption covers.
+func (v *View) loadExemptionHistory(maxStatus Status) (*exemptionHistory, error) {
 	indices, err := v.ListActionIndices()
 	if err != nil {
 		return nil, err
 	}
+	isMissing := make(map[string]bool)
+	for _, operator := range v.Registry.Operators {
+		if operator.Status != StatusActive && operator.Status <= maxStatus {
+			isMissing[operator.Name] = true
+		}
+	}
 	history := &exemptionHistory{v.Registry, make(map[string]uint64), make(map[uint64]uint64)}
-	for _, index := range indices {
-		signed, err := getBody[*record.SignedAction](v, index, "action")
+	for _, index := range slices.Backward(indices) {
+		if len(isMissing) == 0 {
+			break
+		}
+		entry, err := v.GetRecord(index)
 		if err != nil {
 			return nil, err
+		}
+		signed, isAction := entry.Body.(*record.SignedAction)
+		if !isAction { // The table also holds each record.RequestRedraw.
+			continue
 		}
 		switch action := signed.Action.(type) {
 		case *record.Retire:
 			if !action.Immediate {
 				history.retirementIndices[action.Operator] = index
+				delete(isMissing, action.Operator)
 			}
 		case *record.ExemptKeys:
 			history.addExemption(action, index)
@@ -64,7 +82,7 @@ func (h *exemptionHistory) findCoveredMembers(
 
 // extendsCoverage reports whether e, which must be valid, covers a member that the ledger's exemptions do not.
 func (v *View) extendsCoverage(e *record.ExemptBranchKeys) (bool, error) {
-	history, err := v.loadExemptionHistory()
+	history, err := v.loadExemptionHistory(StatusEjected)
 	if err != nil {
 		return false, err
 	}
@@ -79,4 +97,27 @@ func (v *View) extendsCoverage(e *record.ExemptBranchKeys) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// checkExemptionCoverage refuses a valid e that names a current generation and covers none of its members. Such an
+// exemption would never have an effect.
+func checkExemptionCoverage(view *View, e *record.ExemptBranchKeys) error {
+	if !view.HasVersion5Rules() {
+		return nil
+	}
+	history, err := view.loadExemptionHistory(StatusEjected)
+	if err != nil {
+		return err
+	}
+	for _, issueIndex := range e.IssueIndices {
+		var closed ClosedSession
+		if err := view.readRow(tableClosedSessions.newIndexKey(issueIndex), &closed); err != nil {
+			return err
+		}
+		if closed.IsCurrent() && history.findCoveredMembers(closed.Members, e.Size) == 0 {
+			return newRejection(ErrInvalid, "no holder of the key at ledger index %d was retiring when the exemption was "+
+				"proposed; run `keyforge admin retire` first, and then `keyforge admin exempt-keys` again", issueIndex)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -68,6 +69,7 @@ func commitLateExemption(t *testing.T, hasEarlierExemption bool) {
 	}
 	late := f.SignAction(ledgertest.NewExemption(f.GetView(), key.CloseIndex))
 	f.retireOperator(second, false)
+	f.CommitBody(f.signRedraw(ledgertest.Tenant, key, 0)) // It has a row among the actions.
 	requireEqual(t, "IsRedundantAction",
 		protocoltest.Require(f.GetView().IsRedundantAction(ledger.NewCommand(ledgertest.Now, late))), hasEarlierExemption)
 	f.CommitBody(late)
@@ -109,4 +111,25 @@ func TestExemptionStillCoversItsRetirementAfterTheSelectionOfVersion5(t *testing
 		requireEqual(t, "the operator of the proposed retirement", retirements[0].Operator, key.Members[0].Operator)
 		f.CommitBody(retirements[0])
 	}
+}
+
+func TestExemptionThatCoversNoHolderIsRefused(t *testing.T) {
+	f := newVersion3Fixture(ledgertest.NewCluster(10, 7, 5))
+	superseded, key := f.commitUnsignedKey("vault"), f.commitUnsignedKey("vault")
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	requireCheckResult := func(exemption record.Action, expected error) {
+		t.Helper()
+		err := f.GetView().CheckCommand(ledger.NewCommand(ledgertest.Now, f.SignAction(exemption)))
+		if !errors.Is(err, expected) {
+			t.Fatalf("CheckCommand returns %v, expected %v", err, expected)
+		}
+	}
+	early := ledgertest.NewExemption(f.GetView(), key.CloseIndex)
+	requireCheckResult(early, ledger.ErrInvalid)
+	requireCheckResult(ledgertest.NewExemption(f.GetView(), superseded.CloseIndex), nil)
+	f.retireOperator(key.Members[0].Operator, false)
+	requireCheckResult(early, ledger.ErrInvalid)
+	f.CommitAction(ledgertest.NewExemption(f.GetView(), key.CloseIndex))
+	f.CommitBody(f.scanForRepairs(6).Retirements[0])
+	requireCheckResult(ledgertest.NewExemption(f.GetView(), key.CloseIndex), nil)
 }

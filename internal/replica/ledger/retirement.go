@@ -79,7 +79,7 @@ func (v *View) loadExemptKeys() (map[uint64]exemptKey, error) {
 	if len(keys) == 0 || !v.HasVersion5Rules() {
 		return keys, nil
 	}
-	history, err := v.loadExemptionHistory()
+	history, err := v.loadExemptionHistory(StatusRetiring)
 	if err != nil {
 		return nil, err
 	}

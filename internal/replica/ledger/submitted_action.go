@@ -21,6 +21,8 @@ func checkSubmittedAction(view *View, signed *record.SignedAction) (err error) {
 		err = checkSubmittedTenant(view, action.Party)
 	case *record.AddTenantKey:
 		err = checkSubmittedTenant(view, action.Party)
+	case *record.ExemptBranchKeys:
+		err = checkExemptionCoverage(view, action)
 	}
 	return cmp.Or(checkActionBinding(view, signed), err)
 }

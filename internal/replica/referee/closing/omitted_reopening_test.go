@@ -98,3 +98,22 @@ func TestLeaderCannotOmitTheReopeningOfAnOpenVault(t *testing.T) {
 		return nil
 	})
 }
+
+func TestReopeningOfAnIsolatedFollowerDoesNotCancelALaterClosing(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	tenant, follower := c.Genesis.Tenants[0].Name, c.Followers[0]
+	c.Loop.Advance(time.Second)
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == follower.GetIdentityKey() || m.To == follower.GetIdentityKey()
+	}
+	follower.SubmitTenantRecord(c.newRequest(tenant, true), func(uint64, error) {})
+	for _, isReopening := range []bool{true, false} {
+		c.Leader.SubmitTenantRecord(c.newRequest(tenant, isReopening), func(_ uint64, err error) { c.RequireSuccess(err) })
+		c.Loop.Advance(2 * time.Second)
+	}
+	if len(refereetest.ListSent[*message.ReopeningNotice](c.Cluster)) == 0 {
+		t.Fatal("the follower has not relayed its reopening")
+	}
+	c.Intercept = nil
+	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+}

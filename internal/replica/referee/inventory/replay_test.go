@@ -25,6 +25,12 @@ func (f fixture) signAction(action record.Action) *record.SignedAction {
 	return ledgertest.SignCurrentAction(f.Leader.GetView().GetAuthority(), action)
 }
 
+// supersedeKey reshares a new key. The exemption of its first generation then needs no retirement.
+func (f fixture) supersedeKey(vaultID string) {
+	f.Helper()
+	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), 10*time.Second))
+}
+
 func TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	backup := f.TakeBackup()
@@ -32,6 +38,7 @@ func TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex(t *testing.T) {
 	f.createKey("lost")
 	index := f.GetKey(f.Leader, "lost").Session.CloseIndex
 	exemption := ledgertest.NewExemption(f.Leader.GetView(), index)
+	f.supersedeKey("lost")
 	f.commitAction(exemption)
 	f.RestoreBackup(backup)
 	f.AcceptLoss()
@@ -41,6 +48,7 @@ func TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex(t *testing.T) {
 	}
 	f.createKey("other")
 	f.RequireEqual("the ledger index of the other key", int(f.GetKey(f.Leader, "other").Session.CloseIndex), int(index))
+	f.supersedeKey("other")
 	f.requireRejection(f.signAction(exemption), ledger.ErrInvalid)
 	f.requireRejection(f.signAction(&record.ExemptKeys{IssueIndices: []uint64{index}}), ledger.ErrInvalid)
 	f.commitAction(ledgertest.NewExemption(f.Leader.GetView(), index))
@@ -59,6 +67,7 @@ func TestExemptionIsReinstatedIfTheBackupHoldsItsCheckpoint(t *testing.T) {
 	f.createKey("vault")
 	exemption := ledgertest.NewExemption(f.Leader.GetView(), f.GetKey(f.Leader, "vault").Session.CloseIndex)
 	backup := f.TakeBackup()
+	f.supersedeKey("vault")
 	f.commitAction(exemption)
 	f.RequireEqual("the returned record count", len(f.RestoreBackup(backup).Records), 1)
 	f.AcceptLoss()
