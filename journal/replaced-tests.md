@@ -653,3 +653,9 @@ Review, by a model that did not write it. **The product changed,** back to its e
 The simulation's check of erasures [also accepts](bugs/simulation-rejects-final-erasure.md) an epoch that only a lost branch registered, once a recorded backup retires the last epoch of its removed operator and the final erasure is recorded. No branch with that epoch extends such a backup. `TestAbandonedEpochOfARemovedOperatorIsErasableOnlyAfterARecordedBackup` requires that the rule does not apply before the backup. With `NeedsBackup` forced to false after a recovery, the check reports the early erasure in that test.
 
 Review: Pending.
+
+## Exemptions without a retirement
+
+`TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex`, `TestExemptionIsReinstatedIfTheBackupHoldsItsCheckpoint` and the `exempt-keys` case of `TestExitStatusMatchesTheLedger` exempted a current generation while nobody was retiring, which is [now refused](bugs/exemption-covers-nobody.md). Each first reshares its key, so that the exempt generation is superseded. Their assertions are unchanged.
+
+Review: Pending.

@@ -14,9 +14,9 @@ The ledger stored an exemption by generation alone.
 
 ## Fix
 
-From protocol version 5, the row holds the members that are retiring when the exemption is applied, and covers only those. Repeating the command covers later ones. An exemption of an earlier version names nobody, so the selection of version 5 ends it.
+From protocol version 5, an exemption covers only the retirements that [began before it was proposed](repeated-submit-widens-exemption.md). Repeating the command covers later ones.
 
-Earlier versions keep the bug, because their ledgers must replay unchanged, and their tables do not say who was retiring.
+Earlier versions keep the bug, because their ledgers must replay unchanged.
 
 ## Test
 
