@@ -316,3 +316,42 @@ func TestEquivalentRowsGetTheSameCurveCheck(t *testing.T) {
 		}
 	}
 }
+
+func TestTickerConfirmsNoOtherAssetOrPlatform(t *testing.T) {
+	for _, c := range []struct {
+		columns, cells string
+		isValid        bool
+	}{
+		{"asset,platform", "secp256k1,BTC,Rootstock", false},
+		{"protocol,symbol", "secp256k1,Rootstock,BTC", false},
+		{"asset,platform_id", "secp256k1,BTC,30", false},
+		{"asset,platform", "ed25519,USDC,Linea", false},
+		{"platform", "ed25519,Polygon", false},
+		{"asset_name,symbol", "secp256k1,Wrapped Bitcoin,BTC", false},
+		{"asset_name,symbol", "secp256k1,USDT,BTC", false},
+		{"asset_id,symbol", "secp256k1,XRP,BTC", false},
+		{"asset,symbol", "secp256k1,BTC,WBTC", false},
+		{"currency,ticker", "secp256k1,XRP,BTC", false},
+		{"deposit_asset,ticker", "ed25519,XRP,SOL", false},
+		{"asset,platform", "secp256k1,BTC,Bitcoin", true},
+		{"asset,platform", "ed25519,ADA,Cardano", true},
+		{"asset,platform", "ed25519,USDC,Solana", true},
+		{"asset,protocol", "secp256k1,BTC,Taproot", true},
+		{"asset,platform,chain", "ed25519,SOL,web,Solana", true},
+		{"asset,platform,algorithm", "secp256k1,BTC,Liquid,bip340", true},
+		{"platform,currency", "ed25519,web,EUR", true},
+		{"platform", "ed25519,iOS", true},
+		{"asset,protocol", "ed25519,SOL,FROST Ed25519", true},
+		{"asset_name,symbol", "secp256k1,Bitcoin,BTC", true},
+		{"asset_type,symbol", "secp256k1,Crypto,BTC", true},
+		{"asset_id,symbol", "secp256k1,c6d0c728-2624-429b-8e0d-d9d19b6592fa,BTC", true},
+		{"asset_name,symbol,chain", "ed25519,USD Coin,USDC,Solana", true},
+	} {
+		content := "vault_id,curve," + c.columns + "\nv-1," + c.cells + "\n"
+		if !c.isValid {
+			requireRefusedLine(t, content, 2)
+		} else if vaults, err := Parse([]byte(content), group.Ed25519); err != nil || len(vaults) != 1 {
+			t.Errorf("%q: received %q and error %v, expected one vault", content, formatVaults(vaults), err)
+		}
+	}
+}

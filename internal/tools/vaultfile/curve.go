@@ -33,7 +33,9 @@ var (
 	chainColumnPattern = compileLazily(`(^((block)?chain|network|asset|coin|token|(crypto)?currency|ticker|symbol)s?|` +
 		`chain|network|asset|coin|ticker)(id|name|type|code|symbol|ticker)?$`)
 	// networkColumnPattern distinguishes the columns of chains from those of assets.
-	networkColumnPattern = compileLazily(`chain|network`)
+	networkColumnPattern = compileLazily(`chain|network|` + platformColumnNames)
+	// platformColumnPattern matches the normalized names of columns that may hold the chain of the row's asset.
+	platformColumnPattern = compileLazily(platformColumnNames)
 	// tickerPattern matches the cells that name a chain in a column of any name.
 	tickerPattern = compileLazily(`(?i)^((` + networkNames + `|` + ethereumNetworkNames + `)[-_ ]*)?` +
 		`(eth(er(eum)?)?|btc|bitcoin|solana)([-_ (]*(` + networkNames + `|` + ethereumNetworkNames + `)\)?)?$`)
@@ -45,9 +47,12 @@ var (
 	confirmingColumnPattern = compileLazily(`^((` + assetColumnNames + `|vault|wallet|deposit|blockchain)?` +
 		`((block)?chain|network)|` + assetColumnNames + `|ticker|symbol)s?(id|name|type|code|symbol|ticker)?$`)
 	// ambiguousColumnPattern matches the normalized names of columns that may hold those, and reach confirmedByCurve.
-	ambiguousColumnPattern = compileLazily(`^(currency|protocol|platform)(id|name|type|code|symbol|ticker)?$`)
+	ambiguousColumnPattern = compileLazily(`^currency(id|name|type|code|symbol|ticker)?$|` + platformColumnNames)
 	// assetColumnPattern matches the normalized names of columns whose asset only a chain can confirm.
-	assetColumnPattern = compileLazily(`^(` + assetColumnNames + `)s?(code|symbol|ticker)?$`)
+	assetColumnPattern = compileLazily(`^(crypto|digital|vault|wallet|deposit)?(` + assetColumnNames +
+		`|ticker|symbol)s?(id|name|type|code|symbol|ticker)?$`)
+	// opaqueAssetPattern matches the cells that name no particular asset: numbers, UUIDs and categories.
+	opaqueAssetPattern = compileLazily(`(?i)^(\d+|[\da-f]{8}(-[\da-f]{4}){4}[\da-f]{8}|crypto(currency)?|native|coin)$`)
 	// quantityUnitPattern captures the ticker or currency code that follows a number.
 	quantityUnitPattern = compileLazily(`\d\s*([A-Z]{3,5})$`)
 	// curveNamePattern matches the names of the supported curves.
@@ -75,6 +80,7 @@ var (
 const (
 	schemeColumnNames    = `curve|kurve|courbe|curva|^alg$|^crv$|keytype|^(sig.*)?scheme$|addresstype`
 	assetColumnNames     = `asset|coin|token|cryptocurrency`
+	platformColumnNames  = `^(protocol|platform)(id|name|type|code|symbol|ticker)?$`
 	networkNames         = `test(net)?\d?|mainnet|devnet|signet|regtest`
 	ethereumNetworkNames = `sepolia|holesky|hoodi|goerli`
 )
@@ -101,8 +107,8 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 		actualLevel = confirmedByCurve
 	}
 	for column, cell := range current.cells {
-		isChain := l.isChainColumn[column] || tickerPattern().MatchString(cell) ||
-			l.isCurrencyColumn[column] && !isNationalCurrency(cell) || l.isQuantityColumn[column] && hasTicker(cell)
+		isChain := l.isChainCell(column, cell) || l.isPlatformColumn[column] && len(listImpliedCurves(cell, false)) == 0 &&
+			(len(listImpliedCurves(cell, true)) > 0 || l.hasChainCell(current))
 		if column == l.vaultColumn || column == l.publicKeyColumn || column == l.curveColumn ||
 			cell == "" || isExplicit && !l.isAlgorithmColumn[column] && !isChain {
 			continue
@@ -137,7 +143,7 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 			} else if isAsset := assetColumnPattern().MatchString(columnName); isKnown && (!isAsset || curve == group.Ed25519) ||
 				l.isCurrencyColumn[column] && isNationalCurrency(cell) {
 				level = confirmedByCurve
-			} else if isAsset {
+			} else if (isAsset || ambiguousColumnPattern().MatchString(columnName)) && !opaqueAssetPattern().MatchString(cell) {
 				level = confirmedByChain
 			}
 			if level > requiredLevel {
@@ -156,6 +162,21 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 	}
 	return l.newCurveError(current, chainColumn, "is not known to accept Ed25519 signatures; if it accepts them, add a "+
 		"column named algorithm, with eddsa")
+}
+
+// isChainCell reports whether cell names a chain or an asset, regardless of the other cells of its row.
+func (l *layout) isChainCell(column int, cell string) bool {
+	return l.isChainColumn[column] || tickerPattern().MatchString(cell) ||
+		l.isCurrencyColumn[column] && !isNationalCurrency(cell) || l.isQuantityColumn[column] && hasTicker(cell)
+}
+
+func (l *layout) hasChainCell(current row) bool {
+	for column, cell := range current.cells {
+		if column != l.vaultColumn && cell != "" && l.isChainCell(column, cell) && !isNationalCurrency(cell) {
+			return true
+		}
+	}
+	return false
 }
 
 const curveHint = "set a column named curve to ed25519 for Solana and other EdDSA chains, or to secp256k1 for Taproot"

@@ -24,6 +24,8 @@ type layout struct {
 	isChainColumn []bool
 	// isNetworkColumn says whether its name suggests a chain, and not an asset.
 	isNetworkColumn []bool
+	// isPlatformColumn says whether its name suggests a chain only if the row names an asset.
+	isPlatformColumn []bool
 	// isCurrencyColumn says whether its name suggests an asset that may also be a national currency.
 	isCurrencyColumn []bool
 	// isQuantityColumn says whether its name suggests a number whose unit may be the row's asset, unlike a price's.
@@ -55,6 +57,7 @@ func parseHeader(header row) (*layout, error) {
 		isChainColumn: make([]bool, len(header.cells)), isCurrencyColumn: make([]bool, len(header.cells)),
 		isNetworkColumn: make([]bool, len(header.cells)), headerFieldCount: header.fieldCount,
 		isSchemeColumn: make([]bool, len(header.cells)), isQuantityColumn: make([]bool, len(header.cells)),
+		isPlatformColumn: make([]bool, len(header.cells)),
 	}
 	for index, name := range header.cells {
 		column := &columns.curveColumn
@@ -66,6 +69,7 @@ func parseHeader(header row) (*layout, error) {
 				(strings.Contains(normalized, "sig") || !unrelatedAlgorithmPattern().MatchString(normalized))
 			columns.isChainColumn[index] = chainColumnPattern().MatchString(normalized)
 			columns.isNetworkColumn[index] = networkColumnPattern().MatchString(normalized)
+			columns.isPlatformColumn[index] = platformColumnPattern().MatchString(normalized)
 			isNumeric := quantityColumnPattern().MatchString(normalized)
 			columns.isQuantityColumn[index] = isNumeric && !strings.Contains(normalized, "price")
 			columns.isCurrencyColumn[index] = currencyColumnPattern().MatchString(normalized) && !isNumeric
