@@ -3,6 +3,7 @@ package client
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -102,6 +103,28 @@ func TestProfileKeepsOneChainPerCluster(t *testing.T) {
 				t.Errorf("cluster %d has chain %v and lists %d with isEnrolled %t", index, chain, len(listed), isEnrolled)
 			}
 			requireErrorText(t, store.saveChain(expected), "")
+		}
+	}
+}
+
+func TestChainWithoutAClusterIDSurvivesACallToAnotherCluster(t *testing.T) {
+	for name, callCluster := range map[string]func(*forgeryFixture) error{
+		"GetSpendingKey":    func(f *forgeryFixture) error { return getError(f.client.GetSpendingKey(t.Context())) },
+		"EnrollCredentials": func(f *forgeryFixture) error { return f.enrollOwnKeys(t.Context()) },
+	} {
+		f, settings := newForgeryFixture(t), &Config{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint")}
+		chain := protocoltest.Require(convertChain(f.reportOwnChain()))
+		chain.Salt = Hex("salt of the first cluster")
+		requireErrorText(t, protocoltest.Require(loadChainStore(settings, []byte("first"))).saveChain(chain), "")
+
+		f.client.chains = protocoltest.Require(loadChainStore(settings, f.client.chains.certificateKey))
+		f.client.chains.clusterID = f.Genesis.ClusterID[:]
+		requireErrorText(t, callCluster(f), "")
+
+		store := protocoltest.Require(loadChainStore(settings, []byte("first")))
+		store.clusterID = []byte("first cluster")
+		if actual := store.findChain(chain.Tenant); actual == nil || !actual.hasSameOpenings(chain) {
+			t.Errorf("after %s, the first cluster has chain %v, expected %v", name, actual, chain)
 		}
 	}
 }

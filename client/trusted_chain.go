@@ -241,6 +241,9 @@ func (s *chainStore) saveChain(chain *TrustedChain) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
 	chain.CertificateKey, chain.ClusterID, chain.IsCopy = s.certificateKey, s.clusterID, false
+	if stored := s.findChain(chain.Tenant); !s.isConfigured && stored != nil && stored.hasSameOpenings(chain) {
+		chain.ClusterID = stored.ClusterID // A chain of release 36c4681 may belong to another cluster.
+	}
 	s.history = extendHistory(s.history, *s.chains.Swap(&[]*TrustedChain{chain}))
 	if s.path == "" {
 		return nil
