@@ -115,6 +115,19 @@ func TestForwardedTransferCausesOneElection(t *testing.T) {
 	})
 }
 
+func TestTransferWaitsForTheFirstCommitOfItsTarget(t *testing.T) {
+	runElectingService(t, func(t *testing.T, s *virtualService, term *atomic.Pointer[leaderTerm]) {
+		const commitDelay = 200 * time.Millisecond // In virtual time.
+		context.AfterFunc(term.Load(), func() { s.queueDelay.Store(int64(commitDelay)) })
+		administrator := s.connectClient(t, s.getAdministratorName(), s.endpoints[term.Load().leaderIndex])
+		startTime := time.Now()
+		leader, err := administrator.TransferLeader(t.Context(), "referee-3")
+		if duration := time.Since(startTime); duration < commitDelay || leader != "referee-3" {
+			t.Errorf("the leader is %q with error %v after %s, expected referee-3 after %s", leader, err, duration, commitDelay)
+		}
+	})
+}
+
 func TestLeaderChangesDoNotExtendTheTimeoutOfACreate(t *testing.T) {
 	runElectingService(t, func(t *testing.T, s *virtualService, term *atomic.Pointer[leaderTerm]) {
 		time.AfterFunc(18*time.Second, func() { startTerm(term, 1) })

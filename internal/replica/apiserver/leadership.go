@@ -46,6 +46,8 @@ func (s *server) transferOwnLeadership(
 	}
 	for deadline := time.After(getResponseTimeout(ctx, transferTimeout)); ; {
 		if leader, isKnown := s.Backend.GetLeader(); isKnown && leader == target {
+			// The target leads only once it has applied an entry of its term. An error does not undo the transfer.
+			_ = s.waitForReadBarrier(ctx)
 			return &keyforgev1.TransferLeaderResponse{Leader: s.getReplicaName(leader)}, nil
 		}
 		select {
