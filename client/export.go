@@ -33,10 +33,16 @@ func (c *Client) ExportEvidence(ctx context.Context, ledgerIndex uint64) ([]byte
 
 // ExportKey returns the self-contained file of the vault's key. Package verify checks it.
 func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) {
+	return c.ExportKeyWithProgress(ctx, vaultID, io.Discard)
+}
+
+// ExportKeyWithProgress is ExportKey, and also writes each received chunk to progress. After the loss of a replica,
+// those chunks start again.
+func (c *Client) ExportKeyWithProgress(ctx context.Context, vaultID string, progress io.Writer) ([]byte, error) {
 	var file bytes.Buffer
 	if err := c.repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
 		file.Reset()
-		err := c.StreamKeyFile(ctx, vaultID, &file)
+		err := c.StreamKeyFile(ctx, vaultID, io.MultiWriter(&file, progress))
 		return file.Len() > 0, err
 	}); err != nil {
 		return nil, err

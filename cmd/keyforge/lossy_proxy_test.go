@@ -35,6 +35,10 @@ type lossyProxy struct {
 	// those replicas were behind.
 	hidesChanges      atomic.Bool
 	hiddenChangeCount atomic.Int64
+	// truncatesKeyFile makes the proxy end the next key file after keyFilePrefixSize bytes. lostEndpoint then holds its
+	// replica, which answers no further request.
+	truncatesKeyFile atomic.Bool
+	lostEndpoint     atomic.Value
 }
 
 // startLossyProxy replaces the endpoints in cluster/client.toml. A certificate's key must be in cluster/NAME.key.
@@ -76,6 +80,9 @@ func (s *shell) startLossyProxy() *lossyProxy {
 
 func (p *lossyProxy) newHandler(directory, endpoint string, replicaKey signature.PublicKey) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
+		if p.lostEndpoint.Load() == endpoint {
+			panic(http.ErrAbortHandler)
+		}
 		prefix := filepath.Join(directory, request.TLS.PeerCertificates[0].Subject.CommonName)
 		credentials := protocoltest.Require(identity.LoadClientCredentials(prefix+".crt", prefix+".key"))
 		transport := &http.Transport{ForceAttemptHTTP2: true, DisableKeepAlives: true,
@@ -92,6 +99,10 @@ func (p *lossyProxy) newHandler(directory, endpoint string, replicaKey signature
 			if result.StatusCode == http.StatusOK && mutationPattern.MatchString(request.URL.Path) &&
 				p.dropsResponse.CompareAndSwap(true, false) {
 				return errors.New("the response is dropped")
+			}
+			if strings.HasSuffix(request.URL.Path, "/StreamKeyFile") && p.truncatesKeyFile.CompareAndSwap(true, false) {
+				p.lostEndpoint.Store(endpoint)
+				result.Body = truncateBody(result.Body)
 			}
 			return nil
 		}

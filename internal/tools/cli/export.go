@@ -1,9 +1,9 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -34,14 +34,11 @@ func newKeyExportCommand() *cobra.Command {
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
 		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
 		defer cancel()
-		if !call.json {
-			return call.client.StreamKeyFile(ctx, call.arguments[0], progressWriter{call.stdout, progress})
+		file, err := call.client.ExportKeyWithProgress(ctx, call.arguments[0], progressWriter{io.Discard, progress})
+		if err == nil && call.json {
+			return printJSONLine(call.stdout, json.RawMessage(file))
 		}
-		var file bytes.Buffer
-		if err := call.client.StreamKeyFile(ctx, call.arguments[0], progressWriter{&file, progress}); err != nil {
-			return err
-		}
-		return printJSONLine(call.stdout, json.RawMessage(file.Bytes()))
+		return call.printFileResult(file, err)
 	})
 }
 
