@@ -196,6 +196,10 @@ func (g *exportGuard) verifyRequest(query *exportQuery, request *record.Certifie
 
 // checkGrant checks that a grant is for the query's key, and opens its pins.
 func (q *exportQuery) checkGrant(policy *signing.Policy, grant *protocol.Grant) (err error) {
+	if len(q.PublicKey) > 0 && bytes.Equal(grant.Authorization.PublicKey, q.PublicKey[1:]) {
+		return fmt.Errorf("the authorization is for the x-only form of the key; the tenant must repeat "+
+			"`keyforge spending-key authorize-export` with --public-key %x", q.PublicKey)
+	}
 	if !bytes.Equal(grant.Authorization.PublicKey, q.PublicKey) {
 		return fmt.Errorf("the authorization is for key %x", grant.Authorization.PublicKey)
 	}
