@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -70,33 +71,53 @@ func (r endpointResponse[T]) isFinalRefusal() bool {
 
 // endpointRound is the state of one callEndpoints.
 type endpointRound[T any] struct {
-	read agreedRead[T]
+	read            agreedRead[T]
+	needsTwoResults bool
 	// reached holds the keys of the replicas that have sent a response header, and respondents of those whose result or
 	// final refusal counts.
 	reached, respondents sync.Map
+	resultCount          atomic.Int32
+	hasConnectionError   atomic.Bool
 }
 
 // callEndpoints calls read for every endpoint at once. The channel receives at most one result or final refusal from
 // each replica, and is closed once every endpoint's call has ended. While one is overdue, the spare links look for
 // further replicas behind the same addresses.
 func callEndpoints[T any](ctx context.Context, c *Client, read agreedRead[T]) <-chan endpointResponse[T] {
-	responses, round := make(chan endpointResponse[T], len(c.replicas.links)), &endpointRound[T]{read: read}
+	return (&endpointRound[T]{read: read}).startCalls(ctx, c)
+}
+
+// callEndpointsForTwoResults is callEndpoints for a caller that cannot use a single result. If that is all, and another
+// endpoint has no connection, the channel stays open until a spare link has a response.
+func callEndpointsForTwoResults[T any](ctx context.Context, c *Client, read agreedRead[T]) <-chan endpointResponse[T] {
+	return (&endpointRound[T]{read: read, needsTwoResults: true}).startCalls(ctx, c)
+}
+
+func (r *endpointRound[T]) startCalls(ctx context.Context, c *Client) <-chan endpointResponse[T] {
+	responses := make(chan endpointResponse[T], len(c.replicas.links))
 	spareContext, cancelSpareCalls := context.WithCancel(ctx)
+	spareResponse, signalSpareResponse := context.WithCancel(ctx)
 	var endpointCalls, spareCalls sync.WaitGroup
 	for index, link := range c.replicas.links {
 		if index < c.GetEndpointCount() {
-			endpointCalls.Go(func() { responses <- round.callLink(ctx, link) })
+			endpointCalls.Go(func() { responses <- r.callLink(ctx, link) })
 			continue
 		}
 		spareCalls.Go(func() {
-			if round.waitForOtherReplica(spareContext, link) {
-				responses <- round.callLink(spareContext, link)
+			if r.waitForOtherReplica(spareContext, link) {
+				responses <- r.callLink(spareContext, link)
+				signalSpareResponse()
 			}
 		})
 	}
 	go func() {
+		defer signalSpareResponse()
 		endpointCalls.Wait()
-		cancelSpareCalls()
+		if r.needsTwoResults && r.resultCount.Load() == 1 && r.hasConnectionError.Load() {
+			context.AfterFunc(spareResponse, cancelSpareCalls)
+		} else {
+			cancelSpareCalls()
+		}
 		spareCalls.Wait()
 		close(responses)
 	}()
@@ -114,6 +135,11 @@ func (r *endpointRound[T]) callLink(ctx context.Context, link *replicaLink) endp
 			result, err = nil, errRepeatedReplica
 		}
 	}
+	if err == nil {
+		r.resultCount.Add(1)
+	} else if serverKey == (signature.PublicKey{}) {
+		r.hasConnectionError.Store(true)
+	}
 	// A load balancer keeps an established connection, also to a replica that cannot serve.
 	if refusal := parseRefusal(err); err != nil && !errors.Is(err, context.Canceled) &&
 		(refusal == nil || errors.Is(refusal, ErrUnavailable)) && link.set.hasSharedAddresses() {
@@ -127,7 +153,7 @@ func (r *endpointRound[T]) callLink(ctx context.Context, link *replicaLink) endp
 func (r *endpointRound[T]) waitForOtherReplica(ctx context.Context, link *replicaLink) (found bool) {
 	var serverKey signature.PublicKey
 	ctx = context.WithValue(ctx, serverKeyKey{}, func(key signature.PublicKey) { serverKey = key })
-	for eventloop.SleepUnlessDone(ctx, spareLinkDelay) {
+	for eventloop.SleepUnlessDone(ctx, spareLinkDelay) && !link.set.closed.Load() {
 		request, err := link.newProbeRequest(ctx)
 		if err != nil {
 			return false
@@ -171,7 +197,7 @@ func findAgreedResult[T any](
 ) (agreed *T) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	responses := callEndpoints(ctx, c, read)
+	responses := callEndpointsForTwoResults(ctx, c, read)
 	var received []*T
 	var graceEnd <-chan time.Time
 	refusalCount := 0

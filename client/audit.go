@@ -184,7 +184,7 @@ func (c *Client) findJoinedPage(ctx context.Context, query auditQuery) *auditPag
 	}
 	var received []*auditPage
 	refusalCount := 0
-	responses := callEndpoints(ctx, c, func(ctx context.Context, service serviceClient) (*auditPage, error) {
+	responses := callEndpointsForTwoResults(ctx, c, func(ctx context.Context, service serviceClient) (*auditPage, error) {
 		response, err := query.requestPage(ctx, service, c.pin.newPin(pinned))
 		if err != nil {
 			return nil, err

@@ -17,6 +17,9 @@ import (
 // pausedIndex stands for a replica that accepts a connection and sends nothing.
 const pausedIndex = -1
 
+// stoppedIndex stands for a load balancer that refuses every connection.
+const stoppedIndex = -2
+
 // openBalancedClient returns a client of two load balancers. Their first connections reach the replicas with
 // firstIndices, and all later ones the last replica.
 func openBalancedClient(t *testing.T, settings Config, firstIndices [2]int) *Client {
@@ -24,7 +27,9 @@ func openBalancedClient(t *testing.T, settings Config, firstIndices [2]int) *Cli
 	settings.Endpoints = []string{"0.balancer.test:1", "1.balancer.test:1"}
 	var isConnected [2]atomic.Bool
 	settings.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if balancer := address[0] - '0'; !isConnected[balancer].Swap(true) {
+		if balancer := address[0] - '0'; firstIndices[balancer] == stoppedIndex {
+			return nil, net.ErrClosed
+		} else if !isConnected[balancer].Swap(true) {
 			if firstIndices[balancer] == pausedIndex {
 				socket, peer := net.Pipe()
 				go func() { _, _ = io.Copy(io.Discard, peer) }()
@@ -116,4 +121,28 @@ func TestCloseEndsARetryDelay(t *testing.T) {
 			t.Errorf("the request has not failed with ErrClosed after %d refusals", refusalCount.Load())
 		}
 	})
+}
+
+func TestAgreementBypassesAStoppedLoadBalancer(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstIndex int
+		expected   error
+	}{"two replicas": {}, "one replica": {4, ErrUnavailable}} {
+		runInVirtualTime(t, func(t *testing.T) {
+			settings, replicas := serveStubReplicas(t, "")
+			var callCount atomic.Int32
+			for _, replica := range replicas {
+				replica.setRefusal(func() error {
+					callCount.Add(1)
+					return nil
+				})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), confirmationTimeout/2)
+			defer cancel()
+			err := readAgreedStatus(ctx, openBalancedClient(t, settings, [2]int{test.firstIndex, stoppedIndex}))
+			if !errors.Is(err, test.expected) || err == nil && callCount.Load() != 2 {
+				t.Errorf("%s: the error is %v after %d calls, expected %v", name, err, callCount.Load(), test.expected)
+			}
+		})
+	}
 }
