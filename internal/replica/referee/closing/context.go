@@ -1,6 +1,8 @@
 package closing
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
@@ -24,10 +26,12 @@ type Context struct {
 	*machine.Scope
 	machine.Reader[Ledger]
 	SigningKey *signature.PrivateKey
+	// FindClockError returns how far the wall clock is ahead of the replicas' median, or 0 for a small offset.
+	FindClockError func() time.Duration
 }
 
 // NewContext returns the dependencies for the lifetime of scope.
-func NewContext(scope *machine.Scope, signingKey *signature.PrivateKey) *Context {
+func NewContext(scope *machine.Scope, signingKey *signature.PrivateKey, findClockError func() time.Duration) *Context {
 	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
-	return &Context{scope, reader, signingKey}
+	return &Context{scope, reader, signingKey, findClockError}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestLeaderWithAFastClockReopensButStartsNoClosing(t *testing.T) {
@@ -45,5 +44,5 @@ func TestLeaderWithAFastClockDatesNoClosingStep(t *testing.T) {
 		}
 		return closing.State == ledger.VaultClosed
 	})
-	knownissue.Bug{Name: "wrong-clock-misdates-closing"}.ExpectFailure(t, func() error { return misdated })
+	c.RequireSuccess(misdated)
 }
