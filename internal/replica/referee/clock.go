@@ -68,6 +68,13 @@ func (n *Node) checkClockForExpiry(authorization *protocol.Authorization) error 
 	return n.checkClock()
 }
 
+// estimateMedianTime returns the wall-clock time, corrected by findClockError. isKnown is false while checkClock waits
+// for samples.
+func (n *Node) estimateMedianTime() (medianTime time.Time, isKnown bool) {
+	offset := n.findClockError()
+	return n.options.WallClock().Add(-offset), offset != 0 || n.checkClock() == nil
+}
+
 // listClockOffsets returns how far this replica's wall clock is ahead of itself and of each peer with a current sample.
 func (n *Node) listClockOffsets() []time.Duration {
 	offsets, wallTime := []time.Duration{0}, n.options.WallClock()

@@ -49,7 +49,7 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 	return contexts{
 		authority:     authority.NewContext(scope, signingKey.GetPublicKey(), tracker, n.vrfKeys),
 		certification: certification.NewContext(scope, signingKey, n.options.Keys.DeriveVaultHashKey()),
-		closing:       closing.NewContext(scope, signingKey, n.findClockError),
+		closing:       closing.NewContext(scope, signingKey, n.estimateMedianTime),
 		erasure:       erasure.NewContext(scope, n.CheckRetention),
 		outcomes:      outcomes.NewContext(scope),
 		recovery:      shareconfirmation.NewContext(scope),

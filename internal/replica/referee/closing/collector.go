@@ -63,8 +63,9 @@ func (c *collector) handleReport(report *message.ClosingReport) {
 		IsRevoked: view.GetRegistry().FindTenantByKey(closing.Request.TenantKey).IsRevoked}
 	if isValid && len(advance.Approvals) == record.ClockQuorum {
 		delete(c.reports, publicKey)
-		// The reopening deadline is derived from the step's time.
-		command := ledger.NewCommand(c.WallClock().Add(-c.FindClockError()), advance)
-		c.CheckAndPropose(command, func(uint64, error) {}) // After a failure, the replicas report again.
+		// The reopening deadline is derived from the step's time. Until the step is committed, the replicas report again.
+		if stepTime, isKnown := c.EstimateMedianTime(); isKnown {
+			c.CheckAndPropose(ledger.NewCommand(stepTime, advance), func(uint64, error) {})
+		}
 	}
 }

@@ -26,12 +26,14 @@ type Context struct {
 	*machine.Scope
 	machine.Reader[Ledger]
 	SigningKey *signature.PrivateKey
-	// FindClockError returns how far the wall clock is ahead of the replicas' median, or 0 for a small offset.
-	FindClockError func() time.Duration
+	// EstimateMedianTime returns the replicas' median wall-clock time, unless too few have sent a sample.
+	EstimateMedianTime func() (medianTime time.Time, isKnown bool)
 }
 
 // NewContext returns the dependencies for the lifetime of scope.
-func NewContext(scope *machine.Scope, signingKey *signature.PrivateKey, findClockError func() time.Duration) *Context {
+func NewContext(
+	scope *machine.Scope, signingKey *signature.PrivateKey, estimateMedianTime func() (time.Time, bool),
+) *Context {
 	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
-	return &Context{scope, reader, signingKey, findClockError}
+	return &Context{scope, reader, signingKey, estimateMedianTime}
 }

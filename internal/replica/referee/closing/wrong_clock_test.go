@@ -46,3 +46,14 @@ func TestLeaderWithAFastClockDatesNoClosingStep(t *testing.T) {
 	})
 	c.RequireSuccess(misdated)
 }
+
+func TestLeaderWithoutClockSamplesRecordsNoClosingStep(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.ClockSample](m) }
+	c.Loop.Advance(4 * time.Second) // The samples expire.
+	nextStep := c.getClosing().NextStep
+	c.Loop.Advance(closingDelay)
+	c.RequireEqual("the next step", int(c.getClosing().NextStep), int(nextStep))
+	c.Intercept = nil
+	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+}
