@@ -8,5 +8,7 @@
 | The coordinator sums a dealing without checking its body digest | `TestCoordinatorSumsNoBodyThatDiffersFromItsHeader` | True of 36c4681, and removed with [the basis of an endorsement](endorsement-basis.md). The test fails without that check. The dealer still causes a dispute without evidence, as silence does |
 | `admin submit` of an admission exits with status 3 after a refused certificate | The end of `TestProposalWithATakenNumberIsNeitherSignedNorSent` | The status is 1. The command no longer reads the cluster's status |
 | Two running replicas and three empty disks serve without `recover`, and lose keys | 600 seeds in the replication harness that wipe three disks in turn, under load, partitions and message loss. Fork seeds 8388 and 9873, with a minute's wait before the recovery | 124 of 480 seeds served, and none lost a command. The [rejoin by fence](rejoin.md) allows that if two replicas were down before the third stopped, because the running two then hold every commit. None of the 120 seeds that restart all five served, and neither fork did. The fork procedure stops all five |
+| `status` hides the keys beyond the tenth that block a retirement | By reading `formatExamples` | It prints the full count, and ends a shortened list with "and others" |
+| An offline recovery key cannot outrank a lost link | By reading `enrollSpendingKey` | Confirming the active key with the public recovery key asks for no signature, by design: every host repeats that command unattended. Enrolling a new spending key signs offline, and its link outranks the lost one |
 
 The floods of `ShareConfirmation` and `LateHeader` are [fixed](bugs/query-burst-exhausts-replica-memory.md), and so is [the approval without a timeout](bugs/reshare-waits-for-approval-forever.md).

@@ -16,7 +16,7 @@ Only the length was checked, and an Ed25519 key has 32 bytes too.
 
 `GrantExport` requires a valid point of either curve before the recovery key signs.
 
-**Open:** one x-only key in 16 is also a valid Ed25519 key, and still gets a useless grant. Nothing is exported then, and a repetition with the full key works.
+**Open:** one x-only key in 16 is also a valid Ed25519 key, and still gets a useless grant. Nothing is exported then. Each holder's refusal names that cause and the full key, with which a repetition works.
 
 | rejected | why not |
 |---|---|
@@ -27,7 +27,7 @@ Only the length was checked, and an Ed25519 key has 32 bytes too.
 
 ## Test
 
-`TestGrantRefusesAnXOnlyKey` fails without the fix. `TestGrantRefusesAnXOnlyKeyThatIsAnEd25519Key` is an expected failure. Other tests of grants now pass a valid key in place of arbitrary bytes.
+`TestGrantRefusesAnXOnlyKey` fails without the fix. `TestGrantRefusesAnXOnlyKeyThatIsAnEd25519Key` is an expected failure, and `TestRefusalOfAnXOnlyGrantNamesTheFullKey` covers the holder. Other tests of grants now pass a valid key in place of arbitrary bytes.
 
 ## Cost
 

@@ -18,10 +18,14 @@ No [cursor](../stream-resumption.md) was needed, because an entry's line is the 
 
 **Still open with recovery data.** A longer ledger may have released data that the first checkpoint needs, so a joined file could silently lack a share. `StreamKeyFile` and `BackUpReferee` also still fail, because their proofs and frames depend on the checkpoint throughout.
 
+`key export` therefore collects the file in memory and starts again, as `ExportKey` does. That does not suit the other streams, which can have gigabytes, and their output cannot be rewound.
+
 ## Test
 
-`TestLedgerExportContinuesOnAnotherReplica` and `TestLedgerSplicerJoinsOnlyMatchingStreams`. `TestExportWithRecoveryDataFailsWithItsReplica` is an expected failure.
+`TestLedgerExportContinuesOnAnotherReplica` and `TestLedgerSplicerJoinsOnlyMatchingStreams`. `TestKeyExportSurvivesTheLossOfItsReplica` in `cmd/keyforge` covers `key export`. `TestExportWithRecoveryDataFailsWithItsReplica` is an expected failure.
 
 ## Cost
 
 The written part is downloaded again, also after an outage of over a second that the first replica survives. That timeout grew fourfold each time, which [a later fix](export-failover-exceeds-timeout.md) replaced.
+
+`key export` needs memory for the file, 68 KB per generation, and prints it only at the end.

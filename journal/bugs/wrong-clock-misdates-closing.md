@@ -16,12 +16,12 @@ The deadline is derived from the time of the closing's latest record, which the 
 
 A leader whose clock is unconfirmed temporarily refuses a closing request. It still accepts a reopening.
 
-Open: a step that such a leader records shows a late deadline until the next step. Proposing no step failed, because closings then stalled while all clocks kept jumping (`TestWallClockJumpDoesNotShortenTheDelay`).
+A leader dates each step by the replicas' median clock if its own is over a minute off, and records none while it lacks their samples. Proposing no step with a wrong clock failed, because closings then stalled while all clocks kept jumping (`TestWallClockJumpDoesNotShortenTheDelay`).
 
 ## Test
 
-`TestLeaderWithAFastClockReopensButStartsNoClosing` fails without the fix. `TestLeaderWithAFastClockDatesNoClosingStep` is an expected failure.
+`TestLeaderWithAFastClockReopensButStartsNoClosing`, `TestLeaderWithAFastClockDatesNoClosingStep` and `TestLeaderWithoutClockSamplesRecordsNoClosingStep` fail without the fixes.
 
 ## Cost
 
-A closing request waits for that leader's handover, or for its first samples.
+A closing request waits for that leader's handover, or for its first samples. A step waits only for the samples, which come every second.
