@@ -20,7 +20,7 @@ Open before version 5. There, a later session can have a lost one's context, or 
 
 ## Test
 
-`TestListingDuringAnOutageLeavesNoShareOfAnAbortedSession` fails without the fix. `TestListedShareOfALostKeyOutlastsLaterOutcomes` requires that a lost key keeps its shares, and `TestListingDuringAnOutageLeavesNoSecondShareOfAReshare` that a resumed reshare needs no change. `TestListingDuringAnOutageLeavesNoShareAtVersion4` is an expected failure.
+`TestListingDuringAnOutageLeavesNoShareOfAnAbortedSession` fails without the fix. `TestListedShareOfALostKeyOutlastsLaterOutcomes` requires that a lost key keeps its shares, and `TestListingDuringAnOutageLeavesNoSecondShareOfAReshare` that a resumed reshare needs no change. `TestListingDuringAnOutageLeavesNoShareAtVersion4` is an expected failure, as is `TestListingDuringAnOutageAllowsTheDestructionOfKeyFiles` at version 4.
 
 ## Cost
 

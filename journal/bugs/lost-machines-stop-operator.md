@@ -37,7 +37,7 @@ Each of these fails without its part of the fix:
 - `TestErasureFromAReplicaWithoutTheFollowedRecoveryIsIgnored`
 - `TestLostMachinesDoNotDisplaceTheRecoveredLeader`
 
-`TestForkAfterARecoveryKeepsAConfirmedReplacement` requires the stop at a later fork. `TestKnownIssueLostMachinesStopAnOperatorAtVersion3` is an expected failure.
+`TestForkAfterARecoveryKeepsAConfirmedReplacement` requires the stop at a later fork. `TestKnownIssueLostMachinesStopAnOperatorAtVersion3` and `TestKnownIssueLostMachinesStopAnOperatorBeforeItFollowsTheRecovery` are expected failures.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Nodes [prefer the configured address](../addresses-after-a-recovery.md) to one t
 
 ## Test
 
-`TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail` in `internal/testbed/e2e`, and `TestAddressesThatPrecedeARecoveryAreMarked` in `internal/pool/leaderlink`. `TestRecoveryUsesRecordedAddressesIfTheConfiguredOnesFail` guards the recovery in place, which worked before.
+`TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail` in `internal/testbed/e2e`, and `TestAddressesThatPrecedeARecoveryAreMarked` in `internal/pool/leaderlink`. `TestRecoveryUsesRecordedAddressesIfTheConfiguredOnesFail` guards the recovery in place, which worked before. `TestKnownIssueLostMachineStopsReplicaThatAwaitsItsRecovery` is an expected failure.
 
 ## Cost
 

@@ -29,7 +29,7 @@ These cases need a statement by the lost chain's recovery key, which requests an
 
 ## Test
 
-`TestKeySignsForOtherKeysAfterALostActivation`, `TestOpenReshareWaitsForTheRetentionOfTheActivation` and `TestEnrollmentDoesNotReplaceALostChainImplicitly` fail without the fixes. `TestKnownIssueLostPinFreezesRecordedKey` is the expected failure for the holders.
+`TestKeySignsForOtherKeysAfterALostActivation`, `TestOpenReshareWaitsForTheRetentionOfTheActivation` and `TestEnrollmentDoesNotReplaceALostChainImplicitly` fail without the fixes. `TestKnownIssueLostPinFreezesRecordedKey` is the expected failure for the holders, and `TestKnownIssueLostPinStopsSignaturesAndThePoolRotation` for a cluster.
 
 ## Cost
 

@@ -73,6 +73,28 @@ func connectLostMachines(t *testing.T, wiped ...ReplicaID) (recovered, lost *tes
 	return c, lost
 }
 
+// Beside a surviving disk, the restored replicas keep the generation of the lost machines until the recovery.
+func TestKnownIssueLostMachineStopsReplicaThatAwaitsItsRecovery(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.commitCommands(ids[0], 5)
+	c.clock.Advance(time.Second)
+	lost := newTestCluster(t, 2, Limits{})
+	lost.allowsForks = true
+	for _, r := range lost.replicas {
+		r.disk, r.clockOffset = c.getReplica(r.id).disk.clone(), time.Hour
+	}
+	c.keepOneDisk(ids, true)
+	lost.startReplicas(ids...)
+	lost.clock.Advance(3 * time.Second)
+	lost.waitForLeader(ids...)
+	sender, restored := lost.getReplica(1).node, c.getReplica(2)
+	p := sender.getPeer(restored.id)
+	restored.node.HandleMessage(1, sender.newEnvelope(p.boot, sender.newAnnouncement(p)).encode())
+	knownissue.Bug{Name: "lost-machines-supersede-recovered-referee"}.ExpectFailure(t, func() error {
+		return restored.failure
+	})
+}
+
 func TestLostMachineWithEmptyDiskDoesNotSupersedeRecoveredReplica(t *testing.T) {
 	for _, wiped := range [][]ReplicaID{{2}, {2, 3}} {
 		c, lost := connectLostMachines(t, wiped...)

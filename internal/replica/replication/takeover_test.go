@@ -133,6 +133,21 @@ func TestPartitionOfReplacementDoesNotAdmitOldMachine(t *testing.T) {
 	knownissue.Bug{Name: "two-peers-admit-replaced-machine"}.ExpectFailure(t, func() error { return failure })
 }
 
+// Only the replacement holds the last command, because two of the three disks that stored it are rolled back.
+func TestKnownIssueOldMachineBesideTwoOldDisksLosesACommand(t *testing.T) {
+	c, old := startPeersBesideOldMachine(t, 0, false, true)
+	c.allowsForks = true
+	c.clock.Advance(10 * time.Second)
+	knownissue.Bug{Name: "two-peers-admit-replaced-machine"}.ExpectFailure(t, func() error {
+		if c.findLeader(1, 2, 4, 5) != 0 || old.node.isLeader() {
+			if count := c.getReplica(1).machine.count; count < c.acknowledgedCount {
+				return fmt.Errorf("the replicas serve %d of %d acknowledged commands", count, c.acknowledgedCount)
+			}
+		}
+		return nil
+	})
+}
+
 // startPeersBesideOldMachine returns with the replacement partitioned from its four peers, which have just started.
 func startPeersBesideOldMachine(
 	t *testing.T, clockOffset time.Duration, restartsReplacement, hasOldDisks bool,

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
@@ -63,6 +64,32 @@ func TestListingDuringAnOutageLeavesNoShareAtVersion4(t *testing.T) {
 	knownissue.Bug{Name: "aborted-session-blocks-key-file-destruction"}.ExpectFailure(t, func() error {
 		return f.checkListingDuringOutage(func() { f.StartCreate(f.Leader, "vault") })
 	})
+}
+
+func TestListingDuringAnOutageAllowsTheDestructionOfKeyFiles(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			f := startFixture(t, refereetest.Options{ProtocolVersion: version})
+			t.Log("the listing's result:", f.checkListingDuringOutage(func() { f.StartCreate(f.Leader, "vault") }))
+			if version < protocol.Version5 {
+				f.commitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+			}
+			f.admitOperator("successor")
+			f.commitAction(&record.Retire{Operator: f.Genesis.Operators[0].Name})
+			f.Loop.Advance(time.Minute)
+			f.TakeBackup()
+			f.Loop.Advance(2 * time.Minute)
+			var err error
+			if status := f.Operators[0].GetStatus(); status.KeyFileNeeded {
+				err = fmt.Errorf("the retired operator needs its key file: %s", status.Reason)
+			}
+			if version == protocol.Version5 {
+				f.RequireSuccess(err)
+			} else {
+				knownissue.Bug{Name: "aborted-session-blocks-key-file-destruction"}.ExpectFailure(t, func() error { return err })
+			}
+		})
+	}
 }
 
 // The restored ledger aborts the lost key's session if that is open in the backup, and otherwise reuses its ID.

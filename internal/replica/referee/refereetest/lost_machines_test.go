@@ -91,6 +91,28 @@ func TestKnownIssueLostMachinesStopAnOperatorAtVersion3(t *testing.T) {
 	})
 }
 
+// The first operator streams from a recovered replica, but has no proof of the recovery when the lost machines return.
+func TestKnownIssueLostMachinesStopAnOperatorBeforeItFollowsTheRecovery(t *testing.T) {
+	c := StartCluster(t, Options{})
+	lost, late := c.storages, c.Genesis.Operators[0].SigningKey
+	c.Intercept = func(m *Message) { m.IsDropped = m.To == late }
+	backup := c.TakeBackup()
+	c.CreateKeys(c.Leader, 10)
+	c.Intercept = func(m *Message) { m.IsDropped = m.To == late && HasType[*message.CertifiedOutcomeBatch](m) }
+	c.RestoreBackup(backup)
+	c.Intercept = func(m *Message) { m.IsDropped = m.To == late && HasType[*message.CertifiedAction](m) }
+	c.AcceptLoss()
+	c.Loop.Advance(time.Minute)
+	c.RequireEqual("the fork count", len(c.Operators[0].GetStatus().Forks), 0)
+	c.switchMachines(lost, false)
+	knownissue.Bug{Name: "lost-machines-stop-operator"}.ExpectFailure(t, func() error {
+		if forkCount := len(c.Operators[0].GetStatus().Forks); forkCount > 0 {
+			return fmt.Errorf("the operator reports %d forks, expected none", forkCount)
+		}
+		return nil
+	})
+}
+
 func TestOperatorThatDialedLostMachinesStoresWhatItConfirms(t *testing.T) {
 	c := dialLostMachines(t, protocol.LatestVersion, false, false)
 	backup, tenant := c.TakeBackup(), c.Genesis.Tenants[0]

@@ -1,6 +1,7 @@
 package signingservice_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // startWithUnretainedActivation returns a backup that holds an unpinned key. No operator stores the later enrollment.
@@ -48,6 +51,32 @@ func TestKeySignsForOtherKeysAfterALostActivation(t *testing.T) {
 			})
 		}
 	}
+}
+
+// No operator returns the activation, as with --accept-responses.
+func TestKnownIssueLostPinStopsSignaturesAndThePoolRotation(t *testing.T) {
+	f, backup := startWithUnretainedActivation(t, protocol.Version5)
+	f.TakeBackup()
+	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute))
+	f.RestoreBackup(backup)
+	f.Intercept = nil
+	f.AcceptLoss()
+	tenant := f.Genesis.Tenants[0].Name
+	f.submitRecord(ledgertest.NewEnroll(f.Leader.GetView(), tenant, protocoltest.NewKey(tenant).GetSigner(), successor,
+		nil))
+	f.Loop.Advance(2 * time.Second)
+	f.WallClockOffset += protocol.DefaultEnrollmentDelay
+	f.Loop.Advance(2 * time.Second)
+	bug := knownissue.Bug{Name: "lost-pin-freezes-recorded-key"}
+	bug.ExpectFailure(t, func() error { return f.signWith(successor) })
+	f.RequireSuccess(f.SubmitAction(new(record.RotatePool)))
+	f.Loop.Advance(2 * time.Minute)
+	bug.ExpectFailure(t, func() error {
+		if f.GetKey(f.Leader, "vault").Session.Generation == 0 {
+			return errors.New("the rotation has not reshared the key")
+		}
+		return nil
+	})
 }
 
 func TestRecordedBackupOfTheActivationAllowsTheFirstPin(t *testing.T) {
