@@ -23,10 +23,6 @@ func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bo
 	if recovery.Index == 0 {
 		return false, nil
 	}
-	returnedTime, err := view.GetReturnedLinkTime()
-	if err != nil {
-		return false, err
-	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.recovery != recovery {
@@ -40,7 +36,7 @@ func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bo
 		}
 		switch body := entry.Body.(type) {
 		case *record.ExtendChain:
-			if entry.Time != returnedTime { // Another operator may still return a higher link.
+			if !ledger.IsReturnedLinkTime(entry.Time) { // Another operator may still return a higher link.
 				x.hasLink[body.Chain.Root.Tenant] = true
 			}
 		case *record.Enroll:

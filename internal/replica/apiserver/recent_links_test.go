@@ -52,8 +52,7 @@ func TestConfirmationOutranksALinkThatAnOperatorReturned(t *testing.T) {
 		s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: 5, Size: s.fixture.GetView().Size})
 		view, key := s.fixture.GetView(), deriveSigner("returned")
 		link := ledgertest.NewLink(view, "alice", key)
-		s.fixture.CommitCommand(&ledger.Command{Record: record.Record{Body: link,
-			Time: protocoltest.Require(view.GetReturnedLinkTime())}})
+		s.fixture.CommitCommand(ledger.NewReturnedLinkCommand(ledgertest.Now, link))
 		status := protocoltest.Require(s.connectClient(t, "alice", s.endpoints[0]).ReplaceSpendingKey(t.Context(),
 			key.Public(), ledgertest.GetRecoveryKey("alice")))
 		if sequence := link.Chain.Latest.Sequence; status.GetLinkSequence() <= sequence {

@@ -32,19 +32,6 @@ func (r LossyRecovery) GetBranchID() protocol.BranchID { return protocol.BranchI
 // GetLatestRecovery returns the last lossy recovery that the ledger records.
 func (v *View) GetLatestRecovery() LossyRecovery { return v.retention.latestRecovery }
 
-// GetReturnedLinkTime returns the record time of the links that operators return after the latest lossy recovery, or 0
-// without one. It is 1 ms before that recovery, and distinguishes them from the links that tenants have signed since.
-func (v *View) GetReturnedLinkTime() (record.Timestamp, error) {
-	if v.GetLatestRecovery().Index == 0 {
-		return 0, nil
-	}
-	recovery, err := v.GetRecord(v.GetLatestRecovery().Index)
-	if err != nil {
-		return 0, err
-	}
-	return max(recovery.Time, 1) - 1, nil
-}
-
 // HasRecoveryBetween reports whether a lossy recovery is recorded from startIndex on, and before endIndex.
 func (v *View) HasRecoveryBetween(startIndex, endIndex uint64) (isFound bool, err error) {
 	if v.GetLatestRecovery().Index < startIndex {

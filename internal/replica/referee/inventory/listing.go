@@ -332,6 +332,7 @@ func (l *listing) addMissingRecords(
 		delete(isMissing, retained.Digest)
 		return len(isMissing) > 0
 	})
+	err = cmp.Or(err, deleteRecordedLinks(view, records, isMissing))
 	for _, returned := range records {
 		if !isMissing[returned.digest] {
 			continue

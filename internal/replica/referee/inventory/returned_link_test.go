@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -18,8 +19,10 @@ func (f fixture) requireReplacement(replacedName, activeName string, timeout tim
 	f.Helper()
 	f.WaitUntil("the link is recorded", timeout, func() bool { return f.checkActiveKey(activeName) == nil })
 	view := f.Leader.GetView()
-	f.RequireEqual("the link's time", int(protocoltest.Require(view.GetRecord(view.GetRetentionEndIndex()-1)).Time),
-		int(protocoltest.Require(view.GetReturnedLinkTime())))
+	linkTime := protocoltest.Require(view.GetRecord(view.GetRetentionEndIndex() - 1)).Time
+	if !ledger.IsReturnedLinkTime(linkTime) {
+		f.Fatalf("the link's time is %s, expected that of a returned link", linkTime)
+	}
 	publicKey := f.createKey("vault")
 	f.RequireRefusal(f.signMessage(publicKey, replacedName), refusal.Rejected)
 	f.RequireSuccess(f.signMessage(publicKey, activeName))

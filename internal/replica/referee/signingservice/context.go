@@ -5,7 +5,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // Ledger lists the queries of *ledger.View that this package makes.
@@ -19,7 +18,6 @@ type Ledger interface {
 	GetGenesis() *protocol.Genesis
 	GetKey(generation ledger.Generation) (key *ledger.Key, err error)
 	GetRegistry() *ledger.Registry
-	GetReturnedLinkTime() (record.Timestamp, error)
 	GetStatementScope() protocol.ClusterID
 	ListEnrollments() (enrollments []*ledger.Enrollment, err error)
 }

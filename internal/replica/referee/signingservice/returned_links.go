@@ -74,13 +74,8 @@ func (c *linkCollector) handleReport(from machine.Peer, report *message.LinkRepo
 }
 
 func (c *linkCollector) proposeLink(from machine.Peer, root protocol.ChainRoot, reported message.ReportedLink) {
-	command := c.NewCommand(&record.ExtendChain{Chain: protocol.CredentialChain{Root: root, Latest: &reported.Link}})
-	if linkTime, err := c.GetView().GetReturnedLinkTime(); err != nil {
-		c.ReportFailure(err)
-		return
-	} else if linkTime != 0 {
-		command.Time = linkTime
-	}
+	command := ledger.NewReturnedLinkCommand(c.WallClock(),
+		&record.ExtendChain{Chain: protocol.CredentialChain{Root: root, Latest: &reported.Link}})
 	c.CheckAndPropose(command, func(index uint64, err error) {
 		if err == nil {
 			c.Logger.Warn("reinstated a lost replacement of a spending key", "tenant", root.Tenant, "ledger_index", index)
