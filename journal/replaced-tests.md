@@ -659,3 +659,9 @@ Review: Pending.
 `TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex`, `TestExemptionIsReinstatedIfTheBackupHoldsItsCheckpoint` and the `exempt-keys` case of `TestExitStatusMatchesTheLedger` exempted a current generation while nobody was retiring, which is [now refused](bugs/exemption-covers-nobody.md). Each first reshares its key, so that the exempt generation is superseded. Their assertions are unchanged.
 
 Review: Pending.
+
+## The time of a returned link
+
+`requireReplacement` required a record time of 1 ms before the recovery, which [hid the link from the audit listing](bugs/returned-link-is-listed-as-missing.md). It now requires the new mark, an odd time, which `TestConfirmationOutranksALinkThatAnOperatorReturned` also uses. `TestReturnedLinkIsNotListedAsMissing` replaces the expected failure `TestKnownIssueReturnedLinkIsListedAsMissing`.
+
+Review: Pending.

@@ -10,12 +10,16 @@ Operators that were offline during a recovery returned a lost replacement of a s
 
 ## Cause
 
-`proposeLink` dates the record 1 ms before the recovery, so that the tenant's confirmation outranks it. The audit filter compares that time. The record's digest also differs from that of the operators' copy, which presumably causes the listing.
+`proposeLink` dated the record 1 ms before the recovery, to distinguish it from a link that the tenant has signed since. The audit filter compares that time. The listing compared digests, which cover the time too.
 
-## Open
+## Fix
 
-No fix has been attempted, for lack of time. The listing could compare links by sequence, and the audit filter could use the time of the preceding entry.
+The record has the leader's time, rounded up to an odd millisecond, and a tenant's link is rounded up to an even one. Relaxing the audit filter was rejected, because released SDKs refuse a page with an event before `since`. The listing compares a link by its chain, sequence and key. A lost link that a later one outranked before its return is still listed, because it never took effect.
 
 ## Test
 
-`TestKnownIssueReturnedLinkIsListedAsMissing` is an expected failure. No test covers `--since`.
+`TestReturnedLinkIsNotListedAsMissing` and `TestAuditListingSinceTheLastPollHasAReturnedLink` fail without the fix. `TestOutrankedLinkIsListedAsMissing` covers the opposite case.
+
+## Cost
+
+A link's time is up to 1 ms late. A leader of 36c4681 gives half of the tenants' links an odd time, so after a recovery and an upgrade such a tenant's next confirmation signs one needless link. A listing with a missing link reads the retained records.
