@@ -3,8 +3,8 @@ package operator
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,13 +18,22 @@ import (
 // delayWriteInterval bounds the part of a delay's age that a restart loses.
 const delayWriteInterval = time.Minute
 
+// uptimeKey is the database key of the last stored result of getUptime. It precedes every newDelayKey.
+var uptimeKey = append(slices.Clone(enrollmentMarkerKey), 0)
+
 // observedDelay is the time at which the operator learned of an enrollment's delay.
 type observedDelay struct {
 	wallTime record.Timestamp
-	// loopTime is that time on the monotonic clock, without the daemon's downtime. It is negative after a restart.
-	loopTime time.Duration
-	// storedAge is the time from loopTime to the last write. It is negative before the first.
-	storedAge time.Duration
+	// uptime is the result of getUptime at that time. It is negative in a row of release 36c4681.
+	uptime time.Duration
+}
+
+func decodeObservedDelay(value []byte) observedDelay {
+	wallTime, size := binary.Uvarint(value)
+	if uptime, uptimeSize := binary.Uvarint(value[max(size, 0):]); uptimeSize > 0 {
+		return observedDelay{record.Timestamp(wallTime), time.Duration(uptime)}
+	}
+	return observedDelay{record.Timestamp(wallTime), -1}
 }
 
 // newDelayKey returns the database key of the observedDelay of the delay with certifiedStart.
@@ -32,88 +41,111 @@ func newDelayKey(certifiedStart record.Timestamp) []byte {
 	return binary.BigEndian.AppendUint64(slices.Clone(enrollmentMarkerKey), uint64(certifiedStart))
 }
 
+// getUptime returns monotonic time that continues after a restart from its last stored value.
+func (n *Node) getUptime() time.Duration { return n.loop.Now() + n.uptimeOffset }
+
+// loadDelays restores the uptime, and starts the age of each delay that release 36c4681 has stored.
 func (n *Node) loadDelays() error {
-	n.observedDelays = make(map[record.Timestamp]*observedDelay)
-	err := n.options.Database.Scan(newDelayKey(0), []byte{enrollmentMarkerKey[0] + 1},
-		func(key, value []byte) (bool, error) {
-			wallTime, size := binary.Uvarint(value)
-			if size <= 0 || len(key) != len(newDelayKey(0)) {
-				return false, fmt.Errorf("row %x is malformed", key)
-			}
-			age, _ := binary.Uvarint(value[size:]) // Earlier releases store none.
-			n.observedDelays[record.Timestamp(binary.BigEndian.Uint64(key[len(enrollmentMarkerKey):]))] = &observedDelay{
-				wallTime: record.Timestamp(wallTime), loopTime: n.loop.Now() - time.Duration(age), storedAge: time.Duration(age)}
-			return true, nil
-		})
-	if err != nil {
-		return fmt.Errorf("read the enrollment delays: %w", err)
+	batch, hasDelay := n.options.Database.NewBatch(), false
+	defer batch.Close()
+	n.uptimeOffset = -n.loop.Now()
+	err := n.options.Database.Scan(uptimeKey, []byte{enrollmentMarkerKey[0] + 1}, func(key, value []byte) (bool, error) {
+		if uptime, size := binary.Uvarint(value); size <= 0 {
+			return false, fmt.Errorf("row %x is malformed", key)
+		} else if slices.Equal(key, uptimeKey) {
+			n.uptimeOffset += time.Duration(uptime)
+		} else if delay := decodeObservedDelay(value); delay.uptime < 0 {
+			n.putDelay(batch, slices.Clone(key), delay.wallTime)
+			hasDelay = true
+		} else {
+			n.latestDelayUptime, hasDelay = max(n.latestDelayUptime, delay.uptime), true
+		}
+		return true, nil
+	})
+	if err == nil && hasDelay {
+		err = n.commitWithUptime(batch)
 	}
-	if len(n.observedDelays) > 0 {
-		n.scheduleDelayWrite()
+	if err != nil {
+		return fmt.Errorf("load the enrollment delays: %w", err)
 	}
 	return nil
+}
+
+func (n *Node) putDelay(batch kv.Batch, key []byte, wallTime record.Timestamp) {
+	n.latestDelayUptime = n.getUptime()
+	batch.Set(key, binary.AppendUvarint(binary.AppendUvarint(nil, uint64(wallTime)), uint64(n.latestDelayUptime)))
 }
 
 // handleDelayNotice stores the current time for each new delay that two replicas report. One alone could restart a
 // delay that ended before the operator's database was created.
 func (n *Node) handleDelayNotice(replica int, notice *message.DelayNotice) {
 	n.reportedDelays[replica] = nil
-	previousCount := len(n.observedDelays)
+	batch, hasNewDelay := n.options.Database.NewBatch(), false
+	defer batch.Close()
 	for _, start := range notice.DelayStarts {
 		isConfirmed := slices.ContainsFunc(n.reportedDelays[:], func(starts []record.Timestamp) bool {
 			_, found := slices.BinarySearch(starts, start)
 			return found
 		})
-		if isConfirmed && n.observedDelays[start] == nil {
-			n.observedDelays[start] = &observedDelay{wallTime: record.NewTimestamp(n.options.WallClock()),
-				loopTime: n.loop.Now(), storedAge: -1}
+		if isConfirmed && n.readDelay(start) == nil {
+			n.putDelay(batch, newDelayKey(start), record.NewTimestamp(n.options.WallClock()))
+			hasNewDelay = true
 		}
 	}
 	n.reportedDelays[replica] = slices.Sorted(slices.Values(notice.DelayStarts))
-	if len(n.observedDelays) > previousCount {
-		n.writeDelays()
+	if hasNewDelay {
+		n.writeDelays(batch)
 	}
 }
 
-func (n *Node) getEnrollmentDelay() time.Duration {
-	return cmp.Or(n.options.EnrollmentDelay, protocol.DefaultEnrollmentDelay)
-}
-
-func (n *Node) scheduleDelayWrite() {
+// commitWithUptime adds the uptime to batch, and schedules its next write until every delay has elapsed.
+func (n *Node) commitWithUptime(batch kv.Batch) error {
+	uptime, enrollmentDelay := n.getUptime(), cmp.Or(n.options.EnrollmentDelay, protocol.DefaultEnrollmentDelay)
+	batch.Set(uptimeKey, binary.AppendUvarint(nil, uint64(uptime)))
+	if err := batch.Commit(kv.NoSync); err != nil {
+		return err
+	}
 	eventloop.StopTimer(n.delayTimer)
-	n.delayTimer = n.loop.Schedule(min(delayWriteInterval, n.getEnrollmentDelay()), n.writeDelays)
+	if uptime-n.latestDelayUptime < enrollmentDelay {
+		n.delayTimer = n.loop.Schedule(min(delayWriteInterval, enrollmentDelay), func() {
+			next := n.options.Database.NewBatch()
+			defer next.Close()
+			n.writeDelays(next)
+		})
+	}
+	return nil
 }
 
-// writeDelays stores each delay's age, and repeats that until all have reached the enrollment delay.
-func (n *Node) writeDelays() {
-	starts := slices.DeleteFunc(slices.Sorted(maps.Keys(n.observedDelays)), func(start record.Timestamp) bool {
-		return n.observedDelays[start].storedAge >= n.getEnrollmentDelay()
-	})
-	if len(starts) == 0 || n.failure != nil {
+func (n *Node) writeDelays(batch kv.Batch) {
+	if n.failure != nil { // A failed read must not restart a delay.
 		return
 	}
-	batch := n.options.Database.NewBatch()
-	for _, start := range starts {
-		delay := n.observedDelays[start]
-		delay.storedAge = n.loop.Now() - delay.loopTime
-		value := binary.AppendUvarint(nil, uint64(delay.wallTime))
-		batch.Set(newDelayKey(start), binary.AppendUvarint(value, uint64(delay.storedAge)))
-	}
-	if err := batch.Commit(kv.NoSync); err != nil {
+	if err := n.commitWithUptime(batch); err != nil {
 		n.stopOnError(fmt.Errorf("write the start of an enrollment delay: %w", err))
 		return
 	}
 	n.syncer.scheduleSync()
-	n.scheduleDelayWrite()
+}
+
+// readDelay returns nil for an unknown delay, and after an error, which stops the node.
+func (n *Node) readDelay(certifiedStart record.Timestamp) *observedDelay {
+	value, err := n.options.Database.Get(newDelayKey(certifiedStart))
+	if err == nil {
+		return new(decodeObservedDelay(value))
+	}
+	if !errors.Is(err, kv.ErrNotFound) {
+		n.stopOnError(fmt.Errorf("read the start of an enrollment delay: %w", err))
+	}
+	return nil
 }
 
 // readObservedDelayStart implements signing.Policy.ReadObservedDelayStart. The delay's age corrects a start that a fast
 // clock has dated. The result is not stored, because a clock that is slow for a moment would then shorten the delay.
 func (n *Node) readObservedDelayStart(certifiedStart record.Timestamp) record.Timestamp {
-	delay := n.observedDelays[certifiedStart]
+	delay := n.readDelay(certifiedStart)
 	if delay == nil {
 		return 0
 	}
-	age := n.loop.Now() - delay.loopTime
+	age := n.getUptime() - delay.uptime
 	return min(delay.wallTime, record.NewTimestamp(n.options.WallClock().Add(-age)))
 }

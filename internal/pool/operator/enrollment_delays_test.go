@@ -1,11 +1,15 @@
 package operator
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -64,5 +68,47 @@ func TestDelayStartFollowsTheCorrectionOfAFastClock(t *testing.T) {
 	p = f.startProcess(p.crashProcess(0), setOptions)
 	if age := readTrueTime().Sub(p.readObservedDelayStart(certifiedStart).ToTime()); age < delay {
 		t.Errorf("after a restart, the age of an elapsed delay is %v, expected at least %v", age, delay)
+	}
+}
+
+func TestDelayRowIsWrittenOnce(t *testing.T) {
+	f := newFixture(t)
+	p := f.startProcess(kvtest.NewMemory())
+	var firstRow []byte
+	for start := range record.Timestamp(3) {
+		for replica := range 2 {
+			f.sendFromReplica(replica, &message.DelayNotice{DelayStarts: []record.Timestamp{start + 1}})
+		}
+		f.loop.Advance(2 * delayWriteInterval)
+		row := protocoltest.Require(p.database.Get(newDelayKey(1)))
+		if start == 0 {
+			firstRow = row
+		} else if !bytes.Equal(row, firstRow) {
+			t.Errorf("after notice %d the first row is %x, expected %x", start, row, firstRow)
+		}
+	}
+}
+
+func TestDelayOfAnEarlierReleaseAgesFromTheUpgrade(t *testing.T) {
+	const certifiedStart = 7
+	f := newFixture(t)
+	p := f.startProcess(kvtest.NewMemory())
+	for replica := range 2 {
+		f.sendFromReplica(replica, &message.DelayNotice{DelayStarts: []record.Timestamp{1}})
+	}
+	f.loop.Advance(10 * time.Minute)
+	// During a rollback, release 36c4681 stores a start with a clock that is an hour fast.
+	database, upgradeTime := p.crashProcess(0), p.options.WallClock()
+	batch := database.NewBatch()
+	fastTime := record.NewTimestamp(upgradeTime.Add(time.Hour))
+	batch.Set(newDelayKey(certifiedStart), binary.AppendUvarint(nil, uint64(fastTime)))
+	if err := batch.Commit(kv.Sync); err != nil {
+		t.Fatal(err)
+	}
+	p = f.startProcess(database)
+	f.loop.Advance(5*time.Minute + 30*time.Second)
+	p = f.startProcess(p.crashProcess(0))
+	if lag := p.readObservedDelayStart(certifiedStart).ToTime().Sub(upgradeTime); lag < 0 || lag > time.Minute {
+		t.Errorf("the observed start is %v after the upgrade, expected 0 to 1m", lag)
 	}
 }

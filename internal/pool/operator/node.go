@@ -102,9 +102,10 @@ type Node struct {
 	exports *exportGuard
 	// reportedDelays holds the sorted content of each replica's latest DelayNotice.
 	reportedDelays [protocol.RefereeCount][]record.Timestamp
-	// observedDelays is indexed by the certified start.
-	observedDelays map[record.Timestamp]*observedDelay
-	delayTimer     eventloop.Timer
+	// uptimeOffset is the difference of getUptime and the loop's time. latestDelayUptime is the highest stored
+	// observedDelay.uptime.
+	uptimeOffset, latestDelayUptime time.Duration
+	delayTimer                      eventloop.Timer
 
 	// otherLinks holds the connected peers that are not referee replicas.
 	otherLinks         map[signature.PublicKey]bool
