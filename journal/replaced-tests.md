@@ -665,3 +665,9 @@ Review: Pending.
 `requireReplacement` required a record time of 1 ms before the recovery, which [hid the link from the audit listing](bugs/returned-link-is-listed-as-missing.md). It now requires the new mark, an odd time, which `TestConfirmationOutranksALinkThatAnOperatorReturned` also uses. `TestReturnedLinkIsNotListedAsMissing` replaces the expected failure `TestKnownIssueReturnedLinkIsListedAsMissing`.
 
 Review: Pending.
+
+## A confirmation after a repeated enrollment
+
+`TestOnlyTheFirstConfirmationAfterARecoverySignsALink` expected no record from a confirmation that follows a recovery and an enrollment, which [let a lost link win](bugs/confirmation-after-reenrollment-signs-no-link.md). It now expects one record, and none from a second confirmation.
+
+Review: Pending.

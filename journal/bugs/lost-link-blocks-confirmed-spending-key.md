@@ -16,7 +16,7 @@ Holders keep the highest link that they have seen, and nothing returned it to a 
 
 Holders must not forget a link, because a leaked key could then sign again. So the ledger catches up instead. An operator sends its links to the leader when it follows a restored ledger, and at each later start, until it has a receipt. The leader records a link that outranks the ledger's. The recovery key has signed it, so one operator suffices. A link whose chain is lost too gets no receipt, and takes effect a round trip after the tenant enrolls the same keys again. Asking operators for their retained records instead would cost all of those at every election, and miss links that holders learned from a signature request.
 
-A tenant can also keep the earlier key. The leader answers a repeated link with `precedes_recovery` if the tenant has neither started nor extended its chain since the latest recovery. `ReplaceSpendingKey` then signs a new link for the same key. Its sequence is the time, so it outranks the lost one on holders and in a [second recovery](abandoned-records-displace-confirmed-ones.md). Later repeats add nothing. A returned link does not count as the tenant's, since another operator may hold a higher one. It is [marked by its record time](returned-link-is-listed-as-missing.md). No ledger rule changes, so version 4 has the fix too.
+A tenant can also keep the earlier key. The leader answers a repeated link with `precedes_recovery` if the tenant has [not extended its chain](confirmation-after-reenrollment-signs-no-link.md) since the latest recovery. `ReplaceSpendingKey` then signs a new link for the same key. Its sequence is the time, so it outranks the lost one on holders and in a [second recovery](abandoned-records-displace-confirmed-ones.md). Later repeats add nothing. A returned link does not count as the tenant's, since another operator may hold a higher one. It is [marked by its record time](returned-link-is-listed-as-missing.md). No ledger rule changes, so version 4 has the fix too.
 
 A field of the status was rejected, because SDKs [compare those](upgrade-splits-spending-key-status.md) between replicas. Comparing the sequence with the recovery's time would mix two clocks.
 

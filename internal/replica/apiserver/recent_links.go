@@ -8,7 +8,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// recentLinkIndex holds the tenants that have started or extended a credential chain since the latest lossy recovery.
+// recentLinkIndex holds the tenants that have extended a credential chain since the latest lossy recovery. An
+// enrollment does not count, because it may repeat the root of a lost chain with higher links.
 // It reads each retained record once.
 type recentLinkIndex struct {
 	mutex     sync.Mutex
@@ -17,7 +18,7 @@ type recentLinkIndex struct {
 	hasLink   map[string]bool
 }
 
-// precedesRecovery reports whether view has a lossy recovery after the highest link of tenant.
+// precedesRecovery reports whether view has a lossy recovery after which tenant has signed no link.
 func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bool, error) {
 	recovery := view.GetLatestRecovery()
 	if recovery.Index == 0 {
@@ -34,15 +35,9 @@ func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bo
 		if entry, readErr = view.GetRecord(retained.Index); readErr != nil {
 			return false
 		}
-		switch body := entry.Body.(type) {
-		case *record.ExtendChain:
-			if !ledger.IsReturnedLinkTime(entry.Time) { // Another operator may still return a higher link.
-				x.hasLink[body.Chain.Root.Tenant] = true
-			}
-		case *record.Enroll:
-			if len(body.RecoveryKey) > 0 {
-				x.hasLink[body.ID.Tenant] = true
-			}
+		// A returned link does not count, because another operator may still return a higher one.
+		if body, isLink := entry.Body.(*record.ExtendChain); isLink && !ledger.IsReturnedLinkTime(entry.Time) {
+			x.hasLink[body.Chain.Root.Tenant] = true
 		}
 		x.nextIndex = retained.Index + 1
 		return true

@@ -30,6 +30,7 @@ func TestOnlyTheFirstConfirmationAfterARecoverySignsALink(t *testing.T) {
 			}
 			commitRecovery(5)
 			s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), key, nil))
+			confirmKey(1) // The enrollment may repeat a lost one, whose links it does not outrank.
 			confirmKey(0)
 			for _, restartTerm := range []uint64{6, 7} {
 				lostSequence := uint64(time.Now().UnixMilli())
