@@ -57,6 +57,19 @@ func TestExemptionDoesNotCoverALaterRetirementAtVersion4(t *testing.T) {
 	})
 }
 
+// The selection of version 5 limits the first exemption, so a recovery needs the record of the second.
+func TestExemptionOfALaterRetirementIsNotRedundantAtVersion4(t *testing.T) {
+	f, issueIndex, _ := retireAfterExemption(protocol.Version4)
+	for _, isRedundant := range []bool{false, true} {
+		exemption := f.SignAction(ledgertest.NewExemption(f.GetView(), issueIndex))
+		command := ledger.NewCommand(ledgertest.Now, exemption)
+		requireEqual(t, "IsRedundantAction", protocoltest.Require(f.GetView().IsRedundantAction(command)), isRedundant)
+		f.CommitBody(exemption)
+	}
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	requireEqual(t, "the count of proposed retirements", len(f.scanForRepairs(6).Retirements), 1)
+}
+
 // commitLateExemption signs an exemption during the retirement of one holder, and commits it during that of a second.
 func commitLateExemption(t *testing.T, hasEarlierExemption bool) {
 	f := newVersion3Fixture(ledgertest.NewCluster(10, 7, 5))

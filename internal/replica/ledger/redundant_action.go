@@ -28,7 +28,7 @@ func (v *View) IsRedundantAction(command *Command) (isRedundant bool, err error)
 		isRedundant, err = v.hasExemptions(action.IssueIndices)
 	case *record.ExemptBranchKeys:
 		isRedundant, err = v.hasExemptions(action.IssueIndices)
-		if isRedundant && v.HasVersion5Rules() && v.CheckCommand(command) == nil {
+		if isRedundant && v.CheckCommand(command) == nil {
 			extendsCoverage, err := v.extendsCoverage(action)
 			return !extendsCoverage && err == nil, err
 		}
