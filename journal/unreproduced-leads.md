@@ -10,5 +10,7 @@
 | Two running replicas and three empty disks serve without `recover`, and lose keys | 600 seeds in the replication harness that wipe three disks in turn, under load, partitions and message loss. Fork seeds 8388 and 9873, with a minute's wait before the recovery | 124 of 480 seeds served, and none lost a command. The [rejoin by fence](rejoin.md) allows that if two replicas were down before the third stopped, because the running two then hold every commit. None of the 120 seeds that restart all five served, and neither fork did. The fork procedure stops all five |
 | `status` hides the keys beyond the tenth that block a retirement | By reading `formatExamples` | It prints the full count, and ends a shortened list with "and others" |
 | An offline recovery key cannot outrank a lost link | By reading `enrollSpendingKey` | Confirming the active key with the public recovery key asks for no signature, by design: every host repeats that command unattended. Enrolling a new spending key signs offline, and its link outranks the lost one |
+| A slow operator is recorded as lost after repeated reshares | Real processes, with five of 31 operators paused most of the time: 400 reshares of six keys beside 1,139 possession checks. Then eight reshares that a recovery lost and that were repeated while those five were paused, with 91 checks as they returned | No holder failed a check, and none was recorded as lost. A lookup follows a read barrier, silence is no failure, and the check of a superseded generation blames nobody. Slow links were not tried |
+| A qualified dealer that poisons a reshare keeps its absent victims from their shares, or is not ejected | Real processes, with `poison-absent` changed to justify a reshare, and five absent members. Four runs on both curves, one with emptied disks and one with a further reshare before the return | The dealer qualified, and was ejected within a second of the victims' return. The key then passed `key check`, and was combined, from 21 holders that included all five. The testbed's own `poison-absent` still withholds that justification |
 
 The floods of `ShareConfirmation` and `LateHeader` are [fixed](bugs/query-burst-exhausts-replica-memory.md), and so is [the approval without a timeout](bugs/reshare-waits-for-approval-forever.md).
