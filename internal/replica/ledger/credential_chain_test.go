@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -310,4 +311,17 @@ func TestLeakedSpendingKeyDiscardsNoEndorsedEnrollmentByApprovingACertificate(t 
 	f.requireRejected(f.newEnrollWith("thief", "credential", "credential", nil), "is pending")
 	f.endDelay()
 	f.CommitBody(f.newRequestBy("successor"))
+}
+
+func TestRecordedRedrawIsRecognizedAfterTheReplacementOfItsSpendingKey(t *testing.T) {
+	f, identity := newChainFixture(t), protocoltest.NewKey("identity")
+	redraw := &record.RequestRedraw{PublicKey: f.publicKey, TenantKey: identity.GetPublicKey()}
+	digest := redraw.ComputeDigest(f.Genesis.ClusterID)
+	redraw.Signature, redraw.Approval = identity.Sign(digest), ledgertest.SignDigest(deriveSigner("credential"), digest)
+	f.CommitBody(redraw)
+	f.CommitBody(f.newLink("next", recoveryName))
+	err := f.GetView().CheckCommand(ledger.NewCommand(ledgertest.Now, redraw))
+	if !errors.Is(err, ledger.ErrAlreadyApplied) {
+		t.Errorf("the repeated request is rejected with %v, expected ErrAlreadyApplied", err)
+	}
 }

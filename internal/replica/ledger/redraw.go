@@ -123,16 +123,16 @@ func prepareRequestRedraw(view *View, r *record.RequestRedraw, command *Command)
 	case uint64(r.Generation) >= uint64(len(vault.Generations)):
 		return nil, newRejection(ErrUnknownTarget, "the key has no generation %d", r.Generation)
 	}
+	isUsed, err := view.findRow(tableActions.newKey(digest[:]), new(indexRow))
+	if err != nil {
+		return nil, err
+	}
 	_, err = checkApproval(view, tenant.Name, protocol.PurposeSign, r.Approval, digest,
 		"pass that spending key in --spending-key")
-	if err != nil {
+	if err != nil && !isUsed { // The spending key may have changed since the request was recorded.
 		return nil, err
 	}
 	latest, err := view.getRedraw(vault)
-	if err != nil {
-		return nil, err
-	}
-	isUsed, err := view.findRow(tableActions.newKey(digest[:]), new(indexRow))
 	if err != nil {
 		return nil, err
 	}
