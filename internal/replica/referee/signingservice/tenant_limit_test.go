@@ -100,3 +100,28 @@ func checkStalledTenants(t *testing.T, tenantCount int) {
 	f.publicKey = otherVault
 	f.RequireSuccess(f.WaitForCall(f.startSignatureAs(otherKey, otherRequest), 5*time.Second))
 }
+
+func TestStalledSignaturesOfManyTenantsDelayNoOtherTenant(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	otherKey, otherVault := f.Genesis.Tenants[0].Key, f.publicKey
+	otherRequests := []*record.SpendingRequest{f.newRequest(protocol.PurposeSign), f.newRequest(protocol.PurposeSign)}
+	var stalledStarts []func()
+	for index := range 120 {
+		f.switchToNewTenant(fmt.Sprint("stalled-", index))
+		tenantKey, request := f.Genesis.Tenants[0].Key, f.newRequest(protocol.PurposeSign)
+		stalledStarts = append(stalledStarts, func() { f.startSignatureAs(tenantKey, request) })
+	}
+	f.Intercept = func(m *refereetest.Message) {
+		assignment, isAssignment := m.Content.(*message.SigningAssignment)
+		m.IsDropped = isAssignment && !bytes.Contains(assignment.Request.Request.Entry, otherVault)
+	}
+	f.publicKey = otherVault
+	for _, otherRequest := range otherRequests {
+		for _, startSignature := range stalledStarts {
+			startSignature()
+		}
+		f.Loop.Advance(100 * time.Millisecond)
+		f.RequireSuccess(f.WaitForCall(f.startSignatureAs(otherKey, otherRequest), 2*time.Second))
+		f.Loop.Advance(11 * time.Second)
+	}
+}
