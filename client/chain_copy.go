@@ -28,7 +28,7 @@ func (s *chainStore) inheritChains(paths []string) (inherited []*TrustedChain, e
 
 // reloadLinkStores adopts an enrollment that followed a change of the profile's target.
 func (s *chainStore) reloadLinkStores() error {
-	if len(s.linkStores) == 0 || s.findChain("") != nil {
+	if len(s.linkStores) == 0 {
 		return nil
 	}
 	s.saveMutex.Lock()
@@ -38,7 +38,11 @@ func (s *chainStore) reloadLinkStores() error {
 		if err := source.reloadChains(); err != nil {
 			return err
 		}
-		if current := source.chains.Load(); current != previous {
+		current, own := source.chains.Load(), s.findChain("")
+		if current != previous && (own == nil || slices.ContainsFunc(*current, func(other *TrustedChain) bool {
+			return s.isOwnChain(other, own.Tenant) && own.isSupersededBy(other)
+		})) {
+			s.history = extendHistory(s.history, *s.chains.Load())
 			s.chains.Store(new(appendMissingTenants(slices.Clone(*s.chains.Load()), *current)))
 		}
 	}

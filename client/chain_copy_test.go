@@ -114,11 +114,39 @@ func TestProfileLinkThatReturnsKeepsTheLatestChain(t *testing.T) {
 		saveRecoveryKey(t, openProfileChains(t, "current.toml", ""), byte(recoveryKey))
 	}
 	retargetProfileLink(t, "v1.toml")
-	chain := openProfileChains(t, "current.toml", "").findChain("")
-	knownissue.Bug{Name: "retargeted-profile-link-drops-chain"}.ExpectFailure(t, func() error {
-		if chain.RecoveryKey[0] != 1 {
-			return errors.New("the profile has the chain of the first enrollment")
-		}
-		return nil
-	})
+	for range 2 {
+		requireRecoveryKey(t, openProfileChains(t, "current.toml", ""), 1)
+	}
+
+	// A later enrollment of the first keys takes precedence, also if it bypasses the link.
+	direct := openProfileChains(t, "v1.toml", "")
+	requireErrorText(t, direct.saveEnrolledChain(new(*direct.findChain(""))), "")
+	requireRecoveryKey(t, openProfileChains(t, "current.toml", ""), 0)
+}
+
+func TestSaveOfAnOutdatedChainDoesNotSupersedeAnEnrollment(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	for recoveryKey, target := range []string{"v1.toml", "v2.toml"} {
+		retargetProfileLink(t, target)
+		saveRecoveryKey(t, openProfileChains(t, "current.toml", ""), byte(recoveryKey))
+	}
+	saveRecoveryKey(t, openProfileChains(t, "v1.toml", ""), 0)
+	retargetProfileLink(t, "v1.toml")
+	requireRecoveryKey(t, openProfileChains(t, "current.toml", ""), 1)
+}
+
+func TestRunningClientAdoptsALaterEnrollmentAtANewLinkTarget(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	retargetProfileLink(t, "v1.toml")
+	saveRecoveryKey(t, openProfileChains(t, "current.toml", ""), 1)
+	running := openProfileChains(t, "current.toml", "")
+	retargetProfileLink(t, "v2.toml")
+	saveRecoveryKey(t, openProfileChains(t, "current.toml", ""), 2)
+	for range 2 {
+		requireErrorText(t, running.reloadChains(), "")
+		requireRecoveryKey(t, running, 2)
+	}
+	if replaced := protocoltest.Require(running.listOwnChains([]byte{1})); len(replaced) != 1 {
+		t.Errorf("the client lists %d replaced chains, expected 1", len(replaced))
+	}
 }

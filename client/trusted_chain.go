@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -40,6 +42,9 @@ type TrustedChain struct {
 	StartIndex uint64 `json:"start_index"`
 	// IsCopy is set for an entry that a client copied from another chain file, which takes precedence while it exists.
 	IsCopy bool `json:"copy,omitempty"`
+	// EnrollmentTime is when this host last enrolled the chain, in Unix milliseconds, or 0 if that is unknown. It is set
+	// only beside a profile, where a later copy of another chain takes precedence over an original.
+	EnrollmentTime int64 `json:"enrollment_time_ms,omitempty"`
 }
 
 func (t *TrustedChain) getRoot() *protocol.ChainRoot {
@@ -50,6 +55,12 @@ func (t *TrustedChain) getRoot() *protocol.ChainRoot {
 func (t *TrustedChain) hasSameRoot(other *TrustedChain) bool {
 	return t.Tenant == other.Tenant && bytes.Equal(t.FirstSpendingKey, other.FirstSpendingKey) &&
 		bytes.Equal(t.RecoveryKey, other.RecoveryKey)
+}
+
+// isSupersededBy reports whether other is the copy of a later enrollment, as after a profile's link has returned to an
+// earlier target.
+func (t *TrustedChain) isSupersededBy(other *TrustedChain) bool {
+	return other.IsCopy && !t.hasSameOpenings(other) && t.EnrollmentTime > 0 && t.EnrollmentTime < other.EnrollmentTime
 }
 
 // matchesCluster is true unless both IDs are known and differ.
@@ -197,14 +208,14 @@ func (s *chainStore) reloadChains() error {
 }
 
 // appendMissingTenants appends the elements of fallbacks whose tenant has none in chains. They also replace those
-// with IsCopy.
+// with IsCopy, unless isSupersededBy decides between the two.
 func appendMissingTenants(chains, fallbacks []*TrustedChain) []*TrustedChain {
 	for _, fallback := range fallbacks {
 		if index := slices.IndexFunc(chains, func(chain *TrustedChain) bool {
 			return chain.Tenant == fallback.Tenant && chain.matchesCluster(fallback.ClusterID)
 		}); index < 0 {
 			chains = append(chains, fallback)
-		} else if chains[index].IsCopy {
+		} else if chain := chains[index]; chain.IsCopy && !fallback.isSupersededBy(chain) || chain.isSupersededBy(fallback) {
 			chains[index] = fallback
 		}
 	}
@@ -237,12 +248,24 @@ func (s *chainStore) bindCertificate(tenant string) error {
 }
 
 // saveChain replaces the chain of the client's tenant. The history keeps both, for the export of lost keys.
-func (s *chainStore) saveChain(chain *TrustedChain) error {
+func (s *chainStore) saveChain(chain *TrustedChain) error { return s.replaceChain(chain, false) }
+
+func (s *chainStore) replaceChain(chain *TrustedChain, isEnrollment bool) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
 	chain.CertificateKey, chain.ClusterID, chain.IsCopy = s.certificateKey, s.clusterID, false
-	if stored := s.findChain(chain.Tenant); !s.isConfigured && stored != nil && stored.hasSameOpenings(chain) {
+	stored := cmp.Or(s.findChain(chain.Tenant), new(TrustedChain))
+	isStored := !s.isConfigured && stored.hasSameOpenings(chain)
+	if isStored {
 		chain.ClusterID = stored.ClusterID // A chain of release 36c4681 may belong to another cluster.
+	}
+	switch {
+	case !s.isProfileFile || s.path == "":
+		chain.EnrollmentTime = 0
+	case isStored && !isEnrollment:
+		chain.EnrollmentTime = stored.EnrollmentTime
+	default:
+		chain.EnrollmentTime = max(time.Now().UnixMilli(), stored.EnrollmentTime+1)
 	}
 	s.history = extendHistory(s.history, *s.chains.Swap(&[]*TrustedChain{chain}))
 	if s.path == "" {
@@ -276,10 +299,10 @@ func (s *chainStore) writeChain(chain *TrustedChain, keepOriginal bool) error {
 // saveEnrolledChain is saveChain for an enrollment, which fails only if the caller has named a file to write.
 func (s *chainStore) saveEnrolledChain(chain *TrustedChain) error {
 	if s.isProfileFile {
-		logUnsavedChain(s.saveChain(chain))
+		logUnsavedChain(s.replaceChain(chain, true))
 		return nil
 	}
-	return s.saveChain(chain)
+	return s.replaceChain(chain, true)
 }
 
 // logUnsavedChain logs an error of saveChain that must not fail the call. The client uses the chain nevertheless.
