@@ -61,6 +61,19 @@ func (r *rejoiningReplica) RecoverReplica(
 
 // startRejoiningReplicas returns an administrator's invocation, and the name of a replica.
 func startRejoiningReplicas(t *testing.T, ignoresRecovery bool) (call *clientInvocation, source string) {
+	call = startReplicaServers(t, func(index int, name string) keyforgev1.KeyforgeServiceHandler {
+		if index == 0 {
+			source = name
+		}
+		return &rejoiningReplica{name: name, ignoresRecovery: ignoresRecovery}
+	})
+	return call, source
+}
+
+// startReplicaServers returns an administrator's invocation, whose endpoints serve the results of newService.
+func startReplicaServers(
+	t *testing.T, newService func(index int, name string) keyforgev1.KeyforgeServiceHandler,
+) *clientInvocation {
 	genesis, directory := protocoltest.NewCluster(4, 4, 3).Genesis, t.TempDir()
 	key := protocoltest.NewKey(genesis.Administrators[0].Name)
 	settings := client.Config{Genesis: protocoltest.EncodeGenesis(genesis),
@@ -76,9 +89,8 @@ func startRejoiningReplicas(t *testing.T, ignoresRecovery bool) (call *clientInv
 			t.Fatal(err)
 		}
 	}
-	for _, replica := range genesis.Referees {
-		_, handler := keyforgev1.NewKeyforgeServiceHandler(&rejoiningReplica{name: replica.Name,
-			ignoresRecovery: ignoresRecovery})
+	for index, replica := range genesis.Referees {
+		_, handler := keyforgev1.NewKeyforgeServiceHandler(newService(index, replica.Name))
 		server := httptest.NewUnstartedServer(handler)
 		server.Listener = tls.NewListener(server.Listener,
 			protocoltest.Require(identity.New(protocoltest.NewKey(replica.Name))).NewServerConfig())
@@ -90,7 +102,7 @@ func startRejoiningReplicas(t *testing.T, ignoresRecovery bool) (call *clientInv
 	t.Cleanup(func() { _ = connection.Close() })
 	return &clientInvocation{client: connection, settings: settings, stdout: io.Discard, stderr: io.Discard,
 		clientFlags: &clientFlags{profile: filepath.Join(directory, "profile.toml"), timeout: time.Hour},
-	}, genesis.Referees[0].Name
+	}
 }
 
 func TestRecoveryFromASourceFailsIfTheReplicasRejoinWithoutIt(t *testing.T) {
