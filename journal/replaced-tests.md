@@ -652,22 +652,22 @@ Review, by a model that did not write it. **The product changed,** back to its e
 
 The simulation's check of erasures [also accepts](bugs/simulation-rejects-final-erasure.md) an epoch that only a lost branch registered, once a recorded backup retires the last epoch of its removed operator and the final erasure is recorded. No branch with that epoch extends such a backup. `TestAbandonedEpochOfARemovedOperatorIsErasableOnlyAfterARecordedBackup` requires that the rule does not apply before the backup. With `NeedsBackup` forced to false after a recovery, the check reports the early erasure in that test.
 
-Review: Pending.
+Review, by a model that did not write it. The old report was false. The rule accepts one more case, for the same reason as its earlier one: no branch that extends the recorded backup can register that epoch. That follows from two ledger rules, which the check assumes: only a removed operator's current epoch retires, and a removed operator registers none. A test of the ledger fails without either. The new test fails if the ledger erases without a backup after a recovery, and if the check reads records beyond the backup.
 
 ## Exemptions without a retirement
 
 `TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex`, `TestExemptionIsReinstatedIfTheBackupHoldsItsCheckpoint` and the `exempt-keys` case of `TestExitStatusMatchesTheLedger` exempted a current generation while nobody was retiring, which is [now refused](bugs/exemption-covers-nobody.md). Each first reshares its key, so that the exempt generation is superseded. Their assertions are unchanged.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** and the tests are as strict. The reshare also keeps the new refusal, which has the same error, from hiding the old one. The first test fails without the check of the exemption's root, and the first two if a recovery reinstates no exemption. The `exempt-keys` case was not mutated, and `TestLateSubmissionDoesNotWidenAnExemption` runs that command for a current generation.
 
 ## The time of a returned link
 
 `requireReplacement` required a record time of 1 ms before the recovery, which [hid the link from the audit listing](bugs/returned-link-is-listed-as-missing.md). It now requires the new mark, an odd time, which `TestConfirmationOutranksALinkThatAnOperatorReturned` also uses. `TestReturnedLinkIsNotListedAsMissing` replaces the expected failure `TestKnownIssueReturnedLinkIsListedAsMissing`.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed,** and the tests are as strict. The old time was only a mark. With an even time, `requireReplacement` and the confirmation's test fail. The listing's test is stricter, since it also requires that the link is listed before its return, and it fails without `deleteRecordedLinks`.
 
 ## A confirmation after a repeated enrollment
 
 `TestOnlyTheFirstConfirmationAfterARecoverySignsALink` expected no record from a confirmation that follows a recovery and an enrollment, which [let a lost link win](bugs/confirmation-after-reenrollment-signs-no-link.md). It now expects one record, and none from a second confirmation.
 
-Review: Pending.
+Review, by a model that did not write it. The old expectation was the bug, and the test is stricter. It fails if an enrollment counts as a link, and if every confirmation signs one.
