@@ -1,6 +1,7 @@
 package client
 
 import (
+	"os"
 	"reflect"
 	"slices"
 )
@@ -58,13 +59,19 @@ func (s *chainStore) copyOwnChain() {
 	}
 }
 
-// copyChain writes chain with IsCopy, and the history, to path. A new file gets the access of the private key.
+// copyChain writes chain with IsCopy, and the history, to path. A new file beside a profile gets the access of
+// the client's other chain files, because any user's client may create it.
 // Errors are ignored: the directory may be read-only, and the next client repeats the attempt.
 func (s *chainStore) copyChain(path string, chain *TrustedChain, keepOriginal bool) {
 	chain = new(*chain)
 	chain.IsCopy = true
-	destination := &chainStore{certificateKey: s.certificateKey, clusterID: s.clusterID, path: path, isProfileFile: true,
-		privateKeyPath: s.privateKeyPath, history: s.history}
+	destination := &chainStore{certificateKey: s.certificateKey, clusterID: s.clusterID, path: path,
+		isProfileFile: s.isProfileFile, privateKeyPath: s.privateKeyPath, history: s.history}
+	for _, source := range append(slices.Clone(s.linkStores), s) {
+		if _, err := os.Stat(source.path); err == nil {
+			destination.privateKeyPath = source.path
+		}
+	}
 	if saved, _, err := destination.readChains(); err == nil && (!keepOriginal || !s.isRedundantCopy(saved, chain)) {
 		_ = destination.writeChain(chain, keepOriginal)
 	}

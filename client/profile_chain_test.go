@@ -128,3 +128,17 @@ func TestChainWithoutAClusterIDSurvivesACallToAnotherCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiedChainDoesNotTakeTheAccessOfThePrivateKey(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	retargetProfileLink(t, "v1.toml")
+	saveRecoveryKey(t, openProfileChains(t, "current.toml", ""), 1)
+	requireErrorText(t, os.Chmod("tenant.key", 0o640), "")
+	retargetProfileLink(t, "v2.toml")
+	for _, checkpointPath := range []string{"checkpoint", ""} {
+		path := openProfileChains(t, "current.toml", checkpointPath).path
+		if mode := protocoltest.Require(os.Stat(path)).Mode(); mode != 0o600 {
+			t.Errorf("%s has mode %o, expected 600", path, mode)
+		}
+	}
+}
