@@ -72,8 +72,12 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 		return err
 	}
 	ctx, timer, cancel := withProgressTimeout(ctx, call.timeout)
-	requests := make(chan *bulkRequest, bulkReorderWindow)
-	go startBulkRequests(ctx, call.client, vaults, flags.concurrency, requests)
+	if err := checkAmbiguousVaults(ctx, call.client, vaults, timer); err != nil {
+		cancel()
+		return fmt.Errorf("%s: %w (no key was created)", flags.file, err)
+	}
+	requests, issued := make(chan *bulkRequest, bulkReorderWindow), make(chan struct{}, 1)
+	go startBulkRequests(ctx, call.client, vaults, flags.concurrency, requests, issued)
 	defer func() {
 		cancel()
 		for range requests { // The channel closes when the last request has returned.
@@ -82,7 +86,8 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 
 	printKey := call.newKeyRowPrinter(flags.csv, nil)
 	startTime := time.Now()
-	progress := bulkProgress{output: call.stderr, totalCount: len(vaults), samples: []progressSample{{time: startTime}}}
+	progress := bulkProgress{output: call.stderr, totalCount: len(vaults), samples: []progressSample{{time: startTime}},
+		timer: timer, issued: issued}
 	ticker := time.NewTicker(bulkProgressInterval)
 	defer ticker.Stop()
 	for request := range requests {
@@ -100,10 +105,31 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 	return nil
 }
 
+// checkAmbiguousVaults returns the Ambiguity of the first vault that has one, and no key.
+func checkAmbiguousVaults(
+	ctx context.Context, connection *client.Client, vaults []vaultfile.Vault, timer *progressTimer,
+) error {
+	for _, vault := range vaults {
+		if vault.Ambiguity == nil {
+			continue
+		}
+		_, err := connection.GetKey(ctx, vault.ID)
+		if errors.Is(err, client.ErrNotFound) {
+			err = vault.Ambiguity
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", vault.Line, err)
+		}
+		timer.restartTimeout()
+	}
+	return nil
+}
+
 // startBulkRequests sends one request per vault to requests, in order. If ctx ends, the last one holds that error.
+// It signals each key on issued, unless that is full.
 func startBulkRequests(
 	ctx context.Context, connection *client.Client, vaults []vaultfile.Vault, concurrency int,
-	requests chan<- *bulkRequest,
+	requests chan<- *bulkRequest, issued chan<- struct{},
 ) {
 	defer close(requests)
 	var workers errgroup.Group
@@ -120,6 +146,12 @@ func startBulkRequests(
 			defer close(request.done)
 			request.key, request.err = connection.CreateKey(ctx, vault.ID, client.CreateOptions{Curve: vault.Curve.String(),
 				LowPriority: true})
+			if request.err == nil {
+				select {
+				case issued <- struct{}{}:
+				default:
+				}
+			}
 			return nil
 		})
 	}
@@ -138,6 +170,9 @@ type bulkProgress struct {
 	conflictCount int
 	// samples holds the counts of the latest progress lines, oldest first.
 	samples []progressSample
+	// A signal on issued restarts timer, since the keys of later lines can precede that of the next one.
+	issued chan struct{}
+	timer  *progressTimer
 }
 
 func (p *bulkProgress) waitForRequest(request *bulkRequest, ticks <-chan time.Time) {
@@ -145,6 +180,8 @@ func (p *bulkProgress) waitForRequest(request *bulkRequest, ticks <-chan time.Ti
 		select {
 		case <-request.done:
 			return
+		case <-p.issued:
+			p.timer.restartTimeout()
 		case <-ticks:
 			p.printProgress()
 		}

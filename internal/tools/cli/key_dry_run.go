@@ -34,6 +34,11 @@ func printVaultFile(cmd *cobra.Command, flags *bulkFlags, curveName string) erro
 	if err := output.Flush(); err != nil { // Flush also returns the error of any earlier write.
 		return err
 	}
+	for _, vault := range vaults {
+		if vault.Ambiguity != nil {
+			cmd.PrintErrf("note: the file is refused unless this vault exists: line %d: %v\n", vault.Line, vault.Ambiguity)
+		}
+	}
 	cmd.PrintErrf("dry run: no key was created; vaults in the file: %d\n", len(vaults))
 	return nil
 }

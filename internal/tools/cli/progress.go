@@ -24,10 +24,12 @@ func withProgressTimeout(
 	}
 }
 
+func (p *progressTimer) restartTimeout() { p.timer.Reset(p.timeout) }
+
 // writeProgress calls write, which may block on a slow reader of the output, and restarts the timeout.
 func (p *progressTimer) writeProgress(write func() error) error {
 	p.timer.Stop()
-	defer p.timer.Reset(p.timeout)
+	defer p.restartTimeout()
 	return write()
 }
 

@@ -164,7 +164,7 @@ func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err 
 	}
 	hasKey := publicKeyPattern().MatchString(current.getCell(l.publicKeyColumn))
 	vault = Vault{Curve: defaultCurve, Line: current.line}
-	if vault.ID, err = parseVaultID(current.getCell(l.vaultColumn), l.publicKeyColumn >= 0, hasKey); err != nil {
+	if err = vault.parseVaultID(current.getCell(l.vaultColumn), l.publicKeyColumn >= 0, hasKey); err != nil {
 		return vault, err
 	}
 	curveName := current.getCell(l.curveColumn)

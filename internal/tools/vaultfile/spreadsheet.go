@@ -59,18 +59,26 @@ func removeTextMarker(cell string) string {
 	return cell
 }
 
-// parseVaultID refuses valid vault IDs that are more likely to be artifacts of an editor or spreadsheet.
-// It exempts a row as Keyforge wrote it: one that has a key, and whose cell is the result of MarkAsText.
-func parseVaultID(cell string, hasTextMarkers, hasKey bool) (string, error) {
+// parseVaultID sets the ID, and returns the error of checkArtifact. For a row as Keyforge writes it, which has a key
+// and whose cell is the result of MarkAsText, it stores that error in Ambiguity instead.
+func (v *Vault) parseVaultID(cell string, hasTextMarkers, hasKey bool) error {
 	original := cell
 	if hasTextMarkers {
 		cell = removeTextMarker(cell)
 	}
-	if err := protocol.ValidateVaultID(cell); err != nil || hasKey && MarkAsText(cell) == original {
-		return cell, err
+	if err := protocol.ValidateVaultID(cell); err != nil {
+		return err
 	}
+	if v.ID, v.Ambiguity = cell, checkArtifact(cell); hasKey && MarkAsText(cell) == original {
+		return nil
+	}
+	return v.Ambiguity
+}
+
+// checkArtifact refuses a valid vault ID that is more likely to be an artifact of an editor or spreadsheet.
+func checkArtifact(cell string) error {
 	if err := vaultid.CheckUnambiguous(cell); err != nil {
-		return "", err
+		return err
 	}
 	var problem string
 	switch {
@@ -95,9 +103,9 @@ func parseVaultID(cell string, hasTextMarkers, hasKey bool) (string, error) {
 	case missingValuePattern().MatchString(cell):
 		problem = "looks like a missing value; delete the line"
 	default:
-		return cell, nil
+		return nil
 	}
-	return "", fmt.Errorf("vault ID %+q %s, or pass it to `key create` as an argument if it is intended", cell, problem)
+	return fmt.Errorf("vault ID %+q %s, or pass it to `key create` as an argument if it is intended", cell, problem)
 }
 
 // compileLazily keeps a pattern out of the memory of daemons, which never use it.

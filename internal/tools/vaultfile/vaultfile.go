@@ -32,6 +32,8 @@ type Vault struct {
 	Curve group.ID
 	// Line is the number of the first line that lists the vault.
 	Line int
+	// Ambiguity is set if only the public_key in its row suggests that ID is intended. Such a vault must exist already.
+	Ambiguity error
 }
 
 // Parse returns the distinct vaults of a list, or of a CSV file with the columns vault_id and optionally
