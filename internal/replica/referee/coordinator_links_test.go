@@ -33,3 +33,22 @@ func TestStatusNamesOperatorsThatReachNoCoordinator(t *testing.T) {
 	c.Loop.Advance(time.Second)
 	requireProblem("no coordinator", false)
 }
+
+func TestStatusNamesAPoolThatIsSplitBetweenTheCoordinators(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	for _, isSplit := range []bool{false, true, false} {
+		for index, operator := range c.Operators {
+			for coordinatorIndex, coordinator := range c.Genesis.Coordinators {
+				if isSplit && coordinatorIndex == index%2 || !isSplit && coordinatorIndex == 0 {
+					operator.HandleConnect(coordinator.Key)
+				} else {
+					operator.HandleDisconnect(coordinator.Key)
+				}
+			}
+		}
+		c.Loop.Advance(15 * time.Second)
+		if hasLeaderProblem(c, "every coordinator lacks links") != isSplit {
+			t.Errorf("the problems are %+v with isSplit %t", c.Leader.GetStatus().Problems, isSplit)
+		}
+	}
+}

@@ -95,12 +95,20 @@ func (m *Heartbeat) Transcode(c *wire.Codec) {
 // CoordinatorNoticeInterval is the time between two CoordinatorNotice messages.
 const CoordinatorNoticeInterval = 5 * time.Second
 
-// CoordinatorNotice is sent to the leader while an operator has no link to any coordinator, and once when that ends.
+// CoordinatorNotice is sent to the leader while an operator has no link to some coordinator, and once when that ends.
 // It affects only the status.
-type CoordinatorNotice struct{ IsConnected bool }
+type CoordinatorNotice struct {
+	// IsConnected is set if the operator has a link to any coordinator.
+	IsConnected bool
+	// Unreachable holds the 1-based indices in the genesis of those without a link, among the first 64.
+	Unreachable protocol.IndexSet
+}
 
 // Transcode implements wire.Value.
-func (m *CoordinatorNotice) Transcode(c *wire.Codec) { c.Bool(&m.IsConnected) }
+func (m *CoordinatorNotice) Transcode(c *wire.Codec) {
+	c.Bool(&m.IsConnected)
+	wire.Uint(c, &m.Unreachable)
+}
 
 // Membership is an operator's state in the pool.
 type Membership uint8

@@ -71,8 +71,9 @@ type operatorState struct {
 	absenceLimit    liveness.AbsenceLimit
 	// forkNoticeExpiry is forkNoticeLifetime after the last message.ForkNotice.
 	forkNoticeExpiry time.Duration
-	// coordinatorNoticeExpiry is the time until which the operator counts as reaching no coordinator.
+	// coordinatorNoticeExpiry is the time until which coordinatorNotice describes the operator's links.
 	coordinatorNoticeExpiry time.Duration
+	coordinatorNotice       message.CoordinatorNotice
 }
 
 // Start starts the leader's machine.
