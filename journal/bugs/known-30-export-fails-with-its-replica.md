@@ -22,7 +22,7 @@ No [cursor](../stream-resumption.md) was needed, because an entry's line is the 
 
 ## Test
 
-`TestLedgerExportContinuesOnAnotherReplica` and `TestLedgerSplicerJoinsOnlyMatchingStreams`. `TestKeyExportSurvivesTheLossOfItsReplica` in `cmd/keyforge` covers `key export`. `TestExportWithRecoveryDataFailsWithItsReplica` is an expected failure.
+`TestLedgerExportContinuesOnAnotherReplica` and `TestLedgerSplicerJoinsOnlyMatchingStreams`. `TestKeyExportSurvivesTheLossOfItsReplica` in `cmd/keyforge` covers `key export`. `TestExportWithRecoveryDataFailsWithItsReplica` and `TestStreamsWithoutAFailoverFailWithTheirReplica` are expected failures.
 
 ## Cost
 

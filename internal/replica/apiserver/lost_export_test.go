@@ -111,3 +111,23 @@ func TestExportWithRecoveryDataFailsWithItsReplica(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamsWithoutAFailoverFailWithTheirReplica(t *testing.T) {
+	for _, isBackup := range []bool{false, true} {
+		runVirtualService(t, func(t *testing.T, s *virtualService) {
+			s.issueGenerations("alice", 100)
+			s.loseExportingReplica()
+			knownissue.Bug{Name: "export-fails-with-its-replica"}.ExpectFailure(t, func() (err error) {
+				if isBackup {
+					err = s.connectClient(t, s.getAdministratorName(), balancerAddress).BackUpReferee(t.Context(), io.Discard)
+				} else {
+					err = s.connectClient(t, "alice", balancerAddress).StreamKeyFile(t.Context(), "v", io.Discard)
+				}
+				if err != nil {
+					requireError(t, err, client.ErrUnavailable, "incomplete")
+				}
+				return err
+			})
+		})
+	}
+}
