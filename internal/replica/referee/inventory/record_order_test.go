@@ -163,3 +163,26 @@ func TestListingMarksAbandonedRecordsWhateverTheirTime(t *testing.T) {
 		}
 	}
 }
+
+// A tenant that polls the audit log by time has seen no such link between the recoveries.
+func TestAbandonedLinkIsDatedWhenItIsReinstated(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup := f.abandonReplacement()
+	f.Loop.Advance(time.Minute)
+	firstRecovery := protocoltest.Require(f.Leader.GetView().GetRecord(f.Leader.GetView().GetLatestRecovery().Index))
+	f.recoverReferee(backup)
+	f.RequireSuccess(f.checkActiveKey("abandoned"))
+	view, linkCount := f.Leader.GetView(), 0
+	for index := range view.Size {
+		entry := protocoltest.Require(view.GetRecord(index))
+		if _, isLink := entry.Body.(*record.ExtendChain); !isLink {
+			continue
+		}
+		linkCount++
+		if age := entry.Time.ToTime().Sub(firstRecovery.Time.ToTime()); age < time.Minute {
+			t.Errorf("the link is dated %v after the first recovery, expected at least a minute", age)
+		}
+	}
+	f.RequireEqual("the link count", linkCount, 1)
+	f.RequireEqual("the count of records that were not reinstated", len(f.ListMissingKeys(f.Leader).Records), 0)
+}

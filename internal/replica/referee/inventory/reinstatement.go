@@ -20,8 +20,8 @@ type pendingRecovery struct {
 	rejection error
 }
 
-// reinstatement proposes the returned records one at a time, and then the recovery. Each keeps its original time, so an
-// action that has expired since still applies. The ledger rejects those that it holds, so any leader can start over.
+// reinstatement proposes the returned records one at a time, and then the recovery. An action keeps its original time,
+// so it applies although it has expired since. The ledger rejects those that it holds, so any leader can start over.
 type reinstatement struct {
 	*restorer
 	recovery *pendingRecovery
@@ -32,6 +32,8 @@ type reinstatement struct {
 	// queue holds the records that this pass has yet to propose, and rejected those for the next pass.
 	queue, rejected []*returnedRecord
 	hasProgress     bool
+	// currentIndices is the result of findCurrentIndices, which is nil without an earlier recovery.
+	currentIndices map[protocol.Digest]uint64
 }
 
 func (r *restorer) startReinstatement() {
@@ -61,7 +63,7 @@ func (r *restorer) startReinstatement() {
 			recovery.isOmitted(returned)
 	})
 	(&reinstatement{restorer: r, recovery: recovery, origin: r.collection, authority: r.collection.authority,
-		queue: queue}).proposeNext()
+		queue: queue, currentIndices: r.collection.findCurrentIndices()}).proposeNext()
 }
 
 // isOmitted reports whether returned is an earlier recovery with a later term, which would end this one prematurely.
@@ -91,7 +93,13 @@ func (r *reinstatement) proposeNext() {
 		return
 	}
 	next, hadVersion5Rules := r.queue[0], r.GetView().HasVersion5Rules()
-	r.proposeRecord(r.origin.renumberRecord(next), func(rejection error) {
+	proposed := r.origin.renumberRecord(next)
+	_, isCurrent := r.currentIndices[next.digest]
+	// A link that an earlier recovery has lost takes effect only now, so an audit listing since then must include it.
+	if link, isLink := next.Body.(*record.ExtendChain); isLink && r.currentIndices != nil && !isCurrent {
+		proposed = ledger.NewReturnedLinkCommand(r.WallClock(), link).Record
+	}
+	r.proposeRecord(proposed, func(rejection error) {
 		if publicKey := record.GetClosedKey(next.Body); publicKey != nil && errors.Is(rejection, ledger.ErrSessionOpen) {
 			r.abortReshare(publicKey)
 			return
