@@ -24,4 +24,4 @@ At version 3, no action is reinstated, and operators know of no recovery. A ledg
 
 ## Cost
 
-An operator that had followed the lost rotation, and has restarted since, rotates once more.
+An operator that had followed the lost rotation, and has restarted between that and the recovery, rotates once more. Two later fixes cover [restarts after the recovery](restart-after-recovery-rotates.md) and [keys that moved to the earlier secret](pool-rotation-keeps-earlier-secret.md).

@@ -155,13 +155,13 @@ func (m *epochManager) reconcileEpochs() {
 	isMissing := m.registration.Epoch == 0 || !m.hasRegisteredEpoch()
 	mayCreate := isActive && unregistered == nil
 	mustReplace := mayCreate && isMissing && m.node.loop.Now() >= m.nextReplacement
-	mustRotate := mayCreate && m.isRotationDue()
 	// Another copy of the operator may have added the missing epoch, or crashed before it synced the unregistered one.
 	mustReload := (isMissing || unregistered != nil) && m.reloadedFor != m.registration
 	erasable := m.listErasableEpochs()
 	if unregistered != nil && !m.hasNewSecret {
 		m.storeLostRegistration(unregistered.getNumber())
 	}
+	mustRotate := mayCreate && m.isRotationDue() || isActive && !isMissing && m.isLostRotationDue()
 	if mustRotate && m.isLostRotationDue() {
 		m.lost.restartTerm, m.lost.requiredEpoch = m.node.retention.restartTerm, m.node.erasure.getRequiredEpoch()
 	}
@@ -170,7 +170,9 @@ func (m *epochManager) reconcileEpochs() {
 		m.updateKeyFile(erasable, mustReplace, mustRotate)
 	case !isActive:
 	case unregistered != nil:
-		m.sendRegistration(&message.EpochRegistration{Keys: unregistered.keyring.GetEpochKeys()})
+		if !m.isRegistrationDelayed(unregistered) {
+			m.sendRegistration(&message.EpochRegistration{Keys: unregistered.keyring.GetEpochKeys()})
+		}
 		m.timer = m.node.loop.Schedule(registrationRetryInterval, m.reconcileEpochs)
 	case isMissing:
 		m.timer = m.node.loop.Schedule(m.nextReplacement-m.node.loop.Now(), m.reconcileEpochs)
@@ -192,7 +194,7 @@ func (m *epochManager) sendRegistration(registration *message.EpochRegistration)
 // or if mustReplace is set and the file lacks the registered one, unless another copy already has.
 func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate bool) {
 	options, registration, set := &m.node.options, m.registration, m.set
-	next := identity.EpochSecret{Epoch: registration.Epoch + 1, CreatedAt: options.WallClock().Unix()}
+	next := identity.EpochSecret{Epoch: m.getLatestEpoch() + 1, CreatedAt: options.WallClock().Unix()}
 	if _, err := io.ReadFull(options.Random, next.Secret[:]); err != nil {
 		m.node.stopOnError(fmt.Errorf("generate an epoch secret: %w", err))
 		return
@@ -210,7 +212,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		}
 		stored := newEpochSet(options.Genesis.ClusterID, keys, nil)
 		isMissing := !stored.hasEpoch(registration.Epoch, registration.ExchangeKey)
-		if stored.findUnregistered(registration.Epoch) == nil && (mustRotate || mustReplace && isMissing) {
+		if stored.findUnregistered(next.Epoch-1) == nil && (mustRotate || mustReplace && isMissing) {
 			keys.Epochs = append(keys.Epochs, next)
 			isCreated, isReplacement = true, isMissing && registration.Epoch > 0
 		}

@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -10,7 +11,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
-const lostRegistrationKey = "Retention/lost-registration"
+const (
+	lostRegistrationKey = "Retention/lost-registration"
+	// lostRegistrationDelay gives the replicas time to report a rotation before a secret is registered again.
+	lostRegistrationDelay = 3 * time.Second
+)
 
 // lostRegistration describes a secret that is registered again after a recovery. The restored ledger counts it toward
 // a rotation of the pool, although it may precede that rotation.
@@ -22,14 +27,19 @@ type lostRegistration struct {
 	requiredEpoch uint32
 	// rotations holds the entry digests of the rotations of the pool that this process has copied.
 	rotations map[protocol.Digest]bool
-	// freshEpoch is that of a secret which this process has created after all of those, or 0.
+	// freshEpoch is that of a secret which was created after every rotation that the operator has copied, or 0.
 	freshEpoch uint32
+	// storeTime is when this process has stored epoch and ledgerEpoch.
+	storeTime time.Duration
 }
 
 // Transcode implements wire.Value. It covers only the fields that must survive a restart.
 func (l *lostRegistration) Transcode(c *wire.Codec) {
 	wire.Uint(c, &l.epoch)
 	wire.Uint(c, &l.ledgerEpoch)
+	if c.HasSuffix(l.freshEpoch != 0) {
+		wire.Uint(c, &l.freshEpoch)
+	}
 }
 
 func (m *epochManager) loadLostRegistration() error {
@@ -48,7 +58,7 @@ func (m *epochManager) storeLostRegistration(epoch uint32) {
 	if m.lost.epoch == epoch && m.lost.ledgerEpoch == m.registration.Epoch {
 		return
 	}
-	m.lost.epoch, m.lost.ledgerEpoch = epoch, m.registration.Epoch
+	m.lost.epoch, m.lost.ledgerEpoch, m.lost.storeTime = epoch, m.registration.Epoch, m.node.loop.Now()
 	batch := m.node.options.Database.NewBatch()
 	batch.Set([]byte(lostRegistrationKey), wire.Encode(&m.lost))
 	if err := batch.Commit(kv.NoSync); err != nil {
@@ -58,24 +68,44 @@ func (m *epochManager) storeLostRegistration(epoch uint32) {
 	m.node.syncer.syncNow()
 }
 
-// noteRotation takes each copied record. A reinstated rotation keeps its digest.
-func (l *lostRegistration) noteRotation(body record.Body, entry []byte) {
+// noteRotation takes each record that batch copies. A reinstated rotation keeps its digest.
+func (l *lostRegistration) noteRotation(batch kv.Writer, body record.Body, entry []byte) {
 	signed, isAction := body.(*record.SignedAction)
 	if !isAction {
 		return
 	}
-	digest := record.ComputeEntryDigest(entry)
-	if _, isRotation := signed.Action.(*record.RotatePool); isRotation && !l.rotations[digest] {
+	if _, isRotation := signed.Action.(*record.RotatePool); !isRotation {
+		return
+	}
+	if digest := record.ComputeEntryDigest(entry); !l.rotations[digest] {
 		if l.rotations == nil {
 			l.rotations = make(map[protocol.Digest]bool)
 		}
 		l.rotations[digest], l.freshEpoch = true, 0
 	}
+	if l.epoch != 0 {
+		batch.Set([]byte(lostRegistrationKey), wire.Encode(l))
+	}
 }
 
-// isLostRotationDue reports whether the current secret must be replaced, although the ledger does not require that.
+// isRegistrationDelayed reports whether isLostRotationDue may still become true for unregistered. Keys that were
+// reshared to that secret would not count as part of the rotation.
+func (m *epochManager) isRegistrationDelayed(unregistered *epoch) bool {
+	return m.node.retention.restartTerm > 0 && m.hasRegisteredEpoch() && unregistered.getNumber() == m.lost.epoch &&
+		m.lost.epoch != m.lost.freshEpoch && m.node.loop.Now() < m.lost.storeTime+lostRegistrationDelay
+}
+
+// getLatestEpoch returns the number of the unregistered secret, or else of the registered one.
+func (m *epochManager) getLatestEpoch() uint32 {
+	if unregistered := m.set.findUnregistered(m.registration.Epoch); unregistered != nil {
+		return unregistered.getNumber()
+	}
+	return m.registration.Epoch
+}
+
+// isLostRotationDue reports whether the latest secret must be replaced, although the ledger does not require that.
 func (m *epochManager) isLostRotationDue() bool {
 	restartTerm, requiredEpoch := m.node.retention.restartTerm, m.node.erasure.getRequiredEpoch()
-	return restartTerm > 0 && m.registration.Epoch == m.lost.epoch && m.lost.epoch != m.lost.freshEpoch &&
+	return restartTerm > 0 && m.getLatestEpoch() == m.lost.epoch && m.lost.epoch != m.lost.freshEpoch &&
 		requiredEpoch > m.lost.ledgerEpoch && (restartTerm != m.lost.restartTerm || requiredEpoch != m.lost.requiredEpoch)
 }

@@ -207,7 +207,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 		}
 		n.learnAuthorityChange(certified.GetBody())
 		r.addRemoval(certified.GetBody(), entry.Index)
-		n.epochs.lost.noteRotation(certified.GetBody(), entry.Entry)
+		n.epochs.lost.noteRotation(batch, certified.GetBody(), entry.Entry)
 		entry.Checkpoint = *checkpoint.GetSigned()
 		if recovery := record.GetRecovery(certified.GetBody()); recovery != nil {
 			batch.Set(buildRetentionKey(retainedRecoveryPrefix, ^recovery.RestartTerm, nil), wire.Encode(&entry))

@@ -1,13 +1,16 @@
 package inventory_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestPoolRotationReplacesASecretWhoseRegistrationIsLost(t *testing.T) {
@@ -54,4 +57,93 @@ func TestPoolRotationReplacesASecretWhoseRegistrationIsLost(t *testing.T) {
 			f.createKey("later")
 		})
 	}
+}
+
+func (f fixture) getCurrentEpoch(id protocol.OperatorID) int {
+	return int(f.Leader.GetView().Registry.Operators[id].GetCurrentEpoch().Keys.Epoch)
+}
+
+// loseRotatedEpochs recovers from a backup before a rotation of the pool. The operators create their secrets after they
+// have copied that rotation. If missesSecondRotation is set, the first operator then misses another one.
+func (f fixture) loseRotatedEpochs(missesSecondRotation bool) {
+	backup, first := f.TakeBackup(), f.Genesis.Operators[0].SigningKey
+	f.commitAction(new(record.RotatePool))
+	f.Loop.Advance(5 * time.Second)
+	f.RequireEqual("the epoch after the rotation", f.getCurrentEpoch(0), 2)
+	if missesSecondRotation {
+		f.Intercept = func(m *refereetest.Message) {
+			m.IsDropped = m.To == first && (refereetest.HasType[*message.RetainedRecords](m) ||
+				refereetest.HasType[*message.EpochStatus](m))
+		}
+		f.commitAction(new(record.RotatePool))
+	}
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.RequireEqual("the epoch after the recovery", f.getCurrentEpoch(0), 2)
+}
+
+func TestRestartAfterARecoveryRotatesOnlyForAMissedRotation(t *testing.T) {
+	for missesSecondRotation, expectedEpoch := range map[bool]int{false: 2, true: 3} {
+		t.Run(fmt.Sprint("missesSecondRotation=", missesSecondRotation), func(t *testing.T) {
+			f := startFixture(t, refereetest.Options{})
+			f.loseRotatedEpochs(missesSecondRotation)
+			for _, dropsStatuses := range []bool{true, false, false} {
+				f.Intercept = func(m *refereetest.Message) {
+					m.IsDropped = dropsStatuses && refereetest.HasType[*message.EpochStatus](m)
+				}
+				f.RestartOperator(0)
+				f.Loop.Advance(2 * time.Minute)
+			}
+			f.RequireEqual("the epoch after the restarts", f.getCurrentEpoch(0), expectedEpoch)
+		})
+	}
+}
+
+// returnAfterPoolRotation returns an error if the first operator keeps a secret whose registration a recovery has lost,
+// although the pool has rotated since. For statusDelay after its return, it does not learn of that rotation.
+func (f fixture) returnAfterPoolRotation(statusDelay time.Duration) error {
+	f.createKey("vault")
+	for generation := range uint32(3) { // Single rotations then cause no reshare.
+		f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", generation), 10*time.Second))
+	}
+	f.Loop.Advance(5 * time.Second)
+	backup, offline := f.TakeBackup(), f.Genesis.Operators[0]
+	protocoltest.Require(f.Operators[0].RotateEpoch())
+	f.Loop.Advance(5 * time.Second)
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = m.To == offline.SigningKey || m.From == offline.SigningKey }
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.commitAction(new(record.RotatePool))
+	f.Loop.Advance(5 * time.Second)
+	deadline := f.Loop.Now() + statusDelay
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = f.Loop.Now() < deadline && refereetest.HasType[*message.EpochStatus](m)
+	}
+	f.RestartOperator(0)
+	return f.checkEarlierSecretsAreErased()
+}
+
+func (f fixture) checkEarlierSecretsAreErased() error {
+	f.Loop.Advance(3 * time.Minute)
+	f.TakeBackup()
+	f.Loop.Advance(2 * time.Minute)
+	if epochs := f.KeyFiles[f.Genesis.Operators[0].Name].Epochs; len(epochs) != 1 || epochs[0].Epoch <= 2 {
+		return fmt.Errorf("the key file holds %d epochs from %d on, expected one after 2", len(epochs), epochs[0].Epoch)
+	}
+	return nil
+}
+
+func TestPoolRotationResharesNoKeyToASecretWhoseRegistrationIsLost(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.RequireSuccess(f.returnAfterPoolRotation(0))
+	publicKey := f.GetKey(f.Leader, "vault").Record.PublicKey
+	f.RequireSharing(f.ExportShares(publicKey), publicKey, f.GetKey(f.Leader, "vault").Session.Generation, 4)
+}
+
+func TestKnownIssueOperatorThatLearnsOfAPoolRotationLateKeepsASecret(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	err := f.returnAfterPoolRotation(30 * time.Second)
+	knownissue.Bug{Name: "pool-rotation-keeps-earlier-secret"}.ExpectFailure(t, func() error { return err })
+	f.commitAction(new(record.RotatePool))
+	f.RequireSuccess(f.checkEarlierSecretsAreErased())
 }

@@ -1,0 +1,25 @@
+# After a recovery, operators rotated at their next restart
+
+## Found by
+
+A model that tested the recovery with real processes. No release has the bug.
+
+## Symptom
+
+A recovery lost the registrations of a `rotate-pool`, which then completed. At any later restart each operator rotated again, unrequested. A rolling restart reshared each key about 15 times, and made the operators' key file backups useless.
+
+## Cause
+
+[An earlier fix](recovery-drops-pool-rotation.md) stored that a secret had been registered again, but kept in memory that it followed every rotation.
+
+## Fix
+
+The row holds both. The batch that copies a rotation rewrites it, so a restart does not hide one that the operator had missed.
+
+## Test
+
+`TestRestartAfterARecoveryRotatesOnlyForAMissedRotation` fails without the fix, and the finder's script passes.
+
+## Cost
+
+One optional field in that row.
