@@ -14,17 +14,18 @@ Holders refuse silently. Each such job held its permit for 3 s, which the limite
 
 ## Fix
 
-The permit is paused once the job is overdue, which is after three times the usual answer delay, and at least 150 ms, or 1 s in a busy cluster. That applies only to a tenant with at most four jobs, so a large sender on a slow link still lowers the limit.
+**Open.** Pausing the permit of an overdue job, for tenants with at most four jobs, cut the slowest call to 1.6 s. It was reverted, because a job that is slow from load looks the same. A model that tested it had 120 tenants sign over a link of 20 Mbit/s. All their jobs then ran at once and timed out, and signing stopped, where the limit allows 22 signatures a second. A fix needs holders to report a refusal.
 
 | rejected on paper | why not |
 |---|---|
 | Pause when the coordinator stalls | That timeout grows with the stalled jobs |
+| Pause a job that a later one has overtaken | It needs other tenants' signatures, which wait in the same queue |
 | A low priority after a timeout | Every tenant's first job would still hold its permit |
 
 ## Test
 
-`TestStalledSignaturesOfManyTenantsDelayNoOtherTenant` in `internal/replica/referee/signingservice` fails without the fix. In the tester's script, the slowest call then took 1.6 s.
+`TestStalledSignaturesOfManyTenantsDelayNoOtherTenant` in `internal/replica/referee/signingservice` is an expected failure.
 
 ## Cost
 
-One timer per signature. An overdue signature of a small sender no longer lowers the limit, so many of those can run up to the job limit. Throughput was not measured again.
+None.

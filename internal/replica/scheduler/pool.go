@@ -131,17 +131,13 @@ func (p *Pool) StartTask(worker, hedgeCount int, onStall func()) *Task {
 
 // computeTimeout grows with the worker's backlog, because hedging a worker that is only busy would add to the load.
 func (p *Pool) computeTimeout(worker, hedgeCount int) time.Duration {
-	return min(p.ComputeOverdueTime(p.workers[worker].taskCount)<<min(hedgeCount, 8), maxTimeout)
-}
-
-// ComputeOverdueTime returns the duration after which a task is overdue at a worker with taskCount other tasks.
-func (p *Pool) ComputeOverdueTime(taskCount int) time.Duration {
 	timeout := minIdleTimeout
 	if p.load.IsBusy() {
 		timeout = minBusyTimeout
 	}
-	timeout += 2*delayPerTask*time.Duration(taskCount) + timeoutFactor*p.load.GetDistance()
-	return max(timeout, timeoutFactor*p.answerDelays.FindLowerQuartile())
+	timeout += 2*delayPerTask*time.Duration(p.workers[worker].taskCount) + timeoutFactor*p.load.GetDistance()
+	timeout = max(timeout, timeoutFactor*p.answerDelays.FindLowerQuartile())
+	return min(timeout<<min(hedgeCount, 8), maxTimeout)
 }
 
 func (t *Task) restartTimer(timeout time.Duration) {

@@ -46,10 +46,8 @@ func (d *dispatcher) signRecord(j *job) {
 		d.finishJob(j, cached, nil)
 	case first != nil:
 		first.repeats = append(first.repeats, j)
-		d.schedulePause(j)
 	default:
 		d.signingJobs[index] = j
-		d.schedulePause(j)
 		d.assignJob(j)
 	}
 }

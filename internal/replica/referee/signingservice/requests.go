@@ -27,8 +27,6 @@ const (
 	maxJobCount = 256
 	// maxJobsPerFreeJob limits a tenant's jobs by those that remain free: one tenant leaves 16 to the others.
 	maxJobsPerFreeJob = 15
-	// A tenant with more than maxPausedJobCount jobs may cause their delay itself, so none of them is paused.
-	maxPausedJobCount = 4
 	// requestTimeout is the time from a request's admission to its refusal.
 	requestTimeout = 10 * time.Second
 )
@@ -89,7 +87,6 @@ type job struct {
 	repeats []*job
 	// deadlineTimer is nil while the job is queued.
 	deadlineTimer eventloop.Timer
-	pauseTimer    eventloop.Timer
 	isFinished    bool
 }
 
@@ -177,21 +174,11 @@ func (d *dispatcher) startJob(j *job) {
 	})
 }
 
-// schedulePause frees the permit of an overdue job. Holders refuse silently, which the limiter would take for load.
-func (d *dispatcher) schedulePause(j *job) {
-	j.pauseTimer = d.Schedule(d.coordinators.ComputeOverdueTime(0), func() {
-		if d.admittedByTenant[j.Record.Tenant] <= maxPausedJobCount {
-			j.permit.Pause()
-		}
-	})
-}
-
 func (d *dispatcher) finishJob(j *job, result Signature, err error) {
 	if j.isFinished {
 		return
 	}
 	j.isFinished = true
-	eventloop.StopTimer(j.pauseTimer)
 	if j.deadlineTimer != nil {
 		j.deadlineTimer.Stop()
 		d.admittedCount--

@@ -2,6 +2,7 @@ package signingservice_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // switchToNewTenant makes the fixture act for a new tenant with one vault.
@@ -116,12 +118,19 @@ func TestStalledSignaturesOfManyTenantsDelayNoOtherTenant(t *testing.T) {
 		m.IsDropped = isAssignment && !bytes.Contains(assignment.Request.Request.Entry, otherVault)
 	}
 	f.publicKey = otherVault
-	for _, otherRequest := range otherRequests {
-		for _, startSignature := range stalledStarts {
-			startSignature()
+	knownissue.Bug{Name: "stalled-signatures-delay-creates"}.ExpectFailure(t, func() error {
+		for _, otherRequest := range otherRequests {
+			for _, startSignature := range stalledStarts {
+				startSignature()
+			}
+			f.Loop.Advance(100 * time.Millisecond)
+			call := f.startSignatureAs(otherKey, otherRequest)
+			if f.Loop.Advance(2 * time.Second); !call.IsFinished {
+				return errors.New("the other tenant has no signature after 2s")
+			}
+			f.RequireSuccess(call.Err)
+			f.Loop.Advance(11 * time.Second)
 		}
-		f.Loop.Advance(100 * time.Millisecond)
-		f.RequireSuccess(f.WaitForCall(f.startSignatureAs(otherKey, otherRequest), 2*time.Second))
-		f.Loop.Advance(11 * time.Second)
-	}
+		return nil
+	})
 }
