@@ -28,4 +28,4 @@ No record names the recovery from a backup at protocol version 3. So each batch 
 
 After a recovery, operators ignore a restarted replica until it has a certified checkpoint. An epoch status that precedes the proof is repeated within a minute.
 
-If a follower's proof is lost on a link that stays open, the operator ignores its heartbeat requests until the repetition, up to 10 s later. Its availability can alternate meanwhile. `simulate --disaster` reported that for seed 140 at 59b1556a, as an operator that a replica called offline although it reached it. Real processes have not shown it.
+An operator [requests a proof](lost-proof-marks-operator-offline.md) that it lacks.

@@ -43,6 +43,8 @@ type Options struct {
 	OnBranch func(*validity.Certified[*record.SignedAction])
 }
 
+const proofRequestInterval = time.Second
+
 // Link is a node's view of the referee replicas. Its methods must be called inside the loop.
 type Link struct {
 	options     Options
@@ -65,7 +67,8 @@ type Link struct {
 	// restartTerm is that of the latest recovery that any replica has proven, or 0.
 	restartTerm uint64
 	// requiredRestartTerm is the argument of the last RequireRecovery.
-	requiredRestartTerm uint64
+	requiredRestartTerm   uint64
+	nextProofRequestTimes map[signature.PublicKey]time.Duration
 	// operators is that of the last directory, or of the genesis.
 	operators []signature.PublicKey
 
@@ -95,8 +98,9 @@ func New(options Options) *Link {
 		heartbeat:   message.Heartbeat{LatestVersion: options.LatestVersion},
 		claims:      make([]claim, len(options.Referees)),
 
-		recoveries:      make(map[signature.PublicKey]certifiedRecovery),
-		reportedLeaders: make(map[signature.PublicKey]signature.PublicKey),
+		recoveries:            make(map[signature.PublicKey]certifiedRecovery),
+		reportedLeaders:       make(map[signature.PublicKey]signature.PublicKey),
+		nextProofRequestTimes: make(map[signature.PublicKey]time.Duration),
 	}
 }
 
@@ -126,6 +130,14 @@ func (l *Link) RequireRecovery(restartTerm uint64) {
 
 func (l *Link) isIgnored(peer signature.PublicKey) bool {
 	return l.recoveries[peer].restartTerm < l.requiredRestartTerm && l.FindReplica(peer) >= 0
+}
+
+// requestProof asks an ignored replica for its proof, which may have been lost, at most once per proofRequestInterval.
+func (l *Link) requestProof(replica signature.PublicKey) {
+	if now := l.options.Loop.Now(); now >= l.nextProofRequestTimes[replica] {
+		l.nextProofRequestTimes[replica] = now + proofRequestInterval
+		l.options.Sender.Send(replica, new(message.ActionRequest))
+	}
 }
 
 // GetLeader returns the leader, if it is connected and has announced itself recently.
@@ -194,6 +206,7 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 	case *message.AuthorityChanges, *message.CertifiedAction, *message.RestoredAddress: // A later recovery needs these.
 	default:
 		if l.isIgnored(from) {
+			l.requestProof(from)
 			return true
 		}
 	}

@@ -131,6 +131,7 @@ var prototypes = map[byte]Message{
 	104: (*OwnerResponse)(nil),
 	105: (*CertifiedAction)(nil),
 	106: (*RestoredAddress)(nil),
+	173: (*ActionRequest)(nil),
 	107: (*ForkNotice)(nil),
 	108: (*LedgerStateQuery)(nil),
 	109: (*LedgerState)(nil),

@@ -54,6 +54,9 @@ func StartActionRelay(c *Context, isAwaitingRecovery func() bool) {
 			r.sendActions(peer.Key)
 		}
 	})
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, _ *message.ActionRequest) {
+		r.sendActions(from.Key)
+	})
 	// An operator that has missed a recovery takes the restored ledger for a fork, and starts a stream elsewhere.
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, request *message.CertifiedOutcomeRequest) {
 		if known := r.streamIDs[from.Key]; !slices.Contains(known, request.StreamID) {

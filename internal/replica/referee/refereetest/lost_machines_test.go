@@ -177,3 +177,35 @@ func TestKnownIssueCoordinatorsRelayForLostMachines(t *testing.T) {
 		return errors.New("the lost machines have issued a key")
 	})
 }
+
+func TestOperatorRequestsALostProofOfTheRecovery(t *testing.T) {
+	c := StartCluster(t, Options{})
+	c.RestoreBackup(c.TakeBackup())
+	operator, follower := c.Genesis.Operators[0].SigningKey, c.Genesis.Referees[0].Key
+	c.AcceptLoss()
+	c.Loop.Advance(3 * time.Second)
+	if c.Leader == c.Replicas[0] {
+		follower = c.Genesis.Referees[1].Key
+	}
+	c.Intercept = func(m *Message) {
+		m.IsDropped = m.From == follower && m.To == operator && HasType[*message.CertifiedAction](m)
+	}
+	c.RestartOperator(0)
+	c.Loop.Advance(3 * time.Second)
+	heartbeatCount, requestCount := 0, 0
+	c.Intercept = func(m *Message) {
+		if m.From == operator && m.To == follower && HasType[*message.Heartbeat](m) {
+			heartbeatCount++
+		} else if m.From == operator && HasType[*message.ActionRequest](m) {
+			requestCount++
+		}
+	}
+	for range 15 {
+		c.SendMessage(follower, operator, new(message.HeartbeatRequest))
+		c.Loop.Advance(100 * time.Millisecond)
+	}
+	c.RequireEqual("the count of requests for the proof", requestCount, 1)
+	if heartbeatCount == 0 {
+		t.Error("the operator answered none of 15 heartbeat requests in 1.5 s")
+	}
+}
