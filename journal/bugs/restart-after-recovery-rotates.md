@@ -16,10 +16,12 @@ A recovery lost the registrations of a `rotate-pool`, which then completed. At a
 
 The row holds both. The batch that copies a rotation rewrites it, so a restart does not hide one that the operator had missed.
 
+A model that tested this fix found that a second recovery still rotated restarted operators. They copied the old rotation again, and had forgotten its digest. They now search their retained records for it.
+
 ## Test
 
 `TestRestartAfterARecoveryRotatesOnlyForAMissedRotation` fails without the fix, and the finder's script passes.
 
 ## Cost
 
-One optional field in that row.
+One optional field in that row, and a scan of the retained records for each copied rotation.

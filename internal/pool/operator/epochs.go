@@ -222,7 +222,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		return nil
 	}
 	var err error
-	rotationCount := len(m.lost.rotations)
+	rotationCount := m.lost.rotationCount
 	m.isUpdating, m.erasing = true, erasable
 	m.node.loop.Offload(func() {
 		if len(erasable) > 0 {
@@ -240,7 +240,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 			return
 		}
 		m.set, m.reloadedFor, m.isUpdating, m.erasing = set, registration, false, nil
-		if isCreated && rotationCount == len(m.lost.rotations) {
+		if isCreated && rotationCount == m.lost.rotationCount {
 			m.lost.freshEpoch = next.Epoch
 		}
 		m.hasNewSecret = m.hasNewSecret || isCreated && registration.Epoch == m.registration.Epoch

@@ -1,11 +1,11 @@
 package operator
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -25,8 +25,8 @@ type lostRegistration struct {
 	// restartTerm and requiredEpoch are those of the last replacement, so that a lying leader causes only one.
 	restartTerm   uint64
 	requiredEpoch uint32
-	// rotations holds the entry digests of the rotations of the pool that this process has copied.
-	rotations map[protocol.Digest]bool
+	// rotationCount counts the rotations of the pool that this process has copied for the first time.
+	rotationCount int
 	// freshEpoch is that of a secret which was created after every rotation that the operator has copied, or 0.
 	freshEpoch uint32
 	// storeTime is when this process has stored epoch and ledgerEpoch.
@@ -68,24 +68,28 @@ func (m *epochManager) storeLostRegistration(epoch uint32) {
 	m.node.syncer.syncNow()
 }
 
-// noteRotation takes each record that batch copies. A reinstated rotation keeps its digest.
-func (l *lostRegistration) noteRotation(batch kv.Writer, body record.Body, entry []byte) {
+// noteRotation takes each record that batch copies. A reinstated rotation keeps its digest, and a recovery makes the
+// operator copy all earlier ones again.
+func (l *lostRegistration) noteRotation(stored kv.Reader, batch kv.Writer, body record.Body, entry []byte) error {
 	signed, isAction := body.(*record.SignedAction)
 	if !isAction {
-		return
+		return nil
 	}
 	if _, isRotation := signed.Action.(*record.RotatePool); !isRotation {
-		return
+		return nil
 	}
-	if digest := record.ComputeEntryDigest(entry); !l.rotations[digest] {
-		if l.rotations == nil {
-			l.rotations = make(map[protocol.Digest]bool)
-		}
-		l.rotations[digest], l.freshEpoch = true, 0
+	digest, prefix, isStored := record.ComputeEntryDigest(entry), []byte(retainedRecordPrefix), false
+	if err := stored.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
+		isStored = bytes.HasSuffix(key, digest[:])
+		return !isStored, nil
+	}); err != nil || isStored {
+		return err
 	}
+	l.rotationCount, l.freshEpoch = l.rotationCount+1, 0
 	if l.epoch != 0 {
 		batch.Set([]byte(lostRegistrationKey), wire.Encode(l))
 	}
+	return nil
 }
 
 // isRegistrationDelayed reports whether isLostRotationDue may still become true for unregistered. Keys that were

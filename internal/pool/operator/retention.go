@@ -207,7 +207,10 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 		}
 		n.learnAuthorityChange(certified.GetBody())
 		r.addRemoval(certified.GetBody(), entry.Index)
-		n.epochs.lost.noteRotation(batch, certified.GetBody(), entry.Entry)
+		if err := n.epochs.lost.noteRotation(n.options.Database, batch, certified.GetBody(), entry.Entry); err != nil {
+			n.stopOnError(fmt.Errorf("read the retained records: %w", err))
+			return
+		}
 		entry.Checkpoint = *checkpoint.GetSigned()
 		if recovery := record.GetRecovery(certified.GetBody()); recovery != nil {
 			batch.Set(buildRetentionKey(retainedRecoveryPrefix, ^recovery.RestartTerm, nil), wire.Encode(&entry))

@@ -95,6 +95,9 @@ func TestRestartAfterARecoveryRotatesOnlyForAMissedRotation(t *testing.T) {
 				f.Loop.Advance(2 * time.Minute)
 			}
 			f.RequireEqual("the epoch after the restarts", f.getCurrentEpoch(0), expectedEpoch)
+			f.recoverReferee(f.TakeBackup())
+			f.Loop.Advance(2 * time.Minute)
+			f.RequireEqual("the epoch after a recovery that loses nothing", f.getCurrentEpoch(0), expectedEpoch)
 		})
 	}
 }
