@@ -671,3 +671,9 @@ Review, by a model that did not write it. **The product changed,** and the tests
 `TestOnlyTheFirstConfirmationAfterARecoverySignsALink` expected no record from a confirmation that follows a recovery and an enrollment, which [let a lost link win](bugs/confirmation-after-reenrollment-signs-no-link.md). It now expects one record, and none from a second confirmation.
 
 Review, by a model that did not write it. The old expectation was the bug, and the test is stricter. It fails if an enrollment counts as a link, and if every confirmation signs one.
+
+## The hang timeout on two cores
+
+`TestKeysSurviveReplacementOfWholePool` [exceeded the timeout](bugs/hang-timeout-ends-slow-test.md) that ends a hanging end-to-end test, on two cores. That timeout of 2 minutes is now multiplied by 8 over the core count, if that is below 8. No assertion, workload or seed has changed, and neither has the timeout on 8 or more cores.
+
+Review: Pending.

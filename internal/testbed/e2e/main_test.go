@@ -26,8 +26,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
-// testTimeout only ends a test that hangs.
-const testTimeout = 2 * time.Minute
+// testTimeout only ends a test that hangs. It is longer if a cluster has fewer than coresPerCluster cores.
+var testTimeout = 2 * time.Minute * time.Duration(max(1, coresPerCluster/runtime.GOMAXPROCS(0)))
+
+const coresPerCluster = 8
 
 var (
 	programs localcluster.Programs
@@ -67,7 +69,7 @@ func installPrograms(directory string) error {
 }
 
 // clusterSlots limits the number of concurrent clusters, each of which has about 40 processes.
-var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
+var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
 
 // acquireClusterSlot marks t as parallel, and holds one of clusterSlots until its cluster has stopped.
 // A test that calls t.Setenv cannot use it.
