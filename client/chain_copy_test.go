@@ -150,3 +150,18 @@ func TestRunningClientAdoptsALaterEnrollmentAtANewLinkTarget(t *testing.T) {
 		t.Errorf("the client lists %d replaced chains, expected 1", len(replaced))
 	}
 }
+
+func TestKnownIssueProfileLinkThatReturnsPastACheckpointFileKeepsAnOutdatedChain(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	retargetProfileLink(t, "v1.toml")
+	saveRecoveryKey(t, openProfileChains(t, "current.toml", ""), 1)
+	retargetProfileLink(t, "v2.toml")
+	saveRecoveryKey(t, openProfileChains(t, "current.toml", "checkpoint"), 2)
+	retargetProfileLink(t, "v1.toml")
+	knownissue.Bug{Name: "rollback-past-checkpoint-file-keeps-old-chain"}.ExpectFailure(t, func() error {
+		if openProfileChains(t, "current.toml", "").findChain("").RecoveryKey[0] != 2 {
+			return errors.New("the profile has the superseded chain")
+		}
+		return nil
+	})
+}
