@@ -18,9 +18,11 @@ It replaces the secret first, and registers only the new one. The ledger accepts
 
 **Open:** one that learns of the rotation later has registered the earlier secret by then. It cannot wait for a definite answer, because replicas send no status while they require nothing. Exempting one more epoch from the limit was rejected on paper: with scheduled rotations, every holder would then reshare each key. A second `rotate-pool` moves the keys.
 
+A model that tested the fix showed a second case. A paused or partitioned operator does not wait, because its secret follows every rotation that it has copied. Tried and undone: every repeated registration waits. The finder's script then passed, but that delays the whole pool after a recovery, and `TestBackupFromBeforeARotationStaysUsable` no longer found its key's shares at generation 1.
+
 ## Test
 
-`TestPoolRotationResharesNoKeyToASecretWhoseRegistrationIsLost` fails without the fix, and the finder's script passes. `TestKnownIssueOperatorThatLearnsOfAPoolRotationLateKeepsASecret` is an expected failure.
+`TestPoolRotationResharesNoKeyToASecretWhoseRegistrationIsLost` fails without the fix, and the finder's script passes. `TestKnownIssueOperatorThatLearnsOfAPoolRotationLateKeepsASecret` and `TestKnownIssueRunningOperatorRegistersASecretBeforeAMissedRotation` are expected failures.
 
 ## Cost
 

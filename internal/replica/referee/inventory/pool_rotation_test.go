@@ -1,6 +1,7 @@
 package inventory_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -149,4 +150,29 @@ func TestKnownIssueOperatorThatLearnsOfAPoolRotationLateKeepsASecret(t *testing.
 	knownissue.Bug{Name: "pool-rotation-keeps-earlier-secret"}.ExpectFailure(t, func() error { return err })
 	f.commitAction(new(record.RotatePool))
 	f.RequireSuccess(f.checkEarlierSecretsAreErased())
+}
+
+// The operator keeps running, so its secret counts as fresh until it copies the rotation that it has missed.
+func TestKnownIssueRunningOperatorRegistersASecretBeforeAMissedRotation(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup, first := f.TakeBackup(), f.Genesis.Operators[0].SigningKey
+	protocoltest.Require(f.Operators[0].RotateEpoch())
+	f.Loop.Advance(5 * time.Second)
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = m.To == first }
+	f.commitAction(new(record.RotatePool))
+	f.RestoreBackup(backup)
+	var violation error
+	f.Intercept = func(m *refereetest.Message) {
+		if m.To == first && refereetest.HasType[*message.RetainedRecords](m) {
+			m.Delay = 1500 * time.Millisecond
+		}
+		if sent, isRegistration := m.Content.(*message.EpochRegistration); isRegistration && m.From == first &&
+			sent.Keys.Epoch == 2 {
+			violation = errors.New("the operator has registered its secret from before the rotation")
+		}
+	}
+	f.AcceptLoss()
+	f.Loop.Advance(2 * time.Minute)
+	f.RequireEqual("the epoch after the recovery", f.getCurrentEpoch(0), 3)
+	knownissue.Bug{Name: "pool-rotation-keeps-earlier-secret"}.ExpectFailure(t, func() error { return violation })
 }
