@@ -20,6 +20,7 @@ func (s *chainStore) inheritChains(paths []string) (inherited []*TrustedChain, e
 		}
 		s.history = extendHistory(s.history, history)
 		inherited = appendMissingTenants(inherited, *source.chains.Load())
+		s.sourcePaths = append(s.sourcePaths, source.path)
 		if s.isProfileFile {
 			s.linkStores = append(s.linkStores, source)
 		}
@@ -59,17 +60,17 @@ func (s *chainStore) copyOwnChain() {
 	}
 }
 
-// copyChain writes chain with IsCopy, and the history, to path. A new file beside a profile gets the access of
-// the client's other chain files, because any user's client may create it.
+// copyChain writes chain with IsCopy, and the history, to path. A new file gets the access of the client's
+// other chain files, because any user's client may create it.
 // Errors are ignored: the directory may be read-only, and the next client repeats the attempt.
 func (s *chainStore) copyChain(path string, chain *TrustedChain, keepOriginal bool) {
 	chain = new(*chain)
 	chain.IsCopy = true
 	destination := &chainStore{certificateKey: s.certificateKey, clusterID: s.clusterID, path: path,
 		isProfileFile: s.isProfileFile, privateKeyPath: s.privateKeyPath, history: s.history}
-	for _, source := range append(slices.Clone(s.linkStores), s) {
-		if _, err := os.Stat(source.path); err == nil {
-			destination.privateKeyPath = source.path
+	for _, sourcePath := range append(slices.Clone(s.sourcePaths), s.path) {
+		if _, err := os.Stat(sourcePath); err == nil {
+			destination.isProfileFile, destination.privateKeyPath = true, sourcePath
 		}
 	}
 	if saved, _, err := destination.readChains(); err == nil && (!keepOriginal || !s.isRedundantCopy(saved, chain)) {

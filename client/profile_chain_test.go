@@ -142,3 +142,14 @@ func TestCopiedChainDoesNotTakeTheAccessOfThePrivateKey(t *testing.T) {
 		}
 	}
 }
+
+func TestChainCopiedBesideACheckpointFileTakesTheAccessOfItsSource(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	source := openProfileChains(t, "tenant.toml", "")
+	saveRecoveryKey(t, source, 1)
+	requireErrorText(t, os.Chmod(source.path, 0o604), "")
+	path := openProfileChains(t, "tenant.toml", "checkpoint").path
+	if mode := protocoltest.Require(os.Stat(path)).Mode(); mode != 0o604 {
+		t.Errorf("%s has mode %o, expected 604", path, mode)
+	}
+}

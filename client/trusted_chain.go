@@ -104,6 +104,8 @@ type chainStore struct {
 	isProfileFile bool
 	// privateKeyPath selects the owner and the readers of such a file. The key's readers can request the salt anyway.
 	privateKeyPath string
+	// sourcePaths names the files whose chains the store inherits.
+	sourcePaths []string
 	// linkStores read the files beside the symbolic links to the profile, if isProfileFile is set.
 	linkStores []*chainStore
 	// isConfigured is set by Config.TrustedChain, which takes precedence over later changes of the file.

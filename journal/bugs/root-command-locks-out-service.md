@@ -14,7 +14,7 @@ A service read its private key through an ACL, and its profile got a `checkpoint
 
 ## Fix
 
-A copy beside a checkpoint file is written like the other files there. One beside a profile gets the owner and mode of the chain file that the client has read.
+A copy gets the owner and mode of the chain file that the client has read, [also beside a checkpoint file](root-copy-locks-out-group.md).
 
 ## Test
 
