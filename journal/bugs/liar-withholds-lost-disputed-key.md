@@ -16,6 +16,8 @@ One of the four members was down, and the other three acknowledged the key. One 
 
 Open. A dispute must finish with f members absent, so it can wait for only t, and then each of them is needed: see the [bound on liars](../pending-shares.md). The simulation's check is unchanged, and so reports this case in rare seeds.
 
+It also reports a unanimous key if liars and emptied disks together exceed f of its members. In seed 4559 with `--disaster`, at 10b1c2f2, one of four members lost its disk in the disaster, and another was the cheater, which exported nothing. Why the cheater lacked its share was not traced.
+
 ## Test
 
 `TestDisputedKeyOfTheLastMomentIsExportedDespiteALiar` in `internal/replica/referee/inventory` is an expected failure.
