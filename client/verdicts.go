@@ -52,8 +52,8 @@ func (c *Client) ListVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[
 	})
 }
 
-// WatchVerdicts is like ListVerdicts, but then yields new verdicts until ctx ends, each exactly once,
-// also across failovers. To resume later, pass the last Cursor as afterIndex.
+// WatchVerdicts is like ListVerdicts, but then yields new verdicts until ctx ends, each once, also across
+// failovers. After a disaster recovery it may repeat verdicts. To resume later, pass the last Cursor as afterIndex.
 // It logs an outage and its end to slog.Default.
 func (c *Client) WatchVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[Verdict, error] {
 	return c.WatchVerdictsAndOutages(ctx, afterIndex, func(cause error) {
