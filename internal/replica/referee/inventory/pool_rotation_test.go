@@ -176,3 +176,27 @@ func TestKnownIssueRunningOperatorRegistersASecretBeforeAMissedRotation(t *testi
 	f.RequireEqual("the epoch after the recovery", f.getCurrentEpoch(0), 3)
 	knownissue.Bug{Name: "pool-rotation-keeps-earlier-secret"}.ExpectFailure(t, func() error { return violation })
 }
+
+func TestRotationRequestIsNotSatisfiedByASecretWhoseRegistrationIsLost(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup := f.TakeBackup()
+	protocoltest.Require(f.Operators[0].RotateEpoch())
+	f.Loop.Advance(5 * time.Second)
+	f.Intercept = func(m *refereetest.Message) {
+		page, isPage := m.Content.(*message.RetainedRecords)
+		if isPage && !protocol.ContainsParty(f.Genesis.Referees, m.From) {
+			page.Entries = nil
+		}
+		m.IsDropped = refereetest.HasType[*message.EpochRegistration](m)
+	}
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.Loop.Advance(5 * time.Second)
+	f.RequireEqual("the epoch in the restored ledger", f.getCurrentEpoch(0), 1)
+	for range 2 { // The repeat adds no epoch.
+		f.RequireEqual("the requested epoch", int(protocoltest.Require(f.Operators[0].RotateEpoch())), 3)
+	}
+	f.Intercept = nil
+	f.Loop.Advance(time.Minute)
+	f.RequireEqual("the registered epoch", f.getCurrentEpoch(0), 3)
+}
