@@ -6,7 +6,7 @@ A model that examined one failure of `slowness-70-percent`. That run left no log
 
 ## Symptom
 
-At 59b1556a, on an idle machine, the scenario excluded 0.195% of honest members in its last phase, against a limit of 0.1%, and aborted 37 sessions. It had passed at 8456ece.
+At 59b1556a, on an idle machine, the scenario excluded 0.195% of honest members in its last phase, against a limit of 0.1%, and aborted 37 sessions. It had passed at 8456ece. A second run on an idle machine, at e1c3588a, excluded 0.137%. Its logs show no abort and no offline operator, so they neither confirm nor refute this cause.
 
 With one of 31 operators at 400 ms per sync, that operator stopped answering for 1.4 to 1.8 s at a time, was left out of keys, and was once recorded as offline. With all 31 at 600 ms, 31 of 260 sessions aborted because members were offline. Every request got its key, and nobody was ejected.
 
