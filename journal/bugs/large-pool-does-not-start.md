@@ -6,7 +6,7 @@ A model that ran each scenario alone, at e1c3588a.
 
 ## Symptom
 
-`large-pool-idle` failed after about three minutes, because operators had no registered epoch yet. In the next run, of `large-pool`, clients at times reached no leader, and a replica reported a round trip of 1.5 s to a quorum. Steal time was 9% in the first run.
+`large-pool-idle` failed after about three minutes, because operators had no registered epoch yet. In the next run, of `large-pool`, clients at times reached no leader, and a replica reported a round trip of 1.5 s to a quorum. It issued 1,412 of 3,517 keys, and its audit reported 201 violations, among them operators that lacked some of their shares. Steal time was 9% in the first run, and 1% in the second.
 
 ## Cause
 
