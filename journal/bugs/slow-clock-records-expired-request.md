@@ -26,4 +26,4 @@ It does not refuse every request while its clock is wrong, as it does for export
 
 ## Cost
 
-A leader that has just started refuses signatures for up to a second, and clients repeat them. No ledger rule changes.
+A leader without current samples refuses signatures, and clients repeat them. That [included a new cluster's first second](new-leader-lacks-clock-samples.md). No ledger rule changes.

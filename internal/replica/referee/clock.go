@@ -33,13 +33,17 @@ func (n *Node) compareClocks() {
 	n.replica.SetWrongClock(n.findClockError() != 0)
 	if !n.GetView().HasVersion4Rules() {
 		n.clockSampleDueTime = n.options.Loop.Now() + clockSampleLifetime
-		return
 	}
-	sample := &message.ClockSample{Time: record.NewTimestamp(n.options.WallClock())}
-	for index, party := range n.config.Genesis.Referees {
-		if index != n.config.ReplicaIndex {
-			n.sender.Send(party.Key, sample)
-		}
+	for index := range n.config.Genesis.Referees {
+		n.sendClockSample(index)
+	}
+}
+
+// sendClockSample sends this replica's time to the peer with replicaIndex, from protocol version 4.
+func (n *Node) sendClockSample(replicaIndex int) {
+	if replicaIndex != n.config.ReplicaIndex && n.GetView().HasVersion4Rules() {
+		n.sender.Send(n.config.Genesis.Referees[replicaIndex].Key,
+			&message.ClockSample{Time: record.NewTimestamp(n.options.WallClock())})
 	}
 }
 

@@ -34,6 +34,8 @@ func (n *Node) HandleConnect(key signature.PublicKey) {
 	n.connected[key] = true
 	peer, _ := n.FindPeer(key)
 	if peer.Role == machine.RoleReplica {
+		// The sample precedes this replica's vote, so a leader that has just started can check its clock.
+		n.sendClockSample(peer.Index)
 		n.replica.HandleConnect(getReplicaID(peer.Index))
 	}
 	if peer.Role == machine.RoleOperator && !peer.Operator.IsRemoved() || peer.Role == machine.RoleReturnedOperator {

@@ -115,3 +115,13 @@ func TestLeaderWithASlowClockSignsAnUnexpiredRequest(t *testing.T) {
 	f.ReplicaClockOffsets[slices.Index(f.Replicas, f.Leader)] = -3 * time.Minute
 	f.requireSignature(time.Second)
 }
+
+func TestLeaderSignsBeforeThePeriodicClockSamples(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	f.RestartAllReplicas()
+	// The samples of the new links are already in transit, so this drops only the periodic ones.
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.ClockSample](m) }
+	f.WaitForLeader()
+	f.requireSignature(time.Second)
+	f.submitRecord(f.newRequest(protocol.PurposeExport))
+}
