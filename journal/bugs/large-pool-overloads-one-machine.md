@@ -1,0 +1,37 @@
+# A pool of 3,000 operators overloads one machine
+
+## Found by
+
+A model that ran each scenario alone, at e1c3588a.
+
+## Symptom
+
+`large-pool-idle` failed after about three minutes, because operators had no registered epoch yet. In the next run, of `large-pool`, clients at times reached no leader, and a replica reported a round trip of 1.5 s to a quorum. It issued 1,412 of 3,517 keys, and its audit reported 201 violations, among them operators that lacked some of their shares.
+
+Neither repeated in a comparison with the previous release, one run each, on 32 cores with up to 18% steal time:
+
+| | 36c4681 | b0e94159 |
+|---|---|---|
+| `large-pool-idle`: start, s | 88 | 65 |
+| Its p99, ms, with a limit of 350 | 285 | 1,460 |
+| `large-pool`: keys issued, of those requested | 7,276 of 7,276 | 4,913 of 4,913 |
+| Shares verified, with none missing | 225,435 | 152,177 |
+| p99 of the second phase, ms, with a limit of 350 | 2,354 | 13,108 |
+| Thousand keys an hour in the third phase, with a target of 1,000 | 451 | 168 |
+| Most sessions open at once | 98 | 1,248 |
+
+## Cause
+
+**Probable, not traced.** The first phase offers 100 keys a second. On one machine, 36c4681 completes about 125 and protocol version 5 about 47, so the first phase builds a backlog. A leader on saturated processors is impaired and hands over, and in the first run no leader kept its quorum. The audit's client still reached no leader then, so the operators had probably not yet received those outcomes. That cluster was not kept, so nobody saw them catch up.
+
+## Open
+
+No fix was attempted. An overload of 400 operators on four busy cores issued 443 of 3,517 keys, but had no missing share.
+
+## Test
+
+`scenarios/large-pool.json` and `scenarios/large-pool-idle.json`. There is no expected failure, because each needs a whole machine.
+
+## Cost
+
+None.
