@@ -25,6 +25,11 @@ func (s *chainStore) inheritChains(paths []string) (inherited []*TrustedChain, e
 			s.linkStores = append(s.linkStores, source)
 		}
 	}
+	if !s.isProfileFile {
+		for _, chain := range inherited {
+			chain.IsCopy = true // A later enrollment without the checkpoint file then supersedes the original at s.path.
+		}
+	}
 	return inherited, nil
 }
 
@@ -73,8 +78,29 @@ func (s *chainStore) copyChain(path string, chain *TrustedChain, keepOriginal bo
 			destination.isProfileFile, destination.privateKeyPath = true, sourcePath
 		}
 	}
-	if saved, _, err := destination.readChains(); err == nil && (!keepOriginal || !s.isRedundantCopy(saved, chain)) {
-		_ = destination.writeChain(chain, keepOriginal)
+	destination.writeCopy(chain, func(saved []*TrustedChain) bool { return keepOriginal && s.isRedundantCopy(saved, chain) })
+}
+
+// replaceSupersededSources copies chain to the files beside the profile that hold an earlier enrollment of other keys,
+// which would apply again after the removal of checkpoint_file. It omits the history, which may hold other tenants.
+func (s *chainStore) replaceSupersededSources(chain *TrustedChain) {
+	chain = new(*chain)
+	chain.IsCopy = true
+	for _, path := range s.sourcePaths {
+		destination := &chainStore{certificateKey: s.certificateKey, clusterID: s.clusterID, path: path,
+			isProfileFile: true, privateKeyPath: path}
+		destination.writeCopy(chain, func(saved []*TrustedChain) bool {
+			return !slices.ContainsFunc(saved, func(other *TrustedChain) bool {
+				return s.isOwnChain(other, chain.Tenant) && other.isSupersededBy(chain)
+			})
+		})
+	}
+}
+
+// writeCopy is writeChain, except that it ignores errors, and creates no lock file for a redundant copy.
+func (s *chainStore) writeCopy(chain *TrustedChain, isRedundant func(saved []*TrustedChain) bool) {
+	if saved, _, err := s.readChains(); err == nil && !isRedundant(saved) {
+		_ = s.writeChain(chain, isRedundant)
 	}
 }
 

@@ -151,16 +151,102 @@ func TestRunningClientAdoptsALaterEnrollmentAtANewLinkTarget(t *testing.T) {
 	}
 }
 
-func TestKnownIssueProfileLinkThatReturnsPastACheckpointFileKeepsAnOutdatedChain(t *testing.T) {
+func TestProfileThatReturnsPastACheckpointFileKeepsTheLatestChain(t *testing.T) {
+	for name, test := range map[string]struct{ targets, checkpointPaths [2]string }{
+		"link adds it":    {[2]string{"v1.toml", "v2.toml"}, [2]string{"", "checkpoint"}},
+		"link removes it": {[2]string{"v1.toml", "v2.toml"}, [2]string{"checkpoint", ""}},
+		"edit adds it":    {checkpointPaths: [2]string{"", "checkpoint"}},
+		"edit removes it": {checkpointPaths: [2]string{"checkpoint", ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(newForgeryFixture(t).writeProfile(t))
+			openVersion := func(version byte) *chainStore {
+				if test.targets[version] == "" {
+					return openProfileChains(t, "tenant.toml", test.checkpointPaths[version])
+				}
+				retargetProfileLink(t, test.targets[version])
+				return openProfileChains(t, "current.toml", test.checkpointPaths[version])
+			}
+			saveRecoveryKey(t, openVersion(0), 0)
+			for recoveryKey := byte(1); recoveryKey < 4; recoveryKey++ {
+				saveRecoveryKey(t, openVersion(recoveryKey%2), recoveryKey)
+				for version := range byte(4) {
+					store := openVersion(version % 2)
+					requireRecoveryKey(t, store, recoveryKey)
+					if recoveryKey == 1 && store.isProfileFile && test.checkpointPaths[0] != "" {
+						continue // See TestKnownIssueRemovedCheckpointFileLeavesNoChain.
+					}
+					if replaced := protocoltest.Require(store.listOwnChains([]byte{recoveryKey - 1})); len(replaced) != 1 {
+						t.Errorf("%s lists %d replaced chains, expected 1", store.path, len(replaced))
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestRunningClientAdoptsALaterEnrollmentWithACheckpointFile(t *testing.T) {
 	t.Chdir(newForgeryFixture(t).writeProfile(t))
 	retargetProfileLink(t, "v1.toml")
-	saveRecoveryKey(t, openProfileChains(t, "current.toml", ""), 1)
+	running := openProfileChains(t, "current.toml", "")
+	saveRecoveryKey(t, running, 1)
 	retargetProfileLink(t, "v2.toml")
 	saveRecoveryKey(t, openProfileChains(t, "current.toml", "checkpoint"), 2)
-	retargetProfileLink(t, "v1.toml")
+	requireErrorText(t, running.reloadChains(), "")
+	requireRecoveryKey(t, running, 2)
+}
+
+func TestSaveWithACheckpointFileReplacesOnlyASupersededProfileChain(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	outdated := openProfileChains(t, "tenant.toml", "checkpoint")
+	saveRecoveryKey(t, outdated, 1)
+	if paths := protocoltest.Require(filepath.Glob("tenant.toml.*")); len(paths) > 0 {
+		t.Errorf("the save created %v, expected no file beside the profile", paths)
+	}
+	later := openProfileChains(t, "tenant.toml", "")
+	saveRecoveryKey(t, later, 2)
+	before := protocoltest.Require(os.Stat(later.path))
+	saveRecoveryKey(t, outdated, 1)
+	current := openProfileChains(t, "tenant.toml", "checkpoint")
+	requireRecoveryKey(t, current, 2)
+	requireErrorText(t, current.saveEnrolledChain(new(*current.findChain(""))), "")
+	if !os.SameFile(before, protocoltest.Require(os.Stat(later.path))) {
+		t.Errorf("%s was replaced, although no other keys were enrolled", later.path)
+	}
+}
+
+func TestProfileChainDoesNotSupersedeAChainWithoutAClusterID(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	requireErrorText(t, protocoltest.Require(loadChainStore(&Config{CheckpointFile: "checkpoint"}, nil)).saveChain(
+		&TrustedChain{Tenant: ledgertest.Tenant, RecoveryKey: Hex{1}}), "")
+	requireErrorText(t, openProfileChains(t, "tenant.toml", "checkpoint").saveEnrolledChain(
+		&TrustedChain{Tenant: ledgertest.Tenant, RecoveryKey: Hex{1}}), "")
+	otherCluster := openProfileChains(t, "tenant.toml", "")
+	otherCluster.clusterID = []byte("other cluster")
+	saveRecoveryKey(t, otherCluster, 2)
+	requireRecoveryKey(t, openProfileChains(t, "tenant.toml", "checkpoint"), 1)
+}
+
+func TestKnownIssueRemovedCheckpointFileLeavesNoChain(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	saveRecoveryKey(t, openProfileChains(t, "tenant.toml", "checkpoint"), 1)
 	knownissue.Bug{Name: "rollback-past-checkpoint-file-keeps-old-chain"}.ExpectFailure(t, func() error {
-		if openProfileChains(t, "current.toml", "").findChain("").RecoveryKey[0] != 2 {
-			return errors.New("the profile has the superseded chain")
+		if openProfileChains(t, "tenant.toml", "").findChain("") == nil {
+			return errors.New("the profile without checkpoint_file has no chain")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueRunningClientMissesAnEnrollmentWithoutItsCheckpointFile(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	running := openProfileChains(t, "tenant.toml", "checkpoint")
+	saveRecoveryKey(t, running, 1)
+	saveRecoveryKey(t, openProfileChains(t, "tenant.toml", ""), 2)
+	requireErrorText(t, running.reloadChains(), "")
+	knownissue.Bug{Name: "rollback-past-checkpoint-file-keeps-old-chain"}.ExpectFailure(t, func() error {
+		if running.findChain("").RecoveryKey[0] != 2 {
+			return errors.New("the running client has the superseded chain")
 		}
 		return nil
 	})

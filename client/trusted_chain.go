@@ -42,8 +42,8 @@ type TrustedChain struct {
 	StartIndex uint64 `json:"start_index"`
 	// IsCopy is set for an entry that a client copied from another chain file, which takes precedence while it exists.
 	IsCopy bool `json:"copy,omitempty"`
-	// EnrollmentTime is when this host last enrolled the chain, in Unix milliseconds, or 0 if that is unknown. It is set
-	// only beside a profile, where a later copy of another chain takes precedence over an original.
+	// EnrollmentTime is when this host last enrolled the chain, in Unix milliseconds, or 0 if that is unknown.
+	// A later copy of another chain takes precedence over an original.
 	EnrollmentTime int64 `json:"enrollment_time_ms,omitempty"`
 }
 
@@ -262,7 +262,7 @@ func (s *chainStore) replaceChain(chain *TrustedChain, isEnrollment bool) error 
 		chain.ClusterID = stored.ClusterID // A chain of release 36c4681 may belong to another cluster.
 	}
 	switch {
-	case !s.isProfileFile || s.path == "":
+	case s.path == "" || !s.isProfileFile && len(chain.ClusterID) == 0: // Another cluster's chain must not supersede it.
 		chain.EnrollmentTime = 0
 	case isStored && !isEnrollment:
 		chain.EnrollmentTime = stored.EnrollmentTime
@@ -273,22 +273,26 @@ func (s *chainStore) replaceChain(chain *TrustedChain, isEnrollment bool) error 
 	if s.path == "" {
 		return nil
 	}
-	err := s.writeChain(chain, false)
+	err := s.writeChain(chain, nil)
 	for _, destination := range s.linkStores {
 		s.copyChain(destination.path, chain, false)
+	}
+	if !s.isProfileFile {
+		s.replaceSupersededSources(chain)
 	}
 	return err
 }
 
-// writeChain stores chain and the history under the lock of the chain file. keepOriginal enables isRedundantCopy.
-func (s *chainStore) writeChain(chain *TrustedChain, keepOriginal bool) error {
+// writeChain stores chain and the history under the lock of the chain file, unless isRedundant is set and is true for
+// the file's chains.
+func (s *chainStore) writeChain(chain *TrustedChain, isRedundant func(saved []*TrustedChain) bool) error {
 	lock, err := fileio.LockFileWithTimeout(s.path + ".lock")
 	if err != nil {
 		return fmt.Errorf("save the credential chain: %w", err)
 	}
 	defer lock.Close()
 	chains, _, err := s.readChains()
-	if err != nil || keepOriginal && s.isRedundantCopy(chains, chain) {
+	if err != nil || isRedundant != nil && isRedundant(chains) {
 		return err
 	}
 	if err := s.saveHistory(slices.Concat(s.history, chains, []*TrustedChain{chain})); err != nil {
