@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/session/signing"
@@ -196,11 +197,10 @@ func (g *exportGuard) verifyRequest(query *exportQuery, request *record.Certifie
 
 // checkGrant checks that a grant is for the query's key, and opens its pins.
 func (q *exportQuery) checkGrant(policy *signing.Policy, grant *protocol.Grant) (err error) {
-	if len(q.PublicKey) > 0 && bytes.Equal(grant.Authorization.PublicKey, q.PublicKey[1:]) {
-		return fmt.Errorf("the authorization is for the x-only form of the key; the tenant must repeat "+
-			"`keyforge spending-key authorize-export` with --public-key %x", q.PublicKey)
-	}
-	if !bytes.Equal(grant.Authorization.PublicKey, q.PublicKey) {
+	// A client cannot refuse an x-only key that is also a valid Ed25519 key, so the grant must be valid for both.
+	isXOnly := len(q.pins) > 0 && len(q.PublicKey) == group.Secp256k1Group.GetPointSize() &&
+		bytes.Equal(grant.Authorization.PublicKey, q.PublicKey[1:])
+	if !isXOnly && !bytes.Equal(grant.Authorization.PublicKey, q.PublicKey) {
 		return fmt.Errorf("the authorization is for key %x", grant.Authorization.PublicKey)
 	}
 	for _, pin := range q.pins {
