@@ -16,19 +16,21 @@ Only the length was checked, and an Ed25519 key has 32 bytes too.
 
 `GrantExport` requires a valid point of either curve before the recovery key signs.
 
-**Open:** one x-only key in 16 is also a valid Ed25519 key, and still gets a useless grant. Nothing is exported then. Each holder's refusal names that cause and the full key, with which a repetition works.
+One x-only key in 16 is also a valid Ed25519 key, which no client can detect. The holders of a pinned secp256k1 key therefore accept a grant for its x-only form, with the same checks of the recovery key and the pin.
+
+That was first rejected, because an authorization names no curve: one for an Ed25519 key also covers a secp256k1 key with the same 32 bytes. But both must be keys of one tenant, and no session can be steered to a chosen public key.
 
 | rejected | why not |
 |---|---|
 | Ask the referee for the curve | The option exists for a referee that is down or has lost the key |
 | Refuse a key that is valid in both forms | Half of all Ed25519 keys are also an x coordinate, and could then not be exported |
 | Look the key up in the profile | A profile stores no keys of vaults |
-| Let holders accept either form, or sign for both parities | An authorization names no curve, so one for an Ed25519 key would also export a secp256k1 key |
+| Let the client accept every x-only key | It would accept Taproot output keys too, and holders of earlier releases refuse both |
 
 ## Test
 
-`TestGrantRefusesAnXOnlyKey` fails without the fix. `TestGrantRefusesAnXOnlyKeyThatIsAnEd25519Key` is an expected failure, and `TestRefusalOfAnXOnlyGrantNamesTheFullKey` covers the holder. Other tests of grants now pass a valid key in place of arbitrary bytes.
+`TestGrantRefusesAnXOnlyKey` in `client` and `TestXOnlyGrantExportsAPinnedKeyOnlyWithItsRecoveryKey` in `internal/replica/referee/signingservice` each fail without their part of the fix. `TestGrantWithoutTheFirstByteIsRefusedForAnUnpinnedOrEd25519Key` covers the holder's other keys. Other tests of grants now pass a valid key in place of arbitrary bytes.
 
 ## Cost
 
-None.
+None. Holders of earlier releases still refuse such a grant. As for any valid point that is not the vault's key, one Taproot output key in 16 gets a grant that all holders refuse.

@@ -16,7 +16,7 @@ A host enrolled through `current.toml -> v1.toml`, without `checkpoint_file`. On
 
 A client also reads the chain file beside each link to its profile. When it starts, it copies its chain and the history to its own chain file. Without `checkpoint_file` it also copies them beside each link, then and at each save. A copy is marked, and hides no original. Only a save replaces an original.
 
-Each chain beside a profile also has the time of its enrollment, which exceeds that of the chain it replaces. A later copy of another chain takes precedence over an original. That covers a link that returns to an earlier target, and a running client whose link has moved on, which a model that tested the clients found.
+Each chain also has the time of its enrollment, which exceeds that of the chain it replaces. A later copy of another chain takes precedence over an original. That covers a link that returns to an earlier target, and a running client whose link has moved on, which a model that tested the clients found.
 
 **Open:** nothing in a new directory names the earlier chain file.
 

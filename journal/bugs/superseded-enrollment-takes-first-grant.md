@@ -22,7 +22,7 @@ Chains that the host never saw active follow the ledger's.
 
 ## Cost
 
-If a host missed an activation that a recovery then lost, that chain's grant is an alternative. For the same reason, the recovery key of a canceled enrollment still prints a grant, which holders refuse: the host cannot distinguish the two cases, and a refusal could block a rescue. Two designs were rejected without being built:
+If a host missed an activation that a recovery then lost, that chain's grant is an alternative. For the same reason, the recovery key of a canceled enrollment still prints a grant, which holders refuse: the host cannot distinguish the two cases, and a refusal could block a rescue. An attempt refused a recovery key that is not the ledger's, unless the host had seen its chain active. It ended the expected failure, but `TestReplacedChainGrantsExportsAfterARestart` then got no grant for a lost key whose activation the host had missed, so it was undone. Two designs were rejected without being built:
 
 - If creates waited for the activation's retention, as [reshares do](lost-pin-freezes-recorded-key.md), no key would pin a lost chain. The host cannot know that this held: it does not for a leader of 36c4681, a fork or `--accept-responses`.
 - The audit log shows a cancellation, but not whether lost records enrolled the same keys again.
