@@ -677,3 +677,9 @@ Review, by a model that did not write it. The old expectation was the bug, and t
 `TestKeysSurviveReplacementOfWholePool` [exceeded the timeout](bugs/hang-timeout-ends-slow-test.md) that ends a hanging end-to-end test, on two cores. That timeout of 2 minutes is now multiplied by 8 over the core count, if that is below 8. No assertion, workload or seed has changed, and neither has the timeout on 8 or more cores.
 
 Review, by reading, by a model that did not write the change. The old timeout was wrong for two cores. It has always been documented as ending only a hang, but this test adds a key every 200 ms until the pool is replaced and then checks each, so a slow machine gets more work. The assertions are as strict, and a hang still fails. **Looser in one point:** on four cores or fewer, every end-to-end test now tolerates a stall of over 2 minutes, as do the share audit and the waits for alerts. The division is an integer one, so five cores or more keep the old limit. The passing run of 145 s was not repeated.
+
+## A grant for an x-only key
+
+Holders [now accept](bugs/grant-accepts-x-only-key.md) a grant for the x-only form of a pinned key. `TestRefusalOfAnXOnlyGrantNamesTheFullKey` required their refusal, and the expected failure `TestGrantRefusesAnXOnlyKeyThatIsAnEd25519Key` that of the client. `TestXOnlyGrantExportsAPinnedKeyOnlyWithItsRecoveryKey` requires the export, and its refusal for another key, signer or chain. `TestGrantWithoutTheFirstByteIsRefusedForAnUnpinnedOrEd25519Key` keeps the first test's refusal for an unpinned key.
+
+Review: Pending.
