@@ -78,7 +78,9 @@ func (s *chainStore) copyChain(path string, chain *TrustedChain, keepOriginal bo
 			destination.isProfileFile, destination.privateKeyPath = true, sourcePath
 		}
 	}
-	destination.writeCopy(chain, func(saved []*TrustedChain) bool { return keepOriginal && s.isRedundantCopy(saved, chain) })
+	destination.writeCopy(chain, func(saved []*TrustedChain) bool {
+		return keepOriginal && s.isRedundantCopy(saved, chain)
+	})
 }
 
 // replaceSupersededSources copies chain to the files beside the profile that hold an earlier enrollment of other keys,

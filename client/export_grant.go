@@ -82,7 +82,7 @@ func (c *Client) GrantExport(
 	return &ExportGrant{Expiry: expiry.ToTime(), Grant: grants[0], AlternativeGrants: grants[1:]}, nil
 }
 
-// validatePublicKey requires the RFC 9591 encoding. One x-only key in 16 passes as an Ed25519 key, and holders accept it.
+// validatePublicKey requires the RFC 9591 encoding. Holders also accept the x-only keys that pass as Ed25519 keys.
 func validatePublicKey(publicKey []byte) error {
 	curve := group.Ed25519Group
 	if len(publicKey) != curve.GetPointSize() {
