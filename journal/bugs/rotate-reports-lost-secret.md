@@ -16,9 +16,11 @@ The request was for the ledger's epoch plus one, which the earlier secret has. T
 
 The request is for the epoch after any unregistered secret, unless the process has created that since its last registration.
 
+The first fix left out an operator without a registered epoch. A model that read it noticed that a backup from before the first key can lack a genesis operator's first registration, so that exception is removed.
+
 ## Test
 
-`TestRotationRequestIsNotSatisfiedByASecretWhoseRegistrationIsLost` fails without the fix.
+`TestRotationRequestIsNotSatisfiedByASecretWhoseRegistrationIsLost` and `TestRotationRequestIsNotSatisfiedByAFirstSecretWhoseRegistrationIsLost` fail without the fix.
 
 ## Cost
 

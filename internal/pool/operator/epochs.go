@@ -130,7 +130,7 @@ func (m *epochManager) requestRotation() (uint32, error) {
 		return 0, err
 	}
 	m.requestedEpoch = m.registration.Epoch + 1
-	if !m.hasNewSecret && m.registration.Epoch > 0 { // An unregistered secret may be old, as after a recovery.
+	if !m.hasNewSecret { // An unregistered secret may be old, as after a recovery.
 		m.requestedEpoch = m.getLatestEpoch() + 1
 	}
 	m.reconcileEpochs()

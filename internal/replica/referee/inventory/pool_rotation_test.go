@@ -200,3 +200,27 @@ func TestRotationRequestIsNotSatisfiedByASecretWhoseRegistrationIsLost(t *testin
 	f.Loop.Advance(time.Minute)
 	f.RequireEqual("the registered epoch", f.getCurrentEpoch(0), 3)
 }
+
+func TestRotationRequestIsNotSatisfiedByAFirstSecretWhoseRegistrationIsLost(t *testing.T) {
+	f := startFixture(t, refereetest.Options{OperatorCount: 5, StoppedOperatorCount: 1})
+	backup := f.TakeBackup()
+	f.StartOperator(f.Genesis.Operators[4].Name)
+	f.Loop.Advance(5 * time.Second)
+	f.RequireEqual("the epoch before the recovery", f.getCurrentEpoch(4), 1)
+	f.Intercept = func(m *refereetest.Message) {
+		page, isPage := m.Content.(*message.RetainedRecords)
+		if isPage && !protocol.ContainsParty(f.Genesis.Referees, m.From) {
+			page.Entries = nil
+		}
+		m.IsDropped = refereetest.HasType[*message.EpochRegistration](m)
+	}
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.RequireEqual("the epoch count in the restored ledger", len(f.Leader.GetView().Registry.Operators[4].Epochs), 0)
+	for range 2 { // The repeat adds no epoch.
+		f.RequireEqual("the requested epoch", int(protocoltest.Require(f.Operators[4].RotateEpoch())), 2)
+	}
+	f.Intercept = nil
+	f.Loop.Advance(time.Minute)
+	f.RequireEqual("the registered epoch", f.getCurrentEpoch(4), 2)
+}
