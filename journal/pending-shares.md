@@ -20,6 +20,7 @@ A stray share of a reshare is a sharing of a live key, so ordinary outcomes must
 - A session is *live* if the operator has neither restarted nor lost three of its replica links since it stored the share. No recovery can have happened, so the outcome deletes the share at once. So does the session's expiry, which bounds what one replica can invent. An inventory ignores live sessions.
 - Any other outcome is noted. The share is deleted after three replicas have been connected for 15 to 30 s, in which each repeats its latest recovery, unless a known recovery lies between the session's two records.
 - From version 5, that also deletes a new key's share that [an inventory has completed](bugs/aborted-session-blocks-key-file-destruction.md).
+- A reconciliation [completes the shares of lost reshares](bugs/absent-operator-keeps-lost-share.md) without an inventory, so the key's next reshare deletes them.
 - A serving replica proves the offset of a closed session only if a recovery lies between its records.
 
 ## Not done

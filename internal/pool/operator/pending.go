@@ -93,6 +93,7 @@ func (p *pendingShares) saveShare(
 		if disconnected := p.listDisconnectedReplicas(); !exists && disconnected.Count() < record.CertificationQuorum {
 			p.live[session.Context] = &liveSession{session.SessionID, disconnected}
 		}
+		t.MarkSession(session.Context)
 		if !session.AwaitsTranscriptReceipts() { // After a rollback, an older build deletes only the default rows.
 			t.PutPending(row)
 			return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -58,6 +59,19 @@ func (p *pendingShares) listInterrupted() (shares []*sharestore.Pending, err err
 		return nil
 	}))
 	return shares, err
+}
+
+// completeLostReshares makes unrecorded shares of the interrupted reshares that precede the current reconciliation, so
+// that the rules for those apply. A reshare has no offset, and therefore needs no inventory.
+func (p *pendingShares) completeLostReshares(t *sharestore.Transaction) error {
+	shares, err := p.listInterrupted()
+	for _, pending := range shares {
+		isUnmarked, markErr := p.node.shares.IsSessionUnmarked(pending.Input.Context)
+		if err = errors.Join(err, markErr); isUnmarked && pending.Generation > 0 {
+			err = errors.Join(err, p.completeShare(t, pending, signature.VRFProof{}))
+		}
+	}
+	return err
 }
 
 func (p *pendingShares) scheduleSweep() {

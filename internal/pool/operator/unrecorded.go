@@ -9,7 +9,8 @@ import (
 
 // sweepUnrecorded ends a reconciliation with a restored ledger, once the outcome stream has replayed all of that.
 func (n *Node) sweepUnrecorded() {
-	if n.shares.IsReconciling() && n.stream.isCaughtUp && n.sweepTimer == nil {
+	if n.shares.IsReconciling() && n.stream.isCaughtUp && n.sweepTimer == nil &&
+		n.updateShares(n.pending.completeLostReshares) {
 		n.sweepPage(nil)
 	}
 }

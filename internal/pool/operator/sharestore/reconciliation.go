@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
@@ -46,6 +47,18 @@ func (t *Transaction) SetBranchIndex(ledgerIndex uint64) {
 	if t.restore.isReconciling {
 		t.batch.Set(reconciliationKey, binary.AppendUvarint([]byte{1}, ledgerIndex))
 	}
+}
+
+// MarkSession records that the session with context has stored a pending share during the current reconciliation.
+func (t *Transaction) MarkSession(context protocol.Digest) {
+	if t.restore.isReconciling {
+		t.batch.Set(buildKey(prefixMark, context[:]), []byte{1})
+	}
+}
+
+// IsSessionUnmarked reports whether a reconciliation is running, and has had no MarkSession call for context.
+func (s *Store) IsSessionUnmarked(context protocol.Digest) (bool, error) {
+	return s.IsUnmarked(context[:])
 }
 
 // IsUnmarked reports whether a reconciliation has yet to find the entry of publicKey in the ledger.
