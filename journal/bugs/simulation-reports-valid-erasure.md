@@ -1,8 +1,8 @@
-# The simulation reports a forged erasure that was probably valid
+# The simulation reported a forged retirement of an epoch that was valid
 
 ## Found by
 
-Seed 7698 with `--disaster`, at 10b1c2f2. A model read its log.
+Seed 7698 with `--disaster`, at 10b1c2f2. A model traced its records.
 
 ## Symptom
 
@@ -10,16 +10,20 @@ The simulation reported that the attack `commit-erasure` of a lying leader had s
 
 ## Cause
 
-**Probable, not traced.** The attack proposes to retire or erase the epoch that is an operator's latest in its view, and counts any accepted record as a success. Its proposal waited 220 ms, and was committed together with a backup and with new epochs of three operators. The epoch was then probably no longer the latest, so that the record was valid.
+The check was wrong, not the product. At ledger size 169, the attack proposed to retire epoch 4 of `operator-4`, which was its latest one in the leader's view. The registration of epoch 5 was ahead of it, and got index 174. At index 177, no open session and no current generation named epoch 4, so an honest leader would have proposed the same record. The attack counted any accepted record as a success.
 
-## Open
+## Fix
 
-The check is unchanged, because nobody has confirmed which record was applied.
+An accepted `RetireEpoch` is a success unless `isEpochRetirable` finds it valid at its index. That reads the earlier records and their sessions, and uses neither the ledger's rules nor its reference counts. Any accepted `EraseEpoch` is still a success.
 
 ## Test
 
-`TestKnownIssuesOfDisasterSeeds` is an expected failure.
+The seed is in `TestSeedsOfFixedBugsKeepPromises`. `TestEpochIsRetirableOnlyAfterItsSuccessorAndItsLastReference` checks the function at every index of a ledger. The seed still reports the attack without the ledger's rule for a current epoch, at 3.0 s, and without its rule for the next erased epoch, at 26.5 s.
 
 ## Cost
 
 None.
+
+## What failed
+
+Nothing. The check would still report a valid retirement if the operator's removal, or the closing of the epoch's last vault, were committed while the proposal waits. No seed has shown that.

@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
-// recordForgery creates a command that every ledger must reject, or returns nil.
+// recordForgery creates a command that every ledger must reject unless hasBecomeValid is true, or returns nil.
 type recordForgery struct {
 	name   string
 	create func(*Replica, *target) *ledger.Command
@@ -38,7 +38,8 @@ func (r *Replica) newCommand(body record.Body) *ledger.Command {
 func (r *Replica) proposeForgery(forgery recordForgery, t *target) {
 	command := forgery.create(r, t)
 	if command != nil && r.node.GetReplica().Propose(wire.Encode(command), func(result any, err error) {
-		if err == nil && result.(ledger.Result).Rejection == nil {
+		if err == nil && result.(ledger.Result).Rejection == nil &&
+			!r.hasBecomeValid(command.Body, result.(ledger.Result).Index) {
 			r.reportAttack(forgery.name, cheat.StageSucceeded)
 		}
 	}) == nil {
