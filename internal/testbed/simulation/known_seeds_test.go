@@ -15,9 +15,11 @@ func TestSeedsOfFixedBugsKeepPromises(t *testing.T) {
 	t.Parallel()
 	for name, seed := range map[string]uint64{
 		"dealer-qualifies-across-an-election":      3915,
+		"later-listing-omits-a-disputed-key":       8258,
 		"simulation-blames-deposed-leader":         8410,
 		"simulation-confuses-sessions-with-one-id": 3626,
 		"simulation-rejects-final-erasure":         9653,
+		"simulation-reports-valid-erasure":         7698,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -62,9 +64,7 @@ func TestKnownIssuesOfDisasterSeeds(t *testing.T) {
 		seed          uint64
 		violationText string
 	}{
-		"liar-withholds-lost-disputed-key":   {4559, "distinct shares do not yield the public key"},
-		"simulation-reports-valid-erasure":   {7698, "the attack commit-erasure"},
-		"later-listing-omits-a-disputed-key": {8258, "is not listed (complete: true)"},
+		"liar-withholds-lost-disputed-key": {4559, "distinct shares do not yield the public key"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

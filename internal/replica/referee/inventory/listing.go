@@ -51,6 +51,8 @@ type listing struct {
 	omitsOpenSessions, allowsStale bool
 	// responded holds the operators whose inventory has arrived.
 	responded map[signature.PublicKey]bool
+	// missingResponseCount counts the holders without an inventory at the end, including those that were told to leave.
+	missingResponseCount uint32
 	// proving holds the operators whose offsets are being computed.
 	proving map[signature.PublicKey]bool
 	// unproven holds the contexts of the pending shares that got no offset, and may belong to a lost key.
@@ -185,6 +187,11 @@ func (r *restorer) finishListingIfComplete() {
 			l.result.SilentOperators = append(l.result.SilentOperators, member.name)
 		}
 	}
+	for _, holder := range r.collection.listHolders() {
+		if !l.responded[holder.key] {
+			l.missingResponseCount++
+		}
+	}
 	l.result.OperatorCount = l.result.RespondingOperatorCount + uint32(len(l.result.SilentOperators))
 	l.result.UnconfirmedKeyCount = uint32(len(l.unproven))
 	_, hasLeader := r.GetLeader()
@@ -262,7 +269,7 @@ func (l *listing) addMissingKeys(view Ledger, records []*returnedRecord, isAband
 			keys, isListed[key.PublicKey] = append(keys, key), true
 		case isMissing && key.IsReshare && reported.number == message.ClosingGeneration:
 			l.result.UnconfirmedKeyCount++
-		case isMissing && key.LedgerIndex > 0 && !key.IsReshare:
+		case isMissing && (key.LedgerIndex > 0 && !key.IsReshare || key.HolderCount+l.missingResponseCount > faultLimit):
 			unconfirmed = append(unconfirmed, key)
 		}
 	}
