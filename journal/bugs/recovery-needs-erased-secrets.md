@@ -18,12 +18,12 @@ A later recorded backup had allowed operators to erase the epochs that the resto
 
 ## Fix
 
-None was attempted. No fix can return an erased secret, and the administrators sign that risk with the flag. Reinstating the closings, or not blaming the holders, may be possible, but restores no key. Export the affected keys, and close the listed vaults again.
+The closings of vaults without shares are [now reinstated](erased-vault-reopens.md). For the rest, none was attempted. No fix can return an erased secret, and the administrators sign that risk with the flag. Not blaming the holders may be possible, but restores no key. Export the affected keys, and close the listed vaults again.
 
 ## Test
 
-The expected failures are `TestKnownIssueErasedSecretsStopSignaturesAndThePoolRotation`, `TestKnownIssueErasedSecretsMarkAnHonestHolderAsLost` and `TestKnownIssueErasedSecretsReopenAVaultWithoutShares`.
+The expected failures are `TestKnownIssueErasedSecretsStopSignaturesAndThePoolRotation`, `TestKnownIssueErasedSecretsMarkAnHonestHolderAsLost` and `TestKnownIssueErasedSecretsReopenAVaultWithoutSharesAtVersion4`.
 
 ## Cost
 
-A deposit to such a reopened vault is lost if its shares are erased.
+A deposit to a vault that still reopens is lost if its shares are erased.

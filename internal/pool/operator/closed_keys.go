@@ -71,8 +71,16 @@ func (n *Node) handleClosedKeyProof(proof *message.ClosedKeyProof) {
 		n.stopOnError(fmt.Errorf("delete a certified closing: %w", err))
 		return
 	}
-	if n.checkBranch() == nil && n.updateShares(func(t *sharestore.Transaction) error {
-		return n.shares.DeleteClosed(t, certified.GetBody().PublicKey, n.erasure.erasableEpoch)
+	if n.checkBranch() != nil {
+		return
+	}
+	publicKey := certified.GetBody().PublicKey
+	if err := n.storeErasedClosing(&proof.CertifiedEntry, publicKey); err != nil {
+		n.stopOnError(fmt.Errorf("store the closing of an erased key: %w", err))
+		return
+	}
+	if n.updateShares(func(t *sharestore.Transaction) error {
+		return n.shares.DeleteClosed(t, publicKey, n.erasure.erasableEpoch)
 	}) {
 		n.epochs.reconcileEpochs()
 	}

@@ -144,7 +144,7 @@ func (r *retention) handleMessage(replica int, from signature.PublicKey, receive
 	case *message.RetainedRecords:
 		r.storePage(replica, received)
 	case *message.RetainedRecordRequest:
-		r.returnPage(from, received.StartIndex)
+		r.returnPage(from, received)
 	}
 }
 
@@ -271,10 +271,14 @@ func (r *retention) scanRows(prefix string, startIndex uint64, visit func(value 
 }
 
 // readPage merges the first page of the closings with that of the other records.
-func (r *retention) readPage(startIndex uint64) (*message.RetainedRecords, error) {
+func (r *retention) readPage(request *message.RetainedRecordRequest) (*message.RetainedRecords, error) {
 	var entries []record.CertifiedEntry
-	endIndex := uint64(math.MaxUint64)
-	for _, prefix := range []string{retainedRecordPrefix, certifiedClosingPrefix} {
+	startIndex, endIndex := request.StartIndex, uint64(math.MaxUint64)
+	prefixes := []string{retainedRecordPrefix, certifiedClosingPrefix}
+	if request.IncludesErasedClosings {
+		prefixes = append(prefixes, erasedClosingPrefix)
+	}
+	for _, prefix := range prefixes {
 		part := &message.RetainedRecords{StartIndex: startIndex}
 		if err := r.scanRows(prefix, startIndex, func(value []byte) (bool, error) {
 			entry := new(record.CertifiedEntry)
@@ -289,7 +293,7 @@ func (r *retention) readPage(startIndex uint64) (*message.RetainedRecords, error
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b record.CertifiedEntry) int { return cmp.Compare(a.Index, b.Index) })
-	page := &message.RetainedRecords{StartIndex: startIndex}
+	page := &message.RetainedRecords{StartIndex: startIndex, IncludesErasedClosings: request.IncludesErasedClosings}
 	for _, entry := range entries {
 		if entry.Index >= endIndex || !page.AddEntry(&entry) {
 			break
@@ -299,8 +303,8 @@ func (r *retention) readPage(startIndex uint64) (*message.RetainedRecords, error
 	return page, nil
 }
 
-func (r *retention) returnPage(replica signature.PublicKey, startIndex uint64) {
-	page, err := r.readPage(startIndex)
+func (r *retention) returnPage(replica signature.PublicKey, request *message.RetainedRecordRequest) {
+	page, err := r.readPage(request)
 	if err == nil && !page.HasMore {
 		err = r.appendBackupAndRecoveries(page)
 	}

@@ -27,9 +27,14 @@ type InventoryRequest struct {
 // Transcode implements wire.Value.
 func (m *InventoryRequest) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.StartIndex)
-	if c.HasSuffix(m.RequestsBranch) {
-		if c.Bool(&m.RequestsBranch); !m.RequestsBranch {
-			c.Fail("an inventory request has a suffix that requests no branch")
+	transcodeSuffixFlag(c, &m.RequestsBranch)
+}
+
+// transcodeSuffixFlag transcodes the last field of a message, which is omitted if it is false.
+func transcodeSuffixFlag(c *wire.Codec, flag *bool) {
+	if c.HasSuffix(*flag) {
+		if c.Bool(flag); !*flag {
+			c.Fail("the flag in the suffix of a message is false, expected true or no suffix")
 		}
 	}
 }

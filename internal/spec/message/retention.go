@@ -39,10 +39,16 @@ func (m *RetentionConfirmation) Transcode(c *wire.Codec) {
 // them from a replica, and a restored replica to get them back.
 type RetainedRecordRequest struct {
 	StartIndex uint64
+	// IncludesErasedClosings also asks an operator for the closings of the keys whose shares it has erased, from protocol
+	// version 5.
+	IncludesErasedClosings bool
 }
 
 // Transcode implements wire.Value.
-func (m *RetainedRecordRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.StartIndex) }
+func (m *RetainedRecordRequest) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.StartIndex)
+	transcodeSuffixFlag(c, &m.IncludesErasedClosings)
+}
 
 // RetainedRecords responds to a RetainedRecordRequest.
 type RetainedRecords struct {
@@ -52,6 +58,8 @@ type RetainedRecords struct {
 	// An operator's last page continues with the latest record.Backup and the lossy recoveries, whatever their indices.
 	Entries []record.CertifiedEntry
 	HasMore bool
+	// IncludesErasedClosings is that of the request.
+	IncludesErasedClosings bool
 }
 
 // Transcode implements wire.Value.
@@ -59,6 +67,7 @@ func (m *RetainedRecords) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.StartIndex)
 	wire.List(c, &m.Entries, 2*retainedPageCount)
 	c.Bool(&m.HasMore)
+	transcodeSuffixFlag(c, &m.IncludesErasedClosings)
 }
 
 // AddEntry appends entry and returns true, or sets HasMore if the page is full. It keeps the entries of one ledger

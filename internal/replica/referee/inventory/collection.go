@@ -73,6 +73,8 @@ type collection struct {
 	startTime time.Duration
 	records   map[protocol.Digest]*returnedRecord
 	sources   map[signature.PublicKey]*source
+	// includesErasedClosings is that of every request and accepted page.
+	includesErasedClosings bool
 	// isRegistrant caches the signature checks of findRegistrant.
 	isRegistrant map[registrantID]bool
 	// queue holds the unverified pages. They are verified one at a time, so that each record is verified once.
@@ -148,6 +150,7 @@ func (c *collection) findForkIndex() (uint64, error) {
 func (c *collection) restartFrom(startIndex uint64) *collection {
 	next := newCollection(c.Context, startIndex)
 	next.restoredSize, next.records = c.restoredSize, maps.Clone(c.records)
+	next.includesErasedClosings = c.includesErasedClosings
 	for operator, s := range c.sources {
 		next.sources[operator] = &source{nextIndex: startIndex, startTime: c.Now(), requestTime: c.Now() - pageTimeout,
 			hasResponded: s.hasResponded}
@@ -241,12 +244,14 @@ func (c *collection) sendRequests() {
 func (c *collection) requestPage(operator signature.PublicKey) {
 	s := c.sources[operator]
 	s.requestTime = c.Now()
-	c.Send(operator, &message.RetainedRecordRequest{StartIndex: s.nextIndex})
+	c.Send(operator, &message.RetainedRecordRequest{StartIndex: s.nextIndex,
+		IncludesErasedClosings: c.includesErasedClosings})
 }
 
 func (c *collection) addPage(operator signature.PublicKey, page *message.RetainedRecords) {
 	s := c.sources[operator]
-	if s == nil || s.isComplete || s.isVerifying || page.StartIndex != s.nextIndex {
+	if s == nil || s.isComplete || s.isVerifying || page.StartIndex != s.nextIndex ||
+		page.IncludesErasedClosings != c.includesErasedClosings {
 		return
 	}
 	s.hasResponded, s.isVerifying = true, true

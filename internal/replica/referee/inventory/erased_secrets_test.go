@@ -56,8 +56,8 @@ func TestKnownIssueErasedSecretsStopSignaturesAndThePoolRotation(t *testing.T) {
 	f.RequireSharing(f.exportAllGenerations(publicKey), publicKey, 1, len(f.Operators))
 }
 
-func TestKnownIssueErasedSecretsReopenAVaultWithoutShares(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+func TestKnownIssueErasedSecretsReopenAVaultWithoutSharesAtVersion4(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version4)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.closeVault(publicKey)
 	f.rotatePoolAndErase()

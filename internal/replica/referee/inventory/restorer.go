@@ -118,6 +118,7 @@ func (r *restorer) updateCollection() {
 	} else if forkIndex < r.collection.startIndex || !r.Authority.GetAuthority().Extends(r.collection.authority) {
 		r.collection = r.collection.restartFrom(forkIndex)
 	}
+	r.requestErasedClosings()
 	r.collection.sendRequests()
 }
 

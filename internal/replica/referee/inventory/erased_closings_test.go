@@ -1,0 +1,105 @@
+package inventory_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// eraseClosedKey closes the vault of publicKey, and returns once no operator has a share of it.
+func (f fixture) eraseClosedKey(publicKey []byte) {
+	f.Helper()
+	f.closeVault(publicKey)
+	f.rotatePoolAndErase()
+	f.RequireEqual("the share count after the erasure", len(f.exportAllGenerations(publicKey)), 0)
+}
+
+func TestVaultWithoutSharesStaysClosedAcrossRecoveriesFromAnOutdatedBackup(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	closed, open, backup := f.createKey("closed"), f.createKey("open"), f.TakeBackup()
+	f.eraseClosedKey(closed)
+	f.commitAction(ledgertest.NewAdministratorChange(f.Leader.GetView().GetAuthority(), "dana"))
+	f.CutOperatorPower()
+	for range 2 {
+		f.requireReinstatedClosing(backup, closed)
+		f.requireVaultState(open, ledger.VaultOpen)
+	}
+	f.createKey("later")
+}
+
+func TestSeveralPagesOfErasedClosingsAreReinstated(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	var publicKeys [][]byte
+	for index := range 70 {
+		publicKeys = append(publicKeys, f.createKey(fmt.Sprint("vault-", index)))
+	}
+	backup := f.TakeBackup()
+	for _, publicKey := range publicKeys[1:] {
+		f.requestClosing(publicKey, false)
+	}
+	f.eraseClosedKey(publicKeys[0])
+	f.recoverFromOutdatedBackup(backup)
+	for _, publicKey := range publicKeys {
+		f.requireVaultState(publicKey, ledger.VaultClosed)
+	}
+}
+
+// For five seconds, each response is one to the earlier request, as if it had been in transit during the restart.
+func TestLatePageWithoutErasedClosingsDoesNotCompleteTheCollection(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	publicKey, backup := f.createKey("vault"), f.TakeBackup()
+	f.eraseClosedKey(publicKey)
+	f.RestoreBackup(backup)
+	deadline := f.Loop.Now() + 5*time.Second
+	f.Intercept = func(m *refereetest.Message) {
+		if request, isRequest := m.Content.(*message.RetainedRecordRequest); isRequest && f.Loop.Now() < deadline {
+			m.Content = &message.RetainedRecordRequest{StartIndex: request.StartIndex}
+		}
+	}
+	f.AcceptLoss()
+	f.requireVaultState(publicKey, ledger.VaultClosed)
+}
+
+func TestRecoveryFromTheLatestBackupRequestsNoErasedClosing(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	publicKey := f.createKey("vault")
+	f.eraseClosedKey(publicKey)
+	backup := f.TakeBackup()
+	f.commitAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")})
+	f.Intercept = func(m *refereetest.Message) {
+		if request, isRequest := m.Content.(*message.RetainedRecordRequest); isRequest && request.IncludesErasedClosings {
+			t.Errorf("the request is %+v, expected one without IncludesErasedClosings", request)
+		}
+	}
+	f.RequireEqual("the returned record count", len(f.RestoreBackup(backup).Records), 1)
+	f.AcceptLoss()
+	f.requireVaultState(publicKey, ledger.VaultClosed)
+}
+
+// The leader's collection has started on an empty disk, and the closing follows an earlier recovery.
+func TestLeaderThatCopiedTheOutdatedLedgerReinstatesAnErasedClosing(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	publicKey, backup := f.createKey("vault"), f.TakeBackup()
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.eraseClosedKey(publicKey)
+	f.RestoreBackup(backup)
+	restored := f.Genesis.Referees[0].Key
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == restored && refereetest.HasType[*message.RetainedRecords](m)
+	}
+	f.AuthorizeRecovery(f.Replicas[0].GetView().ComputeCheckpoint())
+	f.Loop.Advance(10 * time.Second)
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = m.To == restored || m.From == restored }
+	f.Loop.Advance(20 * time.Second)
+	f.Intercept = nil
+	f.Loop.Advance(10 * time.Second)
+	f.requireVaultState(publicKey, ledger.VaultClosed)
+}
