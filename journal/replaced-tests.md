@@ -683,3 +683,11 @@ Review, by reading, by a model that did not write the change. The old timeout wa
 Holders [now accept](bugs/grant-accepts-x-only-key.md) a grant for the x-only form of a pinned key. `TestRefusalOfAnXOnlyGrantNamesTheFullKey` required their refusal, and the expected failure `TestGrantRefusesAnXOnlyKeyThatIsAnEd25519Key` that of the client. `TestXOnlyGrantExportsAPinnedKeyOnlyWithItsRecoveryKey` requires the export, and its refusal for another key, signer or chain. `TestGrantWithoutTheFirstByteIsRefusedForAnUnpinnedOrEd25519Key` keeps the first test's refusal for an unpinned key.
 
 Review: Pending.
+
+## A forged retirement of an epoch that has become valid
+
+The attack `commit-erasure` counted every accepted record as a success, also a `RetireEpoch` that [was valid at its index](bugs/simulation-reports-valid-erasure.md). It now excepts that record if `isEpochRetirable` finds a later epoch of the operator before it, and no open session or current generation that names the epoch. At b0e94159, seed 7698 passes with that, and still reports the attack if the ledger retires a current epoch, and if the ledger erases an epoch that is not the next retired one.
+
+`TestKnownIssuesOfDisasterSeeds` is deleted, because its three seeds have other schedules since e5cdcfe9. What stays open has expected failures without a seed: `TestKnownIssueListingOmitsAKeyThatOnlyStoppedRetiredOperatorsHold` and `TestKnownIssueLiarAndLostDiskLeaveALostKeyWithTooFewShares`.
+
+Review: **Pending.**

@@ -18,7 +18,7 @@ A key or reshare with at most f reports is unconfirmed if the operators that did
 
 ## Test
 
-`TestListingIsIncompleteWhileARetiredHolderCouldConfirmAKey` and `TestReportBelowTheLimitIsUnconfirmedOnlyIfAnOperatorHasNotResponded` fail without the fix. The seed is in `TestSeedsOfFixedBugsKeepPromises`.
+`TestListingIsIncompleteWhileARetiredHolderCouldConfirmAKey` and `TestReportBelowTheLimitIsUnconfirmedOnlyIfAnOperatorHasNotResponded` fail without the fix. The seed passes at b0e94159 with the fix, and has another schedule by now.
 
 ## Cost
 

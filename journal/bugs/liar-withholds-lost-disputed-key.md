@@ -20,4 +20,4 @@ It also reports a unanimous key if liars and emptied disks together exceed f of 
 
 ## Test
 
-`TestDisputedKeyOfTheLastMomentIsExportedDespiteALiar` in `internal/replica/referee/inventory` is an expected failure, and so is that seed in `TestKnownIssuesOfDisasterSeeds`.
+`TestDisputedKeyOfTheLastMomentIsExportedDespiteALiar` in `internal/replica/referee/inventory` is an expected failure, and so is `TestKnownIssueLiarAndLostDiskLeaveALostKeyWithTooFewShares`, for the case of that seed.

@@ -18,7 +18,7 @@ An accepted `RetireEpoch` is a success unless `isEpochRetirable` finds it valid 
 
 ## Test
 
-The seed is in `TestSeedsOfFixedBugsKeepPromises`. `TestEpochIsRetirableOnlyAfterItsSuccessorAndItsLastReference` checks the function at every index of a ledger. The seed still reports the attack without the ledger's rule for a current epoch, at 3.0 s, and without its rule for the next erased epoch, at 26.5 s.
+`TestEpochIsRetirableOnlyAfterItsSuccessorAndItsLastReference` checks the function at every index of a ledger. The seed passes at b0e94159 with the fix, and has another schedule by now. There, it still reports the attack without the ledger's rule for a current epoch, at 3.0 s, and without its rule for the next erased epoch, at 26.5 s.
 
 ## Cost
 

@@ -1,11 +1,6 @@
 package simulation
 
-import (
-	"strings"
-	"testing"
-
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
-)
+import "testing"
 
 // Each seed once reported a violation, which the file of its name in journal/bugs explains.
 func TestSeedsOfFixedBugsKeepPromises(t *testing.T) {
@@ -15,11 +10,9 @@ func TestSeedsOfFixedBugsKeepPromises(t *testing.T) {
 	t.Parallel()
 	for name, seed := range map[string]uint64{
 		"dealer-qualifies-across-an-election":      3915,
-		"later-listing-omits-a-disputed-key":       8258,
 		"simulation-blames-deposed-leader":         8410,
 		"simulation-confuses-sessions-with-one-id": 3626,
 		"simulation-rejects-final-erasure":         9653,
-		"simulation-reports-valid-erasure":         7698,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,27 +45,5 @@ func TestEarlierFalseSignatureDoesNotPreventAFork(t *testing.T) {
 			t.Errorf("seed %d reports %v after %d forks, expected no violation and one fork", seed, result.Violation,
 				result.Forks)
 		}
-	}
-}
-
-// Any change of the messages changes a seed's schedule, after which the seed can miss its bug.
-func TestKnownIssuesOfDisasterSeeds(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each seed takes several seconds")
-	}
-	for name, known := range map[string]struct {
-		seed          uint64
-		violationText string
-	}{
-		"liar-withholds-lost-disputed-key": {4559, "distinct shares do not yield the public key"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			violation := RunSeed(known.seed, Options{HasDisaster: true}).Violation
-			if violation != nil && !strings.Contains(violation.Error(), known.violationText) {
-				t.Fatalf("seed %d: %v, expected %q", known.seed, violation, known.violationText)
-			}
-			knownissue.Bug{Name: name, NeedsRace: true}.ExpectFailure(t, func() error { return violation })
-		})
 	}
 }

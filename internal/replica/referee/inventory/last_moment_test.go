@@ -112,3 +112,20 @@ func TestDisputedKeyOfTheLastMomentIsExportedDespiteALiar(t *testing.T) {
 		return nil
 	})
 }
+
+// One member of a unanimous key loses its disk in the disaster. Another one lies, and exports nothing.
+func TestKnownIssueLiarAndLostDiskLeaveALostKeyWithTooFewShares(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup := f.TakeBackup()
+	publicKey := createLateKey(f.Cluster, false)
+	f.RestoreOperator(0)
+	f.RequireEqual("the missing key count", len(f.RestoreBackup(backup).Keys), 1)
+	shares := f.ExportShares(publicKey)
+	f.RequireSharing(shares, publicKey, 0, 3)
+	knownissue.Bug{Name: "liar-withholds-lost-disputed-key"}.ExpectFailure(t, func() error {
+		if honestCount := len(shares) - 1; honestCount < int(f.Genesis.Threshold) {
+			return fmt.Errorf("%d honest members export a share, and the threshold is %d", honestCount, f.Genesis.Threshold)
+		}
+		return nil
+	})
+}
