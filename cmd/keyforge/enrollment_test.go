@@ -12,6 +12,8 @@ const shellFunctions = `cd cluster
 		printf 'certificate = "%s.crt"\nprivate_key = "%s.key"\n' $1 $1 > $1.toml
 		grep -v -e ^certificate -e ^private_key -e ^checkpoint_file client.toml >> $1.toml
 	}
+	# A restarted "dev" changes its ports if another cluster has taken them, and rewrites only its own profiles.
+	update_endpoints() { sed -i "s/^endpoints.*/$(grep ^endpoints client.toml)/" "$@"; }
 	expect_failure() {
 		expected=$1; shift
 		if keyforge "$@" > output 2>&1 || ! grep -q -e "$expected" output; then

@@ -14,11 +14,12 @@ func TestAdministratorThatIsNoTenantDropsALostAuthorityChange(t *testing.T) {
 	stop()
 	s.runScript("cp -a cluster backup")
 	stop = s.startServers(start)
-	s.runScript(shellFunctions + "keyforge admin replace-vrf-key --profile bob.toml")
+	s.runScript(shellFunctions + "update_endpoints bob.toml; keyforge admin replace-vrf-key --profile bob.toml")
 	stop()
 	s.runScript("rm -r cluster; mv backup cluster")
 	defer s.startServers(start)()
-	s.runScript(shellFunctions + `expect_failure "expected 2.*key reconcile" admin replace-vrf-key --profile bob.toml
+	s.runScript(shellFunctions + `update_endpoints bob.toml
+		expect_failure "expected 2.*key reconcile" admin replace-vrf-key --profile bob.toml
 		expect_failure "belong to tenants" key reconcile --profile bob.toml
 		keyforge key reconcile --accept-loss --profile bob.toml
 		keyforge admin replace-vrf-key --profile bob.toml | grep "authority change 2"

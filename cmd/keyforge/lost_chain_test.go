@@ -12,12 +12,14 @@ func TestHostWithALostChainEnrollsTheLaterOneAndKeepsBoth(t *testing.T) {
 	stop()
 	s.runScript("cp -a cluster snapshot")
 	stop = s.startServers(startCommand)
-	s.runScript(shellFunctions + `keyforge spending-key enroll spending.pem --recovery-key recovery.pem --profile host.toml
+	s.runScript(shellFunctions + `update_endpoints host.toml
+		keyforge spending-key enroll spending.pem --recovery-key recovery.pem --profile host.toml
 		keyforge key create lost --json --profile host.toml > ../lost.json`)
 	stop()
 	s.runScript("rm -r cluster; mv snapshot cluster")
 	stop = s.startServers(startCommand)
-	s.runScript(shellFunctions + `keyforge spending-key enroll next.pem --recovery-key recovery.pem --profile first.toml
+	s.runScript(shellFunctions + `update_endpoints host.toml first.toml
+		keyforge spending-key enroll next.pem --recovery-key recovery.pem --profile first.toml
 		keyforge key create later --json --profile first.toml | grep -o '"public_key":"[0-9a-f]*' | head -n 1 |
 			cut -d '"' -f 4 > public_key
 		export KEYFORGE_PROFILE=host.toml
