@@ -49,6 +49,8 @@ func prepareRetire(view *View, r *record.Retire) (mutation, error) {
 	switch {
 	case operator == nil:
 		return nil, newRejection(ErrUnknownTarget, "no operator is named %q", r.Operator)
+	case r.Immediate && operator.Status == StatusRetired && view.HasVersion5Rules():
+		return prepareRetireOfRetiredOperator(view, r)
 	case operator.Status == status || operator.Status == StatusRetired:
 		return nil, newRejection(ErrAlreadyApplied, "operator %s is %s", r.Operator, operator.Status)
 	case operator.Status == StatusEjected:
@@ -65,6 +67,30 @@ func prepareRetire(view *View, r *record.Retire) (mutation, error) {
 		}
 	}
 	return func(t *transaction) { t.putOperator(&updated) }, nil
+}
+
+// prepareRetireOfRetiredOperator records the operator's first immediate retirement, which changes no state. Its status
+// then stems from a record.CompleteRetirement, which a recovery does not reinstate.
+func prepareRetireOfRetiredOperator(view *View, r *record.Retire) (mutation, error) {
+	indices, err := view.ListActionIndices()
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range slices.Backward(indices) {
+		entry, err := view.GetRecord(index)
+		if err != nil {
+			return nil, err
+		}
+		if signed, isAction := entry.Body.(*record.SignedAction); isAction {
+			if earlier, isRetire := signed.Action.(*record.Retire); isRetire && earlier.Operator == r.Operator {
+				if earlier.Immediate {
+					return nil, newRejection(ErrAlreadyApplied, "operator %s is %s", r.Operator, StatusRetired)
+				}
+				break
+			}
+		}
+	}
+	return func(*transaction) {}, nil
 }
 
 // isPoolAwaitingGenesisEpochs reports whether remaining fills a committee once all genesis operators have an epoch.
