@@ -251,3 +251,95 @@ func TestKnownIssueRunningClientMissesAnEnrollmentWithoutItsCheckpointFile(t *te
 		return nil
 	})
 }
+
+func savePendingRecoveryKey(t *testing.T, store *chainStore, recoveryKey byte) {
+	requireErrorText(t, store.saveEnrolledChain(
+		&TrustedChain{Tenant: ledgertest.Tenant, RecoveryKey: Hex{recoveryKey}, IsPending: true}), "")
+}
+
+func TestPendingProfileChainDoesNotSupersedeAnActiveChainOfACheckpointFile(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	service := openProfileChains(t, "tenant.toml", "checkpoint")
+	savePendingRecoveryKey(t, service, 1)
+	copyChainFile(t, service.path, "tenant.toml.chain")
+	savePendingRecoveryKey(t, openProfileChains(t, "tenant.toml", ""), 2)
+	running := openProfileChains(t, "tenant.toml", "checkpoint")
+	requireRecoveryKey(t, running, 2)
+
+	// The service saves the activation of key 1, and then a recovery's loss of that activation.
+	for _, isLost := range []bool{false, true} {
+		requireErrorText(t, service.saveChain(
+			&TrustedChain{Tenant: ledgertest.Tenant, RecoveryKey: Hex{1}, IsPending: isLost, WasActive: isLost}), "")
+		requireRecoveryKey(t, openProfileChains(t, "tenant.toml", "checkpoint"), 1)
+		requireErrorText(t, running.reloadChains(), "")
+		requireRecoveryKey(t, running, 1)
+		requireRecoveryKey(t, openProfileChains(t, "tenant.toml", ""), 2)
+	}
+
+	saveRecoveryKey(t, openProfileChains(t, "tenant.toml", ""), 2)
+	requireRecoveryKey(t, openProfileChains(t, "tenant.toml", "checkpoint"), 2)
+}
+
+func TestRepeatedEnrollmentKeepsItsLatestTime(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	openVersion := func(target, checkpointPath string) *chainStore {
+		retargetProfileLink(t, target)
+		return openProfileChains(t, "current.toml", checkpointPath)
+	}
+	running := openVersion("v1.toml", "")
+	savePendingRecoveryKey(t, running, 1)
+	savePendingRecoveryKey(t, openVersion("v2.toml", "checkpoint"), 2)
+	savePendingRecoveryKey(t, openVersion("v3.toml", ""), 1)
+	before := protocoltest.Require(os.Stat("current.toml.chain"))
+	requireRecoveryKey(t, openVersion("v1.toml", "checkpoint"), 1)
+	openVersion("v1.toml", "")
+	if !os.SameFile(before, protocoltest.Require(os.Stat("current.toml.chain"))) {
+		t.Error("current.toml.chain was replaced, although it holds the same chain")
+	}
+	requireRecoveryKey(t, openVersion("v2.toml", "checkpoint"), 1)
+	saveRecoveryKey(t, running, 1)
+	requireRecoveryKey(t, openVersion("v2.toml", "checkpoint"), 1)
+}
+
+// expectOutdatedChain is the expected failure of a store that lacks the latest enrollment, of recovery key 2.
+func expectOutdatedChain(t *testing.T, store *chainStore) {
+	t.Helper()
+	knownissue.Bug{Name: "rollback-past-checkpoint-file-keeps-old-chain"}.ExpectFailure(t, func() error {
+		if store.findChain("").RecoveryKey[0] != 2 {
+			return errors.New("the client has the superseded chain")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueEnrollmentDoesNotSupersedeAChainWithoutAClusterID(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	savePendingRecoveryKey(t, protocoltest.Require(loadChainStore(&Config{CheckpointFile: "checkpoint"}, nil)), 1)
+	savePendingRecoveryKey(t, openProfileChains(t, "tenant.toml", "checkpoint"), 1)
+	savePendingRecoveryKey(t, openProfileChains(t, "tenant.toml", ""), 2)
+	expectOutdatedChain(t, openProfileChains(t, "tenant.toml", "checkpoint"))
+}
+
+func TestKnownIssueUnwritableProfileChainStaysOutdated(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	savePendingRecoveryKey(t, openProfileChains(t, "tenant.toml", ""), 1)
+	const lockPath = "tenant.toml.chain.lock" // As a link to itself, it cannot be opened even by root.
+	requireErrorText(t, errors.Join(os.Remove(lockPath), os.Symlink(lockPath, lockPath)), "")
+	savePendingRecoveryKey(t, openProfileChains(t, "tenant.toml", "checkpoint"), 2)
+	expectOutdatedChain(t, openProfileChains(t, "tenant.toml", ""))
+}
+
+func TestKnownIssuePendingEnrollmentDoesNotSupersedeALostChain(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	lost := openProfileChains(t, "tenant.toml", "checkpoint")
+	requireErrorText(t, lost.saveChain(
+		&TrustedChain{Tenant: ledgertest.Tenant, RecoveryKey: Hex{1}, IsPending: true, WasActive: true}), "")
+	copyChainFile(t, lost.path, "tenant.toml.chain")
+	savePendingRecoveryKey(t, openProfileChains(t, "tenant.toml", ""), 2)
+	expectOutdatedChain(t, openProfileChains(t, "tenant.toml", "checkpoint"))
+}
+
+// copyChainFile makes the next enrollment at destination later than that at source, also within one millisecond.
+func copyChainFile(t *testing.T, source, destination string) {
+	requireErrorText(t, os.WriteFile(destination, protocoltest.Require(os.ReadFile(source)), 0o600), "")
+}

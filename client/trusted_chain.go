@@ -63,9 +63,22 @@ func (t *TrustedChain) isSupersededBy(other *TrustedChain) bool {
 	return other.IsCopy && !t.hasSameOpenings(other) && t.EnrollmentTime > 0 && t.EnrollmentTime < other.EnrollmentTime
 }
 
+// mergeEnrollmentTime returns t, or a copy with the time of other, if that is a later enrollment of the same chain.
+func (t *TrustedChain) mergeEnrollmentTime(other *TrustedChain) *TrustedChain {
+	if t.hasSameOpenings(other) && t.EnrollmentTime > 0 && t.EnrollmentTime < other.EnrollmentTime {
+		t = new(*t)
+		t.EnrollmentTime = other.EnrollmentTime
+	}
+	return t
+}
+
 // matchesCluster is true unless both IDs are known and differ.
 func (t *TrustedChain) matchesCluster(clusterID []byte) bool {
 	return len(t.ClusterID) == 0 || len(clusterID) == 0 || bytes.Equal(t.ClusterID, clusterID)
+}
+
+func (t *TrustedChain) hasSameTenant(other *TrustedChain) bool {
+	return t.Tenant == other.Tenant && t.matchesCluster(other.ClusterID)
 }
 
 // newOpening omits the chain's later links, which decide only who signs messages.
@@ -142,7 +155,7 @@ func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error
 	}
 	s.path = resolved
 	chains, content, err := s.readChains()
-	chains = appendMissingTenants(chains, inherited)
+	chains = s.mergeChains(chains, inherited)
 	if s.isConfigured {
 		configured := *settings.TrustedChain
 		configured.CertificateKey, configured.ClusterID = certificateKey, nil // It is never ignored.
@@ -203,22 +216,32 @@ func (s *chainStore) reloadChains() error {
 	if err != nil || bytes.Equal(content, *s.loaded.Load()) {
 		return err
 	}
-	chains = appendMissingTenants(chains, *s.chains.Load())
+	chains = s.mergeChains(chains, *s.chains.Load())
 	s.history = extendHistory(s.history, *s.chains.Swap(&chains))
 	s.loaded.Store(&content)
 	return nil
+}
+
+// mergeChains is appendMissingTenants for the chains at s.path. Beside a checkpoint file, an original that was seen
+// active takes precedence over a fallback that never was, since that enrollment may have been canceled.
+func (s *chainStore) mergeChains(chains, fallbacks []*TrustedChain) []*TrustedChain {
+	return appendMissingTenants(chains, slices.DeleteFunc(slices.Clone(fallbacks), func(fallback *TrustedChain) bool {
+		return !s.isProfileFile && !fallback.wasSeenActive() && slices.ContainsFunc(chains, func(chain *TrustedChain) bool {
+			return !chain.IsCopy && chain.wasSeenActive() && chain.hasSameTenant(fallback)
+		})
+	}))
 }
 
 // appendMissingTenants appends the elements of fallbacks whose tenant has none in chains. They also replace those
 // with IsCopy, unless isSupersededBy decides between the two.
 func appendMissingTenants(chains, fallbacks []*TrustedChain) []*TrustedChain {
 	for _, fallback := range fallbacks {
-		if index := slices.IndexFunc(chains, func(chain *TrustedChain) bool {
-			return chain.Tenant == fallback.Tenant && chain.matchesCluster(fallback.ClusterID)
-		}); index < 0 {
+		if index := slices.IndexFunc(chains, fallback.hasSameTenant); index < 0 {
 			chains = append(chains, fallback)
 		} else if chain := chains[index]; chain.IsCopy && !fallback.isSupersededBy(chain) || chain.isSupersededBy(fallback) {
-			chains[index] = fallback
+			chains[index] = fallback.mergeEnrollmentTime(chain)
+		} else {
+			chains[index] = chain.mergeEnrollmentTime(fallback)
 		}
 	}
 	return chains

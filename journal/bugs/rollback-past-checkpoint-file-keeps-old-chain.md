@@ -16,7 +16,7 @@ Only a chain beside a profile had an enrollment time and was copied beside the l
 
 That chain has an enrollment time too, so a later enrollment of other keys beside the profile supersedes it when a client starts. Its save also replaces an earlier enrollment of other keys beside the profile and its links. A chain of 36c4681 gets no time, because it may belong to another cluster.
 
-**Open:** a host that has enrolled only with `checkpoint_file` has no chain without it. A running client with `checkpoint_file` sees an enrollment without it only after a restart, or after a save by another such client.
+**Open:** a host that has enrolled only with `checkpoint_file` has no chain without it. A running client with `checkpoint_file` sees an enrollment without it only after a restart, or after a save by another such client. A chain that 36c4681 saved, and one beside the profile that the enrolling user cannot write, stay outdated. So does a lost chain, by the fix of [active-chain-superseded](active-chain-superseded.md).
 
 | rejected | why not |
 |---|---|
@@ -25,7 +25,7 @@ That chain has an enrollment time too, so a later enrollment of other keys besid
 
 ## Test
 
-In `client`, `TestProfileThatReturnsPastACheckpointFileKeepsTheLatestChain`, `TestRunningClientAdoptsALaterEnrollmentWithACheckpointFile` and `TestSaveWithACheckpointFileReplacesOnlyASupersededProfileChain` fail without the fix. `TestProfileChainDoesNotSupersedeAChainWithoutAClusterID` fails without its exception. `TestKnownIssueRemovedCheckpointFileLeavesNoChain` and `TestKnownIssueRunningClientMissesAnEnrollmentWithoutItsCheckpointFile` are expected failures.
+In `client`, `TestProfileThatReturnsPastACheckpointFileKeepsTheLatestChain`, `TestRunningClientAdoptsALaterEnrollmentWithACheckpointFile` and `TestSaveWithACheckpointFileReplacesOnlyASupersededProfileChain` fail without the fix. `TestProfileChainDoesNotSupersedeAChainWithoutAClusterID` fails without its exception. `TestKnownIssueRemovedCheckpointFileLeavesNoChain` and `TestKnownIssueRunningClientMissesAnEnrollmentWithoutItsCheckpointFile` are expected failures, as are `TestKnownIssueEnrollmentDoesNotSupersedeAChainWithoutAClusterID` and `TestKnownIssueUnwritableProfileChainStaysOutdated`.
 
 ## Cost
 
