@@ -58,7 +58,8 @@ func (c *Client) GetKey(ctx context.Context, vaultID string) (*Key, error) {
 	defer c.readCount.Add(-1)
 	if !isDirect {
 		// A request of its own moves to another replica after an invalid key, and shares no other vault's error.
-		if key, err := c.readKeyInBatch(ctx, vaultID); !errors.Is(err, ErrVerification) && !isInternalError(err) {
+		key, err := c.readKeyInBatch(ctx, vaultID)
+		if !errors.Is(err, ErrVerification) && !errors.Is(err, errBatchIncomplete) && !isInternalError(err) {
 			return key, err
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,7 +42,10 @@ type readBatch struct {
 	callError    error
 }
 
-// readKey retries like a single request: each attempt joins a new batch.
+// errBatchIncomplete replaces a refusal that may concern only the closing of another vault in the batch.
+var errBatchIncomplete = errors.New("too few operators have stored the closing of a vault in the batch")
+
+// readKey retries like a single request, except after errBatchIncomplete: each attempt joins a new batch.
 func (b *readBatcher) readKey(
 	ctx context.Context, lookup *keyforgev1.KeyLookup,
 ) (*keyforgev1.KeyResult, *validity.CertifiedCheckpoint, error) {
@@ -50,6 +54,10 @@ func (b *readBatcher) readKey(
 		batch, index = b.addLookup(lookup)
 		select {
 		case <-batch.done:
+			if refused := parseRefusal(batch.callError); refused != nil &&
+				refused.Reason == keyforgev1.Reason_REASON_TOO_FEW_OPERATORS {
+				return nil, batch.replicaIndex, nil
+			}
 			return batch, batch.replicaIndex, batch.callError
 		case <-ctx.Done():
 			return nil, 0, ctx.Err()
@@ -57,6 +65,9 @@ func (b *readBatcher) readKey(
 	})
 	if err != nil {
 		return nil, nil, err
+	}
+	if batch == nil {
+		return nil, nil, errBatchIncomplete
 	}
 	return batch.results[index], batch.checkpoint, nil
 }
