@@ -22,6 +22,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/console"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -110,12 +111,19 @@ func (r *consoleRelay) ServeHTTP(response http.ResponseWriter, request *http.Req
 		writeRelayError(response, request, err)
 		return
 	}
+	r.relayPage(response, request, endpoint, page)
+}
+
+func (r *consoleRelay) relayPage(response http.ResponseWriter, request *http.Request, endpoint, page string) {
 	(&httputil.ReverseProxy{Transport: r.transport, ErrorHandler: writeRelayError, ModifyResponse: checkConsoleResponse,
 		Rewrite: func(relayed *httputil.ProxyRequest) {
 			relayed.Out.Header.Del("Cookie")
 			relayed.Out.URL, relayed.Out.Host = &url.URL{Scheme: "https", Host: endpoint, Path: console.Path + page,
 				RawQuery: request.URL.RawQuery}, ""
 		}}).ServeHTTP(response, request)
+	if response.Header().Get(apilink.LeaderHeader) == "" {
+		r.transport.CloseIdleConnections() // Behind a load balancer, a new connection can reach another replica.
+	}
 }
 
 // consoleRefusal is an error response of a replica that is not a page of the console.
