@@ -19,6 +19,8 @@ type erasureState struct {
 	isSweeping bool
 	// sweptEpoch is the erasableEpoch of its last complete run.
 	sweptEpoch uint32
+	// isReviewing is set while reviewUnrecorded runs.
+	isReviewing bool
 }
 
 func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {
@@ -31,6 +33,7 @@ func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {
 		} else if erasure := certified.GetBody(); erasure.SigningKey == n.signingKey {
 			n.erasure.erasableEpoch = max(n.erasure.erasableEpoch, erasure.Epoch)
 			n.sweepClosedKeys()
+			n.reviewBeforeLastErasure()
 		}
 	}
 	n.epochs.reconcileEpochs()

@@ -55,8 +55,19 @@ func (n *Node) reviewUnrecorded() {
 	n.reviewKeys(publicKeys)
 }
 
+// reviewBeforeLastErasure starts a review if the operator has left the pool, and every stored epoch is certified as
+// erasable. Unrecorded shares then block the last erasure, so the review that follows an erasure would never run.
+func (n *Node) reviewBeforeLastErasure() {
+	isRetained := func(e *epoch) bool { return e.getNumber() > n.erasure.erasableEpoch }
+	if n.hasLeftPool() && !slices.ContainsFunc(n.epochs.set, isRetained) && n.isShareStoreCurrent() &&
+		!n.erasure.isReviewing {
+		n.reviewUnrecorded()
+	}
+}
+
 func (n *Node) reviewKeys(publicKeys [][]byte) {
-	if len(publicKeys) == 0 {
+	n.erasure.isReviewing = len(publicKeys) > 0
+	if !n.erasure.isReviewing {
 		return
 	}
 	l := &lookup{publicKey: publicKeys[0], requiredCount: confirmationQuorum}
