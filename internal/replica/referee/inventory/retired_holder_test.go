@@ -7,71 +7,92 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// retireLostMember loses a redraw of the key of "vault" by recovering from backup, and retires an operator that only
-// the lost committee has. The operator has a single epoch, so no erasure precedes that of its last secret.
-func (f fixture) retireLostMember(backup []byte) (retired protocol.OperatorID) {
-	f.Helper()
-	holders := f.GetKey(f.Leader, "vault").Session.Members
-	members := f.redrawKey("vault")
-	for _, holder := range holders {
-		delete(members, holder.Operator)
+// loseKeyOfRetiredHolders loses a disputed key of operators 0 to 2, whose outcome none of them has received. Operator 0
+// loses its disk, and retired leave the pool after the recovery.
+func (f fixture) loseKeyOfRetiredHolders(retired []protocol.Admission) (publicKey []byte) {
+	backup := f.TakeBackup()
+	publicKey = createLateKey(f.Cluster, true)
+	f.RestoreOperator(0)
+	keys := f.RestoreBackup(backup).Keys
+	if len(keys) != 1 || keys[0].HolderCount != 2 || keys[0].LedgerIndex != 0 {
+		f.Fatalf("the missing keys are %+v, expected one with 2 holders and ledger index 0", keys)
 	}
-	for !members[retired] {
-		if retired++; int(retired) == len(f.Operators) {
-			f.Fatal("the redraw has no new member")
-		}
-	}
-	f.Loop.Advance(time.Minute)
-	f.RestoreBackup(backup)
 	f.AcceptLoss()
-	f.Loop.Advance(time.Minute)
-	f.retireMember(record.EpochID{Operator: retired})
-	f.Loop.Advance(time.Minute)
-	f.TakeBackup()
-	return retired
-}
-
-func (f fixture) requireRetiredShare(id protocol.OperatorID, publicKey []byte, expectedEpochs ...uint32) {
-	f.Helper()
-	f.Loop.Advance(3 * time.Minute)
-	if status := f.Operators[id].GetStatus(); status.Membership != "retired" ||
-		!slices.Equal(status.StoredEpochs, expectedEpochs) {
-		f.Fatalf("the status is %+v, expected a retired operator with the epochs %v", status, expectedEpochs)
-	}
-	f.RequireEqual("the unconfirmed share count", f.countUnconfirmedShares(id, publicKey), len(expectedEpochs))
-}
-
-func TestRetiredOperatorKeepsTheShareOfALostReshareUntilTheNextReshare(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
-		t.Run(fmt.Sprint("version-", version), func(t *testing.T) {
-			f := startFixture(t, refereetest.Options{OperatorCount: 7, ProtocolVersion: version})
-			publicKey := f.createKey("vault")
-			retired := f.retireLostMember(f.TakeBackup())
-			f.requireRetiredShare(retired, publicKey, 1)
-			f.RestartOperator(retired)
-			f.requireRetiredShare(retired, publicKey, 1)
-
-			f.redrawKey("vault")
-			f.requireRetiredShare(retired, publicKey)
-			if isNeeded := f.Operators[retired].GetStatus().KeyFileNeeded; isNeeded != (version < protocol.Version5) {
-				t.Fatalf("KeyFileNeeded is %t at version %d", isNeeded, version)
-			}
+	for _, holder := range retired {
+		f.admitOperator("successor-of-" + holder.Name)
+		f.commitAction(&record.Retire{Operator: holder.Name})
+		f.WaitUntil("the retirement completes", time.Minute, func() bool {
+			return f.Leader.GetView().Registry.FindOperatorByKey(holder.SigningKey).IsRemoved()
 		})
 	}
+	return publicKey
 }
 
-func TestRetiredOperatorKeepsTheReshareOfALostKey(t *testing.T) {
-	f := startFixture(t, refereetest.Options{OperatorCount: 7})
-	backup, publicKey := f.TakeBackup(), f.createKey("vault")
-	retired := f.retireLostMember(backup)
-	f.createKey("vault")
-	f.redrawKey("vault")
-	f.requireRetiredShare(retired, publicKey, 1)
-	if status := f.Operators[retired].GetStatus(); !status.FinalErasureCertified || !status.KeyFileNeeded {
-		t.Fatalf("the status is %+v, expected FinalErasureCertified and KeyFileNeeded", status)
+func (f fixture) dropMessagesTo(operators []protocol.Admission) {
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = slices.ContainsFunc(operators, func(o protocol.Admission) bool { return o.SigningKey == m.To })
 	}
+}
+
+func TestListingIsIncompleteWhileARetiredHolderCouldConfirmAKey(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	retired := f.Genesis.Operators[1:2]
+	publicKey := f.loseKeyOfRetiredHolders(retired)
+	f.dropMessagesTo(retired)
+	if missing := f.ListMissingKeys(f.Leader); len(missing.Keys) != 0 || len(missing.SilentOperators) != 0 ||
+		missing.UnconfirmedKeyCount != 1 || missing.IsComplete() {
+		t.Fatalf("the listing is %+v, expected 1 unconfirmed key and no silent operator", missing)
+	}
+	f.Intercept = nil
+	if missing := f.ListMissingKeys(f.Leader); len(missing.Keys) != 1 || missing.Keys[0].PublicKey != string(publicKey) ||
+		!missing.IsComplete() {
+		t.Fatalf("the listing is %+v, expected a complete one with %x", missing, publicKey)
+	}
+}
+
+func TestReportBelowTheLimitIsUnconfirmedOnlyIfAnOperatorHasNotResponded(t *testing.T) {
+	f := startFixture(t, refereetest.Options{OperatorCount: 5})
+	publicKey, retired := f.createKey("vault"), f.Genesis.Operators[4]
+	f.commitAction(&record.Retire{Operator: retired.Name, Immediate: true})
+	f.Loop.Advance(time.Minute)
+	for name, entries := range map[string][]message.InventoryEntry{
+		"no report": nil,
+		"a key":     {{PublicKey: "another key"}},
+		"a reshare": {{PublicKey: string(publicKey), Generation: 9}},
+	} {
+		for _, isStopped := range []bool{false, true} {
+			f.Intercept = func(m *refereetest.Message) {
+				m.IsDropped = isStopped && m.To == retired.SigningKey
+				inventory, isInventory := m.Content.(*message.Inventory)
+				if isInventory && m.From == f.Genesis.Operators[0].SigningKey {
+					inventory.Entries = append(inventory.Entries, entries...)
+				}
+			}
+			missing := f.ListMissingKeys(f.Leader)
+			if expected := !isStopped || entries == nil; missing.IsComplete() != expected || len(missing.Keys) != 0 {
+				t.Errorf("with %s and isStopped=%t, the listing is %+v, expected no key and IsComplete=%t", name, isStopped,
+					missing, expected)
+			}
+		}
+	}
+}
+
+func TestKnownIssueListingOmitsAKeyThatOnlyStoppedRetiredOperatorsHold(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	retired := f.Genesis.Operators[1:3]
+	f.loseKeyOfRetiredHolders(retired)
+	f.dropMessagesTo(retired)
+	missing := f.ListMissingKeys(f.Leader)
+	knownissue.Bug{Name: "later-listing-omits-a-disputed-key"}.ExpectFailure(t, func() error {
+		if len(missing.Keys) == 0 && missing.IsComplete() {
+			return fmt.Errorf("the listing is complete without the lost key: %+v", missing)
+		}
+		return nil
+	})
 }
