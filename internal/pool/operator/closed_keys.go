@@ -67,19 +67,16 @@ func (n *Node) handleClosedKeyProof(proof *message.ClosedKeyProof) {
 	if err != nil || !certified.GetBody().ClosesVault() {
 		return
 	}
-	if err := n.retention.deleteCoveredClosing(&proof.CertifiedEntry); err != nil {
-		n.stopOnError(fmt.Errorf("delete a certified closing: %w", err))
-		return
-	}
-	if n.checkBranch() != nil {
-		return
-	}
 	publicKey := certified.GetBody().PublicKey
 	if err := n.storeErasedClosing(&proof.CertifiedEntry, publicKey); err != nil {
 		n.stopOnError(fmt.Errorf("store the closing of an erased key: %w", err))
 		return
 	}
-	if n.updateShares(func(t *sharestore.Transaction) error {
+	if err := n.retention.deleteCoveredClosing(&proof.CertifiedEntry); err != nil {
+		n.stopOnError(fmt.Errorf("delete a certified closing: %w", err))
+		return
+	}
+	if n.checkBranch() == nil && n.updateShares(func(t *sharestore.Transaction) error {
 		return n.shares.DeleteClosed(t, publicKey, n.erasure.erasableEpoch)
 	}) {
 		n.epochs.reconcileEpochs()
