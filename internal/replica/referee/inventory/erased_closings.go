@@ -1,5 +1,10 @@
 package inventory
 
+import "time"
+
+// erasedClosingTimeout limits the time by which a faulty operator can delay a recovery from an outdated backup.
+const erasedClosingTimeout = 2 * time.Minute
+
 // requestErasedClosings restarts the collection of a stopped referee with the closings of erased keys, once an operator
 // has returned a recorded backup that the ledger does not extend. Only such a ledger can lack them, and their number is
 // unbounded. A ledger before protocol version 5 cannot reinstate them, and its operators may not decode the request.
@@ -15,4 +20,18 @@ func (r *restorer) requestErasedClosings() {
 		r.collection = c.restartFrom(c.startIndex)
 		r.collection.includesErasedClosings = true
 	}
+}
+
+// isAwaitingErasedClosings reports whether a connected operator that has responded may still return erased closings.
+// Only a key's holders store its closing, so a quorum of the pool can lack it.
+func (c *collection) isAwaitingErasedClosings() bool {
+	if !c.includesErasedClosings || c.Now()-c.startTime >= erasedClosingTimeout {
+		return false
+	}
+	for operator := range c.sources {
+		if c.IsConnected(operator) && c.isReceiving(operator) {
+			return true
+		}
+	}
+	return false
 }

@@ -2,15 +2,18 @@ package inventory_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // eraseClosedKey closes the vault of publicKey, and returns once no operator has a share of it.
@@ -32,6 +35,19 @@ func TestVaultWithoutSharesStaysClosedAcrossRecoveriesFromAnOutdatedBackup(t *te
 		f.requireVaultState(open, ledger.VaultOpen)
 	}
 	f.createKey("later")
+}
+
+// After each later backup, operators delete their ordinary copy of the reinstated closing. The next disaster precedes
+// their next erasure.
+func TestReinstatedErasedClosingOutlastsLaterBackups(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	publicKey, backup := f.createKey("vault"), f.TakeBackup()
+	f.eraseClosedKey(publicKey)
+	for range 3 {
+		f.requireReinstatedClosing(backup, publicKey)
+		f.TakeBackup()
+		f.Loop.Advance(200 * time.Millisecond)
+	}
 }
 
 func TestSeveralPagesOfErasedClosingsAreReinstated(t *testing.T) {
@@ -65,6 +81,50 @@ func TestLatePageWithoutErasedClosingsDoesNotCompleteTheCollection(t *testing.T)
 	}
 	f.AcceptLoss()
 	f.requireVaultState(publicKey, ledger.VaultClosed)
+}
+
+// restoreWithOneHolder restores backup. Only one operator returns erased closings, and intercept gets its pages.
+func (f fixture) restoreWithOneHolder(backup []byte, intercept func(*refereetest.Message)) {
+	var holder signature.PublicKey
+	isClosing := func(entry record.CertifiedEntry) bool {
+		var decoded record.Record
+		f.RequireSuccess(wire.Decode(entry.Entry, &decoded))
+		return record.GetClosedKey(decoded.Body) != nil
+	}
+	f.Intercept = func(m *refereetest.Message) {
+		page, isPage := m.Content.(*message.RetainedRecords)
+		if !isPage || !page.IncludesErasedClosings || !slices.ContainsFunc(page.Entries, isClosing) {
+			return
+		}
+		if holder == (signature.PublicKey{}) || holder == m.From {
+			holder = m.From
+			intercept(m)
+		} else {
+			page.Entries = slices.DeleteFunc(page.Entries, isClosing)
+		}
+	}
+	f.RestoreBackup(backup)
+}
+
+func TestRecoveryWaitsForASlowHolderOfErasedClosings(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	publicKey, backup := f.createKey("vault"), f.TakeBackup()
+	f.eraseClosedKey(publicKey)
+	f.restoreWithOneHolder(backup, func(m *refereetest.Message) { m.Delay = 30 * time.Second })
+	f.AuthorizeRecovery(f.Replicas[0].GetView().ComputeCheckpoint())
+	f.Loop.Advance(90 * time.Second)
+	f.requireVaultState(publicKey, ledger.VaultClosed)
+}
+
+func TestHolderThatWithholdsErasedClosingsDoesNotBlockTheRecovery(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	publicKey, backup := f.createKey("vault"), f.TakeBackup()
+	f.eraseClosedKey(publicKey)
+	f.restoreWithOneHolder(backup, func(m *refereetest.Message) { m.IsDropped = true })
+	f.AuthorizeRecovery(f.Replicas[0].GetView().ComputeCheckpoint())
+	f.WaitUntil("the ledger records the recovery", 150*time.Second, func() bool {
+		return f.Replicas[0].GetView().GetLatestRecovery().Index > 0
+	})
 }
 
 func TestRecoveryFromTheLatestBackupRequestsNoErasedClosing(t *testing.T) {

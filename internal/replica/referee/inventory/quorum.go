@@ -62,6 +62,9 @@ func (c *collection) hasReturnedRecords(member poolMember) bool {
 
 // isSettled reports whether recovery may continue with the records so far.
 func (c *collection) isSettled(recovery *record.RecoverReferee) bool {
+	if c.isAwaitingErasedClosings() {
+		return false
+	}
 	tally, totalResponseCount := c.countResponses()
 	acceptedCount, hasOverride := recovery.GetAcceptedResponseCount()
 	hasQuorum := tally.responseCount >= tally.requiredCount || hasOverride && totalResponseCount >= acceptedCount
