@@ -76,6 +76,9 @@ func (s *server) SubmitAdminAction(
 				}
 				index, err := s.commitAction(ctx, decoded.Body)
 				if change == nil && record.IsReinstated(decoded.Body) {
+					if action, isAction := decoded.Body.(*record.SignedAction); isAction && err == nil {
+						err = checkRetentionGap(s.Backend.GetView(), action.Action)
+					}
 					err = s.waitForRetention(ctx, err)
 				}
 				return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
