@@ -682,7 +682,7 @@ Review, by reading, by a model that did not write the change. The old timeout wa
 
 Holders [now accept](bugs/grant-accepts-x-only-key.md) a grant for the x-only form of a pinned key. `TestRefusalOfAnXOnlyGrantNamesTheFullKey` required their refusal, and the expected failure `TestGrantRefusesAnXOnlyKeyThatIsAnEd25519Key` that of the client. `TestXOnlyGrantExportsAPinnedKeyOnlyWithItsRecoveryKey` requires the export, and its refusal for another key, signer or chain. `TestGrantWithoutTheFirstByteIsRefusedForAnUnpinnedOrEd25519Key` keeps the first test's refusal for an unpinned key.
 
-Review: Pending.
+Review, by a model that did not write it. **The product changed.** The tests are as strict, except for the intended acceptance and the dropped hint. They caught five of six mutations of the guard, and the case for the sixth, a key of the other parity, was added.
 
 ## A forged retirement of an epoch that has become valid
 

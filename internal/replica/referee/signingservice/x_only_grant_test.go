@@ -31,6 +31,8 @@ func TestXOnlyGrantExportsAPinnedKeyOnlyWithItsRecoveryKey(t *testing.T) {
 	otherKey[31] ^= 1
 	requireExport(xOnlyKey, f.getRecoveryKey(), f.getOpening(), "")
 	requireExport(otherKey, f.getRecoveryKey(), f.getOpening(), "the authorization is for key")
+	negatedKey := append([]byte{f.publicKey[0] ^ 1}, xOnlyKey...)
+	requireExport(negatedKey, f.getRecoveryKey(), f.getOpening(), "the authorization is for key")
 	requireExport(xOnlyKey, credential, f.getOpening(), "not the recovery key")
 	expectedTexts := []string{"holds no credential chain", "not the recovery key", "the key's pin", "not the recovery key"}
 	for index, opening := range f.listForgedOpenings() {
