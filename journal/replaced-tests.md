@@ -690,4 +690,4 @@ The attack `commit-erasure` counted every accepted record as a success, also a `
 
 `TestKnownIssuesOfDisasterSeeds` is deleted, because its three seeds have other schedules since e5cdcfe9. What stays open has expected failures without a seed: `TestKnownIssueListingOmitsAKeyThatOnlyStoppedRetiredOperatorsHold` and `TestKnownIssueLiarAndLostDiskLeaveALostKeyWithTooFewShares`.
 
-Review: **Pending.**
+Review, by reading, by a model that did not write the change. The old check was wrong, and its exception is no wider than the ledger's rule. The new expected failures are deterministic, whereas the old one also passed without its bug. **Weaker in two points:** the second has no liar, and only subtracts one exported share, and no test reaches the exception now that seed 7698 has another schedule.

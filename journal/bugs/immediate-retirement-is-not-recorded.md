@@ -24,4 +24,4 @@ From protocol version 5, the ledger records an operator's first immediate retire
 
 ## Cost
 
-One record for each such operator. The check reads the actions since its retirement.
+One record for each such operator. The check reads the actions since its retirement. The command is no longer harmless: after it had named 17 retired operators, a recovery that lost their reshares left 6 of 8 keys unable to sign, as for any immediate retirement of over ten holders.

@@ -18,7 +18,7 @@ A collection that includes erased closings also waits for each connected operato
 
 ## Test
 
-`TestRecoveryWaitsForASlowHolderOfErasedClosings` fails without the fix. `TestHolderThatWithholdsErasedClosingsDoesNotBlockTheRecovery` covers the limit.
+`TestRecoveryWaitsForASlowHolderOfErasedClosings` fails without the fix. `TestHolderThatWithholdsErasedClosingsDoesNotBlockTheRecovery` covers the limit, and has the expected failure for a closing that nobody has returned by then.
 
 ## Cost
 

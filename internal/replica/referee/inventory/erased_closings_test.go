@@ -12,8 +12,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // eraseClosedKey closes the vault of publicKey, and returns once no operator has a share of it.
@@ -124,6 +126,13 @@ func TestHolderThatWithholdsErasedClosingsDoesNotBlockTheRecovery(t *testing.T) 
 	f.AuthorizeRecovery(f.Replicas[0].GetView().ComputeCheckpoint())
 	f.WaitUntil("the ledger records the recovery", 150*time.Second, func() bool {
 		return f.Replicas[0].GetView().GetLatestRecovery().Index > 0
+	})
+	knownissue.Bug{Name: "slow-holders-reopen-erased-vaults"}.ExpectFailure(t, func() error {
+		vault := protocoltest.Require(f.Replicas[0].GetView().FindVaultByPublicKey(publicKey))
+		if vault.Closing.State != ledger.VaultClosed {
+			return fmt.Errorf("the vault without shares is %s, expected closed", vault.Closing.State)
+		}
+		return nil
 	})
 }
 

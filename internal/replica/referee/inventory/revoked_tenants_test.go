@@ -67,3 +67,19 @@ func TestRevocationOutranksAPostdatedCertificateAtVersion4(t *testing.T) {
 		return f.checkCertificate("abandoned", false)
 	})
 }
+
+func TestKnownIssueRevocationWithoutAnActiveCertificateDoesNotOutrankALostOne(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.commitAction(&record.AddTenant{Party: newCertificate("revoked")})
+	f.commitAction(&record.RevokeTenant{Name: "other"})
+	backup := f.TakeBackup()
+	f.CreateKeys(f.Leader, 10)
+	f.commitAction(&record.AddTenant{Party: newCertificate("abandoned")})
+	f.abandonRecords(backup)
+	f.RequireSuccess(f.checkCertificate("abandoned", false))
+	f.commitAction(&record.RevokeTenant{Name: "other"})
+	f.recoverReferee(backup)
+	knownissue.Bug{Name: "unrecorded-revocation-admits-lost-certificate"}.ExpectFailure(t, func() error {
+		return f.checkCertificate("abandoned", false)
+	})
+}
