@@ -28,8 +28,8 @@ func (c *collection) isAwaitingErasedClosings() bool {
 	if !c.includesErasedClosings || c.Now()-c.startTime >= erasedClosingTimeout {
 		return false
 	}
-	for operator := range c.sources {
-		if c.IsConnected(operator) && c.isReceiving(operator) {
+	for _, member := range c.listPool() {
+		if c.IsConnected(member.key) && c.isReceiving(member.key) {
 			return true
 		}
 	}

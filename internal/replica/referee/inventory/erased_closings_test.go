@@ -172,3 +172,24 @@ func TestLeaderThatCopiedTheOutdatedLedgerReinstatesAnErasedClosing(t *testing.T
 	f.Loop.Advance(10 * time.Second)
 	f.requireVaultState(publicKey, ledger.VaultClosed)
 }
+
+// An empty replica asks every operator of the genesis, and no longer asks a retired one once it has copied the ledger.
+func TestRecoveryDoesNotAwaitErasedClosingsOfARetiredOperator(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	f.admitOperator("successor")
+	f.commitAction(&record.Retire{Operator: f.Genesis.Operators[0].Name, Immediate: true})
+	publicKey, backup := f.createKey("vault"), f.TakeBackup()
+	f.eraseClosedKey(publicKey)
+	f.RestoreBackup(backup)
+	restored := f.Genesis.Referees[0].Key
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == restored && refereetest.HasType[*message.RetainedRecords](m)
+	}
+	f.AuthorizeRecovery(f.Replicas[0].GetView().ComputeCheckpoint())
+	f.Loop.Advance(10 * time.Second)
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = m.To == restored || m.From == restored }
+	f.Loop.Advance(20 * time.Second)
+	f.Intercept = nil
+	f.Loop.Advance(10 * time.Second)
+	f.requireVaultState(publicKey, ledger.VaultClosed)
+}
