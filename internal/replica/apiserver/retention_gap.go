@@ -19,11 +19,8 @@ func checkRetentionGap(view *ledger.View, submitted record.Action) error {
 	if hasGap, err := view.HasRetentionGapAt(backupSize); !hasGap || err != nil {
 		return err
 	}
-	index, err := findLatestEffect(view, submitted, backupSize)
+	index, err := findUnretainedEffect(view, submitted, backupSize)
 	if index == 0 || err != nil {
-		return err
-	}
-	if precedesSelection, err := view.HasRetentionGapAt(index + 1); !precedesSelection || err != nil {
 		return err
 	}
 	return refusal.New(refusal.TooFewOperators, "the change is in effect, but a restore could still undo it, because "+
@@ -31,8 +28,9 @@ func checkRetentionGap(view *ledger.View, submitted record.Action) error {
 		"`keyforge referee backup --output DIRECTORY` has recorded a backup", index)
 }
 
-// findLatestEffect returns the ledger index of the latest action from startIndex on with the effect of submitted, or 0.
-func findLatestEffect(view *ledger.View, submitted record.Action, startIndex uint64) (uint64, error) {
+// findUnretainedEffect returns the ledger index of an action from startIndex on that precedes protocol version 4, and
+// on which the effect of submitted depends, or 0.
+func findUnretainedEffect(view *ledger.View, submitted record.Action, startIndex uint64) (uint64, error) {
 	indices, err := view.ListActionIndices()
 	if err != nil {
 		return 0, err
@@ -45,8 +43,17 @@ func findLatestEffect(view *ledger.View, submitted record.Action, startIndex uin
 		if err != nil {
 			return 0, err
 		}
-		if signed, isAction := entry.Body.(*record.SignedAction); isAction && hasEffectOf(signed.Action, submitted) {
-			return index, nil
+		signed, isAction := entry.Body.(*record.SignedAction)
+		if !isAction || !hasEffectOf(signed.Action, submitted) {
+			continue
+		}
+		if precedesSelection, err := view.HasRetentionGapAt(index + 1); precedesSelection || err != nil {
+			return index, err
+		}
+		// The revocation of a whole tenant also depends on those of its other certificates.
+		_, revokesTenant := submitted.(*record.RevokeTenant)
+		if _, revokesKey := signed.Action.(*record.RevokeTenantKey); !revokesTenant || !revokesKey {
+			break
 		}
 	}
 	return 0, nil
@@ -58,6 +65,14 @@ func hasEffectOf(committed, submitted record.Action) bool {
 	case *record.Retire:
 		if other, isRetire := committed.(*record.Retire); isRetire && other.Immediate {
 			return other.Operator == submitted.Operator
+		}
+	case *record.AddTenant:
+		if other, isRotation := committed.(*record.AddTenantKey); isRotation {
+			return other.Party == submitted.Party
+		}
+	case *record.AddTenantKey:
+		if other, isAddition := committed.(*record.AddTenant); isAddition {
+			return other.Party == submitted.Party
 		}
 	case *record.RevokeTenant:
 		if other, hasKey := committed.(*record.RevokeTenantKey); hasKey {

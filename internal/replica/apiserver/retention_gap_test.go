@@ -14,16 +14,17 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
+func (s *virtualService) submitCurrentAction(t *testing.T, action record.Action) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	signed := ledgertest.SignCurrentAction(s.fixture.GetView().GetAuthority(), action)
+	_, err := s.connectClient(t, s.getAdministratorName(), s.endpoints...).SubmitAdminActionWithOverride(ctx,
+		wire.Encode(&record.Record{Body: signed}))
+	return err
+}
+
 func TestRepeatedActionOfVersion3IsConfirmedOnlyOnceARecordedBackupHoldsIt(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		submitAction := func(action record.Action) error {
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-			defer cancel()
-			signed := ledgertest.SignCurrentAction(s.fixture.GetView().GetAuthority(), action)
-			_, err := s.connectClient(t, s.getAdministratorName(), s.endpoints...).SubmitAdminActionWithOverride(ctx,
-				wire.Encode(&record.Record{Body: signed}))
-			return err
-		}
 		operators, named, keyed := s.fixture.Genesis.Operators, ledgertest.NewParty("named"), ledgertest.NewParty("keyed")
 		covered := &record.Retire{Operator: operators[0].Name, Immediate: true}
 		uncovered := &record.Retire{Operator: operators[1].Name, Immediate: true}
@@ -38,21 +39,21 @@ func TestRepeatedActionOfVersion3IsConfirmedOnlyOnceARecordedBackupHoldsIt(t *te
 			&record.RevokeTenantKey{Party: keyed}} {
 			s.fixture.CommitAction(action)
 		}
-		requireSuccess(t, submitAction(uncovered)) // Version 3 promises no retention.
+		requireSuccess(t, s.submitCurrentAction(t, uncovered)) // Version 3 promises no retention.
 		s.fixture.CommitAction(selection)
 		s.fixture.CommitAction(retained)
 		for _, action := range []record.Action{covered, selection, retained} {
-			requireSuccess(t, submitAction(action))
+			requireSuccess(t, s.submitCurrentAction(t, action))
 		}
 		repetitions := []record.Action{uncovered, &record.Retire{Operator: uncovered.Operator},
 			&record.RevokeTenant{Name: named.Name}, &record.RevokeTenantKey{Party: named},
 			&record.RevokeTenant{Name: keyed.Name}, &record.RevokeTenantKey{Party: keyed}}
 		for _, action := range repetitions {
-			requireError(t, submitAction(action), client.ErrIncomplete, "has recorded a backup")
+			requireError(t, s.submitCurrentAction(t, action), client.ErrIncomplete, "has recorded a backup")
 		}
 		s.fixture.CommitBody(ledgertest.NewBackup(s.fixture.GetView()))
 		for _, action := range repetitions {
-			requireSuccess(t, submitAction(action))
+			requireSuccess(t, s.submitCurrentAction(t, action))
 		}
 	})
 }
@@ -79,3 +80,29 @@ func TestKnownIssueRepeatedAdmissionOfVersion3IsConfirmedWithoutABackup(t *testi
 
 // CheckRetention is that of a pool which has stored every retained record.
 func (*virtualReplica) CheckRetention(uint64) error { return nil }
+
+func TestOtherFormsOfAVersion3TenantActionAreNotConfirmedWithoutABackup(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		newCertificate := func(tenant, keyName string) protocol.Party {
+			return protocol.Party{Name: tenant, Key: ledgertest.NewParty(keyName).Key}
+		}
+		first, second := newCertificate("revoked", "first"), newCertificate("revoked", "second")
+		added, rotated := newCertificate("rotating", "added"), newCertificate("rotating", "rotated")
+		for _, action := range []record.Action{&record.SetProtocolVersion{Version: protocol.Version3},
+			&record.AddTenant{Party: first}, &record.AddTenantKey{Party: second}, &record.RevokeTenantKey{Party: first},
+			&record.AddTenant{Party: added}, &record.AddTenantKey{Party: rotated},
+			&record.SetProtocolVersion{Version: protocol.Version5}, &record.RevokeTenantKey{Party: second}} {
+			s.fixture.CommitAction(action)
+		}
+		repetitions := []record.Action{&record.RevokeTenant{Name: first.Name}, &record.AddTenant{Party: rotated},
+			&record.AddTenantKey{Party: added}}
+		for _, action := range repetitions {
+			requireError(t, s.submitCurrentAction(t, action), client.ErrIncomplete, "has recorded a backup")
+		}
+		requireSuccess(t, s.submitCurrentAction(t, &record.RevokeTenantKey{Party: second}))
+		s.fixture.CommitBody(ledgertest.NewBackup(s.fixture.GetView()))
+		for _, action := range repetitions {
+			requireSuccess(t, s.submitCurrentAction(t, action))
+		}
+	})
+}
