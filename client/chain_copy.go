@@ -80,7 +80,7 @@ func (s *chainStore) copyChain(path string, chain *TrustedChain, keepOriginal bo
 	}
 	destination.writeCopy(chain, func(saved []*TrustedChain) bool {
 		for _, other := range saved {
-			*chain = *chain.mergeEnrollmentTime(other) // Another profile may have repeated the enrollment since s was loaded.
+			*chain = *chain.mergeEntry(other) // Another profile may have repeated the enrollment since s was loaded.
 		}
 		return keepOriginal && s.isRedundantCopy(saved, chain)
 	})

@@ -343,3 +343,16 @@ func TestKnownIssuePendingEnrollmentDoesNotSupersedeALostChain(t *testing.T) {
 func copyChainFile(t *testing.T, source, destination string) {
 	requireErrorText(t, os.WriteFile(destination, protocoltest.Require(os.ReadFile(source)), 0o600), "")
 }
+
+func TestPendingChainAdoptsTheActivationThatAnotherProfileHasSeen(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	savePendingRecoveryKey(t, openProfileChains(t, "tenant.toml", "checkpoint"), 1)
+	if openProfileChains(t, "tenant.toml", "checkpoint").findChain("").wasSeenActive() {
+		t.Fatal("wasSeenActive is true before any activation")
+	}
+	requireErrorText(t, openProfileChains(t, "tenant.toml", "").saveChain(
+		&TrustedChain{Tenant: ledgertest.Tenant, RecoveryKey: Hex{1}, IsPending: true, WasActive: true}), "")
+	if chain := openProfileChains(t, "tenant.toml", "checkpoint").findChain(""); !chain.IsPending || !chain.WasActive {
+		t.Errorf("IsPending is %t and WasActive is %t, expected both true", chain.IsPending, chain.WasActive)
+	}
+}

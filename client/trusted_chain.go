@@ -63,11 +63,18 @@ func (t *TrustedChain) isSupersededBy(other *TrustedChain) bool {
 	return other.IsCopy && !t.hasSameOpenings(other) && t.EnrollmentTime > 0 && t.EnrollmentTime < other.EnrollmentTime
 }
 
-// mergeEnrollmentTime returns t, or a copy with the time of other, if that is a later enrollment of the same chain.
-func (t *TrustedChain) mergeEnrollmentTime(other *TrustedChain) *TrustedChain {
-	if t.hasSameOpenings(other) && t.EnrollmentTime > 0 && t.EnrollmentTime < other.EnrollmentTime {
+// mergeEntry returns t, or a copy with the later enrollment time or the activation that other has for the same chain.
+func (t *TrustedChain) mergeEntry(other *TrustedChain) *TrustedChain {
+	if !t.hasSameOpenings(other) {
+		return t
+	}
+	if t.EnrollmentTime > 0 && t.EnrollmentTime < other.EnrollmentTime {
 		t = new(*t)
 		t.EnrollmentTime = other.EnrollmentTime
+	}
+	if !t.wasSeenActive() && other.wasSeenActive() {
+		t = new(*t)
+		t.WasActive = true
 	}
 	return t
 }
@@ -239,9 +246,9 @@ func appendMissingTenants(chains, fallbacks []*TrustedChain) []*TrustedChain {
 		if index := slices.IndexFunc(chains, fallback.hasSameTenant); index < 0 {
 			chains = append(chains, fallback)
 		} else if chain := chains[index]; chain.IsCopy && !fallback.isSupersededBy(chain) || chain.isSupersededBy(fallback) {
-			chains[index] = fallback.mergeEnrollmentTime(chain)
+			chains[index] = fallback.mergeEntry(chain)
 		} else {
-			chains[index] = chain.mergeEnrollmentTime(fallback)
+			chains[index] = chain.mergeEntry(fallback)
 		}
 	}
 	return chains
