@@ -14,7 +14,7 @@ The recovery continued 3 s after a quorum of the pool had returned its records. 
 
 ## Fix
 
-A collection that includes erased closings also waits for each connected operator that has sent a page but not its last one, for up to two minutes from its start. No ledger rule has changed.
+A collection that includes erased closings also waits for each operator that has sent a page but not its last one, for up to two minutes from its start. No ledger rule has changed.
 
 ## Test
 

@@ -22,14 +22,14 @@ func (r *restorer) requestErasedClosings() {
 	}
 }
 
-// isAwaitingErasedClosings reports whether a connected operator that has responded may still return erased closings.
-// Only a key's holders store its closing, so a quorum of the pool can lack it.
+// isAwaitingErasedClosings reports whether an operator that has responded may still return erased closings.
+// Only a key's holders store its closing, so a quorum of the pool can lack it. A disconnected one may reconnect.
 func (c *collection) isAwaitingErasedClosings() bool {
 	if !c.includesErasedClosings || c.Now()-c.startTime >= erasedClosingTimeout {
 		return false
 	}
 	for _, member := range c.listPool() {
-		if c.IsConnected(member.key) && c.isReceiving(member.key) {
+		if c.isReceiving(member.key) {
 			return true
 		}
 	}

@@ -193,3 +193,24 @@ func TestRecoveryDoesNotAwaitErasedClosingsOfARetiredOperator(t *testing.T) {
 	f.Loop.Advance(10 * time.Second)
 	f.requireVaultState(publicKey, ledger.VaultClosed)
 }
+
+func TestRecoveryWaitsForAHolderOfErasedClosingsThatReconnects(t *testing.T) {
+	f := startClosingFixture(t, protocol.Version5)
+	publicKey, backup := f.createKey("vault"), f.TakeBackup()
+	f.eraseClosedKey(publicKey)
+	var holder signature.PublicKey
+	isCutOff := true
+	f.restoreWithOneHolder(backup, func(m *refereetest.Message) { holder, m.IsDropped = m.From, isCutOff })
+	f.AuthorizeRecovery(f.Replicas[0].GetView().ComputeCheckpoint())
+	f.Loop.Advance(10 * time.Second)
+	for _, n := range f.Replicas {
+		n.HandleDisconnect(holder)
+	}
+	f.Loop.Advance(10 * time.Second)
+	isCutOff = false
+	for _, n := range f.Replicas {
+		n.HandleConnect(holder)
+	}
+	f.Loop.Advance(30 * time.Second)
+	f.requireVaultState(publicKey, ledger.VaultClosed)
+}
