@@ -22,4 +22,4 @@ It also merges whether the chain was seen active. The entry stays pending.
 
 ## Cost
 
-None.
+The cost of [active-chain-superseded](active-chain-superseded.md) applies to one more history. If the host repeats the lost enrollment with `checkpoint_file`, and abandons it without, the first profile refuses new keys until the other has seen the new ones active. The fix stays, because that fails closed, and the bug did not. `TestKnownIssuePendingEnrollmentDoesNotSupersedeALostChain` is the expected failure for that state.

@@ -83,3 +83,18 @@ func TestKnownIssueRevocationWithoutAnActiveCertificateDoesNotOutrankALostOne(t 
 		return f.checkCertificate("abandoned", false)
 	})
 }
+
+func TestKnownIssueRecoveryLosesACertificateThatDependsOnAVersion3Revocation(t *testing.T) {
+	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
+	f.commitAction(&record.AddTenant{Party: newCertificate("revoked")})
+	backup := f.TakeBackup()
+	f.commitAction(&record.RevokeTenant{Name: "other"})
+	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	f.commitAction(&record.AddTenant{Party: newCertificate("confirmed")})
+	f.RequireSuccess(f.checkCertificate("confirmed", true))
+	f.recoverReferee(backup)
+	f.RequireEqual("the protocol version", int(f.Leader.GetView().ProtocolVersion), int(protocol.Version5))
+	knownissue.Bug{Name: "confirmed-certificate-depends-on-version-3-action"}.ExpectFailure(t, func() error {
+		return f.checkCertificate("confirmed", true)
+	})
+}
