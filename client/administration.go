@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -85,9 +83,6 @@ func (c *Client) ValidateRecovery(
 		return err
 	}
 	_, err = service.ValidateRecovery(ctx, &keyforgev1.ValidateRecoveryRequest{Recovery: request})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil
-	}
 	return classifyEndpointError(err)
 }
 

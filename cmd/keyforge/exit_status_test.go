@@ -119,8 +119,6 @@ var commandsWithoutRotation = map[string]ledgerCommand{
 		hasNoTwin: true},
 	"set-address": {command: moveCoordinator + "1", effect: `moved node coordinator-2 to .?"127.0.0.1:1`,
 		isCumulative: true, mayMergeTwins: true, reversal: moveCoordinator + "2"},
-	"choose-branch": {setup: "keyforge ledger export > $n.ledger", command: "keyforge admin choose-branch $n.ledger",
-		effect: "chose the ledger branch", isCumulative: true},
 	// Without a retirement, only the exemption of a superseded generation is accepted.
 	"exempt-keys": {effect: "let operators retire", command: "keyforge admin exempt-keys $(cat $n.index)",
 		setup: addTenant + createVault + `keyforge_as $n key get vault --json | grep -o '"ledger_index":[0-9]*' |

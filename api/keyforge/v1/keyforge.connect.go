@@ -119,12 +119,6 @@ const (
 	// KeyforgeServiceTransferLeaderProcedure is the fully-qualified name of the KeyforgeService's
 	// TransferLeader RPC.
 	KeyforgeServiceTransferLeaderProcedure = "/keyforge.v1.KeyforgeService/TransferLeader"
-	// KeyforgeServiceListMissingKeysProcedure is the fully-qualified name of the KeyforgeService's
-	// ListMissingKeys RPC.
-	KeyforgeServiceListMissingKeysProcedure = "/keyforge.v1.KeyforgeService/ListMissingKeys"
-	// KeyforgeServiceListUnappliedEntriesProcedure is the fully-qualified name of the KeyforgeService's
-	// ListUnappliedEntries RPC.
-	KeyforgeServiceListUnappliedEntriesProcedure = "/keyforge.v1.KeyforgeService/ListUnappliedEntries"
 	// KeyforgeServiceAcceptLossProcedure is the fully-qualified name of the KeyforgeService's
 	// AcceptLoss RPC.
 	KeyforgeServiceAcceptLossProcedure = "/keyforge.v1.KeyforgeService/AcceptLoss"
@@ -189,20 +183,14 @@ type KeyforgeServiceClient interface {
 	// Returns the certified entries that follow an archive, with their owners and recovery data.
 	// Administrators and archivists only.
 	ReadArchivePage(context.Context, *ReadArchivePageRequest) (*ReadArchivePageResponse, error)
-	// Lets the replica that is called rejoin without some of its peers. Administrators only.
+	// Lets the replica that is called continue from a restored ledger. Administrators only.
 	// A refusal leaves the authorization valid. Repeating the last accepted one succeeds, and has no effect.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
-	// Fails if RecoverReplica would, and changes nothing. With a restart_term, it also fails if the replica serves,
-	// or leads a shorter ledger than ledger_size. Call it on every replica before RecoverReplica. Administrators only.
+	// Fails if RecoverReplica would, and changes nothing. It also fails if the replica serves, or leads a shorter
+	// ledger than the recovery names. Call it on every replica before RecoverReplica. Administrators only.
 	ValidateRecovery(context.Context, *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
-	// Asks the operators for the keys that were issued or reshared after the last record of the replica
-	// that is called. It needs no quorum, and shows what a restored backup lacks. Administrators only.
-	ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error)
-	// Returns the entries that the replica that is called holds only in its Raft log, while it waits for its peers.
-	// A recovery may then continue from any of them. Administrators only.
-	ListUnappliedEntries(context.Context, *ListUnappliedEntriesRequest) (*ListUnappliedEntriesResponse, error)
 	// Lets the caller's tenant create keys again after a restore from a backup. Otherwise it has no effect.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 }
@@ -398,18 +386,6 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("TransferLeader")),
 			connect.WithClientOptions(opts...),
 		),
-		listMissingKeys: connect.NewClient[ListMissingKeysRequest, ListMissingKeysResponse](
-			httpClient,
-			baseURL+KeyforgeServiceListMissingKeysProcedure,
-			connect.WithSchema(keyforgeServiceMethods.ByName("ListMissingKeys")),
-			connect.WithClientOptions(opts...),
-		),
-		listUnappliedEntries: connect.NewClient[ListUnappliedEntriesRequest, ListUnappliedEntriesResponse](
-			httpClient,
-			baseURL+KeyforgeServiceListUnappliedEntriesProcedure,
-			connect.WithSchema(keyforgeServiceMethods.ByName("ListUnappliedEntries")),
-			connect.WithClientOptions(opts...),
-		),
 		acceptLoss: connect.NewClient[AcceptLossRequest, AcceptLossResponse](
 			httpClient,
 			baseURL+KeyforgeServiceAcceptLossProcedure,
@@ -421,39 +397,37 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // keyforgeServiceClient implements KeyforgeServiceClient.
 type keyforgeServiceClient struct {
-	createKey            *connect.Client[CreateKeyRequest, CreateKeyResponse]
-	getKey               *connect.Client[GetKeyRequest, GetKeyResponse]
-	getKeys              *connect.Client[GetKeysRequest, GetKeysResponse]
-	listKeys             *connect.Client[ListKeysRequest, ListKeysResponse]
-	reshareKey           *connect.Client[ReshareKeyRequest, ReshareKeyResponse]
-	checkKey             *connect.Client[CheckKeyRequest, CheckKeyResponse]
-	getVault             *connect.Client[GetVaultRequest, GetVaultResponse]
-	getAddress           *connect.Client[GetAddressRequest, GetAddressResponse]
-	closeKey             *connect.Client[CloseKeyRequest, CloseKeyResponse]
-	sign                 *connect.Client[SignRequest, SignResponse]
-	authorizeExport      *connect.Client[AuthorizeExportRequest, AuthorizeExportResponse]
-	listAuditEvents      *connect.Client[ListAuditEventsRequest, ListAuditEventsResponse]
-	getSpendingKey       *connect.Client[GetSpendingKeyRequest, GetSpendingKeyResponse]
-	enrollSpendingKey    *connect.Client[EnrollSpendingKeyRequest, EnrollSpendingKeyResponse]
-	cancelEnrollment     *connect.Client[CancelEnrollmentRequest, CancelEnrollmentResponse]
-	replaceSpendingKey   *connect.Client[ReplaceSpendingKeyRequest, ReplaceSpendingKeyResponse]
-	listVerdicts         *connect.Client[ListVerdictsRequest, ListVerdictsResponse]
-	getCredentials       *connect.Client[GetCredentialsRequest, GetCredentialsResponse]
-	exportEvidence       *connect.Client[ExportEvidenceRequest, ExportEvidenceResponse]
-	exportKey            *connect.Client[ExportKeyRequest, ExportKeyResponse]
-	streamKeyFile        *connect.Client[StreamKeyFileRequest, StreamKeyFileResponse]
-	exportLedger         *connect.Client[ExportLedgerRequest, ExportLedgerResponse]
-	getStatus            *connect.Client[GetStatusRequest, GetStatusResponse]
-	getSession           *connect.Client[GetSessionRequest, GetSessionResponse]
-	submitAdminAction    *connect.Client[SubmitAdminActionRequest, SubmitAdminActionResponse]
-	backUpReferee        *connect.Client[BackUpRefereeRequest, BackUpRefereeResponse]
-	readArchivePage      *connect.Client[ReadArchivePageRequest, ReadArchivePageResponse]
-	recoverReplica       *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
-	validateRecovery     *connect.Client[ValidateRecoveryRequest, ValidateRecoveryResponse]
-	transferLeader       *connect.Client[TransferLeaderRequest, TransferLeaderResponse]
-	listMissingKeys      *connect.Client[ListMissingKeysRequest, ListMissingKeysResponse]
-	listUnappliedEntries *connect.Client[ListUnappliedEntriesRequest, ListUnappliedEntriesResponse]
-	acceptLoss           *connect.Client[AcceptLossRequest, AcceptLossResponse]
+	createKey          *connect.Client[CreateKeyRequest, CreateKeyResponse]
+	getKey             *connect.Client[GetKeyRequest, GetKeyResponse]
+	getKeys            *connect.Client[GetKeysRequest, GetKeysResponse]
+	listKeys           *connect.Client[ListKeysRequest, ListKeysResponse]
+	reshareKey         *connect.Client[ReshareKeyRequest, ReshareKeyResponse]
+	checkKey           *connect.Client[CheckKeyRequest, CheckKeyResponse]
+	getVault           *connect.Client[GetVaultRequest, GetVaultResponse]
+	getAddress         *connect.Client[GetAddressRequest, GetAddressResponse]
+	closeKey           *connect.Client[CloseKeyRequest, CloseKeyResponse]
+	sign               *connect.Client[SignRequest, SignResponse]
+	authorizeExport    *connect.Client[AuthorizeExportRequest, AuthorizeExportResponse]
+	listAuditEvents    *connect.Client[ListAuditEventsRequest, ListAuditEventsResponse]
+	getSpendingKey     *connect.Client[GetSpendingKeyRequest, GetSpendingKeyResponse]
+	enrollSpendingKey  *connect.Client[EnrollSpendingKeyRequest, EnrollSpendingKeyResponse]
+	cancelEnrollment   *connect.Client[CancelEnrollmentRequest, CancelEnrollmentResponse]
+	replaceSpendingKey *connect.Client[ReplaceSpendingKeyRequest, ReplaceSpendingKeyResponse]
+	listVerdicts       *connect.Client[ListVerdictsRequest, ListVerdictsResponse]
+	getCredentials     *connect.Client[GetCredentialsRequest, GetCredentialsResponse]
+	exportEvidence     *connect.Client[ExportEvidenceRequest, ExportEvidenceResponse]
+	exportKey          *connect.Client[ExportKeyRequest, ExportKeyResponse]
+	streamKeyFile      *connect.Client[StreamKeyFileRequest, StreamKeyFileResponse]
+	exportLedger       *connect.Client[ExportLedgerRequest, ExportLedgerResponse]
+	getStatus          *connect.Client[GetStatusRequest, GetStatusResponse]
+	getSession         *connect.Client[GetSessionRequest, GetSessionResponse]
+	submitAdminAction  *connect.Client[SubmitAdminActionRequest, SubmitAdminActionResponse]
+	backUpReferee      *connect.Client[BackUpRefereeRequest, BackUpRefereeResponse]
+	readArchivePage    *connect.Client[ReadArchivePageRequest, ReadArchivePageResponse]
+	recoverReplica     *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
+	validateRecovery   *connect.Client[ValidateRecoveryRequest, ValidateRecoveryResponse]
+	transferLeader     *connect.Client[TransferLeaderRequest, TransferLeaderResponse]
+	acceptLoss         *connect.Client[AcceptLossRequest, AcceptLossResponse]
 }
 
 // CreateKey calls keyforge.v1.KeyforgeService.CreateKey.
@@ -714,24 +688,6 @@ func (c *keyforgeServiceClient) TransferLeader(ctx context.Context, req *Transfe
 	return nil, err
 }
 
-// ListMissingKeys calls keyforge.v1.KeyforgeService.ListMissingKeys.
-func (c *keyforgeServiceClient) ListMissingKeys(ctx context.Context, req *ListMissingKeysRequest) (*ListMissingKeysResponse, error) {
-	response, err := c.listMissingKeys.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// ListUnappliedEntries calls keyforge.v1.KeyforgeService.ListUnappliedEntries.
-func (c *keyforgeServiceClient) ListUnappliedEntries(ctx context.Context, req *ListUnappliedEntriesRequest) (*ListUnappliedEntriesResponse, error) {
-	response, err := c.listUnappliedEntries.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // AcceptLoss calls keyforge.v1.KeyforgeService.AcceptLoss.
 func (c *keyforgeServiceClient) AcceptLoss(ctx context.Context, req *AcceptLossRequest) (*AcceptLossResponse, error) {
 	response, err := c.acceptLoss.CallUnary(ctx, connect.NewRequest(req))
@@ -800,20 +756,14 @@ type KeyforgeServiceHandler interface {
 	// Returns the certified entries that follow an archive, with their owners and recovery data.
 	// Administrators and archivists only.
 	ReadArchivePage(context.Context, *ReadArchivePageRequest) (*ReadArchivePageResponse, error)
-	// Lets the replica that is called rejoin without some of its peers. Administrators only.
+	// Lets the replica that is called continue from a restored ledger. Administrators only.
 	// A refusal leaves the authorization valid. Repeating the last accepted one succeeds, and has no effect.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
-	// Fails if RecoverReplica would, and changes nothing. With a restart_term, it also fails if the replica serves,
-	// or leads a shorter ledger than ledger_size. Call it on every replica before RecoverReplica. Administrators only.
+	// Fails if RecoverReplica would, and changes nothing. It also fails if the replica serves, or leads a shorter
+	// ledger than the recovery names. Call it on every replica before RecoverReplica. Administrators only.
 	ValidateRecovery(context.Context, *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
-	// Asks the operators for the keys that were issued or reshared after the last record of the replica
-	// that is called. It needs no quorum, and shows what a restored backup lacks. Administrators only.
-	ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error)
-	// Returns the entries that the replica that is called holds only in its Raft log, while it waits for its peers.
-	// A recovery may then continue from any of them. Administrators only.
-	ListUnappliedEntries(context.Context, *ListUnappliedEntriesRequest) (*ListUnappliedEntriesResponse, error)
 	// Lets the caller's tenant create keys again after a restore from a backup. Otherwise it has no effect.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 }
@@ -1005,18 +955,6 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("TransferLeader")),
 		connect.WithHandlerOptions(opts...),
 	)
-	keyforgeServiceListMissingKeysHandler := connect.NewUnaryHandlerSimple(
-		KeyforgeServiceListMissingKeysProcedure,
-		svc.ListMissingKeys,
-		connect.WithSchema(keyforgeServiceMethods.ByName("ListMissingKeys")),
-		connect.WithHandlerOptions(opts...),
-	)
-	keyforgeServiceListUnappliedEntriesHandler := connect.NewUnaryHandlerSimple(
-		KeyforgeServiceListUnappliedEntriesProcedure,
-		svc.ListUnappliedEntries,
-		connect.WithSchema(keyforgeServiceMethods.ByName("ListUnappliedEntries")),
-		connect.WithHandlerOptions(opts...),
-	)
 	keyforgeServiceAcceptLossHandler := connect.NewUnaryHandlerSimple(
 		KeyforgeServiceAcceptLossProcedure,
 		svc.AcceptLoss,
@@ -1085,10 +1023,6 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceValidateRecoveryHandler.ServeHTTP(w, r)
 		case KeyforgeServiceTransferLeaderProcedure:
 			keyforgeServiceTransferLeaderHandler.ServeHTTP(w, r)
-		case KeyforgeServiceListMissingKeysProcedure:
-			keyforgeServiceListMissingKeysHandler.ServeHTTP(w, r)
-		case KeyforgeServiceListUnappliedEntriesProcedure:
-			keyforgeServiceListUnappliedEntriesHandler.ServeHTTP(w, r)
 		case KeyforgeServiceAcceptLossProcedure:
 			keyforgeServiceAcceptLossHandler.ServeHTTP(w, r)
 		default:
@@ -1218,14 +1152,6 @@ func (UnimplementedKeyforgeServiceHandler) ValidateRecovery(context.Context, *Va
 
 func (UnimplementedKeyforgeServiceHandler) TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.TransferLeader is not implemented"))
-}
-
-func (UnimplementedKeyforgeServiceHandler) ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ListMissingKeys is not implemented"))
-}
-
-func (UnimplementedKeyforgeServiceHandler) ListUnappliedEntries(context.Context, *ListUnappliedEntriesRequest) (*ListUnappliedEntriesResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ListUnappliedEntries is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {

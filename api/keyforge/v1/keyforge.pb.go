@@ -2304,19 +2304,10 @@ func (x *BackUpRefereeResponse) GetLedger() *LedgerProof {
 	return nil
 }
 
-// RecoverReplicaRequest sets either intact or restart_term.
 type RecoverReplicaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Names of at least three replicas, this one included, whose disks have lost no write.
-	Intact []string `protobuf:"bytes,1,rep,name=intact,proto3" json:"intact,omitempty"`
-	// Accepts the loss of records that no disk holds. It must exceed every Raft term so far.
-	RestartTerm uint64 `protobuf:"varint,2,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
-	// The other fields as a signed action (docs/formats.md). Required with restart_term, and if the
-	// administrator quorum exceeds 1.
+	// The recovery as a signed action (docs/formats.md).
 	Authorization []byte `protobuf:"bytes,3,opt,name=authorization,proto3" json:"authorization,omitempty"`
-	// Required with restart_term: the ledger from which every replica continues. The root is in hex.
-	LedgerSize    uint64 `protobuf:"varint,4,opt,name=ledger_size,json=ledgerSize,proto3" json:"ledger_size,omitempty"`
-	LedgerRoot    string `protobuf:"bytes,5,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2351,39 +2342,11 @@ func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
 	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{36}
 }
 
-func (x *RecoverReplicaRequest) GetIntact() []string {
-	if x != nil {
-		return x.Intact
-	}
-	return nil
-}
-
-func (x *RecoverReplicaRequest) GetRestartTerm() uint64 {
-	if x != nil {
-		return x.RestartTerm
-	}
-	return 0
-}
-
 func (x *RecoverReplicaRequest) GetAuthorization() []byte {
 	if x != nil {
 		return x.Authorization
 	}
 	return nil
-}
-
-func (x *RecoverReplicaRequest) GetLedgerSize() uint64 {
-	if x != nil {
-		return x.LedgerSize
-	}
-	return 0
-}
-
-func (x *RecoverReplicaRequest) GetLedgerRoot() string {
-	if x != nil {
-		return x.LedgerRoot
-	}
-	return ""
 }
 
 type RecoverReplicaResponse struct {
@@ -2698,548 +2661,6 @@ func (x *TransferLeaderResponse) GetLeader() string {
 	return ""
 }
 
-type ListMissingKeysRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Omits the pending keys of the sessions that are open in the replica's ledger. Listing those tells members their
-	// results, so set this if the replicas may continue without a recovery that accepts a loss.
-	OmitOpenSessions bool `protobuf:"varint,1,opt,name=omit_open_sessions,json=omitOpenSessions,proto3" json:"omit_open_sessions,omitempty"`
-	// With omit_open_sessions, a replica without a leader does not compare its ledger with those of its peers, so the
-	// list may hold entries that they have. The caller must compare the replicas' ledger sizes after the response.
-	AllowStale    bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListMissingKeysRequest) Reset() {
-	*x = ListMissingKeysRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[44]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListMissingKeysRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListMissingKeysRequest) ProtoMessage() {}
-
-func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[44]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListMissingKeysRequest.ProtoReflect.Descriptor instead.
-func (*ListMissingKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{44}
-}
-
-func (x *ListMissingKeysRequest) GetOmitOpenSessions() bool {
-	if x != nil {
-		return x.OmitOpenSessions
-	}
-	return false
-}
-
-func (x *ListMissingKeysRequest) GetAllowStale() bool {
-	if x != nil {
-		return x.AllowStale
-	}
-	return false
-}
-
-type ListMissingKeysResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In ledger order. A key is listed if more operators report it than a committee may have faulty members.
-	Keys []*MissingKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// Operators in the pool, including those whose admission the ledger lacks, less silent ones that were told to leave.
-	OperatorCount uint32 `protobuf:"varint,2,opt,name=operator_count,json=operatorCount,proto3" json:"operator_count,omitempty"`
-	// Those of them that responded in time.
-	RespondingOperatorCount uint32 `protobuf:"varint,3,opt,name=responding_operator_count,json=respondingOperatorCount,proto3" json:"responding_operator_count,omitempty"`
-	// Set if there are more keys than one response holds.
-	Truncated bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	// Vaults that were closed, and are open or missing in the ledger. Their generation is not set.
-	ClosedVaults []*MissingKey `protobuf:"bytes,5,rep,name=closed_vaults,json=closedVaults,proto3" json:"closed_vaults,omitempty"`
-	// Records that the operators return. A recovery reinstates them, so afterwards only rejected ones are listed.
-	Records []*MissingRecord `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
-	// Names of the operators that did not respond.
-	SilentOperators []string `protobuf:"bytes,7,rep,name=silent_operators,json=silentOperators,proto3" json:"silent_operators,omitempty"`
-	// Further keys that too few operators report, or whose sessions may still be open.
-	UnconfirmedKeyCount uint32 `protobuf:"varint,8,opt,name=unconfirmed_key_count,json=unconfirmedKeyCount,proto3" json:"unconfirmed_key_count,omitempty"`
-	// No operator is silent, no key is unconfirmed, nothing is truncated, and may_omit_operators is not set.
-	Complete bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
-	// The replica follows a leader, and no recovery is pending.
-	Serving bool `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
-	// The entry count of the latest recorded backup if the ledger does not extend that, and otherwise 0. Operators may
-	// then have erased the secrets of this ledger's keys.
-	MissingBackupSize uint64 `protobuf:"varint,11,opt,name=missing_backup_size,json=missingBackupSize,proto3" json:"missing_backup_size,omitempty"`
-	// The highest restart term of any recovery that the replica or an operator knows, or 0. The next one must exceed it.
-	LatestRestartTerm uint64 `protobuf:"varint,12,opt,name=latest_restart_term,json=latestRestartTerm,proto3" json:"latest_restart_term,omitempty"`
-	// From protocol version 5, a size of this ledger's branch that an honest operator has seen certified, or 0.
-	SeenLedgerSize uint64 `protobuf:"varint,13,opt,name=seen_ledger_size,json=seenLedgerSize,proto3" json:"seen_ledger_size,omitempty"`
-	// A recovery from before protocol version 4 loses admissions, and their operators cannot report their keys.
-	MayOmitOperators bool `protobuf:"varint,14,opt,name=may_omit_operators,json=mayOmitOperators,proto3" json:"may_omit_operators,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *ListMissingKeysResponse) Reset() {
-	*x = ListMissingKeysResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListMissingKeysResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListMissingKeysResponse) ProtoMessage() {}
-
-func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListMissingKeysResponse.ProtoReflect.Descriptor instead.
-func (*ListMissingKeysResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{45}
-}
-
-func (x *ListMissingKeysResponse) GetKeys() []*MissingKey {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *ListMissingKeysResponse) GetOperatorCount() uint32 {
-	if x != nil {
-		return x.OperatorCount
-	}
-	return 0
-}
-
-func (x *ListMissingKeysResponse) GetRespondingOperatorCount() uint32 {
-	if x != nil {
-		return x.RespondingOperatorCount
-	}
-	return 0
-}
-
-func (x *ListMissingKeysResponse) GetTruncated() bool {
-	if x != nil {
-		return x.Truncated
-	}
-	return false
-}
-
-func (x *ListMissingKeysResponse) GetClosedVaults() []*MissingKey {
-	if x != nil {
-		return x.ClosedVaults
-	}
-	return nil
-}
-
-func (x *ListMissingKeysResponse) GetRecords() []*MissingRecord {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-func (x *ListMissingKeysResponse) GetSilentOperators() []string {
-	if x != nil {
-		return x.SilentOperators
-	}
-	return nil
-}
-
-func (x *ListMissingKeysResponse) GetUnconfirmedKeyCount() uint32 {
-	if x != nil {
-		return x.UnconfirmedKeyCount
-	}
-	return 0
-}
-
-func (x *ListMissingKeysResponse) GetComplete() bool {
-	if x != nil {
-		return x.Complete
-	}
-	return false
-}
-
-func (x *ListMissingKeysResponse) GetServing() bool {
-	if x != nil {
-		return x.Serving
-	}
-	return false
-}
-
-func (x *ListMissingKeysResponse) GetMissingBackupSize() uint64 {
-	if x != nil {
-		return x.MissingBackupSize
-	}
-	return 0
-}
-
-func (x *ListMissingKeysResponse) GetLatestRestartTerm() uint64 {
-	if x != nil {
-		return x.LatestRestartTerm
-	}
-	return 0
-}
-
-func (x *ListMissingKeysResponse) GetSeenLedgerSize() uint64 {
-	if x != nil {
-		return x.SeenLedgerSize
-	}
-	return 0
-}
-
-func (x *ListMissingKeysResponse) GetMayOmitOperators() bool {
-	if x != nil {
-		return x.MayOmitOperators
-	}
-	return false
-}
-
-// MissingRecord is an administrator action, an admission, a verdict or a change of a tenant's credentials.
-type MissingRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index in the lost ledger.
-	LedgerIndex uint64 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
-	// RFC 3339.
-	Time        string `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	Description string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
-	// A recovery that the ledger records has lost it, so ledger_index is that of another branch.
-	Abandoned     bool `protobuf:"varint,4,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MissingRecord) Reset() {
-	*x = MissingRecord{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[46]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MissingRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MissingRecord) ProtoMessage() {}
-
-func (x *MissingRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[46]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MissingRecord.ProtoReflect.Descriptor instead.
-func (*MissingRecord) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{46}
-}
-
-func (x *MissingRecord) GetLedgerIndex() uint64 {
-	if x != nil {
-		return x.LedgerIndex
-	}
-	return 0
-}
-
-func (x *MissingRecord) GetTime() string {
-	if x != nil {
-		return x.Time
-	}
-	return ""
-}
-
-func (x *MissingRecord) GetDescription() string {
-	if x != nil {
-		return x.Description
-	}
-	return ""
-}
-
-func (x *MissingRecord) GetAbandoned() bool {
-	if x != nil {
-		return x.Abandoned
-	}
-	return false
-}
-
-type ListUnappliedEntriesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListUnappliedEntriesRequest) Reset() {
-	*x = ListUnappliedEntriesRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[47]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListUnappliedEntriesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListUnappliedEntriesRequest) ProtoMessage() {}
-
-func (x *ListUnappliedEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[47]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListUnappliedEntriesRequest.ProtoReflect.Descriptor instead.
-func (*ListUnappliedEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{47}
-}
-
-type ListUnappliedEntriesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 16,384, in ledger order. The first follows the replica's ledger.
-	Entries       []*UnappliedEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListUnappliedEntriesResponse) Reset() {
-	*x = ListUnappliedEntriesResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[48]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListUnappliedEntriesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListUnappliedEntriesResponse) ProtoMessage() {}
-
-func (x *ListUnappliedEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[48]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListUnappliedEntriesResponse.ProtoReflect.Descriptor instead.
-func (*ListUnappliedEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{48}
-}
-
-func (x *ListUnappliedEntriesResponse) GetEntries() []*UnappliedEntry {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-// UnappliedEntry is a ledger entry that may not have been committed.
-type UnappliedEntry struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	LedgerIndex uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
-	// Of the ledger that ends with this entry, in hex.
-	LedgerRoot string `protobuf:"bytes,2,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
-	// RFC 3339.
-	Time string `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
-	// Set if the entry issues a generation of this key, or closes its vault.
-	PublicKey string `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// 2^32 - 1 for a closing.
-	Generation    uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UnappliedEntry) Reset() {
-	*x = UnappliedEntry{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[49]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UnappliedEntry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UnappliedEntry) ProtoMessage() {}
-
-func (x *UnappliedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[49]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UnappliedEntry.ProtoReflect.Descriptor instead.
-func (*UnappliedEntry) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{49}
-}
-
-func (x *UnappliedEntry) GetLedgerIndex() uint64 {
-	if x != nil {
-		return x.LedgerIndex
-	}
-	return 0
-}
-
-func (x *UnappliedEntry) GetLedgerRoot() string {
-	if x != nil {
-		return x.LedgerRoot
-	}
-	return ""
-}
-
-func (x *UnappliedEntry) GetTime() string {
-	if x != nil {
-		return x.Time
-	}
-	return ""
-}
-
-func (x *UnappliedEntry) GetPublicKey() string {
-	if x != nil {
-		return x.PublicKey
-	}
-	return ""
-}
-
-func (x *UnappliedEntry) GetGeneration() uint32 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-// MissingKey is a generation of a key that the operators hold and the ledger lacks.
-type MissingKey struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey  string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Generation uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// 0 if no operator has seen the record, which may then not have been committed.
-	LedgerIndex uint64 `protobuf:"varint,3,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
-	// Operators that report a share of it.
-	HolderCount uint32 `protobuf:"varint,4,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
-	// The ledger holds an earlier generation. Otherwise it lacks the key, whatever the generation.
-	Reshare bool `protobuf:"varint,5,opt,name=reshare,proto3" json:"reshare,omitempty"`
-	// From protocol version 5: a recovery that the ledger records has lost it, so ledger_index is that of another branch.
-	Abandoned     bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MissingKey) Reset() {
-	*x = MissingKey{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[50]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MissingKey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MissingKey) ProtoMessage() {}
-
-func (x *MissingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[50]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
-func (*MissingKey) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{50}
-}
-
-func (x *MissingKey) GetPublicKey() string {
-	if x != nil {
-		return x.PublicKey
-	}
-	return ""
-}
-
-func (x *MissingKey) GetGeneration() uint32 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *MissingKey) GetLedgerIndex() uint64 {
-	if x != nil {
-		return x.LedgerIndex
-	}
-	return 0
-}
-
-func (x *MissingKey) GetHolderCount() uint32 {
-	if x != nil {
-		return x.HolderCount
-	}
-	return 0
-}
-
-func (x *MissingKey) GetReshare() bool {
-	if x != nil {
-		return x.Reshare
-	}
-	return false
-}
-
-func (x *MissingKey) GetAbandoned() bool {
-	if x != nil {
-		return x.Abandoned
-	}
-	return false
-}
-
 var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
@@ -3403,15 +2824,9 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"e\n" +
 	"\x15BackUpRefereeResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
-	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledgerJ\x04\b\x03\x10\x04\"\xba\x01\n" +
-	"\x15RecoverReplicaRequest\x12\x16\n" +
-	"\x06intact\x18\x01 \x03(\tR\x06intact\x12!\n" +
-	"\frestart_term\x18\x02 \x01(\x04R\vrestartTerm\x12$\n" +
-	"\rauthorization\x18\x03 \x01(\fR\rauthorization\x12\x1f\n" +
-	"\vledger_size\x18\x04 \x01(\x04R\n" +
-	"ledgerSize\x12\x1f\n" +
-	"\vledger_root\x18\x05 \x01(\tR\n" +
-	"ledgerRoot\"\x18\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledgerJ\x04\b\x03\x10\x04\"U\n" +
+	"\x15RecoverReplicaRequest\x12$\n" +
+	"\rauthorization\x18\x03 \x01(\fR\rauthorizationJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x18\n" +
 	"\x16RecoverReplicaResponse\"Y\n" +
 	"\x17ValidateRecoveryRequest\x12>\n" +
 	"\brecovery\x18\x01 \x01(\v2\".keyforge.v1.RecoverReplicaRequestR\brecovery\"\x1a\n" +
@@ -3427,63 +2842,14 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"g\n" +
-	"\x16ListMissingKeysRequest\x12,\n" +
-	"\x12omit_open_sessions\x18\x01 \x01(\bR\x10omitOpenSessions\x12\x1f\n" +
-	"\vallow_stale\x18\x02 \x01(\bR\n" +
-	"allowStale\"\x88\x05\n" +
-	"\x17ListMissingKeysResponse\x12+\n" +
-	"\x04keys\x18\x01 \x03(\v2\x17.keyforge.v1.MissingKeyR\x04keys\x12%\n" +
-	"\x0eoperator_count\x18\x02 \x01(\rR\roperatorCount\x12:\n" +
-	"\x19responding_operator_count\x18\x03 \x01(\rR\x17respondingOperatorCount\x12\x1c\n" +
-	"\ttruncated\x18\x04 \x01(\bR\ttruncated\x12<\n" +
-	"\rclosed_vaults\x18\x05 \x03(\v2\x17.keyforge.v1.MissingKeyR\fclosedVaults\x124\n" +
-	"\arecords\x18\x06 \x03(\v2\x1a.keyforge.v1.MissingRecordR\arecords\x12)\n" +
-	"\x10silent_operators\x18\a \x03(\tR\x0fsilentOperators\x122\n" +
-	"\x15unconfirmed_key_count\x18\b \x01(\rR\x13unconfirmedKeyCount\x12\x1a\n" +
-	"\bcomplete\x18\t \x01(\bR\bcomplete\x12\x18\n" +
-	"\aserving\x18\n" +
-	" \x01(\bR\aserving\x12.\n" +
-	"\x13missing_backup_size\x18\v \x01(\x04R\x11missingBackupSize\x12.\n" +
-	"\x13latest_restart_term\x18\f \x01(\x04R\x11latestRestartTerm\x12(\n" +
-	"\x10seen_ledger_size\x18\r \x01(\x04R\x0eseenLedgerSize\x12,\n" +
-	"\x12may_omit_operators\x18\x0e \x01(\bR\x10mayOmitOperators\"\x86\x01\n" +
-	"\rMissingRecord\x12!\n" +
-	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\tR\x04time\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x1c\n" +
-	"\tabandoned\x18\x04 \x01(\bR\tabandoned\"\x1d\n" +
-	"\x1bListUnappliedEntriesRequest\"U\n" +
-	"\x1cListUnappliedEntriesResponse\x125\n" +
-	"\aentries\x18\x01 \x03(\v2\x1b.keyforge.v1.UnappliedEntryR\aentries\"\xa7\x01\n" +
-	"\x0eUnappliedEntry\x12!\n" +
-	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x1f\n" +
-	"\vledger_root\x18\x02 \x01(\tR\n" +
-	"ledgerRoot\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\tR\x04time\x12\x1d\n" +
-	"\n" +
-	"public_key\x18\x04 \x01(\tR\tpublicKey\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x05 \x01(\rR\n" +
-	"generation\"\xc9\x01\n" +
-	"\n" +
-	"MissingKey\x12\x1d\n" +
-	"\n" +
-	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\rR\n" +
-	"generation\x12!\n" +
-	"\fledger_index\x18\x03 \x01(\x04R\vledgerIndex\x12!\n" +
-	"\fholder_count\x18\x04 \x01(\rR\vholderCount\x12\x18\n" +
-	"\areshare\x18\x05 \x01(\bR\areshare\x12\x1c\n" +
-	"\tabandoned\x18\x06 \x01(\bR\tabandoned*\xb6\x01\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader*\xb6\x01\n" +
 	"\fHolderResult\x12\x1d\n" +
 	"\x19HOLDER_RESULT_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLDER_RESULT_PROVED\x10\x01\x12\x1d\n" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\x98\x16\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xcd\x14\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -3517,9 +2883,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x0fReadArchivePage\x12#.keyforge.v1.ReadArchivePageRequest\x1a$.keyforge.v1.ReadArchivePageResponse\x12Y\n" +
 	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponse\x12_\n" +
 	"\x10ValidateRecovery\x12$.keyforge.v1.ValidateRecoveryRequest\x1a%.keyforge.v1.ValidateRecoveryResponse\x12Y\n" +
-	"\x0eTransferLeader\x12\".keyforge.v1.TransferLeaderRequest\x1a#.keyforge.v1.TransferLeaderResponse\x12\\\n" +
-	"\x0fListMissingKeys\x12#.keyforge.v1.ListMissingKeysRequest\x1a$.keyforge.v1.ListMissingKeysResponse\x12k\n" +
-	"\x14ListUnappliedEntries\x12(.keyforge.v1.ListUnappliedEntriesRequest\x1a).keyforge.v1.ListUnappliedEntriesResponse\x12M\n" +
+	"\x0eTransferLeader\x12\".keyforge.v1.TransferLeaderRequest\x1a#.keyforge.v1.TransferLeaderResponse\x12M\n" +
 	"\n" +
 	"AcceptLoss\x12\x1e.keyforge.v1.AcceptLossRequest\x1a\x1f.keyforge.v1.AcceptLossResponseB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
@@ -3536,214 +2900,199 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
-	(HolderResult)(0),                    // 0: keyforge.v1.HolderResult
-	(*Key)(nil),                          // 1: keyforge.v1.Key
-	(*KeyQuery)(nil),                     // 2: keyforge.v1.KeyQuery
-	(*CreateKeyRequest)(nil),             // 3: keyforge.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil),            // 4: keyforge.v1.CreateKeyResponse
-	(*GetKeyRequest)(nil),                // 5: keyforge.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),               // 6: keyforge.v1.GetKeyResponse
-	(*GetKeysRequest)(nil),               // 7: keyforge.v1.GetKeysRequest
-	(*KeyLookup)(nil),                    // 8: keyforge.v1.KeyLookup
-	(*GetKeysResponse)(nil),              // 9: keyforge.v1.GetKeysResponse
-	(*KeyResult)(nil),                    // 10: keyforge.v1.KeyResult
-	(*ListKeysRequest)(nil),              // 11: keyforge.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),             // 12: keyforge.v1.ListKeysResponse
-	(*ReshareKeyRequest)(nil),            // 13: keyforge.v1.ReshareKeyRequest
-	(*RedrawAuthorization)(nil),          // 14: keyforge.v1.RedrawAuthorization
-	(*ReshareKeyResponse)(nil),           // 15: keyforge.v1.ReshareKeyResponse
-	(*CheckKeyRequest)(nil),              // 16: keyforge.v1.CheckKeyRequest
-	(*CheckKeyResponse)(nil),             // 17: keyforge.v1.CheckKeyResponse
-	(*Holder)(nil),                       // 18: keyforge.v1.Holder
-	(*Verdict)(nil),                      // 19: keyforge.v1.Verdict
-	(*ListVerdictsRequest)(nil),          // 20: keyforge.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil),         // 21: keyforge.v1.ListVerdictsResponse
-	(*CredentialID)(nil),                 // 22: keyforge.v1.CredentialID
-	(*GetCredentialsRequest)(nil),        // 23: keyforge.v1.GetCredentialsRequest
-	(*GetCredentialsResponse)(nil),       // 24: keyforge.v1.GetCredentialsResponse
-	(*ExportEvidenceRequest)(nil),        // 25: keyforge.v1.ExportEvidenceRequest
-	(*ExportEvidenceResponse)(nil),       // 26: keyforge.v1.ExportEvidenceResponse
-	(*ExportKeyRequest)(nil),             // 27: keyforge.v1.ExportKeyRequest
-	(*ExportKeyResponse)(nil),            // 28: keyforge.v1.ExportKeyResponse
-	(*StreamKeyFileRequest)(nil),         // 29: keyforge.v1.StreamKeyFileRequest
-	(*StreamKeyFileResponse)(nil),        // 30: keyforge.v1.StreamKeyFileResponse
-	(*ExportLedgerRequest)(nil),          // 31: keyforge.v1.ExportLedgerRequest
-	(*ExportLedgerResponse)(nil),         // 32: keyforge.v1.ExportLedgerResponse
-	(*SubmitAdminActionRequest)(nil),     // 33: keyforge.v1.SubmitAdminActionRequest
-	(*SubmitAdminActionResponse)(nil),    // 34: keyforge.v1.SubmitAdminActionResponse
-	(*BackUpRefereeRequest)(nil),         // 35: keyforge.v1.BackUpRefereeRequest
-	(*BackUpRefereeResponse)(nil),        // 36: keyforge.v1.BackUpRefereeResponse
-	(*RecoverReplicaRequest)(nil),        // 37: keyforge.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),       // 38: keyforge.v1.RecoverReplicaResponse
-	(*ValidateRecoveryRequest)(nil),      // 39: keyforge.v1.ValidateRecoveryRequest
-	(*ValidateRecoveryResponse)(nil),     // 40: keyforge.v1.ValidateRecoveryResponse
-	(*AcceptLossRequest)(nil),            // 41: keyforge.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),           // 42: keyforge.v1.AcceptLossResponse
-	(*TransferLeaderRequest)(nil),        // 43: keyforge.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),       // 44: keyforge.v1.TransferLeaderResponse
-	(*ListMissingKeysRequest)(nil),       // 45: keyforge.v1.ListMissingKeysRequest
-	(*ListMissingKeysResponse)(nil),      // 46: keyforge.v1.ListMissingKeysResponse
-	(*MissingRecord)(nil),                // 47: keyforge.v1.MissingRecord
-	(*ListUnappliedEntriesRequest)(nil),  // 48: keyforge.v1.ListUnappliedEntriesRequest
-	(*ListUnappliedEntriesResponse)(nil), // 49: keyforge.v1.ListUnappliedEntriesResponse
-	(*UnappliedEntry)(nil),               // 50: keyforge.v1.UnappliedEntry
-	(*MissingKey)(nil),                   // 51: keyforge.v1.MissingKey
-	(*Pin)(nil),                          // 52: keyforge.v1.Pin
-	(*KeyCertificate)(nil),               // 53: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),                  // 54: keyforge.v1.LedgerProof
-	(*SpendingSignature)(nil),            // 55: keyforge.v1.SpendingSignature
-	(*ProvedEntry)(nil),                  // 56: keyforge.v1.ProvedEntry
-	(*GetVaultRequest)(nil),              // 57: keyforge.v1.GetVaultRequest
-	(*GetAddressRequest)(nil),            // 58: keyforge.v1.GetAddressRequest
-	(*CloseKeyRequest)(nil),              // 59: keyforge.v1.CloseKeyRequest
-	(*SignRequest)(nil),                  // 60: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),       // 61: keyforge.v1.AuthorizeExportRequest
-	(*ListAuditEventsRequest)(nil),       // 62: keyforge.v1.ListAuditEventsRequest
-	(*GetSpendingKeyRequest)(nil),        // 63: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),     // 64: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),      // 65: keyforge.v1.CancelEnrollmentRequest
-	(*ReplaceSpendingKeyRequest)(nil),    // 66: keyforge.v1.ReplaceSpendingKeyRequest
-	(*GetStatusRequest)(nil),             // 67: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),            // 68: keyforge.v1.GetSessionRequest
-	(*ReadArchivePageRequest)(nil),       // 69: keyforge.v1.ReadArchivePageRequest
-	(*GetVaultResponse)(nil),             // 70: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),           // 71: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),             // 72: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),                 // 73: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),      // 74: keyforge.v1.AuthorizeExportResponse
-	(*ListAuditEventsResponse)(nil),      // 75: keyforge.v1.ListAuditEventsResponse
-	(*GetSpendingKeyResponse)(nil),       // 76: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil),    // 77: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),     // 78: keyforge.v1.CancelEnrollmentResponse
-	(*ReplaceSpendingKeyResponse)(nil),   // 79: keyforge.v1.ReplaceSpendingKeyResponse
-	(*GetStatusResponse)(nil),            // 80: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),           // 81: keyforge.v1.GetSessionResponse
-	(*ReadArchivePageResponse)(nil),      // 82: keyforge.v1.ReadArchivePageResponse
+	(HolderResult)(0),                  // 0: keyforge.v1.HolderResult
+	(*Key)(nil),                        // 1: keyforge.v1.Key
+	(*KeyQuery)(nil),                   // 2: keyforge.v1.KeyQuery
+	(*CreateKeyRequest)(nil),           // 3: keyforge.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil),          // 4: keyforge.v1.CreateKeyResponse
+	(*GetKeyRequest)(nil),              // 5: keyforge.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),             // 6: keyforge.v1.GetKeyResponse
+	(*GetKeysRequest)(nil),             // 7: keyforge.v1.GetKeysRequest
+	(*KeyLookup)(nil),                  // 8: keyforge.v1.KeyLookup
+	(*GetKeysResponse)(nil),            // 9: keyforge.v1.GetKeysResponse
+	(*KeyResult)(nil),                  // 10: keyforge.v1.KeyResult
+	(*ListKeysRequest)(nil),            // 11: keyforge.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),           // 12: keyforge.v1.ListKeysResponse
+	(*ReshareKeyRequest)(nil),          // 13: keyforge.v1.ReshareKeyRequest
+	(*RedrawAuthorization)(nil),        // 14: keyforge.v1.RedrawAuthorization
+	(*ReshareKeyResponse)(nil),         // 15: keyforge.v1.ReshareKeyResponse
+	(*CheckKeyRequest)(nil),            // 16: keyforge.v1.CheckKeyRequest
+	(*CheckKeyResponse)(nil),           // 17: keyforge.v1.CheckKeyResponse
+	(*Holder)(nil),                     // 18: keyforge.v1.Holder
+	(*Verdict)(nil),                    // 19: keyforge.v1.Verdict
+	(*ListVerdictsRequest)(nil),        // 20: keyforge.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil),       // 21: keyforge.v1.ListVerdictsResponse
+	(*CredentialID)(nil),               // 22: keyforge.v1.CredentialID
+	(*GetCredentialsRequest)(nil),      // 23: keyforge.v1.GetCredentialsRequest
+	(*GetCredentialsResponse)(nil),     // 24: keyforge.v1.GetCredentialsResponse
+	(*ExportEvidenceRequest)(nil),      // 25: keyforge.v1.ExportEvidenceRequest
+	(*ExportEvidenceResponse)(nil),     // 26: keyforge.v1.ExportEvidenceResponse
+	(*ExportKeyRequest)(nil),           // 27: keyforge.v1.ExportKeyRequest
+	(*ExportKeyResponse)(nil),          // 28: keyforge.v1.ExportKeyResponse
+	(*StreamKeyFileRequest)(nil),       // 29: keyforge.v1.StreamKeyFileRequest
+	(*StreamKeyFileResponse)(nil),      // 30: keyforge.v1.StreamKeyFileResponse
+	(*ExportLedgerRequest)(nil),        // 31: keyforge.v1.ExportLedgerRequest
+	(*ExportLedgerResponse)(nil),       // 32: keyforge.v1.ExportLedgerResponse
+	(*SubmitAdminActionRequest)(nil),   // 33: keyforge.v1.SubmitAdminActionRequest
+	(*SubmitAdminActionResponse)(nil),  // 34: keyforge.v1.SubmitAdminActionResponse
+	(*BackUpRefereeRequest)(nil),       // 35: keyforge.v1.BackUpRefereeRequest
+	(*BackUpRefereeResponse)(nil),      // 36: keyforge.v1.BackUpRefereeResponse
+	(*RecoverReplicaRequest)(nil),      // 37: keyforge.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),     // 38: keyforge.v1.RecoverReplicaResponse
+	(*ValidateRecoveryRequest)(nil),    // 39: keyforge.v1.ValidateRecoveryRequest
+	(*ValidateRecoveryResponse)(nil),   // 40: keyforge.v1.ValidateRecoveryResponse
+	(*AcceptLossRequest)(nil),          // 41: keyforge.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),         // 42: keyforge.v1.AcceptLossResponse
+	(*TransferLeaderRequest)(nil),      // 43: keyforge.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),     // 44: keyforge.v1.TransferLeaderResponse
+	(*Pin)(nil),                        // 45: keyforge.v1.Pin
+	(*KeyCertificate)(nil),             // 46: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),                // 47: keyforge.v1.LedgerProof
+	(*SpendingSignature)(nil),          // 48: keyforge.v1.SpendingSignature
+	(*ProvedEntry)(nil),                // 49: keyforge.v1.ProvedEntry
+	(*GetVaultRequest)(nil),            // 50: keyforge.v1.GetVaultRequest
+	(*GetAddressRequest)(nil),          // 51: keyforge.v1.GetAddressRequest
+	(*CloseKeyRequest)(nil),            // 52: keyforge.v1.CloseKeyRequest
+	(*SignRequest)(nil),                // 53: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),     // 54: keyforge.v1.AuthorizeExportRequest
+	(*ListAuditEventsRequest)(nil),     // 55: keyforge.v1.ListAuditEventsRequest
+	(*GetSpendingKeyRequest)(nil),      // 56: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),   // 57: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),    // 58: keyforge.v1.CancelEnrollmentRequest
+	(*ReplaceSpendingKeyRequest)(nil),  // 59: keyforge.v1.ReplaceSpendingKeyRequest
+	(*GetStatusRequest)(nil),           // 60: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),          // 61: keyforge.v1.GetSessionRequest
+	(*ReadArchivePageRequest)(nil),     // 62: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),           // 63: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),         // 64: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),           // 65: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),               // 66: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),    // 67: keyforge.v1.AuthorizeExportResponse
+	(*ListAuditEventsResponse)(nil),    // 68: keyforge.v1.ListAuditEventsResponse
+	(*GetSpendingKeyResponse)(nil),     // 69: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil),  // 70: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),   // 71: keyforge.v1.CancelEnrollmentResponse
+	(*ReplaceSpendingKeyResponse)(nil), // 72: keyforge.v1.ReplaceSpendingKeyResponse
+	(*GetStatusResponse)(nil),          // 73: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),         // 74: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),    // 75: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	52, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	53, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	54, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	46, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	47, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	52, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	53, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	54, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	46, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	47, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	8,  // 10: keyforge.v1.GetKeysRequest.lookups:type_name -> keyforge.v1.KeyLookup
-	52, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
 	2,  // 12: keyforge.v1.KeyLookup.query:type_name -> keyforge.v1.KeyQuery
 	10, // 13: keyforge.v1.GetKeysResponse.results:type_name -> keyforge.v1.KeyResult
-	54, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	47, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	1,  // 15: keyforge.v1.KeyResult.key:type_name -> keyforge.v1.Key
-	53, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
-	52, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	46, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
+	45, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 18: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	53, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	54, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	46, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	47, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 21: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	52, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
 	14, // 23: keyforge.v1.ReshareKeyRequest.redraw:type_name -> keyforge.v1.RedrawAuthorization
-	55, // 24: keyforge.v1.RedrawAuthorization.approval:type_name -> keyforge.v1.SpendingSignature
+	48, // 24: keyforge.v1.RedrawAuthorization.approval:type_name -> keyforge.v1.SpendingSignature
 	1,  // 25: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	53, // 26: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	54, // 27: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	46, // 26: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	47, // 27: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	18, // 28: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
 	0,  // 29: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	56, // 30: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
-	52, // 31: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	49, // 30: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
+	45, // 31: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
 	19, // 32: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	54, // 33: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	47, // 33: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	22, // 34: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	52, // 35: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	54, // 36: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	52, // 37: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	54, // 38: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	52, // 39: keyforge.v1.StreamKeyFileRequest.pin:type_name -> keyforge.v1.Pin
-	54, // 40: keyforge.v1.StreamKeyFileResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	52, // 41: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	54, // 42: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	52, // 43: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	54, // 44: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 35: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 36: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 37: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 38: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 39: keyforge.v1.StreamKeyFileRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 40: keyforge.v1.StreamKeyFileResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 41: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 42: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 43: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 44: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	37, // 45: keyforge.v1.ValidateRecoveryRequest.recovery:type_name -> keyforge.v1.RecoverReplicaRequest
-	51, // 46: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
-	51, // 47: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
-	47, // 48: keyforge.v1.ListMissingKeysResponse.records:type_name -> keyforge.v1.MissingRecord
-	50, // 49: keyforge.v1.ListUnappliedEntriesResponse.entries:type_name -> keyforge.v1.UnappliedEntry
-	3,  // 50: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 51: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 52: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
-	11, // 53: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	13, // 54: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	16, // 55: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	57, // 56: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
-	58, // 57: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
-	59, // 58: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
-	60, // 59: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	61, // 60: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	62, // 61: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
-	63, // 62: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	64, // 63: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	65, // 64: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	66, // 65: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
-	20, // 66: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 67: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 68: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 69: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 70: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
-	31, // 71: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	67, // 72: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	68, // 73: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	33, // 74: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	35, // 75: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	69, // 76: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
-	37, // 77: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	39, // 78: keyforge.v1.KeyforgeService.ValidateRecovery:input_type -> keyforge.v1.ValidateRecoveryRequest
-	43, // 79: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	45, // 80: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	48, // 81: keyforge.v1.KeyforgeService.ListUnappliedEntries:input_type -> keyforge.v1.ListUnappliedEntriesRequest
-	41, // 82: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
-	4,  // 83: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 84: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 85: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 86: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 87: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 88: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	70, // 89: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	71, // 90: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	72, // 91: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	73, // 92: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	74, // 93: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	75, // 94: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
-	76, // 95: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	77, // 96: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	78, // 97: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	79, // 98: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
-	21, // 99: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 100: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 101: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 102: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 103: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
-	32, // 104: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	80, // 105: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	81, // 106: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	34, // 107: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	36, // 108: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	82, // 109: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
-	38, // 110: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	40, // 111: keyforge.v1.KeyforgeService.ValidateRecovery:output_type -> keyforge.v1.ValidateRecoveryResponse
-	44, // 112: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	46, // 113: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	49, // 114: keyforge.v1.KeyforgeService.ListUnappliedEntries:output_type -> keyforge.v1.ListUnappliedEntriesResponse
-	42, // 115: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
-	83, // [83:116] is the sub-list for method output_type
-	50, // [50:83] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	3,  // 46: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 47: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 48: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
+	11, // 49: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	13, // 50: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	16, // 51: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	50, // 52: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
+	51, // 53: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
+	52, // 54: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
+	53, // 55: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	54, // 56: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	55, // 57: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
+	56, // 58: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	57, // 59: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	58, // 60: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	59, // 61: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
+	20, // 62: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 63: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 64: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 65: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 66: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
+	31, // 67: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	60, // 68: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	61, // 69: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	33, // 70: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	35, // 71: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	62, // 72: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	37, // 73: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	39, // 74: keyforge.v1.KeyforgeService.ValidateRecovery:input_type -> keyforge.v1.ValidateRecoveryRequest
+	43, // 75: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	41, // 76: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
+	4,  // 77: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 78: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 79: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 80: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 81: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 82: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	63, // 83: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	64, // 84: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	65, // 85: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	66, // 86: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	67, // 87: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	68, // 88: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
+	69, // 89: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	70, // 90: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	71, // 91: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	72, // 92: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
+	21, // 93: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 94: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 95: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 96: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 97: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
+	32, // 98: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	73, // 99: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	74, // 100: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	34, // 101: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	36, // 102: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	75, // 103: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	38, // 104: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	40, // 105: keyforge.v1.KeyforgeService.ValidateRecovery:output_type -> keyforge.v1.ValidateRecoveryResponse
+	44, // 106: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	42, // 107: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
+	77, // [77:108] is the sub-list for method output_type
+	46, // [46:77] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -3764,7 +3113,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

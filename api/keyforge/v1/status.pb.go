@@ -479,10 +479,12 @@ type GetStatusResponse struct {
 	LedgerRoot string `protobuf:"bytes,31,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
 	// Shows that ledger_root extends the first prefix_size entries, if the replica has that many.
 	ConsistencyProof []byte `protobuf:"bytes,32,opt,name=consistency_proof,json=consistencyProof,proto3" json:"consistency_proof,omitempty"`
-	// Set for a local request: the restart term of the last recovery that this process has accepted, or 0.
-	AcceptedRestartTerm uint64 `protobuf:"varint,33,opt,name=accepted_restart_term,json=acceptedRestartTerm,proto3" json:"accepted_restart_term,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set for a local request: the term of the latest recovery in the replica's ledger, or 0.
+	RestartTerm uint64 `protobuf:"varint,34,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
+	// Set for a local request, from `keyforge referee restore --fence` until the replica rejoins.
+	RecoveryMarker *RecoveryMarker `protobuf:"bytes,35,opt,name=recovery_marker,json=recoveryMarker,proto3" json:"recovery_marker,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -697,9 +699,88 @@ func (x *GetStatusResponse) GetConsistencyProof() []byte {
 	return nil
 }
 
-func (x *GetStatusResponse) GetAcceptedRestartTerm() uint64 {
+func (x *GetStatusResponse) GetRestartTerm() uint64 {
 	if x != nil {
-		return x.AcceptedRestartTerm
+		return x.RestartTerm
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRecoveryMarker() *RecoveryMarker {
+	if x != nil {
+		return x.RecoveryMarker
+	}
+	return nil
+}
+
+// RecoveryMarker states that a replica has read every acknowledged ledger entry from the witnesses.
+type RecoveryMarker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term of the fence.
+	RestartTerm uint64 `protobuf:"varint,1,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
+	// The restored ledger. The root is in hex.
+	LedgerSize uint64 `protobuf:"varint,2,opt,name=ledger_size,json=ledgerSize,proto3" json:"ledger_size,omitempty"`
+	LedgerRoot string `protobuf:"bytes,3,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
+	// The largest size of that ledger that is known to be certified.
+	CertifiedSize uint64 `protobuf:"varint,4,opt,name=certified_size,json=certifiedSize,proto3" json:"certified_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryMarker) Reset() {
+	*x = RecoveryMarker{}
+	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryMarker) ProtoMessage() {}
+
+func (x *RecoveryMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryMarker.ProtoReflect.Descriptor instead.
+func (*RecoveryMarker) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecoveryMarker) GetRestartTerm() uint64 {
+	if x != nil {
+		return x.RestartTerm
+	}
+	return 0
+}
+
+func (x *RecoveryMarker) GetLedgerSize() uint64 {
+	if x != nil {
+		return x.LedgerSize
+	}
+	return 0
+}
+
+func (x *RecoveryMarker) GetLedgerRoot() string {
+	if x != nil {
+		return x.LedgerRoot
+	}
+	return ""
+}
+
+func (x *RecoveryMarker) GetCertifiedSize() uint64 {
+	if x != nil {
+		return x.CertifiedSize
 	}
 	return 0
 }
@@ -719,7 +800,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	mi := &file_keyforge_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +812,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	mi := &file_keyforge_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +825,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Problem) GetDescription() string {
@@ -788,7 +869,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[4]
+	mi := &file_keyforge_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +881,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[4]
+	mi := &file_keyforge_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +894,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -853,7 +934,7 @@ type OperatorStatus struct {
 
 func (x *OperatorStatus) Reset() {
 	*x = OperatorStatus{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[5]
+	mi := &file_keyforge_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +946,7 @@ func (x *OperatorStatus) String() string {
 func (*OperatorStatus) ProtoMessage() {}
 
 func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[5]
+	mi := &file_keyforge_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +959,7 @@ func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorStatus.ProtoReflect.Descriptor instead.
 func (*OperatorStatus) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OperatorStatus) GetName() string {
@@ -937,7 +1018,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[6]
+	mi := &file_keyforge_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1030,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[6]
+	mi := &file_keyforge_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1043,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -1006,7 +1087,7 @@ type GetSessionRequest struct {
 
 func (x *GetSessionRequest) Reset() {
 	*x = GetSessionRequest{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[7]
+	mi := &file_keyforge_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1099,7 @@ func (x *GetSessionRequest) String() string {
 func (*GetSessionRequest) ProtoMessage() {}
 
 func (x *GetSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[7]
+	mi := &file_keyforge_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1112,7 @@ func (x *GetSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSessionRequest.ProtoReflect.Descriptor instead.
 func (*GetSessionRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetSessionRequest) GetSessionId() string {
@@ -1057,7 +1138,7 @@ type GetSessionResponse struct {
 
 func (x *GetSessionResponse) Reset() {
 	*x = GetSessionResponse{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[8]
+	mi := &file_keyforge_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1150,7 @@ func (x *GetSessionResponse) String() string {
 func (*GetSessionResponse) ProtoMessage() {}
 
 func (x *GetSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[8]
+	mi := &file_keyforge_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1163,7 @@ func (x *GetSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSessionResponse.ProtoReflect.Descriptor instead.
 func (*GetSessionResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetSessionResponse) GetSession() *Session {
@@ -1115,7 +1196,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[9]
+	mi := &file_keyforge_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1208,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[9]
+	mi := &file_keyforge_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1221,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Session) GetSessionId() string {
@@ -1231,7 +1312,7 @@ type SessionMember struct {
 
 func (x *SessionMember) Reset() {
 	*x = SessionMember{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[10]
+	mi := &file_keyforge_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1324,7 @@ func (x *SessionMember) String() string {
 func (*SessionMember) ProtoMessage() {}
 
 func (x *SessionMember) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[10]
+	mi := &file_keyforge_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1337,7 @@ func (x *SessionMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionMember.ProtoReflect.Descriptor instead.
 func (*SessionMember) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SessionMember) GetIndex() uint32 {
@@ -1292,7 +1373,8 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\xd3\t\n" +
+	"prefixSize\"\x8e\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1323,11 +1405,19 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x1e \x01(\x04R\rrecoveryNonce\x12\x1f\n" +
 	"\vledger_root\x18\x1f \x01(\tR\n" +
 	"ledgerRoot\x12+\n" +
-	"\x11consistency_proof\x18  \x01(\fR\x10consistencyProof\x122\n" +
-	"\x15accepted_restart_term\x18! \x01(\x04R\x13acceptedRestartTerm\x1a@\n" +
+	"\x11consistency_proof\x18  \x01(\fR\x10consistencyProof\x12!\n" +
+	"\frestart_term\x18\" \x01(\x04R\vrestartTerm\x12D\n" +
+	"\x0frecovery_marker\x18# \x01(\v2\x1b.keyforge.v1.RecoveryMarkerR\x0erecoveryMarker\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b!\x10\"\"\x9c\x01\n" +
+	"\x0eRecoveryMarker\x12!\n" +
+	"\frestart_term\x18\x01 \x01(\x04R\vrestartTerm\x12\x1f\n" +
+	"\vledger_size\x18\x02 \x01(\x04R\n" +
+	"ledgerSize\x12\x1f\n" +
+	"\vledger_root\x18\x03 \x01(\tR\n" +
+	"ledgerRoot\x12%\n" +
+	"\x0ecertified_size\x18\x04 \x01(\x04R\rcertifiedSize\"v\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x12\n" +
@@ -1435,7 +1525,7 @@ func file_keyforge_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_keyforge_v1_status_proto_goTypes = []any{
 	(Reason)(0),                // 0: keyforge.v1.Reason
 	(OperatorState)(0),         // 1: keyforge.v1.OperatorState
@@ -1444,36 +1534,38 @@ var file_keyforge_v1_status_proto_goTypes = []any{
 	(*ErrorDetail)(nil),        // 4: keyforge.v1.ErrorDetail
 	(*GetStatusRequest)(nil),   // 5: keyforge.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),  // 6: keyforge.v1.GetStatusResponse
-	(*Problem)(nil),            // 7: keyforge.v1.Problem
-	(*NodeStatus)(nil),         // 8: keyforge.v1.NodeStatus
-	(*OperatorStatus)(nil),     // 9: keyforge.v1.OperatorStatus
-	(*TenantStatus)(nil),       // 10: keyforge.v1.TenantStatus
-	(*GetSessionRequest)(nil),  // 11: keyforge.v1.GetSessionRequest
-	(*GetSessionResponse)(nil), // 12: keyforge.v1.GetSessionResponse
-	(*Session)(nil),            // 13: keyforge.v1.Session
-	(*SessionMember)(nil),      // 14: keyforge.v1.SessionMember
-	nil,                        // 15: keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	(*RecoveryMarker)(nil),     // 7: keyforge.v1.RecoveryMarker
+	(*Problem)(nil),            // 8: keyforge.v1.Problem
+	(*NodeStatus)(nil),         // 9: keyforge.v1.NodeStatus
+	(*OperatorStatus)(nil),     // 10: keyforge.v1.OperatorStatus
+	(*TenantStatus)(nil),       // 11: keyforge.v1.TenantStatus
+	(*GetSessionRequest)(nil),  // 12: keyforge.v1.GetSessionRequest
+	(*GetSessionResponse)(nil), // 13: keyforge.v1.GetSessionResponse
+	(*Session)(nil),            // 14: keyforge.v1.Session
+	(*SessionMember)(nil),      // 15: keyforge.v1.SessionMember
+	nil,                        // 16: keyforge.v1.GetStatusResponse.FailedHoldersEntry
 }
 var file_keyforge_v1_status_proto_depIdxs = []int32{
 	0,  // 0: keyforge.v1.ErrorDetail.reason:type_name -> keyforge.v1.Reason
-	7,  // 1: keyforge.v1.GetStatusResponse.problems:type_name -> keyforge.v1.Problem
-	8,  // 2: keyforge.v1.GetStatusResponse.referees:type_name -> keyforge.v1.NodeStatus
-	8,  // 3: keyforge.v1.GetStatusResponse.coordinators:type_name -> keyforge.v1.NodeStatus
-	9,  // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
-	10, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
-	15, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
-	1,  // 7: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
-	13, // 8: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
-	2,  // 9: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
-	14, // 10: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
-	0,  // 11: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
-	7,  // 12: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
-	3,  // 13: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 1: keyforge.v1.GetStatusResponse.problems:type_name -> keyforge.v1.Problem
+	9,  // 2: keyforge.v1.GetStatusResponse.referees:type_name -> keyforge.v1.NodeStatus
+	9,  // 3: keyforge.v1.GetStatusResponse.coordinators:type_name -> keyforge.v1.NodeStatus
+	10, // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
+	11, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
+	16, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	7,  // 7: keyforge.v1.GetStatusResponse.recovery_marker:type_name -> keyforge.v1.RecoveryMarker
+	1,  // 8: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
+	14, // 9: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
+	2,  // 10: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
+	15, // 11: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
+	0,  // 12: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
+	8,  // 13: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
+	3,  // 14: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_status_proto_init() }
@@ -1487,7 +1579,7 @@ func file_keyforge_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_status_proto_rawDesc), len(file_keyforge_v1_status_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

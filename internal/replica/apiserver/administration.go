@@ -75,12 +75,6 @@ func (s *server) SubmitAdminAction(
 					}
 				}
 				index, err := s.commitAction(ctx, decoded.Body)
-				if change == nil && record.IsReinstated(decoded.Body) {
-					if action, isAction := decoded.Body.(*record.SignedAction); isAction && err == nil {
-						err = checkRetentionGap(s.Backend.GetView(), action.Action)
-					}
-					err = s.waitForRetention(ctx, err)
-				}
 				return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
 			}, serviceClient.SubmitAdminAction)
 	}
@@ -93,9 +87,6 @@ func (s *server) SubmitAdminAction(
 	_, _ = submitToLeader(limited)
 	_ = s.waitForReadBarrier(ctx) // A leader that blocks its replacement can also block this.
 	index, err := s.acceptAuthorityChange(signed, change)
-	if err == nil {
-		err = s.waitForRetention(ctx, nil)
-	}
 	return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
 }
 

@@ -44,7 +44,7 @@ func TestOnlyArchivistsAndAdministratorsReadPagesAndArchivistsDoNothingElse(t *t
 	_, actionErr := link.SubmitAdminAction(ctx, &keyforgev1.SubmitAdminActionRequest{
 		Action: wire.Encode(&record.Record{Body: s.fixture.SignAction(new(record.RotatePool))})})
 	for _, err := range []error{actionErr, sendEmptyRequest(ctx, link.GetStatus), sendEmptyRequest(ctx, link.ListVerdicts),
-		sendEmptyRequest(ctx, link.TransferLeader), sendEmptyRequest(ctx, link.ListMissingKeys)} {
+		sendEmptyRequest(ctx, link.TransferLeader), sendEmptyRequest(ctx, link.ValidateRecovery)} {
 		if connect.CodeOf(err) != connect.CodePermissionDenied || !strings.Contains(err.Error(), "an archivist's") {
 			t.Errorf("the error is %v, expected a refusal of the archivist", err)
 		}

@@ -79,9 +79,10 @@ func TestOnlyCurrentAdministratorsReachTheRecoveryCheck(t *testing.T) {
 	s := startVersion3Service(t)
 	s.fixture.CommitAction(ledgertest.NewAdministratorChange(s.fixture.GetView().GetAuthority(), "dana", "erin"))
 	for name, expected := range map[string]string{
-		"administrator-2": "is not that of a tenant or an administrator", "dana": "needs 2 administrators",
+		"administrator-2": "is not that of a tenant or an administrator", "dana": "authorization: ",
 	} {
-		request := &keyforgev1.RecoverReplicaRequest{RestartTerm: 1}
+		request := &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(&record.SignedAction{
+			Action: &record.RecoverReferee{RestartTerm: 1, Size: 1}, Expiry: 1 << 45})}
 		requireErrorText(t, s.openClient(t, name, client.Config{}).RecoverReplica(t.Context(), 0, request), expected)
 	}
 }

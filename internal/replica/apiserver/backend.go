@@ -6,13 +6,11 @@ package apiserver
 import (
 	"context"
 	"io"
-	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
-	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -35,8 +33,6 @@ type Backend interface {
 	GetStatus() *status.Replica
 	// WriteBackup writes a backup file of the local ledger.
 	WriteBackup(ctx context.Context, output io.Writer) error
-	// CheckRetention returns a refusal.Error until most operators have synced the retained records before endIndex.
-	CheckRetention(endIndex uint64) error
 	// RecordRowError notes that a request has failed with ledger.ErrRow.
 	RecordRowError()
 	// ReportArchive notes that the following archive of the caller with key has synced the first size entries.
@@ -45,20 +41,11 @@ type Backend interface {
 	// is -1, and returns that index.
 	TransferLeadership(target int) (int, error)
 	// RecoverReplica applies an administrator's recovery. A recovery that the replica refuses is a refusal.Error.
-	// authorization is verified, or nil.
-	RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) error
-	// ValidateRecovery returns the error of RecoverReplica, and changes nothing. It also refuses a loss if the replica
-	// serves, or leads a shorter ledger than recovery names.
-	ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error
-	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.
-	ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
-	// ListMissingKeysOfEndedSessions is ListMissingKeys without revealing the offsets of open sessions.
-	// allowsStale omits the comparison with the peers' ledgers that a replica without a leader makes.
-	ListMissingKeysOfEndedSessions(
-		ctx context.Context, timeout time.Duration, allowsStale bool,
-	) (*status.MissingKeys, error)
-	// ListUnappliedEntries returns the ledger entries that a waiting replica holds only in its Raft log.
-	ListUnappliedEntries(ctx context.Context) ([]status.UnappliedEntry, error)
+	// authorization is verified.
+	RecoverReplica(authorization *record.SignedAction) error
+	// ValidateRecovery returns the error of RecoverReplica, and changes nothing. It also fails if the replica
+	// serves, or leads a shorter ledger than the recovery names.
+	ValidateRecovery(authorization *record.SignedAction) error
 
 	CertificationBackend
 	LeaderBackend

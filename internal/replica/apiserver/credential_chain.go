@@ -76,6 +76,6 @@ func (s *server) ReplaceSpendingKey(
 				response.PrecedesRecovery, err = s.recentLinks.precedesRecovery(s.Backend.GetView(), tenant)
 			}
 		}
-		return response, s.waitForRetention(ctx, err)
+		return response, err
 	}, serviceClient.ReplaceSpendingKey)
 }

@@ -143,7 +143,7 @@ func TestCallWithoutRetriesWaitsForSlowDNS(t *testing.T) {
 	})
 	s := startService(t)
 	settings := client.Config{Endpoints: []string{strings.Replace(s.endpoints[0], "127.0.0.1", "referee.test.", 1)}}
-	_, err := s.openClient(t, "alice", settings).ListMissingKeys(t.Context(), 0)
+	err := s.openClient(t, "alice", settings).ValidateRecovery(t.Context(), 0, nil)
 	requireError(t, err, client.ErrAccessDenied, "administrator")
 }
 

@@ -19,8 +19,8 @@ var ledgerReasons = []refusal.Reason{refusal.PermissionDenied, refusal.NotFound,
 
 // localProcedures concern one replica's own state, and must answer without a quorum.
 var localProcedures = []string{keyforgev1.KeyforgeServiceRecoverReplicaProcedure,
-	keyforgev1.KeyforgeServiceListMissingKeysProcedure, keyforgev1.KeyforgeServiceTransferLeaderProcedure,
-	keyforgev1.KeyforgeServiceListUnappliedEntriesProcedure, keyforgev1.KeyforgeServiceValidateRecoveryProcedure}
+	keyforgev1.KeyforgeServiceTransferLeaderProcedure,
+	keyforgev1.KeyforgeServiceValidateRecoveryProcedure}
 
 // barrierContextKey holds an *atomic.Bool, which is set once the call has passed a read barrier.
 type barrierContextKey struct{}

@@ -3,14 +3,12 @@ package apiserver
 import (
 	"context"
 	"errors"
-	"strings"
 	"testing"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -26,7 +24,7 @@ type isolatedBackend struct {
 
 func (b isolatedBackend) GetView() *ledger.View { return b.view }
 
-func (isolatedBackend) RecoverReplica(replication.Recovery, *record.SignedAction) error { return nil }
+func (isolatedBackend) RecoverReplica(*record.SignedAction) error { return nil }
 
 func (isolatedBackend) WaitForCertification(context.Context, uint64) (*ledger.CertifiedLog, error) {
 	return nil, refusal.New(refusal.NoQuorum, "no peer signs")
@@ -39,12 +37,11 @@ func newIsolatedServer(genesis *protocol.Genesis) *server {
 		Keys:      &identity.KeyFile{SigningKey: protocoltest.NewKey(genesis.Referees[0].Name)}}}
 }
 
-func TestReplicaCannotStartARecoveryAsTheOnlyAdministrator(t *testing.T) {
-	s := newIsolatedServer(protocoltest.NewCluster(4, 4, 3).Genesis)
+func TestReplicaCannotStartARecoveryForAnAdministrator(t *testing.T) {
+	s := newIsolatedServer(ledgertest.NewCluster(4, 4, 3).Genesis)
 	for _, isForwarded := range []bool{false, true} {
 		ctx := context.WithValue(t.Context(), callerContextKey{}, caller{isAdministrator: true, isForwarded: isForwarded})
-		_, err := s.RecoverReplica(ctx, &keyforgev1.RecoverReplicaRequest{RestartTerm: 1, LedgerSize: 1,
-			LedgerRoot: strings.Repeat("00", 32)})
+		_, err := s.RecoverReplica(ctx, newRecoveryRequest(s, 1, s.recovery.getNonce()))
 		refused, isRefused := errors.AsType[*refusal.Error](err)
 		if isRefused != isForwarded || isRefused && refused.Reason != refusal.PermissionDenied {
 			t.Errorf("isForwarded is %t, and the error is %v", isForwarded, err)

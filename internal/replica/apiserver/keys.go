@@ -264,9 +264,6 @@ func (s *server) presentCertifiedKey(
 func (s *server) presentKey(
 	ctx context.Context, view *ledger.View, vault *ledger.Vault, query *keyforgev1.KeyQuery,
 ) (*keyforgev1.Key, *keyforgev1.KeyCertificate, error) {
-	if err := s.waitForClosingRetention(ctx, view, vault); err != nil {
-		return nil, nil, err
-	}
 	// Both caches describe only open vaults.
 	generation, isOpen := vault.GetCurrentGeneration(), view.GetVaultState(vault) == ledger.VaultOpen
 	if isOpen && query.GetCachedLedgerIndex() == generation.IssueIndex {

@@ -59,11 +59,6 @@ func (s *server) ListVerdicts(
 		}
 		response := &keyforgev1.ListVerdictsResponse{HasMore: len(verdicts) > pageSize, Ledger: proof}
 		page := append(missed, verdicts[:min(len(verdicts), pageSize)]...)
-		if len(page) > 0 {
-			if err := s.waitForVerdictRetention(ctx, view, page[len(page)-1].LedgerIndex); err != nil {
-				return nil, err
-			}
-		}
 		for _, verdict := range page {
 			listed := &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex, Cursor: branch.NewCursor(verdict.LedgerIndex),
 				Time:     verdict.Time.String(),
@@ -94,9 +89,6 @@ func (s *server) ExportEvidence(
 	}
 	var file strings.Builder
 	err = export.WriteEvidence(&file, view, request.GetLedgerIndex())
-	if err == nil {
-		err = s.waitForVerdictRetention(ctx, view, request.GetLedgerIndex())
-	}
 	return &keyforgev1.ExportEvidenceResponse{File: file.String(), Ledger: proof},
 		convertNotFound(err, "ledger index %d is not that of a verdict; see `keyforge verdict list`",
 			request.GetLedgerIndex())

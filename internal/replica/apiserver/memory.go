@@ -36,14 +36,12 @@ const (
 // workingSizeByProcedure holds the bytes that a method builds before it can measure them, or that a stream holds at
 // a time. Methods that return a list call addResponsePart instead.
 var workingSizeByProcedure = map[string]int{
-	keyforgev1.KeyforgeServiceBackUpRefereeProcedure:        archive.MaxPageSize,
-	keyforgev1.KeyforgeServiceReadArchivePageProcedure:      archive.MaxPageSize,
-	keyforgev1.KeyforgeServiceListMissingKeysProcedure:      1 << 20,
-	keyforgev1.KeyforgeServiceListUnappliedEntriesProcedure: 1 << 20,
-	keyforgev1.KeyforgeServiceExportLedgerProcedure:         256 << 10,
-	keyforgev1.KeyforgeServiceStreamKeyFileProcedure:        256 << 10,
-	keyforgev1.KeyforgeServiceExportEvidenceProcedure:       128 << 10,
-	keyforgev1.KeyforgeServiceGetCredentialsProcedure:       128 << 10,
+	keyforgev1.KeyforgeServiceBackUpRefereeProcedure:   archive.MaxPageSize,
+	keyforgev1.KeyforgeServiceReadArchivePageProcedure: archive.MaxPageSize,
+	keyforgev1.KeyforgeServiceExportLedgerProcedure:    256 << 10,
+	keyforgev1.KeyforgeServiceStreamKeyFileProcedure:   256 << 10,
+	keyforgev1.KeyforgeServiceExportEvidenceProcedure:  128 << 10,
+	keyforgev1.KeyforgeServiceGetCredentialsProcedure:  128 << 10,
 }
 
 // memoryBudget bounds the memory of the calls and streams of all callers together.

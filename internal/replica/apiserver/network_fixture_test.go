@@ -28,6 +28,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const (
@@ -123,9 +124,10 @@ func writeSeededBackup(output io.Writer, seed [32]byte) error {
 	return err
 }
 
-func (*virtualReplica) ListMissingKeys(_ context.Context, timeout time.Duration) (*status.MissingKeys, error) {
-	time.Sleep(timeout)
-	return &status.MissingKeys{OperatorCount: 1}, nil
+// ValidateRecovery is a call that takes several write timeouts.
+func (*virtualReplica) ValidateRecovery(*record.SignedAction) error {
+	time.Sleep(4 * time.Minute)
+	return nil
 }
 
 // Write receives the servers' log records.

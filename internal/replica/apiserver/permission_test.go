@@ -48,13 +48,11 @@ func TestAdministrativeMethodsRefuseTenantsAndAuditors(t *testing.T) {
 		backup := protocoltest.Require(link.BackUpReferee(ctx, new(keyforgev1.BackUpRefereeRequest)))
 		backup.Receive()
 		for method, err := range map[string]error{
-			"BackUpReferee":        backup.Err(),
-			"ListMissingKeys":      sendEmptyRequest(ctx, link.ListMissingKeys),
-			"ListUnappliedEntries": sendEmptyRequest(ctx, link.ListUnappliedEntries),
-			"ValidateRecovery":     sendEmptyRequest(ctx, link.ValidateRecovery),
-			"RecoverReplica":       sendEmptyRequest(ctx, link.RecoverReplica),
-			"SubmitAdminAction":    sendEmptyRequest(ctx, link.SubmitAdminAction),
-			"TransferLeader":       sendEmptyRequest(ctx, link.TransferLeader),
+			"BackUpReferee":     backup.Err(),
+			"ValidateRecovery":  sendEmptyRequest(ctx, link.ValidateRecovery),
+			"RecoverReplica":    sendEmptyRequest(ctx, link.RecoverReplica),
+			"SubmitAdminAction": sendEmptyRequest(ctx, link.SubmitAdminAction),
+			"TransferLeader":    sendEmptyRequest(ctx, link.TransferLeader),
 		} {
 			if connect.CodeOf(err) != connect.CodePermissionDenied || !strings.Contains(err.Error(), "needs an administrator") {
 				t.Errorf("%s by %s: the error is %v, expected a refusal of the certificate", method, name, err)

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -10,9 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -21,23 +19,18 @@ import (
 // recoveryGuard accepts each authorization once. Its nonce is not stored, since a recovery follows the loss of disks.
 type recoveryGuard struct {
 	nonce atomic.Uint64
-	// restartTerm is that of applied.
-	restartTerm atomic.Uint64
-	// mutex is held from verifyRecovery to consumeAuthorization, and guards applied, the last request passed to that.
+	// mutex is held from verifyRecovery to consumeAuthorization, and guards applied, the last encoded argument of that.
 	mutex   sync.Mutex
-	applied *keyforgev1.RecoverReplicaRequest
+	applied []byte
 }
 
-func (g *recoveryGuard) consumeAuthorization(request *keyforgev1.RecoverReplicaRequest) {
-	if len(request.GetAuthorization()) > 0 {
-		g.nonce.Store(0)
-		g.restartTerm.Store(request.GetRestartTerm())
-		g.applied = request
-	}
+func (g *recoveryGuard) consumeAuthorization(authorization *record.SignedAction) {
+	g.nonce.Store(0)
+	g.applied = wire.Encode(authorization)
 }
 
-func (g *recoveryGuard) isRepeat(request *keyforgev1.RecoverReplicaRequest) bool {
-	return g.applied != nil && proto.Equal(g.applied, request)
+func (g *recoveryGuard) isRepeat(authorization *record.SignedAction) bool {
+	return bytes.Equal(g.applied, wire.Encode(authorization))
 }
 
 func (g *recoveryGuard) getNonce() uint64 {
@@ -47,25 +40,11 @@ func (g *recoveryGuard) getNonce() uint64 {
 	return g.nonce.Load()
 }
 
-// verifyRecovery checks that a quorum has signed an administrator's request. With a quorum of one, the caller is it.
-func (g *recoveryGuard) verifyRecovery(
-	authority *protocol.Authority, request *keyforgev1.RecoverReplicaRequest, now time.Time,
-) error {
-	if len(request.GetAuthorization()) == 0 {
-		if authority.AdministratorQuorum == 1 {
-			return nil
-		}
-		return fmt.Errorf("it is missing, and a recovery needs %d administrators", authority.AdministratorQuorum)
-	}
-	var signed record.SignedAction
-	if err := wire.Decode(request.GetAuthorization(), &signed); err != nil {
-		return err
-	}
-	action, isRecovery := signed.Action.(*record.RecoverReferee)
+// verifyRecovery checks that a quorum of authority has signed a recovery for this process.
+func (g *recoveryGuard) verifyRecovery(authority *protocol.Authority, signed *record.SignedAction, now time.Time) error {
+	action := record.GetRecovery(signed)
 	switch {
-	case !isRecovery || action.RestartTerm != request.GetRestartTerm() ||
-		!slices.Equal(action.ListIntactReplicas(), request.GetIntact()) || action.RestartTerm != 0 &&
-		(action.Size != request.GetLedgerSize() || action.Root.String() != request.GetLedgerRoot()):
+	case action == nil:
 		return errors.New("the administrators signed another action")
 	case record.NewTimestamp(now) > signed.Expiry:
 		return fmt.Errorf("it expired at %s; sign a new proposal", signed.Expiry)

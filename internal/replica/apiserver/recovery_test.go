@@ -7,7 +7,6 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -19,15 +18,22 @@ type recoveryBackend struct {
 	appliedCount int
 }
 
-func (b *recoveryBackend) ValidateRecovery(replication.Recovery, *record.SignedAction) error {
+func (b *recoveryBackend) ValidateRecovery(*record.SignedAction) error {
 	return b.refusal
 }
 
-func (b *recoveryBackend) RecoverReplica(replication.Recovery, *record.SignedAction) error {
+func (b *recoveryBackend) RecoverReplica(*record.SignedAction) error {
 	if b.refusal == nil {
 		b.appliedCount++
 	}
 	return b.refusal
+}
+
+func newRecoveryRequest(s *server, restartTerm, nonce uint64) *keyforgev1.RecoverReplicaRequest {
+	signed := &record.SignedAction{Action: &record.RecoverReferee{RestartTerm: restartTerm, Size: 1,
+		Nonces: []uint64{nonce}}, Expiry: 1 << 45}
+	signed.Approvals = ledgertest.SignAsCurrentQuorum(s.getAuthority(), signed.ComputeDigest(s.Genesis.ClusterID))
+	return &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(signed)}
 }
 
 func TestOnlyAnAppliedRecoveryUsesUpItsAuthorization(t *testing.T) {
@@ -35,14 +41,8 @@ func TestOnlyAnAppliedRecoveryUsesUpItsAuthorization(t *testing.T) {
 	backend := &recoveryBackend{Backend: s.Backend, refusal: errors.New("a peer is unreachable")}
 	s.Backend = backend
 	ctx := context.WithValue(t.Context(), callerContextKey{}, caller{isAdministrator: true})
-	nonces := []uint64{s.recovery.getNonce()}
-	newRequest := func(name string) *keyforgev1.RecoverReplicaRequest {
-		signed := &record.SignedAction{Action: &record.RecoverReferee{Intact: []string{name}, Nonces: nonces},
-			Expiry: 1 << 45}
-		signed.Approvals = ledgertest.SignAsCurrentQuorum(s.getAuthority(), signed.ComputeDigest(s.Genesis.ClusterID))
-		return &keyforgev1.RecoverReplicaRequest{Intact: []string{name}, Authorization: wire.Encode(signed)}
-	}
-	request := newRequest(s.Genesis.Referees[0].Name)
+	nonce := s.recovery.getNonce()
+	request := newRecoveryRequest(s, 1, nonce)
 	if _, err := s.RecoverReplica(ctx, request); !errors.Is(err, backend.refusal) {
 		t.Fatalf("the error is %v, expected the replica's refusal", err)
 	}
@@ -54,7 +54,7 @@ func TestOnlyAnAppliedRecoveryUsesUpItsAuthorization(t *testing.T) {
 			t.Fatalf("attempt %d: %d recoveries are applied, expected 1; error: %v", attempt, backend.appliedCount, err)
 		}
 	}
-	if _, err := s.RecoverReplica(ctx, newRequest(s.Genesis.Referees[1].Name)); err == nil {
+	if _, err := s.RecoverReplica(ctx, newRecoveryRequest(s, 2, nonce)); err == nil {
 		t.Fatal("another authorization with the used nonce is accepted")
 	}
 }

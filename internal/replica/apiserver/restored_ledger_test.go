@@ -37,9 +37,9 @@ var methodsWithoutCheckpoint = map[string]string{
 	"GetTrustedChain": "local", "ListAuthorityChanges": "local", "Format": "local", "LogValue": "local",
 	"CheckAuthorityConflict": "local",
 
-	"ResetCheckpoint": "recovery", "RecoverReplica": "recovery", "ListMissingKeys": "recovery",
-	"ValidateRecovery": "recovery", "ListMissingKeysOfEndedSessions": "recovery",
-	"ListUnappliedEntries": "recovery", "ResetCheckpointWithContext": "recovery",
+	"ResetCheckpoint": "recovery", "RecoverReplica": "recovery",
+	"ValidateRecovery":            "recovery",
+	"ResetCheckpointWithContext":  "recovery",
 	"ListReplicaAuthorityChanges": "recovery",
 	"GetStatus":                   "diagnosis", "GetReplicaStatus": "diagnosis", "GetReplicaConsistencyProof": "diagnosis",
 	"ReadArchivePage": "the archive is the pin", "SubmitBackupRecord": "the archive is the pin",

@@ -13,7 +13,7 @@ import (
 )
 
 // isRemovedSubmitter reports whether a removed administrator calls SubmitAdminAction. It may have removed itself, and
-// must then learn whether a restore could undo that.
+// must then learn whether that is committed.
 func (s *server) isRemovedSubmitter(procedure string, key signature.PublicKey) bool {
 	if procedure != keyforgev1.KeyforgeServiceSubmitAdminActionProcedure {
 		return false
@@ -42,5 +42,5 @@ func (s *server) confirmAuthorityChange(ctx context.Context, action []byte) erro
 		return refusal.New(refusal.NoQuorum, "%s follows authority change %d, but its ledger lacks it yet",
 			s.getReplicaName(s.ownIndex), changed.Number)
 	}
-	return s.waitForRetention(ctx, nil)
+	return nil
 }

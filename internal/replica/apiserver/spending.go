@@ -211,7 +211,7 @@ func (s *server) EnrollSpendingKey(
 			return nil, err
 		}
 		index, err := s.submitEnrollment(ctx, body, request.GetEnrollmentToken())
-		return &keyforgev1.EnrollSpendingKeyResponse{LedgerIndex: index}, s.waitForRetention(ctx, err)
+		return &keyforgev1.EnrollSpendingKeyResponse{LedgerIndex: index}, err
 	}, serviceClient.EnrollSpendingKey)
 }
 

@@ -44,7 +44,7 @@ func (s *server) GetStatus(
 	}
 	if request.GetLocal() {
 		response.RecoveryNonce, response.LedgerRoot = s.recovery.getNonce(), view.ComputeCheckpoint().Root.String()
-		response.AcceptedRestartTerm = s.recovery.restartTerm.Load()
+		response.RestartTerm = view.GetLatestRecovery().RestartTerm
 		response.ConsistencyProof, _ = view.ProveConsistency(request.GetPrefixSize()) // Empty for a size out of range.
 	}
 	for _, problem := range replica.Problems {

@@ -17,6 +17,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 func TestBackupSurvivesPausesAndBrokenConnections(t *testing.T) {
@@ -171,9 +173,12 @@ func TestCallMayWaitLongerThanTheWriteTimeout(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
-		response, err := s.connectClient(t, s.getAdministratorName(), s.endpoints...).ListMissingKeys(ctx, 0)
-		if err != nil || response.GetOperatorCount() != 1 {
-			t.Errorf("received %v and error %v, expected one silent operator", response, err)
+		administrator := s.connectClient(t, s.getAdministratorName(), s.endpoints...)
+		nonce := protocoltest.Require(administrator.GetReplicaStatus(ctx, 0)).GetRecoveryNonce()
+		signed := s.fixture.SignAction(&record.RecoverReferee{RestartTerm: 1, Size: 1, Nonces: []uint64{nonce}})
+		request, start := &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(signed)}, time.Now()
+		if err := administrator.ValidateRecovery(ctx, 0, request); err != nil || time.Since(start) < 4*time.Minute {
+			t.Errorf("the call ended after %v with error %v, expected success after 4m0s", time.Since(start), err)
 		}
 	})
 }

@@ -75,9 +75,6 @@ func (s *server) GetVault(
 	default:
 		err = refusal.New(refusal.InvalidArgument, "vault_id and public_key are both set, expected one of them")
 	}
-	if err == nil {
-		err = s.waitForClosingRetention(ctx, vault.view, vault.Vault)
-	}
 	if err != nil {
 		return nil, err
 	}

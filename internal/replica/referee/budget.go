@@ -90,10 +90,8 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 		if !n.process.IsLeader(peer.Index) {
 			return queryCost
 		}
-	case *message.OffsetRequest:
-		return evidenceCost + time.Duration(len(received.Inputs))*signatureCost
 	case *message.SessionQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery, *message.CheckpointRequest,
-		*message.ExportQuery, *message.ClosedKeyQuery, *message.RetainedRecordRequest, *message.RetentionNotice:
+		*message.ExportQuery, *message.ClosedKeyQuery, *message.RetainedRecordRequest:
 		if peer.Role == machine.RoleOperator && peer.Operator.IsRemoved() {
 			return abuseFactor * queryCost
 		}

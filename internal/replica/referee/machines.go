@@ -8,13 +8,14 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/closing"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/erasure"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/outcomes"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/pool"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/possession"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/relay"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/repair"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/restorer"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/retention"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/sessions"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/shareconfirmation"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
@@ -37,7 +38,6 @@ type contexts struct {
 	repair        *repair.Context
 	pool          *pool.Context
 	possession    *possession.Context
-	inventory     *inventory.Context
 	spending      *signingservice.Context
 	verdicts      *verdicts.Context
 	sessions      *sessions.Context
@@ -50,17 +50,16 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		authority:     authority.NewContext(scope, signingKey.GetPublicKey(), tracker, n.vrfKeys),
 		certification: certification.NewContext(scope, signingKey, n.options.Keys.DeriveVaultHashKey()),
 		closing:       closing.NewContext(scope, signingKey, n.estimateMedianTime),
-		erasure:       erasure.NewContext(scope, n.CheckRetention),
+		erasure:       erasure.NewContext(scope),
 		outcomes:      outcomes.NewContext(scope),
 		recovery:      shareconfirmation.NewContext(scope),
 		relay:         relay.NewContext(scope, n.getVRFKey, n.computeVaultHash),
 		repair:        repair.NewContext(scope),
 		pool:          pool.NewContext(scope, signingKey),
 		possession:    possession.NewContext(scope),
-		inventory:     inventory.NewContext(scope, tracker, n.vrfKeys),
 		spending:      signingservice.NewContext(scope, signingKey),
 		verdicts:      verdicts.NewContext(scope),
-		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey, n.startTime, n.CheckRetention),
+		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey),
 		verification:  verification.NewContext(scope, signingKey, n.getVRFKey),
 	}
 }
@@ -89,8 +88,8 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	verdicts.StartArchive(c.verdicts)
 	verification.StartCollector(c.verification)
 	verification.StartVerifier(c.verification)
-	inventory.Start(c.inventory)
-	inventory.StartRetentionServer(c.inventory)
+	restorer.Start(scope, n.options.Authority)
+	retention.Start(scope)
 	certification.StartActionRelay(c.certification, n.isAwaitingRecovery)
 	erasure.Start(c.erasure)
 	signingservice.StartEnrollmentMonitor(c.spending)

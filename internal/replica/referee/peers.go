@@ -21,9 +21,6 @@ func (n *Node) FindPeer(key signature.PublicKey) (peer machine.Peer, found bool)
 	if index := protocol.FindParty(n.config.Genesis.Coordinators, key); index >= 0 {
 		return machine.Peer{Key: key, Role: machine.RoleCoordinator, Index: index}, true
 	}
-	if _, isReturned := n.restoration.returnedOperators.Load(key); isReturned {
-		return machine.Peer{Key: key, Role: machine.RoleReturnedOperator}, true
-	}
 	return machine.Peer{Key: key}, false
 }
 
@@ -38,7 +35,7 @@ func (n *Node) HandleConnect(key signature.PublicKey) {
 		n.sendClockSample(peer.Index)
 		n.replica.HandleConnect(getReplicaID(peer.Index))
 	}
-	if peer.Role == machine.RoleOperator && !peer.Operator.IsRemoved() || peer.Role == machine.RoleReturnedOperator {
+	if peer.Role == machine.RoleOperator && !peer.Operator.IsRemoved() {
 		n.connectedOperators[key] = true
 		n.replica.SetOperatorCount(len(n.connectedOperators))
 	}

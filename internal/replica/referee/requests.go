@@ -2,15 +2,12 @@ package referee
 
 import (
 	"errors"
-	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/relay"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -122,20 +119,6 @@ func (n *Node) checkAdminAction(body record.Body) error {
 		return query.Refusal
 	}
 	return refusal.New(refusal.InvalidArgument, "a record of type %T is not an administrator action", body)
-}
-
-// ListMissingKeys calls done once every connected operator has listed its shares beyond the local ledger, or after
-// timeout.
-func (n *Node) ListMissingKeys(timeout time.Duration, done func(*status.MissingKeys, error)) {
-	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done})
-}
-
-// ListMissingKeysOfEndedSessions is ListMissingKeys without the sessions that are open in the local ledger.
-func (n *Node) ListMissingKeysOfEndedSessions(
-	timeout time.Duration, allowsStale bool, done func(*status.MissingKeys, error),
-) {
-	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done, OmitsOpenSessions: true,
-		AllowsStale: allowsStale})
 }
 
 // RequestReadBarrier calls done(nil) once the local ledger holds every record that was committed

@@ -3,11 +3,9 @@ package referee
 import (
 	"errors"
 	"fmt"
-	"sync"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/restorer"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -19,46 +17,40 @@ var pendingRecoveryKey = []byte("PendingRecovery")
 
 var errServing = errors.New("this replica serves, so the referee needs no recovery; repeat the command to confirm that")
 
-// restoration is the Node's part of a lossy recovery. Package inventory decides when one starts and ends.
+// restoration is the Node's part of a recovery. Package restorer decides when one starts and ends.
 type restoration struct {
 	isPending bool
 	// hasInitialState is set if the disk held a ledger at the start.
 	hasInitialState bool
-	// returnedOperators holds the signing keys with machine.RoleReturnedOperator.
-	returnedOperators sync.Map
-	// unregisteredPeers holds those that connected in that role, in order.
-	unregisteredPeers []signature.PublicKey
-	// unappliedLog is the last result of ListUnappliedEntries, and isListingLog is set during that call.
-	unappliedLog unappliedLog
-	isListingLog bool
 }
 
-func (h host) IsQuorumRejoining() bool { return h.replica.IsQuorumRejoining() }
-
-// isAwaitingRecovery reports whether a lossy recovery is pending, or may follow the restore of this replica's disk.
+// isAwaitingRecovery reports whether a recovery is pending, or may follow the restore of this replica's disk.
 func (n *Node) isAwaitingRecovery() bool {
 	return n.restoration.isPending || n.restoration.hasInitialState && !n.replica.GetStatus().IsInitialized
 }
 
-// ValidateRecovery returns the error of Recover, and changes nothing. It also refuses a loss if the replica serves, or
-// leads a shorter ledger than recovery names. Recover does not, because any peer that accepts one passes it on.
-func (n *Node) ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
-	if err := n.checkRecovery(recovery, authorization); err != nil {
+// ValidateRecovery returns the error of Recover, and changes nothing. It also fails if the replica serves, or leads a
+// shorter ledger than the recovery names. Recover does not, because any peer that accepts one passes it on.
+func (n *Node) ValidateRecovery(authorization *record.SignedAction) error {
+	recovery := convertRecovery(authorization)
+	if err := n.checkRecovery(recovery); err != nil {
 		return err
 	}
 	if size := n.GetView().Size; n.process.IsLeader(n.config.ReplicaIndex) && size < recovery.Checkpoint.Size {
 		return fmt.Errorf("this replica leads an earlier recovery with %d ledger entries, expected %d; %s", size,
-			recovery.Checkpoint.Size, inventory.BackupSwitchRemedy)
+			recovery.Checkpoint.Size, restorer.RestartRemedy)
 	}
 	return nil
 }
 
-func (n *Node) checkRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
-	latest := n.GetView().GetLatestRecovery()
-	switch {
-	case recovery.RestartTerm == 0:
-	case authorization == nil || record.GetRecovery(authorization) == nil:
-		return errors.New("a recovery that accepts a loss needs a signed authorization, which the ledger records")
+func convertRecovery(authorization *record.SignedAction) replication.Recovery {
+	action := record.GetRecovery(authorization)
+	return replication.Recovery{RestartTerm: action.RestartTerm,
+		Checkpoint: replication.Checkpoint{Size: action.Size, Root: action.Root}}
+}
+
+func (n *Node) checkRecovery(recovery replication.Recovery) error {
+	switch latest := n.GetView().GetLatestRecovery(); {
 	case n.isServing():
 		return errServing
 	case recovery.RestartTerm < latest.RestartTerm:
@@ -72,38 +64,27 @@ func (n *Node) isServing() bool {
 	return n.replica.GetStatus().WaitingFor == "" && !n.restoration.isPending
 }
 
-// Recover applies an administrator's recovery. One that accepts a loss needs its verified authorization, which the
-// ledger records before the replica serves. It has no effect on a replica that serves.
-func (n *Node) Recover(recovery replication.Recovery, authorization *record.SignedAction) error {
-	if recovery.RestartTerm == 0 {
-		return n.replica.Recover(recovery)
-	}
-	if err := n.checkRecovery(recovery, authorization); errors.Is(err, errServing) {
+// Recover starts the recovery of a verified authorization, which the ledger records before the replica serves. It has
+// no effect on a replica that serves.
+func (n *Node) Recover(authorization *record.SignedAction) error {
+	recovery := convertRecovery(authorization)
+	if err := n.checkRecovery(recovery); errors.Is(err, errServing) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	recovery.LastEntry = n.restoration.unappliedLog.findEntryID(recovery.Checkpoint)
 	if err := n.replica.Recover(recovery); err != nil {
 		return err
 	}
-	n.router.DeliverEvent(inventory.RecoveryAuthorized{Authorization: authorization})
+	n.router.DeliverEvent(restorer.RecoveryAuthorized{Authorization: authorization})
 	return nil
 }
 
-// startRestoration subscribes to the events of package inventory, and resumes a stored recovery.
+// startRestoration subscribes to the events of package restorer, and resumes a stored recovery.
 func (n *Node) startRestoration() error {
 	c := n.process
-	machine.HandleEvent(c, func(event inventory.PendingRecoveryChanged) {
+	machine.HandleEvent(c, func(event restorer.PendingRecoveryChanged) {
 		c.Defer(func() { n.setPendingRecovery(event.Authorization) })
-	})
-	machine.HandleEvent(c, func(event inventory.AdmissionReturned) {
-		n.restoration.returnedOperators.Store(event.SigningKey, true)
-	})
-	machine.HandleEvent(c, func(peer machine.Connected) {
-		if peer.Role == machine.RoleReturnedOperator {
-			n.restoration.unregisteredPeers = append(n.restoration.unregisteredPeers, peer.Key)
-		}
 	})
 	encoded, err := n.options.Storage.Log.Get(pendingRecoveryKey)
 	if errors.Is(err, kv.ErrNotFound) {
@@ -116,7 +97,7 @@ func (n *Node) startRestoration() error {
 	if err != nil {
 		return fmt.Errorf("read the pending recovery: %w", err)
 	}
-	n.router.DeliverEvent(inventory.RecoveryAuthorized{Authorization: authorization})
+	n.router.DeliverEvent(restorer.RecoveryAuthorized{Authorization: authorization})
 	return nil
 }
 
@@ -132,23 +113,10 @@ func (n *Node) setPendingRecovery(authorization *record.SignedAction) {
 	}
 	n.restoration.isPending = authorization != nil
 	n.publishAddresses()
-	if authorization == nil {
-		n.reconnectReturnedOperators()
-	} else if n.options.OnPendingRecovery != nil {
+	if authorization != nil && n.options.OnPendingRecovery != nil {
 		n.options.OnPendingRecovery(authorization)
 	}
 	if n.process.IsLeader(n.config.ReplicaIndex) {
 		n.handleLeadershipChange(n.leadership)
-	}
-}
-
-// reconnectReturnedOperators tells the machines of the links that predate their operators' reinstated admissions.
-func (n *Node) reconnectReturnedOperators() {
-	peers := n.restoration.unregisteredPeers
-	n.restoration.unregisteredPeers = nil
-	for _, key := range peers {
-		if n.connected[key] {
-			n.HandleConnect(key)
-		}
 	}
 }

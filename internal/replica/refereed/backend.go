@@ -6,7 +6,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -122,24 +121,18 @@ func (b *backend) WriteBackup(ctx context.Context, output io.Writer) error {
 	return archive.WriteFile(output, log)
 }
 
-func (b *backend) CheckRetention(endIndex uint64) (err error) {
-	err = errStopping
-	b.loop.Do(func() { err = b.node.CheckRetention(endIndex) })
-	return err
-}
-
 func (b *backend) RecordRowError() { b.loop.Do(b.node.RecordRowError) }
 
 func (b *backend) ReportArchive(key signature.PublicKey, size uint64) {
 	b.loop.Do(func() { b.node.ReportArchive(key, size) })
 }
 
-func (b *backend) ValidateRecovery(recovery replication.Recovery, authorization *record.SignedAction) error {
-	return b.runRecoveryStep(func() error { return b.node.ValidateRecovery(recovery, authorization) })
+func (b *backend) ValidateRecovery(authorization *record.SignedAction) error {
+	return b.runRecoveryStep(func() error { return b.node.ValidateRecovery(authorization) })
 }
 
-func (b *backend) RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) error {
-	return b.runRecoveryStep(func() error { return b.node.Recover(recovery, authorization) })
+func (b *backend) RecoverReplica(authorization *record.SignedAction) error {
+	return b.runRecoveryStep(func() error { return b.node.Recover(authorization) })
 }
 
 func (b *backend) runRecoveryStep(step func() error) (err error) {
@@ -217,29 +210,6 @@ func (b *backend) DescribeSession(id protocol.SessionID) (session *status.Reques
 	err = errStopping
 	b.loop.Do(func() { session, err = b.node.DescribeSession(id) })
 	return session, err
-}
-
-func (b *backend) ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error) {
-	return waitForResult(ctx, b.loop, func(done func(*status.MissingKeys, error)) func() {
-		b.node.ListMissingKeys(timeout, done)
-		return nil
-	})
-}
-
-func (b *backend) ListMissingKeysOfEndedSessions(
-	ctx context.Context, timeout time.Duration, allowsStale bool,
-) (*status.MissingKeys, error) {
-	return waitForResult(ctx, b.loop, func(done func(*status.MissingKeys, error)) func() {
-		b.node.ListMissingKeysOfEndedSessions(timeout, allowsStale, done)
-		return nil
-	})
-}
-
-func (b *backend) ListUnappliedEntries(ctx context.Context) ([]status.UnappliedEntry, error) {
-	return waitForResult(ctx, b.loop, func(done func([]status.UnappliedEntry, error)) func() {
-		b.node.ListUnappliedEntries(done)
-		return nil
-	})
 }
 
 var _ apiserver.Backend = (*backend)(nil)

@@ -168,7 +168,7 @@ func authorizePeer(node *referee.Node, key signature.PublicKey) (transport.Role,
 		return transport.RoleReferee, nil
 	case machine.RoleCoordinator:
 		return transport.RoleCoordinator, nil
-	case machine.RoleOperator, machine.RoleReturnedOperator:
+	case machine.RoleOperator:
 		return transport.RoleOperator, nil
 	}
 	return 0, fmt.Errorf("identity key %s is not that of a referee, a coordinator or an admitted operator", key)

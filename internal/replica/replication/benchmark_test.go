@@ -169,8 +169,6 @@ func BenchmarkStateTransfer(b *testing.B) {
 	c.requireSuccess(storage.Close())
 	for _, id := range allReplicas[:QuorumSize] {
 		c.startReplica(id, QuorumSize+1, c.cloneDirectory(source))
-		c.loops[id-1].Do(func() { err = c.nodes[id-1].Recover(Recovery{Intact: allReplicas[:QuorumSize]}) })
-		c.requireSuccess(err)
 	}
 	time.Sleep(2 * time.Second)
 	leader := c.waitForLeader(1)

@@ -78,12 +78,7 @@ func (n *Node) updateFence() {
 			n.fence.bounds[p.id-1] = bound
 		}
 	}
-	if n.phase == phaseRunning { // The rejoin has invalidated the fences of earlier boots.
-		n.storeFence(down | n.listFencedReplicas())
-	} else if inheritsFence {
-		n.storeFence(down | n.log.fence.replicas)
-	}
-	n.fence.replicas = down & n.log.fence.durable
+	n.fence.replicas = down
 }
 
 // listDownReplicas returns the peers to fence. Beyond witnessCount, no new fence has enough holders. The current one

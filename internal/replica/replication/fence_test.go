@@ -46,49 +46,6 @@ func TestSilentReplicaIsFencedAfterTimeout(t *testing.T) {
 	c.waitForConvergence(ids[:4]...)
 }
 
-// The witnesses are only cut off. If the other three committed, the witnesses would later admit one of them with an
-// empty disk, and lose those commits.
-func TestFenceBindsRecoveriesUntilAWitnessRestarts(t *testing.T) {
-	for _, restartsPromiser := range []bool{false, true} {
-		t.Run(fmt.Sprintf("restarted=%v", restartsPromiser), func(t *testing.T) {
-			c, ids := startCluster(t, 1, Limits{})
-			c.closesLinks = true
-			witnesses, promiser, quorum := ids[:2], ids[2], ids[2:]
-			c.crashReplicas(ids[3:]...)
-			c.runUnderLoad(2 * time.Second)
-			c.partitionNetwork(witnesses...)
-			c.startReplicas(ids[3:]...)
-			if restartsPromiser {
-				c.crashReplicas(promiser)
-				c.startReplicas(promiser)
-			}
-			c.clock.Advance(3 * time.Second)
-			for _, id := range quorum {
-				if err := c.getReplica(id).node.Recover(Recovery{Intact: quorum}); (err != nil) != (id == promiser) {
-					t.Fatalf("replica %d returned %v, expected an error from replica %d only", id, err, promiser)
-				}
-			}
-			c.runUnderLoad(5 * time.Second)
-			for _, id := range quorum {
-				if leader := c.getReplica(id).node.GetStatus().Leader; leader != 0 {
-					t.Fatalf("replica %d follows %d, expected no leader", id, leader)
-				}
-			}
-			c.crashReplicas(witnesses...)
-			c.replaceDisk(witnesses[0], newEmptyDisk())
-			c.removePartition()
-			c.startReplicas(witnesses[0])
-			c.clock.Advance(time.Second)
-			for _, id := range quorum {
-				if err := c.getReplica(id).node.Recover(Recovery{Intact: quorum}); err != nil {
-					t.Fatal(err)
-				}
-			}
-			c.waitForConvergence(quorum...)
-		})
-	}
-}
-
 func TestFenceBindsUntilAWitnessReleasesIt(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.closesLinks = true

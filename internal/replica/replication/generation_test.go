@@ -83,7 +83,7 @@ func TestKnownIssueLostMachineStopsReplicaThatAwaitsItsRecovery(t *testing.T) {
 	for _, r := range lost.replicas {
 		r.disk, r.clockOffset = c.getReplica(r.id).disk.clone(), time.Hour
 	}
-	c.keepOneDisk(ids, true)
+	c.keepOneDisk(ids)
 	lost.startReplicas(ids...)
 	lost.clock.Advance(3 * time.Second)
 	lost.waitForLeader(ids...)

@@ -85,7 +85,6 @@ type replicaLog struct {
 	unwrittenCount int
 	// queuedMetadata is the last metadata passed to queue.
 	queuedMetadata logMetadata
-	fence          storedFence
 }
 
 func openLog(queue *writeQueue, genesisDigest [32]byte, chunkBytes uint64) (*replicaLog, error) {
@@ -94,9 +93,6 @@ func openLog(queue *writeQueue, genesisDigest [32]byte, chunkBytes uint64) (*rep
 		return nil, err
 	}
 	if err := checkGenesisDigest(l.genesisDigest, genesisDigest); err != nil {
-		return nil, err
-	}
-	if err := readRecord(queue.store, storedFenceKey, &l.fence); err != nil {
 		return nil, err
 	}
 	l.queuedMetadata = l.logMetadata

@@ -7,7 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
-// A lossy recovery trusts no peer's state, log or term. Each replica extends its own state to the authorized
+// A recovery trusts no peer's state, log or term. Each replica extends its own state to the authorized
 // Checkpoint from the state machine's records, and then starts a new Raft log. See journal/rebuild-from-entries.md.
 const (
 	// restartIndexShift converts a RestartTerm, which is a time in seconds, to an index that no earlier log has reached.
@@ -38,7 +38,7 @@ type Rebuild interface {
 	GetSize() uint64
 }
 
-// rebuild is the progress of a lossy recovery, in phaseCatchingUp.
+// rebuild is the progress of a recovery, in phaseCatchingUp.
 type rebuild struct {
 	Rebuild
 	recovery   Recovery
@@ -99,11 +99,7 @@ func (n *Node) startRebuild() {
 	}
 	n.rebuild = &rebuild{Rebuild: machineRebuild, recovery: recovery, source: n.peers[0], timeoutTicks: retransmitTicks}
 	n.enterPhase(phaseCatchingUp)
-	if recovery.LastEntry.Index > n.applied.Index && n.log.containsEntryID(recovery.LastEntry) {
-		n.applyLogBeforeRebuild()
-	} else {
-		n.continueRebuild()
-	}
+	n.continueRebuild()
 }
 
 func (n *Node) continueRebuild() {

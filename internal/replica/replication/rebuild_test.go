@@ -74,9 +74,6 @@ func (c *testCluster) acceptLoss(restartTerm uint64) {
 	for _, r := range c.replicas {
 		r.heldCommit = EntryID{}
 		recovery := Recovery{RestartTerm: restartTerm, Checkpoint: Checkpoint{Size: uint64(len(c.history))}}
-		if unapplied, _ := r.node.ReadUnappliedCommands(1 << 20); len(unapplied) > 0 {
-			recovery.LastEntry = unapplied[len(unapplied)-1].EntryID
-		}
 		if err := r.node.Recover(recovery); err != nil {
 			c.t.Fatal(err)
 		}
@@ -150,23 +147,19 @@ func TestRecoveryRefusesARestartTermOfTheCurrentLog(t *testing.T) {
 }
 
 func TestStaleBackupsDoNotOutvoteSurvivingDisk(t *testing.T) {
-	for name, isSynced := range map[string]bool{"synced state": true, "unsynced state": false} {
-		t.Run(name, func(t *testing.T) {
-			c, ids := startCluster(t, 1, Limits{})
-			c.keepOneDisk(ids, isSynced)
-			c.acceptLoss(1000)
-			c.waitForConvergence(ids...)
-		})
-	}
+	c, ids := startCluster(t, 1, Limits{})
+	c.keepOneDisk(ids)
+	c.acceptLoss(1000)
+	c.waitForConvergence(ids...)
 }
 
 // keepOneDisk commits commands, and cuts the power. The first of ids keeps its disk, and the others get a backup.
-func (c *testCluster) keepOneDisk(ids []ReplicaID, isSynced bool) {
+func (c *testCluster) keepOneDisk(ids []ReplicaID) {
 	c.t.Helper()
 	backup, survivor := c.readRows(ids[0]), c.getReplica(ids[0])
 	c.commitCommands(ids[0], 10)
 	c.waitUntil("the state is durable", time.Second, func() bool {
-		return !isSynced || survivor.disk.state.CountUnsynced() == 0
+		return survivor.disk.state.CountUnsynced() == 0
 	})
 	survivor.disk.state = survivor.disk.state.Crash(0)
 	c.crashReplicas(ids...)
@@ -175,22 +168,8 @@ func (c *testCluster) keepOneDisk(ids []ReplicaID, isSynced bool) {
 	}
 	c.startReplicas(ids[0])
 	c.requireWaiting(ids[1], "only 1 of 5")
-	if count := survivor.machine.count; (count == c.acknowledgedCount) != isSynced {
-		c.t.Fatalf("isSynced is %t, and the state has %d of %d commands", isSynced, count, c.acknowledgedCount)
-	}
-}
-
-func TestPowerLossDuringARecoveryKeepsTheUnappliedLog(t *testing.T) {
-	for seed := range uint64(100) {
-		c, ids := startCluster(t, seed, smallLimits)
-		c.keepOneDisk(ids, false)
-		c.acceptLoss(1000)
-		c.clock.Advance(c.drawDuration(10 * time.Millisecond))
-		c.crashReplicas(ids...)
-		c.startReplicas(ids...)
-		c.requireWaiting(ids[1], "of 5")
-		c.acceptLoss(2000)
-		c.waitForConvergence(ids...)
+	if count := survivor.machine.count; count != c.acknowledgedCount {
+		c.t.Fatalf("the state has %d of %d commands", count, c.acknowledgedCount)
 	}
 }
 

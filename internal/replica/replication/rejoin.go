@@ -1,24 +1,16 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 )
 
-// Recovery is an administrator's permission to complete a cold rejoin under weaker
-// conditions. It lasts until the replica has rejoined or restarts.
+// Recovery is the administrators' permission to replace the Raft log: once all replicas are reachable, each rebuilds the
+// state of Checkpoint, and starts a new log. It lasts until the replica has rejoined or restarts.
 type Recovery struct {
-	// Intact lists at least QuorumSize replicas, including the local one, whose disks have
-	// lost no write. The cold rejoin then polls only these.
-	Intact []ReplicaID
-	// RestartTerm, if it is not zero, accepts the loss of committed commands: once all replicas
-	// are reachable, each rebuilds the state of Checkpoint, and starts a new log in that term.
-	// It must exceed every term that the cluster has used. Intact must be empty.
+	// RestartTerm is the term of the new log. It must exceed every term that the cluster has used.
 	RestartTerm uint64
 	Checkpoint  Checkpoint
-	// LastEntry, if the local log contains it, is the unapplied entry after which the state has Checkpoint.
-	LastEntry EntryID
 }
 
 // rejoinState is the progress of phaseRejoining.
@@ -67,25 +59,10 @@ func (t *pollTally) decideTerm(quorumSize int) (term uint64, isAllowed bool) {
 
 // ValidateRecovery returns the error of Recover, and changes nothing.
 func (n *Node) ValidateRecovery(recovery Recovery) error {
-	intact := slices.Compact(slices.Sorted(slices.Values(recovery.Intact)))
-	switch {
-	case recovery.RestartTerm != 0:
-		if len(intact) > 0 {
-			return errors.New("a recovery either names intact disks or accepts loss, not both")
-		}
-		if _, err := n.newRebuild(recovery); err != nil {
-			return fmt.Errorf("%s: %w", n.getName(n.config.ID), err)
-		}
-	case len(intact) < QuorumSize || intact[0] < 1 || intact[len(intact)-1] > ReplicaCount ||
-		!slices.Contains(intact, n.config.ID):
-		return fmt.Errorf("intact replicas are %v, expected at least %d of 1 to %d including %d", intact, QuorumSize,
-			ReplicaCount, n.config.ID)
-	case n.hasWithdrawn():
-		return n.divergence.cause
-	case !n.log.initialized:
-		return fmt.Errorf("the disk of %s is not intact: it was wiped or restored from a backup", n.getName(n.config.ID))
+	if _, err := n.newRebuild(recovery); err != nil {
+		return fmt.Errorf("%s: %w", n.getName(n.config.ID), err)
 	}
-	return n.checkStoredFence(intact)
+	return nil
 }
 
 // Recover applies an administrator's recovery. It has no effect on a replica that has rejoined.
@@ -94,8 +71,7 @@ func (n *Node) Recover(recovery Recovery) error {
 		return err
 	}
 	if n.phase == phaseRejoining || n.phase == phaseCatchingUp {
-		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", recovery.Intact),
-			"accepts_loss", recovery.RestartTerm != 0)
+		n.config.Logger.Warn("an administrator started a recovery", "restart_term", recovery.RestartTerm)
 		n.rejoin = rejoinState{recovery: recovery}
 		n.retryRejoin()
 	}
@@ -148,19 +124,11 @@ func (n *Node) continueRejoin(p *peer, grant EntryID) {
 	}
 }
 
-func (n *Node) listPolledPeers() []*peer {
-	intact := n.rejoin.recovery.Intact
-	return slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
-		return len(intact) > 0 && !slices.Contains(intact, p.id)
-	})
-}
-
 // retryRejoin starts or retransmits the poll of a cold rejoin. A cold rejoin forces an
 // election, so it is not attempted while enough peers run to grant a warm one.
 func (n *Node) retryRejoin() {
-	peers := n.listPolledPeers()
 	var absent replicaSet
-	for _, p := range peers {
+	for _, p := range n.peers {
 		if !n.isReachable(p) {
 			absent |= 1 << p.id
 		}
@@ -182,7 +150,7 @@ func (n *Node) retryRejoin() {
 	if n.rejoin.poll == nil || n.rejoin.poll.absent != absent {
 		n.rejoin.poll = &poll{id: n.allocateRequestID(), absent: absent}
 	}
-	for _, p := range peers {
+	for _, p := range n.peers {
 		if n.rejoin.poll.responses[p.id-1] == nil && !absent.containsReplica(p.id) {
 			n.sendMessage(p, &pollRequest{id: n.rejoin.poll.id})
 		}
@@ -222,7 +190,7 @@ func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
 		return
 	}
 	current.responses[from.id-1] = m
-	if slices.ContainsFunc(n.listPolledPeers(), func(p *peer) bool {
+	if slices.ContainsFunc(n.peers, func(p *peer) bool {
 		return current.responses[p.id-1] == nil && !current.absent.containsReplica(p.id)
 	}) {
 		return
@@ -252,7 +220,7 @@ func (n *Node) evaluatePoll(current *poll) (next *catchUp, tally pollTally) {
 	isDiscounted := discountUnusedLogs(responses[:])
 	tally.addResponse(responses[n.config.ID-1])
 	var source *peer
-	for _, p := range n.listPolledPeers() {
+	for _, p := range n.peers {
 		if !current.absent.containsReplica(p.id) && tally.addResponse(responses[p.id-1]) {
 			source = p
 		}

@@ -136,23 +136,14 @@ func TestSecondProcessStopsTheFirst(t *testing.T) {
 	}
 }
 
-func TestRecoverWithOneReplicaDeadForGood(t *testing.T) {
+func TestEmptyDiskReplacesAPermanentlyLostReplica(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.commitCommands(ids[0], 5)
 	c.crashReplicas(ids...)
 	c.replaceDisk(ids[4], newEmptyDisk())
 	c.startReplicas(ids[1:]...)
 	c.requireWaiting(ids[1], "waiting for "+testNames[ids[0]-1])
-	for id, intact := range map[ReplicaID][]ReplicaID{ids[1]: ids[1:3], ids[2]: {ids[0], ids[1], ids[3]},
-		ids[4]: ids[2:]} {
-		if err := c.getReplica(id).node.Recover(Recovery{Intact: intact}); err == nil {
-			t.Errorf("replica %d accepted the intact replicas %v", id, intact)
-		}
-	}
-	for _, id := range ids[1:4] {
-		if err := c.getReplica(id).node.Recover(Recovery{Intact: ids[1:4]}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	c.waitForConvergence(ids[1:]...)
+	c.replaceDisk(ids[0], newEmptyDisk())
+	c.startReplicas(ids[0])
+	c.waitForConvergence(ids...)
 }

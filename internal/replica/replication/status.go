@@ -97,16 +97,15 @@ func (n *Node) describeRejoin() string {
 	if n.countRunningPeers() >= QuorumSize {
 		return "waiting for the running replicas to elect a leader and commit this replica's rejoin"
 	}
-	if text := n.describeUnreachable(n.listPolledPeers(), "waiting for %s: "); text != "" {
+	if text := n.describeUnreachable(n.peers, "waiting for %s: "); text != "" {
 		return text +
 			"at the first start, and after three or more replicas have stopped, all five must compare their disks; " +
-			"start the missing replicas, even with empty disks, or run `keyforge referee recover` to vouch for three intact " +
-			"disks"
+			"start the missing replicas, even with empty disks"
 	}
 	if n.rejoin.refused {
 		return fmt.Sprintf("waiting for %d disks that hold this cluster's history, but only %d of %d do; "+
-			"reattach the missing disks, or run `keyforge referee recover --from-backup`; a disk from `keyforge referee "+
-			"restore` counts only then",
+			"reattach the missing disks, or follow docs/disaster-recovery.md; a restored disk counts only after "+
+			"`keyforge referee recover`",
 			QuorumSize, n.rejoin.initializedCount, ReplicaCount)
 	}
 	return "comparing logs with the other replicas"
@@ -125,20 +124,4 @@ func (n *Node) describeUnreachable(peers []*peer, format string) string {
 		return ""
 	}
 	return fmt.Sprintf(format, strings.Join(names, ", "))
-}
-
-// IsQuorumRejoining reports whether QuorumSize replicas are known to wait for a rejoin, so that none can lead.
-func (n *Node) IsQuorumRejoining() bool {
-	waitingCount := 0
-	if n.phase != phaseRunning {
-		waitingCount++
-	}
-	for _, p := range n.peers {
-		// No boot is confirmed while the local one awaits an objection.
-		if n.isReachable(p) && p.phase != phaseRunning ||
-			!n.answersChallenges && n.hasEnoughChallengers() && n.isChallenger(p) && !n.claim.isRunning[p.id-1] {
-			waitingCount++
-		}
-	}
-	return waitingCount >= QuorumSize
 }

@@ -41,7 +41,7 @@ var ErrNotLeader = errors.New("this replica is not the leader")
 
 // ErrRecoveryPending is the result of a read barrier that has reached a quorum, while the referee does not serve yet.
 var ErrRecoveryPending = error(New(NoQuorum,
-	"the referee was restored from a backup, and is reinstating the records that its operators return"))
+	"the referee was restored, and its recovery is not complete"))
 
 // Error is an error that the caller receives verbatim.
 type Error struct {

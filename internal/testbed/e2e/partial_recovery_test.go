@@ -40,7 +40,6 @@ func TestReplicaThatMissesARecoveryReceivesItFromItsPeers(t *testing.T) {
 		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
 	}
 	requireNoError(t, c.RestartNodes(referees[2:]))
-	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup")
 
 	action := &record.RecoverReferee{RestartTerm: record.ChooseRestartTerm(time.Now(), 0)}
 	for endpoint := range referees {
@@ -57,8 +56,7 @@ func TestReplicaThatMissesARecoveryReceivesItFromItsPeers(t *testing.T) {
 	proposal := administration.NewProposal(protocoltest.Require(config.LoadGenesis(profile.Genesis)),
 		[]*administration.Change{change})
 	requireNoError(t, proposal.Approve(protocoltest.Require(identity.ReadPrivateKey(profile.PrivateKey))))
-	request := &keyforgev1.RecoverReplicaRequest{RestartTerm: action.RestartTerm, LedgerSize: action.Size,
-		LedgerRoot: action.Root.String(), Authorization: wire.Encode(change.GetSignedAction())}
+	request := &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(change.GetSignedAction())}
 	for endpoint := range referees[:4] {
 		requireNoError(t, c.Administrator.RecoverReplica(ctx, endpoint, request))
 	}

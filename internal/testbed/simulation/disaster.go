@@ -41,7 +41,6 @@ func (s *simulation) runDisaster() {
 	s.damagePool()
 	if survivorCount == 0 && s.drawBool(0.2) { // Administrators try any backup first, and do not accept its loss.
 		s.restoreReferee(drawElement(s, s.backups.taken), replicas, 0)
-		_, _ = s.listMissingKeys(replicas[0])
 		replicas = s.destroyReplicas(0)
 	}
 	s.recoverReferee(lost, replicas, survivorCount)
@@ -54,7 +53,6 @@ func (s *simulation) runDisaster() {
 	s.useRevokedCredentials()
 	s.waitForLeader(lost.GetAuthority())
 	s.finishRecovery(lost)
-	s.waitUntil("the lost keys are listed", func() error { return s.checkFullListing(drawElement(s, s.referees)) })
 	s.rescueLostKeys()
 }
 
@@ -85,31 +83,10 @@ func (s *simulation) recoverReferee(lost *ledger.View, replicas []*node, survivo
 	checkpoint := view.ComputeCheckpoint()
 	s.selectBranch(view)
 	s.truncateHistory(checkpoint.Size)
-	if s.drawBool(0.4) {
-		s.waitUntil("the lost keys are listed", func() error { return s.checkFullListing(longest) })
-	}
-	s.waitUntil("a quorum of the operators responds", func() error { return s.checkResponseCount(longest) })
 	s.restoredClosings = listClosedVaults(view, s.tenants)
 	s.acceptLoss(lost.GetAuthority(), checkpoint)
 	s.acceptedRestoreCount = s.restoreCount
 	s.requestLostVaults(view)
-}
-
-// checkResponseCount applies the conditions of step 3. Every restored backup extends the latest recorded one.
-func (s *simulation) checkResponseCount(replica *node) error {
-	missing, err := s.listMissingKeys(replica)
-	if err != nil {
-		return err
-	}
-	if missing.MissingBackupSize > 0 {
-		s.reportViolation(fmt.Errorf("%s misses a recorded backup of %d entries", replica.name, missing.MissingBackupSize))
-	}
-	s.latestRestartTerm = max(s.latestRestartTerm, missing.LatestRestartTerm)
-	poolSize := int(missing.OperatorCount)
-	if int(missing.RespondingOperatorCount) < min(s.genesis.ComputePoolQuorum(poolSize), poolSize) {
-		return fmt.Errorf("%v have not responded", missing.SilentOperators)
-	}
-	return nil
 }
 
 // finishRecovery checks the recovered ledger against lost, the last one before the recovery.
@@ -138,11 +115,11 @@ func (s *simulation) startUnfinishedCreates() {
 // acceptLoss has the administrators of authority sign the recovery.
 func (s *simulation) acceptLoss(authority *protocol.Authority, checkpoint *record.Checkpoint) {
 	term := record.ChooseRestartTerm(s.coalition.GetTime(), s.latestRestartTerm)
-	recovery, authorization := refereetest.SignRecovery(authority, checkpoint, time.Unix(int64(term), 0))
+	authorization := refereetest.SignRecovery(authority, checkpoint, time.Unix(int64(term), 0))
 	s.latestRestartTerm = term
 	s.logger.Info("accept the loss", "size", checkpoint.Size, "term", term)
 	for _, n := range s.referees {
-		err := n.process.referee.Recover(recovery, authorization)
+		err := n.process.referee.Recover(authorization)
 		if !n.hasOtherLedger { // A forged disk can contradict checkpoint.
 			s.reportViolation(err)
 		}

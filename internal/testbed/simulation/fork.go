@@ -9,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
@@ -55,7 +54,7 @@ func (s *simulation) runFork() {
 	liar.disk, liar.hasOtherLedger = newEmptyDisk(len(liar.disk)), false
 	s.startNode(liar)
 	s.waitUntil("a replica leads", s.checkLeader)
-	s.commitAction(&record.ChooseBranch{Size: checkpoint.Size, Root: checkpoint.Root}, func() { s.replaceKeyOf(liar) })
+	s.replaceKeyOf(liar)
 	s.waitUntil("the branch is chosen", s.checkConvergence)
 	s.finishRecovery(before)
 }

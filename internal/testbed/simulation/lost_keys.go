@@ -1,16 +1,13 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/tools/rescue"
@@ -82,55 +79,6 @@ func (s *simulation) listLostKeys(view *ledger.View, includesReshares bool) (los
 		}
 	}
 	return lost
-}
-
-// listMissingKeys runs step 2 of the recovery on replica. A list that is called complete must have every lost key.
-func (s *simulation) listMissingKeys(replica *node) (*status.MissingKeys, error) {
-	p, isFinished := replica.process, false
-	if p == nil {
-		return nil, replica.checkRunning()
-	}
-	var missing *status.MissingKeys
-	err := errors.New("the replica does not respond")
-	p.Schedule(0, func() {
-		p.referee.ListMissingKeys(time.Second, func(result *status.MissingKeys, listError error) {
-			missing, err, isFinished = result, listError, true
-			if err == nil && missing.IsComplete() {
-				s.reportViolation(s.checkKeysAreListed(p.getView(), missing))
-			}
-		})
-	})
-	for deadline := s.clock.Now() + attemptTimeout; !isFinished && s.clock.Now() < deadline; {
-		s.advanceClock()
-	}
-	if err == nil {
-		s.logger.Info("listing", "node", replica.name, "key_count", len(missing.Keys), "silent", missing.SilentOperators,
-			"unconfirmed_count", missing.UnconfirmedKeyCount, "missing_backup_size", missing.MissingBackupSize)
-	}
-	return missing, err
-}
-
-func (s *simulation) checkKeysAreListed(view *ledger.View, missing *status.MissingKeys) error {
-	for _, key := range s.listLostKeys(view, true) {
-		if !slices.ContainsFunc(missing.Keys, func(listed status.MissingKey) bool {
-			return listed.PublicKey == string(key.publicKey)
-		}) {
-			return fmt.Errorf("%v is not listed (complete: %t)", key, missing.IsComplete())
-		}
-	}
-	return nil
-}
-
-// checkFullListing requires that every operator responds to replica, and that the list has every lost key.
-func (s *simulation) checkFullListing(replica *node) error {
-	missing, err := s.listMissingKeys(replica)
-	if err != nil {
-		return err
-	}
-	if len(missing.SilentOperators) > 0 {
-		return fmt.Errorf("%v have not responded", missing.SilentOperators)
-	}
-	return s.checkKeysAreListed(replica.process.getView(), missing)
 }
 
 // rescueLostKeys requires that the operators' exports yield each key that the ledger lacks. Only the threshold of a

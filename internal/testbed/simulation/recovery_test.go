@@ -76,7 +76,6 @@ func TestChecksDetectPlantedFaultsOfARecovery(t *testing.T) {
 			s.revoked.quorums = append(s.revoked.quorums, s.history.view.GetAuthority())
 		},
 		"accepted a revoked certificate": func(s *simulation) { s.revoked.certificates = s.genesis.Tenants },
-		"is not listed":                  addUnheldKey,
 		"before its tenant accepted the loss": func(s *simulation) {
 			for _, t := range s.tenants {
 				t.hasUnacceptedLoss = true

@@ -24,7 +24,7 @@ const maxValidity = 90 * 24 * time.Hour
 func newAdminCommand() *cobra.Command {
 	cmd := newCommandGroup("admin", "Change the pool, tenants, keys, addresses and protocol version",
 		newAdmitCommand(), newRetireCommand(), newAddTenantCommand(), newRevokeTenantCommand(),
-		newSetAddressCommand(), newChooseBranchCommand(), newSetProtocolVersionCommand(), newRotatePoolCommand(),
+		newSetAddressCommand(), newSetProtocolVersionCommand(), newRotatePoolCommand(),
 		newAddAuditorCommand(), newRevokeAuditorCommand(), newAddArchivistCommand(), newRevokeArchivistCommand(),
 		newChangeAdministratorsCommand(), newReplaceNodeKeyCommand(), newReplaceVRFKeyCommand(),
 		newExemptKeysCommand(), newShowProposalCommand(), newApproveProposalCommand(),

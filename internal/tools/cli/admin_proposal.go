@@ -31,8 +31,6 @@ type adminInvocation struct {
 	keyPaths []string
 	// pendingPath holds the signed authority change whose submission has not finished.
 	pendingPath string
-	// receiptPath holds a recoveryReceipt.
-	receiptPath string
 	// writesProposal is set by --output.
 	writesProposal bool
 	// hasOverride is the value of overrideFlag.
@@ -53,7 +51,6 @@ func newAdminInvocation(call *clientInvocation) (*adminInvocation, error) {
 	genesis, err := config.LoadGenesis(profile.Genesis)
 	return &adminInvocation{clientInvocation: call, genesis: genesis,
 		pendingPath: cmp.Or(profile.CheckpointFile, path) + ".pending",
-		receiptPath: cmp.Or(profile.CheckpointFile, path) + ".recovery",
 		keyPaths:    append([]string{profile.PrivateKey}, profile.AdministratorKeys...)}, err
 }
 

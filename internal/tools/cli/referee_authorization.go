@@ -8,11 +8,9 @@ import (
 	"io/fs"
 	"time"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -21,36 +19,18 @@ import (
 // recoveryValidity bounds the time from the proposal of a recovery to its use.
 const recoveryValidity = 4 * time.Hour
 
-// authorizeRecovery adds a quorum's signatures to request. They come from the profile and from the file of
-// --proposal, if set, which it creates or updates if signatures are missing.
+// authorizeRecovery returns expected with a quorum's signatures. They come from the profile and from the file at path,
+// if set, which it creates or updates if signatures are missing.
 func authorizeRecovery(
-	ctx context.Context, client *clientInvocation, request *keyforgev1.RecoverReplicaRequest, endpoints []int,
-	nonces []uint64, flags *recoverFlags,
-) error {
-	path := flags.proposalPath
+	ctx context.Context, client *clientInvocation, expected *record.RecoverReferee, endpoints []int, path string,
+) (*record.SignedAction, error) {
 	call, err := newAdminInvocation(client)
 	if err != nil {
-		return err
-	}
-	expected := &record.RecoverReferee{Intact: request.GetIntact(), RestartTerm: request.GetRestartTerm(), Nonces: nonces}
-	if expected.RestartTerm == 0 && flags.acceptsLoss {
-		expected.AddOverride(record.LostEntriesOverride)
-	}
-	if expected.RestartTerm != 0 {
-		if flags.acceptedResponseCount > 0 {
-			expected.SetAcceptedResponseCount(flags.acceptedResponseCount)
-		}
-		if flags.acceptsErasedSecrets {
-			expected.AddOverride(record.ErasedSecretsOverride)
-		}
-		expected.Size = request.GetLedgerSize()
-		if err := expected.Root.UnmarshalText([]byte(request.GetLedgerRoot())); err != nil {
-			return err
-		}
+		return nil, err
 	}
 	authority, err := call.findRecoveryAuthority(ctx, endpoints)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	proposal, err := call.readProposal(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -58,31 +38,25 @@ func authorizeRecovery(
 		proposal, err = administration.NewProposal(authority, changes), nil
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// The description covers every field except the term and the nonces, which the proposal's author chose.
 	if change := proposal.Changes[0]; len(proposal.Changes) != 1 || change.Describe() != expected.Describe() {
-		return fmt.Errorf("%s proposes another change: the administrators %s", path, change.Describe())
+		return nil, fmt.Errorf("%s proposes another change: the administrators %s", path, change.Describe())
 	}
 	if err := call.approveProposal(proposal); err != nil {
-		return err
+		return nil, err
 	}
 	if missingCount := proposal.CountMissingSignatures(); missingCount > 0 {
 		if path == "" {
-			return command.NewUsageError("a recovery needs %s: pass --proposal FILE",
+			return nil, command.NewUsageError("a recovery needs %s: pass --proposal FILE",
 				protocol.FormatCount(missingCount, "more administrator", "more administrators"))
 		}
 		err := call.approveAndWrite(proposal, func(content []byte) error { return fileio.ReplaceFile(path, content, 0o644) })
-		return cmp.Or(err, fmt.Errorf("%s lacks %s: collect them with `keyforge admin approve`, and repeat "+
+		return nil, cmp.Or(err, fmt.Errorf("%s lacks %s: collect them with `keyforge admin approve`, and repeat "+
 			"this command", path, protocol.FormatCount(missingCount, "signature", "signatures")))
 	}
-	signed := proposal.Changes[0].GetSignedAction()
-	request.RestartTerm, request.Authorization = signed.Action.(*record.RecoverReferee).RestartTerm, wire.Encode(signed)
-	if request.GetRestartTerm() < flags.latestRestartTerm {
-		return fmt.Errorf("%s has the restart term %d, but another recovery has %d: delete the file, and repeat this command",
-			path, request.GetRestartTerm(), flags.latestRestartTerm)
-	}
-	return nil
+	return proposal.Changes[0].GetSignedAction(), nil
 }
 
 // findRecoveryAuthority returns the authority against which the replicas at endpoints verify a recovery: the one

@@ -71,7 +71,7 @@ from them. Of a damaged backup, it restores the intact part, and exits with stat
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(),
 			"Restored into %s. Start the replica: it copies later records from its peers.\n"+
-				"If fewer than three disks survive, start all five and run `keyforge referee recover --from-backup`.\n",
+				"If fewer than three disks survive, follow docs/disaster-recovery.md.\n",
 			settings.DataDirectory)
 		if err != nil || report.Damage == nil {
 			return err

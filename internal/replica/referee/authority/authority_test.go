@@ -189,12 +189,11 @@ func TestOperatorLearnsAChangeWhoseAnnouncementsWereDropped(t *testing.T) {
 	})
 }
 
-func TestOperatorsThatConfirmAChangeFollowItWithoutItsAnnouncement(t *testing.T) {
+func TestOperatorsThatCopyAChangeFollowItWithoutItsAnnouncement(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.AuthorityChanges](m) }
 	c.RequireSuccess(c.SubmitAction(ledgertest.NewVRFKeyChange(c.Leader.GetView().GetAuthority(), "vrf")))
 	c.Loop.Advance(2 * time.Second)
-	c.RequireSuccess(c.Leader.CheckRetention(c.Leader.GetView().GetRetentionEndIndex()))
 	for _, operator := range c.Genesis.Operators {
 		c.RequireEqual("the authority number of "+operator.Name, int(c.Authorities[operator.Name].GetAuthority().Number), 1)
 	}

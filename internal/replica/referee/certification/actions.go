@@ -22,8 +22,7 @@ const maxKnownStreamCount = 8
 
 type actionRelay struct {
 	*Context
-	// indexBySubject locates the latest address of each node by its name, the latest choice of a branch by "",
-	// and the latest lossy recovery by "/".
+	// indexBySubject locates the latest address of each node by its name, and the latest recovery by "/".
 	indexBySubject map[string]uint64
 	// certified holds the messages for indexBySubject, once they are proved.
 	certified          []message.Message
@@ -70,8 +69,6 @@ func StartActionRelay(c *Context, isAwaitingRecovery func() bool) {
 func addAction(indexBySubject map[string]uint64, signed *record.SignedAction, index uint64) {
 	if address, _ := record.GetAddress(signed.Action); address != nil {
 		indexBySubject[address.Node] = index
-	} else if _, isChoice := signed.Action.(*record.ChooseBranch); isChoice {
-		indexBySubject[""] = index
 	} else if record.GetRecovery(signed) != nil {
 		indexBySubject["/"] = index
 	}
@@ -140,7 +137,7 @@ func proveActions(
 		switch entry, err := log.ProveEntry(indexBySubject[subject]); {
 		case err != nil:
 			return nil, err
-		case subject == "" || subject == "/":
+		case subject == "/":
 			branches = append(branches, &message.CertifiedAction{CertifiedEntry: *entry})
 		case isRestored:
 			addresses = append(addresses, &message.RestoredAddress{CertifiedEntry: *entry})

@@ -11,7 +11,6 @@ type Ledger interface {
 	GetBackupSize() (uint64, error)
 	GetRecord(index uint64) (*record.Record, error)
 	GetRegistry() *ledger.Registry
-	GetRetentionEndIndex() uint64
 	GetSize() uint64
 	HasVersion3Rules() bool
 	ListEpochStates(operators ...*ledger.Operator) ([]ledger.EpochState, error)
@@ -21,12 +20,10 @@ type Ledger interface {
 type Context struct {
 	*machine.Scope
 	machine.Reader[Ledger]
-	// CheckRetention returns an error until a quorum of operators has synced the retained records before endIndex.
-	CheckRetention func(endIndex uint64) error
 }
 
 // NewContext returns the dependencies for the lifetime of scope.
-func NewContext(scope *machine.Scope, checkRetention func(endIndex uint64) error) *Context {
+func NewContext(scope *machine.Scope) *Context {
 	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
-	return &Context{scope, reader, checkRetention}
+	return &Context{scope, reader}
 }

@@ -31,7 +31,6 @@ type notifier struct {
 	// proposedIndex is the ledger index of the latest erasure that this replica has proposed, and certifiedIndex that of
 	// the latest that it has seen certified.
 	proposedIndex, certifiedIndex uint64
-	backup                        backupConfirmation
 }
 
 // Start starts the machine of every replica.
@@ -56,12 +55,9 @@ func (n *notifier) refreshStates() {
 	}
 	view := n.GetView()
 	var states []ledger.EpochState
-	var backupSize uint64
 	var err error
 	n.Offload(func() {
-		if states, err = view.ListEpochStates(view.GetRegistry().Operators...); err == nil {
-			backupSize, err = view.GetBackupSize()
-		}
+		states, err = view.ListEpochStates(view.GetRegistry().Operators...)
 	}, func() {
 		n.Schedule(refreshInterval, n.refreshStates)
 		if err != nil {
@@ -75,7 +71,6 @@ func (n *notifier) refreshStates() {
 				n.sendStatus(key, state)
 			}
 		}
-		n.updateBackupConfirmation(backupSize)
 		n.proposeErasures()
 	})
 }
@@ -99,7 +94,7 @@ func (n *notifier) sendStatus(operator signature.PublicKey, state ledger.EpochSt
 }
 
 func (n *notifier) proposeErasures() {
-	if !n.IsLeader(n.ReplicaIndex) || n.proposalCount > 0 || !n.backup.isConfirmed {
+	if !n.IsLeader(n.ReplicaIndex) || n.proposalCount > 0 {
 		return
 	}
 	for id, state := range n.states {

@@ -1,8 +1,6 @@
 package erasure
 
 import (
-	"slices"
-
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -64,10 +62,6 @@ func (n *notifier) addProblems(report *status.Replica) {
 			"%s until a recorded backup covers the reshares: %s", protocol.FormatCount(len(neededKeyFiles),
 				"retired operator must keep its key file", "retired operators must keep their key files"),
 			protocol.FormatNames(neededKeyFiles))
-	}
-	if !n.backup.isConfirmed && slices.ContainsFunc(n.states, ledger.EpochState.IsErasable) {
-		report.AddProblem(status.Degraded, "if that lasts, bring offline operators back, or retire them",
-			"erasures wait until a quorum of operators has stored the record of the latest backup")
 	}
 	if n.IsLeader(n.ReplicaIndex) && n.proposedIndex > n.certifiedIndex {
 		report.AddProblem(status.Degraded, "if that lasts, bring offline replicas back",

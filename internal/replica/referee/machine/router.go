@@ -23,8 +23,6 @@ const (
 	RoleReplica
 	RoleCoordinator
 	RoleOperator
-	// RoleReturnedOperator is that of an operator whose admission a restored ledger lacks, until it is reinstated.
-	RoleReturnedOperator
 )
 
 // Peer is an authenticated node.

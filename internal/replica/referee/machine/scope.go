@@ -50,8 +50,6 @@ type Host interface {
 	IsConnected(peer signature.PublicKey) bool
 	// GetRoundTrip returns the round trip of the link to an operator, or 0 if it is unknown.
 	GetRoundTrip(operator signature.PublicKey) time.Duration
-	// IsQuorumRejoining reports whether the referee is stopped, rather than out of this replica's reach.
-	IsQuorumRejoining() bool
 	// IsDiskLow reports whether free disk space is below Settings.MinFreeDiskBytes.
 	IsDiskLow() bool
 	scheduler.Load

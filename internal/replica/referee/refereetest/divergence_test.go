@@ -118,9 +118,6 @@ func TestRecoveryContinuesTheBranchOfWithdrawnReplicas(t *testing.T) {
 	c.withholdRecord(victims)
 	c.RequireSuccess(c.SubmitAction(&record.AddAuditor{Party: ledgertest.NewParty("later")}))
 	c.requireWithdrawal(victims...)
-	if victims[0].Recover(replication.Recovery{Intact: []replication.ReplicaID{1, 2, 3, 4, 5}}, nil) == nil {
-		t.Fatal("a withdrawn replica accepted its disk as intact")
-	}
 
 	for index, n := range c.Replicas {
 		if !slices.Contains(victims, n) {

@@ -118,7 +118,6 @@ func TestOperatorThatDialedLostMachinesStoresWhatItConfirms(t *testing.T) {
 	backup, tenant := c.TakeBackup(), c.Genesis.Tenants[0]
 	c.RequireSuccess(c.SubmitAction(&record.RevokeTenant{Name: tenant.Name}))
 	c.Loop.Advance(5 * time.Second)
-	c.RequireSuccess(c.Leader.CheckRetention(c.Leader.GetView().GetRetentionEndIndex()))
 	c.RestoreBackup(backup)
 	c.AcceptLoss()
 	if !c.Leader.GetView().Registry.FindTenantByKey(tenant.Key).IsRevoked {

@@ -75,19 +75,17 @@ func (c *Cluster) RestartAllReplicas() {
 // AuthorizeRecovery lets every waiting replica continue from checkpoint.
 func (c *Cluster) AuthorizeRecovery(checkpoint *record.Checkpoint) {
 	c.Helper()
-	recovery, authorization := SignRecovery(c.Authorities[c.Genesis.Operators[0].Name].GetAuthority(), checkpoint,
+	authorization := SignRecovery(c.Authorities[c.Genesis.Operators[0].Name].GetAuthority(), checkpoint,
 		c.ReadWallClock())
 	for _, n := range c.Replicas {
-		c.RequireSuccess(n.Recover(recovery, authorization))
+		c.RequireSuccess(n.Recover(authorization))
 	}
 }
 
-// SignRecovery returns the arguments of referee.Node.Recover for a lossy recovery by the administrators of authority.
+// SignRecovery returns the argument of referee.Node.Recover for a lossy recovery by the administrators of authority.
 func SignRecovery(
 	authority *protocol.Authority, checkpoint *record.Checkpoint, now time.Time,
-) (replication.Recovery, *record.SignedAction) {
+) *record.SignedAction {
 	action := &record.RecoverReferee{RestartTerm: uint64(now.Unix()), Size: checkpoint.Size, Root: checkpoint.Root}
-	return replication.Recovery{RestartTerm: action.RestartTerm,
-			Checkpoint: replication.Checkpoint{Size: action.Size, Root: action.Root}},
-		ledgertest.SignCurrentAction(authority, action)
+	return ledgertest.SignCurrentAction(authority, action)
 }

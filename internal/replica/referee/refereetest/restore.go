@@ -16,7 +16,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
@@ -39,8 +38,7 @@ func (c *Cluster) TakeBackup() []byte {
 }
 
 // RestoreBackup destroys the machines of all replicas at once, and starts new ones, of which the first holds backup.
-// It returns the keys that this replica lacks.
-func (c *Cluster) RestoreBackup(backup []byte) *status.MissingKeys {
+func (c *Cluster) RestoreBackup(backup []byte) {
 	c.Helper()
 	for index, party := range c.Genesis.Referees {
 		c.stopReplica(index)
@@ -61,18 +59,6 @@ func (c *Cluster) RestoreBackup(backup []byte) *status.MissingKeys {
 			}
 		}
 	}
-	return c.ListMissingKeys(c.Replicas[0])
-}
-
-// ListMissingKeys returns what n's ledger lacks.
-func (c *Cluster) ListMissingKeys(n *referee.Node) (missing *status.MissingKeys) {
-	c.Helper()
-	n.ListMissingKeys(time.Second, func(result *status.MissingKeys, err error) {
-		c.RequireSuccess(err)
-		missing = result
-	})
-	c.WaitUntil("every operator lists its keys", 2*time.Second, func() bool { return missing != nil })
-	return missing
 }
 
 // AcceptLoss is AcceptLossAsAdministrators, after which the first tenant resumes its creates.

@@ -1,8 +1,6 @@
 package sessions
 
 import (
-	"time"
-
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
@@ -36,17 +34,12 @@ type Context struct {
 	machine.Reader[Ledger]
 	SigningKey *signature.PrivateKey
 	GetVRFKey  func(openIndex uint64) *signature.PrivateKey
-	// ProcessStartTime is the loop's time at which the replica started.
-	ProcessStartTime time.Duration
-	// CheckRetention returns an error until a quorum of operators has synced the retained records before endIndex.
-	CheckRetention func(endIndex uint64) error
 }
 
 // NewContext returns the dependencies for the lifetime of scope.
 func NewContext(
 	scope *machine.Scope, signingKey *signature.PrivateKey, getVRFKey func(openIndex uint64) *signature.PrivateKey,
-	processStartTime time.Duration, checkRetention func(endIndex uint64) error,
 ) *Context {
 	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
-	return &Context{scope, reader, signingKey, getVRFKey, processStartTime, checkRetention}
+	return &Context{scope, reader, signingKey, getVRFKey}
 }

@@ -269,9 +269,6 @@ func (m *manager) proposeOpen(r *request) error {
 		if err := m.checkDealers(vault); err != nil {
 			return err
 		}
-		if err := m.checkFirstPin(r, vault); err != nil {
-			return err
-		}
 	}
 	open := vault.PlanOpen(r.curve)
 	if wait := m.attempts.ComputeWait(r.vaultHash, open.Attempt); open.Generation == 0 && wait > maxAttemptWait {

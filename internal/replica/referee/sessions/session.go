@@ -145,10 +145,6 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 		m.abortSession(s, "the ledger was restored from a backup")
 		return
 	}
-	if isResumed && m.mayHaveRevealedOffset(s) {
-		m.abortSession(s, "the leader has restarted since the session opened")
-		return
-	}
 	// A draw skips only a fifth of the pool, so it can yield a committee that is known to fail.
 	if unreachable := m.listUnreachable(opened.Members); len(opened.Members)-len(unreachable) < int(m.Genesis.Threshold) {
 		m.abortSession(s, fmt.Sprintf("%d of %d members are unreachable: %s", len(unreachable), len(opened.Members),
@@ -165,7 +161,7 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	} else if s.IsReshare() {
 		s.phase, s.approvals = phaseApproving, new(quorum.SignatureCollector)
 		s.approvals.AddOwnSignature(struct{}{}, protocol.ComputeApprovalDigest(s.Context), signed.Approvals[0])
-		m.startApprovals(s)
+		m.requestApprovals(s)
 	} else {
 		m.runSession(s)
 	}
@@ -175,13 +171,6 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 // from the same dealings would be related.
 func (m *manager) isInterrupted(s *session) bool {
 	return s.opened.OpenIndex < m.GetView().GetLatestRecovery().Index
-}
-
-// mayHaveRevealedOffset reports whether s creates a key, and opened before this process started. The listing of a
-// restored replica may have told its members the key meanwhile, and they could then decide whether it is issued.
-func (m *manager) mayHaveRevealedOffset(s *session) bool {
-	startTime := m.WallClock().Add(m.ProcessStartTime - m.Now())
-	return s.opened.Generation == 0 && s.opened.OpenTime < record.NewTimestamp(startTime)
 }
 
 // signDescriptor returns the descriptor with the leader's approval, and with the proofs that members check.

@@ -37,8 +37,6 @@ type manager struct {
 	replicaReports *machine.ReplicaReports
 	// authorityNumber is that of the last authority against which the open sessions were checked.
 	authorityNumber uint32
-	// retainedIndex is the highest ledger index of an activation that has passed checkFirstPin.
-	retainedIndex uint64
 }
 
 // Start starts the leader's machine.

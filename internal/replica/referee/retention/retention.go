@@ -1,0 +1,101 @@
+// Package retention lets operators copy the ledger records that they enforce themselves: removals and credential links.
+package retention
+
+import (
+	"cmp"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+type server struct {
+	*machine.Scope
+	machine.Reader[Ledger]
+	notice message.RetentionNotice
+	// isServing holds the operators whose page is being read.
+	isServing map[signature.PublicKey]bool
+}
+
+// Ledger lists the queries of *ledger.View that this package makes.
+type Ledger interface {
+	GetLatestRecovery() ledger.LossyRecovery
+	GetRegistry() *ledger.Registry
+	GetRetentionEndIndex() uint64
+	ScanRetainedEntries(startIndex uint64, visit func(*ledger.RetainedEntry) bool) error
+}
+
+// Start starts the machine of every replica.
+func Start(scope *machine.Scope) {
+	s := &server{Scope: scope, Reader: machine.NewReader(scope, func(view *ledger.View) Ledger { return view }),
+		isServing: make(map[signature.PublicKey]bool)}
+	machine.HandleEvent(scope, func(machine.Committed) { s.broadcastChange() })
+	machine.HandleEvent(scope, func(machine.LedgerReplaced) { s.broadcastChange() })
+	machine.HandleEvent(scope, func(peer machine.Connected) {
+		if peer.Role == machine.RoleOperator {
+			s.sendNotice(peer.Key)
+		}
+	})
+	machine.HandleMessage(scope, machine.RoleOperator, s.serveRequest)
+}
+
+func (s *server) broadcastChange() {
+	view := s.GetView()
+	if view.GetRetentionEndIndex() == s.notice.EndIndex {
+		return
+	}
+	s.notice.EndIndex = view.GetRetentionEndIndex()
+	for _, operator := range view.GetRegistry().Operators {
+		s.sendNotice(operator.SigningKey)
+	}
+}
+
+func (s *server) sendNotice(peer signature.PublicKey) {
+	if s.notice.EndIndex > 0 && s.IsConnected(peer) {
+		s.Send(peer, new(s.notice))
+	}
+}
+
+// serveRequest sends nothing after an error: the operator asks another replica.
+func (s *server) serveRequest(from machine.Peer, request *message.RetainedRecordRequest) {
+	if s.isServing[from.Key] || request.StartIndex >= s.notice.EndIndex {
+		return
+	}
+	s.isServing[from.Key] = true
+	s.RequestCertification(s.notice.EndIndex, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+		view, page := s.GetView(), &message.RetainedRecords{StartIndex: request.StartIndex}
+		s.Offload(func() {
+			if err == nil {
+				err = fillPage(page, view, log)
+			}
+		}, func() {
+			delete(s.isServing, from.Key)
+			if err == nil {
+				s.Send(from.Key, page)
+			}
+		})
+	})
+}
+
+// fillPage repeats the latest recovery under the page's checkpoint, which proves that the other entries follow it.
+func fillPage(page *message.RetainedRecords, view Ledger, log *ledger.CertifiedLog) error {
+	if index := view.GetLatestRecovery().Index; index > 0 && index < page.StartIndex {
+		recovery, err := log.ProveEntry(index)
+		if err != nil {
+			return err
+		}
+		page.AddEntry(recovery)
+	}
+	var proofErr error
+	scanErr := view.ScanRetainedEntries(page.StartIndex, func(retained *ledger.RetainedEntry) bool {
+		if retained.Index >= log.GetSize() {
+			return false
+		}
+		var entry *record.CertifiedEntry
+		entry, proofErr = log.ProveEntry(retained.Index)
+		return proofErr == nil && page.AddEntry(entry)
+	})
+	return cmp.Or(scanErr, proofErr)
+}
