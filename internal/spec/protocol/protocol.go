@@ -29,10 +29,12 @@ const (
 	Version4 Version = 4
 	// Version5 activates the ledger rules that builds for version 4 lack. Selecting it is permanent too.
 	Version5 Version = 5
+	// Version6 has operators witness the ledger. Its sessions follow the rules of Version5.
+	Version6 Version = 6
 	// MinSessionVersion is the lowest version whose sessions this build runs.
 	MinSessionVersion = Version3
 	// LatestVersion is the highest version that this build implements.
-	LatestVersion = Version5
+	LatestVersion = Version6
 )
 
 // CheckSessionSupport returns an error unless this build runs sessions of the version.
