@@ -31,8 +31,11 @@ require golang.org/x/net v0.59.0
 
 require (
 	github.com/btcsuite/btcd/address/v2 v2.0.0
+	github.com/klauspost/reedsolomon v1.15.1
 	maragu.dev/gomponents v1.4.0
 )
+
+require github.com/klauspost/cpuid/v2 v2.4.2 // indirect
 
 require (
 	filippo.io/hpke v0.4.0 // indirect

@@ -17,6 +17,11 @@ func (k *KeyFile) DeriveVaultHashKey() Secret {
 	return deriveSubkey(k.RefereeSecret, "keyforge/v1/vault-hash-key")
 }
 
+// DeriveSegmentSecret returns the secret of segment.DeriveKeys. It requires RefereeSecret.
+func (k *KeyFile) DeriveSegmentSecret() Secret {
+	return deriveSubkey(k.RefereeSecret, "keyforge/v1/segment-secret")
+}
+
 func deriveSubkey(s *Secret, label string) Secret {
 	mac := hmac.New(sha256.New, s[:])
 	mac.Write([]byte(label))

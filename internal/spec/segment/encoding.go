@@ -1,0 +1,150 @@
+package segment
+
+import (
+	"bytes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const (
+	nonceSize          = chacha20poly1305.NonceSizeX
+	encryptionOverhead = nonceSize + chacha20poly1305.Overhead
+)
+
+// ErrTooFewPieces is wrapped by the error of Decode if fewer than Header.DataPieceCount distinct pieces are valid.
+var ErrTooFewPieces = errors.New("too few pieces")
+
+// Keys encrypts and decrypts a cluster's segments. It is safe for concurrent use.
+type Keys struct {
+	aead     cipher.AEAD
+	nonceKey protocol.Secret
+}
+
+// DeriveKeys returns the keys of a secret that all replicas share.
+func DeriveKeys(secret protocol.Secret) *Keys {
+	encryptionKey := protocol.ComputeDigest("segment-encryption-key", secret[:])
+	aead, err := chacha20poly1305.NewX(encryptionKey[:])
+	if err != nil {
+		panic(err)
+	}
+	return &Keys{aead: aead, nonceKey: protocol.Secret(protocol.ComputeDigest("segment-nonce-key", secret[:]))}
+}
+
+// Format implements fmt.Formatter, so that the keys are never printed.
+func (*Keys) Format(state fmt.State, _ rune) { _, _ = fmt.Fprint(state, "segment keys") }
+
+// Encoded is a segment with all its pieces. It is immutable.
+type Encoded struct {
+	Header Header
+	shards [][]byte
+	paths  [][]tlog.Hash
+}
+
+// GetPiece returns the piece of the witness at index. The caller must not modify its Data.
+func (e *Encoded) GetPiece(index int) *Piece {
+	return &Piece{Index: uint8(index), Data: e.shards[index], Path: record.NewProof(e.paths[index])}
+}
+
+// GetMemorySize returns the number of bytes that the pieces occupy.
+func (e *Encoded) GetMemorySize() int {
+	if e.Header.DataPieceCount == 1 {
+		return e.Header.GetPieceSize()
+	}
+	return len(e.shards) * e.Header.GetPieceSize()
+}
+
+// Encode encrypts and erasure-codes 1 to MaxPlaintextSize bytes. It keeps the ClusterID, Term, Start and End of header,
+// and sets the other fields. The result is a deterministic function of the keys and the arguments.
+func (k *Keys) Encode(header Header, quorum Quorum, plaintext []byte) *Encoded {
+	if len(plaintext) == 0 || len(plaintext) > MaxPlaintextSize {
+		panic(fmt.Sprintf("the plaintext has %d bytes, expected 1 to %d", len(plaintext), MaxPlaintextSize))
+	}
+	header.PlaintextSize = uint32(len(plaintext))
+	header.PieceCount, header.DataPieceCount = uint8(quorum.WitnessCount), uint8(quorum.DataPieceCount)
+	encoded := &Encoded{Header: header, paths: make([][]tlog.Hash, quorum.WitnessCount)}
+	var leaves []tlog.Hash
+	if quorum.DataPieceCount == 1 {
+		// The Reed-Solomon code of one data piece repeats it, so all pieces share one buffer and one hash.
+		ciphertext := k.encrypt(nil, plaintext)
+		encoded.shards = slices.Repeat([][]byte{ciphertext}, quorum.WitnessCount)
+		leaves = slices.Repeat([]tlog.Hash{tlog.RecordHash(ciphertext)}, quorum.WitnessCount)
+	} else {
+		buffer := make([]byte, quorum.WitnessCount*header.GetPieceSize())
+		k.encrypt(buffer[:0], plaintext)
+		encoded.shards = slices.Collect(slices.Chunk(buffer, header.GetPieceSize()))
+		if err := getCoder(&header).Encode(encoded.shards); err != nil {
+			panic(fmt.Sprintf("encoding %d pieces of %d bytes: %v", quorum.WitnessCount, header.GetPieceSize(), err))
+		}
+		for _, shard := range encoded.shards {
+			leaves = append(leaves, tlog.RecordHash(shard))
+		}
+	}
+	encoded.Header.PieceRoot = protocol.Digest(buildTree(leaves, encoded.paths))
+	return encoded
+}
+
+// encrypt appends the nonce and the sealed plaintext to destination. Only equal plaintexts share a nonce.
+func (k *Keys) encrypt(destination, plaintext []byte) []byte {
+	mac := hmac.New(sha256.New, k.nonceKey[:])
+	mac.Write(plaintext)
+	nonce := mac.Sum(nil)[:nonceSize]
+	return k.aead.Seal(append(destination, nonce...), nonce, plaintext, nil)
+}
+
+// Decode returns the plaintext of the segment of header. It verifies pieces, and ignores invalid and repeated ones.
+func (k *Keys) Decode(header *Header, pieces []*Piece) ([]byte, error) {
+	if err := header.Validate(); err != nil {
+		return nil, err
+	}
+	shards, validCount := make([][]byte, header.PieceCount), 0
+	for _, piece := range pieces {
+		if validCount < int(header.DataPieceCount) && header.VerifyPiece(piece) == nil && shards[piece.Index] == nil {
+			shards[piece.Index] = piece.Data
+			validCount++
+		}
+	}
+	if validCount < int(header.DataPieceCount) {
+		return nil, fmt.Errorf("%w: %d valid pieces of the segment from size %d to %d, expected %d", ErrTooFewPieces,
+			validCount, header.Start.Size, header.End.Size, header.DataPieceCount)
+	}
+	if err := getCoder(header).ReconstructData(shards); err != nil {
+		return nil, fmt.Errorf("reconstructing the segment from size %d to %d: %w", header.Start.Size, header.End.Size, err)
+	}
+	ciphertext := bytes.Join(shards[:header.DataPieceCount], nil)[:header.getCiphertextSize()]
+	sealed := ciphertext[nonceSize:]
+	plaintext, err := k.aead.Open(sealed[:0], ciphertext[:nonceSize], sealed, nil)
+	if err != nil {
+		return nil, fmt.Errorf("the segment from size %d to %d does not decrypt with this referee secret: %w",
+			header.Start.Size, header.End.Size, err)
+	}
+	return plaintext, nil
+}
+
+// coders caches a reedsolomon.Encoder by its piece counts, because its construction inverts a matrix.
+var coders sync.Map
+
+func getCoder(header *Header) reedsolomon.Encoder {
+	counts := [2]int{int(header.DataPieceCount), int(header.PieceCount - header.DataPieceCount)}
+	if coder, found := coders.Load(counts); found {
+		return coder.(reedsolomon.Encoder)
+	}
+	coder, err := reedsolomon.New(counts[0], counts[1], reedsolomon.WithMaxGoroutines(1),
+		reedsolomon.WithInversionCache(false))
+	if err != nil {
+		panic(fmt.Sprintf("no code has %d data pieces and %d parity pieces: %v", counts[0], counts[1], err))
+	}
+	coders.Store(counts, coder)
+	return coder
+}
