@@ -3,6 +3,8 @@ package message
 import (
 	"bytes"
 	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // findZeroEncoding returns the message whose fields are all zero or empty, or nil.
@@ -20,6 +22,9 @@ func FuzzDecode(f *testing.F) {
 		seed := findZeroEncoding(typeByte)
 		if seed == nil { // The message has a format version.
 			zero, _ := kinds.NewValue(typeByte)
+			if request, isFence := zero.(*FenceRequest); isFence {
+				request.Fence.Action = new(record.Fence)
+			}
 			seed = Append(nil, zero)
 		}
 		if _, err := Decode(seed); err != nil {

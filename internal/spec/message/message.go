@@ -155,6 +155,21 @@ var prototypes = map[byte]Message{
 	117: (*DealProbeResponse)(nil),
 	118: (*RelayedChallenge)(nil),
 	119: (*RelayedProof)(nil),
+
+	180: (*SegmentPiece)(nil),
+	181: (*SegmentAcknowledgement)(nil),
+	182: (*ConsistencyRequest)(nil),
+	183: (*ConsistencyProof)(nil),
+	184: (*HeadRequest)(nil),
+	185: (*HeadReport)(nil),
+	186: (*LedgerSizeRequest)(nil),
+	187: (*LedgerSizeResponse)(nil),
+	188: (*FenceRequest)(nil),
+	189: (*FenceResponse)(nil),
+	190: (*HeaderListRequest)(nil),
+	191: (*HeaderList)(nil),
+	192: (*PieceRequest)(nil),
+	193: (*PieceChunk)(nil),
 }
 
 var kinds = wire.NewUnion(prototypes)

@@ -140,6 +140,9 @@ func (r *RecoverReferee) Describe() string {
 
 // CanExpire reports whether Expiry applies.
 func (s *SignedAction) CanExpire() bool {
-	_, isAuthorityChange := s.Action.(*ChangeAuthority)
-	return !isAuthorityChange
+	switch s.Action.(type) {
+	case *ChangeAuthority, *Fence:
+		return false
+	}
+	return true
 }

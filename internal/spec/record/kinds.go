@@ -69,4 +69,6 @@ var actionKinds = wire.NewUnion(map[uint8]Action{
 	26: (*ExemptBranchKeys)(nil),
 
 	15: (*RotatePool)(nil),
+
+	40: (*Fence)(nil),
 })

@@ -60,6 +60,7 @@ var prototypesByLossRule = map[LossRule][]any{
 		(*ChooseBranch)(nil),     // Rejected if it names a lost entry, and then superseded by the recovery.
 		(*ExemptBranchKeys)(nil), // Rejected if it names a lost entry, and then listed.
 		(*ExemptKeys)(nil),       // Never retained, because protocol version 4 rejects it.
+		(*Fence)(nil),            // Never retained, because no ledger applies it.
 		(*RotatePool)(nil),
 		(*RecoverReferee)(nil),
 	},

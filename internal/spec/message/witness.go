@@ -1,0 +1,115 @@
+package message
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// SegmentPiece (from a replica) asks a witness to store its piece of a segment.
+type SegmentPiece struct {
+	Header segment.SignedHeader
+	Piece  segment.Piece
+}
+
+// Transcode implements wire.Value.
+func (m *SegmentPiece) Transcode(c *wire.Codec) {
+	m.Header.Transcode(c)
+	m.Piece.Transcode(c)
+}
+
+// SegmentAcknowledgement says that a witness has synced a piece. It goes to all replicas, or to the sender of a
+// repeated SegmentPiece.
+type SegmentAcknowledgement struct {
+	HeaderDigest protocol.Digest
+	// PieceIndex is the Index of the stored piece. A witness does not know its own index in the set, so the
+	// acknowledgement counts only if the two are equal.
+	PieceIndex uint8
+}
+
+// Transcode implements wire.Value.
+func (m *SegmentAcknowledgement) Transcode(c *wire.Codec) {
+	c.Fixed(m.HeaderDigest[:])
+	wire.Uint(c, &m.PieceIndex)
+}
+
+// ConsistencyRequest (from a witness) asks the sender of a SegmentPiece to prove that its ledger of NewSize extends
+// that of OldSize. One is the witness's head, and the other is the end of the segment.
+type ConsistencyRequest struct{ OldSize, NewSize uint64 }
+
+// Transcode implements wire.Value.
+func (m *ConsistencyRequest) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.OldSize)
+	wire.Uint(c, &m.NewSize)
+}
+
+// ConsistencyProof responds to a ConsistencyRequest. A replica whose ledger is too short does not respond.
+type ConsistencyProof struct {
+	ConsistencyRequest
+	Proof record.Proof
+}
+
+// Transcode implements wire.Value.
+func (m *ConsistencyProof) Transcode(c *wire.Codec) {
+	m.ConsistencyRequest.Transcode(c)
+	c.Bytes((*[]byte)(&m.Proof), record.MaxProofSize)
+}
+
+// WitnessState describes a witness's store.
+type WitnessState struct {
+	// Term is the highest term of a fence or a segment that the witness has accepted.
+	Term uint64
+	// Head is the largest end of a segment of Term. It is zero if Term has none.
+	Head segment.Boundary
+	// FirstIndex limits the witness's denials: the store holds every segment that the witness has acknowledged and whose
+	// End.Size exceeds FirstIndex. Without HasFirstIndex, the witness denies nothing.
+	FirstIndex    uint64
+	HasFirstIndex bool
+}
+
+// Transcode implements wire.Value.
+func (s *WitnessState) Transcode(c *wire.Codec) {
+	wire.Uint(c, &s.Term)
+	s.Head.Transcode(c)
+	wire.Uint(c, &s.FirstIndex)
+	c.Bool(&s.HasFirstIndex)
+}
+
+// HeadRequest (from a replica) asks a witness for a HeadReport.
+type HeadRequest struct{ Nonce uint64 }
+
+// Transcode implements wire.Value.
+func (m *HeadRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.Nonce) }
+
+// HeadReport responds to a HeadRequest. With a zero Nonce, it refuses a SegmentPiece of an earlier term.
+type HeadReport struct {
+	Nonce uint64
+	WitnessState
+	// IsFailing is set while the witness cannot write to its store.
+	IsFailing bool
+}
+
+// Transcode implements wire.Value.
+func (m *HeadReport) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Nonce)
+	m.WitnessState.Transcode(c)
+	c.Bool(&m.IsFailing)
+}
+
+// LedgerSizeRequest is sent to every replica by an operator whose witness store has no first index.
+type LedgerSizeRequest struct{ Nonce uint64 }
+
+// Transcode implements wire.Value.
+func (m *LedgerSizeRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.Nonce) }
+
+// LedgerSizeResponse holds a replica's term and ledger size after a read barrier that began after the
+// LedgerSizeRequest with Nonce arrived.
+type LedgerSizeResponse struct{ Nonce, Term, Size uint64 }
+
+// Transcode implements wire.Value.
+func (m *LedgerSizeResponse) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Nonce)
+	wire.Uint(c, &m.Term)
+	wire.Uint(c, &m.Size)
+}
