@@ -14,6 +14,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -47,14 +48,16 @@ func (*Keys) Format(state fmt.State, _ rune) { _, _ = fmt.Fprint(state, "segment
 
 // Encoded is a segment with all its pieces. It is immutable.
 type Encoded struct {
-	Header Header
-	shards [][]byte
-	paths  [][]tlog.Hash
+	Header      Header
+	witnessKeys []signature.PublicKey
+	shards      [][]byte
+	paths       [][]tlog.Hash
 }
 
 // GetPiece returns the piece of the witness at index. The caller must not modify its Data.
 func (e *Encoded) GetPiece(index int) *Piece {
-	return &Piece{Index: uint8(index), Data: e.shards[index], Path: record.NewProof(e.paths[index])}
+	return &Piece{Index: uint8(index), WitnessKey: e.witnessKeys[index], Data: e.shards[index],
+		Path: record.NewProof(e.paths[index])}
 }
 
 // GetMemorySize returns the number of bytes that the pieces occupy.
@@ -66,20 +69,19 @@ func (e *Encoded) GetMemorySize() int {
 }
 
 // Encode encrypts and erasure-codes 1 to MaxPlaintextSize bytes. It keeps the ClusterID, Term, Start and End of header,
-// and sets the other fields. The result is a deterministic function of the keys and the arguments.
-func (k *Keys) Encode(header Header, quorum Quorum, plaintext []byte) *Encoded {
-	if len(plaintext) == 0 || len(plaintext) > MaxPlaintextSize {
-		panic(fmt.Sprintf("the plaintext has %d bytes, expected 1 to %d", len(plaintext), MaxPlaintextSize))
+// and sets the other fields. witnessKeys lists the set in order. The result is a deterministic function of the keys and
+// the arguments.
+func (k *Keys) Encode(header Header, quorum Quorum, witnessKeys []signature.PublicKey, plaintext []byte) *Encoded {
+	if len(plaintext) == 0 || len(plaintext) > MaxPlaintextSize || len(witnessKeys) != quorum.WitnessCount {
+		panic(fmt.Sprintf("encoding %d bytes for %d witnesses, expected 1 to %d bytes for %d", len(plaintext),
+			len(witnessKeys), MaxPlaintextSize, quorum.WitnessCount))
 	}
 	header.PlaintextSize = uint32(len(plaintext))
 	header.PieceCount, header.DataPieceCount = uint8(quorum.WitnessCount), uint8(quorum.DataPieceCount)
-	encoded := &Encoded{Header: header, paths: make([][]tlog.Hash, quorum.WitnessCount)}
-	var leaves []tlog.Hash
+	encoded := &Encoded{Header: header, witnessKeys: witnessKeys, paths: make([][]tlog.Hash, quorum.WitnessCount)}
 	if quorum.DataPieceCount == 1 {
-		// The Reed-Solomon code of one data piece repeats it, so all pieces share one buffer and one hash.
-		ciphertext := k.encrypt(nil, plaintext)
-		encoded.shards = slices.Repeat([][]byte{ciphertext}, quorum.WitnessCount)
-		leaves = slices.Repeat([]tlog.Hash{tlog.RecordHash(ciphertext)}, quorum.WitnessCount)
+		// The Reed-Solomon code of one data piece repeats it, so all pieces share one buffer.
+		encoded.shards = slices.Repeat([][]byte{k.encrypt(nil, plaintext)}, quorum.WitnessCount)
 	} else {
 		buffer := make([]byte, quorum.WitnessCount*header.GetPieceSize())
 		k.encrypt(buffer[:0], plaintext)
@@ -87,9 +89,14 @@ func (k *Keys) Encode(header Header, quorum Quorum, plaintext []byte) *Encoded {
 		if err := getCoder(&header).Encode(encoded.shards); err != nil {
 			panic(fmt.Sprintf("encoding %d pieces of %d bytes: %v", quorum.WitnessCount, header.GetPieceSize(), err))
 		}
-		for _, shard := range encoded.shards {
-			leaves = append(leaves, tlog.RecordHash(shard))
+	}
+	leaves := make([]tlog.Hash, quorum.WitnessCount)
+	var dataHash [sha256.Size]byte
+	for index, shard := range encoded.shards {
+		if index == 0 || quorum.DataPieceCount > 1 {
+			dataHash = sha256.Sum256(shard)
 		}
+		leaves[index] = tlog.RecordHash(encodeLeaf(witnessKeys[index], dataHash))
 	}
 	encoded.Header.PieceRoot = protocol.Digest(buildTree(leaves, encoded.paths))
 	return encoded

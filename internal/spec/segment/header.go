@@ -50,7 +50,7 @@ type Header struct {
 	PlaintextSize uint32
 	// PieceCount and DataPieceCount are the WitnessCount and the DataPieceCount of the set's Quorum.
 	PieceCount, DataPieceCount uint8
-	// PieceRoot is the RFC 9162 Merkle tree hash of the pieces' Data.
+	// PieceRoot is the RFC 9162 Merkle tree hash of the pieces. A leaf is WitnessKey and the SHA-256 hash of Data.
 	PieceRoot protocol.Digest
 }
 

@@ -26,6 +26,14 @@ func generatePlaintext(size int) []byte {
 	return plaintext
 }
 
+func encodeSegment(quorum segment.Quorum, plaintext []byte) *segment.Encoded {
+	witnessKeys := make([]signature.PublicKey, quorum.WitnessCount)
+	for index := range witnessKeys {
+		witnessKeys[index][0] = byte(index)
+	}
+	return testKeys.Encode(testHeader, quorum, witnessKeys, plaintext)
+}
+
 func TestQuorumsOfTypicalSets(t *testing.T) {
 	for witnessCount, expected := range map[int][4]int{
 		1: {0, 1, 1, 1}, 31: {10, 21, 1, 21}, 40: {10, 26, 3, 25}, 63: {10, 37, 9, 37},
@@ -62,7 +70,7 @@ func TestAnyDataPieceCountOfPiecesDecodes(t *testing.T) {
 	for witnessCount := 1; witnessCount <= segment.MaxWitnessCount; witnessCount++ {
 		for _, maxFaultCount := range []int{0, 10} {
 			quorum, plaintext := segment.NewQuorum(witnessCount, maxFaultCount), generatePlaintext(1+random.IntN(3000))
-			encoded := testKeys.Encode(testHeader, quorum, plaintext)
+			encoded := encodeSegment(quorum, plaintext)
 			var pieces []*segment.Piece
 			for _, index := range random.Perm(witnessCount) {
 				piece := new(segment.Piece)
@@ -87,10 +95,10 @@ func TestAnyDataPieceCountOfPiecesDecodes(t *testing.T) {
 // Witnesses store pieces across releases, and replicas on different CPUs must compute the same ones.
 func TestEncodingIsStable(t *testing.T) {
 	for witnessCount, expected := range map[int]string{
-		31: "d78a740a389e388f2e0aa6c5d1d0cf05db3818981b7f672960023ad54b04a648",
-		63: "fd9c0e1e312b5a88c0662a355e2fc3912bed820b77b19631b1cc2e343fb1afaf",
+		31: "a021cac6013a0959a1ce8cfc8f2ba099584cb1cccf73f976ed27de8aa6cc59cf",
+		63: "b9442538aaa4f8a7eb35e52611b03dff8283db07117abb779b5d9eed87362fb6",
 	} {
-		encoded := testKeys.Encode(testHeader, segment.NewQuorum(witnessCount, 10), generatePlaintext(100_000))
+		encoded := encodeSegment(segment.NewQuorum(witnessCount, 10), generatePlaintext(100_000))
 		if digest := encoded.Header.ComputeDigest().String(); digest != expected {
 			t.Errorf("the digest for %d witnesses is %s, expected %s", witnessCount, digest, expected)
 		}
@@ -99,7 +107,7 @@ func TestEncodingIsStable(t *testing.T) {
 
 func TestPiecesHideThePlaintext(t *testing.T) {
 	plaintext := bytes.Repeat([]byte("vault-id"), 100)
-	encoded := testKeys.Encode(testHeader, segment.NewQuorum(31, 10), plaintext)
+	encoded := encodeSegment(segment.NewQuorum(31, 10), plaintext)
 	pieces := []*segment.Piece{encoded.GetPiece(0)}
 	if bytes.Contains(pieces[0].Data, []byte("vault-id")) {
 		t.Error("the piece contains the plaintext")
@@ -112,11 +120,12 @@ func TestPiecesHideThePlaintext(t *testing.T) {
 
 func TestInvalidPiecesAreRefusedAndIgnored(t *testing.T) {
 	quorum, plaintext := segment.NewQuorum(40, 10), generatePlaintext(segment.MaxPlaintextSize)
-	encoded := testKeys.Encode(testHeader, quorum, plaintext)
+	encoded := encodeSegment(quorum, plaintext)
 	var pieces []*segment.Piece
 	for name, corrupt := range map[string]func(*segment.Piece){
 		"another index":      func(p *segment.Piece) { p.Index++ },
 		"index out of range": func(p *segment.Piece) { p.Index = 200 },
+		"another witness":    func(p *segment.Piece) { p.WitnessKey[0]++ },
 		"other data":         func(p *segment.Piece) { p.Data = encoded.GetPiece(8).Data },
 		"short data":         func(p *segment.Piece) { p.Data = p.Data[1:] },
 		"short path":         func(p *segment.Piece) { p.Path = p.Path[1:] },
@@ -141,7 +150,7 @@ func TestHeadersNeedTwoReplicasAndValidNumbers(t *testing.T) {
 		keys = append(keys, signature.NewPrivateKey([32]byte{index}))
 		genesis.Referees = append(genesis.Referees, protocol.Party{Key: keys[index].GetPublicKey()})
 	}
-	valid := testKeys.Encode(testHeader, segment.NewQuorum(63, 10), []byte{1}).Header
+	valid := encodeSegment(segment.NewQuorum(63, 10), []byte{1}).Header
 	verifyHeader := func(modify func(*segment.Header), signers ...uint8) error {
 		signed := segment.SignedHeader{Header: valid}
 		modify(&signed.Header)
@@ -182,7 +191,7 @@ func BenchmarkEncode(b *testing.B) {
 				quorum, plaintext := segment.NewQuorum(witnessCount, 10), generatePlaintext(size)
 				b.SetBytes(int64(size))
 				for b.Loop() {
-					testKeys.Encode(testHeader, quorum, plaintext)
+					encodeSegment(quorum, plaintext)
 				}
 			})
 		}
