@@ -25,6 +25,7 @@ type release struct {
 var (
 	version3Release = release{"cb8afe3", "PREVIOUS_RELEASE_DIRECTORY", 3}
 	version4Release = release{"36c4681", "VERSION4_RELEASE_DIRECTORY", 4}
+	version5Release = release{"c5569bf2", "VERSION5_RELEASE_DIRECTORY", 5}
 )
 
 // build is a directory with keyforge, keyforge-testbed and keyforge-verify.
@@ -74,15 +75,4 @@ func (r release) getBuild(t *testing.T) build {
 		t.Fatalf("%s is %q, expected an absolute path", r.variable, directory)
 	}
 	return build(directory)
-}
-
-// runWithEachRelease runs test for each release whose nodes can share a cluster with this build's.
-func runWithEachRelease(t *testing.T, test func(*testing.T, release)) {
-	t.Parallel()
-	for _, r := range []release{version3Release, version4Release} {
-		t.Run(r.commit, func(t *testing.T) {
-			t.Parallel()
-			test(t, r)
-		})
-	}
 }

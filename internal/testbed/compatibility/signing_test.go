@@ -11,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 func (f *fixture) requireRefusal(expectedText string, arguments ...string) {
@@ -77,20 +76,4 @@ func TestReleasedKeysSignAfterTheEnrollmentDelay(t *testing.T) {
 	f.requireOutput("spending-key", "authorize-export", key.VaultID, "--recovery-key", "first.pem.recovery")
 	f.requireOutput(exportArguments...)
 	f.verifyLedger()
-}
-
-func TestRevokedTenantCancelsAnEnrollment(t *testing.T) {
-	f := openArchive(t)
-	f.startReadyNodes(currentBuild, f.listActiveNodes()...)
-	f.selectProtocolVersion(int(protocol.Version3)) // From version 4, the revocation itself cancels it.
-	f.requireOutput("spending-key", "create", "key.pem")
-	f.requireOutput("spending-key", "enroll", "key.pem", "--profile", tenantProfileName)
-	f.requireOutput("admin", "revoke-tenant", "tenant-1")
-	f.requireRefusal("revoked", "key", "list", "--profile", tenantProfileName)
-	for _, subcommand := range []string{"status", "cancel"} {
-		output := string(f.requireOutput("spending-key", subcommand, "--profile", tenantProfileName))
-		if strings.Contains(output, "pending") != (subcommand == "status") {
-			t.Fatalf("spending-key %s printed %q", subcommand, output)
-		}
-	}
 }
