@@ -4,7 +4,6 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,25 +12,13 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/slottest"
 )
-
-// reservePortRange returns the first of 299 ports below those that "dev" uses. Listening on the port
-// before it keeps concurrent runs of this test apart.
-func reservePortRange(t *testing.T) int {
-	for port := 7600; port < 9000; port += 300 {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
-			t.Cleanup(func() { listener.Close() })
-			return port + 1
-		}
-	}
-	t.Fatal("no port range is free")
-	return 0
-}
 
 // The examples run as written, except that machines are on loopback and have 8 operators instead of 30.
 func TestDeploymentGuide(t *testing.T) {
 	const page = "docs/deployment.md"
-	s, firstPort := newShell(t), reservePortRange(t)
+	s, firstPort := newShell(t), slottest.Acquire(t).FirstPort
 	for _, rack := range []string{"rack1", "rack2", "rack3", "rack4"} {
 		s.runScript(strings.NewReplacer("rack1", rack, "--count 30", "--count 8", "/var/lib/keyforge",
 			rack).Replace(s.findExample(page, "operator init")))

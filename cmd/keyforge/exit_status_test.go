@@ -154,6 +154,7 @@ var upgradeCommands = map[string]ledgerCommand{
 }
 
 func TestExitStatusMatchesTheLedger(t *testing.T) {
+	t.Parallel()
 	t.Run("rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 1", ledgerCommands) })
 	t.Run("no-rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 2", commandsWithoutRotation) })
 	t.Run("version-3", func(t *testing.T) {

@@ -8,14 +8,18 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/testbed/slottest"
 )
 
 const (
@@ -24,7 +28,7 @@ const (
 	testTimeout = 5 * time.Minute
 )
 
-// programDirectory is shared by the tests, so that only the first one links the programs.
+// programDirectory receives the programs of buildPrograms.
 var programDirectory string
 
 func TestMain(m *testing.M) {
@@ -36,20 +40,30 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+var buildPrograms = sync.OnceValue(func() error {
+	compiler := exec.Command("go", "build", "-buildvcs=false", "-o", programDirectory, ".", "../keyforge-verify")
+	if output, err := compiler.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w\n%s", compiler, err, output)
+	}
+	return nil
+})
+
 // shell runs command lines in a temporary directory, with the built programs on PATH.
 type shell struct {
 	*testing.T
 	directory string
 }
 
+// newShell marks t as parallel, and waits for a slot of the machine.
 func newShell(t *testing.T) *shell {
 	if testing.Short() {
 		t.Skip("builds the programs and starts about 40 processes")
 	}
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", programDirectory, ".",
-		"../keyforge-verify").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
+	t.Parallel()
+	if err := buildPrograms(); err != nil {
+		t.Fatal(err)
 	}
+	slottest.Acquire(t)
 	return &shell{t, t.TempDir()}
 }
 
@@ -86,6 +100,9 @@ func (s *shell) startServers(commandLines ...string) (stop func()) {
 	s.Helper()
 	outputByCommand := make(map[*exec.Cmd]*bufio.Reader)
 	for _, commandLine := range commandLines {
+		if strings.HasPrefix(commandLine, "keyforge dev") {
+			commandLine += fmt.Sprint(" --first-port ", slottest.Acquire(s).FirstPort)
+		}
 		command := s.newCommand("exec " + commandLine)
 		output, err := command.StdoutPipe()
 		s.requireNoError(errors.Join(err, command.Start()))

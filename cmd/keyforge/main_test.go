@@ -31,6 +31,7 @@ func TestLinkerRemovesUnusedMethods(t *testing.T) {
 	if testing.Short() {
 		t.Skip("links the program")
 	}
+	t.Parallel()
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-dumpdep -s -w", "-o", t.TempDir(),
 		".").CombinedOutput()
 	if err != nil || !strings.Contains(string(output), "main.main") {

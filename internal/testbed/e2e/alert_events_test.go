@@ -24,7 +24,7 @@ func TestEachAlertOfAnEventNotifiesAgainWhileItFires(t *testing.T) {
 	}
 	ctx, s := t.Context(), scenario.NewDefault()
 	s.Cluster.Operators, s.Adversaries = 33, []scenario.Adversary{{Behavior: cheat.InvalidShare, Operators: 2}}
-	c, err := localcluster.Start(ctx, s, localcluster.Options{Programs: programs})
+	c, err := localcluster.Start(ctx, s, newClusterOptions(t))
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, c.Stop()) })
 	p, lifecycle := startPrometheus(t, program, c.Nodes, "[1h]"), newLifecycle(ctx, t, c)

@@ -31,7 +31,7 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	ctx, s := t.Context(), scenario.NewDefault()
 	s.Cluster.Operators, s.Adversaries = 32, []scenario.Adversary{{Behavior: cheat.InvalidShare, Operators: 1}}
 	s.Faults = []scenario.Fault{{Action: scenario.SlowDisk, Target: "referee-follower"}}
-	c, err := localcluster.Start(ctx, s, localcluster.Options{Programs: programs})
+	c, err := localcluster.Start(ctx, s, newClusterOptions(t))
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, c.Stop()) })
 	referees := c.ListNodes(cluster.RoleReferee)

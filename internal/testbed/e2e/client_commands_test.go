@@ -47,7 +47,7 @@ func TestClientCommands(t *testing.T) {
 	ctx := newTestContext(t)
 	s := scenario.NewDefault()
 	s.Cluster.Operators, s.Adversaries = 32, []scenario.Adversary{{Behavior: "invalid-share", Operators: 1}}
-	c, err := localcluster.Start(ctx, s, localcluster.Options{Programs: programs})
+	c, err := localcluster.Start(ctx, s, newClusterOptions(t))
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, c.Stop()) })
 	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now() }))

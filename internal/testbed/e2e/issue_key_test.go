@@ -52,7 +52,7 @@ func requireValidShares(t *testing.T, ctx context.Context, c *localcluster.Clust
 }
 
 func TestExportedSharesInterpolateWhileRefereeIsDown(t *testing.T) {
-	t.Parallel() // It is the longest test and mostly idle, so it waits for no slot.
+	acquireClusterSlot(t)
 	ctx, c := startClusterWithPool(t, *poolSize)
 	groups := []group.Group{group.Ed25519Group, group.Secp256k1Group}
 	var keys []*client.Key

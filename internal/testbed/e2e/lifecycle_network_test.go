@@ -33,8 +33,8 @@ func (l *lifecycle) readCertificateKey(node *cluster.Node, address string) strin
 }
 
 func TestCertificateRenewalUnderLoadFailsNoRequest(t *testing.T) {
-	t.Setenv("KEYFORGE_CERTIFICATE_RENEWAL_INTERVAL", "100ms")
-	ctx, c := startCluster(t)
+	acquireClusterSlot(t)
+	ctx, c := startClusterWithEnvironment(t, "KEYFORGE_CERTIFICATE_RENEWAL_INTERVAL=100ms")
 	l := newLifecycle(ctx, t, c)
 	stopLoad := l.startLoad()
 	for round, server := range c.ListNodes(cluster.RoleReferee, cluster.RoleCoordinator) {

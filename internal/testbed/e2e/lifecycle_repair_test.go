@@ -47,8 +47,8 @@ func (l *lifecycle) requireReshareCount(expected float64, reason string) {
 }
 
 func TestKeyBelowItsMarginIsRepairedOnceThePoolAllows(t *testing.T) {
-	t.Setenv("KEYFORGE_REPAIR_LOST_AFTER", "1s")
-	ctx, c := startCluster(t)
+	acquireClusterSlot(t)
+	ctx, c := startClusterWithEnvironment(t, "KEYFORGE_REPAIR_LOST_AFTER=1s")
 	l := newLifecycle(ctx, t, c)
 	key, lost := protocoltest.Require(l.createKey(0)), c.ListNodes(cluster.RoleOperator)[:6]
 	l.stopOperators(lost)
@@ -63,8 +63,8 @@ func TestKeyBelowItsMarginIsRepairedOnceThePoolAllows(t *testing.T) {
 }
 
 func TestSamplingFindsAnOperatorThatLostItsShares(t *testing.T) {
-	t.Setenv("KEYFORGE_REPAIR_SAMPLE_INTERVAL", "250ms")
-	ctx, c := startCluster(t)
+	acquireClusterSlot(t)
+	ctx, c := startClusterWithEnvironment(t, "KEYFORGE_REPAIR_SAMPLE_INTERVAL=250ms")
 	l, operators := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)
 	victim, others := operators[0], operators[1:12]
 	backupPath, passphrasePath := filepath.Join(t.TempDir(), "key.age"), filepath.Join(t.TempDir(), "passphrase")

@@ -22,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/slottest"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cli"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -68,21 +69,28 @@ func installPrograms(directory string) error {
 		os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"))
 }
 
-// clusterSlots limits the number of concurrent clusters, each of which has about 40 processes.
-var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
-
-// acquireClusterSlot marks t as parallel, and holds one of clusterSlots until its cluster has stopped.
-// A test that calls t.Setenv cannot use it.
+// acquireClusterSlot marks t as parallel, and holds a slot of the machine until its cluster has stopped.
 func acquireClusterSlot(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	slottest.Acquire(t)
 }
 
-func newTestContext(t *testing.T) context.Context {
+func skipIfShort(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts about 40 processes")
 	}
+}
+
+// newClusterOptions returns options with the ports of t's slot. environment holds NAME=VALUE variables for the nodes.
+func newClusterOptions(t *testing.T, environment ...string) localcluster.Options {
+	return localcluster.Options{Programs: programs, FirstPort: slottest.Acquire(t).FirstPort, Environment: environment}
+}
+
+// newTestContext returns a context whose timeout starts once t has a slot.
+func newTestContext(t *testing.T) context.Context {
+	skipIfShort(t)
+	slottest.Acquire(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
@@ -111,10 +119,23 @@ func startCluster(t *testing.T, adversaries ...scenario.Adversary) (context.Cont
 func startClusterWithPool(
 	t *testing.T, operatorCount int, adversaries ...scenario.Adversary,
 ) (context.Context, *localcluster.Cluster) {
-	ctx := newTestContext(t)
 	s := scenario.NewDefault()
 	s.Cluster.Operators, s.Adversaries = operatorCount, adversaries
-	c, err := localcluster.Start(ctx, s, localcluster.Options{Programs: programs})
+	return startScenarioCluster(t, s)
+}
+
+// startClusterWithEnvironment is startCluster with NAME=VALUE variables for the nodes.
+func startClusterWithEnvironment(t *testing.T, environment ...string) (context.Context, *localcluster.Cluster) {
+	s := scenario.NewDefault()
+	s.Cluster.Operators = 31
+	return startScenarioCluster(t, s, environment...)
+}
+
+func startScenarioCluster(
+	t *testing.T, s *scenario.Scenario, environment ...string,
+) (context.Context, *localcluster.Cluster) {
+	ctx := newTestContext(t)
+	c, err := localcluster.Start(ctx, s, newClusterOptions(t, environment...))
 	requireNoError(t, err)
 	t.Cleanup(func() {
 		for _, crash := range c.ListCrashes() {
@@ -126,8 +147,7 @@ func startClusterWithPool(
 }
 
 func runScenario(t *testing.T, operatorCount int, fields string) *report.Report {
-	result, err := testbed.Run(newTestContext(t), parseScenario(t, operatorCount, fields),
-		localcluster.Options{Programs: programs},
+	result, err := testbed.Run(newTestContext(t), parseScenario(t, operatorCount, fields), newClusterOptions(t),
 		testbed.Options{Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
 	requireNoError(t, err)
 	return result

@@ -13,12 +13,15 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/testbed"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/slottest"
 )
 
 // scenarioTimeout only ends a scenario that hangs.
 const scenarioTimeout = 5 * time.Minute
+
+// scenarioWeight is the load of a scenario file, in slots.
+const scenarioWeight = 3
 
 var scenarioNames = flag.String("scenarios", "", "comma-separated names of the files in scenarios/ to run")
 
@@ -29,7 +32,8 @@ func TestScenarioFilesPassTheirSafetyChecks(t *testing.T) {
 	}
 	for name := range strings.SplitSeq(*scenarioNames, ",") {
 		t.Run(name, func(t *testing.T) {
-			acquireClusterSlot(t)
+			t.Parallel()
+			slottest.AcquireWeighted(t, scenarioWeight)
 			parsed, err := scenario.ReadFile(filepath.Join("../../../scenarios", name+".json"))
 			requireNoError(t, err)
 			maps.DeleteFunc(parsed.Expect, func(path string, _ scenario.Range) bool {
@@ -42,9 +46,6 @@ func TestScenarioFilesPassTheirSafetyChecks(t *testing.T) {
 
 // CI also runs this under the race detector, which then covers every node.
 func TestEveryRoleRestartsUnderLoadWithACheater(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts about 40 processes")
-	}
 	acquireClusterSlot(t)
 	requireScenarioPasses(t, parseScenario(t, 32, `"drain_s": 180,
 		"phases": [{"duration_s": 2, "burst": 2},
@@ -59,7 +60,7 @@ func TestEveryRoleRestartsUnderLoadWithACheater(t *testing.T) {
 func requireScenarioPasses(t *testing.T, parsed *scenario.Scenario) {
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	defer cancel()
-	result, err := testbed.Run(ctx, parsed, localcluster.Options{Programs: programs},
+	result, err := testbed.Run(ctx, parsed, newClusterOptions(t),
 		testbed.Options{Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
 	requireNoError(t, err)
 	t.Logf("%d keys, injected %v", result.KeysIssued, result.Injected)

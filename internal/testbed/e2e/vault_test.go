@@ -19,6 +19,7 @@ import (
 )
 
 func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	requireOutput := func(expected string, arguments ...string) string {
 		t.Helper()
@@ -74,7 +75,7 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	requireOutput("vault v is open", "key", "reopen", "v")
 	requireState(client.StateOpen)
 
-	t.Setenv("KEYFORGE_CLOSING_DELAY", "1s")
+	c.SetEnvironment("KEYFORGE_CLOSING_DELAY=1s")
 	newLifecycle(ctx, t, c).restartNodes(c.ListNodes(cluster.RoleReferee)...)
 	requireOutput("vault v is clos", closing...)
 	waitForOutput(t, ctx, c, `"state":"closed"`, "key", "get", "v", "--json")

@@ -25,7 +25,7 @@ func TestVerdictFollowSurvivesRefereeRestartAndResumes(t *testing.T) {
 	ctx, s := newTestContext(t), scenario.NewDefault()
 	adversary := scenario.Adversary{Behavior: cheat.InvalidShare, Operators: 1, Start: 3600}
 	s.Cluster.Operators, s.Adversaries = 33, []scenario.Adversary{adversary, adversary}
-	c, err := localcluster.Start(ctx, s, localcluster.Options{Programs: programs})
+	c, err := localcluster.Start(ctx, s, newClusterOptions(t))
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, c.Stop()) })
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/slottest"
 )
 
 const (
@@ -39,6 +40,7 @@ func TestScriptsShowTheirBugs(t *testing.T) {
 		name := protocoltest.Require(filepath.Rel(scriptDirectory, path))
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			slottest.Acquire(t)
 			if slices.Contains(fixedScripts, name) {
 				if output, err := runScript(t, path, programDirectory, scriptDirectory); err != nil {
 					t.Fatalf("the script failed with %v:\n%s", err, output)

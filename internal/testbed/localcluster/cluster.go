@@ -55,6 +55,10 @@ type Options struct {
 	// ProfileDirectory, if set, receives the CPU and heap profiles of the referees, the coordinators
 	// and some operators when they stop.
 	ProfileDirectory string
+	// FirstPort is cluster.Spec.FirstPort.
+	FirstPort int
+	// Environment holds further NAME=VALUE variables for every node.
+	Environment []string
 }
 
 // Cluster is a running cluster. It is safe for concurrent use.
@@ -94,7 +98,8 @@ func Start(ctx context.Context, s *scenario.Scenario, options Options) (_ *Clust
 		}
 	}
 	c.Cluster, err = cluster.Create(directory, cluster.Spec{OperatorCount: s.Cluster.Operators,
-		FailureDomainCount: s.Cluster.FailureDomains, CoordinatorCount: s.Cluster.Coordinators, TenantCount: s.Tenants.Count})
+		FailureDomainCount: s.Cluster.FailureDomains, CoordinatorCount: s.Cluster.Coordinators, TenantCount: s.Tenants.Count,
+		FirstPort: options.FirstPort})
 	if err != nil {
 		if options.Directory == "" {
 			err = errors.Join(err, os.RemoveAll(directory))
@@ -202,9 +207,13 @@ func (c *Cluster) startProxies(roundTrip time.Duration) error {
 // GetHost returns the address that identifies node in Network.
 func (c *Cluster) GetHost(node *cluster.Node) netip.Addr { return c.hosts[node.Name] }
 
+// SetEnvironment replaces Options.Environment for the nodes that start later. No node may start concurrently.
+func (c *Cluster) SetEnvironment(variables ...string) { c.options.Environment = variables }
+
 // prepareCommand changes only arguments and environment, never a file, so that the directory holds
 // an ordinary cluster.
 func (c *Cluster) prepareCommand(node *cluster.Node, command *exec.Cmd) {
+	command.Env = append(command.Env, c.options.Environment...)
 	setVariable := func(name, value string) { command.Env = append(command.Env, "KEYFORGE_"+name+"="+value) }
 	if c.adversaries[node.Name] {
 		command.Args = c.options.Programs.GetAdversaryCommand(node, c.getWorkPath())

@@ -56,6 +56,8 @@ every party, so its keys must never protect anything of value.`,
 		"number of failure domains")
 	cmd.Flags().IntVar(&spec.CoordinatorCount, "coordinators", 0,
 		"number of coordinators (default: at least 2, by pool size and cores)")
+	cmd.Flags().IntVar(&spec.FirstPort, "first-port", 0,
+		"use the lowest free ports from this one on, 1024 to 10239 (default: random ports from 10240 to 16383)")
 	cmd.Flags().IntVar(&spec.TenantCount, "tenants", 0,
 		"number of tenants besides the administrator, with profiles in DIR/clients")
 	cmd.Flags().Uint8Var((*uint8)(&spec.ProtocolVersion), "protocol-version", 0,

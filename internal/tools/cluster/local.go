@@ -38,6 +38,9 @@ type Spec struct {
 	CommitteeSize   uint8
 	Threshold       uint8
 	ProtocolVersion protocol.Version
+	// FirstPort, if set, selects the lowest free ports from it on, instead of random ones. Open never moves a port
+	// below 10240.
+	FirstPort int
 }
 
 func (s *Spec) applyDefaults() {
@@ -59,6 +62,9 @@ func (s *Spec) validate() error {
 	}
 	if s.OperatorCount < int(s.CommitteeSize) {
 		return fmt.Errorf("the pool has %d operators, a committee needs %d", s.OperatorCount, s.CommitteeSize)
+	}
+	if s.FirstPort != 0 && (s.FirstPort < minFirstPort || s.FirstPort > maxFirstPort) {
+		return fmt.Errorf("the first port is %d, expected %d to %d", s.FirstPort, minFirstPort, maxFirstPort)
 	}
 	return errors.Join(checkCount("operator", s.OperatorCount), checkCount("failure domain", s.FailureDomainCount),
 		checkCount("coordinator", s.CoordinatorCount), checkCount("tenant", s.TenantCount))
@@ -156,7 +162,7 @@ func (c *Cluster) writeLocalCluster(spec Spec) error {
 }
 
 func (c *Cluster) planLocalNodes(d *deployment, spec Spec) error {
-	ports, err := c.reservePorts(3*protocol.RefereeCount + 2*spec.CoordinatorCount + spec.OperatorCount)
+	ports, err := c.reservePorts(3*protocol.RefereeCount+2*spec.CoordinatorCount+spec.OperatorCount, spec.FirstPort)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/slottest"
 )
 
 var smallSpec = Spec{OperatorCount: 4, CommitteeSize: 4, Threshold: 3, TenantCount: 2}
@@ -116,12 +117,13 @@ func TestCreateRefusesBadInputAndChangesNothing(t *testing.T) {
 	}
 }
 
+// Clusters with the same first port compete for the same blocks.
 func TestOpenClustersNeverSharePorts(t *testing.T) {
-	seen := make(map[int]bool)
-	for range 30 {
+	seen, slotPort := make(map[int]bool), slottest.Acquire(t).FirstPort
+	for _, firstPort := range []int{0, 0, slotPort, slotPort, slotPort + 1} {
 		c := new(Cluster)
 		t.Cleanup(c.Close)
-		ports, err := c.reservePorts(100)
+		ports, err := c.reservePorts(100, firstPort)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -129,8 +131,23 @@ func TestOpenClustersNeverSharePorts(t *testing.T) {
 			if seen[port] || port >= 16384 {
 				t.Fatalf("port %d is repeated or ephemeral", port)
 			}
+			if firstPort != 0 && (port < firstPort || port >= slotPort+slottest.PortCount) {
+				t.Fatalf("port %d is outside the %d ports from %d", port, slottest.PortCount, firstPort)
+			}
 			seen[port] = true
 		}
+	}
+	for _, base := range listCandidateBlocks(0) {
+		if base <= maxFirstPort || base+portBlockSize > 16384 {
+			t.Errorf("the default range has the block of port %d, expected ports 10240 to 16383", base)
+		}
+	}
+}
+
+func TestFirstPortOutsideItsLimitsIsRefused(t *testing.T) {
+	for _, firstPort := range []int{-1, minFirstPort - 1, maxFirstPort + 1} {
+		_, err := Create(t.TempDir(), Spec{FirstPort: firstPort})
+		expectError(t, err, "expected 1024 to 10239")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -21,6 +22,10 @@ const (
 	portBlockSize  = 32
 	firstPortBlock = 10240 / portBlockSize
 	portBlockCount = 16384/portBlockSize - firstPortBlock
+
+	// The limits of Spec.FirstPort keep it below the default range.
+	minFirstPort = 1024
+	maxFirstPort = firstPortBlock*portBlockSize - 1
 )
 
 var loopbackAddressPattern = regexp.MustCompile(regexp.QuoteMeta(loopbackHost) + `:\d+`)
@@ -34,11 +39,25 @@ func isPortFree(port int) bool {
 	return err == nil && listener.Close() == nil
 }
 
-// reserveFreeBlock reserves a random block whose ports are all free, and returns its first port.
-func (c *Cluster) reserveFreeBlock(excluded map[int]int) (int, error) {
+// listCandidateBlocks returns the first port of each block in ascending order from firstPort, or of the default range
+// in random order if firstPort is 0.
+func listCandidateBlocks(firstPort int) (bases []int) {
+	if firstPort == 0 {
+		for _, block := range rand.Perm(portBlockCount) {
+			bases = append(bases, (firstPortBlock+block)*portBlockSize)
+		}
+		return bases
+	}
+	for block := (firstPort + portBlockSize - 1) / portBlockSize; block < firstPortBlock+portBlockCount; block++ {
+		bases = append(bases, block*portBlockSize)
+	}
+	return bases
+}
+
+// reserveFreeBlock reserves the first block of bases whose ports are all free, and returns its first port.
+func (c *Cluster) reserveFreeBlock(bases []int, excluded map[int]int) (int, error) {
 candidates:
-	for _, block := range rand.Perm(portBlockCount) {
-		base := (firstPortBlock + block) * portBlockSize
+	for _, base := range bases {
 		if _, isExcluded := excluded[base]; isExcluded {
 			continue
 		}
@@ -57,14 +76,14 @@ candidates:
 	}
 	return 0, fmt.Errorf("no %d consecutive loopback ports are free between %d and %d: stop another cluster, or raise "+
 		"the limit on open files",
-		portBlockSize, firstPortBlock*portBlockSize, (firstPortBlock+portBlockCount)*portBlockSize-1)
+		portBlockSize, slices.Min(bases), slices.Max(bases)+portBlockSize-1)
 }
 
-// reservePorts returns at least count free ports.
-func (c *Cluster) reservePorts(count int) ([]int, error) {
+// reservePorts returns at least count free ports. firstPort is Spec.FirstPort.
+func (c *Cluster) reservePorts(count, firstPort int) ([]int, error) {
 	var ports []int
 	for len(ports) < count {
-		base, err := c.reserveFreeBlock(nil)
+		base, err := c.reserveFreeBlock(listCandidateBlocks(firstPort), nil)
 		if err != nil {
 			return nil, err
 		}
@@ -114,7 +133,7 @@ func (c *Cluster) restorePorts() error {
 	for oldBase, newBase := range bases {
 		if newBase == 0 {
 			var err error
-			if bases[oldBase], err = c.reserveFreeBlock(bases); err != nil {
+			if bases[oldBase], err = c.reserveFreeBlock(listCandidateBlocks(0), bases); err != nil {
 				return err
 			}
 			hasMoved = true
