@@ -62,18 +62,21 @@ type WitnessState struct {
 	Term uint64
 	// Head is the largest end of a segment of Term. It is zero if Term has none.
 	Head segment.Boundary
-	// FirstIndex limits the witness's denials: the store holds every segment that the witness has acknowledged and whose
-	// End.Size exceeds FirstIndex. Without HasFirstIndex, the witness denies nothing.
-	FirstIndex    uint64
-	HasFirstIndex bool
+	// FirstPosition limits the witness's denials: the store holds every segment that the witness has acknowledged and
+	// whose term and End.Size exceed it. It is nil while the witness denies nothing.
+	FirstPosition *segment.Position
+}
+
+// Covers reports whether the witness can deny the segments that hold the entry at position.
+func (s *WitnessState) Covers(position segment.Position) bool {
+	return s.FirstPosition != nil && position.Compare(*s.FirstPosition) >= 0
 }
 
 // Transcode implements wire.Value.
 func (s *WitnessState) Transcode(c *wire.Codec) {
 	wire.Uint(c, &s.Term)
 	s.Head.Transcode(c)
-	wire.Uint(c, &s.FirstIndex)
-	c.Bool(&s.HasFirstIndex)
+	wire.Optional(c, &s.FirstPosition)
 }
 
 // HeadRequest (from a replica) asks a witness for a HeadReport.
@@ -97,19 +100,24 @@ func (m *HeadReport) Transcode(c *wire.Codec) {
 	c.Bool(&m.IsFailing)
 }
 
-// LedgerSizeRequest is sent to every replica by an operator whose witness store has no first index.
+// LedgerSizeRequest is sent to every replica by an operator whose witness store has no first position.
 type LedgerSizeRequest struct{ Nonce uint64 }
 
 // Transcode implements wire.Value.
 func (m *LedgerSizeRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.Nonce) }
 
-// LedgerSizeResponse holds a replica's term and ledger size after a read barrier that began after the
-// LedgerSizeRequest with Nonce arrived.
-type LedgerSizeResponse struct{ Nonce, Term, Size uint64 }
+// LedgerSizeResponse responds to the LedgerSizeRequest with Nonce.
+type LedgerSizeResponse struct {
+	Nonce uint64
+	// Term is the RestartTerm of the replica's latest recovery, or 0.
+	Term uint64
+	// Checkpoint is certified, and covers the ledger after a read barrier that began after the request arrived.
+	Checkpoint record.Checkpoint
+}
 
 // Transcode implements wire.Value.
 func (m *LedgerSizeResponse) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	wire.Uint(c, &m.Term)
-	wire.Uint(c, &m.Size)
+	m.Checkpoint.Transcode(c)
 }

@@ -29,10 +29,15 @@ type FenceResponse struct {
 	// untrusted text that says why not.
 	Refusal string
 	WitnessState
+	// Authority holds all authority changes that the operator knows. Listed headers can be signed by their keys.
+	Authority AuthorityChanges
+	// FirstCheckpoint is the certified checkpoint from which the store took its first position. Its Size is 0 if there
+	// is none.
+	FirstCheckpoint record.Checkpoint
 	// LedgerTerm is the RestartTerm of the ledger that the operator follows, or 0.
 	LedgerTerm uint64
 	// Checkpoint is the largest certified checkpoint of that ledger that the operator has verified. Its Size is 0 if
-	// there is none. Its Approvals are empty if the operator lacks them, or if the replicas' keys have changed since.
+	// there is none. Its Approvals are empty if the operator lacks them. They can be those of replaced keys.
 	Checkpoint record.Checkpoint
 	// Recovery is the certified recovery of the highest term that the operator has stored, or nil.
 	Recovery *record.CertifiedEntry
@@ -43,6 +48,8 @@ func (m *FenceResponse) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.FenceTerm)
 	c.String(&m.Refusal, maxTextSize)
 	m.WitnessState.Transcode(c)
+	m.Authority.Transcode(c)
+	m.FirstCheckpoint.Transcode(c)
 	wire.Uint(c, &m.LedgerTerm)
 	m.Checkpoint.Transcode(c)
 	wire.Optional(c, &m.Recovery)
@@ -81,8 +88,8 @@ func (h *ListedHeader) Transcode(c *wire.Codec) {
 
 // HeaderList is one page of headers, in the order in which the witness stored them. A page may be empty.
 //
-// A witness whose synced term differs from Request.Term lists nothing, and clears HasFirstIndex. Reading a page can
-// reveal damage, so the pages deny a segment only if the last one has IsComplete and the FirstIndex of each covers it.
+// A witness whose synced term differs from Request.Term lists nothing, and has no FirstPosition. Reading a page can
+// reveal damage, so the pages deny a segment only if the last one has IsComplete and each one covers it.
 type HeaderList struct {
 	Request HeaderListRequest
 	WitnessState
