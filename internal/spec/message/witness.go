@@ -1,0 +1,123 @@
+package message
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// SegmentPiece (from a replica) asks a witness to store its piece of a segment.
+type SegmentPiece struct {
+	Header segment.SignedHeader
+	Piece  segment.Piece
+}
+
+// Transcode implements wire.Value.
+func (m *SegmentPiece) Transcode(c *wire.Codec) {
+	m.Header.Transcode(c)
+	m.Piece.Transcode(c)
+}
+
+// SegmentAcknowledgement says that a witness has synced a piece. It goes to all replicas, or to the sender of a
+// repeated SegmentPiece.
+type SegmentAcknowledgement struct {
+	HeaderDigest protocol.Digest
+	// PieceIndex is the Index of the stored piece. A witness does not know its own index in the set, so the
+	// acknowledgement counts only if the two are equal.
+	PieceIndex uint8
+}
+
+// Transcode implements wire.Value.
+func (m *SegmentAcknowledgement) Transcode(c *wire.Codec) {
+	c.Fixed(m.HeaderDigest[:])
+	wire.Uint(c, &m.PieceIndex)
+}
+
+// ConsistencyRequest (from a witness) asks the sender of a SegmentPiece to prove that its ledger of NewSize extends
+// that of OldSize. One is the witness's head, and the other is the end of the segment.
+type ConsistencyRequest struct{ OldSize, NewSize uint64 }
+
+// Transcode implements wire.Value.
+func (m *ConsistencyRequest) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.OldSize)
+	wire.Uint(c, &m.NewSize)
+}
+
+// ConsistencyProof responds to a ConsistencyRequest. A replica whose ledger is too short does not respond.
+type ConsistencyProof struct {
+	ConsistencyRequest
+	Proof record.Proof
+}
+
+// Transcode implements wire.Value.
+func (m *ConsistencyProof) Transcode(c *wire.Codec) {
+	m.ConsistencyRequest.Transcode(c)
+	c.Bytes((*[]byte)(&m.Proof), record.MaxProofSize)
+}
+
+// WitnessState describes a witness's store.
+type WitnessState struct {
+	// Term is the highest term of a fence or a segment that the witness has accepted.
+	Term uint64
+	// Head is the largest end of a segment of Term. It is zero if Term has none.
+	Head segment.Boundary
+	// FirstPosition limits the witness's denials: the store holds every segment that the witness has acknowledged and
+	// whose term and End.Size exceed it. It is nil while the witness denies nothing.
+	FirstPosition *segment.Position
+}
+
+// Covers reports whether the witness can deny the segments that hold the entry at position.
+func (s *WitnessState) Covers(position segment.Position) bool {
+	return s.FirstPosition != nil && position.Compare(*s.FirstPosition) >= 0
+}
+
+// Transcode implements wire.Value.
+func (s *WitnessState) Transcode(c *wire.Codec) {
+	wire.Uint(c, &s.Term)
+	s.Head.Transcode(c)
+	wire.Optional(c, &s.FirstPosition)
+}
+
+// HeadRequest (from a replica) asks a witness for a HeadReport.
+type HeadRequest struct{ Nonce uint64 }
+
+// Transcode implements wire.Value.
+func (m *HeadRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.Nonce) }
+
+// HeadReport responds to a HeadRequest. With a zero Nonce, it refuses a SegmentPiece of an earlier term.
+type HeadReport struct {
+	Nonce uint64
+	WitnessState
+	// IsFailing is set while the witness cannot write to its store.
+	IsFailing bool
+}
+
+// Transcode implements wire.Value.
+func (m *HeadReport) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Nonce)
+	m.WitnessState.Transcode(c)
+	c.Bool(&m.IsFailing)
+}
+
+// LedgerSizeRequest is sent to every replica by an operator whose witness store has no first position.
+type LedgerSizeRequest struct{ Nonce uint64 }
+
+// Transcode implements wire.Value.
+func (m *LedgerSizeRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.Nonce) }
+
+// LedgerSizeResponse responds to the LedgerSizeRequest with Nonce.
+type LedgerSizeResponse struct {
+	Nonce uint64
+	// Term is the RestartTerm of the replica's latest recovery, or 0.
+	Term uint64
+	// Checkpoint is certified, and covers the ledger after a read barrier that began after the request arrived.
+	Checkpoint record.Checkpoint
+}
+
+// Transcode implements wire.Value.
+func (m *LedgerSizeResponse) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Nonce)
+	wire.Uint(c, &m.Term)
+	m.Checkpoint.Transcode(c)
+}
