@@ -157,6 +157,10 @@ func New(settings Config) (*Client, error) {
 	if settings.KeyCacheSize == 0 {
 		settings.KeyCacheSize = DefaultKeyCacheSize
 	}
+	if err := cmp.Or(fileio.CheckLocalPath("CheckpointFile", settings.CheckpointFile),
+		fileio.CheckLocalPath("ChainFile", settings.ChainFile)); err != nil {
+		return nil, err
+	}
 	if settings.CheckpointFile, err = resolveCheckpointPath(settings.CheckpointFile); err != nil {
 		return nil, err
 	}

@@ -134,3 +134,29 @@ func FuzzDecodeOperator(f *testing.F) {
 		}
 	})
 }
+
+func TestURLIsRefusedAsAPathFromEverySource(t *testing.T) {
+	requireRefusal := func(err error, expected string) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected %q", err, expected)
+		}
+	}
+	_, err := LoadOperator(writeTestFile(t, strings.Replace(validOperator, `"data"`, `"s3://bucket/data"`, 1)), nil)
+	requireRefusal(err, `data_directory starts with "s3:" like a URL`)
+	_, err = LoadProfile(writeTestFile(t, `private_key = "pkcs11:token=a;object=b"`))
+	requireRefusal(err, `private_key starts with "pkcs11:" like a URL`)
+	_, err = LoadProfile(writeTestFile(t, `administrator_keys = ["a.pem", "pkcs11:token=a"]`))
+	requireRefusal(err, `administrator_keys starts with "pkcs11:" like a URL`)
+	_, err = LoadProfile("https://profiles.invalid/client.toml")
+	requireRefusal(err, `starts with "https:" like a URL`)
+	flags := NewFlags[Operator]()
+	if err := flags["data-directory"].Set("gs://bucket"); err != nil {
+		t.Fatal(err)
+	}
+	_, err = LoadOperator(writeTestFile(t, validOperator), flags)
+	requireRefusal(err, `data_directory starts with "gs:" like a URL`)
+	t.Setenv("KEYFORGE_KEY_FILE", "pkcs11:token=a")
+	_, err = LoadOperator(writeTestFile(t, validOperator), nil)
+	requireRefusal(err, `key_file starts with "pkcs11:" like a URL`)
+}

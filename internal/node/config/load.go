@@ -67,6 +67,9 @@ func loadFile[T any, P interface {
 // DecodeFile strictly decodes the TOML file at path into the struct that target points to, and
 // makes the fields tagged kind:"path" absolute. It applies no overrides and no validation.
 func DecodeFile(path string, target any) error {
+	if err := fileio.CheckLocalPath("the path of the TOML file", path); err != nil {
+		return err
+	}
 	content, err := fileio.ReadFile(path, MaxFileSize)
 	if err != nil {
 		return err
@@ -77,13 +80,14 @@ func DecodeFile(path string, target any) error {
 	if err := decodeStrictly(content, target); err != nil {
 		return fmt.Errorf("%s is not a valid %s file: %w", path, strings.ToLower(reflect.TypeOf(target).Elem().Name()), err)
 	}
+	if err := checkPaths(target); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	directory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	for _, setting := range listSettings(target) {
-		setting.resolvePath(directory)
-	}
+	resolvePaths(target, directory)
 	return nil
 }
 

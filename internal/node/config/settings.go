@@ -72,15 +72,40 @@ func (s setting) getVariableName() string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(s.key, ".", "_"))
 }
 
-func (s setting) resolvePath(directory string) {
+// listPaths returns the strings of a field that is tagged kind:"path".
+func (s setting) listPaths() (paths []reflect.Value) {
 	switch {
 	case !s.isPath:
 	case s.value.Kind() == reflect.Slice:
 		for _, element := range s.value.Seq2() {
-			setting{isPath: true, value: element}.resolvePath(directory)
+			paths = append(paths, element)
 		}
-	case s.value.String() != "" && !filepath.IsAbs(s.value.String()):
-		s.value.SetString(filepath.Join(directory, s.value.String()))
+	case s.value.String() != "":
+		paths = append(paths, s.value)
+	}
+	return paths
+}
+
+// checkPaths refuses a URL in any path of the struct that target points to.
+func checkPaths(target any) error {
+	for _, s := range listSettings(target) {
+		for _, path := range s.listPaths() {
+			if err := fileio.CheckLocalPath(s.key, path.String()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// resolvePaths makes the paths of the struct that target points to absolute.
+func resolvePaths(target any, directory string) {
+	for _, s := range listSettings(target) {
+		for _, path := range s.listPaths() {
+			if path.String() != "" && !filepath.IsAbs(path.String()) {
+				path.SetString(filepath.Join(directory, path.String()))
+			}
+		}
 	}
 }
 
@@ -139,5 +164,5 @@ func applyOverrides(target any, flags Flags) error {
 			destination.value.Set(flag.value)
 		}
 	}
-	return nil
+	return checkPaths(target)
 }

@@ -3,6 +3,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,12 +90,12 @@ func Execute(ctx context.Context, root *cobra.Command, arguments []string, stdou
 	return status
 }
 
-// prepareCommands makes each command in the tree refuse empty values and call onRun before its RunE, and makes each
-// group refuse a missing or unknown subcommand, which cobra would answer with help and status 0.
+// prepareCommands makes each command in the tree refuse empty values and URLs and call onRun before its RunE, and
+// makes each group refuse a missing or unknown subcommand, which cobra would answer with help and status 0.
 func prepareCommands(cmd *cobra.Command, onRun func()) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
-			if err := checkEmptyValues(cmd, arguments); err != nil {
+			if err := cmp.Or(checkEmptyValues(cmd, arguments), checkURLs(cmd, arguments)); err != nil {
 				return err
 			}
 			onRun()

@@ -30,11 +30,15 @@ func checkEmptyValues(cmd *cobra.Command, arguments []string) (err error) {
 	return err
 }
 
-func hasEmptyValue(flag *pflag.Flag) bool {
-	values := []string{flag.Value.String()}
+func listFlagValues(flag *pflag.Flag) []string {
 	if list, isList := flag.Value.(pflag.SliceValue); isList {
-		values = list.GetSlice()
+		return list.GetSlice()
 	}
+	return []string{flag.Value.String()}
+}
+
+func hasEmptyValue(flag *pflag.Flag) bool {
+	values := listFlagValues(flag)
 	isBlank := func(value string) bool { return strings.TrimSpace(value) == "" }
 	return len(values) == 0 || slices.ContainsFunc(values, isBlank)
 }
