@@ -160,3 +160,24 @@ func TestURLIsRefusedAsAPathFromEverySource(t *testing.T) {
 	_, err = LoadOperator(writeTestFile(t, validOperator), nil)
 	requireRefusal(err, `key_file starts with "pkcs11:" like a URL`)
 }
+
+func TestKubernetesServiceVariablesAreIgnored(t *testing.T) {
+	for _, service := range []string{"KEYFORGE_", "KEYFORGE_REFEREE_1_"} {
+		for _, suffix := range []string{"SERVICE_HOST", "SERVICE_PORT", "SERVICE_PORT_CLIENT_API", "PORT", "PORT_7400_TCP",
+			"PORT_7400_TCP_PROTO", "PORT_7400_TCP_PORT", "PORT_53_UDP_ADDR"} {
+			t.Setenv(service+suffix, "tcp://127.0.0.1:7400")
+		}
+	}
+	if _, err := LoadOperator(writeTestFile(t, validOperator), nil); err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range append(listSettings(new(Referee)), listSettings(new(Operator))...) {
+		if serviceVariablePattern.MatchString(s.getVariableName()) {
+			t.Errorf("a Service can override the setting %s", s.key)
+		}
+	}
+	t.Setenv("KEYFORGE_DATA_DIR", "data")
+	if err := CheckEnvironment(); err == nil || !strings.Contains(err.Error(), "KEYFORGE_DATA_DIR") {
+		t.Errorf("a misspelled variable has error %v, expected its name", err)
+	}
+}
