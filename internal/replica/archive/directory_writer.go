@@ -109,7 +109,8 @@ func (w *DirectoryWriter) ResumeArchive(ctx context.Context, rebuilder *ledger.R
 func (w *DirectoryWriter) WritePage(page *Page) error {
 	if w.end.fileStart == 0 || w.end.frames.byteCount >= w.FileSize && w.end.fileStart < w.end.size {
 		frames, start := encodeFileStart(w.genesis)
-		if err := fileio.CreateFile(filepath.Join(w.directory, formatFileName(w.end.size)), start, 0o600); err != nil {
+		// The scan under the lock found no file that starts here. After a crash, an empty one would count as damage.
+		if err := fileio.ReplaceFile(filepath.Join(w.directory, formatFileName(w.end.size)), start, 0o600); err != nil {
 			return err
 		}
 		w.end.fileStart, w.end.frames = w.end.size, frames

@@ -67,15 +67,20 @@ func ReplaceFileWithAccessOf(referencePath, path string, content []byte) error {
 	return ReplaceFile(path, content, 0o600)
 }
 
-// CreateFile is ReplaceFile, except that it fails with fs.ErrExist if path exists.
+// CreateFile is ReplaceFile, except that it fails with fs.ErrExist if path exists, and that a crash can leave path
+// empty. It reserves path with O_EXCL, because exFAT has no hard links and NFS has no RENAME_NOREPLACE.
 func CreateFile(path string, content []byte, mode fs.FileMode) error {
 	return publishFile(path, path, content, mode, func(temporaryPath, path string) error {
-		if err := os.Link(temporaryPath, path); errors.Is(err, fs.ErrExist) {
+		reservation, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if errors.Is(err, fs.ErrExist) {
 			return fs.ErrExist
 		} else if err != nil {
 			return err
 		}
-		return os.Remove(temporaryPath)
+		if err := errors.Join(reservation.Close(), os.Rename(temporaryPath, path)); err != nil {
+			return errors.Join(err, os.Remove(path))
+		}
+		return nil
 	})
 }
 
