@@ -143,3 +143,20 @@ func TestCopyOfAGrowingArchiveIsIntactOnlyIfItsHeadPrecedesTheListing(t *testing
 		}
 	}
 }
+
+func TestStoredCheckpointBeyondTheSizeLimitIsRefused(t *testing.T) {
+	f, directory, replayed := newFixture(), t.TempDir(), kvtest.NewMemory()
+	requireNoError(t, extendDirectory(t, f, t.TempDir(), replayed))
+	page := protocoltest.Require(archive.ReadPage(certifyLedger(f), 1, archive.MaxPageSize))
+	page.Checkpoint.Size, page.Proof = 1<<62+1, make([]byte, 32)
+	writer := protocoltest.Require(archive.OpenDirectory(directory, f.Genesis))
+	protocoltest.Require(writer.ResumeArchive(t.Context(),
+		protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), f.Genesis, nil))))
+	requireNoError(t, errors.Join(writer.WritePage(page), writer.Close()))
+	if err := extendDirectory(t, f, directory, replayed); !errors.Is(err, archive.ErrForeignReplay) {
+		t.Errorf("the resumption has error %v, expected %v", err, archive.ErrForeignReplay)
+	}
+	if err := extendDirectory(t, f, directory, kvtest.NewMemory()); err == nil {
+		t.Error("the replay from the start accepted the page")
+	}
+}

@@ -39,7 +39,7 @@ func (p *Checkpoint) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest
 
 // VerifyInclusion checks that a verified checkpoint contains the encoded record entry at index.
 func (p *Checkpoint) VerifyInclusion(index uint64, entry []byte, proof Proof) error {
-	hashes, err := proof.splitHashes()
+	hashes, err := p.parseProof(proof)
 	if err == nil {
 		err = tlog.CheckRecord(hashes, int64(p.Size), tlog.Hash(p.Root), int64(index), tlog.RecordHash(entry))
 	}
@@ -51,7 +51,7 @@ func (p *Checkpoint) VerifyInclusion(index uint64, entry []byte, proof Proof) er
 
 // VerifyConsistency checks that a verified checkpoint extends older.
 func (p *Checkpoint) VerifyConsistency(older *Checkpoint, proof Proof) error {
-	hashes, err := proof.splitHashes()
+	hashes, err := p.parseProof(proof)
 	if err == nil {
 		err = tlog.CheckTree(hashes, int64(p.Size), tlog.Hash(p.Root), int64(older.Size), tlog.Hash(older.Root))
 	}
@@ -59,6 +59,14 @@ func (p *Checkpoint) VerifyConsistency(older *Checkpoint, proof Proof) error {
 		return fmt.Errorf("the checkpoint of size %d does not extend the one of size %d: %w", p.Size, older.Size, err)
 	}
 	return nil
+}
+
+// parseProof also refuses a size for which tlog would never return.
+func (p *Checkpoint) parseProof(proof Proof) ([]tlog.Hash, error) {
+	if p.Size > MaxLedgerSize {
+		return nil, fmt.Errorf("the size exceeds the limit of %d", uint64(MaxLedgerSize))
+	}
+	return proof.splitHashes()
 }
 
 // Proof concatenates the hashes of an RFC 9162 inclusion or consistency proof.
