@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
@@ -52,7 +53,8 @@ func RestoreBackup(
 		return nil, err
 	}
 	stagingDirectory := filepath.Join(dataDirectory, stagingDirectoryName)
-	defer func() { err = errors.Join(err, os.RemoveAll(stagingDirectory)) }()
+	removeStagingDirectory := failstop.AddCleanup(func() error { return os.RemoveAll(stagingDirectory) })
+	defer func() { err = errors.Join(err, removeStagingDirectory()) }()
 	report, err := rebuildStorage(ctx, genesis, options, path, stagingDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

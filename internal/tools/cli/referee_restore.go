@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -28,7 +29,7 @@ func newVerifyBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer os.RemoveAll(directory)
+		defer failstop.AddCleanup(func() error { return os.RemoveAll(directory) })() //nolint:errcheck // Temporary.
 		report, err := restoreBackup(cmd, *genesisPath, refereed.RestoreOptions{}, arguments[0], directory)
 		if err == nil && report.Damage != nil {
 			return fmt.Errorf("%s: %w; `keyforge referee restore` restores the intact part", arguments[0], report.Damage)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/offline"
@@ -80,7 +81,7 @@ func recoverShares(ctx context.Context, exportPath string, options offline.Optio
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
+	defer failstop.AddCleanup(func() error { return os.RemoveAll(directory) })() //nolint:errcheck // Temporary.
 	storage, err := replication.OpenStorage(directory, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
@@ -60,7 +61,8 @@ func RunMain(run func(ctx context.Context, arguments []string, stdout, stderr io
 
 // Execute runs root, prints any error to stderr and returns the exit status. An error from a RunE
 // function causes ExitFailure unless WithExitStatus annotated it. An error that precedes RunE (an
-// unknown command, a bad flag, a wrong argument count) causes ExitUsage.
+// unknown command, a bad flag, a wrong argument count) causes ExitUsage. RunE runs under failstop.Run, so the
+// caller must exit after a failure.
 func Execute(ctx context.Context, root *cobra.Command, arguments []string, stdout, stderr io.Writer) int {
 	if index := slices.IndexFunc(arguments, fileio.HasKeyContent); index >= 0 {
 		fmt.Fprintf(stderr, "%s: argument %d %v; pass the file's path instead\n", root.Name(), index+1, fileio.ErrKeyContent)
@@ -99,7 +101,7 @@ func prepareCommands(cmd *cobra.Command, onRun func()) {
 				return err
 			}
 			onRun()
-			return run(cmd, arguments)
+			return failstop.Run(func() error { return run(cmd, arguments) })
 		}
 	} else if !cmd.Runnable() {
 		cmd.Args, cmd.RunE, cmd.SuggestionsMinimumDistance = cobra.ArbitraryArgs, refuseSubcommand, 2

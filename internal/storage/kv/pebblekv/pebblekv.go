@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
@@ -46,14 +47,14 @@ type Options struct {
 	Profile Profile
 	// Logger receives Pebble's errors. Nil selects slog.Default.
 	Logger *slog.Logger
-	// OnMissingFile, if set, is called before the process exits because a file or the directory has been deleted.
+	// OnMissingFile, if set, is called before failstop.Stop if a file or the directory has been deleted.
 	OnMissingFile func()
 	// scrubDelay replaces firstScrubDelay, unless it is zero.
 	scrubDelay time.Duration
 }
 
 // Store is a kv.Store on disk. After a failed read, write or sync, a full disk or corruption,
-// the process logs the cause and exits with status 1.
+// it passes the cause to failstop.Stop, so the failed call never returns.
 type Store struct {
 	pebbleReader
 	db        *pebble.DB
@@ -184,16 +185,16 @@ type pebbleReader struct {
 }
 
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
-	defer func() { r.logger.exitOnPanic(recover()) }()
+	defer func() { r.logger.stopOnPanic(recover()) }()
 	value, closer, err := r.source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, kv.ErrNotFound
 	}
 	if err != nil {
-		return nil, r.logger.exitOnReadError(err)
+		return nil, r.logger.stopOnReadError(err)
 	}
 	value = bytes.Clone(value)
-	return value, r.logger.exitOnReadError(closer.Close())
+	return value, r.logger.stopOnReadError(closer.Close())
 }
 
 func (r pebbleReader) Scan(start, end []byte, visit kv.Visitor) (err error) {
@@ -203,18 +204,18 @@ func (r pebbleReader) Scan(start, end []byte, visit kv.Visitor) (err error) {
 	isVisiting := false
 	defer func() {
 		if !isVisiting { // A panic of visit says nothing about the files.
-			r.logger.exitOnPanic(recover())
+			r.logger.stopOnPanic(recover())
 		}
 	}()
 	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
-		return r.logger.exitOnReadError(err)
+		return r.logger.stopOnReadError(err)
 	}
-	defer func() { err = cmp.Or(err, r.logger.exitOnReadError(iterator.Close())) }()
+	defer func() { err = cmp.Or(err, r.logger.stopOnReadError(iterator.Close())) }()
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
-			return r.logger.exitOnReadError(err)
+			return r.logger.stopOnReadError(err)
 		}
 		isVisiting = true
 		more, err := visit(iterator.Key(), value)
@@ -284,6 +285,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.logger.Error("storage error", "directory", l.directory, "error", fmt.Sprintf(format, args...))
 }
 
+// Fatalf never returns, as Pebble requires.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	isMissingFile := func(argument any) bool {
 		err, _ := argument.(error)
@@ -292,9 +294,8 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	if l.onMissingFile != nil && slices.ContainsFunc(args, isMissingFile) {
 		l.onMissingFile()
 	}
-	l.logger.Error("storage failed; free disk space, or move the data directory away and keep it, then restart the node",
-		"directory", l.directory, "error", fmt.Sprintf(format, args...))
-	os.Exit(1)
+	failstop.Stop(fmt.Errorf("storage failed in %s: %s; free disk space, or move a damaged data directory away and "+
+		"keep it, then start again", l.directory, fmt.Sprintf(format, args...)))
 }
 
 // reportBackgroundError stops the process on errors that Pebble would retry forever.

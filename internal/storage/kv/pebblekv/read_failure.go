@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Open makes each failed read of a table or a blob file exit with its path, whichever goroutine reads.
+// Open makes each failed read of a table or a blob file stop with its path, whichever goroutine reads.
 func (f failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	extension := filepath.Ext(name)
 	if extension != ".sst" && extension != ".blob" {
@@ -21,11 +21,11 @@ func (f failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	}
 	file, err := f.FS.Open(name, options...)
 	if err != nil {
-		return nil, f.logger.exitOnReadError(err)
+		return nil, f.logger.stopOnReadError(err)
 	}
 	if extension == ".blob" {
 		if err := verifyBlobFooter(file); err != nil {
-			return nil, f.logger.exitOnReadError(errors.Join(fmt.Errorf("read the footer of %s: %w", name, err), file.Close()))
+			return nil, f.logger.stopOnReadError(errors.Join(fmt.Errorf("read the footer of %s: %w", name, err), file.Close()))
 		}
 	}
 	return immutableFile{file, name, f.logger}, nil
@@ -50,21 +50,21 @@ type immutableFile struct {
 func (f immutableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(buffer, offset)
 	if err != nil {
-		err = f.logger.exitOnReadError(fmt.Errorf("read offset %d of %s: %w", offset, f.path, err))
+		err = f.logger.stopOnReadError(fmt.Errorf("read offset %d of %s: %w", offset, f.path, err))
 	}
 	return count, err
 }
 
-// exitOnReadError returns only nil and the errors of an exhausted resource, which say nothing about the files.
-func (l pebbleLogger) exitOnReadError(err error) error {
+// stopOnReadError returns only nil and the errors of an exhausted resource, which say nothing about the files.
+func (l pebbleLogger) stopOnReadError(err error) error {
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
 		return err
 	}
-	return l.exitOnError(err)
+	return l.stopOnError(err)
 }
 
-// exitOnPanic takes the result of recover. The HTTP server would otherwise hide the panic, and keep serving.
-func (l pebbleLogger) exitOnPanic(value any) {
+// stopOnPanic takes the result of recover. The HTTP server would otherwise hide the panic, and keep serving.
+func (l pebbleLogger) stopOnPanic(value any) {
 	if value != nil {
 		l.Fatalf("panic in a read: %v\n%s", value, debug.Stack())
 	}

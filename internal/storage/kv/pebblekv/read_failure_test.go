@@ -3,6 +3,7 @@ package pebblekv
 import (
 	"errors"
 	"io/fs"
+	"log"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
 )
 
 // blobStoreRowCount gives a blob file of three scrub chunks.
@@ -30,13 +33,15 @@ func createBlobStore(t *testing.T) string {
 	return directory
 }
 
-// requireExit runs the test again in a child process, where it calls run with the directory of a store. The child
-// must exit with status 1, and log the directory and the result of getExpectedText.
+// requireExit runs the test again in a child process, where it calls run with the directory of a store. There,
+// failstop.Run must return an error with the directory and the result of getExpectedText.
 func requireExit(t *testing.T, getExpectedText func(directory string) string, run func(directory string)) {
 	const directoryVariable = "PEBBLEKV_TEST_DIRECTORY"
 	if directory := os.Getenv(directoryVariable); directory != "" {
-		run(directory)
-		t.Fatal("the process did not exit")
+		log.Fatal(failstop.Run(func() error {
+			run(directory)
+			return errors.New("the store did not stop")
+		})) // Unlike t.Fatal, it skips the cleanups: a failed store cannot be closed.
 	}
 	directory := createBlobStore(t)
 	expectedText := getExpectedText(directory)

@@ -33,7 +33,7 @@ func (r pebbleReader) scrubRows(ctx context.Context, delay time.Duration) {
 			return next == nil, nil
 		})
 		delay = scrubChunkInterval
-		if err != nil { // Scan exits after damage, so a repetition can succeed.
+		if err != nil { // Scan never returns after damage, so a repetition can succeed.
 			continue
 		}
 		if start = next; start == nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// failStopFS exits with the cause of the first failed write or sync. Pebble itself reports such a
+// failStopFS calls failstop.Stop with the cause of the first failed write or sync. Pebble itself reports such a
 // failure of an unsynced commit by a panic in a later one, which cannot always be recovered.
 type failStopFS struct {
 	vfs.FS
@@ -31,7 +31,7 @@ func (f failStopFS) OpenDir(name string) (vfs.File, error) { return f.wrapFile(f
 func (f failStopFS) Unwrap() vfs.FS { return f.FS }
 
 func (f failStopFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
-	return failStopFile{file, f.logger}, f.logger.exitOnError(err)
+	return failStopFile{file, f.logger}, f.logger.stopOnError(err)
 }
 
 type failStopFile struct {
@@ -41,14 +41,14 @@ type failStopFile struct {
 
 func (f failStopFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
-	return count, f.logger.exitOnError(err)
+	return count, f.logger.stopOnError(err)
 }
 
-func (f failStopFile) Sync() error { return f.logger.exitOnError(f.File.Sync()) }
+func (f failStopFile) Sync() error { return f.logger.stopOnError(f.File.Sync()) }
 
-func (f failStopFile) SyncData() error { return f.logger.exitOnError(f.File.SyncData()) }
+func (f failStopFile) SyncData() error { return f.logger.stopOnError(f.File.SyncData()) }
 
-func (l pebbleLogger) exitOnError(err error) error {
+func (l pebbleLogger) stopOnError(err error) error {
 	if err != nil {
 		l.Fatalf("%v", err)
 	}
