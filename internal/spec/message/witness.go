@@ -23,16 +23,10 @@ func (m *SegmentPiece) Transcode(c *wire.Codec) {
 // repeated SegmentPiece.
 type SegmentAcknowledgement struct {
 	HeaderDigest protocol.Digest
-	// PieceIndex is the Index of the stored piece. A witness does not know its own index in the set, so the
-	// acknowledgement counts only if the two are equal.
-	PieceIndex uint8
 }
 
 // Transcode implements wire.Value.
-func (m *SegmentAcknowledgement) Transcode(c *wire.Codec) {
-	c.Fixed(m.HeaderDigest[:])
-	wire.Uint(c, &m.PieceIndex)
-}
+func (m *SegmentAcknowledgement) Transcode(c *wire.Codec) { c.Fixed(m.HeaderDigest[:]) }
 
 // ConsistencyRequest (from a witness) asks the sender of a SegmentPiece to prove that its ledger of NewSize extends
 // that of OldSize. One is the witness's head, and the other is the end of the segment.

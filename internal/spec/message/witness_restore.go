@@ -73,8 +73,7 @@ func (m *HeaderListRequest) Transcode(c *wire.Codec) {
 
 // ListedHeader is the header of a stored piece. One header can be listed more than once.
 type ListedHeader struct {
-	Header     segment.SignedHeader
-	PieceIndex uint8
+	Header segment.SignedHeader
 	// Location identifies the piece in a PieceRequest to the same witness.
 	Location uint64
 }
@@ -82,7 +81,6 @@ type ListedHeader struct {
 // Transcode implements wire.Value.
 func (h *ListedHeader) Transcode(c *wire.Codec) {
 	h.Header.Transcode(c)
-	wire.Uint(c, &h.PieceIndex)
 	wire.Uint(c, &h.Location)
 }
 
