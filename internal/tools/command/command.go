@@ -3,6 +3,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
@@ -59,7 +61,8 @@ func RunMain(run func(ctx context.Context, arguments []string, stdout, stderr io
 
 // Execute runs root, prints any error to stderr and returns the exit status. An error from a RunE
 // function causes ExitFailure unless WithExitStatus annotated it. An error that precedes RunE (an
-// unknown command, a bad flag, a wrong argument count) causes ExitUsage.
+// unknown command, a bad flag, a wrong argument count) causes ExitUsage. RunE runs under failstop.Run, so the
+// caller must exit after a failure.
 func Execute(ctx context.Context, root *cobra.Command, arguments []string, stdout, stderr io.Writer) int {
 	if index := slices.IndexFunc(arguments, fileio.HasKeyContent); index >= 0 {
 		fmt.Fprintf(stderr, "%s: argument %d %v; pass the file's path instead\n", root.Name(), index+1, fileio.ErrKeyContent)
@@ -89,16 +92,16 @@ func Execute(ctx context.Context, root *cobra.Command, arguments []string, stdou
 	return status
 }
 
-// prepareCommands makes each command in the tree refuse empty values and call onRun before its RunE, and makes each
-// group refuse a missing or unknown subcommand, which cobra would answer with help and status 0.
+// prepareCommands makes each command in the tree refuse empty values and URLs and call onRun before its RunE, and
+// makes each group refuse a missing or unknown subcommand, which cobra would answer with help and status 0.
 func prepareCommands(cmd *cobra.Command, onRun func()) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
-			if err := checkEmptyValues(cmd, arguments); err != nil {
+			if err := cmp.Or(checkEmptyValues(cmd, arguments), checkURLs(cmd, arguments)); err != nil {
 				return err
 			}
 			onRun()
-			return run(cmd, arguments)
+			return failstop.Run(func() error { return run(cmd, arguments) })
 		}
 	} else if !cmd.Runnable() {
 		cmd.Args, cmd.RunE, cmd.SuggestionsMinimumDistance = cobra.ArbitraryArgs, refuseSubcommand, 2
