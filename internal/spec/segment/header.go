@@ -11,8 +11,8 @@ import (
 const (
 	// SignerCount replicas sign a header, so that one of them is correct.
 	SignerCount = 2
-	// MaxPlaintextSize is the size limit of a segment's encoded entries.
-	MaxPlaintextSize = 4 << 20
+	// MaxPlaintextSize is the size limit of a segment's encoded entries. It exceeds the entry of the largest command.
+	MaxPlaintextSize = 4<<20 + 4<<10
 	// MaxPieceSize is the size limit of Piece.Data.
 	MaxPieceSize = MaxPlaintextSize + encryptionOverhead
 
