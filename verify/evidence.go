@@ -5,7 +5,7 @@ import (
 	"io"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -72,7 +72,7 @@ func (c *Checker) VerifyEvidence(input io.Reader) (*Conviction, error) {
 	case verdict.Offense.String() != file.Offense:
 		return nil, fmt.Errorf("offense is %.64q, the evidence proves %s", file.Offense, verdict.Offense)
 	}
-	explanation := ledger.ExplainVerdict(evidence, verdict, func(key signature.PublicKey) string {
+	explanation := query.ExplainVerdict(evidence, verdict, func(key signature.PublicKey) string {
 		if key == file.Admission.SigningKey {
 			return file.Operator
 		}

@@ -205,7 +205,7 @@ func (r *replay) addVerdict(view *ledger.View, result ledger.Result, evidence pr
 		return err
 	}
 	conviction := newConviction(evidence, verdict, view.Registry.Operators[result.Verdict.Operator].Name,
-		view.Registry.ExplainVerdict(evidence, verdict))
+		view.ExplainVerdict(evidence, verdict))
 	r.report.Verdicts = append(r.report.Verdicts, Verdict{result.Index, result.Command.Time.String(), conviction})
 	return nil
 }

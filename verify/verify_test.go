@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -288,7 +289,7 @@ func TestVersion3LeaderCannotMakeTheLedgerUnverifiable(t *testing.T) {
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	session := f.OpenSession("vault", group.Ed25519)
 	for _, header := range []protocol.Header{{Dealer: 2}, session.Dealings[1].Header} {
-		f.SubmitCommand(ledger.NewCommand(ledgertest.Now,
+		f.SubmitCommand(state.NewCommand(ledgertest.Now,
 			&record.Abort{SessionID: session.SessionID, Headers: []protocol.Header{session.Dealings[0].Header, header}}))
 	}
 	report, err := newChecker(f.Genesis).VerifyLedger(t.Context(), bytes.NewReader(exportLedger(f)), "")

@@ -14,7 +14,7 @@ import (
 const modulePrefix = "github.com/fuller-keyforge/keyforge/"
 
 // refereeLibraries are the subpackages of referee that are not state machines.
-const refereeLibraries = "internal/referee/(machine|quorum|status|liveness)"
+const refereeLibraries = "internal/referee/(machine|quorum|status|liveness|plan)"
 
 var roleDirectoryPattern = regexp.MustCompile(
 	"^internal/(crypto|spec|session|replica|pool|network|node|storage|tools)/")
@@ -27,15 +27,19 @@ var importRules = []importRule{
 	{importers: "internal/(record|validity)", forbidden: "internal/.*",
 		allowed: "internal/(record|protocol|frost|group|vss|pve|parallel|signature|wire)"},
 	{importers: "internal/scheduler", forbidden: "internal/.*", allowed: "internal/eventloop"},
-	{importers: "internal/signing", forbidden: "internal/(dkg.*|ledger|replication|referee.*)"},
-	{importers: "internal/ledger", forbidden: "internal/(message|replication|eventloop|dkg.*|referee.*)"},
-	{importers: "internal/dkg(/[a-z]+)?", forbidden: "internal/(dkg/.*|ledger|replication|referee.*)"},
+	{importers: "internal/signing", forbidden: "internal/(dkg.*|ledger.*|replication|referee.*)"},
+	{importers: "internal/ledger(/.*)?", forbidden: "internal/(message|replication|eventloop|dkg.*|referee.*)"},
+	{importers: "internal/ledger/internal/table", forbidden: "internal/ledger.*"},
+	{importers: "internal/ledger/log", forbidden: "internal/ledger(/(state|query))?"},
+	{importers: "internal/ledger/state", forbidden: "internal/ledger(/query)?"},
+	{importers: "internal/ledger/query", forbidden: "internal/ledger"},
+	{importers: "internal/dkg(/[a-z]+)?", forbidden: "internal/(dkg/.*|ledger.*|replication|referee.*)"},
 	{importers: "internal/referee/.*", exemptImporters: ".*test", forbidden: "internal/(referee.*|replication)",
 		allowed: refereeLibraries},
 	{importers: "internal/referee(/.*)?", exemptImporters: ".*test",
 		forbidden: "api/.*|connectrpc.*|internal/(apiserver|transport|config)"},
-	{importers: "client", forbidden: "internal/(ledger|kv)|github.com/spf13/pflag"},
-	{importers: "internal/(operator|coordinator)", forbidden: "internal/ledger"},
+	{importers: "client", forbidden: "internal/(ledger.*|kv)|github.com/spf13/pflag"},
+	{importers: "internal/(operator|coordinator)", forbidden: "internal/ledger.*"},
 	{importers: "client|cmd/keyforge(-verify)?", forbidden: "internal/(testbed.*|.*test)"},
 }
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/leaderlink"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -48,7 +48,7 @@ func TestAddressesThatPrecedeARecoveryAreMarked(t *testing.T) {
 		signed := f.SignAction(action)
 		signed.Expiry = record.NewTimestamp(now)
 		signed.Approvals = ledgertest.SignAsQuorum(f.Genesis, signed.ComputeDigest(f.Genesis.ClusterID))
-		index := f.CommitCommand(ledger.NewCommand(now, signed)).Index
+		index := f.CommitCommand(state.NewCommand(now, signed)).Index
 		return *protocoltest.Require(ledgertest.CertifyView(f.GetView(), 3).ProveEntry(index))
 	}
 	referees := cluster.Genesis.Referees
@@ -95,7 +95,7 @@ func TestBranchDecidesWhetherAnAddressFollowsARecovery(t *testing.T) {
 		signed := f.SignAction(action)
 		signed.Expiry = record.NewTimestamp(ledgertest.Now.Add(clockOffset))
 		signed.Approvals = ledgertest.SignAsQuorum(f.Genesis, signed.ComputeDigest(f.Genesis.ClusterID))
-		return f.CommitCommand(ledger.NewCommand(ledgertest.Now.Add(clockOffset), signed)).Index
+		return f.CommitCommand(state.NewCommand(ledgertest.Now.Add(clockOffset), signed)).Index
 	}
 	moved := cluster.Genesis.Coordinators[0]
 	commitMove := func(f *ledgertest.Fixture, clockOffset time.Duration, address string) uint64 {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -111,7 +111,7 @@ func TestChoiceOfABranchResolvesOneFork(t *testing.T) {
 	f := newFixture(t)
 	chosen := ledgertest.NewFixture(f.cluster, kvtest.NewMemory())
 	checkpoint := chosen.GetView().ComputeCheckpoint()
-	foreign := ledger.NewCommand(ledgertest.Now, chosen.SignAction(&record.ChooseBranch{Size: checkpoint.Size}))
+	foreign := state.NewCommand(ledgertest.Now, chosen.SignAction(&record.ChooseBranch{Size: checkpoint.Size}))
 	if chosen.SubmitCommand(foreign).Rejection == nil {
 		t.Fatal("the ledger accepts the choice of another branch")
 	}

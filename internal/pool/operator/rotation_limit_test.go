@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
@@ -12,13 +12,13 @@ import (
 func TestScheduledRotationsLeaveRoomForOtherEpochs(t *testing.T) {
 	const interval = time.Second
 	f := newFixture(t)
-	const firstEpoch = ledger.MaxLiveEpochCount - 40
+	const firstEpoch = state.MaxLiveEpochCount - 40
 	f.registration.Epoch = firstEpoch
 	p := f.startProcess(kvtest.NewMemory(), func(options *Options) { options.RotationInterval = interval })
 	f.loop.Advance(time.Minute)
 	pausedEpoch := f.registration.Epoch
-	if pausedEpoch <= firstEpoch+1 || pausedEpoch >= ledger.MaxLiveEpochCount {
-		t.Fatalf("epoch %d is registered, expected a pause below the limit of %d", pausedEpoch, ledger.MaxLiveEpochCount)
+	if pausedEpoch <= firstEpoch+1 || pausedEpoch >= state.MaxLiveEpochCount {
+		t.Fatalf("epoch %d is registered, expected a pause below the limit of %d", pausedEpoch, state.MaxLiveEpochCount)
 	}
 	protocoltest.Require(p.RotateEpoch())
 	f.loop.Advance(10 * interval)

@@ -13,8 +13,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -75,7 +75,7 @@ func TestListKeysSpansPages(t *testing.T) {
 	var expected, actual []string
 	for number := range 260 {
 		expected = append(expected, fmt.Sprintf("v%03d", number))
-		s.issueKey(ledger.Owner{Tenant: "alice", VaultID: expected[number]}, expected[number], group.Ed25519)
+		s.issueKey(log.Owner{Tenant: "alice", VaultID: expected[number]}, expected[number], group.Ed25519)
 	}
 	for key, err := range s.openClient(t, "alice", client.Config{}).ListKeys(t.Context(), expected[0]) {
 		actual = append(actual, protocoltest.Require(key, err).VaultID)
@@ -87,7 +87,7 @@ func TestListKeysSpansPages(t *testing.T) {
 
 func TestSDKRefusesTheKeyOfAnotherVault(t *testing.T) {
 	s := startService(t)
-	s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "v"}, "other", group.Ed25519)
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "other", group.Ed25519)
 	var err error
 	for _, err = range s.openClient(t, "alice", client.Config{}).ListKeys(t.Context(), "") {
 		break
@@ -111,7 +111,7 @@ func TestSDKRefusesALedgerThatDoesNotExtendItsPin(t *testing.T) {
 		t.Errorf("the refused create changed the ledger size from %d to %d", size, actual)
 	}
 	for _, vaultID := range []string{"a", "b"} {
-		restored.issueKey(ledger.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
+		restored.issueKey(log.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
 		_, err = alice.GetKey(t.Context(), vaultID)
 		requireError(t, err, client.ErrLedgerDiverged, "does not extend")
 
@@ -136,7 +136,7 @@ func TestForwardedCreateSaysWhyItWaits(t *testing.T) {
 
 func TestWatchYieldsEachVerdictOnce(t *testing.T) {
 	s := startService(t)
-	session := s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
+	session := s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
 	skipped := s.fixture.CommitBody(ledgertest.NewEquivocation(session, 1)).Index
 	expected := []uint64{s.fixture.CommitBody(ledgertest.NewEquivocation(session, 2)).Index}
 	var actual []uint64

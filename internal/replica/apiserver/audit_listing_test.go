@@ -9,8 +9,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -21,7 +21,7 @@ func (s *service) commitAuthorizations(count int) (indices []uint64) {
 	f, credential := s.fixture, protocoltest.NewKey("credential").GetSigner()
 	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
 	f.CommitBody(ledgertest.NewEnroll(f.GetView(), "alice", protocoltest.NewKey("alice").GetSigner(), credential, nil))
-	publicKey := s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519).IssueUnanimous().PublicKey
+	publicKey := s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519).IssueUnanimous().PublicKey
 	for number := range count {
 		indices = append(indices, f.CommitBody(&record.SpendingRequest{Tenant: "alice",
 			Authorization: ledgertest.SignAuthorization(f.Genesis.ClusterID, credential, protocol.Authorization{

@@ -7,6 +7,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -76,8 +78,8 @@ func (s *server) hasCurrentKey(listParties func(*protocol.Authority) []protocol.
 // resolveCaller sets the rights that view grants to the caller's key, and fails if there are none.
 func (s *server) resolveCaller(origin *caller, view *ledger.View) error {
 	origin.isAdministrator, origin.tenant = s.hasCurrentKey(listAdministrators, origin.key), ""
-	origin.isAuditor = view.Registry.HasRole(origin.key, ledger.RoleAuditor)
-	origin.isArchivist = !origin.isAdministrator && view.Registry.HasRole(origin.key, ledger.RoleArchivist)
+	origin.isAuditor = view.Registry.HasRole(origin.key, state.RoleAuditor)
+	origin.isArchivist = !origin.isAdministrator && view.Registry.HasRole(origin.key, state.RoleArchivist)
 	tenant, observer := view.Registry.FindTenantByKey(origin.key), view.Registry.FindObserverByKey(origin.key)
 	switch {
 	case tenant != nil && !tenant.IsRevoked:
@@ -103,12 +105,12 @@ func getTenant(ctx context.Context) (string, error) {
 }
 
 // getOwner returns the caller's vault with this ID. No other function turns a request into a vault.
-func getOwner(ctx context.Context, vaultID string) (ledger.Owner, error) {
+func getOwner(ctx context.Context, vaultID string) (log.Owner, error) {
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
-		return ledger.Owner{}, refusal.New(refusal.InvalidArgument, "%v", err)
+		return log.Owner{}, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
 	tenant, err := getTenant(ctx)
-	return ledger.Owner{Tenant: tenant, VaultID: vaultID}, err
+	return log.Owner{Tenant: tenant, VaultID: vaultID}, err
 }
 
 // requireAuditor accepts auditors and administrators.

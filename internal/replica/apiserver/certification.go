@@ -8,6 +8,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -26,7 +27,7 @@ type CertificationBackend interface {
 type signedView struct {
 	view       *ledger.View
 	checkpoint *record.Checkpoint
-	prover     ledger.Prover
+	prover     log.Prover
 	encoded    []byte
 	proofs     sync.Map // From a pinnedCheckpoint to its *keyforgev1.LedgerProof.
 }
@@ -86,7 +87,7 @@ func (s *server) certifyKeys(
 		if certificate == nil || !pin.GetCertified() {
 			continue
 		}
-		owner := ledger.Owner{Tenant: getCaller(ctx).tenant, VaultID: certificate.GetVaultId()}
+		owner := log.Owner{Tenant: getCaller(ctx).tenant, VaultID: certificate.GetVaultId()}
 		hash, err := s.Backend.GetView().ComputeVaultHash(owner)
 		if err == nil {
 			certificate.Issue, err = s.proveEntry(proof, certificate.GetLedgerIndex())

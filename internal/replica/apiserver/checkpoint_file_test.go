@@ -14,7 +14,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -66,7 +66,7 @@ func (s *restorableService) runCreateCommand(t *testing.T, vaultID string) error
 
 func (s *restorableService) issueKeys(vaultIDs ...string) {
 	for _, vaultID := range vaultIDs {
-		s.issueKey(ledger.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
+		s.issueKey(log.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
 	}
 }
 

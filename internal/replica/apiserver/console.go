@@ -8,6 +8,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/console"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 )
 
 // consolePageSize is the size in bytes that a page is charged for.
@@ -47,8 +48,8 @@ func (s consoleSource) FindSession(ctx context.Context, sessionID string) *keyfo
 	return response.GetSession()
 }
 
-func (s consoleSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*ledger.Vault, error) {
-	return s.taprootIndex.SearchVault(ctx, view, publicKey)
+func (s consoleSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*state.Vault, error) {
+	return s.taprootIndex.SearchVault(ctx, &view.View, publicKey)
 }
 
 func (s consoleSource) GetDelays() console.Delays {

@@ -9,6 +9,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -26,7 +27,7 @@ func checkCursorIndex(view *ledger.View, field string, index uint64) error {
 // index, it also returns the earlier verdicts that the caller may have missed.
 func resolveVerdictCursor(
 	view *ledger.View, branch record.Branch, request *keyforgev1.ListVerdictsRequest,
-) (afterIndex uint64, missed []*ledger.Verdict, err error) {
+) (afterIndex uint64, missed []*state.Verdict, err error) {
 	cursor := request.GetAfterLedgerIndex()
 	afterIndex = branch.FindAfterIndex(cursor)
 	switch {

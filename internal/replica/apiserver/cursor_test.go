@@ -7,8 +7,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -22,7 +22,7 @@ func (s *service) recordRecovery(restartTerm uint64) uint64 {
 func TestVerdictCursorSkipsNothingAfterARecovery(t *testing.T) {
 	s := startService(t)
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
-	session := s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
+	session := s.issueKey(log.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
 	c := s.openClient(t, "alice", client.Config{})
 	requireError(t, findFirstError(c.ListVerdicts(t.Context(), 1000)), client.ErrConflict, "start again from 0")
 	kept := s.fixture.CommitBody(ledgertest.NewEquivocation(session, 1)).Index
@@ -63,7 +63,7 @@ func TestAuditCursorSkipsNothingAfterARecovery(t *testing.T) {
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
 	s.requireResponse(t, "ListAuditEvents", `{"start_index": 1000}`, "start again from 0")
 	recoveryIndex := s.recordRecovery(5)
-	s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
 	c := s.openClient(t, "alice", client.Config{Endpoints: s.endpoints})
 	listEvents := func(startIndex uint64) (events []*client.AuditEvent) {
 		for event, err := range c.ListAuditEvents(t.Context(), client.AuditOptions{StartIndex: startIndex}) {

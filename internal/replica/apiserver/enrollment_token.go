@@ -7,7 +7,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -95,7 +95,7 @@ func (s *server) commitEnrollment(ctx context.Context, body *record.Enroll, toke
 	}
 	defer token.releaseLock()
 	if tokenValue != "" && (!token.isValid() || tokenValue != token.value) {
-		command := &ledger.Command{Record: record.Record{Time: record.NewTimestamp(time.Now()), Body: body}}
+		command := &state.Command{Record: record.Record{Time: record.NewTimestamp(time.Now()), Body: body}}
 		if !body.IsDelayed && s.Backend.GetView().CheckCommand(command) == nil {
 			token.retryDeadline = time.Now().Add(enrollmentRetryPeriod)
 		}

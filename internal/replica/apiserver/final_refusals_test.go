@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -22,8 +22,8 @@ import (
 
 // SubmitAdminAction checks the action against the replica's ledger, as a leader does, and commits none.
 func (b fixtureBackend) SubmitAdminAction(_ context.Context, action record.Body) (uint64, error) {
-	err := b.GetView().CheckCommand(ledger.NewCommand(ledgertest.Now, action))
-	if err == nil || errors.Is(err, ledger.ErrAlreadyApplied) {
+	err := b.GetView().CheckCommand(state.NewCommand(ledgertest.Now, action))
+	if err == nil || errors.Is(err, state.ErrAlreadyApplied) {
 		return 4242, nil
 	}
 	return 0, machine.ConvertRejection(err)
@@ -34,7 +34,7 @@ func (b fixtureBackend) SignMessage(
 	_ context.Context, request *signingservice.SignRequest,
 ) (signingservice.Signature, error) {
 	return signingservice.Signature{},
-		machine.ConvertRejection(b.GetView().CheckCommand(ledger.NewCommand(ledgertest.Now, request.Record)))
+		machine.ConvertRejection(b.GetView().CheckCommand(state.NewCommand(ledgertest.Now, request.Record)))
 }
 
 // lagBehind keeps every replica at the present ledger. A read barrier ends that, or fails with barrierErr.

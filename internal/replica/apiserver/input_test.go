@@ -14,7 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
@@ -26,7 +26,7 @@ func TestAmbiguousVaultIDIsRefusedUnlessItHasAKey(t *testing.T) {
 		requireError(t, err, client.ErrInvalidArgument, "vault ID")
 	}
 	const existingID = "vault-2\ufe0f"
-	s.issueKey(ledger.Owner{Tenant: "alice", VaultID: existingID}, existingID, group.Ed25519)
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: existingID}, existingID, group.Ed25519)
 	expected := protocoltest.Require(alice.GetKey(t.Context(), existingID))
 	key, err := alice.CreateKey(t.Context(), existingID, client.CreateOptions{})
 	if err != nil || !slices.Equal(key.PublicKey, expected.PublicKey) {

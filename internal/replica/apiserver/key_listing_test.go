@@ -11,7 +11,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 )
 
 // truncatedSocket reads through reader.
@@ -26,7 +26,7 @@ func TestKeyListingEndsAlthoughEveryConnectionBreaksDuringALargePage(t *testing.
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		const keyCount = 120
 		for number := range keyCount {
-			s.issueKey(ledger.Owner{Tenant: "alice", VaultID: fmt.Sprint("v", number)}, fmt.Sprint("v", number), group.Ed25519)
+			s.issueKey(log.Owner{Tenant: "alice", VaultID: fmt.Sprint("v", number)}, fmt.Sprint("v", number), group.Ed25519)
 		}
 		var dialCount atomic.Int32
 		c := s.openClient(t, "alice", client.Config{Endpoints: s.endpoints[:1],

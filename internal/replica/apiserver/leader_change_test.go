@@ -17,7 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -55,7 +55,7 @@ func (r electingReplica) TransferLeadership(int) (int, error) {
 
 // CreateKey is that of a request that stays queued.
 func (r electingReplica) CreateKey(
-	ctx context.Context, _ signature.PublicKey, _ ledger.Owner, _ group.ID, _ bool,
+	ctx context.Context, _ signature.PublicKey, _ log.Owner, _ group.ID, _ bool,
 ) error {
 	select {
 	case <-ctx.Done():

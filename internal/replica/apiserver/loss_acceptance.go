@@ -7,6 +7,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -55,7 +56,7 @@ func (s *server) hasUnacceptedLoss(ctx context.Context) (bool, error) {
 }
 
 // isSuspended is false for a revoked key, and after a storage error, despite which the status must answer.
-func isSuspended(view *ledger.View, tenant *ledger.Tenant) bool {
+func isSuspended(view *ledger.View, tenant *state.Tenant) bool {
 	recoveryIndex, _ := view.FindUnacceptedLoss(tenant.Name)
 	return recoveryIndex != 0 && !tenant.IsRevoked
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -51,7 +52,7 @@ func TestReadWaitsOnlyForTheCertificationOfItsKeysAndItsPin(t *testing.T) {
 		s.certifiedView.Store(nil)
 		protocoltest.Require(s.certifyPrefix(ctx, f.GetView(), 1))
 		read := protocoltest.Require(s.readLocalVaults(ctx, &keyforgev1.Pin{Size: test.pinSize, Root: latest.Root[:]},
-			ledger.Owner{Tenant: ledgertest.Tenant, VaultID: test.vaultID}))
+			log.Owner{Tenant: ledgertest.Tenant, VaultID: test.vaultID}))
 		var checkpoint record.Checkpoint
 		if err := wire.Decode(read.proof.GetCheckpoint(), &checkpoint); err != nil || checkpoint.Size != test.expectedSize {
 			t.Errorf("%+v: the checkpoint has size %d, and the error is %v", test, checkpoint.Size, err)

@@ -7,6 +7,8 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -61,7 +63,7 @@ func (s *server) getAuthorizedView(ctx context.Context) (*ledger.View, error) {
 // vaultRead is the result of readLocalVaults.
 type vaultRead struct {
 	view   *ledger.View
-	vaults []*ledger.Vault
+	vaults []*state.Vault
 	proof  *keyforgev1.LedgerProof
 }
 
@@ -82,7 +84,7 @@ func (s *server) readLocalVaults(
 		return read, err
 	}
 	size := max(pin.GetSize(), 1)
-	read.vaults = make([]*ledger.Vault, len(owners))
+	read.vaults = make([]*state.Vault, len(owners))
 	for index, owner := range owners {
 		vault, err := read.view.GetOwnedVault(owner)
 		if err != nil {
@@ -166,7 +168,7 @@ func parsePin(pin *keyforgev1.Pin) (pinned pinnedCheckpoint, err error) {
 
 // proveExtension returns the consistency proof from pinned to prover's checkpoint, or a refusal.
 func proveExtension(
-	prover ledger.Prover, checkpoint *record.Checkpoint, pinned pinnedCheckpoint,
+	prover log.Prover, checkpoint *record.Checkpoint, pinned pinnedCheckpoint,
 ) (record.Proof, error) {
 	if pinned.size == 0 {
 		return nil, nil

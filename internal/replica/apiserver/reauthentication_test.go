@@ -13,8 +13,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -62,7 +62,7 @@ func TestRevocationBetweenHeadersAndBodyRefusesTheCall(t *testing.T) {
 
 func TestCanceledClosingIsShownAsOpenAndDelaysTheNextOne(t *testing.T) {
 	s := startService(t)
-	owner, f := ledger.Owner{Tenant: "alice", VaultID: "vault"}, s.fixture
+	owner, f := log.Owner{Tenant: "alice", VaultID: "vault"}, s.fixture
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	s.issueKey(owner, owner.VaultID, group.Ed25519)
 	vault := protocoltest.Require(f.GetView().FindVault(owner))

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -13,7 +14,7 @@ import (
 // It reads each retained record once.
 type recentLinkIndex struct {
 	mutex     sync.Mutex
-	recovery  ledger.LossyRecovery
+	recovery  state.LossyRecovery
 	nextIndex uint64
 	hasLink   map[string]bool
 }
@@ -30,13 +31,13 @@ func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bo
 		x.recovery, x.nextIndex, x.hasLink = recovery, recovery.Index, make(map[string]bool)
 	}
 	var readErr error
-	scanErr := view.ScanRetainedEntries(x.nextIndex, func(retained *ledger.RetainedEntry) bool {
+	scanErr := view.ScanRetainedEntries(x.nextIndex, func(retained *state.RetainedEntry) bool {
 		var entry *record.Record
 		if entry, readErr = view.GetRecord(retained.Index); readErr != nil {
 			return false
 		}
 		// A returned link does not count, because another operator may still return a higher one.
-		if body, isLink := entry.Body.(*record.ExtendChain); isLink && !ledger.IsReturnedLinkTime(entry.Time) {
+		if body, isLink := entry.Body.(*record.ExtendChain); isLink && !state.IsReturnedLinkTime(entry.Time) {
 			x.hasLink[body.Chain.Root.Tenant] = true
 		}
 		x.nextIndex = retained.Index + 1

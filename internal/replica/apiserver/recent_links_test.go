@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -53,7 +53,7 @@ func TestConfirmationOutranksALinkThatAnOperatorReturned(t *testing.T) {
 		s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: 5, Size: s.fixture.GetView().Size})
 		view, key := s.fixture.GetView(), deriveSigner("returned")
 		link := ledgertest.NewLink(view, "alice", key)
-		s.fixture.CommitCommand(ledger.NewReturnedLinkCommand(ledgertest.Now, link))
+		s.fixture.CommitCommand(state.NewReturnedLinkCommand(ledgertest.Now, link))
 		status := protocoltest.Require(s.connectClient(t, "alice", s.endpoints[0]).ReplaceSpendingKey(t.Context(),
 			key.Public(), ledgertest.GetRecoveryKey("alice")))
 		if sequence := link.Chain.Latest.Sequence; status.GetLinkSequence() <= sequence {

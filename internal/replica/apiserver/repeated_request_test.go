@@ -11,8 +11,8 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -41,7 +41,7 @@ func (r *virtualReplica) SubmitTenantRecord(
 	if hook := r.cluster.beforeTenantRecord.Load(); hook != nil {
 		(*hook)()
 	}
-	result := r.fixture.SubmitCommand(ledger.NewCommand(time.Now(), body))
+	result := r.fixture.SubmitCommand(state.NewCommand(time.Now(), body))
 	return result.Index, machine.ConvertRejection(result.Rejection)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
@@ -20,9 +21,9 @@ func TestRowErrorIsRecordedAndFailsOnlyItsRead(t *testing.T) {
 		const validCount = 16
 		for index := range validCount {
 			vaultID := fmt.Sprint("valid-", index)
-			s.issueKey(ledger.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
+			s.issueKey(log.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
 		}
-		hash := protocoltest.Require(s.fixture.GetView().ComputeVaultHash(ledger.Owner{Tenant: "alice", VaultID: "invalid"}))
+		hash := protocoltest.Require(s.fixture.GetView().ComputeVaultHash(log.Owner{Tenant: "alice", VaultID: "invalid"}))
 		batch := s.fixture.Store.NewBatch()
 		batch.Set(append([]byte{ledger.KeyPrefix, 'e'}, hash[:]...), []byte{0xff})
 		protocoltest.Require(hash, batch.Commit(kv.Sync))

@@ -22,7 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/console"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -72,7 +72,7 @@ type server struct {
 	// certifiedView is the last result of certifyView.
 	certifiedView atomic.Pointer[signedView]
 	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
-	taprootIndex  ledger.TaprootIndex
+	taprootIndex  query.TaprootIndex
 	unpinnedKeys  unpinnedKeyCounter
 	recentLinks   recentLinkIndex
 	quotas        requestQuotas

@@ -6,6 +6,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -79,7 +80,7 @@ func (s *server) findSessionByVault(
 
 // describeSession returns a session as open. getState gives the state of each member that is not ejected.
 func describeSession(
-	view *ledger.View, session *ledger.Session, getState func(protocol.Index, *ledger.Operator) keyforgev1.MemberState,
+	view *ledger.View, session *state.Session, getState func(protocol.Index, *state.Operator) keyforgev1.MemberState,
 ) *keyforgev1.Session {
 	description := &keyforgev1.Session{SessionId: session.ID.String(), State: keyforgev1.SessionState_SESSION_STATE_OPEN,
 		Curve:      session.Curve.String(),
@@ -97,12 +98,12 @@ func describeSession(
 
 // isEjectedFromSession reports whether verdict, which may be nil, precedes the close of session. A
 // later verdict does not change how the session ended.
-func isEjectedFromSession(verdict *ledger.Verdict, session *ledger.Session) bool {
+func isEjectedFromSession(verdict *state.Verdict, session *state.Session) bool {
 	return verdict != nil && (session.CloseIndex == 0 || verdict.LedgerIndex < session.CloseIndex)
 }
 
 // describeRecordedSession lists the dealers, which in a reshare are the previous committee.
-func describeRecordedSession(view *ledger.View, session *ledger.Session) (*keyforgev1.Session, error) {
+func describeRecordedSession(view *ledger.View, session *state.Session) (*keyforgev1.Session, error) {
 	outcome, err := view.GetOutcome(session.OpenIndex)
 	if err != nil {
 		return nil, convertNotFound(err, "session %s has just opened; repeat the request", session.ID)
@@ -120,7 +121,7 @@ func describeRecordedSession(view *ledger.View, session *ledger.Session) (*keyfo
 		dealers.Members = append(dealers.Members, record.EpochID{Operator: dealer.Operator, Epoch: dealer.Epoch})
 	}
 	description := describeSession(view, &dealers,
-		func(index protocol.Index, operator *ledger.Operator) keyforgev1.MemberState {
+		func(index protocol.Index, operator *state.Operator) keyforgev1.MemberState {
 			switch {
 			case qualified.Contains(index):
 				return keyforgev1.MemberState_MEMBER_STATE_QUALIFIED
@@ -174,7 +175,7 @@ func (s *server) convertRequest(request *status.Request, err error) (*keyforgev1
 func describeOpenSession(view *ledger.View, request *status.Request) *keyforgev1.Session {
 	session, threshold := request.Session, int(view.Genesis.Threshold)
 	description := describeSession(view, session,
-		func(index protocol.Index, operator *ledger.Operator) keyforgev1.MemberState {
+		func(index protocol.Index, operator *state.Operator) keyforgev1.MemberState {
 			switch {
 			case request.AnsweredMembers.Contains(index):
 				return keyforgev1.MemberState_MEMBER_STATE_DEALT

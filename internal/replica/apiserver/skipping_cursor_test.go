@@ -7,8 +7,8 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
@@ -20,7 +20,7 @@ func TestVerdictCursorSkipsNothingAfterARecoveryAtVersion3(t *testing.T) {
 	listVerdicts := func(verdictCount int, auditors ...string) (listedCount int) {
 		s := startService(t)
 		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
-		session := s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
+		session := s.issueKey(log.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
 		for _, name := range auditors {
 			s.fixture.CommitAction(&record.AddAuditor{Party: ledgertest.NewParty(name)})
 		}
@@ -48,7 +48,7 @@ func TestVerdictCursorSkipsNothingAfterARecoveryAtVersion3(t *testing.T) {
 func TestVerdictCursorOfAnEarlierSDKSkipsNothingAfterARecovery(t *testing.T) {
 	s := startService(t)
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
-	session := s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
+	session := s.issueKey(log.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
 	s.recordRecovery(5)
 	s.fixture.CommitBody(ledgertest.NewEquivocation(session, 1))
 	reusedIndex := s.fixture.CommitBody(ledgertest.NewEquivocation(session, 2)).Index

@@ -5,8 +5,9 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -24,13 +25,13 @@ func TestStatusDoesNotCountClosedKeysAsUnpinned(t *testing.T) {
 	}
 	vaultIDs := []string{"first", "second"}
 	for _, vaultID := range vaultIDs {
-		s.issueKey(ledger.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
+		s.issueKey(log.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
 	}
 	for index, vaultID := range vaultIDs {
 		publicKey := protocoltest.Require(alice.GetKey(t.Context(), vaultID)).PublicKey
 		request := ledgertest.NewClosingRequest(f.GetView(), publicKey, "alice", false, ledgertest.Now)
-		command := ledger.NewCommand(ledgertest.Now, request)
-		command.Owner = &ledger.Owner{Tenant: "alice", VaultID: vaultID}
+		command := state.NewCommand(ledgertest.Now, request)
+		command.Owner = &log.Owner{Tenant: "alice", VaultID: vaultID}
 		f.CommitCommand(command)
 		for number := range uint32(record.LastClosingStep + 1) {
 			requireUnpinnedCount(len(vaultIDs) - index)

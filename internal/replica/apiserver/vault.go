@@ -26,7 +26,7 @@ func (s *server) searchVault(ctx context.Context, encoded string) (found issuedV
 	if found.view, _, err = s.readLedger(ctx, nil); err != nil {
 		return found, err
 	}
-	found.Vault, err = s.taprootIndex.SearchVault(ctx, found.view, publicKey)
+	found.Vault, err = s.taprootIndex.SearchVault(ctx, &found.view.View, publicKey)
 	return found, err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -26,7 +27,7 @@ type PageWriter interface {
 type Archive struct {
 	// authority is that after the last entry.
 	authority *protocol.Authority
-	hasher    ledger.EntryHasher
+	hasher    log.EntryHasher
 	writer    PageWriter
 	rebuilder *ledger.Rebuilder
 	// replay runs for at most one page.
@@ -37,7 +38,7 @@ type Archive struct {
 
 // NewUnreplayed returns an empty archive that only verifies and stores pages. It has no view.
 func NewUnreplayed(genesis *protocol.Genesis, writer PageWriter) *Archive {
-	return &Archive{authority: genesis.GetAuthority(), hasher: ledger.NewEntryHasher(genesis), writer: writer}
+	return &Archive{authority: genesis.GetAuthority(), hasher: log.NewEntryHasher(genesis), writer: writer}
 }
 
 // New returns the archive that holds the entries of rebuilder's store. writer is nil if the pages are stored already.
@@ -68,7 +69,7 @@ type VerifiedPage struct {
 	RecordedSize uint64
 
 	// hasher and finalAuthority are those after the last entry.
-	hasher         ledger.EntryHasher
+	hasher         log.EntryHasher
 	finalAuthority *protocol.Authority
 }
 
@@ -102,7 +103,7 @@ func (a *Archive) VerifyPage(page *Page) (*VerifiedPage, error) {
 // ErrUnknownRecord is wrapped by the error about a certified entry that this build cannot decode.
 var ErrUnknownRecord = errors.New("the record is from a newer release; upgrade this program")
 
-func (p *VerifiedPage) checkEntry(index uint64, entry *ledger.Entry) error {
+func (p *VerifiedPage) checkEntry(index uint64, entry *log.Entry) error {
 	var decoded record.Record
 	if err := wire.Decode(entry.Record, &decoded); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnknownRecord, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -64,7 +65,7 @@ func TestRestoreYieldsEveryRowForAnyPageSize(t *testing.T) {
 
 func TestForgedPagesAreRefused(t *testing.T) {
 	f := newFixture()
-	findOwner := func(page *archive.Page) *ledger.Entry {
+	findOwner := func(page *archive.Page) *log.Entry {
 		for index := range page.Entries {
 			if owner := page.Entries[index].Owner; owner != nil && owner.VaultID == "later" {
 				return &page.Entries[index]

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -161,7 +162,7 @@ func RestoreDirectory(ctx context.Context, directory string, rebuilder *ledger.R
 // CheckDirectory reads a whole archive, and fails unless it is intact and starts with the entries of view.
 // A writer may be running.
 func CheckDirectory(ctx context.Context, directory string, view *ledger.View) error {
-	hasher := ledger.NewEntryHasher(view.Genesis)
+	hasher := log.NewEntryHasher(view.Genesis)
 	_, err := scanDirectory(ctx, directory, view.Genesis, 1, func(page *Page) error {
 		for _, entry := range page.Entries[:min(uint64(len(page.Entries)), view.Size-hasher.GetSize())] {
 			hasher.AddEntry(entry.Record)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -17,7 +18,7 @@ const (
 
 // Page is a segment of the ledger with its certification. So every sequence of whole pages is a certified ledger.
 type Page struct {
-	ledger.Segment
+	log.Segment
 	// Checkpoint has at least the segment's end as its size, and Proof shows that it extends the entries up to there.
 	Checkpoint record.Checkpoint
 	Proof      record.Proof

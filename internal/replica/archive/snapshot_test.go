@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -43,7 +44,7 @@ func TestEarlierBackupRestoresWhateverDerivedRowsAndRaftTermItClaims(t *testing.
 	f, forged := newFixture(), ledgertest.NewParty("forged")
 	rows := readRows(f.Store)
 	rows["lS"], rows["lH"], rows["\xffm"] = "\xff", "\xff", "\xff"
-	rows["lT"+string(forged.Key[:])] = string(wire.Encode(&ledger.Tenant{Party: forged}))
+	rows["lT"+string(forged.Key[:])] = string(wire.Encode(&state.Tenant{Party: forged}))
 	file, restored := encodeSnapshot(f.Genesis, rows, 1<<63), kvtest.NewMemory()
 	requireNoError(t, archivetest.RestoreFile(file, restored, f.Genesis, nil))
 	if !maps.Equal(readRows(restored), readRows(f.Store)) {

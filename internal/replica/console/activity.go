@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 )
 
 const (
@@ -74,8 +75,8 @@ func findFirstIndex(view *ledger.View, startTime time.Time, endIndex uint64) (fi
 }
 
 func (b *bucket) addSessions(view *ledger.View, startIndex, endIndex uint64) error {
-	var issued []ledger.Generation
-	_, err := view.ScanClosedSessions(startIndex, math.MaxInt, func(closed *ledger.ClosedSession) bool {
+	var issued []state.Generation
+	_, err := view.ScanClosedSessions(startIndex, math.MaxInt, func(closed *state.ClosedSession) bool {
 		switch {
 		case closed.CloseIndex >= endIndex:
 			return false
@@ -84,12 +85,12 @@ func (b *bucket) addSessions(view *ledger.View, startIndex, endIndex uint64) err
 			return true
 		case len(closed.PreviousMembers) > 0:
 			b.reshareCount++
-		case closed.State == ledger.SessionUnanimous:
+		case closed.State == state.SessionUnanimous:
 			b.unanimousCount++
 		default:
 			b.disputedCount++
 		}
-		issued = append(issued, ledger.Generation{OpenIndex: closed.OpenIndex, IssueIndex: closed.CloseIndex})
+		issued = append(issued, state.Generation{OpenIndex: closed.OpenIndex, IssueIndex: closed.CloseIndex})
 		return true
 	})
 	if err != nil {

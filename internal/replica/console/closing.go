@@ -7,14 +7,14 @@ import (
 	g "maragu.dev/gomponents"
 	h "maragu.dev/gomponents/html"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 const currentTab = "open and closing"
 
 func buildKeyListTabs(current string) g.Node {
-	names := []string{currentTab, ledger.VaultClosing.String(), ledger.VaultClosed.String()}
+	names := []string{currentTab, state.VaultClosing.String(), state.VaultClosed.String()}
 	return buildTabs("Vault state", names, current, func(name string) string {
 		if name == currentTab {
 			return "keys"
@@ -23,8 +23,8 @@ func buildKeyListTabs(current string) g.Node {
 	})
 }
 
-func (s *snapshot) describeClosing(closing *ledger.Closing) string {
-	if closing.State != ledger.VaultClosing {
+func (s *snapshot) describeClosing(closing *state.Closing) string {
+	if closing.State != state.VaultClosing {
 		return closing.State.String()
 	}
 	_, closeTime := closing.EstimateDelay(s.delays.Closing)
@@ -33,16 +33,16 @@ func (s *snapshot) describeClosing(closing *ledger.Closing) string {
 
 // buildClosingListPage lists the vaults in the parameter state, from the vault hash in the parameter start on.
 func buildClosingListPage(s *snapshot, query url.Values) (page, error) {
-	title, state, timeColumn := "Closing vaults", ledger.VaultClosing, "Closes"
-	if query.Get("state") == ledger.VaultClosed.String() {
-		title, state, timeColumn = "Closed vaults", ledger.VaultClosed, "Closed"
+	title, vaultState, timeColumn := "Closing vaults", state.VaultClosing, "Closes"
+	if query.Get("state") == state.VaultClosed.String() {
+		title, vaultState, timeColumn = "Closed vaults", state.VaultClosed, "Closed"
 	}
 	var start protocol.Digest
-	if query.Get("state") != state.String() ||
+	if query.Get("state") != vaultState.String() ||
 		query.Has("start") && start.UnmarshalText([]byte(query.Get("start"))) != nil {
 		return page{}, errUnknownPage
 	}
-	closings, err := s.ListClosings(state, start, keyPageSize+1)
+	closings, err := s.ListClosings(vaultState, start, keyPageSize+1)
 	if err != nil {
 		return page{}, err
 	}
@@ -54,11 +54,11 @@ func buildClosingListPage(s *snapshot, query url.Values) (page, error) {
 			return page{}, err
 		}
 		if offset == keyPageSize {
-			footer = buildLink(fmt.Sprintf("closings?state=%s&start=%s", state, vault.Hash), "Next page")
+			footer = buildLink(fmt.Sprintf("closings?state=%s&start=%s", vaultState, vault.Hash), "Next page")
 			break
 		}
 		closeTime := closing.ChangeTime.ToTime()
-		if state == ledger.VaultClosing {
+		if vaultState == state.VaultClosing {
 			_, closeTime = closing.EstimateDelay(s.delays.Closing)
 		}
 		// The request is public, and names its tenant's certificate.
@@ -66,5 +66,5 @@ func buildClosingListPage(s *snapshot, query url.Values) (page, error) {
 			h.Code(g.Textf("%x", closing.Request.PublicKey))), buildTenantLink(vault.Owner.Tenant),
 			g.Text(formatTime(closeTime)))
 	}
-	return newPage(title, buildSection("Keys", buildKeyListTabs(state.String()), t.buildNode(), h.P(footer))), nil
+	return newPage(title, buildSection("Keys", buildKeyListTabs(vaultState.String()), t.buildNode(), h.P(footer))), nil
 }

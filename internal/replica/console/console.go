@@ -17,6 +17,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 )
 
@@ -34,8 +35,8 @@ type Source interface {
 	ReadStatus(ctx context.Context, isLocal bool) (*keyforgev1.GetStatusResponse, error)
 	// FindSession returns the session with a hex ID, or nil if the replica cannot describe it.
 	FindSession(ctx context.Context, sessionID string) *keyforgev1.Session
-	// SearchVault is ledger.TaprootIndex.SearchVault.
-	SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*ledger.Vault, error)
+	// SearchVault is query.TaprootIndex.SearchVault.
+	SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*state.Vault, error)
 	// GetDelays returns the replica's settings.
 	GetDelays() Delays
 }

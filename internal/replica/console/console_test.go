@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
@@ -68,7 +68,7 @@ func TestLastBucketIsAWholeIntervalAndCountsResharesApart(t *testing.T) {
 
 func TestMarginScanCoversEveryCurrentGenerationAcrossPageLoads(t *testing.T) {
 	const keyCount = 30
-	f, closedByVault := newFixture(), make(map[int]*ledger.ClosedSession)
+	f, closedByVault := newFixture(), make(map[int]*state.ClosedSession)
 	for number := range keyCount + 5 { // The last five are reshares.
 		closedByVault[number%keyCount] = f.IssueKey(fmt.Sprint("vault-", number%keyCount),
 			protocoltest.Curves[0]).ClosedSession

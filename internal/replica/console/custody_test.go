@@ -10,8 +10,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -90,7 +90,7 @@ func TestSigningVerdictWarnsOfItsMessageAndAffectsTheHeaderForADay(t *testing.T)
 	digest := session.ComputePartialDigest(&evidence.Attempt, 1, evidence.Partial.Value)
 	evidence.Partial.Signature = protocoltest.NewKey(culprit.Name).Sign(digest)
 	now := time.Now()
-	index := m.CommitCommand(ledger.NewCommand(now, &record.ConvictSigner{Evidence: evidence})).Index
+	index := m.CommitCommand(state.NewCommand(now, &record.ConvictSigner{Evidence: evidence})).Index
 	body := m.requirePage(t, formatVerdictURL(index), "holds the tenant's message", "1 byte, in", "Generation 0",
 		`"caution">1 ejection in 24 hours<`)
 	if strings.Contains(body, key.Session.ID.String()) {

@@ -13,6 +13,7 @@ import (
 	h "maragu.dev/gomponents/html"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -62,7 +63,7 @@ func buildKeyListPage(s *snapshot, query url.Values) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	var holder *ledger.Operator
+	var holder *state.Operator
 	if query.Has("operator") {
 		if holder, err = s.findOperator(query.Get("operator")); err != nil {
 			return page{}, err
@@ -79,8 +80,8 @@ func buildKeyListPage(s *snapshot, query url.Values) (page, error) {
 		}
 	}
 	var keys []keyMargin
-	nextIndex, err := s.ScanClosedSessions(startIndex, maxMarginRowCount, func(closed *ledger.ClosedSession) bool {
-		if closed.IsCurrent() && (holder == nil || ledger.FindMember(closed.Members, holder.ID) != 0) {
+	nextIndex, err := s.ScanClosedSessions(startIndex, maxMarginRowCount, func(closed *state.ClosedSession) bool {
+		if closed.IsCurrent() && (holder == nil || state.FindMember(closed.Members, holder.ID) != 0) {
 			if key := s.computeMargin(closed.CloseIndex, closed.Members); key.Margin <= maxMargin {
 				keys = append(keys, key)
 			}
@@ -103,7 +104,7 @@ func buildKeyListPage(s *snapshot, query url.Values) (page, error) {
 }
 
 // findVault returns the vault of the generation at issueIndex.
-func (s *snapshot) findVault(issueIndex uint64) (vault *ledger.Vault, publicKey []byte, err error) {
+func (s *snapshot) findVault(issueIndex uint64) (vault *state.Vault, publicKey []byte, err error) {
 	keyRecord, err := s.GetKeyRecord(issueIndex)
 	if err != nil {
 		return nil, nil, err
@@ -122,7 +123,7 @@ func buildKeyPage(s *snapshot, query url.Values) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	var current *ledger.Session
+	var current *state.Session
 	generations := newTable(4, "Generation", "Opened", "Session", "Outcome", "Ledger index")
 	for _, generation := range slices.Backward(vault.Generations) {
 		session, err := s.GetSession(generation.OpenIndex)
@@ -139,7 +140,7 @@ func buildKeyPage(s *snapshot, query url.Values) (page, error) {
 	fields := g.Group{h.Class("fields"), buildField("Public key", h.Code(g.Text(hex.EncodeToString(publicKey)))),
 		buildField("Curve", g.Text(vault.Curve.String())), buildField("Vault", g.Text(s.describeClosing(&vault.Closing))),
 		buildField("Audit", buildLink(fmt.Sprint("audit?key=", issueIndex), "Signing and export authorizations"))}
-	if vault.Closing.State == ledger.VaultClosed {
+	if vault.Closing.State == state.VaultClosed {
 		return newPage(title, buildSection("Key", h.Dl(fields), h.P(g.Textf(
 			"Since %s the key neither signs nor is repaired.", formatTime(vault.Closing.ChangeTime.ToTime())))), history), nil
 	}
@@ -154,7 +155,7 @@ func buildKeyPage(s *snapshot, query url.Values) (page, error) {
 		buildSection("Holders", buildHeading("Holders", nil), s.buildHolderTable(current)), history), nil
 }
 
-func (s *snapshot) buildHolderTable(session *ledger.Session) g.Node {
+func (s *snapshot) buildHolderTable(session *state.Session) g.Node {
 	t := newTable(4, "Operator", "Domain", "State", "Since", "Share index")
 	for offset, member := range session.Members {
 		operator := s.describeOperator(s.Registry.Operators[member.Operator])

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -98,7 +98,7 @@ func (m *marginScanner) advanceScan(s snapshot, rowLimit int) (margins, error) {
 	scan := cmp.Or(m.running, &marginScan{snapshot: s, KeyCountByMargin: make(map[int]int),
 		FailureCounts: make(map[protocol.OperatorID]int)})
 	m.running = nil // A failed scan is discarded.
-	nextIndex, err := scan.ScanClosedSessions(scan.nextIndex, rowLimit, func(closed *ledger.ClosedSession) bool {
+	nextIndex, err := scan.ScanClosedSessions(scan.nextIndex, rowLimit, func(closed *state.ClosedSession) bool {
 		if closed.IsCurrent() {
 			scan.addKey(closed)
 		}
@@ -116,7 +116,7 @@ func (m *marginScanner) advanceScan(s snapshot, rowLimit int) (margins, error) {
 	return margins{scan, 100}, nil
 }
 
-func (s *marginScan) addKey(closed *ledger.ClosedSession) {
+func (s *marginScan) addKey(closed *state.ClosedSession) {
 	key := s.computeMargin(closed.CloseIndex, closed.Members)
 	for index := range (s.getFailedHolders(closed.CloseIndex) & protocol.NewIndexRange(len(closed.Members))).All() {
 		s.FailureCounts[closed.Members[index-1].Operator]++

@@ -10,6 +10,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
 )
 
@@ -18,19 +19,19 @@ const unprovenState = "unproven shares"
 
 // operatorDescription joins an operator's registry entry and the leader's status of it.
 type operatorDescription struct {
-	*ledger.Operator
+	*state.Operator
 	// reported is nil if the state is unknown.
 	reported *keyforgev1.OperatorStatus
 	// state is also a CSS class.
 	state string
 }
 
-func (s *snapshot) describeOperator(operator *ledger.Operator) operatorDescription {
+func (s *snapshot) describeOperator(operator *state.Operator) operatorDescription {
 	// The status lists operators by ID.
 	switch all := s.Status.GetOperators(); {
 	case int(operator.ID) >= len(all) || !s.IsCurrent && !operator.IsRemoved():
 		return operatorDescription{operator, nil, "unknown"}
-	case operator.Status == ledger.StatusRetiring && operator.IsUnavailable():
+	case operator.Status == state.StatusRetiring && operator.IsUnavailable():
 		return operatorDescription{operator, all[operator.ID], "offline while retiring"}
 	case !operator.IsUnavailable() && s.Margins.Scan != nil && s.Margins.Scan.FailureCounts[operator.ID] > 0:
 		return operatorDescription{operator, all[operator.ID], unprovenState}
@@ -77,18 +78,18 @@ func buildDomainLink(name string) g.Node {
 	return buildName(buildLink("operators?domain="+url.QueryEscape(name), name))
 }
 
-func (s *snapshot) findOperator(name string) (*ledger.Operator, error) {
+func (s *snapshot) findOperator(name string) (*state.Operator, error) {
 	if operator := s.Registry.FindOperatorByName(name); operator != nil {
 		return operator, nil
 	}
 	return nil, fmt.Errorf("operator %q: %w", name, ledger.ErrNotFound)
 }
 
-func (s *snapshot) listOperators(isIncluded func(*ledger.Operator) bool) []*ledger.Operator {
-	return slices.DeleteFunc(slices.Clone(s.Registry.Operators), func(o *ledger.Operator) bool { return !isIncluded(o) })
+func (s *snapshot) listOperators(isIncluded func(*state.Operator) bool) []*state.Operator {
+	return slices.DeleteFunc(slices.Clone(s.Registry.Operators), func(o *state.Operator) bool { return !isIncluded(o) })
 }
 
-func (s *snapshot) buildOperatorTable(operators []*ledger.Operator) g.Node {
+func (s *snapshot) buildOperatorTable(operators []*state.Operator) g.Node {
 	t := newTable(4, "Operator", "Domain", "State", "Since", "Keys", "Late dealings", "Exclusions")
 	for _, entry := range operators {
 		o := s.describeOperator(entry)
@@ -113,7 +114,7 @@ func buildOperatorListPage(s *snapshot, query url.Values) (page, error) {
 	if domain != "" {
 		title += " in " + domain
 	}
-	return newPage(title, s.buildOperatorTable(s.listOperators(func(operator *ledger.Operator) bool {
+	return newPage(title, s.buildOperatorTable(s.listOperators(func(operator *state.Operator) bool {
 		return domain == "" || operator.FailureDomain == domain
 	}))), nil
 }

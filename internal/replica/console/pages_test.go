@@ -15,6 +15,8 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -38,8 +40,8 @@ func (m *mockSource) ReadStatus(context.Context, bool) (*keyforgev1.GetStatusRes
 
 func (m *mockSource) FindSession(context.Context, string) *keyforgev1.Session { return nil }
 
-func (m *mockSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*ledger.Vault, error) {
-	return new(ledger.TaprootIndex).SearchVault(ctx, view, publicKey)
+func (m *mockSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*state.Vault, error) {
+	return new(query.TaprootIndex).SearchVault(ctx, &view.View, publicKey)
 }
 
 func (m *mockSource) GetDelays() Delays { return Delays{Closing: 7 * time.Hour} }

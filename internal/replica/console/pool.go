@@ -8,7 +8,7 @@ import (
 	g "maragu.dev/gomponents"
 	h "maragu.dev/gomponents/html"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 )
 
 // domain is the part of the pool in one failure domain.
@@ -32,9 +32,9 @@ func (s *snapshot) listDomains() []*domain {
 		switch {
 		case operator.needsAttention():
 			d.unavailableCount++
-		case operator.Status == ledger.StatusActive:
+		case operator.Status == state.StatusActive:
 			d.onlineCount++
-		case operator.Status == ledger.StatusEjected:
+		case operator.Status == state.StatusEjected:
 			d.ejectedCount++
 		default:
 			d.retiredCount++

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -31,11 +32,11 @@ type match struct{ url, description string }
 func buildSearchPage(s *snapshot, query url.Values) (page, error) {
 	input := strings.TrimSpace(query.Get("query"))
 	text := strings.ToLower(input)
-	operators := s.listOperators(func(o *ledger.Operator) bool {
+	operators := s.listOperators(func(o *state.Operator) bool {
 		return strings.EqualFold(o.Name, text) || hasIDPrefix(o.SigningKey.String(), text)
 	})
 	if len(operators) == 0 {
-		operators = s.listOperators(func(o *ledger.Operator) bool {
+		operators = s.listOperators(func(o *state.Operator) bool {
 			return strings.Contains(strings.ToLower(o.Name+"\n"+o.FailureDomain), text)
 		})
 	}
@@ -105,7 +106,7 @@ func (s *snapshot) findMatches(input string) (matches []match, err error) {
 	return matches, err
 }
 
-func newVaultMatch(vault *ledger.Vault, err error) (match, error) {
+func newVaultMatch(vault *state.Vault, err error) (match, error) {
 	if err != nil {
 		return match{}, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
 )
@@ -21,7 +22,7 @@ func buildSessionLink(id protocol.SessionID) g.Node {
 	return h.A(h.Href(formatSessionURL(id)), h.Code(g.Textf("%.16s", id)))
 }
 
-func describeOutcome(session *ledger.Session) string {
+func describeOutcome(session *state.Session) string {
 	if session.State.IsIssued() {
 		return fmt.Sprintf("issued (%s)", session.State)
 	}

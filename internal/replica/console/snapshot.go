@@ -6,6 +6,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
 )
@@ -25,14 +26,14 @@ type snapshot struct {
 	// describeSession is Source.FindSession for the page's request.
 	describeSession func(protocol.SessionID) *keyforgev1.Session
 	// searchVault is Source.SearchVault for that request.
-	searchVault func(publicKey []byte) (*ledger.Vault, error)
+	searchVault func(publicKey []byte) (*state.Vault, error)
 	delays      Delays
 }
 
 // readSnapshot also returns a snapshot with an error, for the error page.
 func (c *console) readSnapshot(ctx context.Context) (s *snapshot, err error) {
 	s = &snapshot{Time: c.getTime(), delays: c.source.GetDelays()}
-	s.searchVault = func(publicKey []byte) (*ledger.Vault, error) { return c.source.SearchVault(ctx, s.View, publicKey) }
+	s.searchVault = func(publicKey []byte) (*state.Vault, error) { return c.source.SearchVault(ctx, s.View, publicKey) }
 	s.describeSession = func(id protocol.SessionID) *keyforgev1.Session { return c.source.FindSession(ctx, id.String()) }
 	s.View, s.IsCurrent = c.source.ReadView(ctx)
 	s.Status, err = c.source.ReadStatus(ctx, !s.IsCurrent)

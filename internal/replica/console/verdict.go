@@ -55,7 +55,7 @@ func buildVerdictPage(s *snapshot, query url.Values) (page, error) {
 		buildSection("Verdict", buildHeading("What the evidence proves", nil),
 			h.P(g.Text(explainOffense(v.Offense)+" An honest operator never signs that, however slow or disconnected it is.")),
 			h.Dl(h.Class("fields"),
-				buildField("Finding", g.Text(s.Registry.ExplainVerdict(evidence, judged))),
+				buildField("Finding", g.Text(s.ExplainVerdict(evidence, judged))),
 				buildField("Operator", buildOperatorLink(culprit.Name), g.Text(", of failure domain "+culprit.FailureDomain)),
 				buildField("Signing key", h.Code(g.Text(culprit.SigningKey.String()))),
 				buildField("Recorded", g.Textf("%s, at ledger index %d", formatTime(v.Time.ToTime()), index)),

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -17,7 +17,7 @@ func TestBoundActionIsVoidAfterAChangeOfTheAdministrators(t *testing.T) {
 		signed.BindToAuthority(f.GetView().GetAuthority())
 		signed.Approvals = ledgertest.SignAsCurrentQuorum(f.GetView().GetAuthority(),
 			signed.ComputeDigest(f.Genesis.ClusterID))
-		command := ledger.NewCommand(ledgertest.Now, signed)
+		command := state.NewCommand(ledgertest.Now, signed)
 		f.CommitAction(ledgertest.NewVRFKeyChange(f.GetView().GetAuthority(), "vrf-2"))
 		requireEqual(t, "the check after a change of the VRF key", f.GetView().CheckCommand(command), nil)
 
@@ -53,7 +53,7 @@ func TestActionBoundToALostChangeIsVoidAfterAChangeOfTheAdministrators(t *testin
 		current := recovered.GetView().GetAuthority()
 		requireEqual(t, "the reused number", current.Number, sameNumber.Number)
 		for _, authority := range []*protocol.Authority{sameNumber, lost.GetView().GetAuthority()} {
-			requireEqual(t, "refusal under a lost authority", errors.Is(checkBinding(authority), ledger.ErrInvalid), true)
+			requireEqual(t, "refusal under a lost authority", errors.Is(checkBinding(authority), state.ErrInvalid), true)
 		}
 		recovered.CommitAction(ledgertest.NewVRFKeyChange(current, "vrf-3"))
 		requireEqual(t, "the check under the current administrators", checkBinding(current), nil)

@@ -3,8 +3,8 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -27,16 +27,16 @@ func TestRevocationByNameSparesAReplacementKey(t *testing.T) {
 	pending := f.SignAction(&record.RevokeTenant{Name: "acme"})
 	f.CommitBody(f.SignAction(&record.RevokeTenant{Name: "acme"}))
 	f.CommitBody(f.SignAction(&record.AddTenant{Party: newTenantParty("acme", "second")}))
-	f.requireRejection(t, pending, ledger.ErrStale)
+	f.requireRejection(t, pending, state.ErrStale)
 }
 
 func TestNewSpellingOfATenantIsRefused(t *testing.T) {
 	f := newFixtureAtVersion(3)
 	f.CommitBody(f.SignAction(&record.AddTenant{Party: newTenantParty("custody", "first")}))
 	similar := f.SignAction(&record.AddTenant{Party: newTenantParty("Custody", "second")})
-	f.requireRejection(t, similar, ledger.ErrDuplicate)
+	f.requireRejection(t, similar, state.ErrDuplicate)
 	f.CommitBody(f.SignAction(&record.RevokeTenant{Name: "custody"}))
-	f.requireRejection(t, similar, ledger.ErrDuplicate)
+	f.requireRejection(t, similar, state.ErrDuplicate)
 }
 
 func TestNewSpellingOfANodeOrFailureDomainIsRefused(t *testing.T) {
@@ -49,9 +49,9 @@ func TestNewSpellingOfANodeOrFailureDomainIsRefused(t *testing.T) {
 		return f.proveTicket(&record.Admit{Admission: admission})
 	}
 	for _, name := range []string{"Operator_01", "Referee1", "referee-1"} {
-		f.requireRejection(t, newAdmit(name, domain), ledger.ErrDuplicate)
+		f.requireRejection(t, newAdmit(name, domain), state.ErrDuplicate)
 	}
-	f.requireRejection(t, newAdmit("acme", domain+"."), ledger.ErrDuplicate)
+	f.requireRejection(t, newAdmit("acme", domain+"."), state.ErrDuplicate)
 	f.CommitBody(newAdmit("acme", domain))
 }
 
@@ -62,11 +62,11 @@ func TestRevocationByKeyRevokesOnlyThatKey(t *testing.T) {
 		return f.SignAction(&record.RevokeTenantKey{Party: party})
 	}
 	f.CommitBody(f.SignAction(&record.AddTenant{Party: first}))
-	f.requireRejection(t, signRevocation(second), ledger.ErrUnknownTarget)
-	f.requireRejection(t, signRevocation(newTenantParty("other", "first")), ledger.ErrUnknownTarget)
+	f.requireRejection(t, signRevocation(second), state.ErrUnknownTarget)
+	f.requireRejection(t, signRevocation(newTenantParty("other", "first")), state.ErrUnknownTarget)
 	f.CommitBody(signRevocation(first))
 	f.CommitBody(f.SignAction(&record.AddTenant{Party: second}))
-	f.requireRejection(t, signRevocation(first), ledger.ErrAlreadyApplied)
+	f.requireRejection(t, signRevocation(first), state.ErrAlreadyApplied)
 	f.CommitBody(signRevocation(second))
 	requireEqual(t, "revocation", f.GetView().Registry.FindTenantByKey(second.Key).IsRevoked, true)
 }
@@ -76,7 +76,7 @@ func TestVersion2KeepsItsTenantRules(t *testing.T) {
 	for _, keyName := range []string{"first", "second"} {
 		party := newTenantParty("acme", keyName)
 		f.CommitBody(f.SignAction(&record.AddTenant{Party: party}))
-		f.requireRejection(t, f.SignAction(&record.RevokeTenantKey{Party: party}), ledger.ErrInvalid)
+		f.requireRejection(t, f.SignAction(&record.RevokeTenantKey{Party: party}), state.ErrInvalid)
 		f.CommitBody(f.SignAction(&record.RevokeTenant{Name: "acme"}))
 	}
 	f.CommitBody(f.SignAction(&record.AddTenant{Party: newTenantParty("Acme", "third")}))

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -45,7 +46,7 @@ func TestAuditListingIsCompleteBeforeDuringAndAfterTheBackfill(t *testing.T) {
 	commitRequest := func() {
 		keyIndex, age := random.IntN(2), time.Duration(random.IntN(4))*time.Second // Leaders' clocks differ.
 		f.publicKey = publicKeys[keyIndex]
-		index := f.CommitCommand(ledger.NewCommand(ledgertest.Now.Add(-age), f.newRequestBy("credential"))).Index
+		index := f.CommitCommand(state.NewCommand(ledgertest.Now.Add(-age), f.newRequestBy("credential"))).Index
 		all = append(all, index)
 		if keyIndex == 0 {
 			ofFirstKey = append(ofFirstKey, index)
@@ -111,13 +112,13 @@ func TestRepeatedRequestNeedsTheSameMessageAndAValidRecord(t *testing.T) {
 	repeatRequest := func(signer string, delay time.Duration, messageDigest protocol.Digest) (uint64, error) {
 		authorization := first.Authorization
 		authorization.Expiry, authorization.MessageDigest = authorization.Expiry+uint64(delay.Milliseconds()), messageDigest
-		return f.GetView().FindRepeatedRequest(ledger.NewCommand(ledgertest.Now.Add(delay), protocoltest.Require(
+		return f.GetView().FindRepeatedRequest(state.NewCommand(ledgertest.Now.Add(delay), protocoltest.Require(
 			f.GetView().PlanSpendingRequest(ledgertest.Tenant,
 				ledgertest.SignAuthorization(f.Genesis.ClusterID, deriveSigner(signer), authorization)))))
 	}
 	requireRefusal := func(signer string, delay time.Duration, messageDigest protocol.Digest, expectedText string) {
 		t.Helper()
-		if _, err := repeatRequest(signer, delay, messageDigest); !errors.Is(err, ledger.ErrInvalid) ||
+		if _, err := repeatRequest(signer, delay, messageDigest); !errors.Is(err, state.ErrInvalid) ||
 			!strings.Contains(err.Error(), expectedText) {
 			t.Errorf("the error is %v, expected %q", err, expectedText)
 		}

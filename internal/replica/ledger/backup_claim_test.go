@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -38,10 +38,10 @@ func TestErasureNeedsASecondKeysBackupWhileAnotherArchivistExists(t *testing.T) 
 		stored := f.signBackup("honest")
 		for range 2 {
 			f.CommitBody(f.signBackup(thief))
-			f.requireRejection(t, f.newErasure(), ledger.ErrEpochInUse)
+			f.requireRejection(t, f.newErasure(), state.ErrEpochInUse)
 		}
 		f.CommitBody(stored)
-		f.requireRejection(t, stored, ledger.ErrAlreadyApplied)
+		f.requireRejection(t, stored, state.ErrAlreadyApplied)
 		f.CommitBody(f.signBackup(thief))
 		requireEqual(t, "recorded size", protocoltest.Require(f.GetView().GetBackupSize()), stored.Size)
 		f.CommitBody(f.newErasure())
@@ -54,8 +54,8 @@ func TestRevokedArchivistNeitherConfirmsNorBlocksABackup(t *testing.T) {
 	f.CommitBody(f.SignAction(&record.RevokeArchivist{Name: "stolen"}))
 	backup := f.signBackup("running")
 	f.CommitBody(backup)
-	f.requireRejection(t, backup, ledger.ErrAlreadyApplied)
-	f.requireRejection(t, f.newErasure(), ledger.ErrEpochInUse)
+	f.requireRejection(t, backup, state.ErrAlreadyApplied)
+	f.requireRejection(t, f.newErasure(), state.ErrEpochInUse)
 	f.CommitBody(f.SignAction(&record.RevokeArchivist{Name: "stopped"}))
 	f.CommitBody(backup)
 	f.CommitBody(f.newErasure())
@@ -71,7 +71,7 @@ func TestOneKeyRecordsABackupAtVersion4(t *testing.T) {
 func TestOnlyArchivistRecordsABackupThatDoesNotExist(t *testing.T) {
 	f := newWaitingErasure(protocol.Version5, "stolen")
 	knownissue.Bug{Name: "false-backup-of-the-only-archivist"}.ExpectFailure(t, func() error {
-		f.SubmitCommand(&ledger.Command{Record: record.Record{Body: f.signBackup("stolen")}})
+		f.SubmitCommand(&state.Command{Record: record.Record{Body: f.signBackup("stolen")}})
 		if protocoltest.Require(f.GetView().ListEpochStates(f.GetView().Registry.Operators[0]))[0].IsErasable() {
 			return errors.New("an epoch is erasable, although no backup was stored")
 		}
@@ -85,7 +85,7 @@ func TestOneKeyRecordsNoFalseBackupAtVersion4OrWithoutAnArchivist(t *testing.T) 
 		newErasureFixture().Genesis.Administrators[0].Name: newWaitingErasure(protocol.Version5),
 	} {
 		knownissue.Bug{Name: "known-8-false-backup-record"}.ExpectFailure(t, func() error {
-			f.SubmitCommand(&ledger.Command{Record: record.Record{Body: f.signBackup(signer)}})
+			f.SubmitCommand(&state.Command{Record: record.Record{Body: f.signBackup(signer)}})
 			if protocoltest.Require(f.GetView().ListEpochStates(f.GetView().Registry.Operators[0]))[0].IsErasable() {
 				return errors.New("an epoch is erasable, although no backup was stored")
 			}

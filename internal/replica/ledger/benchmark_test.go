@@ -11,6 +11,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -35,14 +37,14 @@ func applyKeys(b *testing.B, f *ledgertest.Fixture) (elapsed time.Duration) {
 	for first := 0; first < b.N; first += keysPerBatch {
 		var opens, issues [][]byte
 		for number := first; number < min(first+keysPerBatch, b.N); number++ {
-			owner := &ledger.Owner{Tenant: ledgertest.Tenant, VaultID: formatVaultID(number)}
+			owner := &log.Owner{Tenant: ledgertest.Tenant, VaultID: formatVaultID(number)}
 			open := &record.Open{VaultHash: protocol.ComputeVaultHash(protocol.Digest{}, owner.VaultID), Curve: group.Ed25519,
 				DrawProof: proofs[number%len(proofs)]}
-			command := ledger.NewCommand(ledgertest.Now, open)
+			command := state.NewCommand(ledgertest.Now, open)
 			command.Owner, keyRecord.PublicKey = owner, open.VaultHash[:]
 			opens = append(opens, wire.Encode(command))
 			issues = append(issues,
-				wire.Encode(ledger.NewCommand(ledgertest.Now, &record.Issue{SessionID: open.DeriveSessionID(), Key: *keyRecord})))
+				wire.Encode(state.NewCommand(ledgertest.Now, &record.Issue{SessionID: open.DeriveSessionID(), Key: *keyRecord})))
 		}
 		start := time.Now()
 		for _, commands := range [][][]byte{opens, issues} {
@@ -86,7 +88,7 @@ func BenchmarkLedger(b *testing.B) {
 			b.ReportMetric(time.Since(start).Seconds()*1e3, "load-ms")
 			start = time.Now()
 			for number := range readCount {
-				vault := protocoltest.Require(view.FindVault(ledger.Owner{Tenant: ledgertest.Tenant,
+				vault := protocoltest.Require(view.FindVault(log.Owner{Tenant: ledgertest.Tenant,
 					VaultID: formatVaultID(number * b.N / readCount)}))
 				protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))
 			}

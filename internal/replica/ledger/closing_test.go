@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -95,7 +95,7 @@ func TestRevocationOfTheRequestingCertificateReopensTheVault(t *testing.T) {
 	f.replaceIdentity("identity", "added")
 	f.requireRejected(last, "does not follow")
 	last.IsRevoked = true
-	requireEqual(t, "the state", f.CommitBody(last).Closing.State, ledger.VaultOpen)
+	requireEqual(t, "the state", f.CommitBody(last).Closing.State, state.VaultOpen)
 }
 
 func TestClosedVaultNeitherSignsNorReferencesOperators(t *testing.T) {

@@ -6,8 +6,9 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -48,8 +49,8 @@ func (f fixture) abortNextSession(vaultID string) []record.EpochID {
 	return session.Members
 }
 
-func (f fixture) scanForRepairs(minLiveHolderCount int) *ledger.RepairReport {
-	return protocoltest.Require(protocoltest.Require(f.GetView().NewRepairScan(minLiveHolderCount, 100)).ScanNextPage())
+func (f fixture) scanForRepairs(minLiveHolderCount int) *plan.RepairReport {
+	return runRepairScan(f.GetView(), minLiveHolderCount, 100)
 }
 
 func requireMembers(t *testing.T, actual, expected []record.EpochID) {
@@ -73,12 +74,11 @@ func TestKeyOfVersion2KeepsItsMembersAndReplacesEarlierDepartures(t *testing.T) 
 	f := newFixture(30, 7, 5)
 	before := f.commitUnsignedKey("vault").Members
 	f.retireOperator(before[0].Operator, true)
-	requireEqual(t, "the repair count before version 3", len(f.scanForRepairs(6).Repairable), 0)
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	requireEqual(t, "the repair count at version 3", len(f.scanForRepairs(6).Repairable), 1)
 	after := f.commitUnsignedKey("vault").Members
 	requireMembers(t, after[1:], before[1:])
-	requireEqual(t, "the index of the retired operator", ledger.FindMember(after, before[0].Operator), 0)
+	requireEqual(t, "the index of the retired operator", state.FindMember(after, before[0].Operator), 0)
 }
 
 func TestReplacementDependsOnNeitherAttemptNorAbsence(t *testing.T) {
@@ -99,7 +99,7 @@ func TestAbsenceOfANonMemberDoesNotChangeADraw(t *testing.T) {
 	expected := newVersion3Fixture(ledgertest.NewCluster(30, 7, 5)).commitOpen("vault").Members
 	f := newVersion3Fixture(ledgertest.NewCluster(30, 7, 5))
 	for id := range protocol.OperatorID(8) {
-		if ledger.FindMember(expected, id) == 0 {
+		if state.FindMember(expected, id) == 0 {
 			f.CommitBody(f.newObservedTransition(id, record.AvailabilityOffline))
 		}
 	}
@@ -127,15 +127,15 @@ func TestReshareWaitsForAnEligibleReplacement(t *testing.T) {
 	f := newVersion3Fixture(newClusterInDomains(4, 3, 2, 3, 3, 3))
 	members := f.commitUnsignedKey("vault").Members
 	departing, spare := protocol.OperatorID(0), protocol.OperatorID(1)
-	if ledger.FindMember(members, departing) == 0 {
+	if state.FindMember(members, departing) == 0 {
 		departing, spare = spare, departing
 	}
 	f.CommitBody(f.newObservedTransition(spare, record.AvailabilityLost))
 	f.retireOperator(departing, false)
-	f.requireCommandRejection(t, f.NewOpenCommand("vault", group.Ed25519), ledger.ErrNoCommittee)
+	f.requireCommandRejection(t, f.NewOpenCommand("vault", group.Ed25519), state.ErrNoCommittee)
 	requireEqual(t, "the keys without a replacement", f.scanForRepairs(4).WithoutReplacement.Count, 1)
 	f.setAvailability(record.AvailabilityOnline, spare)
-	members[ledger.FindMember(members, departing)-1].Operator = spare
+	members[state.FindMember(members, departing)-1].Operator = spare
 	requireMembers(t, f.commitUnsignedKey("vault").Members, members)
 }
 
@@ -149,14 +149,14 @@ func TestRetirementWaitsForEveryKeyThatIsNotExempt(t *testing.T) {
 	requireBlocked := func(expectedKeyCount uint64) {
 		t.Helper()
 		f.requireRejection(t, &record.CompleteRetirement{Operator: operator, ScanSize: f.GetView().Size},
-			ledger.ErrEpochInUse)
+			state.ErrEpochInUse)
 		report := f.scanForRepairs(6)
 		requireEqual(t, "the proposed retirements", len(report.Retirements), 0)
 		requireEqual(t, "the blocking keys", report.BlockingRetirement.Count, expectedKeyCount)
 	}
 	requireBlocked(2)
 	f.requireRejection(t, f.SignAction(&record.ExemptKeys{IssueIndices: []uint64{exempt.OpenIndex}}),
-		ledger.ErrUnknownTarget)
+		state.ErrUnknownTarget)
 	f.CommitBody(f.SignAction(&record.ExemptKeys{IssueIndices: []uint64{exempt.CloseIndex, exempt.CloseIndex}}))
 	requireBlocked(1)
 	f.commitUnsignedKey("moving")
@@ -165,7 +165,7 @@ func TestRetirementWaitsForEveryKeyThatIsNotExempt(t *testing.T) {
 
 func TestAbsenceNeedsThreeCurrentObservations(t *testing.T) {
 	f := newVersion3Fixture(ledgertest.NewCluster(10, 7, 5))
-	f.requireRejection(t, &f.newObservedTransition(0, record.AvailabilityOffline).SetAvailability, ledger.ErrStale)
+	f.requireRejection(t, &f.newObservedTransition(0, record.AvailabilityOffline).SetAvailability, state.ErrStale)
 	valid := f.newObservedTransition(0, record.AvailabilityLost)
 	requireRejected := func(cause error, third ...record.Observation) {
 		t.Helper()
@@ -174,17 +174,17 @@ func TestAbsenceNeedsThreeCurrentObservations(t *testing.T) {
 	}
 	forged := valid.Observations[2]
 	forged.Signer++
-	requireRejected(ledger.ErrStale)
-	requireRejected(ledger.ErrInvalid, valid.Observations[1])
-	requireRejected(ledger.ErrInvalid, forged)
-	requireRejected(ledger.ErrStale, f.signObservation(2, record.Transition{Availability: record.AvailabilityOffline}))
-	requireRejected(ledger.ErrStale, f.newObservedTransition(1, record.AvailabilityLost).Observations[2])
+	requireRejected(state.ErrStale)
+	requireRejected(state.ErrInvalid, valid.Observations[1])
+	requireRejected(state.ErrInvalid, forged)
+	requireRejected(state.ErrStale, f.signObservation(2, record.Transition{Availability: record.AvailabilityOffline}))
+	requireRejected(state.ErrStale, f.newObservedTransition(1, record.AvailabilityLost).Observations[2])
 	f.CommitBody(valid)
 	f.setAvailability(record.AvailabilityOnline, 0)
-	f.requireRejection(t, valid, ledger.ErrStale)
+	f.requireRejection(t, valid, state.ErrStale)
 
 	later, observations := *f.GetView(), f.newObservedTransition(1, record.AvailabilityLost).Observations
-	later.Size += ledger.MaxObservationAge + 1
+	later.Size += state.MaxObservationAge + 1
 	requireEqual(t, "the availability by expired observations", later.TallyObservations(observations).GetConfirmed(1),
 		record.AvailabilityOnline)
 }

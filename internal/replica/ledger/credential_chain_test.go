@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -116,12 +117,12 @@ func TestRecoveryKeyAloneReplacesTheSpendingKey(t *testing.T) {
 	f.requireRejected(f.newRequest(deriveSigner("third"), protocol.MaxExportLifetime), "more than 10m")
 	export := f.newExport(recoveryName, protocol.MaxExportLifetime)
 	index := f.CommitBody(export).Index
-	repeat := ledger.NewCommand(ledgertest.Now, export)
+	repeat := state.NewCommand(ledgertest.Now, export)
 	if found := protocoltest.Require(f.GetView().FindRepeatedRequest(repeat)); found != index {
 		t.Errorf("the request is at ledger index %d, expected %d", found, index)
 	}
 	export.Authorization.Expiry--
-	if _, err := f.GetView().FindRepeatedRequest(ledger.NewCommand(ledgertest.Now, export)); err == nil {
+	if _, err := f.GetView().FindRepeatedRequest(state.NewCommand(ledgertest.Now, export)); err == nil {
 		t.Error("another authorization with the same request ID counts as recorded")
 	}
 }
@@ -320,8 +321,8 @@ func TestRecordedRedrawIsRecognizedAfterTheReplacementOfItsSpendingKey(t *testin
 	redraw.Signature, redraw.Approval = identity.Sign(digest), ledgertest.SignDigest(deriveSigner("credential"), digest)
 	f.CommitBody(redraw)
 	f.CommitBody(f.newLink("next", recoveryName))
-	err := f.GetView().CheckCommand(ledger.NewCommand(ledgertest.Now, redraw))
-	if !errors.Is(err, ledger.ErrAlreadyApplied) {
+	err := f.GetView().CheckCommand(state.NewCommand(ledgertest.Now, redraw))
+	if !errors.Is(err, state.ErrAlreadyApplied) {
 		t.Errorf("the repeated request is rejected with %v, expected ErrAlreadyApplied", err)
 	}
 }

@@ -4,18 +4,18 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestVaultWhoseCommitteesAllFailGetsNoOther(t *testing.T) {
 	f, hasFailed := newVersion3Fixture(ledgertest.NewCluster(60, 4, 3)), make(map[string]bool)
-	for range ledger.MaxDrawCount {
+	for range state.MaxDrawCount {
 		hasFailed[fmt.Sprint(f.abortNextSession("vault"))] = true
 	}
 	knownissue.Bug{Name: "all-draws-fail"}.ExpectFailure(t, func() error {
-		for range 2 * ledger.MaxDrawCount {
+		for range 2 * state.MaxDrawCount {
 			if !hasFailed[fmt.Sprint(f.abortNextSession("vault"))] {
 				return nil
 			}

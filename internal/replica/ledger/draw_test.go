@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -83,7 +83,7 @@ func TestDrawMatchesTheSpecification(t *testing.T) {
 func TestFailureDomainBoundIsRelaxedOnlyAsFarAsTheGenesisAccepts(t *testing.T) {
 	cluster := newClusterInDomains(7, 5, 8, 8, 8)
 	strict := fixture{ledgertest.NewFixture(cluster, kvtest.NewMemory())}
-	strict.requireCommandRejection(t, strict.NewOpenCommand("vault", group.Ed25519), ledger.ErrNoCommittee)
+	strict.requireCommandRejection(t, strict.NewOpenCommand("vault", group.Ed25519), state.ErrNoCommittee)
 	cluster.Genesis.AcceptFailureDomainRisk = true
 	_, maxDomainSize := fixture{ledgertest.NewFixture(cluster, kvtest.NewMemory())}.countDraws(t, "vault", 50)
 	requireEqual(t, "most members of one domain", maxDomainSize, 3)
@@ -102,9 +102,9 @@ func TestAtMostAFifthOfThePoolIsSkipped(t *testing.T) {
 	f.setAvailability(record.AvailabilityOnline, 2, 3, 4, 9, 10, 11, 12, 13)
 	f.requireSkipped(t, "new")
 	f.requireRejection(t, &record.SetAvailability{Transitions: []record.Transition{{Operator: 2}}},
-		ledger.ErrAlreadyApplied)
+		state.ErrAlreadyApplied)
 	f.requireRejection(t, &record.SetAvailability{Transitions: []record.Transition{{Operator: 2, Availability: 3}}},
-		ledger.ErrInvalid)
+		state.ErrInvalid)
 }
 
 func TestSkippingLeavesACommittee(t *testing.T) {

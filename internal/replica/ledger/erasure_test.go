@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -19,7 +19,7 @@ func newErasureFixture() fixture {
 }
 
 // rotateAndReshare moves the key of "vault" off epoch 1 of operator 0, and retires that epoch.
-func (f fixture) rotateAndReshare() *ledger.Session {
+func (f fixture) rotateAndReshare() *state.Session {
 	f.CommitBody(f.newRegistration(0, 2))
 	session := f.commitUnsignedKey("vault")
 	f.CommitBody(&record.RetireEpoch{EpochID: record.EpochID{Operator: 0, Epoch: 1}})
@@ -31,7 +31,7 @@ func (f fixture) newErasure() *record.EraseEpoch {
 }
 
 func (f fixture) newConfirmation(
-	session *ledger.Session, releasesRecovery bool, signers ...uint8,
+	session *state.Session, releasesRecovery bool, signers ...uint8,
 ) *record.ConfirmShares {
 	keyRecord := protocoltest.Require(f.GetView().GetKeyRecord(session.CloseIndex))
 	digest := record.ComputeConfirmationDigest(f.Genesis.ClusterID, session.ID, keyRecord.Commitments, releasesRecovery)
@@ -48,16 +48,16 @@ func TestErasureNeedsABackupAfterTheRetirement(t *testing.T) {
 	f := newErasureFixture()
 	f.commitUnsignedKey("vault")
 	f.CommitBody(ledgertest.NewBackup(f.GetView()))
-	f.requireRejection(t, f.newErasure(), ledger.ErrStale)
+	f.requireRejection(t, f.newErasure(), state.ErrStale)
 	early := ledgertest.NewBackup(f.GetView())
 	f.CommitBody(f.newConfirmation(f.rotateAndReshare(), false, 0, 1, 2))
 	f.CommitBody(early)
-	f.requireRejection(t, early, ledger.ErrAlreadyApplied)
-	f.requireRejection(t, f.newErasure(), ledger.ErrEpochInUse)
+	f.requireRejection(t, early, state.ErrAlreadyApplied)
+	f.requireRejection(t, f.newErasure(), state.ErrEpochInUse)
 	f.CommitBody(ledgertest.NewBackup(f.GetView()))
-	f.requireRejection(t, &record.EraseEpoch{SigningKey: f.newErasure().SigningKey, Epoch: 2}, ledger.ErrStale)
+	f.requireRejection(t, &record.EraseEpoch{SigningKey: f.newErasure().SigningKey, Epoch: 2}, state.ErrStale)
 	f.CommitBody(f.newErasure())
-	f.requireRejection(t, f.newErasure(), ledger.ErrStale)
+	f.requireRejection(t, f.newErasure(), state.ErrStale)
 }
 
 func TestBackupNeedsAnAdministratorAndThisLedger(t *testing.T) {
@@ -67,7 +67,7 @@ func TestBackupNeedsAnAdministratorAndThisLedger(t *testing.T) {
 		backup := ledgertest.NewBackup(f.GetView())
 		change(backup)
 		backup.Signature = protocoltest.NewKey(signerName).Sign(backup.ComputeDigest(f.Genesis.ClusterID))
-		f.requireRejection(t, backup, ledger.ErrInvalid)
+		f.requireRejection(t, backup, state.ErrInvalid)
 	}
 	replica, administrator := f.Genesis.Referees[0], f.Genesis.Administrators[0]
 	requireInvalid(replica.Name, func(*record.Backup) {})
@@ -83,15 +83,15 @@ func TestErasureNeedsAThresholdOfConfirmations(t *testing.T) {
 	superseded := f.rotateAndReshare()
 	current := f.commitUnsignedKey("vault")
 	f.CommitBody(ledgertest.NewBackup(f.GetView()))
-	f.requireRejection(t, f.newErasure(), ledger.ErrEpochInUse)
-	f.requireRejection(t, f.newConfirmation(superseded, false, 0, 1, 2), ledger.ErrAlreadyApplied)
+	f.requireRejection(t, f.newErasure(), state.ErrEpochInUse)
+	f.requireRejection(t, f.newConfirmation(superseded, false, 0, 1, 2), state.ErrAlreadyApplied)
 	replayed := f.newConfirmation(superseded, false, 0, 1, 2)
 	replayed.Confirmations[0].OpenIndex = current.OpenIndex
 	repeated := f.newConfirmation(current, false, 0, 1, 2)
 	repeated.Confirmations = append(repeated.Confirmations, repeated.Confirmations[0])
 	for _, invalid := range []*record.ConfirmShares{replayed, repeated, f.newConfirmation(current, false, 0, 1),
 		f.newConfirmation(current, false, 0, 1, 1), f.newConfirmation(current, false, 0, 1, 255)} {
-		f.requireRejection(t, invalid, ledger.ErrInvalid)
+		f.requireRejection(t, invalid, state.ErrInvalid)
 	}
 	f.CommitBody(f.newConfirmation(current, false, 0, 1, 3))
 	f.CommitBody(f.newErasure())
@@ -106,7 +106,7 @@ func TestReleaseNeedsTheRecipientsSignatures(t *testing.T) {
 	otherStatement.Confirmations[0].ReleasesRecovery = true
 	for _, invalid := range []record.Body{&record.ReleaseRecovery{IssueIndices: []uint64{session.CloseIndex}},
 		f.newConfirmation(session, true, 0, 1, 2), otherStatement} {
-		f.requireRejection(t, invalid, ledger.ErrInvalid)
+		f.requireRejection(t, invalid, state.ErrInvalid)
 	}
 	f.CommitBody(f.newConfirmation(session, true, 3))
 	requireEqual(t, "size of the recovery data",
@@ -119,7 +119,7 @@ func TestErasureRecordsNeedVersion3(t *testing.T) {
 	confirmation := f.newConfirmation(f.rotateAndReshare(), false, 0, 1, 2)
 	for _, body := range []record.Body{confirmation, ledgertest.NewBackup(f.GetView()), f.newErasure(),
 		f.SignAction(new(record.RotatePool))} {
-		f.requireRejection(t, body, ledger.ErrInvalid)
+		f.requireRejection(t, body, state.ErrInvalid)
 	}
 }
 
@@ -129,7 +129,7 @@ func TestErasureNeedsABackupOfTheConfirmedGeneration(t *testing.T) {
 	f.rotateAndReshare()
 	f.CommitBody(ledgertest.NewBackup(f.GetView()))
 	f.CommitBody(f.newConfirmation(f.commitUnsignedKey("vault"), false, 0, 1, 2))
-	f.requireRejection(t, f.newErasure(), ledger.ErrEpochInUse)
+	f.requireRejection(t, f.newErasure(), state.ErrEpochInUse)
 	f.CommitBody(ledgertest.NewBackup(f.GetView()))
 	f.CommitBody(f.newErasure())
 }
@@ -144,19 +144,19 @@ func TestFinalErasureNeedsVersion5AndEveryEpochErased(t *testing.T) {
 	removeOperator := func(id protocol.OperatorID) {
 		f.CommitBody(f.SignAction(&record.Retire{Operator: f.Genesis.Operators[id].Name, Immediate: true}))
 		final := newFinalErasure(id)
-		f.requireRejection(t, final, ledger.ErrStale)
+		f.requireRejection(t, final, state.ErrStale)
 		f.CommitBody(&record.RetireEpoch{EpochID: record.EpochID{Operator: id, Epoch: 1}})
-		f.requireRejection(t, final, ledger.ErrStale)
+		f.requireRejection(t, final, state.ErrStale)
 		f.CommitBody(ledgertest.NewBackup(f.GetView()))
-		f.requireRejection(t, final, ledger.ErrStale)
+		f.requireRejection(t, final, state.ErrStale)
 		f.CommitBody(&record.EraseEpoch{SigningKey: final.SigningKey, Epoch: 1})
 	}
 	removeOperator(0)
-	f.requireRejection(t, newFinalErasure(0), ledger.ErrStale)
+	f.requireRejection(t, newFinalErasure(0), state.ErrStale)
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version5}))
 	f.CommitBody(newFinalErasure(0))
-	f.requireRejection(t, newFinalErasure(0), ledger.ErrStale)
-	f.requireRejection(t, newFinalErasure(1), ledger.ErrStale)
+	f.requireRejection(t, newFinalErasure(0), state.ErrStale)
+	f.requireRejection(t, newFinalErasure(1), state.ErrStale)
 	removeOperator(1)
 	f.CommitBody(newFinalErasure(1))
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -32,13 +32,13 @@ func TestExemptionDoesNotCoverALaterRetirement(t *testing.T) {
 			f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
 		}
 		f.requireRejection(t, &record.CompleteRetirement{Operator: operator, ScanSize: f.GetView().Size},
-			ledger.ErrEpochInUse)
+			state.ErrEpochInUse)
 		report := f.scanForRepairs(6)
 		requireEqual(t, "the proposed retirements", len(report.Retirements), 0)
 		requireEqual(t, "the blocking keys", report.BlockingRetirement.Count, 1)
 		for _, isRedundant := range []bool{false, true} {
 			exemption := f.SignAction(ledgertest.NewExemption(f.GetView(), issueIndex))
-			command := &ledger.Command{Record: record.Record{Time: exemption.Expiry, Body: exemption}}
+			command := &state.Command{Record: record.Record{Time: exemption.Expiry, Body: exemption}}
 			requireEqual(t, "IsRedundantAction", protocoltest.Require(f.GetView().IsRedundantAction(command)), isRedundant)
 			f.CommitBody(exemption)
 		}
@@ -62,7 +62,7 @@ func TestExemptionOfALaterRetirementIsNotRedundantAtVersion4(t *testing.T) {
 	f, issueIndex, _ := retireAfterExemption(protocol.Version4)
 	for _, isRedundant := range []bool{false, true} {
 		exemption := f.SignAction(ledgertest.NewExemption(f.GetView(), issueIndex))
-		command := ledger.NewCommand(ledgertest.Now, exemption)
+		command := state.NewCommand(ledgertest.Now, exemption)
 		requireEqual(t, "IsRedundantAction", protocoltest.Require(f.GetView().IsRedundantAction(command)), isRedundant)
 		f.CommitBody(exemption)
 	}
@@ -84,9 +84,9 @@ func commitLateExemption(t *testing.T, hasEarlierExemption bool) {
 	f.retireOperator(second, false)
 	f.CommitBody(f.signRedraw(ledgertest.Tenant, key, 0)) // It has a row among the actions.
 	requireEqual(t, "IsRedundantAction",
-		protocoltest.Require(f.GetView().IsRedundantAction(ledger.NewCommand(ledgertest.Now, late))), hasEarlierExemption)
+		protocoltest.Require(f.GetView().IsRedundantAction(state.NewCommand(ledgertest.Now, late))), hasEarlierExemption)
 	f.CommitBody(late)
-	f.requireRejection(t, &record.CompleteRetirement{Operator: second, ScanSize: f.GetView().Size}, ledger.ErrEpochInUse)
+	f.requireRejection(t, &record.CompleteRetirement{Operator: second, ScanSize: f.GetView().Size}, state.ErrEpochInUse)
 	retirements := f.scanForRepairs(6).Retirements
 	requireEqual(t, "the count of proposed retirements", len(retirements), 1)
 	requireEqual(t, "the operator of the proposed retirement", retirements[0].Operator, first)
@@ -132,16 +132,16 @@ func TestExemptionThatCoversNoHolderIsRefused(t *testing.T) {
 	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
 	requireCheckResult := func(exemption record.Action, expected error) {
 		t.Helper()
-		err := f.GetView().CheckCommand(ledger.NewCommand(ledgertest.Now, f.SignAction(exemption)))
+		err := f.GetView().CheckCommand(state.NewCommand(ledgertest.Now, f.SignAction(exemption)))
 		if !errors.Is(err, expected) {
 			t.Fatalf("CheckCommand returns %v, expected %v", err, expected)
 		}
 	}
 	early := ledgertest.NewExemption(f.GetView(), key.CloseIndex)
-	requireCheckResult(early, ledger.ErrInvalid)
+	requireCheckResult(early, state.ErrInvalid)
 	requireCheckResult(ledgertest.NewExemption(f.GetView(), superseded.CloseIndex), nil)
 	f.retireOperator(key.Members[0].Operator, false)
-	requireCheckResult(early, ledger.ErrInvalid)
+	requireCheckResult(early, state.ErrInvalid)
 	f.CommitAction(ledgertest.NewExemption(f.GetView(), key.CloseIndex))
 	f.CommitBody(f.scanForRepairs(6).Retirements[0])
 	requireCheckResult(ledgertest.NewExemption(f.GetView(), key.CloseIndex), nil)

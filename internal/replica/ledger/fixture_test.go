@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -44,12 +45,12 @@ func newClusterInDomains(committeeSize, threshold int, domainSizes ...int) *prot
 	return cluster
 }
 
-func (f fixture) commitOpen(vaultID string) *ledger.Session {
+func (f fixture) commitOpen(vaultID string) *state.Session {
 	return f.CommitCommand(f.NewOpenCommand(vaultID, group.Ed25519)).Session
 }
 
 // newUnsignedIssue qualifies every dealer that is not ejected, and uses the vault hash as the public key.
-func (f fixture) newUnsignedIssue(session *ledger.Session) *record.Issue {
+func (f fixture) newUnsignedIssue(session *state.Session) *record.Issue {
 	view, dealers := f.GetView(), session.Members
 	if session.Generation > 0 {
 		dealers = protocoltest.Require(view.GetSession(session.Previous.OpenIndex)).Members
@@ -62,7 +63,7 @@ func (f fixture) newUnsignedIssue(session *ledger.Session) *record.Issue {
 	return issue
 }
 
-func (f fixture) commitUnsignedKey(vaultID string) *ledger.Session {
+func (f fixture) commitUnsignedKey(vaultID string) *state.Session {
 	return f.CommitBody(f.newUnsignedIssue(f.commitOpen(vaultID))).Session
 }
 
@@ -81,7 +82,7 @@ func (f fixture) newRegistration(operator protocol.OperatorID, epoch uint32) *re
 }
 
 // requireCommandRejection also checks that CheckCommand predicts the rejection and that nothing changes.
-func (f fixture) requireCommandRejection(t reporter, command *ledger.Command, cause error) {
+func (f fixture) requireCommandRejection(t reporter, command *state.Command, cause error) {
 	t.Helper()
 	before, rowsBefore := f.GetView(), listRows(f.Store)
 	if predicted, result := before.CheckCommand(command), f.SubmitCommand(command); !errors.Is(predicted, cause) ||
@@ -96,7 +97,7 @@ func (f fixture) requireCommandRejection(t reporter, command *ledger.Command, ca
 
 func (f fixture) requireRejection(t reporter, body record.Body, cause error) {
 	t.Helper()
-	f.requireCommandRejection(t, ledger.NewCommand(ledgertest.Now, body), cause)
+	f.requireCommandRejection(t, state.NewCommand(ledgertest.Now, body), cause)
 }
 
 func listRows(store kv.Reader) (rows []string) {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -18,7 +18,7 @@ func TestReshareNeedsTheDrawProofOfTheVRFKey(t *testing.T) {
 	f.IssueKey("vault", group.Ed25519)
 	command := f.NewOpenCommand("vault", group.Ed25519)
 	command.Body.(*record.Open).ProveDraw(f.Genesis.ClusterID, protocoltest.NewKey("chosen"))
-	f.requireCommandRejection(t, command, ledger.ErrInvalid)
+	f.requireCommandRejection(t, command, state.ErrInvalid)
 }
 
 func TestOpeningCannotSkipAGeneration(t *testing.T) {
@@ -28,7 +28,7 @@ func TestOpeningCannotSkipAGeneration(t *testing.T) {
 	open := command.Body.(*record.Open)
 	open.Generation++
 	open.ProveDraw(f.Genesis.ClusterID, f.VRFKey)
-	f.requireCommandRejection(t, command, ledger.ErrStale)
+	f.requireCommandRejection(t, command, state.ErrStale)
 }
 
 func TestEvidenceFromAnotherClusterEjectsNobody(t *testing.T) {
@@ -38,7 +38,7 @@ func TestEvidenceFromAnotherClusterEjectsNobody(t *testing.T) {
 		operator.Keyring = protocol.NewKeyring(other.Genesis.ClusterID, operator.SigningKey, 1, operator.Secret)
 		operator.Credential.EpochKeys = operator.Keyring.GetEpochKeys()
 	}
-	f.requireRejection(t, ledgertest.NewEquivocation(other.NewSession(group.Ed25519), 1), ledger.ErrInvalid)
+	f.requireRejection(t, ledgertest.NewEquivocation(other.NewSession(group.Ed25519), 1), state.ErrInvalid)
 	f.CommitBody(ledgertest.NewEquivocation(f.NewSession(group.Ed25519), 1))
 }
 
@@ -56,14 +56,14 @@ func TestRecordsNeedAValidTargetAndSignatures(t *testing.T) {
 		body     record.Body
 		expected error
 	}{
-		{applied, ledger.ErrInvalid},
-		{f.SignAction(&record.AddTenant{Party: withIdentityKey}), ledger.ErrInvalid},
-		{f.SignAction(&record.Retire{Operator: "operator-1"}), ledger.ErrOperatorRemoved},
-		{f.SignAction(&record.RevokeAuditor{Name: "auditor"}), ledger.ErrAlreadyApplied},
-		{&record.CompleteRetirement{Operator: unknownID}, ledger.ErrUnknownTarget},
-		{&record.RetireEpoch{EpochID: record.EpochID{Operator: unknownID}}, ledger.ErrUnknownTarget},
-		{&record.SetAvailability{Transitions: []record.Transition{{Operator: unknownID}}}, ledger.ErrUnknownTarget},
-		{new(record.LateHeader), ledger.ErrUnknownTarget},
+		{applied, state.ErrInvalid},
+		{f.SignAction(&record.AddTenant{Party: withIdentityKey}), state.ErrInvalid},
+		{f.SignAction(&record.Retire{Operator: "operator-1"}), state.ErrOperatorRemoved},
+		{f.SignAction(&record.RevokeAuditor{Name: "auditor"}), state.ErrAlreadyApplied},
+		{&record.CompleteRetirement{Operator: unknownID}, state.ErrUnknownTarget},
+		{&record.RetireEpoch{EpochID: record.EpochID{Operator: unknownID}}, state.ErrUnknownTarget},
+		{&record.SetAvailability{Transitions: []record.Transition{{Operator: unknownID}}}, state.ErrUnknownTarget},
+		{new(record.LateHeader), state.ErrUnknownTarget},
 	} {
 		f.requireRejection(t, c.body, c.expected)
 	}

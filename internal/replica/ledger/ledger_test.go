@@ -12,6 +12,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -53,7 +55,7 @@ func TestProofsLinkEveryEntryAndCheckpoint(t *testing.T) {
 }
 
 // drawCommand returns a command that is often, but not always, acceptable.
-func (f fixture) drawCommand(t *rapid.T) *ledger.Command {
+func (f fixture) drawCommand(t *rapid.T) *state.Command {
 	vaultID := fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "vault"))
 	operator := protocol.OperatorID(rapid.IntRange(0, len(f.Operators)-1).Draw(t, "operator"))
 	epoch := rapid.Uint32Range(1, 3).Draw(t, "epoch")
@@ -75,17 +77,17 @@ func (f fixture) drawCommand(t *rapid.T) *ledger.Command {
 	default:
 		body = f.newUnsignedIssue(protocoltest.Require(f.GetView().GetSession(vault.LastOpenIndex)))
 	}
-	return ledger.NewCommand(ledgertest.Now, body)
+	return state.NewCommand(ledgertest.Now, body)
 }
 
 // requireDerivedState compares reference counts, open sessions and outcome streams with the latest state of every
 // session.
-func requireDerivedState(t reporter, view *ledger.View, sessions []*ledger.Session) {
+func requireDerivedState(t reporter, view *ledger.View, sessions []*state.Session) {
 	keyCounts, sessionCounts, streams := map[record.EpochID]int64{}, map[record.EpochID]int64{},
 		map[protocol.OperatorID][]uint64{}
 	current, openCount := map[protocol.Digest][]record.EpochID{}, 0
 	for _, session := range sessions {
-		if session.State == ledger.SessionOpen {
+		if session.State == state.SessionOpen {
 			openCount++
 			for _, member := range session.Members {
 				sessionCounts[member]++
@@ -114,7 +116,7 @@ func requireDerivedState(t reporter, view *ledger.View, sessions []*ledger.Sessi
 			delete(sessionCounts, id)
 		}
 		var stream []uint64
-		for page := (ledger.Page{}); page.NextIndex < view.Size; {
+		for page := (query.Page{}); page.NextIndex < view.Size; {
 			page = protocoltest.Require(view.ListOperatorClosedSessions(operator.ID, page.NextIndex, 2))
 			for _, closed := range page.ClosedSessions {
 				stream = append(stream, closed.CloseIndex)
@@ -138,15 +140,15 @@ func TestBatchingAndRestartsDoNotChangeTheState(t *testing.T) {
 		f.Store = replicaStore.Clone()
 		f.Ledger = protocoltest.Require(ledger.Load(f.Store, f.Genesis))
 		replica, batch := protocoltest.Require(ledger.Load(replicaStore, f.Genesis)), replicaStore.NewBatch()
-		var sessions []*ledger.Session
+		var sessions []*state.Session
 		for range 60 {
 			command := f.drawCommand(t)
 			expected, actual := f.SubmitCommand(command), protocoltest.Require(replica.Apply(batch, wire.Encode(command)))
 			requireEqual(t, "rejection", fmt.Sprint(actual.Rejection), fmt.Sprint(expected.Rejection))
-			if session := expected.Session; session != nil && session.State == ledger.SessionOpen {
+			if session := expected.Session; session != nil && session.State == state.SessionOpen {
 				sessions = append(sessions, session)
 			} else if session != nil {
-				sessions[slices.IndexFunc(sessions, func(s *ledger.Session) bool { return s.ID == session.ID })] = session
+				sessions[slices.IndexFunc(sessions, func(s *state.Session) bool { return s.ID == session.ID })] = session
 			}
 			if rapid.IntRange(0, 7).Draw(t, "restart") == 7 {
 				requireEqual(t, "restart error", errors.Join(batch.Commit(kv.NoSync), replica.Reload()), nil)
@@ -214,7 +216,7 @@ func FuzzApply(f *testing.F) {
 		&record.LateHeader{SessionID: closed.SessionID, Header: closed.Dealings[0].Header},
 		ledgertest.NewEquivocation(session, 1),
 	} {
-		f.Add(wire.Encode(ledger.NewCommand(ledgertest.Now, body)))
+		f.Add(wire.Encode(state.NewCommand(ledgertest.Now, body)))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		store := base.Store.(*kvtest.Memory).Clone()

@@ -3,7 +3,7 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -31,7 +31,7 @@ func TestOnlyTheLastStepOfALostClosingAppliesWithoutItsRequest(t *testing.T) {
 	f.requireRejected(&short, "step 7 of closing 1: ")
 	f.CommitBody(last)
 	requireEqual(t, "the reload error", f.Reload(), nil)
-	requireEqual(t, "the state", f.GetVault("vault").Closing.State, ledger.VaultClosed)
+	requireEqual(t, "the state", f.GetVault("vault").Closing.State, state.VaultClosed)
 	f.requireRejected(f.signClosingStep(3, record.LastClosingStep), "does not follow")
 }
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -16,7 +16,7 @@ func TestArchivistNeedsVersion4AndRecordsBackupsUntilItIsRevoked(t *testing.T) {
 	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	requireResult := func(body record.Body, expected error) {
 		t.Helper()
-		if err := f.SubmitCommand(ledger.NewCommand(ledgertest.Now, body)).Rejection; !errors.Is(err, expected) {
+		if err := f.SubmitCommand(state.NewCommand(ledgertest.Now, body)).Rejection; !errors.Is(err, expected) {
 			t.Fatalf("the result of %T is %v, expected %v", body, err, expected)
 		}
 		protocoltest.Require(0, f.Reload())
@@ -28,14 +28,14 @@ func TestArchivistNeedsVersion4AndRecordsBackupsUntilItIsRevoked(t *testing.T) {
 	}
 	addition := &record.AddArchivist{Party: ledgertest.NewParty("archivist")}
 	requireResult(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}), nil)
-	requireResult(f.SignAction(addition), ledger.ErrInvalid)
+	requireResult(f.SignAction(addition), state.ErrInvalid)
 	requireResult(f.SignAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")}), nil)
 	requireResult(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version4}), nil)
 	requireResult(f.SignAction(addition), nil)
-	requireResult(signBackup("auditor"), ledger.ErrInvalid)
-	requireResult(f.SignAction(&record.RevokeAuditor{Name: "archivist"}), ledger.ErrUnknownTarget)
+	requireResult(signBackup("auditor"), state.ErrInvalid)
+	requireResult(f.SignAction(&record.RevokeAuditor{Name: "archivist"}), state.ErrUnknownTarget)
 	requireResult(signBackup("archivist"), nil)
 	requireResult(f.SignAction(&record.RevokeArchivist{Name: "archivist"}), nil)
-	requireResult(signBackup("archivist"), ledger.ErrInvalid)
-	requireResult(f.SignAction(addition), ledger.ErrDuplicate)
+	requireResult(signBackup("archivist"), state.ErrInvalid)
+	requireResult(f.SignAction(addition), state.ErrDuplicate)
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -53,7 +55,7 @@ func (r *peerRequest) Transcode(c *wire.Codec) {
 }
 
 type peerResponse struct {
-	segment Segment
+	segment log.Segment
 	// proof shows that the target extends the ledger that ends with segment.
 	proof record.Proof
 	// recoveries answers a prefix of recoveryIndices. An element is empty if the peer lacks it.
@@ -64,14 +66,14 @@ func (r *peerResponse) Transcode(c *wire.Codec) {
 	r.segment.Transcode(c)
 	c.Bytes((*[]byte)(&r.proof), maxProofSize)
 	wire.ListFunc(c, &r.recoveries, maxRequestedRecoveries, func(recovery *[]byte, c *wire.Codec) {
-		c.Bytes(recovery, MaxEntrySize)
+		c.Bytes(recovery, log.MaxEntrySize)
 	})
 }
 
 // NewPeerRebuild prepares to extend the ledger in store, of which own is the view.
 func NewPeerRebuild(store kv.Store, own *View, target *record.Checkpoint) (*PeerRebuild, error) {
-	r := &PeerRebuild{store: store, genesis: own.Genesis, vaultHashKey: own.vaultHashKey, own: own.ComputeCheckpoint(),
-		target: target}
+	r := &PeerRebuild{store: store, genesis: own.Genesis, vaultHashKey: state.GetVaultHashKey(&own.View.View),
+		own: own.ComputeCheckpoint(), target: target}
 	switch {
 	case target.Size == 0 || target.Size > record.MaxLedgerSize:
 		return nil, fmt.Errorf("the ledger size is %d, expected 1 to %d", target.Size, uint64(record.MaxLedgerSize))
@@ -140,12 +142,12 @@ func (r *PeerRebuild) AddResponse(encoded []byte) error {
 	case len(response.segment.Entries) == 0:
 		return errors.New("its segment has no entries")
 	}
-	err := r.rebuilder.addSegment(&response.segment, func(view *View, report *RebuildReport) error {
+	err := r.rebuilder.addSegment(&response.segment, func(extended *log.Log, report *RebuildReport) error {
 		// Such an owner is either this source's forgery or, if every peer has it, that of a leader of protocol version 2.
 		if report.ForeignOwnerCount > 0 && r.sourceCount < peerCount {
 			return errors.New("the owner of a vault contradicts its hash")
 		}
-		return r.target.VerifyConsistency(view.ComputeCheckpoint(), response.proof)
+		return r.target.VerifyConsistency(extended.ComputeCheckpoint(), response.proof)
 	})
 	if err == nil {
 		r.sourceCount = 0
@@ -176,13 +178,10 @@ func (r *Rebuilder) addMissingRecovery(issueIndex uint64, encoded []byte) error 
 	if err := errors.Join(err, wire.Decode(encoded, recovery)); err != nil {
 		return err
 	}
-	if actual, expected := recovery.ComputeDigest(), getRecoveryDigest(keyRecord); actual != expected {
+	if actual, expected := recovery.ComputeDigest(), log.GetRecoveryDigest(keyRecord); actual != expected {
 		return fmt.Errorf("the recovery data has digest %s, expected %s", actual, expected)
 	}
 	batch := r.store.NewBatch()
-	t := transaction{view: &r.ledger.applied, writer: batch}
-	batch.Delete(tableMissingRecoveries.newIndexKey(issueIndex))
-	t.insertRow(tableRecoveries.newIndexKey(issueIndex), recovery)
-	t.writeRow(tableHead.newKey(nil), &t.view.head)
+	r.ledger.InsertMissingRecovery(batch, issueIndex, recovery)
 	return batch.Commit(kv.NoSync)
 }

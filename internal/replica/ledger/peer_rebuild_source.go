@@ -1,9 +1,11 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -14,12 +16,12 @@ func ServePeerRebuild(rows Reader, encoded []byte, maxBytes int) ([]byte, error)
 	if err := wire.Decode(encoded, &request); err != nil {
 		return nil, err
 	}
-	view, response := &View{reader: rows}, new(peerResponse)
+	response := new(peerResponse)
 	var err error
 	if len(request.recoveryIndices) > 0 {
-		response.recoveries, err = view.readRecoveries(request.recoveryIndices, maxBytes)
+		response.recoveries, err = readRecoveries(rows, request.recoveryIndices, maxBytes)
 	} else {
-		err = view.proveSegment(&request, response, maxBytes)
+		err = proveSegment(rows, &request, response, maxBytes)
 	}
 	if err != nil {
 		return nil, err
@@ -27,9 +29,9 @@ func ServePeerRebuild(rows Reader, encoded []byte, maxBytes int) ([]byte, error)
 	return wire.Encode(response), nil
 }
 
-func (v *View) readRecoveries(issueIndices []uint64, maxBytes int) (recoveries [][]byte, err error) {
+func readRecoveries(rows Reader, issueIndices []uint64, maxBytes int) (recoveries [][]byte, err error) {
 	for _, issueIndex := range issueIndices {
-		recovery, err := v.FindEncodedRecovery(issueIndex)
+		recovery, err := query.FindStoredRecovery(rows, issueIndex)
 		maxBytes -= len(recovery)
 		if err != nil || maxBytes < 0 && len(recoveries) > 0 {
 			return recoveries, err
@@ -39,26 +41,22 @@ func (v *View) readRecoveries(issueIndices []uint64, maxBytes int) (recoveries [
 	return recoveries, nil
 }
 
-// proveSegment loads the head and the frontier into a view that has only a reader.
-func (v *View) proveSegment(request *peerRequest, response *peerResponse, maxBytes int) error {
-	hasHead, err := v.findRow(tableHead.newKey(nil), &v.head)
-	if !hasHead || err != nil {
-		return cmp.Or(err, fmt.Errorf("ledger entries after the genesis: %w", ErrNotFound))
-	}
-	if err := v.loadFrontier(); err != nil {
+func proveSegment(rows Reader, request *peerRequest, response *peerResponse, maxBytes int) error {
+	stored, err := state.LoadLog(rows)
+	if err != nil {
 		return err
 	}
-	checkpoint, err := v.ComputePrefixCheckpoint(request.target.Size)
+	checkpoint, err := stored.ComputePrefixCheckpoint(request.target.Size)
 	if err != nil || checkpoint.Root != request.target.Root {
 		return fmt.Errorf("checkpoint with root %s: %w", request.target.Root, ErrNotFound)
 	}
-	segment := &Segment{Start: request.start}
+	segment := &log.Segment{Start: request.start}
 	if !request.omitsEntries {
-		if segment, err = v.readEntries(request.start, checkpoint.Size, maxBytes); err != nil {
+		if segment, err = query.ReadStoredSegment(rows, request.start, checkpoint.Size, maxBytes); err != nil {
 			return err
 		}
 	}
 	response.segment = *segment
-	response.proof, err = v.proveConsistency(checkpoint.Size, segment.GetEnd())
+	response.proof, err = stored.ProvePrefixConsistency(checkpoint.Size, segment.GetEnd())
 	return err
 }

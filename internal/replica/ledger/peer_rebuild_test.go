@@ -6,6 +6,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -57,7 +59,7 @@ func newIndexKey(table byte, index uint64) []byte {
 
 func TestPeerRebuildReplacesASourceThatForgesOrWithholds(t *testing.T) {
 	f := newHistoryFixture(t)
-	renameVault := func(session *ledger.Session, vaultID string) kv.Reader {
+	renameVault := func(session *state.Session, vaultID string) kv.Reader {
 		return f.editRow(append([]byte("le"), session.VaultHash[:]...), func(row []byte) []byte {
 			return bytes.Replace(row, []byte(vaultID), bytes.ToUpper([]byte(vaultID)), 1)
 		})
@@ -90,7 +92,7 @@ func TestPeerRebuildReplacesASourceThatForgesOrWithholds(t *testing.T) {
 }
 
 func TestPeerRebuildKeepsAForeignOwnerThatEveryPeerHas(t *testing.T) {
-	f := fixture{commitForeignOpen(t, ledger.Owner{Tenant: "other", VaultID: "unrelated"}).Fixture}
+	f := fixture{commitForeignOpen(t, log.Owner{Tenant: "other", VaultID: "unrelated"}).Fixture}
 	store, _ := f.rebuildFromPeers(t, f.Store)
 	f.requireSameRows(t, store)
 }

@@ -3,7 +3,7 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -14,5 +14,5 @@ func TestSelectionOfVersion4IsPermanent(t *testing.T) {
 	requireEqual(t, "version 4 rules at version 3", f.GetView().HasVersion4Rules(), false)
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version4}))
 	requireEqual(t, "version 4 rules at version 4", f.GetView().HasVersion4Rules(), true)
-	f.requireRejection(t, f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}), ledger.ErrInvalid)
+	f.requireRejection(t, f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}), state.ErrInvalid)
 }

@@ -5,16 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -77,14 +80,14 @@ func (r *Rebuilder) GetView() *View { return r.ledger.GetView() }
 
 // AddSegment verifies the next entries on all cores, and commits them without a sync.
 // After an error, the store and the Rebuilder are as before the call.
-func (r *Rebuilder) AddSegment(segment *Segment) error {
-	return r.addSegment(segment, func(*View, *RebuildReport) error { return nil })
+func (r *Rebuilder) AddSegment(segment *log.Segment) error {
+	return r.addSegment(segment, func(*log.Log, *RebuildReport) error { return nil })
 }
 
 // AddStore adds the remaining entries of rows, which may be forged. See ReadStoredSegment.
 func (r *Rebuilder) AddStore(ctx context.Context, rows Reader) error {
 	for ctx.Err() == nil {
-		segment, err := ReadStoredSegment(rows, r.GetView().Size, SegmentBytes)
+		segment, err := query.ReadStoredSegment(rows, r.GetView().Size, math.MaxUint64, SegmentBytes)
 		if err != nil || len(segment.Entries) == 0 {
 			return err
 		}
@@ -95,8 +98,8 @@ func (r *Rebuilder) AddStore(ctx context.Context, rows Reader) error {
 	return ctx.Err()
 }
 
-// addSegment commits only if checkResult accepts the resulting view, and the report of this segment alone.
-func (r *Rebuilder) addSegment(segment *Segment, checkResult func(*View, *RebuildReport) error) error {
+// addSegment commits only if checkResult accepts the resulting log, and the report of this segment alone.
+func (r *Rebuilder) addSegment(segment *log.Segment, checkResult func(*log.Log, *RebuildReport) error) error {
 	if expected := r.GetView().Size; segment.Start != expected {
 		return fmt.Errorf("the segment starts at ledger index %d, expected %d", segment.Start, expected)
 	}
@@ -104,7 +107,7 @@ func (r *Rebuilder) addSegment(segment *Segment, checkResult func(*View, *Rebuil
 	defer s.batch.Close()
 	err := s.replayEntries(segment)
 	if err == nil {
-		err = checkResult(&r.ledger.applied, &s.report)
+		err = checkResult(&r.ledger.GetAppliedView().Log, &s.report)
 	}
 	if err == nil {
 		err = s.batch.Commit(kv.NoSync)
@@ -137,7 +140,7 @@ type segmentReplay struct {
 	report RebuildReport
 }
 
-func (s *segmentReplay) replayEntries(segment *Segment) (err error) {
+func (s *segmentReplay) replayEntries(segment *log.Segment) (err error) {
 	s.workers.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for offset := 0; offset < len(segment.Entries) && err == nil; offset++ {
 		if err = s.replayEntry(&segment.Entries[offset]); err != nil {
@@ -147,17 +150,17 @@ func (s *segmentReplay) replayEntries(segment *Segment) (err error) {
 	return cmp.Or(s.workers.Wait(), err)
 }
 
-func (s *segmentReplay) replayEntry(entry *Entry) error {
+func (s *segmentReplay) replayEntry(entry *log.Entry) error {
 	command, err := s.decodeCommand(entry)
 	if err != nil {
 		return err
 	}
-	result, err := s.ledger.applyConcurrently(s.batch, command, s.workers.Go)
+	result, err := s.ledger.Rebuild(s.batch, *command, s.workers.Go)
 	if err := cmp.Or(err, result.Rejection); err != nil {
 		return err
 	}
-	view := &s.ledger.applied
-	isTolerated := !view.HasVersion3Rules()
+	view := s.ledger.GetAppliedView()
+	isTolerated := !view.Rules.RequiresVerifications
 	if !isTolerated && !s.VerifiesKeys {
 		return nil
 	}
@@ -181,8 +184,8 @@ func (s *segmentReplay) replayEntry(entry *Entry) error {
 	return nil
 }
 
-func (s *segmentReplay) decodeCommand(entry *Entry) (command *Command, err error) {
-	command = &Command{isReplay: true, isRebuild: true}
+func (s *segmentReplay) decodeCommand(entry *log.Entry) (command *state.Command, err error) {
+	command = new(state.Command)
 	if err := wire.Decode(entry.Record, &command.Record); err != nil {
 		return nil, err
 	}
@@ -192,25 +195,25 @@ func (s *segmentReplay) decodeCommand(entry *Entry) (command *Command, err error
 			return nil, fmt.Errorf("recovery data: %w", err)
 		}
 	}
-	if open, isOpen := command.Body.(*record.Open); isOpen && opensVault(open) {
+	if open, isOpen := command.Body.(*record.Open); isOpen && log.OpensVault(open) {
 		command.Owner, err = s.verifyOwner(entry, open.VaultHash)
 	}
 	return command, err
 }
 
 // verifyOwner returns the owner to store for the first session of the vault with hash.
-func (s *segmentReplay) verifyOwner(entry *Entry, hash protocol.Digest) (*Owner, error) {
-	view, owner, salt := &s.ledger.applied, entry.Owner, entry.Salt
+func (s *segmentReplay) verifyOwner(entry *log.Entry, hash protocol.Digest) (*log.Owner, error) {
+	view, owner, salt := s.ledger.GetAppliedView(), entry.Owner, entry.Salt
 	switch {
 	case owner == nil:
 		return nil, fmt.Errorf("vault %s has no owner", hash)
 	case s.hasVaultHashKey:
-		salt = view.deriveSalt(*owner)
+		salt = view.DeriveSalt(*owner)
 	case salt == protocol.Digest{}:
 		s.report.UncheckedOwnerCount++
 		return owner, nil
 	}
-	if view.HasVersion3Rules() {
+	if view.Rules.HashesTenant {
 		if hash != protocol.ComputeTenantVaultHash(salt, owner.Tenant, owner.VaultID) {
 			return nil, fmt.Errorf("the owner of vault %s contradicts that hash", hash)
 		}
@@ -221,7 +224,8 @@ func (s *segmentReplay) verifyOwner(entry *Entry, hash protocol.Digest) (*Owner,
 	}
 	// A salt does not prove the tenant, so an archive may hold a forged one. The vault hash key finds the real one.
 	for _, tenant := range view.Registry.ListTenants() {
-		if candidate := (Owner{tenant.Name, owner.VaultID}); view.hasEarlierHash(candidate, hash) {
+		candidate := log.Owner{Tenant: tenant.Name, VaultID: owner.VaultID}
+		if view.HasEarlierHash(candidate, hash) {
 			return &candidate, nil
 		}
 	}

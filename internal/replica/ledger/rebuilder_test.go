@@ -9,6 +9,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -21,7 +23,7 @@ import (
 type historyFixture struct {
 	fixture
 	// earlier is a vault of protocol version 2, and disputed one of version 3 that still has recovery data.
-	earlier, disputed *ledger.Session
+	earlier, disputed *state.Session
 }
 
 func newHistoryFixture(t *testing.T) *historyFixture {
@@ -37,15 +39,15 @@ func newHistoryFixture(t *testing.T) *historyFixture {
 	return f
 }
 
-func (f fixture) issueDisputed(vaultID string) *ledger.Session {
+func (f fixture) issueDisputed(vaultID string) *state.Session {
 	session := f.OpenSession(vaultID, group.Ed25519)
 	keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
 	return f.CommitIssue(session, keyRecord, recovery).Session
 }
 
 // readSegment returns all entries after the genesis, through their encoding.
-func (f fixture) readSegment() *ledger.Segment {
-	decoded := new(ledger.Segment)
+func (f fixture) readSegment() *log.Segment {
+	decoded := new(log.Segment)
 	return protocoltest.Require(decoded,
 		wire.Decode(wire.Encode(protocoltest.Require(f.GetView().ReadSegment(1, ledger.SegmentBytes))), decoded))
 }
@@ -100,19 +102,19 @@ func TestRebuilderIgnoresTheDerivedRowsOfAStore(t *testing.T) {
 func TestRebuilderRefusesAForgedSegmentAndKeepsItsState(t *testing.T) {
 	f := newHistoryFixture(t)
 	openOffset, issueOffset := f.disputed.OpenIndex-1, f.disputed.CloseIndex-1
-	for expected, forge := range map[string]func(*ledger.Segment){
-		"starts at":             func(s *ledger.Segment) { s.Start++ },
-		"has no owner":          func(s *ledger.Segment) { s.Entries[openOffset].Owner = nil },
-		"contradicts that hash": func(s *ledger.Segment) { s.Entries[openOffset].Owner.Tenant = "other" },
-		"has digest":            func(s *ledger.Segment) { s.Entries[issueOffset].Recovery[200]++ },
-		"no session has ID":     func(s *ledger.Segment) { s.Entries[openOffset] = s.Entries[issueOffset] },
-		"verifications of session": func(s *ledger.Segment) {
+	for expected, forge := range map[string]func(*log.Segment){
+		"starts at":             func(s *log.Segment) { s.Start++ },
+		"has no owner":          func(s *log.Segment) { s.Entries[openOffset].Owner = nil },
+		"contradicts that hash": func(s *log.Segment) { s.Entries[openOffset].Owner.Tenant = "other" },
+		"has digest":            func(s *log.Segment) { s.Entries[issueOffset].Recovery[200]++ },
+		"no session has ID":     func(s *log.Segment) { s.Entries[openOffset] = s.Entries[issueOffset] },
+		"verifications of session": func(s *log.Segment) {
 			issue := f.newUnsignedIssue(f.disputed)
 			issue.Verifications[1].Signature[0]++
-			s.Entries[issueOffset] = ledger.Entry{Record: wire.Encode(&record.Record{Body: issue})}
+			s.Entries[issueOffset] = log.Entry{Record: wire.Encode(&record.Record{Body: issue})}
 		},
-		"(public key ": func(s *ledger.Segment) {
-			s.Entries[issueOffset] = ledger.Entry{Record: wire.Encode(&record.Record{Body: f.newUnsignedIssue(f.disputed)})}
+		"(public key ": func(s *log.Segment) {
+			s.Entries[issueOffset] = log.Entry{Record: wire.Encode(&record.Record{Body: f.newUnsignedIssue(f.disputed)})}
 		},
 	} {
 		for _, vaultHashKey := range []*protocol.Secret{nil, new(protocol.Secret)} {

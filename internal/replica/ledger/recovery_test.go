@@ -3,8 +3,8 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -33,7 +33,7 @@ func TestRecoveryCancelsAPendingEnrollmentAndAPendingClosing(t *testing.T) {
 	lastStep := f.advanceToLastStep()
 	f.commitRecovery(1)
 	requireEqual(t, "the pending credential", f.getEnrollment().Pending, nil)
-	requireEqual(t, "the vault's state", f.GetVault("vault").Closing.State, ledger.VaultOpen)
+	requireEqual(t, "the vault's state", f.GetVault("vault").Closing.State, state.VaultOpen)
 	f.requireRejected(lastStep, "does not follow")
 }
 
@@ -69,7 +69,7 @@ func TestLedgerIndexesRetainedRecordsFromTheSelectionOfVersion4(t *testing.T) {
 	protocoltest.Require(f, f.Reload())
 
 	var indices []uint64
-	protocoltest.Require(f, f.GetView().ScanRetainedEntries(0, func(entry *ledger.RetainedEntry) bool {
+	protocoltest.Require(f, f.GetView().ScanRetainedEntries(0, func(entry *state.RetainedEntry) bool {
 		indices = append(indices, entry.Index)
 		return true
 	}))

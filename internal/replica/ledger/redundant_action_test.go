@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -14,7 +14,7 @@ import (
 func TestOnlyValidActionsWithAPermanentEffectAreRedundant(t *testing.T) {
 	f := newGovernanceFixture(t, protocol.Version4)
 	isRedundant := func(body record.Body) bool {
-		return protocoltest.Require(f.GetView().IsRedundantAction(ledger.NewCommand(ledgertest.Now, body)))
+		return protocoltest.Require(f.GetView().IsRedundantAction(state.NewCommand(ledgertest.Now, body)))
 	}
 	selection := &record.SetProtocolVersion{Version: protocol.Version5}
 	requireEqual(t, "first selection", isRedundant(f.SignAction(selection)), false)
@@ -32,7 +32,7 @@ func TestOnlyValidActionsWithAPermanentEffectAreRedundant(t *testing.T) {
 	interrupted, repeated := signMove("b:1", 2), signMove("a:1", 1)
 	requireEqual(t, "second move", isRedundant(repeated), false)
 	f.CommitBody(repeated)
-	if err := f.GetView().CheckCommand(ledger.NewCommand(ledgertest.Now, interrupted)); !errors.Is(err, ledger.ErrStale) {
+	if err := f.GetView().CheckCommand(state.NewCommand(ledgertest.Now, interrupted)); !errors.Is(err, state.ErrStale) {
 		t.Fatalf("the check of the interrupted move returned %v, expected ErrStale", err)
 	}
 }

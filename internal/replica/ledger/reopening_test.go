@@ -3,7 +3,7 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -15,7 +15,7 @@ func TestReopeningAnOpenVaultVoidsAClosingRequestInTransit(t *testing.T) {
 	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
 	f.CommitBody(reopening)
 	f.requireRejected(delayed, "sequence is 1, expected 2")
-	requireEqual(t, "the state", f.GetVault("vault").Closing.State, ledger.VaultOpen)
+	requireEqual(t, "the state", f.GetVault("vault").Closing.State, state.VaultOpen)
 
 	f.CommitBody(f.newClosing("identity", false))
 	f.requireRejected(f.newClosing("identity", false), "closing already")

@@ -6,13 +6,16 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-func runRepairScan(view *ledger.View, minLiveHolderCount, keyLimit int) (report *ledger.RepairReport) {
-	scan := protocoltest.Require(view.NewRepairScan(minLiveHolderCount, keyLimit))
+func runRepairScan(view *ledger.View, minLiveHolderCount, keyLimit int) (report *plan.RepairReport) {
+	scan := protocoltest.Require(plan.NewRepairScan(view, minLiveHolderCount, keyLimit))
 	for report == nil {
 		report = protocoltest.Require(scan.ScanNextPage())
 	}
@@ -20,21 +23,21 @@ func runRepairScan(view *ledger.View, minLiveHolderCount, keyLimit int) (report 
 }
 
 func TestRepairRanksKeysByLiveHolders(t *testing.T) {
-	keyCount := ledger.MaxScanRowCount + 100 // More than one step of the scan.
+	keyCount := state.MaxScanRowCount + 100 // More than one step of the scan.
 	if testing.Short() {
 		keyCount = 300
 	}
 	f := newFixture(14, 7, 5)
-	var sessions []*ledger.Session
+	var sessions []*state.Session
 	for number := range keyCount {
 		sessions = append(sessions, f.commitUnsignedKey(fmt.Sprint(number)))
 	}
 	f.setAvailability(record.AvailabilityLost, 0, 1, 2)
 	f.setAvailability(record.AvailabilityOffline, 3)
-	var keysByLiveHolders [8][]ledger.RepairCandidate
+	var keysByLiveHolders [8][]plan.RepairCandidate
 	for _, session := range sessions {
 		liveCount := len(slices.DeleteFunc(session.Members, func(member record.EpochID) bool { return member.Operator < 3 }))
-		key := ledger.RepairCandidate{Generation: ledger.Generation{OpenIndex: session.OpenIndex,
+		key := plan.RepairCandidate{Generation: state.Generation{OpenIndex: session.OpenIndex,
 			IssueIndex: session.CloseIndex}, LiveHolderCount: liveCount}
 		keysByLiveHolders[liveCount] = append(keysByLiveHolders[liveCount], key)
 	}
@@ -49,25 +52,26 @@ func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {
 	f := newFixture(5, 4, 3)
 	session := f.commitOpen("vault")
 	operator := f.GetView().Registry.Operators[session.Members[0].Operator]
-	f.requireRejection(t, &record.CompleteRetirement{Operator: operator.ID, ScanSize: f.GetView().Size}, ledger.ErrStale)
+	f.requireRejection(t, &record.CompleteRetirement{Operator: operator.ID, ScanSize: f.GetView().Size}, state.ErrStale)
 	f.CommitBody(f.SignAction(&record.Retire{Operator: operator.Name}))
 	f.requireRejection(t, f.SignAction(&record.Retire{Operator: f.Genesis.Operators[session.Members[1].Operator].Name}),
-		ledger.ErrNoCommittee)
+		state.ErrNoCommittee)
 	requireEqual(t, "retirements during the session", len(runRepairScan(f.GetView(), 3, 10).Retirements), 0)
 	f.CommitBody(f.newUnsignedIssue(session))
 	requireEqual(t, "retirements below the margin", len(runRepairScan(f.GetView(), 4, 10).Retirements), 0)
 
-	// With a smaller margin the key need not move, unless it loses another holder before the record applies.
-	retirement := runRepairScan(f.GetView(), 3, 10).Retirements[0]
+	// Before protocol version 3 the key need not move, unless it loses another holder before the record applies.
+	retirement := &record.CompleteRetirement{Operator: operator.ID, ScanSize: f.GetView().Size}
+	requireEqual(t, "rejection", f.GetView().CheckCommand(state.NewCommand(ledgertest.Now, retirement)), nil)
 	f.setAvailability(record.AvailabilityLost, session.Members[1].Operator)
-	f.requireRejection(t, retirement, ledger.ErrStale)
+	f.requireRejection(t, retirement, state.ErrStale)
 	f.setAvailability(record.AvailabilityOnline, session.Members[1].Operator)
 
 	f.commitUnsignedKey("vault")
 	report := runRepairScan(f.GetView(), 4, 10)
 	requireEqual(t, "repairable count", report.RepairableCount, 0)
 	f.CommitBody(report.Retirements[0])
-	requireEqual(t, "status", f.GetView().Registry.Operators[operator.ID].Status, ledger.StatusRetired)
+	requireEqual(t, "status", f.GetView().Registry.Operators[operator.ID].Status, state.StatusRetired)
 }
 
 func TestRepairOmitsKeysThatNoDrawImproves(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -15,7 +15,7 @@ import (
 func TestRequestFromBeforeTheHighestLinkIsNotRepeated(t *testing.T) {
 	f := newChainFixture(t)
 	request := f.newRequestBy("credential")
-	repeat := ledger.NewCommand(ledgertest.Now, new(*request))
+	repeat := state.NewCommand(ledgertest.Now, new(*request))
 	f.CommitBody(request)
 	protocoltest.Require(f.GetView().FindRepeatedRequest(repeat))
 	f.CommitBody(f.newLink("second", recoveryName))
@@ -31,7 +31,7 @@ func TestCertificateWithTheRecoveryKeyBlocksNoReplacement(t *testing.T) {
 	party := protocol.Party{Name: ledgertest.Tenant}
 	copy(party.Key[:], f.getEnrollment().Chain.Root.RecoveryKey)
 	addition := f.SignAction(&record.AddTenantKey{Party: party})
-	if err := f.GetView().CheckCommand(ledger.NewCommand(ledgertest.Now, addition)); err == nil ||
+	if err := f.GetView().CheckCommand(state.NewCommand(ledgertest.Now, addition)); err == nil ||
 		!strings.Contains(err.Error(), "is the recovery key") {
 		t.Errorf("the leader's check returns %v, expected a rejection of the recovery key", err)
 	}
@@ -39,7 +39,7 @@ func TestCertificateWithTheRecoveryKeyBlocksNoReplacement(t *testing.T) {
 	f.requireRejected(f.newLink("second", recoveryName), "TLS certificate")
 	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
 	requireEqual(t, "the rejection",
-		f.SubmitCommand(ledger.NewCommand(ledgertest.Now, f.newLink("second", recoveryName))).Rejection, nil)
+		f.SubmitCommand(state.NewCommand(ledgertest.Now, f.newLink("second", recoveryName))).Rejection, nil)
 	f.requireRejected(f.newLink("identity", recoveryName), "TLS certificate")
 }
 
@@ -60,7 +60,7 @@ func TestRequestFromBeforeThePinIsNotRepeated(t *testing.T) {
 	f := newUpgradedFixture(t)
 	f.commitDelayed(f.newEnroll("identity", "credential", "credential"))
 	request := f.newRequestBy("credential")
-	repeat := ledger.NewCommand(ledgertest.Now, new(*request))
+	repeat := state.NewCommand(ledgertest.Now, new(*request))
 	f.CommitBody(request)
 	f.endDelay()
 	protocoltest.Require(f.GetView().FindRepeatedRequest(repeat))

@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -25,13 +26,13 @@ func storeInvalidRow(t *testing.T, store kv.Store, table byte, index uint64) {
 	}
 }
 
-// applyBody commits the batch after success, and after ledger.ErrUnchanged.
+// applyBody commits the batch after success, and after state.ErrUnchanged.
 func (f fixture) applyBody(t *testing.T, body record.Body) error {
 	t.Helper()
 	batch := f.Store.NewBatch()
 	defer batch.Close()
-	result, err := f.Apply(batch, wire.Encode(ledger.NewCommand(ledgertest.Now, body)))
-	if err == nil || errors.Is(err, ledger.ErrUnchanged) {
+	result, err := f.Apply(batch, wire.Encode(state.NewCommand(ledgertest.Now, body)))
+	if err == nil || errors.Is(err, state.ErrUnchanged) {
 		if err := errors.Join(result.Rejection, batch.Commit(kv.NoSync)); err != nil {
 			t.Fatal(err)
 		}
@@ -46,7 +47,7 @@ func TestRowErrorInTheCheckOfARecordChangesNothing(t *testing.T) {
 	storeInvalidRow(t, f.Store, 'x', session.OpenIndex)
 	rows, size := listRows(f.Store), f.GetView().Size
 	err := f.applyBody(t, &record.Abort{SessionID: session.ID, Reason: "test"})
-	if !errors.Is(err, ledger.ErrUnchanged) || !errors.Is(err, ledger.ErrRow) || f.GetView().Size != size ||
+	if !errors.Is(err, state.ErrUnchanged) || !errors.Is(err, ledger.ErrRow) || f.GetView().Size != size ||
 		!slices.Equal(listRows(f.Store), rows) {
 		t.Fatalf("Apply returned %v at size %d, expected a row error and no change", err, f.GetView().Size)
 	}
@@ -72,7 +73,7 @@ func TestRowErrorInARecentSessionStopsNoReplica(t *testing.T) {
 		for index := range 1024 {
 			transition := record.Transition{Availability: availabilities[index%2]}
 			switch err := f.applyBody(t, &record.SetAvailability{Transitions: []record.Transition{transition}}); {
-			case errors.Is(err, ledger.ErrRow) && !errors.Is(err, ledger.ErrUnchanged):
+			case errors.Is(err, ledger.ErrRow) && !errors.Is(err, state.ErrUnchanged):
 				return err
 			case err != nil:
 				t.Fatal(err)

@@ -8,8 +8,9 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -18,29 +19,29 @@ import (
 func TestOneVaultHasOneKey(t *testing.T) {
 	f := newFixture(8, 4, 3)
 	first := f.NewOpenCommand("vault", group.Secp256k1)
-	f.requireRejection(t, first.Body, ledger.ErrInvalid) // No owner.
+	f.requireRejection(t, first.Body, state.ErrInvalid) // No owner.
 	aborted := f.CommitCommand(first).Session
-	f.requireCommandRejection(t, first, ledger.ErrSessionOpen)
-	f.requireCommandRejection(t, f.NewOpenCommand("vault", group.Ed25519), ledger.ErrCurveConflict)
+	f.requireCommandRejection(t, first, state.ErrSessionOpen)
+	f.requireCommandRejection(t, f.NewOpenCommand("vault", group.Ed25519), state.ErrCurveConflict)
 	f.CommitBody(&record.Abort{SessionID: aborted.ID})
-	f.requireRejection(t, f.newUnsignedIssue(aborted), ledger.ErrSessionClosed)
-	f.requireCommandRejection(t, first, ledger.ErrStale)
+	f.requireRejection(t, f.newUnsignedIssue(aborted), state.ErrSessionClosed)
+	f.requireCommandRejection(t, first, state.ErrStale)
 
 	second := f.NewOpenCommand("vault", group.Ed25519)
 	issued := f.IssueKey("vault", group.Ed25519).Session
 	requireEqual(t, "attempt", issued.Attempt, 1)
-	f.requireRejection(t, &record.Abort{SessionID: issued.ID}, ledger.ErrSessionClosed)
-	f.requireCommandRejection(t, second, ledger.ErrAlreadyIssued)
-	f.requireCommandRejection(t, first, ledger.ErrCurveConflict)
-	f.requireRejection(t, &record.Abort{}, ledger.ErrUnknownTarget)
-	f.requireRejection(t, &record.Genesis{}, ledger.ErrInvalid)
-	f.requireCommandRejection(t, f.NewOpenCommand("other", 9), ledger.ErrInvalid)
-	f.requireCommandRejection(t, f.NewOpenCommand(" padded", group.Ed25519), ledger.ErrInvalid)
+	f.requireRejection(t, &record.Abort{SessionID: issued.ID}, state.ErrSessionClosed)
+	f.requireCommandRejection(t, second, state.ErrAlreadyIssued)
+	f.requireCommandRejection(t, first, state.ErrCurveConflict)
+	f.requireRejection(t, &record.Abort{}, state.ErrUnknownTarget)
+	f.requireRejection(t, &record.Genesis{}, state.ErrInvalid)
+	f.requireCommandRejection(t, f.NewOpenCommand("other", 9), state.ErrInvalid)
+	f.requireCommandRejection(t, f.NewOpenCommand(" padded", group.Ed25519), state.ErrInvalid)
 	f.requireCommandRejection(t, f.NewOpenCommand(strings.Repeat("x", protocol.MaxVaultIDSize+1), group.Ed25519),
-		ledger.ErrInvalid)
+		state.ErrInvalid)
 	rebound := f.NewOpenCommand("other", group.Ed25519)
 	rebound.Owner.VaultID = "vault"
-	f.requireCommandRejection(t, rebound, ledger.ErrDuplicate)
+	f.requireCommandRejection(t, rebound, state.ErrDuplicate)
 
 	view := f.GetView()
 	key := protocoltest.Require(view.GetKey(protocoltest.Require(view.FindVault(*first.Owner)).GetCurrentGeneration()))
@@ -48,8 +49,8 @@ func TestOneVaultHasOneKey(t *testing.T) {
 		protocoltest.Require(protocol.NewSession(key.Descriptor)).VerifyKeyRecord(key.Record, f.Genesis.VRFKey), nil)
 	requireEqual(t, "owner", protocoltest.Require(view.FindVaultByPublicKey(key.Record.PublicKey)).Owner, *first.Owner)
 	requireEqual(t, "ErrNotFound from FindVault",
-		isNotFound(view.FindVault(ledger.Owner{Tenant: "tenant-2", VaultID: "vault"})), true)
-	requireEqual(t, "counters", view.Counters, ledger.Counters{Keys: 1, UnanimousSessions: 1, AbortedSessions: 1,
+		isNotFound(view.FindVault(log.Owner{Tenant: "tenant-2", VaultID: "vault"})), true)
+	requireEqual(t, "counters", view.Counters, state.Counters{Keys: 1, UnanimousSessions: 1, AbortedSessions: 1,
 		StoredBytes: view.Counters.StoredBytes})
 }
 
@@ -64,18 +65,18 @@ func TestIssueChecksTheQualifiedSet(t *testing.T) {
 		modify(&record)
 		f.requireCommandRejection(t, ledgertest.NewIssueCommand(session, &record, nil), cause)
 	}
-	requireChangeRejected(ledger.ErrInvalid, func(r *protocol.KeyRecord) { r.Headers = r.Headers[:2] })
-	requireChangeRejected(ledger.ErrInvalid, func(r *protocol.KeyRecord) { r.Headers = slices.Repeat(r.Headers[:1], 4) })
-	requireChangeRejected(ledger.ErrInvalid, func(r *protocol.KeyRecord) {
+	requireChangeRejected(state.ErrInvalid, func(r *protocol.KeyRecord) { r.Headers = r.Headers[:2] })
+	requireChangeRejected(state.ErrInvalid, func(r *protocol.KeyRecord) { r.Headers = slices.Repeat(r.Headers[:1], 4) })
+	requireChangeRejected(state.ErrInvalid, func(r *protocol.KeyRecord) {
 		r.Dispute = &protocol.DisputeRecord{Ejected: 0b1}
 	})
-	requireChangeRejected(ledger.ErrDuplicate, func(r *protocol.KeyRecord) { r.PublicKey = other.VaultHash[:] })
+	requireChangeRejected(state.ErrDuplicate, func(r *protocol.KeyRecord) { r.PublicKey = other.VaultHash[:] })
 
 	f.CommitBody(ledgertest.NewEquivocation(session, 4))
-	requireChangeRejected(ledger.ErrDealerEjected, func(*protocol.KeyRecord) {})
+	requireChangeRejected(state.ErrDealerEjected, func(*protocol.KeyRecord) {})
 	record, recovery := session.IssueDisputed(0b0111, 0b1000)
-	f.requireCommandRejection(t, ledgertest.NewIssueCommand(session, record, nil), ledger.ErrInvalid)
-	requireEqual(t, "state", f.CommitIssue(session, record, recovery).Session.State, ledger.SessionDisputed)
+	f.requireCommandRejection(t, ledgertest.NewIssueCommand(session, record, nil), state.ErrInvalid)
+	requireEqual(t, "state", f.CommitIssue(session, record, recovery).Session.State, state.SessionDisputed)
 }
 
 func TestReshareAppendsAGeneration(t *testing.T) {
@@ -83,13 +84,13 @@ func TestReshareAppendsAGeneration(t *testing.T) {
 	issued := f.IssueKey("vault", group.Secp256k1)
 	chosen := f.NewOpenCommand("vault", group.Secp256k1)
 	chosen.Body.(*record.Open).ProveDraw(f.Genesis.ClusterID, protocoltest.NewKey("chosen"))
-	f.requireCommandRejection(t, chosen, ledger.ErrInvalid)
+	f.requireCommandRejection(t, chosen, state.ErrInvalid)
 
 	reshare := f.OpenSession("vault", group.Secp256k1)
 	keyRecord := reshare.IssueUnanimous()
 	changed := *keyRecord
 	changed.PublicKey = []byte("another key")
-	f.requireCommandRejection(t, ledgertest.NewIssueCommand(reshare, &changed, nil), ledger.ErrInvalid)
+	f.requireCommandRejection(t, ledgertest.NewIssueCommand(reshare, &changed, nil), state.ErrInvalid)
 	before := f.GetView()
 	reshared := f.CommitIssue(reshare, keyRecord, nil)
 
@@ -107,7 +108,7 @@ func TestReshareAppendsAGeneration(t *testing.T) {
 	requireEqual(t, "generation count in the older view",
 		len(protocoltest.Require(before.GetVault(vault.Hash)).Generations), 1)
 	requireEqual(t, "state in the older view", protocoltest.Require(before.FindSession(reshare.SessionID)).State,
-		ledger.SessionOpen)
+		state.SessionOpen)
 	requireEqual(t, "currency in the older view",
 		protocoltest.Require(before.ListOperatorClosedSessions(issued.Session.Members[0].Operator, 0,
 			10)).ClosedSessions[0].IsCurrent(), true)
@@ -117,7 +118,7 @@ func TestReshareAppendsAGeneration(t *testing.T) {
 
 func TestRecoveryDataIsDroppedByAReleaseOrTheNextGeneration(t *testing.T) {
 	f := newFixture(8, 4, 3)
-	var sessions []*ledger.Session
+	var sessions []*state.Session
 	for _, vaultID := range []string{"released", "reshared", "kept"} {
 		session := f.OpenSession(vaultID, group.Ed25519)
 		keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
@@ -127,9 +128,9 @@ func TestRecoveryDataIsDroppedByAReleaseOrTheNextGeneration(t *testing.T) {
 	storedBytes := f.GetView().Counters.StoredBytes
 	f.CommitBody(release)
 	requireEqual(t, "decrease of stored bytes", f.GetView().Counters.StoredBytes < storedBytes, true)
-	f.requireRejection(t, release, ledger.ErrAlreadyApplied)
+	f.requireRejection(t, release, state.ErrAlreadyApplied)
 	f.requireRejection(t, &record.ReleaseRecovery{IssueIndices: []uint64{sessions[2].CloseIndex, sessions[2].CloseIndex}},
-		ledger.ErrInvalid)
+		state.ErrInvalid)
 	f.IssueKey("reshared", group.Ed25519)
 	for index, session := range sessions {
 		requireEqual(t, "presence of recovery data",
@@ -145,17 +146,17 @@ func TestASecondLateHeaderConvicts(t *testing.T) {
 	newLateHeader := func(dealing *protocol.Dealing) *record.LateHeader {
 		return &record.LateHeader{SessionID: session.SessionID, Header: dealing.Header}
 	}
-	f.requireRejection(t, newLateHeader(session.Dealings[1]), ledger.ErrSessionOpen)
+	f.requireRejection(t, newLateHeader(session.Dealings[1]), state.ErrSessionOpen)
 	f.requireRejection(t, &record.Abort{SessionID: session.SessionID, Headers: []protocol.Header{{Dealer: 5}}},
-		ledger.ErrInvalid)
+		state.ErrInvalid)
 	closed := f.CommitBody(&record.Abort{SessionID: session.SessionID,
 		Headers: []protocol.Header{session.Dealings[0].Header}}).Session
-	f.requireRejection(t, newLateHeader(&protocol.Dealing{Header: protocol.Header{Dealer: 2}}), ledger.ErrInvalid)
+	f.requireRejection(t, newLateHeader(&protocol.Dealing{Header: protocol.Header{Dealer: 2}}), state.ErrInvalid)
 	f.CommitBody(newLateHeader(session.Dealings[1]))
 	for dealer := range protocol.NewIndexRange(2).All() {
-		f.requireRejection(t, newLateHeader(session.Dealings[dealer-1]), ledger.ErrAlreadyApplied)
+		f.requireRejection(t, newLateHeader(session.Dealings[dealer-1]), state.ErrAlreadyApplied)
 		conflicting := session.CorruptShares(dealer, 1, 1)
-		f.requireRejection(t, newLateHeader(conflicting), ledger.ErrHeaderConflict)
+		f.requireRejection(t, newLateHeader(conflicting), state.ErrHeaderConflict)
 		evidence := session.NewEquivocationEvidence(*protocoltest.Require(f.GetView().FindHeader(closed, dealer)),
 			conflicting.Header)
 		requireEqual(t, "culprit", f.CommitBody(&record.Convict{Evidence: *evidence}).Verdict.Operator,

@@ -11,8 +11,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -52,7 +52,7 @@ func (f *spendingFixture) createVault() {
 
 func (f *spendingFixture) requireRejected(body record.Body, expectedText string) {
 	f.Helper()
-	if err := f.SubmitCommand(ledger.NewCommand(ledgertest.Now, body)).Rejection; err == nil ||
+	if err := f.SubmitCommand(state.NewCommand(ledgertest.Now, body)).Rejection; err == nil ||
 		!strings.Contains(err.Error(), expectedText) {
 		f.Fatalf("the rejection of a %T is %v, expected %q", body, err, expectedText)
 	}
@@ -84,7 +84,7 @@ func (f *spendingFixture) newRequestBy(credential string) *record.SpendingReques
 	return f.newRequest(deriveSigner(credential), time.Minute)
 }
 
-func (f *spendingFixture) getEnrollment() *ledger.Enrollment {
+func (f *spendingFixture) getEnrollment() *state.Enrollment {
 	return protocoltest.Require(f.GetView().GetEnrollment(ledgertest.Tenant))
 }
 

@@ -8,23 +8,25 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 func TestTaprootIndexFindsKeysThatAreIssuedAfterASearch(t *testing.T) {
 	f := newFixture(4, 4, 3)
-	var index ledger.TaprootIndex
+	var index query.TaprootIndex
 	requireFound := func(vaultID string, issueIndex uint64) {
 		t.Helper()
 		publicKey := protocoltest.Require(f.GetView().GetKeyRecord(issueIndex)).PublicKey
 		for _, input := range [][]byte{publicKey, protocoltest.Require(address.DeriveTaprootOutputKey(publicKey))} {
-			requireEqual(t, "vault ID", protocoltest.Require(index.SearchVault(t.Context(), f.GetView(), input)).Owner.VaultID,
+			requireEqual(t, "vault ID", protocoltest.Require(index.SearchVault(t.Context(), &f.GetView().View,
+				input)).Owner.VaultID,
 				vaultID)
 		}
 		alteredKey := protocoltest.Require(address.DeriveTaprootOutputKey(publicKey))
 		alteredKey[len(alteredKey)-1] ^= 1
 		for _, input := range [][]byte{make([]byte, 32), alteredKey} {
-			_, err := index.SearchVault(t.Context(), f.GetView(), input)
+			_, err := index.SearchVault(t.Context(), &f.GetView().View, input)
 			requireEqual(t, "an unknown key is not found", errors.Is(err, ledger.ErrNotFound), true)
 		}
 	}
@@ -36,6 +38,6 @@ func TestTaprootIndexFindsKeysThatAreIssuedAfterASearch(t *testing.T) {
 
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := new(ledger.TaprootIndex).SearchVault(canceled, f.GetView(), make([]byte, 32))
+	_, err := new(query.TaprootIndex).SearchVault(canceled, &f.GetView().View, make([]byte, 32))
 	requireEqual(t, "an interrupted search reports its context", errors.Is(err, context.Canceled), true)
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -18,15 +18,15 @@ func (f fixture) proveTicket(admit *record.Admit) *record.Admit {
 func TestAdmissionNeedsTheProofOfItsTicketFromVersion3(t *testing.T) {
 	f := newFixtureAtVersion(2)
 	admit := &record.Admit{Admission: ledgertest.NewAdmission(f.Genesis, "joiner", "rack")}
-	f.requireRejection(t, f.proveTicket(admit), ledger.ErrInvalid)
+	f.requireRejection(t, f.proveTicket(admit), state.ErrInvalid)
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: 3}))
 	other := f.proveTicket(&record.Admit{Admission: ledgertest.NewAdmission(f.Genesis, "other", "rack")})
 	for _, invalid := range []*record.Admit{admit, admit.ProveTicket(f.Genesis.ClusterID, protocoltest.NewKey("chosen")),
 		{Admission: admit.Admission, TicketProof: other.TicketProof}} {
-		f.requireRejection(t, invalid, ledger.ErrInvalid)
+		f.requireRejection(t, invalid, state.ErrInvalid)
 	}
 	f.CommitBody(f.proveTicket(admit))
-	admitted, withoutProof := f.GetView().Registry.FindOperatorByKey(admit.Admission.SigningKey), new(ledger.Operator)
+	admitted, withoutProof := f.GetView().Registry.FindOperatorByKey(admit.Admission.SigningKey), new(state.Operator)
 	if err := wire.Decode(wire.Encode(admitted), withoutProof); err != nil || withoutProof.Ticket == admitted.Ticket {
 		t.Fatalf("the ticket follows from the admission alone (error %v)", err)
 	}
@@ -37,7 +37,7 @@ func TestAdmissionNeedsTheProofOfItsTicketFromVersion3(t *testing.T) {
 
 func TestAbortsGiveANewKeyALimitedNumberOfDraws(t *testing.T) {
 	committees := make(map[string]bool)
-	for _, abortCount := range []int{0, 2 * ledger.MaxDrawCount} {
+	for _, abortCount := range []int{0, 2 * state.MaxDrawCount} {
 		f := newVersion3Fixture(ledgertest.NewCluster(60, 4, 3))
 		for range abortCount {
 			committees[fmt.Sprint(f.abortNextSession("vault"))] = true
@@ -47,7 +47,7 @@ func TestAbortsGiveANewKeyALimitedNumberOfDraws(t *testing.T) {
 		}
 		committees[fmt.Sprint(f.abortNextSession("vault"))] = true
 	}
-	if len(committees) != ledger.MaxDrawCount+1 {
-		t.Fatalf("%d committees, expected %d and one of replacements", len(committees), ledger.MaxDrawCount)
+	if len(committees) != state.MaxDrawCount+1 {
+		t.Fatalf("%d committees, expected %d and one of replacements", len(committees), state.MaxDrawCount)
 	}
 }

@@ -7,12 +7,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 func TestCachedVaultEqualsTheStoredOneInEveryView(t *testing.T) {
-	f, owner := newClosingFixture(t, protocol.Version3), ledger.Owner{Tenant: ledgertest.Tenant, VaultID: "vault"}
+	f, owner := newClosingFixture(t, protocol.Version3), log.Owner{Tenant: ledgertest.Tenant, VaultID: "vault"}
 	var views []*ledger.View
 	var session *protocoltest.Session
 	for step, change := range []func(){
@@ -35,7 +36,7 @@ func TestCachedVaultEqualsTheStoredOneInEveryView(t *testing.T) {
 			}
 		}
 	}
-	if protocoltest.Require(f.GetView().GetOwnedVault(ledger.Owner{Tenant: "other", VaultID: "vault"})).IsIssued() {
+	if protocoltest.Require(f.GetView().GetOwnedVault(log.Owner{Tenant: "other", VaultID: "vault"})).IsIssued() {
 		t.Fatal("another tenant's vault with the same ID has a key")
 	}
 }

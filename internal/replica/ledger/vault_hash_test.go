@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -18,10 +19,10 @@ import (
 func TestVersion3OpenNeedsTheHashOfItsOwner(t *testing.T) {
 	f := ledgertest.NewFixture(protocoltest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	command := f.NewOpenCommand("vault", group.Ed25519)
-	for _, owner := range []ledger.Owner{{Tenant: "other", VaultID: "vault"},
+	for _, owner := range []log.Owner{{Tenant: "other", VaultID: "vault"},
 		{Tenant: ledgertest.Tenant, VaultID: "other"}} {
 		command.Owner = &owner
-		if !errors.Is(f.SubmitCommand(command).Rejection, ledger.ErrInvalid) {
+		if !errors.Is(f.SubmitCommand(command).Rejection, state.ErrInvalid) {
 			t.Errorf("the ledger binds the hash of another vault to %+v", owner)
 		}
 	}
@@ -30,7 +31,7 @@ func TestVersion3OpenNeedsTheHashOfItsOwner(t *testing.T) {
 
 // commitForeignOpen opens the hash of ledgertest.Tenant's vault with another owner, as a faulty leader of protocol
 // version 2 can. It returns the fixture at version 3.
-func commitForeignOpen(t *testing.T, owner ledger.Owner) *spendingFixture {
+func commitForeignOpen(t *testing.T, owner log.Owner) *spendingFixture {
 	f := newSpendingFixture(t, protocol.VersionJointCheck)
 	open := f.NewOpenCommand("vault", group.Secp256k1)
 	open.Owner = &owner
@@ -45,7 +46,7 @@ func (f *spendingFixture) newClosingBy(identity string) *record.RequestClosing {
 
 func TestOwnerThatContradictsTheVaultHashCannotSpend(t *testing.T) {
 	for _, vaultID := range []string{"vault", "unrelated"} {
-		f := commitForeignOpen(t, ledger.Owner{Tenant: "other", VaultID: vaultID})
+		f := commitForeignOpen(t, log.Owner{Tenant: "other", VaultID: vaultID})
 		f.CommitBody(f.newEnroll("identity", "credential", ""))
 		f.createVault()
 		enroll := ledgertest.NewEnroll(f.GetView(), "other", deriveSigner("other"), deriveSigner("foreign"), nil)
@@ -70,10 +71,10 @@ func TestOwnerThatContradictsTheVaultHashCannotSpend(t *testing.T) {
 }
 
 func TestVaultWithAForeignOwnerAndNoKeyGetsANewHash(t *testing.T) {
-	f := commitForeignOpen(t, ledger.Owner{Tenant: "other", VaultID: "unrelated"})
+	f := commitForeignOpen(t, log.Owner{Tenant: "other", VaultID: "unrelated"})
 	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
 	f.createVault()
-	requireEqual(t, "the owner", f.GetVault("vault").Owner, ledger.Owner{Tenant: ledgertest.Tenant, VaultID: "vault"})
+	requireEqual(t, "the owner", f.GetVault("vault").Owner, log.Owner{Tenant: ledgertest.Tenant, VaultID: "vault"})
 }
 
 func TestRebuilderRefusesARecordOfAnotherTenant(t *testing.T) {
@@ -81,7 +82,7 @@ func TestRebuilderRefusesARecordOfAnotherTenant(t *testing.T) {
 	f.createVault()
 	segment := fixture{f.Fixture}.readSegment()
 	closing := wire.Encode(&record.Record{Body: f.newClosingBy("other")})
-	segment.Entries = append(segment.Entries, ledger.Entry{Record: closing})
+	segment.Entries = append(segment.Entries, log.Entry{Record: closing})
 	requireErrorText(t, fixture{f.Fixture}.newRebuilder(kvtest.NewMemory(), new(protocol.Secret)).AddSegment(segment),
 		"not a current key of the vault's tenant")
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -31,7 +31,7 @@ func TestIssueNeedsTwoReplicasSignaturesFromVersion3(t *testing.T) {
 		change(command.Body.(*record.Issue))
 		replayed := protocoltest.Require(f.Replay(f.Store.NewBatch(), command.Record, nil))
 		for _, rejection := range []error{replayed.Rejection, f.SubmitCommand(command).Rejection} {
-			if !errors.Is(rejection, ledger.ErrInvalid) {
+			if !errors.Is(rejection, state.ErrInvalid) {
 				t.Fatalf("with %s, the rejection is %v, expected ErrInvalid", name, rejection)
 			}
 		}
@@ -40,7 +40,7 @@ func TestIssueNeedsTwoReplicasSignaturesFromVersion3(t *testing.T) {
 
 	open := f.NewOpenCommand("third", group.Ed25519)
 	open.Body.(*record.Open).DrawProof = f.VRFKey.ProveVRF([]byte("a chosen input"))
-	if rejection := f.SubmitCommand(open).Rejection; !errors.Is(rejection, ledger.ErrInvalid) {
+	if rejection := f.SubmitCommand(open).Rejection; !errors.Is(rejection, state.ErrInvalid) {
 		t.Fatalf("the rejection of a chosen draw proof is %v, expected ErrInvalid", rejection)
 	}
 }
@@ -51,7 +51,7 @@ func TestIssueWithSignaturesIsRejectedBeforeVersion3(t *testing.T) {
 	s := f.OpenSession("vault", group.Ed25519)
 	command := ledgertest.NewIssueCommand(s, s.IssueUnanimous(), nil)
 	command.Body.(*record.Issue).Verifications = make([]protocol.Approval, 2)
-	if rejection := f.SubmitCommand(command).Rejection; !errors.Is(rejection, ledger.ErrInvalid) {
+	if rejection := f.SubmitCommand(command).Rejection; !errors.Is(rejection, state.ErrInvalid) {
 		t.Fatalf("the rejection is %v, expected ErrInvalid", rejection)
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -16,11 +16,11 @@ import (
 func TestReopeningVoidsAClosingRequestInTransitAtVersion4(t *testing.T) {
 	f := newClosingFixture(t, protocol.Version4)
 	for _, request := range []record.Body{f.newClosing("identity", true), f.newClosing("identity", false)} {
-		f.SubmitCommand(ledger.NewCommand(ledgertest.Now, request))
+		f.SubmitCommand(state.NewCommand(ledgertest.Now, request))
 	}
 	knownissue.Bug{Name: "reopen-does-not-stop-interrupted-close"}.ExpectFailure(t, func() error {
-		if state := f.GetVault("vault").Closing.State; state != ledger.VaultOpen {
-			return fmt.Errorf("the vault is %v after its reopening", state)
+		if vaultState := f.GetVault("vault").Closing.State; vaultState != state.VaultOpen {
+			return fmt.Errorf("the vault is %v after its reopening", vaultState)
 		}
 		return nil
 	})

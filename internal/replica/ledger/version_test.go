@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -84,12 +85,12 @@ func TestStateOfAHaltedBuildOpensAndBecomesThatOfItsPeers(t *testing.T) {
 		store := cloneAsEarlierBuild(f, buildVersion)
 		requireEqual(t, "equality before the upgrade", slices.Equal(listRows(store), listRows(f.Store)), false)
 		upgraded, batch := protocoltest.Require(ledger.Load(store, f.Genesis)), store.NewBatch()
-		result, err := upgraded.Apply(batch, ledger.EncodeVersionMarker())
+		result, err := upgraded.Apply(batch, []byte{record.FormatVersion + 1})
 		requireEqual(t, "error", errors.Join(err, batch.Commit(kv.NoSync)), nil)
-		requireEqual(t, "rejection of the marker", errors.Is(result.Rejection, ledger.ErrInvalid), true)
-		requireEqual(t, "equality after the marker", slices.Equal(listRows(store), listRows(f.Store)), true)
+		requireEqual(t, "rejection of the malformed command", errors.Is(result.Rejection, state.ErrInvalid), true)
+		requireEqual(t, "equality after that command", slices.Equal(listRows(store), listRows(f.Store)), true)
 
-		next := ledger.NewCommand(ledgertest.Now, f.SignAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")}))
+		next := state.NewCommand(ledgertest.Now, f.SignAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")}))
 		f.CommitCommand(next)
 		batch = store.NewBatch()
 		_, err = upgraded.Apply(batch, wire.Encode(next))
@@ -120,7 +121,7 @@ func TestOpenSessionKeepsItsVersionAfterASelection(t *testing.T) {
 	requireEqual(t, "number of versions", len(sessions), int(protocol.LatestVersion))
 	for version, opened := range sessions {
 		session := protocoltest.Require(f.GetView().FindSession(opened.SessionID))
-		requireEqual(t, "state of the session", session.State, ledger.SessionOpen)
+		requireEqual(t, "state of the session", session.State, state.SessionOpen)
 		requireEqual(t, "version of the session", session.Version, version)
 		descriptor := protocoltest.Require(f.GetView().GetDescriptor(session))
 		requireEqual(t, "version of its descriptor", descriptor.Version, version)
@@ -132,14 +133,14 @@ func TestUnknownVersionHaltsAtItsSelectionAndAtItsState(t *testing.T) {
 	f := newFixture(4, 4, 3)
 	evidence := ledgertest.NewEquivocation(f.OpenSession("old", group.Ed25519), 1)
 	evidence.Evidence.Descriptor.Version = futureVersion
-	f.requireRejection(t, evidence, ledger.ErrInvalid)
+	f.requireRejection(t, evidence, state.ErrInvalid)
 
 	unsigned := f.SignAction(&record.SetProtocolVersion{Version: futureVersion})
 	unsigned.Approvals = unsigned.Approvals[:1]
-	f.requireRejection(t, unsigned, ledger.ErrInvalid)
+	f.requireRejection(t, unsigned, state.ErrInvalid)
 
-	selection := ledger.NewCommand(ledgertest.Now, f.SignAction(&record.SetProtocolVersion{Version: futureVersion}))
-	requireEqual(t, "refusal by a leader", errors.Is(f.GetView().CheckCommand(selection), ledger.ErrInvalid), true)
+	selection := state.NewCommand(ledgertest.Now, f.SignAction(&record.SetProtocolVersion{Version: futureVersion}))
+	requireEqual(t, "refusal by a leader", errors.Is(f.GetView().CheckCommand(selection), state.ErrInvalid), true)
 	_, applyErr := f.Apply(f.Store.NewBatch(), wire.Encode(selection))
 	_, replayErr := f.Replay(f.Store.NewBatch(), selection.Record, nil)
 	editHead(f.Store, func(_ kv.Batch, fields []uint64) []uint64 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/pool"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -15,7 +16,7 @@ import (
 // recordedAddresses holds the ledger's addresses, and the value that Options.OnDirectory received last.
 type recordedAddresses struct{ loaded, published []message.Endpoint }
 
-func affectsAddresses(result ledger.Result) bool {
+func affectsAddresses(result state.Result) bool {
 	signed, isAction := result.Command.Body.(*record.SignedAction)
 	if !isAction {
 		return false

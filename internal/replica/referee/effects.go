@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -53,21 +54,13 @@ func (n *Node) proposeCommand(proposal machine.Propose) {
 				proposal.Done(0, convertReplicationError(err))
 				return
 			}
-			result := untyped.(ledger.Result)
+			result := untyped.(state.Result)
 			proposal.Done(result.Index, result.Rejection)
 		})
 	}
 	if err := n.replica.Propose(wire.Encode(proposal.Command), finishProposal); err != nil {
 		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })
-	} else if ledger.GetVersionSelection(proposal.Command.Body) != nil {
-		n.proposeVersionMarker()
 	}
-}
-
-// proposeVersionMarker halts the replicas whose builds lack the version, before they apply a later command.
-func (n *Node) proposeVersionMarker() {
-	// It fails only if the queue has less than one byte left or the term has ended, and the next term starts with one.
-	_ = n.replica.Propose(ledger.EncodeVersionMarker(), func(any, error) {})
 }
 
 func convertReplicationError(err error) error {

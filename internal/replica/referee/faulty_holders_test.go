@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -37,7 +37,7 @@ func TestGracefulRetirementsLeaveAThresholdOfHonestShares(t *testing.T) {
 			for _, member := range members[31-retiredCount:] {
 				retireMember(c, member)
 				c.WaitUntil("the operator is retired", 20*time.Second, func() bool {
-					return c.Leader.GetView().Registry.Operators[member.Operator].Status == ledger.StatusRetired
+					return c.Leader.GetView().Registry.Operators[member.Operator].Status == state.StatusRetired
 				})
 				stopped = append(stopped, member)
 			}

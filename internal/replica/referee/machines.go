@@ -141,10 +141,6 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 	if n.options.OnLeadershipChange != nil {
 		n.options.OnLeadershipChange(leadership)
 	}
-	// A replica that has rebuilt its ledger from entries has not seen the marker after the selection.
-	if n.process.IsLeader(n.config.ReplicaIndex) && n.GetView().NeedsVersionMarker() {
-		n.proposeVersionMarker()
-	}
 	n.publishAddresses() // A restored replica may have rejoined.
 	n.router.DeliverEvent(machine.LeadershipChanged{})
 	if n.process.IsLeader(n.config.ReplicaIndex) && !n.isStopped && !n.restoration.isPending {

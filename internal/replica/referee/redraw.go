@@ -3,7 +3,7 @@ package referee
 import (
 	"errors"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -42,7 +42,7 @@ func (n *Node) RedrawKey(request *record.RequestRedraw, done func(error)) (cance
 	}
 	n.router.RunStep(func() {
 		n.process.CheckAndPropose(command, func(_ uint64, err error) {
-			if errors.Is(err, ledger.ErrAlreadyApplied) {
+			if errors.Is(err, state.ErrAlreadyApplied) {
 				n.process.RequestReadBarrier(call.deferReshare)
 			} else {
 				call.deferReshare(machine.ConvertRejection(err))
@@ -67,22 +67,22 @@ func (c *redrawCall) requestReshare(err error) {
 	if c.isCanceled {
 		return
 	}
-	var vault *ledger.Vault
-	var state ledger.RedrawState
+	var vault *state.Vault
+	var redrawState state.RedrawState
 	view := c.node.GetView()
 	if err == nil {
 		vault, err = view.FindVaultByPublicKey(c.request.PublicKey)
 	}
 	if err == nil {
-		state, err = view.GetRedrawState(vault)
+		redrawState, err = view.GetRedrawState(vault)
 	}
 	switch {
-	case state.IsPending():
+	case redrawState.IsPending():
 		cancel := c.node.ReshareKey(c.request.TenantKey, vault.Owner, uint32(len(vault.Generations)-1), c.requestReshare)
 		c.cancelFunctions = append(c.cancelFunctions, cancel)
-	case state == ledger.RedrawFailed:
+	case redrawState == state.RedrawFailed:
 		c.done(refusal.New(refusal.Rejected, "the pool could not fill a new committee, or all its %d sessions were "+
-			"aborted, so the key keeps its members; request another reshare", ledger.MaxRedrawAttemptCount))
+			"aborted, so the key keeps its members; request another reshare", state.MaxRedrawAttemptCount))
 	default:
 		c.done(err)
 	}

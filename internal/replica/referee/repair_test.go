@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
@@ -38,7 +38,7 @@ func createGenerations(c *refereetest.Cluster, keyCount int, generationCount uin
 }
 
 // failProofs empties the possession proofs of the members for which isFailing holds.
-func failProofs(c *refereetest.Cluster, isFailing func(*ledger.Session, record.EpochID) bool) {
+func failProofs(c *refereetest.Cluster, isFailing func(*state.Session, record.EpochID) bool) {
 	sessionIDByNonce := make(map[string]protocol.SessionID)
 	c.Intercept = func(m *refereetest.Message) {
 		switch content := m.Content.(type) {
@@ -47,7 +47,7 @@ func failProofs(c *refereetest.Cluster, isFailing func(*ledger.Session, record.E
 		case *message.PossessionProof:
 			view := c.Leader.GetView()
 			if session, err := view.FindSession(sessionIDByNonce[string(content.Nonce[:])]); err == nil && isFailing(session,
-				session.Members[ledger.FindMember(session.Members, view.Registry.FindOperatorByKey(m.From).ID)-1]) {
+				session.Members[state.FindMember(session.Members, view.Registry.FindOperatorByKey(m.From).ID)-1]) {
 				m.Content = &message.PossessionProof{Nonce: content.Nonce}
 			}
 		}
@@ -63,7 +63,7 @@ func TestPossessionFailuresOnOneKeyKeepItsMembersAndAreLimited(t *testing.T) {
 	c := startRepairCluster(t, 12)
 	createGenerations(c, 1, 1)
 	members := c.GetKey(c.Leader, "0").Session.Members
-	failProofs(c, func(_ *ledger.Session, member record.EpochID) bool { return slices.Contains(members[:2], member) })
+	failProofs(c, func(_ *state.Session, member record.EpochID) bool { return slices.Contains(members[:2], member) })
 	c.Loop.Advance(30 * time.Second)
 	current := c.GetKey(c.Leader, "0").Session
 	if !slices.Equal(current.Members, members) || getAvailability(c, members[0].Operator) != record.AvailabilityOnline {
@@ -77,7 +77,7 @@ func TestKeysThatNobodyCanProveBlameNobody(t *testing.T) {
 	c := startRepairCluster(t, 8)
 	createGenerations(c, 5, 1)
 	size := c.Leader.GetView().Size
-	failProofs(c, func(session *ledger.Session, _ record.EpochID) bool { return session.OpenIndex < size })
+	failProofs(c, func(session *state.Session, _ record.EpochID) bool { return session.OpenIndex < size })
 	c.Loop.Advance(20 * time.Second)
 	c.RequireEqual("onlineCount", c.GetMetric(c.Leader, "ledger_online_operators"), 8)
 	c.WaitUntil("status reports the keys", 0, func() bool { return hasLeaderProblem(c, "can prove a share") })
@@ -91,7 +91,7 @@ func TestHoldersWithoutAnEpochSecretAreReportedAndRepaired(t *testing.T) {
 			c := startRepairCluster(t, operatorCount)
 			createGenerations(c, keyCount, 4)
 			isMissing := func(member record.EpochID) bool { return member.Operator < 2 && member.Epoch == 1 }
-			failProofs(c, func(_ *ledger.Session, member record.EpochID) bool { return isMissing(member) })
+			failProofs(c, func(_ *state.Session, member record.EpochID) bool { return isMissing(member) })
 			for _, restored := range c.Operators[:2] {
 				protocoltest.Require(restored.RotateEpoch())
 			}
@@ -112,7 +112,7 @@ func TestHoldersWithoutAnEpochSecretAreReportedAndRepaired(t *testing.T) {
 func TestOperatorIsLostOnlyIfThreeReplicasSeeItFailOnManyKeys(t *testing.T) {
 	c := startRepairCluster(t, 7)
 	createGenerations(c, 3, 4)
-	failProofs(c, func(_ *ledger.Session, member record.EpochID) bool { return member.Operator == 0 })
+	failProofs(c, func(_ *state.Session, member record.EpochID) bool { return member.Operator == 0 })
 	failForAll, leaderKey := c.Intercept, c.Genesis.Referees[slices.Index(c.Replicas, c.Leader)].Key
 	c.Intercept = func(m *refereetest.Message) {
 		if m.From == leaderKey || m.To == leaderKey {
@@ -179,7 +179,7 @@ func TestRetirementMovesEveryKeyAndReportsProgress(t *testing.T) {
 		operator := c.Leader.GetView().Registry.Operators[0]
 		c.RequireEqual(metric, c.GetMetric(c.Leader, metric), int(operator.CountKeys()))
 		counts[operator.CountKeys()] = true
-		return operator.Status == ledger.StatusRetired
+		return operator.Status == state.StatusRetired
 	})
 	if len(counts) < 3 || !counts[0] {
 		t.Fatalf("the operator's key counts were %v, expected several that end with 0", counts)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -140,7 +141,7 @@ func (n *Node) verifyInAdvance(commands [][]byte) {
 // Apply implements replication.StateMachine.
 func (m *replicatedLedger) Apply(batch kv.ReadWriter, command []byte) (any, error) {
 	result, err := m.ledger.Apply(batch, command)
-	if errors.Is(err, ledger.ErrUnchanged) {
+	if errors.Is(err, state.ErrUnchanged) {
 		(*Node)(m).RecordRowError()
 		return nil, fmt.Errorf("%w: %w", replication.ErrCommandFailed, err)
 	}
@@ -164,7 +165,7 @@ func (m *replicatedLedger) HandleCommit() {
 		n.loadAddresses()
 	}
 	n.router.DeliverEvent(machine.Committed{Results: results})
-	if slices.ContainsFunc(results, func(result ledger.Result) bool { return result.Verdict != nil }) {
+	if slices.ContainsFunc(results, func(result state.Result) bool { return result.Verdict != nil }) {
 		n.notifyVerdictWaiters()
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -39,7 +39,7 @@ func TestFullQueueRefusesOnlyItsTenant(t *testing.T) {
 		t.Errorf("RetryAfter is %v, expected at least %v", refused.RetryAfter, refusal.MinRetryDelay)
 	}
 	isIssued := false
-	c.Leader.CreateKey(c.Genesis.Tenants[1].Key, ledger.Owner{Tenant: c.Genesis.Tenants[1].Name, VaultID: "vault"},
+	c.Leader.CreateKey(c.Genesis.Tenants[1].Key, log.Owner{Tenant: c.Genesis.Tenants[1].Name, VaultID: "vault"},
 		group.Ed25519, scheduler.PriorityLive, func(err error) {
 			isIssued = err == nil
 		})

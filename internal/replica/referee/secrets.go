@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -15,7 +15,7 @@ func (n *Node) getVRFKey(openIndex uint64) *signature.PrivateKey {
 }
 
 // computeVaultHash returns the name of owner's vault in the ledger.
-func (n *Node) computeVaultHash(owner ledger.Owner) protocol.Digest {
+func (n *Node) computeVaultHash(owner log.Owner) protocol.Digest {
 	hash, _ := n.GetView().ComputeVaultHash(owner) // The caller's read of that vault fails in the same way.
 	return hash
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/sessions"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
@@ -64,7 +64,7 @@ func (n *Node) GetStatus() *status.Replica {
 }
 
 // DescribeVault returns the vault's request, queued or in a session, or nil.
-func (n *Node) DescribeVault(owner ledger.Owner) (*status.Request, error) {
+func (n *Node) DescribeVault(owner log.Owner) (*status.Request, error) {
 	return n.describeRequest(&sessions.RequestQuery{VaultHash: n.computeVaultHash(owner)})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -26,12 +27,12 @@ func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
 	open := protocoltest.Require(c.Leader.GetView().GetVault(protocol.Digest{1})).PlanOpen(group.Ed25519)
 	open.ProveDraw(c.Genesis.ClusterID, protocoltest.NewKey("chosen"))
-	command := ledger.NewCommand(c.ReadWallClock(), open)
+	command := state.NewCommand(c.ReadWallClock(), open)
 	command.Owner = new(c.GetOwner("vault"))
 	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 	issue := &record.Issue{SessionID: open.DeriveSessionID(),
 		Key: *protocoltest.NewCluster(4, 4, 3).NewSession(group.Ed25519).IssueUnanimous()}
-	command = ledger.NewCommand(c.ReadWallClock(), issue)
+	command = state.NewCommand(c.ReadWallClock(), issue)
 	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	backupPath := filepath.Join(t.TempDir(), "backup")

@@ -9,6 +9,9 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -78,7 +81,7 @@ func ReadKey(input io.Reader) (*KeyFile, error) {
 // WriteKey writes the file of a vault of view. view must extend checkpoint, and salt be the vault's.
 // It holds one generation at a time, and returns ledger.ErrNotFound if the vault has no key.
 func WriteKey(
-	output io.Writer, view *ledger.View, vault *ledger.Vault, salt protocol.Digest, checkpoint *record.Checkpoint,
+	output io.Writer, view *ledger.View, vault *state.Vault, salt protocol.Digest, checkpoint *record.Checkpoint,
 ) error {
 	if !vault.IsIssued() {
 		return fmt.Errorf("key of the vault: %w", ledger.ErrNotFound)
@@ -140,7 +143,7 @@ func encodeKeyEnvelope(file *KeyFile) (prefix, suffix []byte, err error) {
 	return text.Bytes()[:len(prefix)+len(listStart)], suffix, nil
 }
 
-func encodePinOpening(view *ledger.View, owner ledger.Owner) (Hex, error) {
+func encodePinOpening(view *ledger.View, owner log.Owner) (Hex, error) {
 	enrollment, err := view.GetEnrollment(owner.Tenant)
 	if err != nil || enrollment.Chain == nil {
 		return nil, cmp.Or(err, fmt.Errorf("the key is pinned, and tenant %s has no credential chain", owner.Tenant))
@@ -148,7 +151,7 @@ func encodePinOpening(view *ledger.View, owner ledger.Owner) (Hex, error) {
 	return wire.Encode(&protocol.PinOpening{Salt: view.DerivePinSalt(owner), Chain: *enrollment.Chain}), nil
 }
 
-func newKeyGeneration(view *ledger.View, size uint64, key *ledger.Key) (generation KeyGeneration, err error) {
+func newKeyGeneration(view *ledger.View, size uint64, key *query.Key) (generation KeyGeneration, err error) {
 	generation.Descriptor = wire.Encode(key.Descriptor)
 	credentials, err := view.ListCredentials(key.Session.Members)
 	if err != nil {

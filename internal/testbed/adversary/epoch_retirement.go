@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -32,8 +33,8 @@ func isEpochRetirable(view *ledger.View, id record.EpochID, endIndex uint64) (bo
 			if err != nil {
 				return false, err
 			}
-			isClosed := session.State != ledger.SessionOpen && session.CloseIndex < endIndex
-			if isClosed && session.State == ledger.SessionAborted || hasLaterGeneration[session.VaultHash] {
+			isClosed := session.State != state.SessionOpen && session.CloseIndex < endIndex
+			if isClosed && session.State == state.SessionAborted || hasLaterGeneration[session.VaultHash] {
 				continue
 			}
 			if slices.Contains(session.Members, id) {

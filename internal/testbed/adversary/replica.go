@@ -10,6 +10,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -74,8 +76,8 @@ type attack struct {
 
 // target is the current generation of a random key.
 type target struct {
-	*ledger.Key
-	vault *ledger.Vault
+	*query.Key
+	vault *state.Vault
 	view  *ledger.View
 }
 
@@ -168,7 +170,7 @@ func (r *Replica) drawTarget(view *ledger.View) *target {
 	return r.loadTarget(view, vault)
 }
 
-func (r *Replica) loadTarget(view *ledger.View, vault *ledger.Vault) *target {
+func (r *Replica) loadTarget(view *ledger.View, vault *state.Vault) *target {
 	key, err := view.GetKey(vault.GetCurrentGeneration())
 	if r.logFailure(err) {
 		return nil

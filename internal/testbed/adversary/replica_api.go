@@ -22,7 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -200,7 +200,7 @@ func (p *apiProxy) substituteUncommittedKey(ctx context.Context, pin *keyforgev1
 	}
 	p.Loop.Do(func() {
 		view := r.node.GetView()
-		if vault, err := view.FindVault(ledger.Owner{Tenant: certificate.GetTenant(),
+		if vault, err := view.FindVault(log.Owner{Tenant: certificate.GetTenant(),
 			VaultID: certificate.GetVaultId()}); err == nil {
 			t := r.loadTarget(view, vault)
 			isStarted = t != nil && r.startUncommittedSession(t, forgeCertificate)

@@ -3,7 +3,8 @@ package adversary
 import (
 	"math"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -13,7 +14,7 @@ import (
 // recordForgery creates a command that every ledger must reject unless hasBecomeValid is true, or returns nil.
 type recordForgery struct {
 	name   string
-	create func(*Replica, *target) *ledger.Command
+	create func(*Replica, *target) *state.Command
 }
 
 var recordForgeries = []recordForgery{
@@ -25,21 +26,21 @@ var recordForgeries = []recordForgery{
 	{"commit-erasure", (*Replica).forgeErasure},
 	{"commit-recovery-release", (*Replica).forgeRecoveryRelease},
 	{"commit-verdict", (*Replica).forgeVerdict},
-	{"commit-spending-request", func(r *Replica, t *target) *ledger.Command {
+	{"commit-spending-request", func(r *Replica, t *target) *state.Command {
 		return r.newCommand(r.forgeSpendingRequest(t))
 	}},
 }
 
-func (r *Replica) newCommand(body record.Body) *ledger.Command {
-	return ledger.NewCommand(r.Coalition.GetTime(), body)
+func (r *Replica) newCommand(body record.Body) *state.Command {
+	return state.NewCommand(r.Coalition.GetTime(), body)
 }
 
 // proposeForgery bypasses the leader's own checks, so that every replica applies the command.
 func (r *Replica) proposeForgery(forgery recordForgery, t *target) {
 	command := forgery.create(r, t)
 	if command != nil && r.node.GetReplica().Propose(wire.Encode(command), func(result any, err error) {
-		if err == nil && result.(ledger.Result).Rejection == nil &&
-			!r.hasBecomeValid(command.Body, result.(ledger.Result).Index) {
+		if err == nil && result.(state.Result).Rejection == nil &&
+			!r.hasBecomeValid(command.Body, result.(state.Result).Index) {
 			r.reportAttack(forgery.name, cheat.StageSucceeded)
 		}
 	}) == nil {
@@ -48,8 +49,8 @@ func (r *Replica) proposeForgery(forgery recordForgery, t *target) {
 }
 
 // newOpenCommand returns the first session of a new vault of the tenant of t, without a draw proof.
-func (r *Replica) newOpenCommand(t *target) (*ledger.Command, *record.Open) {
-	owner := ledger.Owner{Tenant: t.vault.Owner.Tenant, VaultID: r.drawDigest().String()}
+func (r *Replica) newOpenCommand(t *target) (*state.Command, *record.Open) {
+	owner := log.Owner{Tenant: t.vault.Owner.Tenant, VaultID: r.drawDigest().String()}
 	hash, err := t.view.ComputeVaultHash(owner)
 	r.logFailure(err)
 	open := &record.Open{VaultHash: hash, Curve: t.vault.Curve}
@@ -58,13 +59,13 @@ func (r *Replica) newOpenCommand(t *target) (*ledger.Command, *record.Open) {
 	return command, open
 }
 
-func (r *Replica) forgeDrawProof(t *target) *ledger.Command {
+func (r *Replica) forgeDrawProof(t *target) *state.Command {
 	command, open := r.newOpenCommand(t)
 	open.DrawProof = r.getVRFKey(t.view).ProveVRF([]byte("chosen input"))
 	return command
 }
 
-func (r *Replica) forgeVaultHash(t *target) *ledger.Command {
+func (r *Replica) forgeVaultHash(t *target) *state.Command {
 	command, open := r.newOpenCommand(t)
 	open.ProveDraw(r.Genesis.ClusterID, r.getVRFKey(t.view))
 	for _, tenant := range r.Genesis.Tenants {
@@ -88,7 +89,7 @@ func (r *Replica) observeAllAsLost(signer uint8) record.Observation {
 	return observation
 }
 
-func (r *Replica) forgeAbsences(*target) *ledger.Command {
+func (r *Replica) forgeAbsences(*target) *state.Command {
 	forged := &record.SetObservedAvailability{SetAvailability: record.SetAvailability{Transitions: r.observeAllAsLost(
 		r.index).Absences}}
 	if r.random.IntN(4) == 0 {
@@ -100,7 +101,7 @@ func (r *Replica) forgeAbsences(*target) *ledger.Command {
 	return r.newCommand(forged)
 }
 
-func (r *Replica) forgeRedraw(t *target) *ledger.Command {
+func (r *Replica) forgeRedraw(t *target) *state.Command {
 	index := protocol.FindPartyByName(r.Genesis.Tenants, t.vault.Owner.Tenant)
 	if index < 0 {
 		return nil
@@ -111,7 +112,7 @@ func (r *Replica) forgeRedraw(t *target) *ledger.Command {
 	return r.newCommand(redraw)
 }
 
-func (r *Replica) forgeRetirement(t *target) *ledger.Command {
+func (r *Replica) forgeRetirement(t *target) *state.Command {
 	signed := &record.SignedAction{Expiry: math.MaxInt64,
 		Action: &record.Retire{Operator: t.view.Registry.Operators[r.drawMember(t).Operator].Name, Immediate: true}}
 	for signer := range r.Genesis.AdministratorQuorum {
@@ -122,7 +123,7 @@ func (r *Replica) forgeRetirement(t *target) *ledger.Command {
 }
 
 // forgeErasure retires or erases an operator's latest epoch.
-func (r *Replica) forgeErasure(t *target) *ledger.Command {
+func (r *Replica) forgeErasure(t *target) *state.Command {
 	operator := t.view.Registry.Operators[r.drawMember(t).Operator]
 	if !operator.IsDrawable() {
 		return nil
@@ -134,7 +135,7 @@ func (r *Replica) forgeErasure(t *target) *ledger.Command {
 	return r.newCommand(&record.EraseEpoch{SigningKey: operator.SigningKey, Epoch: epoch})
 }
 
-func (r *Replica) forgeRecoveryRelease(t *target) *ledger.Command {
+func (r *Replica) forgeRecoveryRelease(t *target) *state.Command {
 	if t.Record.Dispute == nil {
 		return nil
 	}
@@ -152,7 +153,7 @@ func (r *Replica) forgeRecoveryRelease(t *target) *ledger.Command {
 }
 
 // forgeVerdict presents a dealer's header and an altered copy as an equivocation.
-func (r *Replica) forgeVerdict(t *target) *ledger.Command {
+func (r *Replica) forgeVerdict(t *target) *state.Command {
 	header := t.Record.Headers[r.random.IntN(len(t.Record.Headers))]
 	conflicting := header
 	if r.random.IntN(2) == 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -35,7 +36,7 @@ func (r *Replica) startUncommittedSession(t *target, done func(*protocol.Descrip
 	if r.uncommitted != nil && r.Loop.Now() < r.uncommitted.deadline {
 		return false
 	}
-	opened := ledger.Session{ID: protocol.DeriveSessionID(t.vault.Hash, 0, r.random.Uint32()), OpenIndex: t.view.Size,
+	opened := state.Session{ID: protocol.DeriveSessionID(t.vault.Hash, 0, r.random.Uint32()), OpenIndex: t.view.Size,
 		VaultHash: t.vault.Hash, Curve: t.vault.Curve, Version: t.view.ProtocolVersion}
 	for _, operator := range t.view.Registry.Operators {
 		if operator.IsDrawable() && !operator.IsUnavailable() && len(opened.Members) < int(r.Genesis.CommitteeSize) &&
@@ -149,7 +150,7 @@ func (r *Replica) attackOpenSession(descriptor *protocol.Descriptor) {
 		}
 		return
 	}
-	r.proposeForgery(recordForgery{"commit-own-key", func(r *Replica, t *target) *ledger.Command {
+	r.proposeForgery(recordForgery{"commit-own-key", func(r *Replica, t *target) *state.Command {
 		key := *cmp.Or(r.uncommittedKey, t.Record)
 		if r.uncommittedKey == nil || r.random.IntN(2) == 0 {
 			ownKey := r.keys.SigningKey.GetPublicKey()

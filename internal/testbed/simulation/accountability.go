@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -105,7 +105,7 @@ func (s *simulation) checkAccusedAreEjected() error {
 }
 
 // checkInvalidDealersAreEjected covers dealers that qualified because their victim was absent.
-func (s *simulation) checkInvalidDealersAreEjected(key *ledger.Key) error {
+func (s *simulation) checkInvalidDealersAreEjected(key *query.Key) error {
 	for _, header := range key.Record.Headers {
 		if slices.Contains(s.invalidBodies, header.BodyDigest) &&
 			!s.isEjected(key.Descriptor.GetDealers()[header.Dealer-1].SigningKey) {

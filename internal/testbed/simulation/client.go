@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -25,7 +26,7 @@ const (
 
 // request is a client's call, which it retries until a referee acknowledges it.
 type request struct {
-	owner ledger.Owner
+	owner log.Owner
 	curve group.ID
 	// minGeneration is 0 for a create. A reshare requests that generation.
 	minGeneration uint32
@@ -35,7 +36,7 @@ type request struct {
 
 func (s *simulation) scheduleClients() {
 	for range requestCount {
-		owner := ledger.Owner{Tenant: drawElement(s, s.genesis.Tenants).Name,
+		owner := log.Owner{Tenant: drawElement(s, s.genesis.Tenants).Name,
 			VaultID: fmt.Sprint("vault-", s.random.IntN(vaultCount))}
 		r, start := request{owner: owner, curve: drawElement(s, protocoltest.Curves)}, s.drawDuration(faultDuration)
 		s.requestTimes = append(s.requestTimes, start)
@@ -53,7 +54,7 @@ func (s *simulation) startRequest(r request) {
 }
 
 func (s *simulation) attemptRequest(r request) {
-	if getVaultState(s.history.view, r.owner) == ledger.VaultClosed ||
+	if getVaultState(s.history.view, r.owner) == state.VaultClosed ||
 		r.minGeneration > 0 && r.restoreCount != s.restoreCount {
 		s.pendingRequestCount--
 		return

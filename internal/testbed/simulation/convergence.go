@@ -8,6 +8,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -37,7 +39,7 @@ func (s *simulation) checkConvergence() error {
 	if err := errors.Join(s.checkAuthorities(), s.checkDelaysEnded()); err != nil {
 		return err
 	}
-	return errors.Join(s.checkAccusedAreEjected(), s.visitCurrentKeys(view, func(key *ledger.Key) error {
+	return errors.Join(s.checkAccusedAreEjected(), s.visitCurrentKeys(view, func(key *query.Key) error {
 		return errors.Join(s.checkInvalidDealersAreEjected(key),
 			s.visitHonestShares(key, func(*node, *sharestore.Entry) error {
 				return nil
@@ -49,7 +51,7 @@ func (s *simulation) checkConvergence() error {
 func (s *simulation) checkKeysMoved() error {
 	for _, operator := range s.history.view.Registry.Operators {
 		isHonest := !s.findOperator(operator.SigningKey).isCheater
-		if operator.Status == ledger.StatusRetiring || isHonest && operator.IsRemoved() && operator.CountKeys() > 0 {
+		if operator.Status == state.StatusRetiring || isHonest && operator.IsRemoved() && operator.CountKeys() > 0 {
 			return fmt.Errorf("%s is %v, and holds %d keys", operator.Name, operator.Status, operator.CountKeys())
 		}
 		for _, epoch := range operator.Epochs {
@@ -92,15 +94,15 @@ func readLedgerRows(store kv.Reader) map[string][]byte {
 	return rows
 }
 
-func listVaults(view *ledger.View, tenant string) []*ledger.Vault {
+func listVaults(view *ledger.View, tenant string) []*state.Vault {
 	return protocoltest.Require(view.ListVaults(tenant, "", int(view.Counters.Keys)))
 }
 
 // visitCurrentKeys skips closed vaults.
-func (s *simulation) visitCurrentKeys(view *ledger.View, visit func(*ledger.Key) error) error {
+func (s *simulation) visitCurrentKeys(view *ledger.View, visit func(*query.Key) error) error {
 	for _, tenant := range s.genesis.Tenants {
 		for _, vault := range listVaults(view, tenant.Name) {
-			if vault.Closing.State == ledger.VaultClosed {
+			if vault.Closing.State == state.VaultClosed {
 				continue
 			}
 			if err := visit(protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))); err != nil {
@@ -112,7 +114,7 @@ func (s *simulation) visitCurrentKeys(view *ledger.View, visit func(*ledger.Key)
 }
 
 // visitHonestShares fails unless every honest member's database holds a share of that generation.
-func (s *simulation) visitHonestShares(key *ledger.Key, visit func(*node, *sharestore.Entry) error) error {
+func (s *simulation) visitHonestShares(key *query.Key, visit func(*node, *sharestore.Entry) error) error {
 	for index, member := range key.Descriptor.Members {
 		n := s.findOperator(member.SigningKey)
 		if n.isCheater {
@@ -140,7 +142,7 @@ func (s *simulation) visitHonestShares(key *ledger.Key, visit func(*node, *share
 }
 
 // checkShares verifies each honest member's share against the record's commitments.
-func (s *simulation) checkShares(key *ledger.Key) error {
+func (s *simulation) checkShares(key *query.Key) error {
 	session := protocoltest.Require(protocol.NewSession(key.Descriptor))
 	authority := s.referees[0].process.getView().GetAuthorityAt(session.OpenIndex)
 	if err := session.VerifyKeyRecord(key.Record, authority.VRFKey); err != nil {

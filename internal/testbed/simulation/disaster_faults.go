@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -96,7 +96,7 @@ func (s *simulation) startRandomRequest() {
 			return
 		}
 	}
-	s.startRequest(request{owner: ledger.Owner{Tenant: drawElement(s, s.tenants).name, VaultID: s.allocateName("vault")},
+	s.startRequest(request{owner: log.Owner{Tenant: drawElement(s, s.tenants).name, VaultID: s.allocateName("vault")},
 		curve: drawElement(s, protocoltest.Curves)})
 }
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
@@ -33,7 +33,7 @@ func TestEquivocatorDoesNotQualifyOnABusyMachine(t *testing.T) {
 			paused := s.operators[1]
 			s.clock.Schedule(requestTime, func() {
 				s.pauseProcess(paused, dkg.MinComplaintWindow+s.drawDuration(2*dkg.MinGracePeriod))
-				s.attemptRequest(request{owner: ledger.Owner{Tenant: s.genesis.Tenants[0].Name, VaultID: "busy"},
+				s.attemptRequest(request{owner: log.Owner{Tenant: s.genesis.Tenants[0].Name, VaultID: "busy"},
 					curve: group.Ed25519})
 			})
 			s.clock.Schedule(endTime, func() { s.reportViolation(errEnd) })

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
@@ -17,7 +19,7 @@ type history struct {
 	entries [][]byte
 	// view is a replica's ledger with exactly those entries. It is shorter only until a replica has rejoined.
 	view         *ledger.View
-	verdicts     []ledger.Verdict
+	verdicts     []state.Verdict
 	acknowledged acknowledgedState
 }
 
@@ -29,7 +31,7 @@ type acknowledgedState struct {
 }
 
 type acknowledgedKey struct {
-	owner      ledger.Owner
+	owner      log.Owner
 	generation uint32
 	publicKey  []byte
 	issueIndex uint64
@@ -97,7 +99,7 @@ func (s *simulation) selectBranch(view *ledger.View) {
 func (s *simulation) truncateHistory(size uint64) {
 	h := &s.history
 	s.scanAuthorizations()
-	h.verdicts = slices.DeleteFunc(h.verdicts, func(verdict ledger.Verdict) bool { return verdict.LedgerIndex >= size })
+	h.verdicts = slices.DeleteFunc(h.verdicts, func(verdict state.Verdict) bool { return verdict.LedgerIndex >= size })
 	h.acknowledged = acknowledgedState{ledgerSize: size, verdictCount: len(h.verdicts),
 		keys: slices.DeleteFunc(slices.Clone(h.acknowledged.keys), func(key acknowledgedKey) bool {
 			return key.issueIndex >= size
@@ -160,7 +162,7 @@ func (s *simulation) checkVerdicts(view *ledger.View) error {
 	return nil
 }
 
-func readPublicKey(view *ledger.View, owner ledger.Owner, generation uint32) ([]byte, error) {
+func readPublicKey(view *ledger.View, owner log.Owner, generation uint32) ([]byte, error) {
 	vault, err := view.FindVault(owner)
 	if err != nil {
 		return nil, err
@@ -177,7 +179,7 @@ func readPublicKey(view *ledger.View, owner ledger.Owner, generation uint32) ([]
 }
 
 // acknowledgeKey records the key that a client receives from view.
-func (h *history) acknowledgeKey(view *ledger.View, owner ledger.Owner, generation uint32) error {
+func (h *history) acknowledgeKey(view *ledger.View, owner log.Owner, generation uint32) error {
 	publicKey, err := readPublicKey(view, owner, generation)
 	if err != nil {
 		return fmt.Errorf("acknowledged request: %w", err)

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -67,7 +69,7 @@ func TestOperatorThatIsEjectedWhileDownLearnsItAndIsNeverDrawn(t *testing.T) {
 		t.Errorf("the operator's readiness error is %v, expected its ejection", err)
 	}
 	laterKeyCount := 0
-	err := s.visitCurrentKeys(s.referees[0].process.getView(), func(key *ledger.Key) error {
+	err := s.visitCurrentKeys(s.referees[0].process.getView(), func(key *query.Key) error {
 		if key.Session.OpenIndex > s.history.verdicts[0].LedgerIndex {
 			laterKeyCount++
 			if slices.ContainsFunc(key.Session.Members, func(member record.EpochID) bool { return member.Operator == 0 }) {
@@ -83,11 +85,12 @@ func TestOperatorThatIsEjectedWhileDownLearnsItAndIsNeverDrawn(t *testing.T) {
 
 func TestSessionAbortsWithoutMessagesAndStaysAbortedAfterRestarts(t *testing.T) {
 	s := newHonestSimulation(t)
-	owner := ledger.Owner{Tenant: s.genesis.Tenants[0].Name, VaultID: "abandoned"}
+	owner := log.Owner{Tenant: s.genesis.Tenants[0].Name, VaultID: "abandoned"}
 	var openIndex uint64
-	requireState := func(expected ledger.SessionState) {
-		if state := protocoltest.Require(s.referees[0].process.getView().GetSession(openIndex)).State; state != expected {
-			t.Errorf("at %v the session is %v, expected %v", s.clock.Now(), state, expected)
+	requireState := func(expected state.SessionState) {
+		sessionState := protocoltest.Require(s.referees[0].process.getView().GetSession(openIndex)).State
+		if sessionState != expected {
+			t.Errorf("at %v the session is %v, expected %v", s.clock.Now(), sessionState, expected)
 		}
 	}
 	s.clock.Schedule(3*time.Second, func() {
@@ -99,15 +102,15 @@ func TestSessionAbortsWithoutMessagesAndStaysAbortedAfterRestarts(t *testing.T) 
 	})
 	s.clock.Schedule(3100*time.Millisecond, func() {
 		openIndex = protocoltest.Require(s.referees[0].process.getView().FindVault(owner)).LastOpenIndex
-		requireState(ledger.SessionOpen)
+		requireState(state.SessionOpen)
 		s.crashRole(s.referees[0], 0)
 	})
 	s.clock.Schedule(faultDuration-time.Second, func() {
-		requireState(ledger.SessionAborted)
+		requireState(state.SessionAborted)
 		s.crashRole(s.referees[0], 0)
 	})
 	s.requirePromises(t)
-	requireState(ledger.SessionAborted)
+	requireState(state.SessionAborted)
 }
 
 func TestDuplicatedAndReorderedMessagesEjectNobody(t *testing.T) {
@@ -135,7 +138,7 @@ func TestKeySurvivesPowerLossAtItsAcknowledgement(t *testing.T) {
 func TestMemberThatCrashesAtEachStepIsCountedAtMostOnce(t *testing.T) {
 	s := newHonestSimulation(t)
 	for step := range 24 {
-		r := request{owner: ledger.Owner{Tenant: s.genesis.Tenants[0].Name, VaultID: fmt.Sprint("step-", step)},
+		r := request{owner: log.Owner{Tenant: s.genesis.Tenants[0].Name, VaultID: fmt.Sprint("step-", step)},
 			curve: group.Ed25519}
 		start := time.Duration(3+step) * time.Second
 		s.pendingRequestCount++

@@ -9,6 +9,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -43,7 +45,7 @@ func (s *simulation) presentRevokedCredentials(leader *referee.Node) {
 	requireRefusal := func(description string) func(error) {
 		return func(err error) {
 			// A create that meets the suspension has passed the check of its certificate.
-			if err == nil || strings.Contains(err.Error(), ledger.ErrLossNotAccepted.Error()) {
+			if err == nil || strings.Contains(err.Error(), state.ErrLossNotAccepted.Error()) {
 				s.reportViolation(fmt.Errorf("the referee accepted %s", description))
 			}
 		}
@@ -56,7 +58,7 @@ func (s *simulation) presentRevokedCredentials(leader *referee.Node) {
 	for _, certificate := range s.revoked.certificates {
 		// The API server authenticates only the certificates that its ledger lists.
 		if leader.GetView().Registry.FindTenantByKey(certificate.Key) != nil {
-			leader.CreateKey(certificate.Key, ledger.Owner{Tenant: certificate.Name, VaultID: "intruder"}, group.Ed25519,
+			leader.CreateKey(certificate.Key, log.Owner{Tenant: certificate.Name, VaultID: "intruder"}, group.Ed25519,
 				scheduler.PriorityLive, requireRefusal("a revoked certificate of "+certificate.Name))
 		}
 	}
@@ -84,7 +86,7 @@ func (s *simulation) checkRevocations(lost *ledger.View) error {
 		}
 	}
 	for _, party := range s.revoked.observers {
-		if registry.HasRole(party.Key, ledger.RoleAuditor) || registry.HasRole(party.Key, ledger.RoleArchivist) {
+		if registry.HasRole(party.Key, state.RoleAuditor) || registry.HasRole(party.Key, state.RoleArchivist) {
 			return fmt.Errorf("the revoked %s has its role", party.Name)
 		}
 	}
@@ -96,8 +98,8 @@ func (s *simulation) checkRevocations(lost *ledger.View) error {
 	}
 	for _, before := range lost.Registry.Operators {
 		operator := registry.FindOperatorByKey(before.SigningKey)
-		isRetired := before.Status == ledger.StatusRetiring || before.Status == ledger.StatusRetired
-		if isRetired && operator != nil && operator.Status == ledger.StatusActive {
+		isRetired := before.Status == state.StatusRetiring || before.Status == state.StatusRetired
+		if isRetired && operator != nil && operator.Status == state.StatusActive {
 			return fmt.Errorf("the %v operator %s is active", before.Status, before.Name)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -45,11 +47,11 @@ func (s *simulation) isSigningPromised() bool {
 }
 
 // startSignature repeats a request until it yields a signature or the vault is closed. It enrolls the tenant first.
-func (s *simulation) startSignature(owner ledger.Owner) {
+func (s *simulation) startSignature(owner log.Owner) {
 	t := s.findTenant(owner.Tenant)
 	s.repeatAttempt(fmt.Sprint("sign with ", owner), func(finish func(error)) {
 		done := func(err error) {
-			if !s.isSigningPromised() || getVaultState(s.history.view, owner) == ledger.VaultClosed {
+			if !s.isSigningPromised() || getVaultState(s.history.view, owner) == state.VaultClosed {
 				err = nil
 			}
 			finish(err)
@@ -90,7 +92,7 @@ func (s *simulation) authorizeRequest(
 }
 
 // requestSignature authorizes a new message with key, and verifies the signature.
-func (s *simulation) requestSignature(leader *referee.Node, owner ledger.Owner, key *spendingKey, done func(error)) {
+func (s *simulation) requestSignature(leader *referee.Node, owner log.Owner, key *spendingKey, done func(error)) {
 	publicKey, err := readPublicKey(leader.GetView(), owner, 0)
 	if err != nil {
 		done(err)

@@ -9,6 +9,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -45,7 +47,7 @@ func (t *tenant) getCertificate() *signature.PrivateKey {
 }
 
 // findSpendingKey returns nil if credential is nil or revoked.
-func (t *tenant) findSpendingKey(credential *ledger.SpendingCredential) *spendingKey {
+func (t *tenant) findSpendingKey(credential *state.SpendingCredential) *spendingKey {
 	for _, key := range t.spendingKeys {
 		if credential != nil && slices.Equal(key.public, credential.Key) && !key.isRevoked {
 			return key
@@ -65,7 +67,7 @@ func (s *simulation) generateSpendingKey(t *tenant) *spendingKey {
 	return key
 }
 
-func getEnrollment(view *ledger.View, t *tenant) *ledger.Enrollment {
+func getEnrollment(view *ledger.View, t *tenant) *state.Enrollment {
 	return protocoltest.Require(view.GetEnrollment(t.name))
 }
 
@@ -200,12 +202,12 @@ func (s *simulation) authorizeExport() {
 	}, nil)
 }
 
-// getVaultState returns ledger.VaultOpen for a vault that view lacks.
-func getVaultState(view *ledger.View, owner ledger.Owner) ledger.VaultState {
+// getVaultState returns state.VaultOpen for a vault that view lacks.
+func getVaultState(view *ledger.View, owner log.Owner) state.VaultState {
 	if vault, err := view.FindVault(owner); err == nil {
 		return vault.Closing.State
 	}
-	return ledger.VaultOpen
+	return state.VaultOpen
 }
 
 // closeVault usually reopens the vault, which fails if the closing delay has ended.
@@ -215,12 +217,12 @@ func (s *simulation) closeVault() {
 	}
 	key := drawElement(s, s.history.acknowledged.keys)
 	t := s.findTenant(key.owner.Tenant)
-	requestChange := func(requiredState ledger.VaultState, next func()) {
+	requestChange := func(requiredState state.VaultState, next func()) {
 		s.commitTenantRecord("change the state of "+key.owner.VaultID, func(view *ledger.View) record.Body {
 			if getVaultState(view, key.owner) != requiredState {
 				return nil
 			}
-			return ledgertest.NewClosingRequest(view, key.publicKey, t.certificateName, requiredState != ledger.VaultOpen,
+			return ledgertest.NewClosingRequest(view, key.publicKey, t.certificateName, requiredState != state.VaultOpen,
 				s.coalition.GetTime().Add(time.Minute))
 		}, next)
 	}
@@ -229,12 +231,12 @@ func (s *simulation) closeVault() {
 		return
 	}
 	t.startChange(func(done func()) {
-		requestChange(ledger.VaultOpen, func() {
+		requestChange(state.VaultOpen, func() {
 			if s.drawBool(0.3) {
 				done()
 				return
 			}
-			s.takeBackupBeforeChange(func() { requestChange(ledger.VaultClosing, done) })
+			s.takeBackupBeforeChange(func() { requestChange(state.VaultClosing, done) })
 		})
 	})
 }

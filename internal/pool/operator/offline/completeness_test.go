@@ -7,8 +7,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -48,7 +48,7 @@ func TestClosedVaultsAreRecoveredUnlessTheirEpochIsErased(t *testing.T) {
 	issueIndex := f.IssueKey("vault", group.Ed25519).Index
 	publicKey := protocoltest.Require(f.GetView().GetKeyRecord(issueIndex)).PublicKey
 	f.CommitBody(ledgertest.NewClosingRequest(f.GetView(), publicKey, ledgertest.Tenant, false, ledgertest.Now))
-	for f.GetVault("vault").Closing.State != ledger.VaultClosed {
+	for f.GetVault("vault").Closing.State != state.VaultClosed {
 		closing, step := f.GetVault("vault").Closing, new(record.AdvanceClosing)
 		step.ClosingID, step.Number = closing.Request.ClosingID, closing.NextStep
 		for signer, replica := range f.Genesis.Referees[:record.ClockQuorum] {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -37,7 +37,7 @@ func TestOfflineReplaysWaitForConcurrentChecks(t *testing.T) {
 		cluster, store := ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory()
 		cluster.Genesis.ProtocolVersion = protocol.Version3
 		f := ledgertest.NewFixture(cluster, store)
-		forged := ledger.NewCommand(ledgertest.Now, newBody(f)).Record
+		forged := state.NewCommand(ledgertest.Now, newBody(f)).Record
 		batch := store.NewBatch()
 		result := protocoltest.Require(f.Replay(batch, forged, func(func() error) {}))
 		protocoltest.Require(0, errors.Join(result.Rejection, batch.Commit(kv.NoSync)))

@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -144,7 +145,7 @@ func (r *recovery) deriveSelected(ctx context.Context) error {
 		}
 	}
 	for start := uint64(0); len(r.PublicKeys) == 0 && start < r.view.Size; {
-		page, err := r.view.ListOperatorClosedSessions(operator.ID, start, ledger.MaxScanRowCount)
+		page, err := r.view.ListOperatorClosedSessions(operator.ID, start, state.MaxScanRowCount)
 		for _, closed := range page.ClosedSessions {
 			if err == nil {
 				err = r.deriveLastGeneration(ctx, closed, operator.ID)
@@ -161,9 +162,9 @@ func (r *recovery) deriveSelected(ctx context.Context) error {
 // deriveLastGeneration reports the operator's share of closed, if that is the last generation of its key. It skips a
 // closed vault whose epoch is not in the key file, because erasures do not wait for such a vault.
 func (r *recovery) deriveLastGeneration(
-	ctx context.Context, closed *ledger.ClosedSession, operator protocol.OperatorID,
+	ctx context.Context, closed *state.ClosedSession, operator protocol.OperatorID,
 ) error {
-	index := ledger.FindMember(closed.Members, operator)
+	index := state.FindMember(closed.Members, operator)
 	if index == 0 || !closed.State.IsIssued() {
 		return nil
 	}

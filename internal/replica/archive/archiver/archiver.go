@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -164,7 +165,7 @@ func (a *Archiver) submitRecord(ctx context.Context, view *ledger.View) error {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	a.submitCount++
-	command := ledger.NewCommand(time.Now(), archive.SignRecord(view, a.options.Key))
+	command := state.NewCommand(time.Now(), archive.SignRecord(view, a.options.Key))
 	return a.options.Replicas.SubmitBackupRecord(ctx, a.submitCount%a.options.Replicas.GetLinkCount(),
 		wire.Encode(&command.Record))
 }

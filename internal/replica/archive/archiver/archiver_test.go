@@ -20,6 +20,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -103,7 +105,7 @@ func (r *replicas) SubmitBackupRecord(_ context.Context, _ int, encoded []byte) 
 	if r.onRecord != nil {
 		r.onRecord(decoded.Body.(*record.Backup))
 	}
-	return r.SubmitCommand(&ledger.Command{Record: decoded}).Rejection
+	return r.SubmitCommand(&state.Command{Record: decoded}).Rejection
 }
 
 func (r *replicas) newArchiver() *archiver.Archiver {
@@ -128,17 +130,17 @@ func (r *replicas) getRecordedSize() uint64 { return protocoltest.Require(r.GetV
 
 func (r *replicas) requireCurrentArchive(t *testing.T) {
 	t.Helper()
-	var archived []ledger.Entry
+	var archived []log.Entry
 	for _, page := range r.memory.Pages {
 		archived = append(archived, page.Entries...)
 	}
 	expected := protocoltest.Require(r.GetView().ReadSegment(1, archive.MaxPageSize))
-	if !slices.Equal(wire.Encode(&ledger.Segment{Start: 1, Entries: archived}), wire.Encode(expected)) {
+	if !slices.Equal(wire.Encode(&log.Segment{Start: 1, Entries: archived}), wire.Encode(expected)) {
 		t.Errorf("the %d archived entries differ from the ledger's %d", len(archived), len(expected.Entries))
 	}
 }
 
-func editEntries(edit func(*ledger.Entry)) func(*archive.Page) {
+func editEntries(edit func(*log.Entry)) func(*archive.Page) {
 	return func(page *archive.Page) {
 		for index := range page.Entries {
 			edit(&page.Entries[index])
@@ -146,7 +148,7 @@ func editEntries(edit func(*ledger.Entry)) func(*archive.Page) {
 	}
 }
 
-func forgeTenant(entry *ledger.Entry) {
+func forgeTenant(entry *log.Entry) {
 	if entry.Owner != nil {
 		entry.Owner.Tenant = "thief"
 	}
@@ -162,9 +164,9 @@ func waitForDeadline(ctx context.Context, linkIndex int) error {
 func TestOneLyingReplicaCannotChangeOrShortenTheArchive(t *testing.T) {
 	for name, startLying := range map[string]func(*replicas){
 		"forged tenants":        func(r *replicas) { r.editPage = editEntries(forgeTenant) },
-		"omitted recovery data": func(r *replicas) { r.editPage = editEntries(func(e *ledger.Entry) { e.Recovery = nil }) },
-		"omitted salts":         func(r *replicas) { r.editPage = editEntries(func(e *ledger.Entry) { clear(e.Salt[:]) }) },
-		"a changed entry":       func(r *replicas) { r.editPage = editEntries(func(e *ledger.Entry) { e.Record[1]++ }) },
+		"omitted recovery data": func(r *replicas) { r.editPage = editEntries(func(e *log.Entry) { e.Recovery = nil }) },
+		"omitted salts":         func(r *replicas) { r.editPage = editEntries(func(e *log.Entry) { clear(e.Salt[:]) }) },
+		"a changed entry":       func(r *replicas) { r.editPage = editEntries(func(e *log.Entry) { e.Record[1]++ }) },
 		"no response":           func(r *replicas) { r.intercept = waitForDeadline },
 		"a stale ledger": func(r *replicas) {
 			r.staleView = r.GetView()

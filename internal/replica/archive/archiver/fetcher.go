@@ -13,7 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -126,7 +126,7 @@ func (p *servedPage) completePrivateData(pages []*servedPage) bool {
 }
 
 // hasSameRecord is false only across a fork.
-func hasSameRecord(a, b *ledger.Entry) bool { return slices.Equal(a.Record, b.Record) }
+func hasSameRecord(a, b *log.Entry) bool { return slices.Equal(a.Record, b.Record) }
 
 // requestPage returns the first valid page of the following links.
 func (f *fetcher) requestPage(ctx context.Context) (*servedPage, error) {

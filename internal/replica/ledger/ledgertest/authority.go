@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -47,6 +47,6 @@ func NewVRFKeyChange(authority *protocol.Authority, keyName string, nodes ...pro
 }
 
 // CommitAction commits action with the signatures of the current administrators.
-func (f *Fixture) CommitAction(action record.Action) ledger.Result {
+func (f *Fixture) CommitAction(action record.Action) state.Result {
 	return f.CommitBody(SignCurrentAction(f.GetView().GetAuthority(), action))
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -81,7 +83,7 @@ func NewFixture(cluster *protocoltest.Cluster, store kv.Store) *Fixture {
 }
 
 // SubmitCommand applies, commits and publishes a command, which the ledger may reject.
-func (f *Fixture) SubmitCommand(command *ledger.Command) ledger.Result {
+func (f *Fixture) SubmitCommand(command *state.Command) state.Result {
 	batch := f.Store.NewBatch()
 	result := protocoltest.Require(f.Apply(batch, wire.Encode(command)))
 	protocoltest.Require(result, batch.Commit(kv.NoSync))
@@ -90,14 +92,14 @@ func (f *Fixture) SubmitCommand(command *ledger.Command) ledger.Result {
 }
 
 // CommitCommand is SubmitCommand for a command that the ledger must accept.
-func (f *Fixture) CommitCommand(command *ledger.Command) ledger.Result {
+func (f *Fixture) CommitCommand(command *state.Command) state.Result {
 	result := f.SubmitCommand(command)
 	return protocoltest.Require(result, result.Rejection)
 }
 
 // CommitBody is CommitCommand for a record without private data.
-func (f *Fixture) CommitBody(body record.Body) ledger.Result {
-	return f.CommitCommand(ledger.NewCommand(Now, body))
+func (f *Fixture) CommitBody(body record.Body) state.Result {
+	return f.CommitCommand(state.NewCommand(Now, body))
 }
 
 // SignAction returns action with a new nonce and a quorum of signatures.
@@ -110,17 +112,17 @@ func (f *Fixture) SignAction(action record.Action) *record.SignedAction {
 }
 
 // GetVault returns one of Tenant's vaults.
-func (f *Fixture) GetVault(vaultID string) *ledger.Vault {
-	hash := protocoltest.Require(f.GetView().ComputeVaultHash(ledger.Owner{Tenant: Tenant, VaultID: vaultID}))
+func (f *Fixture) GetVault(vaultID string) *state.Vault {
+	hash := protocoltest.Require(f.GetView().ComputeVaultHash(log.Owner{Tenant: Tenant, VaultID: vaultID}))
 	return protocoltest.Require(f.GetView().GetVault(hash))
 }
 
 // NewOpenCommand returns the command that opens the vault's next session.
-func (f *Fixture) NewOpenCommand(vaultID string, curve group.ID) *ledger.Command {
+func (f *Fixture) NewOpenCommand(vaultID string, curve group.ID) *state.Command {
 	open := f.GetVault(vaultID).PlanOpen(curve)
 	open.ProveDraw(f.Genesis.ClusterID, f.VRFKey)
-	command := ledger.NewCommand(Now, open)
-	command.Owner = &ledger.Owner{Tenant: Tenant, VaultID: vaultID}
+	command := state.NewCommand(Now, open)
+	command.Owner = &log.Owner{Tenant: Tenant, VaultID: vaultID}
 	return command
 }
 
@@ -133,8 +135,8 @@ func (f *Fixture) OpenSession(vaultID string, curve group.ID) *protocoltest.Sess
 // NewIssueCommand returns the command that closes session with record. recovery may be nil.
 func NewIssueCommand(
 	session *protocoltest.Session, keyRecord *protocol.KeyRecord, recovery *protocol.Recovery,
-) *ledger.Command {
-	command := ledger.NewCommand(Now, &record.Issue{SessionID: session.SessionID, Key: *keyRecord,
+) *state.Command {
+	command := state.NewCommand(Now, &record.Issue{SessionID: session.SessionID, Key: *keyRecord,
 		Verifications: session.SignVerifications(keyRecord)})
 	command.Recovery = recovery
 	return command
@@ -143,13 +145,13 @@ func NewIssueCommand(
 // CommitIssue closes session with a valid record, and keeps the shares for a reshare.
 func (f *Fixture) CommitIssue(
 	session *protocoltest.Session, record *protocol.KeyRecord, recovery *protocol.Recovery,
-) ledger.Result {
+) state.Result {
 	f.sharesByVault[session.VaultHash] = session.DeriveShares(record)
 	return f.CommitCommand(NewIssueCommand(session, record, recovery))
 }
 
 // IssueKey commits the vault's next generation, unanimously.
-func (f *Fixture) IssueKey(vaultID string, curve group.ID) ledger.Result {
+func (f *Fixture) IssueKey(vaultID string, curve group.ID) state.Result {
 	session := f.OpenSession(vaultID, curve)
 	return f.CommitIssue(session, session.IssueUnanimous(), nil)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -133,7 +134,7 @@ func (c *collector) handleCommit(event machine.Committed) {
 		clear(c.logByQuorum[:])
 	}
 	// Nobody waits for the certification of an Open.
-	if slices.ContainsFunc(event.Results, func(result ledger.Result) bool {
+	if slices.ContainsFunc(event.Results, func(result state.Result) bool {
 		return result.Session == nil || result.ClosedSession != nil
 	}) {
 		c.awaitedSize = c.GetView().GetSize()

@@ -3,6 +3,7 @@ package certification
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -16,7 +17,7 @@ type Ledger interface {
 	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
 	GetAuthority() *protocol.Authority
 	GetRecord(index uint64) (*record.Record, error)
-	GetRegistry() *ledger.Registry
+	GetRegistry() *state.Registry
 	GetSize() uint64
 	ListActionIndices() (indices []uint64, err error)
 }

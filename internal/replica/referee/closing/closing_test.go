@@ -9,8 +9,9 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -23,7 +24,7 @@ const closingDelay = 35 * time.Second
 
 type cluster struct {
 	*refereetest.Cluster
-	key *ledger.Key
+	key *query.Key
 }
 
 // startClosing returns a cluster with one vault, whose closing request expires after lifetime.
@@ -34,17 +35,17 @@ func startClosing(t *testing.T, lifetime time.Duration) cluster {
 	c.key = c.GetKey(c.Leader, "vault")
 	c.Leader.SubmitTenantRecord(ledgertest.NewClosingRequest(c.Leader.GetView(), c.key.Record.PublicKey,
 		c.Genesis.Tenants[0].Name, false, c.ReadWallClock().Add(lifetime)), func(uint64, error) {})
-	c.waitForState(ledger.VaultClosing, time.Second)
+	c.waitForState(state.VaultClosing, time.Second)
 	return c
 }
 
-func (c cluster) getClosing() ledger.Closing {
+func (c cluster) getClosing() state.Closing {
 	return protocoltest.Require(c.Leader.GetView().GetVault(c.key.Session.VaultHash)).Closing
 }
 
-func (c cluster) waitForState(state ledger.VaultState, timeout time.Duration) {
+func (c cluster) waitForState(expected state.VaultState, timeout time.Duration) {
 	c.Helper()
-	c.WaitUntil(fmt.Sprint("the vault is ", state), timeout, func() bool { return c.getClosing().State == state })
+	c.WaitUntil(fmt.Sprint("the vault is ", expected), timeout, func() bool { return c.getClosing().State == expected })
 }
 
 func TestProblemTakesItsStartAndDeadlineFromTheLedger(t *testing.T) {
@@ -68,7 +69,7 @@ func TestWallClockJumpDoesNotShortenTheDelay(t *testing.T) {
 	if problems := fmt.Sprint(c.Leader.GetStatus().Problems); !strings.Contains(problems, "is closing") {
 		t.Fatalf("the vault is %s and the problems are %s, expected a closing", c.getClosing().State, problems)
 	}
-	c.waitForState(ledger.VaultClosed, 5*time.Second)
+	c.waitForState(state.VaultClosed, 5*time.Second)
 }
 
 func TestRestartsRepeatOnlyOneInterval(t *testing.T) {
@@ -78,16 +79,16 @@ func TestRestartsRepeatOnlyOneInterval(t *testing.T) {
 		c.RestartReplica(replica)
 	}
 	c.WaitForLeader()
-	c.waitForState(ledger.VaultClosed, 2*closingDelay/record.LastClosingStep)
+	c.waitForState(state.VaultClosed, 2*closingDelay/record.LastClosingStep)
 }
 
 func TestExpiredRequestStartsNoDelay(t *testing.T) {
-	startClosing(t, -time.Second).waitForState(ledger.VaultOpen, time.Second)
+	startClosing(t, -time.Second).waitForState(state.VaultOpen, time.Second)
 }
 
 func TestRetirementDoesNotWaitForAClosedVault(t *testing.T) {
 	c := startClosing(t, time.Minute)
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 	id := c.key.Session.Members[0].Operator
 	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Leader.GetView().Registry.Operators[id].Name}))
 	c.WaitUntil("the member is retired", 10*time.Second, func() bool {
@@ -98,7 +99,7 @@ func TestRetirementDoesNotWaitForAClosedVault(t *testing.T) {
 
 func TestRotationErasesTheSharesOfAClosedVaultOnlyWithAProof(t *testing.T) {
 	c := startClosing(t, time.Minute)
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 	c.RequireRefusal(c.WaitForCall(c.StartReshare(c.Leader, "vault", 0), 5*time.Second), refusal.Rejected)
 	holder, closeIndex := c.key.Session.Members[0].Operator, c.getClosing().ChangeIndex
 	requireIgnoredProof := func(index uint64, signatureCount int) {
@@ -134,7 +135,7 @@ func TestRotationErasesTheSharesOfAClosedVaultOnlyWithAProof(t *testing.T) {
 // A backup lacks its own record and the erasures that follow it.
 func TestErasedShareOfAClosedVaultIsNotReportedLostAfterARestore(t *testing.T) {
 	c := startClosing(t, time.Minute)
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 	c.RequireSuccess(c.SubmitAction(new(record.RotatePool)))
 	c.Loop.Advance(15 * time.Second)
 	backup := c.TakeBackup()

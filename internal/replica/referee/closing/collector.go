@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/quorum"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -37,7 +38,7 @@ func StartCollector(context *Context) {
 }
 
 // findClosing returns the zero value for an unknown key.
-func findClosing(c *Context, publicKey []byte) ledger.Closing {
+func findClosing(c *Context, publicKey []byte) state.Closing {
 	vault, err := c.GetView().FindVaultByPublicKey(publicKey)
 	if err == nil {
 		return vault.Closing
@@ -45,7 +46,7 @@ func findClosing(c *Context, publicKey []byte) ledger.Closing {
 	if !errors.Is(err, ledger.ErrNotFound) {
 		c.ReportFailure(err)
 	}
-	return ledger.Closing{}
+	return state.Closing{}
 }
 
 func (c *collector) handleReport(report *message.ClosingReport) {
@@ -65,7 +66,7 @@ func (c *collector) handleReport(report *message.ClosingReport) {
 		delete(c.reports, publicKey)
 		// The reopening deadline is derived from the step's time. Until the step is committed, the replicas report again.
 		if stepTime, isKnown := c.EstimateMedianTime(); isKnown {
-			c.CheckAndPropose(ledger.NewCommand(stepTime, advance), func(uint64, error) {})
+			c.CheckAndPropose(state.NewCommand(stepTime, advance), func(uint64, error) {})
 		}
 	}
 }

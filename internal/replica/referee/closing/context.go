@@ -5,20 +5,21 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	CheckCommand(command *ledger.Command) error
-	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
+	CheckCommand(command *state.Command) error
+	FindVaultByPublicKey(publicKey []byte) (*state.Vault, error)
 	GetAuthority() *protocol.Authority
-	GetClosingSequence(vault *ledger.Vault) uint64
-	GetRegistry() *ledger.Registry
+	GetClosingSequence(vault *state.Vault) uint64
+	GetRegistry() *state.Registry
 	GetSize() uint64
 	GetStatementScope() protocol.ClusterID
-	ListPendingClosings() (closings []*ledger.Closing, err error)
+	ListPendingClosings() (closings []*state.Closing, err error)
 }
 
 // Context holds the dependencies of this package's machines.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
@@ -24,5 +24,5 @@ func TestForgedReportsDoNotPreventAClosing(t *testing.T) {
 			}
 		}
 	}
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 }

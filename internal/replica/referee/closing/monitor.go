@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -21,15 +21,15 @@ const (
 )
 
 type pendingStep struct {
-	*ledger.Closing
+	*state.Closing
 	// dueTime is on the monotonic clock.
 	dueTime time.Duration
 }
 
 type monitor struct {
 	*Context
-	// pending holds the closings in ledger.VaultClosing, by public key.
-	pending map[string]*ledger.Closing
+	// pending holds the closings in state.VaultClosing, by public key.
+	pending map[string]*state.Closing
 	// queues holds the steps that are due at once, and those that wait for an interval. Each is in order of due times.
 	queues     [2][]pendingStep
 	timer      eventloop.Timer
@@ -38,7 +38,7 @@ type monitor struct {
 
 // StartMonitor starts the machine of every replica.
 func StartMonitor(c *Context) {
-	m := &monitor{Context: c, pending: make(map[string]*ledger.Closing), reopenings: startReopeningRelay(c)}
+	m := &monitor{Context: c, pending: make(map[string]*state.Closing), reopenings: startReopeningRelay(c)}
 	machine.HandleEvent(c, m.loadClosings)
 	machine.HandleEvent(c, func(event machine.Committed) {
 		for index := range event.Results {
@@ -68,15 +68,15 @@ func (m *monitor) loadClosings(event machine.LedgerReplaced) {
 		m.ReportFailure(err)
 		return
 	}
-	slices.SortFunc(closings, func(a, b *ledger.Closing) int { return cmp.Compare(a.ChangeIndex, b.ChangeIndex) })
+	slices.SortFunc(closings, func(a, b *state.Closing) int { return cmp.Compare(a.ChangeIndex, b.ChangeIndex) })
 	for _, closing := range closings {
 		m.updateClosing(closing)
 	}
 }
 
-func (m *monitor) updateClosing(closing *ledger.Closing) {
+func (m *monitor) updateClosing(closing *state.Closing) {
 	publicKey := string(closing.Request.PublicKey)
-	if closing.State != ledger.VaultClosing {
+	if closing.State != state.VaultClosing {
 		delete(m.pending, publicKey)
 		return
 	}
@@ -137,7 +137,7 @@ func (m *monitor) reportDueSteps(queue []pendingStep) []pendingStep {
 	return queue
 }
 
-func (m *monitor) sendReport(closing *ledger.Closing) {
+func (m *monitor) sendReport(closing *state.Closing) {
 	step := record.ClosingStep{ClosingID: closing.Request.ClosingID, Number: closing.NextStep,
 		IsExpired: closing.NextStep == 0 && record.NewTimestamp(m.WallClock()) > closing.Request.Expiry}
 	report := &message.ClosingReport{Step: step, Approval: protocol.Approval{Signer: uint8(m.ReplicaIndex),
@@ -150,7 +150,7 @@ func (m *monitor) sendReport(closing *ledger.Closing) {
 }
 
 func (m *monitor) proveClosedKey(from machine.Peer, query *message.ClosedKeyQuery) {
-	if closing := findClosing(m.Context, query.PublicKey); closing.State == ledger.VaultClosed {
+	if closing := findClosing(m.Context, query.PublicKey); closing.State == state.VaultClosed {
 		m.ServeCertifiedEntry(from.Key, closing.ChangeIndex, record.ErasureQuorum,
 			func(entry *record.CertifiedEntry) message.Message {
 				return &message.ClosedKeyProof{CertifiedEntry: *entry}

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -42,14 +42,14 @@ func TestLeaderCannotOmitAReopening(t *testing.T) {
 		}
 	}
 	c.Loop.Advance(2 * closingDelay)
-	c.waitForState(ledger.VaultClosing, 0)
+	c.waitForState(state.VaultClosing, 0)
 
 	c.Intercept = nil
-	c.waitForState(ledger.VaultOpen, 3*time.Second)
+	c.waitForState(state.VaultOpen, 3*time.Second)
 	c.Leader.SubmitTenantRecord(c.newRequest(tenant, false), func(uint64, error) {})
 	c.Loop.Advance(2 * time.Second)
 	c.Sent = nil
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 	c.RequireEqual("the number of later notices", len(refereetest.ListSent[*message.ReopeningNotice](c.Cluster)), 0)
 }
 
@@ -59,7 +59,7 @@ func TestOmittedReopeningSurvivesARestartOfAllReplicas(t *testing.T) {
 	c.RestartAllReplicas()
 	c.Intercept = nil
 	c.WaitForLeader()
-	c.waitForState(ledger.VaultOpen, 3*time.Second)
+	c.waitForState(state.VaultOpen, 3*time.Second)
 }
 
 func TestForgedReopeningDoesNotPreventAClosing(t *testing.T) {
@@ -70,7 +70,7 @@ func TestForgedReopeningDoesNotPreventAClosing(t *testing.T) {
 		c.SendMessage(c.Followers[0].GetIdentityKey(), replica.GetIdentityKey(),
 			&message.ReopeningNotice{RequestClosing: *forged})
 	}
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 }
 
 func TestReopeningOfARevokedCertificateDoesNotPreventAClosing(t *testing.T) {
@@ -79,21 +79,21 @@ func TestReopeningOfARevokedCertificateDoesNotPreventAClosing(t *testing.T) {
 	c.RequireSuccess(c.SubmitAction(&record.AddTenantKey{Party: second}))
 	c.omitReopening(c.newRequest("second", true))
 	c.RequireSuccess(c.SubmitAction(&record.RevokeTenantKey{Party: second}))
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 }
 
 func TestLeaderCannotOmitTheReopeningOfAnOpenVault(t *testing.T) {
 	c := startClosing(t, time.Minute)
 	tenant := c.Genesis.Tenants[0].Name
 	c.Leader.SubmitTenantRecord(c.newRequest(tenant, true), func(uint64, error) {})
-	c.waitForState(ledger.VaultOpen, time.Second)
+	c.waitForState(state.VaultOpen, time.Second)
 	interrupted := c.newRequest(tenant, false)
 	c.omitReopening(c.newRequest(tenant, true))
 	c.Leader.SubmitTenantRecord(interrupted, func(uint64, error) {})
 	c.Loop.Advance(2 * closingDelay)
 	knownissue.Bug{Name: "leader-omits-reopening"}.ExpectFailure(t, func() error {
-		if state := c.getClosing().State; state == ledger.VaultClosed {
-			return fmt.Errorf("the vault is %s, although its tenant has reopened it", state)
+		if vaultState := c.getClosing().State; vaultState == state.VaultClosed {
+			return fmt.Errorf("the vault is %s, although its tenant has reopened it", vaultState)
 		}
 		return nil
 	})
@@ -115,5 +115,5 @@ func TestReopeningOfAnIsolatedFollowerDoesNotCancelALaterClosing(t *testing.T) {
 		t.Fatal("the follower has not relayed its reopening")
 	}
 	c.Intercept = nil
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 }

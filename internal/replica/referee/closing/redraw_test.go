@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -13,7 +13,7 @@ import (
 
 func TestRefusedRedrawOfAClosedVaultAddsNoRecord(t *testing.T) {
 	c := startClosing(t, time.Minute)
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 	tenant := c.Genesis.Tenants[0]
 	request := &record.RequestRedraw{PublicKey: c.key.Record.PublicKey, TenantKey: tenant.Key}
 	request.Signature = protocoltest.NewKey(tenant.Name).Sign(request.ComputeDigest(c.Genesis.ClusterID))
@@ -22,9 +22,9 @@ func TestRefusedRedrawOfAClosedVaultAddsNoRecord(t *testing.T) {
 	c.WaitUntil("the redraw is refused", 5*time.Second, func() bool { return result != nil })
 	c.RequireRefusal(result, refusal.Rejected)
 	view := c.Leader.GetView()
-	state := protocoltest.Require(view.GetRedrawState(protocoltest.Require(view.GetVault(c.key.Session.VaultHash))))
-	if state != ledger.RedrawNone || !strings.Contains(result.Error(), "was closed") {
-		t.Fatalf("the redraw state is %d after %q, expected none for a closed vault", state, result)
+	redrawState := protocoltest.Require(view.GetRedrawState(protocoltest.Require(view.GetVault(c.key.Session.VaultHash))))
+	if redrawState != state.RedrawNone || !strings.Contains(result.Error(), "was closed") {
+		t.Fatalf("the redraw state is %d after %q, expected none for a closed vault", redrawState, result)
 	}
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "other"), 5*time.Second))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -67,12 +68,12 @@ func startReopeningRelay(c *Context) *reopeningRelay {
 	return r
 }
 
-func cancelsClosing(request *record.RequestClosing, closing *ledger.Closing) bool {
-	return closing.State == ledger.VaultClosing && request.Sequence == closing.Request.Sequence+1
+func cancelsClosing(request *record.RequestClosing, closing *state.Closing) bool {
+	return closing.State == state.VaultClosing && request.Sequence == closing.Request.Sequence+1
 }
 
 // hasReopening reports whether the tenant has asked to cancel closing.
-func (r *reopeningRelay) hasReopening(closing *ledger.Closing) bool {
+func (r *reopeningRelay) hasReopening(closing *state.Closing) bool {
 	request := r.requests[string(closing.Request.PublicKey)]
 	return request != nil && cancelsClosing(request, closing)
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -21,7 +21,7 @@ func TestRevocationReopensAVaultBeforeTheNextStepIsDue(t *testing.T) {
 			c.RequireSuccess(c.SubmitAction(&record.RevokeTenantKey{Party: tenant}))
 			view := c.Leader.GetView()
 			vault := protocoltest.Require(view.GetVault(c.key.Session.VaultHash))
-			if vault.Closing.State != ledger.VaultClosing || view.GetVaultState(vault) != ledger.VaultOpen {
+			if vault.Closing.State != state.VaultClosing || view.GetVaultState(vault) != state.VaultOpen {
 				t.Fatalf("the vault is stored as %s and shown as %s, expected closing and open", vault.Closing.State,
 					view.GetVaultState(vault))
 			}
@@ -31,9 +31,9 @@ func TestRevocationReopensAVaultBeforeTheNextStepIsDue(t *testing.T) {
 				}
 				c.WaitForLeader()
 			}
-			c.waitForState(ledger.VaultOpen, time.Second)
+			c.waitForState(state.VaultOpen, time.Second)
 			c.Loop.Advance(2 * closingDelay)
-			c.waitForState(ledger.VaultOpen, 0)
+			c.waitForState(state.VaultOpen, 0)
 		})
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -42,7 +42,7 @@ func TestLeaderWithAFastClockDatesNoClosingStep(t *testing.T) {
 		if closing.ChangeTime.ToTime().After(c.ReadWallClock()) {
 			misdated = fmt.Errorf("ChangeTime is %s at %s", closing.ChangeTime, c.ReadWallClock())
 		}
-		return closing.State == ledger.VaultClosed
+		return closing.State == state.VaultClosed
 	})
 	c.RequireSuccess(misdated)
 }
@@ -55,5 +55,5 @@ func TestLeaderWithoutClockSamplesRecordsNoClosingStep(t *testing.T) {
 	c.Loop.Advance(closingDelay)
 	c.RequireEqual("the next step", int(c.getClosing().NextStep), int(nextStep))
 	c.Intercept = nil
-	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 )
@@ -65,7 +65,7 @@ func (m *archiveMonitor) isReportExpired() bool {
 func (m *archiveMonitor) listStoppedArchivists() (names []string) {
 	registry := m.GetView().GetRegistry()
 	for key, reportTime := range m.reportTimes {
-		if m.Now()-reportTime >= maxArchiveLag && registry.HasRole(key, ledger.RoleArchivist) {
+		if m.Now()-reportTime >= maxArchiveLag && registry.HasRole(key, state.RoleArchivist) {
 			names = append(names, registry.FindObserverByKey(key).Name)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
@@ -42,10 +42,10 @@ func (t *StartTimer) Stop() {
 // Offload runs Work outside the loop, and then Done.
 type Offload struct{ Work, Done func() }
 
-// Propose submits a command to Raft. Done receives its ledger index, a *ledger.Rejection, or the refusal that says
+// Propose submits a command to Raft. Done receives its ledger index, a *state.Rejection, or the refusal that says
 // why it is undecided.
 type Propose struct {
-	Command *ledger.Command
+	Command *state.Command
 	Done    func(index uint64, err error)
 }
 

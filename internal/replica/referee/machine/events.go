@@ -3,7 +3,7 @@ package machine
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -25,7 +25,7 @@ type LeadershipChanged struct{}
 type TermStarted struct{ Term uint64 }
 
 // Committed holds the accepted records of one batch. The view already shows all of them.
-type Committed struct{ Results []ledger.Result }
+type Committed struct{ Results []state.Result }
 
 // LedgerReplaced reports that the ledger was loaded from the disk, or that it is unreadable if Size is 0.
 // No Committed event covers the loaded records.
@@ -85,7 +85,7 @@ type SessionStarted struct{ Session *protocol.Session }
 
 // SessionFinished reports the duration of a session that closed while this replica led.
 type SessionFinished struct {
-	State    ledger.SessionState
+	State    state.SessionState
 	Duration time.Duration
 }
 

@@ -1,13 +1,13 @@
 package machine
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // KeyChecked reports the leader's possession check of a current generation.
 type KeyChecked struct {
-	Session *ledger.Session
+	Session *state.Session
 	// Proved lists the members with a valid proof. Failed lists those that responded without one.
 	Proved, Failed protocol.IndexSet
 }

@@ -3,7 +3,8 @@ package machine
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -14,7 +15,7 @@ import (
 type KeyRequest struct {
 	// TenantKey is the caller's key, or zero for the referee's own reshares.
 	TenantKey  signature.PublicKey
-	Owner      ledger.Owner
+	Owner      log.Owner
 	VaultHash  protocol.Digest
 	Generation uint32
 	// Curve applies only to generation 0.
@@ -41,7 +42,7 @@ type RequestAdmitted struct{ Priority scheduler.Priority }
 type CheckRequested struct {
 	// Requester has a limit on running checks. It is a tenant's name, or starts with a slash.
 	Requester  string
-	Generation ledger.Generation
+	Generation state.Generation
 	// Operators, unless nil, restricts the challenged members.
 	Operators []protocol.OperatorID
 	// Done is nil for a background check, in which silence counts against a member.

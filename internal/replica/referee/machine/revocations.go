@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-// Most records name no certificate, so the leader checks ledger.Command.CallerKey. It has applied every entry of
+// Most records name no certificate, so the leader checks state.Command.CallerKey. It has applied every entry of
 // earlier terms, and commands apply in the order of their proposals. So the check holds at the command's ledger index,
 // unless the leader has proposed a revocation that it has not applied. The command then waits for that result.
 
@@ -21,7 +21,7 @@ type proposedRevocation struct {
 }
 
 // CheckCertificate returns a refusal if key is that of a tenant's revoked certificate.
-func CheckCertificate(registry *ledger.Registry, key signature.PublicKey) error {
+func CheckCertificate(registry *state.Registry, key signature.PublicKey) error {
 	if tenant := registry.FindTenantByKey(key); tenant != nil && tenant.IsRevoked {
 		return refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant.Name)
 	}
@@ -30,7 +30,7 @@ func CheckCertificate(registry *ledger.Registry, key signature.PublicKey) error 
 
 // HasRevocation reports whether a record of the commit has revoked a tenant's certificate.
 func (c Committed) HasRevocation() bool {
-	return slices.ContainsFunc(c.Results, func(result ledger.Result) bool {
+	return slices.ContainsFunc(c.Results, func(result state.Result) bool {
 		return record.GetRevokedTenant(result.Command.Body) != ""
 	})
 }

@@ -1,7 +1,7 @@
 package machine
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -14,7 +14,7 @@ type Reachability map[protocol.OperatorID]liveness.State
 
 // IsUnreachable reports whether operator is removed, or absent for the ledger as well as for the leader. One that only
 // the leader lacks still works with the coordinators.
-func (r Reachability) IsUnreachable(operator *ledger.Operator) bool {
+func (r Reachability) IsUnreachable(operator *state.Operator) bool {
 	return operator.IsRemoved() || r[operator.ID] == liveness.Offline && operator.IsUnavailable()
 }
 

@@ -2,6 +2,8 @@ package outcomes
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -10,12 +12,12 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
-	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
+	FindVaultByPublicKey(publicKey []byte) (*state.Vault, error)
 	GetEntry(index uint64) ([]byte, error)
 	GetOutcome(openIndex uint64) (*protocol.Outcome, error)
-	GetRegistry() *ledger.Registry
+	GetRegistry() *state.Registry
 	GetSize() uint64
-	ListOperatorClosedSessions(operator protocol.OperatorID, startIndex uint64, limit int) (page ledger.Page, err error)
+	ListOperatorClosedSessions(operator protocol.OperatorID, startIndex uint64, limit int) (page query.Page, err error)
 }
 
 // Context holds the dependencies of this package's machines.

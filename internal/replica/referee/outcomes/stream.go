@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -27,7 +28,7 @@ const (
 	batchPause   = 5 * time.Millisecond
 	outcomePause = 200 * time.Microsecond
 	scanPause    = 5 * time.Microsecond
-	maxScanPause = 2 * ledger.MaxScanRowCount * scanPause
+	maxScanPause = 2 * state.MaxScanRowCount * scanPause
 	// targetBatchDuration is the time from a full batch to the next request below which the batches grow.
 	targetBatchDuration = time.Second
 	// maxStreamCount allows an operator to run more than once, with a stream and an audit each.
@@ -163,7 +164,7 @@ func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutc
 	o.serveStreams(sub)
 }
 
-func (o *server) handleCommit(results []ledger.Result) {
+func (o *server) handleCommit(results []state.Result) {
 	var waiting []*subscriber
 	for index := range results {
 		closed := results[index].ClosedSession
@@ -188,16 +189,16 @@ func (o *server) handleCommit(results []ledger.Result) {
 
 // abbreviateOutcome uses the record while it is still in memory. It returns nil unless a member has a stream
 // here and all participants have endorsed the transcript, as in a unanimous session that is not a reshare.
-func (o *server) abbreviateOutcome(result *ledger.Result) []byte {
+func (o *server) abbreviateOutcome(result *state.Result) []byte {
 	hasStream := func(member record.EpochID) bool { return len(o.getSubscriber(member.Operator).streams) > 0 }
-	if result.ClosedSession.State != ledger.SessionUnanimous || result.Session.Generation > 0 ||
+	if result.ClosedSession.State != state.SessionUnanimous || result.Session.Generation > 0 ||
 		!slices.ContainsFunc(result.ClosedSession.Members, hasStream) {
 		return nil
 	}
 	return wire.Encode(record.AbbreviateClaim(result.Index, &result.Command.Record, int(o.Genesis.Threshold)))
 }
 
-func (sub *subscriber) addClosedSession(closed *ledger.ClosedSession, abbreviated []byte) {
+func (sub *subscriber) addClosedSession(closed *state.ClosedSession, abbreviated []byte) {
 	if sub.hasClosedSessionAfter(closed.CloseIndex - 1) {
 		return // The operator is both a dealer and a member.
 	}

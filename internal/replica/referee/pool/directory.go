@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -12,7 +12,7 @@ import (
 )
 
 // NewDirectory lists the nodes that have moved and, with includeOperators, the operators that may connect.
-func NewDirectory(genesis *protocol.Genesis, registry *ledger.Registry, includeOperators bool) *message.Directory {
+func NewDirectory(genesis *protocol.Genesis, registry *state.Registry, includeOperators bool) *message.Directory {
 	directory := new(message.Directory)
 	for _, moved := range registry.Addresses {
 		for _, parties := range [...][]protocol.Party{genesis.Referees, genesis.Coordinators} {

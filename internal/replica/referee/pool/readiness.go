@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -49,8 +50,8 @@ func (p *monitor) recordAborts(event machine.Committed) {
 // addReadinessProblems reports why sessions that can open are unlikely to issue a key.
 func (p *monitor) addReadinessProblems(replica *status.Replica) {
 	// The sessions machine reports a pool without a committee, or with fewer online operators than the threshold.
-	if percent, err := p.registry.EstimateViableDrawPercent(); err == nil && percent < minViableDrawPercent &&
-		p.onlineCount >= int(p.Genesis.Threshold) {
+	percent, err := plan.EstimateViableDrawPercent(p.registry, int(p.Genesis.Threshold))
+	if err == nil && percent < minViableDrawPercent && p.onlineCount >= int(p.Genesis.Threshold) {
 		replica.AddProblem(status.Blocking, "bring the offline operators back, or retire them and admit others",
 			"about %d%% of the draws have %d online members, which a session needs", percent, p.Genesis.Threshold)
 	}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"math"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -12,13 +12,13 @@ import (
 )
 
 var membershipByStatus = [...]message.Membership{
-	ledger.StatusActive:   message.MembershipActive,
-	ledger.StatusRetiring: message.MembershipRetiring,
-	ledger.StatusRetired:  message.MembershipRetired,
-	ledger.StatusEjected:  message.MembershipEjected,
+	state.StatusActive:   message.MembershipActive,
+	state.StatusRetiring: message.MembershipRetiring,
+	state.StatusRetired:  message.MembershipRetired,
+	state.StatusEjected:  message.MembershipEjected,
 }
 
-func newRegistration(operator *ledger.Operator) message.Registration {
+func newRegistration(operator *state.Operator) message.Registration {
 	registration := message.Registration{Membership: membershipByStatus[operator.Status]}
 	if current := operator.GetCurrentEpoch(); current != nil {
 		registration.Epoch, registration.RetiredEpoch = current.Keys.Epoch, max(operator.Epochs[0].Keys.Epoch, 1)-1
@@ -34,14 +34,14 @@ func (p *monitor) handleEpochRegistration(from machine.Peer, registration *messa
 }
 
 // registerEpoch verifies the keys outside the loop, so that invalid ones never reach the Raft log.
-func (p *monitor) registerEpoch(operator *ledger.Operator, keys protocol.EpochKeys, isInProgress *bool) {
+func (p *monitor) registerEpoch(operator *state.Operator, keys protocol.EpochKeys, isInProgress *bool) {
 	if *isInProgress {
 		return
 	}
 	*isInProgress = true
 	p.CheckAndPropose(p.NewCommand(&record.RegisterEpoch{Operator: operator.ID, Keys: keys}), func(_ uint64, err error) {
 		*isInProgress = false
-		if _, isRejection := errors.AsType[*ledger.Rejection](err); isRejection && !errors.Is(err, ledger.ErrAlreadyApplied) {
+		if _, isRejection := errors.AsType[*state.Rejection](err); isRejection && !errors.Is(err, state.ErrAlreadyApplied) {
 			p.Logger.Warn("refused an epoch", "operator", operator.Name, "epoch", keys.Epoch, "error", err)
 		}
 	})

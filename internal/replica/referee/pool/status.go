@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -51,7 +51,7 @@ func (p *monitor) addLinkProblem(replica *status.Replica) {
 }
 
 // describeOfflineDomains lists the failure domains that have offline operators, with the most first.
-func describeOfflineDomains(registry *ledger.Registry) (offlineCount int, descriptions []string) {
+func describeOfflineDomains(registry *state.Registry) (offlineCount int, descriptions []string) {
 	sizeByDomain, offlineCountByDomain := make(map[string]int), make(map[string]int)
 	for _, operator := range registry.Operators {
 		if !operator.IsDrawable() {

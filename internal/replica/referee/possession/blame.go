@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -35,16 +35,16 @@ func (p *checker) getState(operator protocol.OperatorID) *operatorState {
 }
 
 // computeStatus judges the operator by the epochs that keys still name, and forgets the others.
-func (s *operatorState) computeStatus(operator *ledger.Operator) machine.PossessionStatus {
+func (s *operatorState) computeStatus(operator *state.Operator) machine.PossessionStatus {
 	maps.DeleteFunc(s.epochs, func(number uint32, _ epochState) bool {
 		epoch := operator.FindEpoch(number)
 		return epoch == nil || epoch.GetKeyCount() == 0
 	})
 	status, failureCount := machine.PossessionProven, 0
 	for _, epoch := range operator.Epochs {
-		if state := s.epochs[epoch.Keys.Epoch]; epoch.GetKeyCount() > 0 && !state.isCleared {
+		if tracked := s.epochs[epoch.Keys.Epoch]; epoch.GetKeyCount() > 0 && !tracked.isCleared {
 			status = machine.PossessionUnknown
-			failureCount += len(state.failedVaults)
+			failureCount += len(tracked.failedVaults)
 		}
 	}
 	if failureCount >= lostKeyCount {
@@ -64,12 +64,12 @@ func (p *checker) recordResults(check *possessionCheck) (failed protocol.IndexSe
 		if operator == nil { // A state transfer is replacing this follower's ledger.
 			continue
 		}
-		state := p.getState(operator.ID)
-		epoch := state.epochs[member.Epoch]
+		tracked := p.getState(operator.ID)
+		epoch := tracked.epochs[member.Epoch]
 		switch {
 		case check.result.Proved.Contains(index):
 			if !epoch.isCleared { // The operator's next epoch can be checked at once.
-				state.nextProbeTime = 0
+				tracked.nextProbeTime = 0
 			}
 			epoch = epochState{isCleared: true}
 		case !failed.Contains(index):
@@ -77,9 +77,9 @@ func (p *checker) recordResults(check *possessionCheck) (failed protocol.IndexSe
 			epoch.isCleared = len(epoch.failedVaults) == 0
 		case isProvable && len(epoch.failedVaults) < lostKeyCount && !slices.Contains(epoch.failedVaults, session.VaultHash):
 			p.Logger.Warn("an operator failed a possession check", "operator", operator.Name, "session", session.ID)
-			state.nextProbeTime, epoch = 0, epochState{failedVaults: append(epoch.failedVaults, session.VaultHash)}
+			tracked.nextProbeTime, epoch = 0, epochState{failedVaults: append(epoch.failedVaults, session.VaultHash)}
 		}
-		state.epochs[member.Epoch] = epoch
+		tracked.epochs[member.Epoch] = epoch
 	}
 	p.RecordMetric(possessionFailuresMetric, failed.Count())
 	return failed

@@ -2,20 +2,21 @@ package possession
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	FindNextVault(start protocol.Digest) (found *ledger.Vault, err error)
+	FindNextVault(start protocol.Digest) (found *state.Vault, err error)
 	GetGenesis() *protocol.Genesis
 	GetKeyRecord(index uint64) (*protocol.KeyRecord, error)
-	GetRegistry() *ledger.Registry
-	GetSession(openIndex uint64) (*ledger.Session, error)
+	GetRegistry() *state.Registry
+	GetSession(openIndex uint64) (*state.Session, error)
 	GetSize() uint64
-	GetVault(hash protocol.Digest) (*ledger.Vault, error)
-	ScanClosedSessions(startIndex uint64, rowLimit int, visit func(*ledger.ClosedSession) bool) (uint64, error)
+	GetVault(hash protocol.Digest) (*state.Vault, error)
+	ScanClosedSessions(startIndex uint64, rowLimit int, visit func(*state.ClosedSession) bool) (uint64, error)
 }
 
 // Context holds the dependencies of this package's machines.

@@ -3,7 +3,7 @@ package possession
 import (
 	"maps"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -18,7 +18,7 @@ func StartObserver(c *Context) {
 	o.onResult = o.publishResult
 	// A state transfer can replace a follower's ledger during a check, so a failed read only ends that check.
 	o.onReadError = func(err error) { c.Logger.Warn("a possession check could not read the ledger", "error", err) }
-	o.getReachability = func(operator *ledger.Operator) liveness.State {
+	o.getReachability = func(operator *state.Operator) liveness.State {
 		if c.IsConnected(operator.SigningKey) {
 			return liveness.Online
 		}
@@ -30,26 +30,26 @@ func StartObserver(c *Context) {
 }
 
 func (o observer) probeReturn(event machine.ReturnSuspected) {
-	operator, state := o.GetView().GetRegistry().Operators[event.Operator], o.getState(event.Operator)
+	operator, tracked := o.GetView().GetRegistry().Operators[event.Operator], o.getState(event.Operator)
 	if event.IsFirst {
-		maps.DeleteFunc(state.epochs, func(_ uint32, epoch epochState) bool { return epoch.isCleared })
+		maps.DeleteFunc(tracked.epochs, func(_ uint32, epoch epochState) bool { return epoch.isCleared })
 	}
 	o.publishPossession(operator, false)
-	if epoch := state.selectEpoch(operator.Epochs); epoch != nil && o.Now() >= state.nextProbeTime &&
+	if epoch := tracked.selectEpoch(operator.Epochs); epoch != nil && o.Now() >= tracked.nextProbeTime &&
 		o.hasCapacity(samplingRequester) {
 		o.probeEpoch(operator.ID, epoch, max(o.Settings.SampleInterval, possessionTimeout))
 	}
 }
 
 func (o observer) probeOperator(event machine.LossSuspected) {
-	operator, state := o.GetView().GetRegistry().Operators[event.Operator], o.getState(event.Operator)
-	if o.Now() < state.nextProbeTime || !o.hasCapacity(samplingRequester) {
+	operator, tracked := o.GetView().GetRegistry().Operators[event.Operator], o.getState(event.Operator)
+	if o.Now() < tracked.nextProbeTime || !o.hasCapacity(samplingRequester) {
 		return
 	}
-	if state.computeStatus(operator) == machine.PossessionProven {
-		clear(state.epochs) // The proofs may precede the loss.
+	if tracked.computeStatus(operator) == machine.PossessionProven {
+		clear(tracked.epochs) // The proofs may precede the loss.
 	}
-	if epoch := state.selectEpoch(operator.Epochs); epoch != nil {
+	if epoch := tracked.selectEpoch(operator.Epochs); epoch != nil {
 		o.probeEpoch(operator.ID, epoch, possessionTimeout)
 	}
 }
@@ -62,11 +62,11 @@ func (o observer) publishResult(check *possessionCheck, failed protocol.IndexSet
 	}
 }
 
-func (o observer) publishPossession(operator *ledger.Operator, isNewResult bool) {
-	state := o.getState(operator.ID)
-	event := machine.PossessionObserved{Operator: operator.ID, Status: state.computeStatus(operator)}
+func (o observer) publishPossession(operator *state.Operator, isNewResult bool) {
+	tracked := o.getState(operator.ID)
+	event := machine.PossessionObserved{Operator: operator.ID, Status: tracked.computeStatus(operator)}
 	event.IsLost = isNewResult && event.Status == machine.PossessionFailed
-	for _, epoch := range state.epochs {
+	for _, epoch := range tracked.epochs {
 		if len(epoch.failedVaults) > 0 {
 			event.Status = machine.PossessionFailed
 		}

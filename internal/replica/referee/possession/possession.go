@@ -9,7 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -23,7 +23,7 @@ const (
 	maxCheckCount = 32
 	// maxProbeCount limits the operators that one maintenance step challenges.
 	maxProbeCount = 8
-	// maxSearchPageCount bounds the search for a key to challenge, in pages of ledger.MaxScanRowCount closed sessions.
+	// maxSearchPageCount bounds the search for a key to challenge, in pages of state.MaxScanRowCount closed sessions.
 	maxSearchPageCount = 16
 )
 
@@ -39,7 +39,7 @@ var (
 // checker runs possession checks and keeps what they show about each operator.
 type checker struct {
 	*Context
-	getReachability func(*ledger.Operator) liveness.State
+	getReachability func(*state.Operator) liveness.State
 	// onResult runs after a check of a current generation, with the members that have failed it.
 	onResult    func(check *possessionCheck, failed protocol.IndexSet)
 	onReadError func(error)
@@ -51,7 +51,7 @@ type checker struct {
 type possessionCheck struct {
 	requester   string
 	challenge   *message.PossessionChallenge
-	session     *ledger.Session
+	session     *state.Session
 	group       group.Group
 	commitments vss.Commitments
 	// awaited lists the challenged members that have not responded.
@@ -90,7 +90,7 @@ func (p *checker) hasCapacity(requester string) bool {
 	return checkCount < maxCheckCount
 }
 
-func loadCheck(view Ledger, generation ledger.Generation) (*possessionCheck, error) {
+func loadCheck(view Ledger, generation state.Generation) (*possessionCheck, error) {
 	session, err := view.GetSession(generation.OpenIndex)
 	if err != nil {
 		return nil, err
@@ -158,7 +158,7 @@ func (p *checker) startCheck(request machine.CheckRequested) error {
 // challengeConnectedMember includes an operator in the checks that started without its link, as after a restart.
 func (p *checker) challengeConnectedMember(event machine.ReachabilityChanged) {
 	for _, check := range p.checks {
-		member := ledger.FindMember(check.session.Members, event.Operator)
+		member := state.FindMember(check.session.Members, event.Operator)
 		if event.State == liveness.Online && member != 0 && check.unreached.Contains(member) {
 			check.unreached.Remove(member)
 			check.awaited.Add(member)
@@ -197,7 +197,7 @@ func (p *checker) handleProof(from machine.Peer, proof *message.PossessionProof)
 	if check == nil {
 		return
 	}
-	member := ledger.FindMember(check.session.Members, from.Operator.ID)
+	member := state.FindMember(check.session.Members, from.Operator.ID)
 	if member == 0 || !check.awaited.Contains(member) {
 		return
 	}

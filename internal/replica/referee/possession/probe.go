@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -13,11 +13,11 @@ import (
 
 // selectEpoch returns the first of epochs that has failures, or else the first that keys name and that is not
 // cleared, or nil.
-func (s *operatorState) selectEpoch(epochs []*ledger.Epoch) (selected *ledger.Epoch) {
+func (s *operatorState) selectEpoch(epochs []*state.Epoch) (selected *state.Epoch) {
 	for _, epoch := range epochs {
-		switch state := s.epochs[epoch.Keys.Epoch]; {
-		case epoch.GetKeyCount() == 0 || state.isCleared:
-		case len(state.failedVaults) > 0:
+		switch tracked := s.epochs[epoch.Keys.Epoch]; {
+		case epoch.GetKeyCount() == 0 || tracked.isCleared:
+		case len(tracked.failedVaults) > 0:
 			return epoch
 		case selected == nil:
 			selected = epoch
@@ -28,16 +28,16 @@ func (s *operatorState) selectEpoch(epochs []*ledger.Epoch) (selected *ledger.Ep
 
 // probeEpoch checks a random key that names the operator's epoch. The operator's next probe is due after interval,
 // or after a new failure.
-func (p *checker) probeEpoch(operator protocol.OperatorID, epoch *ledger.Epoch, interval time.Duration) {
+func (p *checker) probeEpoch(operator protocol.OperatorID, epoch *state.Epoch, interval time.Duration) {
 	var random [8]byte
 	if err := p.ReadRandom(random[:]); err != nil {
 		p.ReportFailure(err)
 		return
 	}
-	state, id := p.getState(operator), record.EpochID{Operator: operator, Epoch: epoch.Keys.Epoch}
-	state.nextProbeTime = p.Now() + interval
-	failedVaults := slices.Clone(state.epochs[id.Epoch].failedVaults)
-	var found *ledger.Session
+	tracked, id := p.getState(operator), record.EpochID{Operator: operator, Epoch: epoch.Keys.Epoch}
+	tracked.nextProbeTime = p.Now() + interval
+	failedVaults := slices.Clone(tracked.epochs[id.Epoch].failedVaults)
+	var found *state.Session
 	var err error
 	view, startIndex := p.GetView(), binary.BigEndian.Uint64(random[:])
 	p.Offload(func() { found, err = findCurrentKey(view, startIndex, id, failedVaults) }, func() {
@@ -45,7 +45,7 @@ func (p *checker) probeEpoch(operator protocol.OperatorID, epoch *ledger.Epoch, 
 			p.onReadError(err)
 		} else if found != nil {
 			p.handleRequest(machine.CheckRequested{Requester: samplingRequester,
-				Generation: ledger.Generation{OpenIndex: found.OpenIndex, IssueIndex: found.CloseIndex}})
+				Generation: state.Generation{OpenIndex: found.OpenIndex, IssueIndex: found.CloseIndex}})
 		}
 	})
 }
@@ -54,11 +54,11 @@ func (p *checker) probeEpoch(operator protocol.OperatorID, epoch *ledger.Epoch, 
 // finds none. It returns one of failedVaults only if it finds no other.
 func findCurrentKey(
 	view Ledger, index uint64, epoch record.EpochID, failedVaults []protocol.Digest,
-) (found *ledger.Session, err error) {
+) (found *state.Session, err error) {
 	var openIndices []uint64
 	for pageCount := 0; pageCount < maxSearchPageCount && len(openIndices) <= len(failedVaults); pageCount++ {
-		index, err = view.ScanClosedSessions(index%view.GetSize(), ledger.MaxScanRowCount,
-			func(closed *ledger.ClosedSession) bool {
+		index, err = view.ScanClosedSessions(index%view.GetSize(), state.MaxScanRowCount,
+			func(closed *state.ClosedSession) bool {
 				if closed.IsCurrent() && slices.Contains(closed.Members, epoch) {
 					openIndices = append(openIndices, closed.OpenIndex)
 				}

@@ -3,7 +3,7 @@ package possession
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -23,7 +23,7 @@ func Start(c *Context) {
 	p := &sampler{checker: startChecker(c), published: make(map[protocol.OperatorID]machine.PossessionStatus),
 		nextSampleTime: c.Now() + c.Settings.SampleInterval}
 	reachability := machine.TrackReachability(c)
-	p.getReachability = func(operator *ledger.Operator) liveness.State { return reachability[operator.ID] }
+	p.getReachability = func(operator *state.Operator) liveness.State { return reachability[operator.ID] }
 	p.onResult = p.publishResult
 	machine.HandleEvent(c, p.handleRequest)
 	machine.HandleEvent(c, p.challengeConnectedMember)
@@ -63,13 +63,13 @@ func (p *sampler) sampleKeys(machine.MaintenanceDue) {
 			continue
 		}
 		p.publishStatus(operator.ID)
-		state := p.getState(operator.ID)
-		epoch := state.selectEpoch(operator.Epochs)
-		if epoch == nil || now < state.nextProbeTime || probeCount == maxProbeCount {
+		tracked := p.getState(operator.ID)
+		epoch := tracked.selectEpoch(operator.Epochs)
+		if epoch == nil || now < tracked.nextProbeTime || probeCount == maxProbeCount {
 			continue
 		}
 		if operator.Availability == record.AvailabilityLost || epoch != operator.GetCurrentEpoch() ||
-			len(state.epochs[epoch.Keys.Epoch].failedVaults) > 0 {
+			len(tracked.epochs[epoch.Keys.Epoch].failedVaults) > 0 {
 			probeCount++
 			p.probeEpoch(operator.ID, epoch, max(p.Settings.SampleInterval, possessionTimeout))
 		}
@@ -82,7 +82,7 @@ func (p *sampler) checkRandomKey() {
 		p.ReportFailure(err)
 		return
 	}
-	var vault *ledger.Vault
+	var vault *state.Vault
 	p.OffloadRead(func(view Ledger) (err error) {
 		vault, err = view.FindNextVault(start)
 		return err

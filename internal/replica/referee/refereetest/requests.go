@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -23,12 +24,12 @@ type Call struct {
 }
 
 // GetOwner names a vault of the first tenant.
-func (c *Cluster) GetOwner(vaultID string) ledger.Owner {
-	return ledger.Owner{Tenant: c.Genesis.Tenants[0].Name, VaultID: vaultID}
+func (c *Cluster) GetOwner(vaultID string) log.Owner {
+	return log.Owner{Tenant: c.Genesis.Tenants[0].Name, VaultID: vaultID}
 }
 
 // GetKey returns the current generation of an issued vault in n's ledger.
-func (c *Cluster) GetKey(n *referee.Node, vaultID string) *ledger.Key {
+func (c *Cluster) GetKey(n *referee.Node, vaultID string) *query.Key {
 	vault := protocoltest.Require(n.GetView().FindVault(c.GetOwner(vaultID)))
 	return protocoltest.Require(n.GetView().GetKey(vault.GetCurrentGeneration()))
 }

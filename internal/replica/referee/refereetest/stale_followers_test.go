@@ -11,7 +11,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -121,8 +122,8 @@ func (l *compromisedLeader) collectAbsences(
 }
 
 // proposeRecord bypasses the leader's own checks.
-func (l *compromisedLeader) proposeRecord(body record.Body, owner *ledger.Owner) {
-	command := ledger.NewCommand(l.ReadWallClock(), body)
+func (l *compromisedLeader) proposeRecord(body record.Body, owner *log.Owner) {
+	command := state.NewCommand(l.ReadWallClock(), body)
 	command.Owner = owner
 	l.RequireSuccess(l.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 }

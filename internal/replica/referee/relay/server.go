@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -34,7 +34,7 @@ func StartServer(c *Context) {
 }
 
 func (s *server) handleRequest(from machine.Peer, received *message.KeyRequest) {
-	owner := ledger.Owner{Tenant: received.Tenant, VaultID: received.VaultID}
+	owner := log.Owner{Tenant: received.Tenant, VaultID: received.VaultID}
 	request := &machine.KeyRequest{
 		TenantKey: received.TenantKey, Owner: owner, VaultHash: s.ComputeVaultHash(owner),
 		Generation: received.Generation, Curve: received.Curve, FirstDrawProof: &received.DrawProof,

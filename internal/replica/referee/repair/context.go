@@ -2,25 +2,23 @@ package repair
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
+	plan.Ledger
 	GetHolderChangeIndex() uint64
 	GetRecord(index uint64) (*record.Record, error)
-	GetRegistry() *ledger.Registry
 	GetRetentionEndIndex() uint64
-	GetSession(openIndex uint64) (*ledger.Session, error)
-	GetSize() uint64
-	GetVault(hash protocol.Digest) (*ledger.Vault, error)
+	GetSession(openIndex uint64) (*state.Session, error)
+	GetVault(hash protocol.Digest) (*state.Vault, error)
 	HasVersion3Rules() bool
-	NeedsRepair(committee []record.EpochID, minLiveHolderCount int) bool
-	NewRepairScan(minLiveHolderCount, keyLimit int) (*ledger.RepairScan, error)
 	PrecedesPoolRotation(id record.EpochID) (bool, error)
-	ScanClosedSessions(startIndex uint64, rowLimit int, visit func(*ledger.ClosedSession) bool) (uint64, error)
 }
 
 // Context holds the dependencies of this package's machines.

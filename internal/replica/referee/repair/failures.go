@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -15,7 +15,7 @@ const urgentRepairInterval = 24 * time.Hour
 
 // failedKey is a current generation with members that have failed a possession check and not passed one since.
 type failedKey struct {
-	session *ledger.Session
+	session *state.Session
 	failed  protocol.IndexSet
 	// isDue is set once the limits have allowed the generation's reshare.
 	isDue bool
@@ -41,7 +41,7 @@ func (p *planner) observeCheck(check machine.KeyChecked) {
 	}
 	key.isDue = key.isDue || isWithinKeyLimit(key.session, p.WallClock(), p.Settings.MinGenerationAge) ||
 		p.claimUrgentRepair(key)
-	generation := ledger.Generation{OpenIndex: key.session.OpenIndex, IssueIndex: issueIndex}
+	generation := state.Generation{OpenIndex: key.session.OpenIndex, IssueIndex: issueIndex}
 	if key.isDue && !slices.Contains(p.outdated, generation) {
 		p.outdated = slices.Insert(p.outdated, 0, generation)
 	}

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -40,18 +41,18 @@ var repairsMetric = machine.NewMetric("referee_repairs_total",
 type planner struct {
 	*Context
 	// report is that of the last scan, less the repairs since.
-	report ledger.RepairReport
+	report plan.RepairReport
 	// failures holds the current generations whose last possession check had failures, by issue index.
 	failures map[uint64]*failedKey
 	// urgentRepairTimes holds when each vault last used its exception from the per-key limit.
 	urgentRepairTimes map[protocol.Digest]time.Duration
 	// belowMargin lists the rest of its keys, fewest live holders first.
-	belowMargin []ledger.RepairCandidate
+	belowMargin []plan.RepairCandidate
 	// outdated lists keys that name an old epoch or failed a possession check.
-	outdated   []ledger.Generation
+	outdated   []state.Generation
 	isScanning bool
 	// running holds the generations whose repair is queued, open, or waits for its possession check.
-	running map[ledger.Generation]bool
+	running map[state.Generation]bool
 	// scanSize is the ledger size at the start of the last scan for keys below the margin.
 	scanSize uint64
 	// reportView is the view that report describes, and supersededKeys lists the reshares during the running scan.
@@ -85,7 +86,7 @@ type planner struct {
 // Start starts the leader's machine.
 func Start(c *Context) {
 	p := &planner{Context: c, rescanDelay: minRescanDelay, retiredEpochCounts: make(map[protocol.OperatorID]int),
-		termStartTime: c.Now(), failures: make(map[uint64]*failedKey), running: make(map[ledger.Generation]bool),
+		termStartTime: c.Now(), failures: make(map[uint64]*failedKey), running: make(map[state.Generation]bool),
 		urgentRepairTimes: make(map[protocol.Digest]time.Duration)}
 	machine.HandleEvent(c, p.resumeRetirementDelay)
 	machine.HandleEvent(c, p.planRepairs)
@@ -116,7 +117,7 @@ func (p *planner) startDueRepairs(now time.Duration) {
 	if p.nextStartTime > now || len(p.running) >= p.getRepairLimit() || len(p.belowMargin)+len(p.outdated) == 0 {
 		return
 	}
-	var generation ledger.Generation
+	var generation state.Generation
 	isBelowMargin := len(p.belowMargin) > 0
 	if isBelowMargin {
 		generation, p.belowMargin = p.belowMargin[0].Generation, p.belowMargin[1:]
@@ -140,7 +141,7 @@ func (p *planner) getRepairLimit() int {
 	return backgroundRepairCount
 }
 
-func (p *planner) startRepair(generation ledger.Generation, isBelowMargin bool) error {
+func (p *planner) startRepair(generation state.Generation, isBelowMargin bool) error {
 	view := p.GetView()
 	session, err := view.GetSession(generation.OpenIndex)
 	if err != nil {
@@ -173,7 +174,7 @@ func (p *planner) startRepair(generation ledger.Generation, isBelowMargin bool) 
 	return nil
 }
 
-func (p *planner) finishRepair(generation ledger.Generation, err error) {
+func (p *planner) finishRepair(generation state.Generation, err error) {
 	delete(p.running, generation)
 	if err == nil {
 		p.hasProgress = true

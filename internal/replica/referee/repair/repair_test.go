@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -26,7 +26,7 @@ func TestOnlyUrgentRepairsCompeteWithClients(t *testing.T) {
 		t.Helper()
 		p.belowMargin = nil
 		p.startRepairs(machine.Tick{})
-		p.belowMargin = []ledger.RepairCandidate{{LiveHolderCount: liveHolderCount}}
+		p.belowMargin = []plan.RepairCandidate{{LiveHolderCount: liveHolderCount}}
 		if limit := p.getRepairLimit(); limit != expected {
 			t.Fatalf("the limit is %d at %v for %d live holders, expected %d", limit, loop.Now(), liveHolderCount, expected)
 		}

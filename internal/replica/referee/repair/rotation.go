@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -12,7 +12,7 @@ const (
 	// maxEpochRetirementCount limits the RetireEpoch records in flight.
 	maxEpochRetirementCount = 64
 	// A term retires epochRetirementBurst epochs of one operator, and one more per epochRetirementInterval.
-	// With ledger.MaxLiveEpochCount, this bounds the epochs that an operator adds to the ledger.
+	// With state.MaxLiveEpochCount, this bounds the epochs that an operator adds to the ledger.
 	epochRetirementBurst    = 32
 	epochRetirementInterval = 24 * time.Hour
 	// unrestrictedGenerationCount is how many of a key's first generations any rotation replaces at once.
@@ -21,7 +21,7 @@ const (
 
 // isRotated reports whether an active operator has replaced the epoch. It either waits to erase the
 // secret or has lost it, in which case it fails possession checks until those keys have moved.
-func isRotated(registry *ledger.Registry, id record.EpochID) bool {
+func isRotated(registry *state.Registry, id record.EpochID) bool {
 	operator := registry.Operators[id.Operator]
 	return operator.IsDrawable() && operator.GetCurrentEpoch().Keys.Epoch != id.Epoch
 }
@@ -51,7 +51,7 @@ func newRotationPolicy(view Ledger, now time.Time, minAge time.Duration) rotatio
 	return policy
 }
 
-func (r rotationPolicy) isReshareDue(closed *ledger.ClosedSession) (bool, error) {
+func (r rotationPolicy) isReshareDue(closed *state.ClosedSession) (bool, error) {
 	hasRotatedHolder := false
 	for _, member := range closed.Members {
 		if isRotated(r.view.GetRegistry(), member) {
@@ -76,7 +76,7 @@ func (r rotationPolicy) isReshareDue(closed *ledger.ClosedSession) (bool, error)
 
 // isWithinKeyLimit reports whether a single holder may cause a reshare of the generation that session issued.
 // An opening time more than minAge in the future counts as old, so a misdated record cannot prevent reshares.
-func isWithinKeyLimit(session *ledger.Session, now time.Time, minAge time.Duration) bool {
+func isWithinKeyLimit(session *state.Session, now time.Time, minAge time.Duration) bool {
 	return session.Generation < unrestrictedGenerationCount || session.OpenTime <= clampTimestamp(now.Add(-minAge)) ||
 		session.OpenTime > clampTimestamp(now.Add(minAge))
 }
@@ -88,15 +88,15 @@ func clampTimestamp(value time.Time) record.Timestamp {
 
 // scanOutdated reads one page of a pass for the keys that rotationPolicy selects.
 func (p *planner) scanOutdated() {
-	var found []ledger.Generation
+	var found []state.Generation
 	cursor, now, minAge := p.outdatedCursor, p.WallClock(), p.Settings.MinGenerationAge
 	p.isScanning = true
 	if cursor == 0 {
 		p.passStartTime, p.passRepairCount = p.Now(), p.repairCount
 	}
 	p.offloadScan(func(view Ledger) (err error) {
-		var current []*ledger.ClosedSession
-		if cursor, err = view.ScanClosedSessions(cursor, ledger.MaxScanRowCount, func(closed *ledger.ClosedSession) bool {
+		var current []*state.ClosedSession
+		if cursor, err = view.ScanClosedSessions(cursor, state.MaxScanRowCount, func(closed *state.ClosedSession) bool {
 			if closed.IsCurrent() {
 				current = append(current, closed)
 			}
@@ -109,7 +109,7 @@ func (p *planner) scanOutdated() {
 			if isDue, err := policy.isReshareDue(closed); err != nil {
 				return err
 			} else if isDue {
-				found = append(found, ledger.Generation{OpenIndex: closed.OpenIndex, IssueIndex: closed.CloseIndex})
+				found = append(found, state.Generation{OpenIndex: closed.OpenIndex, IssueIndex: closed.CloseIndex})
 			}
 		}
 		return err
@@ -133,7 +133,7 @@ func (p *planner) retireEpochs() (hasOutdatedKeys bool) {
 		}
 		oldest := operator.Epochs[0]
 		hasOutdatedKeys = hasOutdatedKeys || operator.IsDrawable() &&
-			slices.ContainsFunc(operator.Epochs[:len(operator.Epochs)-1], (*ledger.Epoch).IsReferenced)
+			slices.ContainsFunc(operator.Epochs[:len(operator.Epochs)-1], (*state.Epoch).IsReferenced)
 		if canPropose && !oldest.IsReferenced() && p.retirementCount < maxEpochRetirementCount &&
 			p.retiredEpochCounts[operator.ID] < retirementLimit {
 			p.retirementCount++

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -15,7 +15,7 @@ import (
 
 func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
 	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
-	var generations []*ledger.ClosedSession
+	var generations []*state.ClosedSession
 	for range unrestrictedGenerationCount + 1 {
 		generations = append(generations, f.IssueKey("vault", group.Ed25519).ClosedSession)
 	}
@@ -49,7 +49,7 @@ func TestRotationFromEpochZeroIsLimited(t *testing.T) {
 	faulty.Keyring = protocol.NewKeyring(cluster.Genesis.ClusterID, faulty.SigningKey, 0, faulty.Secret)
 	faulty.Credential.EpochKeys = faulty.Keyring.GetEpochKeys()
 	f := ledgertest.NewFixture(cluster, kvtest.NewMemory())
-	var closed *ledger.ClosedSession
+	var closed *state.ClosedSession
 	for range unrestrictedGenerationCount + 1 {
 		closed = f.IssueKey("vault", group.Ed25519).ClosedSession
 	}
@@ -61,7 +61,7 @@ func TestRotationFromEpochZeroIsLimited(t *testing.T) {
 
 func TestOpeningTimeInTheFuturePreventsNoReshare(t *testing.T) {
 	for offset, expected := range map[time.Duration]bool{-2 * time.Hour: true, time.Minute: false, 2 * time.Hour: true} {
-		session := &ledger.Session{Generation: unrestrictedGenerationCount,
+		session := &state.Session{Generation: unrestrictedGenerationCount,
 			OpenTime: record.NewTimestamp(ledgertest.Now.Add(offset))}
 		if actual := isWithinKeyLimit(session, ledgertest.Now, time.Hour); actual != expected {
 			t.Errorf("the result for an opening time offset of %s is %v, expected %v", offset, actual, expected)
@@ -78,7 +78,7 @@ func TestPoolRotationMovesKeysWhateverTheEpochNumbers(t *testing.T) {
 		operator.Credential.EpochKeys = operator.Keyring.GetEpochKeys()
 		f.CommitBody(&record.RegisterEpoch{Operator: id, Keys: operator.Keyring.GetEpochKeys()})
 	}
-	closed := &ledger.ClosedSession{Members: []record.EpochID{{Operator: 0, Epoch: 1}}}
+	closed := &state.ClosedSession{Members: []record.EpochID{{Operator: 0, Epoch: 1}}}
 	for range unrestrictedGenerationCount + 1 {
 		closed.OpenIndex = f.IssueKey("vault", group.Ed25519).ClosedSession.OpenIndex
 	}

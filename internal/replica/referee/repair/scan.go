@@ -4,8 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -20,7 +21,7 @@ func (p *planner) planRepairs(machine.MaintenanceDue) {
 	pool := p.summarizePool(view)
 	needsRescan := p.report.RepairableCount+p.report.BelowThresholdCount > 0 || pool.hasRetiringOperator
 	if !pool.mayBeUnavailable {
-		p.report.Unavailable = ledger.KeyGroup{}
+		p.report.Unavailable = plan.KeyGroup{}
 	}
 	isIdle := len(p.belowMargin) == 0 && (len(p.running) == 0 || len(p.outdated) > 0)
 	switch {
@@ -46,12 +47,12 @@ type poolSummary struct {
 func (p *planner) summarizePool(view Ledger) (pool poolSummary) {
 	liveCount, onlineCount := int(p.Genesis.CommitteeSize), int(p.Genesis.CommitteeSize)
 	for _, operator := range view.GetRegistry().Operators {
-		pool.hasRetiringOperator = pool.hasRetiringOperator || operator.Status == ledger.StatusRetiring
+		pool.hasRetiringOperator = pool.hasRetiringOperator || operator.Status == state.StatusRetiring
 		pool.availabilityIndex = max(pool.availabilityIndex, operator.AvailabilityIndex)
-		if !slices.ContainsFunc(operator.Epochs, (*ledger.Epoch).IsReferenced) {
+		if !slices.ContainsFunc(operator.Epochs, (*state.Epoch).IsReferenced) {
 			continue
 		}
-		pool.mayNeedRepair = pool.mayNeedRepair || view.HasVersion3Rules() && operator.Status != ledger.StatusActive
+		pool.mayNeedRepair = pool.mayNeedRepair || view.HasVersion3Rules() && operator.Status != state.StatusActive
 		if !operator.IsLiveHolder() {
 			liveCount--
 		}
@@ -67,18 +68,19 @@ func (p *planner) summarizePool(view Ledger) (pool poolSummary) {
 // hasPoolChanged reports whether the last scan had other live holders, replacements or rules than view.
 func (p *planner) hasPoolChanged(view Ledger) bool {
 	return view.GetHolderChangeIndex() >= p.scanSize ||
-		view.GetRegistry().ComputeFreshHolderCount() != p.freshHolderCount ||
+		plan.ComputeFreshHolderCount(view.GetRegistry()) != p.freshHolderCount ||
 		view.HasVersion3Rules() != p.reportView.HasVersion3Rules()
 }
 
 func (p *planner) scanMargins(view Ledger) {
-	scan, err := view.NewRepairScan(p.Settings.MinLiveHolders, maxRepairListLength)
+	scan, err := plan.NewRepairScan(view, p.Settings.MinLiveHolders, maxRepairListLength)
 	if err != nil {
 		p.ReportFailure(err)
 		return
 	}
 	isChange := p.hasPoolChanged(view)
-	p.isScanning, p.scanSize, p.freshHolderCount = true, view.GetSize(), view.GetRegistry().ComputeFreshHolderCount()
+	p.isScanning, p.scanSize = true, view.GetSize()
+	p.freshHolderCount = plan.ComputeFreshHolderCount(view.GetRegistry())
 	p.rescanDelay = min(2*p.rescanDelay, maxRescanDelay)
 	if p.hasProgress || isChange {
 		p.rescanDelay, p.hasProgress = minRescanDelay, false
@@ -100,8 +102,8 @@ func (p *planner) offloadScan(read func(Ledger) error, done func()) {
 	})
 }
 
-func (p *planner) advanceScan(view Ledger, scan *ledger.RepairScan, startTime time.Duration) {
-	var report *ledger.RepairReport
+func (p *planner) advanceScan(view Ledger, scan *plan.RepairScan, startTime time.Duration) {
+	var report *plan.RepairReport
 	p.offloadScan(func(Ledger) (err error) {
 		report, err = scan.ScanNextPage()
 		return err
@@ -140,7 +142,7 @@ func (p *planner) observeRecords(event machine.Committed) {
 		if closed == nil || !closed.State.IsIssued() {
 			continue
 		}
-		if p.GetView().NeedsRepair(closed.Members, p.Settings.MinLiveHolders) {
+		if plan.NeedsRepair(p.GetView().GetRegistry(), closed.Members, p.Settings.MinLiveHolders) {
 			p.repairIssueIndex = result.Index
 		}
 		if result.Session.Generation > 0 {
@@ -162,7 +164,7 @@ type supersededKey struct {
 
 func (p *planner) removeFromReport(key supersededKey) {
 	view, margin := p.reportView, p.Settings.MinLiveHolders
-	if view == nil || key.issueIndex >= view.GetSize() || !view.NeedsRepair(key.members, margin) {
+	if view == nil || key.issueIndex >= view.GetSize() || !plan.NeedsRepair(view.GetRegistry(), key.members, margin) {
 		return
 	}
 	// The counts lack a key that was below the threshold at the scan, so they can be 0.

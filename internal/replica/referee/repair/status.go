@@ -6,13 +6,13 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-func formatExamples(keys ledger.KeyGroup) string {
+func formatExamples(keys plan.KeyGroup) string {
 	text := "ledger indices " + strings.Trim(fmt.Sprint(keys.Examples), "[]")
 	if keys.Count > uint64(len(keys.Examples)) {
 		text += " and others"
@@ -67,7 +67,7 @@ func (p *planner) addStatus(replica *status.Replica) {
 }
 
 func (p *planner) addFailureStatus(replica *status.Replica) {
-	var provable, unprovable ledger.KeyGroup
+	var provable, unprovable plan.KeyGroup
 	names := make(map[string]bool)
 	replica.FailedHolders = make(map[uint64]protocol.IndexSet, len(p.failures))
 	for _, issueIndex := range slices.Sorted(maps.Keys(p.failures)) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -87,7 +88,7 @@ func (a approver) approveReshare(
 		return nil, err
 	}
 	// The store may hold entries beyond the view, which omissions does not cover.
-	if session.State != ledger.SessionOpen || session.Generation == 0 || session.OpenIndex >= view.GetSize() ||
+	if session.State != state.SessionOpen || session.Generation == 0 || session.OpenIndex >= view.GetSize() ||
 		omissions.ContainsIndex(session.OpenIndex) {
 		return nil, nil
 	}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -97,7 +97,7 @@ func (m *manager) issueKey(s *session, key *protocol.VerifiedKey) {
 	m.proposeClosing(s)
 }
 
-func (m *manager) newIssue(s *session, key *protocol.VerifiedKey) *ledger.Command {
+func (m *manager) newIssue(s *session, key *protocol.VerifiedKey) *state.Command {
 	command := m.NewCommand(&record.Issue{SessionID: s.SessionID, Key: *key.Record, Verifications: key.Verifications})
 	command.Recovery = key.Recovery
 	return command

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
@@ -15,7 +16,7 @@ func StartConfirmer(c *Context) {
 			switch session, err := view.GetSession(query.OpenIndex); {
 			case errors.Is(err, ledger.ErrNotFound):
 				return nil, nil
-			case err != nil || session.ID != query.SessionID || session.State != ledger.SessionOpen:
+			case err != nil || session.ID != query.SessionID || session.State != state.SessionOpen:
 				return nil, err
 			}
 			return &message.SessionConfirmation{SessionQuery: *query}, nil

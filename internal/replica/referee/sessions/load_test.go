@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -76,7 +76,7 @@ func TestSmallTenantPassesTheDisputesOfALargeOne(t *testing.T) {
 	for index := range 4 {
 		c.Loop.Advance(500 * time.Millisecond)
 		isIssued := false
-		c.Leader.CreateKey(small.Key, ledger.Owner{Tenant: small.Name, VaultID: fmt.Sprint(index)}, group.Ed25519,
+		c.Leader.CreateKey(small.Key, log.Owner{Tenant: small.Name, VaultID: fmt.Sprint(index)}, group.Ed25519,
 			scheduler.PriorityLive, func(err error) { isIssued = err == nil })
 		c.WaitUntil("the small tenant has its key", oneDeadline+50*time.Millisecond, func() bool { return isIssued })
 	}

@@ -3,7 +3,7 @@ package sessions
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -69,7 +69,7 @@ func (m *manager) countLateDealings(s *session) {
 	}
 }
 
-func (m *manager) countExclusions(closed *ledger.ClosedSession, key *protocol.KeyRecord) {
+func (m *manager) countExclusions(closed *state.ClosedSession, key *protocol.KeyRecord) {
 	dealers, qualified := closed.Members, key.GetQualified()
 	if len(closed.PreviousMembers) > 0 {
 		if qualified.Count() == int(m.Genesis.Threshold) { // The record may omit dealers that were in time.

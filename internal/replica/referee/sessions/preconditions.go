@@ -3,7 +3,7 @@ package sessions
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -47,7 +47,7 @@ func (m *manager) listLowDiskReplicas() (names []string) {
 }
 
 // checkDealers refuses a reshare of a closed vault, and one for which too few of the current holders are reachable.
-func (m *manager) checkDealers(vault *ledger.Vault) error {
+func (m *manager) checkDealers(vault *state.Vault) error {
 	if err := vault.CheckNotClosed(); err != nil {
 		return machine.ConvertRejection(err)
 	}

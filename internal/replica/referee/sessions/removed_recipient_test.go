@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -17,7 +18,7 @@ import (
 
 // forgeReshare returns a reshare of key to a committee with recipient, which three replicas approve.
 func forgeReshare(
-	c *refereetest.Cluster, key *ledger.Key, recipient protocol.OperatorID, openIndex uint64,
+	c *refereetest.Cluster, key *query.Key, recipient protocol.OperatorID, openIndex uint64,
 ) *protocol.SignedDescriptor {
 	view := c.Leader.GetView()
 	generation := protocoltest.Require(view.GetVault(key.Session.VaultHash)).GetCurrentGeneration()
@@ -35,7 +36,7 @@ func forgeReshare(
 	return signed
 }
 
-func countDealings(c *refereetest.Cluster, key *ledger.Key, reshare *protocol.SignedDescriptor) int {
+func countDealings(c *refereetest.Cluster, key *query.Key, reshare *protocol.SignedDescriptor) int {
 	c.Sent = nil
 	for _, holder := range key.Descriptor.Members {
 		c.SendMessage(c.Genesis.Coordinators[0].Key, holder.SigningKey, &message.DealRequest{Signed: reshare})
@@ -45,14 +46,14 @@ func countDealings(c *refereetest.Cluster, key *ledger.Key, reshare *protocol.Si
 }
 
 func TestHoldersRefuseAReshareToARemovedOperator(t *testing.T) {
-	for _, status := range []ledger.Status{ledger.StatusRetired, ledger.StatusEjected} {
+	for _, status := range []state.Status{state.StatusRetired, state.StatusEjected} {
 		t.Run(status.String(), func(t *testing.T) {
 			c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
 			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 			key := c.GetKey(c.Leader, "vault")
 			earlyIndex := c.Leader.GetView().Size - 1
 			id := findNonMember(key)
-			if removed := c.Genesis.Operators[id]; status == ledger.StatusRetired {
+			if removed := c.Genesis.Operators[id]; status == state.StatusRetired {
 				c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: removed.Name, Immediate: true}))
 			} else {
 				descriptor := *key.Descriptor
@@ -147,8 +148,8 @@ func TestHoldersRefuseAReshareToAnOperatorWhoseRemovalIsWithheld(t *testing.T) {
 	})
 }
 
-func findNonMember(key *ledger.Key) (id protocol.OperatorID) {
-	for ledger.FindMember(key.Session.Members, id) != 0 {
+func findNonMember(key *query.Key) (id protocol.OperatorID) {
+	for state.FindMember(key.Session.Members, id) != 0 {
 		id++
 	}
 	return id

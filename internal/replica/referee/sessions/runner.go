@@ -2,7 +2,7 @@ package sessions
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -86,7 +86,7 @@ func routeMessage[M message.Message](
 	machine.HandleMessage(c, role, func(from machine.Peer, received M) { handle(from.Key, received) })
 }
 
-func applyResult(runner *dispute.Runner, registry *ledger.Registry, result *ledger.Result) {
+func applyResult(runner *dispute.Runner, registry *state.Registry, result *state.Result) {
 	if result.Verdict != nil {
 		runner.HandleEjection(registry.Operators[result.Verdict.Operator].SigningKey)
 	}

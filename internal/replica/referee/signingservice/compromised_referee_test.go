@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -57,7 +57,7 @@ func (f *fixture) certifyGrant(grant *protocol.Grant) *record.CertifiedEntry {
 
 // signOutsideLedger reports whether any holder of key answers a request by signer that no ledger holds. They must
 // then produce a valid signature.
-func (f *fixture) signOutsideLedger(key *ledger.Key, signer crypto.Signer, opening *protocol.PinOpening) bool {
+func (f *fixture) signOutsideLedger(key *query.Key, signer crypto.Signer, opening *protocol.PinOpening) bool {
 	f.Helper()
 	grant, clusterID := f.newGrant(protocol.PurposeSign, signer, opening), f.Genesis.ClusterID
 	assignment := &message.SigningAssignment{Request: message.NonceRequest{Request: *f.certifyGrant(grant),
@@ -85,7 +85,7 @@ func (f *fixture) signOutsideLedger(key *ledger.Key, signer crypto.Signer, openi
 	return true
 }
 
-func (f *fixture) requireOnlyTenantSigns(key *ledger.Key) {
+func (f *fixture) requireOnlyTenantSigns(key *query.Key) {
 	f.Helper()
 	for index, opening := range f.listForgedOpenings() {
 		if f.signOutsideLedger(key, thief, opening) {

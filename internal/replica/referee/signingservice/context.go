@@ -3,23 +3,25 @@ package signingservice
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	CheckCommand(command *ledger.Command) error
+	CheckCommand(command *state.Command) error
 	FindExportRequest(publicKey []byte) (uint64, error)
-	FindRepeatedRequest(command *ledger.Command) (uint64, error)
-	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
+	FindRepeatedRequest(command *state.Command) (uint64, error)
+	FindVaultByPublicKey(publicKey []byte) (*state.Vault, error)
 	GetAuthority() *protocol.Authority
-	GetEnrollment(tenant string) (*ledger.Enrollment, error)
+	GetEnrollment(tenant string) (*state.Enrollment, error)
 	GetGenesis() *protocol.Genesis
-	GetKey(generation ledger.Generation) (key *ledger.Key, err error)
-	GetRegistry() *ledger.Registry
+	GetKey(generation state.Generation) (key *query.Key, err error)
+	GetRegistry() *state.Registry
 	GetStatementScope() protocol.ClusterID
-	ListEnrollments() (enrollments []*ledger.Enrollment, err error)
+	ListEnrollments() (enrollments []*state.Enrollment, err error)
 }
 
 // Context holds the dependencies of this package's machines.

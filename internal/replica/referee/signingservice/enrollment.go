@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/quorum"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -23,7 +23,7 @@ const (
 // enrollmentMonitor reads its replica's clock for pending enrollments, and tells operators about enrollments.
 type enrollmentMonitor struct {
 	*Context
-	pending         []*ledger.Enrollment
+	pending         []*state.Enrollment
 	hasActiveTenant bool
 	timer           eventloop.Timer
 	// delayStarts is the content of the latest DelayNotice.
@@ -62,11 +62,11 @@ func (m *enrollmentMonitor) loadEnrollments() {
 		m.ReportFailure(err)
 		return
 	}
-	if !m.hasActiveTenant && slices.ContainsFunc(enrollments, func(e *ledger.Enrollment) bool { return e.Active != nil }) {
+	if !m.hasActiveTenant && slices.ContainsFunc(enrollments, func(e *state.Enrollment) bool { return e.Active != nil }) {
 		m.hasActiveTenant = true
 		m.notifyOperators(new(message.EnrollmentNotice))
 	}
-	m.pending = slices.DeleteFunc(enrollments, func(e *ledger.Enrollment) bool { return e.Pending == nil })
+	m.pending = slices.DeleteFunc(enrollments, func(e *state.Enrollment) bool { return e.Pending == nil })
 	if starts := m.listRunningDelays(); !slices.Equal(starts, m.delayStarts) {
 		m.delayStarts = starts
 		m.notifyOperators(&message.DelayNotice{DelayStarts: starts})

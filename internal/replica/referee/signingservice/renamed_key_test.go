@@ -9,8 +9,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -21,7 +21,7 @@ import (
 )
 
 // renameKey returns the record of key's session under another offset, and the tweak from its public key to key's.
-func renameKey(key *ledger.Key) (*protocol.KeyRecord, frost.Tweak) {
+func renameKey(key *query.Key) (*protocol.KeyRecord, frost.Tweak) {
 	session, certificate := protocoltest.Require(protocol.NewSession(key.Descriptor)), key.Record.Certificate
 	certificate.Transcript = protocoltest.Require(session.RemoveOffset(key.Record))
 	renamed := protocoltest.Require(session.NewKeyRecord(&certificate, nil, protocoltest.NewKey("thief")))
@@ -31,7 +31,7 @@ func renameKey(key *ledger.Key) (*protocol.KeyRecord, frost.Tweak) {
 }
 
 // signWithRenamedKey reports whether the replicas' keys obtain a signature under key through the result of renameKey.
-func (f *fixture) signWithRenamedKey(key *ledger.Key) bool {
+func (f *fixture) signWithRenamedKey(key *query.Key) bool {
 	renamed, tweak := renameKey(key)
 	clusterID, entry := f.Genesis.ClusterID, wire.Encode(&record.Record{
 		Body: &record.Issue{SessionID: key.Session.ID, Key: *renamed}})

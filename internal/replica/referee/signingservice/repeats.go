@@ -3,7 +3,7 @@ package signingservice
 import (
 	"errors"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 )
 
@@ -18,7 +18,7 @@ func (d *dispatcher) commitRequest(request *SignRequest, done func(index uint64,
 	proposed := d.NewCommand(request.Record)
 	proposed.CallerKey = request.TenantKey
 	d.CheckAndPropose(proposed, func(index uint64, err error) {
-		if !errors.Is(err, ledger.ErrRequestIDUsed) {
+		if !errors.Is(err, state.ErrRequestIDUsed) {
 			done(index, machine.ConvertRejection(err))
 			return
 		}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -30,7 +30,7 @@ func StartLinkCollector(c *Context) {
 }
 
 func changesEnrollment(event machine.Committed) bool {
-	return slices.ContainsFunc(event.Results, func(result ledger.Result) bool { return result.ChangesEnrollment })
+	return slices.ContainsFunc(event.Results, func(result state.Result) bool { return result.ChangesEnrollment })
 }
 
 func (c *linkCollector) loadChains() error {
@@ -74,13 +74,13 @@ func (c *linkCollector) handleReport(from machine.Peer, report *message.LinkRepo
 }
 
 func (c *linkCollector) proposeLink(from machine.Peer, root protocol.ChainRoot, reported message.ReportedLink) {
-	command := ledger.NewReturnedLinkCommand(c.WallClock(),
+	command := state.NewReturnedLinkCommand(c.WallClock(),
 		&record.ExtendChain{Chain: protocol.CredentialChain{Root: root, Latest: &reported.Link}})
 	c.CheckAndPropose(command, func(index uint64, err error) {
 		if err == nil {
 			c.Logger.Warn("reinstated a lost replacement of a spending key", "tenant", root.Tenant, "ledger_index", index)
 		}
-		if err == nil || errors.Is(err, ledger.ErrInvalid) {
+		if err == nil || errors.Is(err, state.ErrInvalid) {
 			c.Send(from.Key, &message.LinkReceipt{RootDigests: []protocol.Digest{reported.RootDigest}})
 		}
 	})

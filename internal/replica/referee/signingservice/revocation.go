@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 )
 
 // endRevokedJobs refuses the queued and running jobs whose certificate or spending key the commit has invalidated.
 func (d *dispatcher) endRevokedJobs(event machine.Committed) {
-	changesEnrollment := func(result ledger.Result) bool { return result.ChangesEnrollment }
+	changesEnrollment := func(result state.Result) bool { return result.ChangesEnrollment }
 	if !event.HasRevocation() && !slices.ContainsFunc(event.Results, changesEnrollment) {
 		return
 	}
-	view, enrollments := d.GetView(), make(map[string]*ledger.Enrollment)
+	view, enrollments := d.GetView(), make(map[string]*state.Enrollment)
 	for _, j := range d.listJobs() {
 		var err error
 		enrollment := enrollments[j.Record.Tenant]

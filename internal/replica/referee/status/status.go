@@ -9,7 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -92,7 +92,7 @@ type Request struct {
 	// OpenSessionCount and QueuedRequestCount cover all requests.
 	OpenSessionCount, QueuedRequestCount int
 	// Session is nil while the request waits for admission. The remaining fields describe it.
-	Session *ledger.Session
+	Session *state.Session
 	Elapsed time.Duration
 	// Coordinator is the name of the current coordinator, if any.
 	Coordinator string

@@ -1,7 +1,7 @@
 package verdicts
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -31,7 +31,7 @@ func StartArchive(c *Context) {
 	})
 	machine.HandleEvent(c, func(event machine.Committed) {
 		for _, result := range event.Results {
-			if result.ClosedSession != nil && result.ClosedSession.State == ledger.SessionUnanimous {
+			if result.ClosedSession != nil && result.ClosedSession.State == state.SessionUnanimous {
 				for _, archive := range archives {
 					archive.ReleaseDealings(result.Session.ID)
 				}

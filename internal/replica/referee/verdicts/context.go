@@ -2,17 +2,18 @@ package verdicts
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	CheckCommand(command *ledger.Command) error
-	FindHeader(session *ledger.Session, dealer protocol.Index) (*protocol.Header, error)
-	FindSession(id protocol.SessionID) (*ledger.Session, error)
-	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
-	GetRegistry() *ledger.Registry
+	CheckCommand(command *state.Command) error
+	FindHeader(session *state.Session, dealer protocol.Index) (*protocol.Header, error)
+	FindSession(id protocol.SessionID) (*state.Session, error)
+	GetDescriptor(session *state.Session) (*protocol.Descriptor, error)
+	GetRegistry() *state.Registry
 }
 
 // Context holds the dependencies of this package's machines.

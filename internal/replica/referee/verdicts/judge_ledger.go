@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -36,7 +37,7 @@ func findHeader(
 	view Ledger, id protocol.SessionID, dealer protocol.Index,
 ) (*protocol.Descriptor, *protocol.Header, error) {
 	session, err := view.FindSession(id)
-	if err != nil || session.State == ledger.SessionOpen {
+	if err != nil || session.State == state.SessionOpen {
 		return nil, nil, err
 	}
 	descriptor, err := view.GetDescriptor(session)
@@ -55,7 +56,7 @@ func (j judgeLedger) ProposeVerdict(evidence *protocol.Evidence, done func(error
 	}
 	// The check keeps self-incriminating evidence of keys that were never admitted out of the Raft log.
 	j.CheckAndPropose(command, func(_ uint64, err error) {
-		if _, isRejected := errors.AsType[*ledger.Rejection](err); err != nil && !isRejected {
+		if _, isRejected := errors.AsType[*state.Rejection](err); err != nil && !isRejected {
 			err = fmt.Errorf("%w: %w", dispute.ErrProposalNotDecided, err)
 		}
 		done(err)
@@ -63,7 +64,7 @@ func (j judgeLedger) ProposeVerdict(evidence *protocol.Evidence, done func(error
 }
 
 // forwardEvidence stands in for a follower's proposal of command. Only its own ledger tells it the result.
-func (j judgeLedger) forwardEvidence(evidence *protocol.Evidence, command *ledger.Command, done func(error)) {
+func (j judgeLedger) forwardEvidence(evidence *protocol.Evidence, command *state.Command, done func(error)) {
 	view := j.GetView()
 	var verdict protocol.Verdict
 	var err error

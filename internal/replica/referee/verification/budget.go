@@ -5,7 +5,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -66,5 +66,5 @@ func (b *draftBudget) admitDraft(s *verifiedSession) bool {
 
 func (b *draftBudget) isOpen(descriptor *protocol.Descriptor) bool {
 	session, err := b.GetView().GetSession(descriptor.OpenIndex)
-	return err == nil && session.ID == descriptor.SessionID && session.State == ledger.SessionOpen
+	return err == nil && session.ID == descriptor.SessionID && session.State == state.SessionOpen
 }

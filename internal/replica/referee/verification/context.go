@@ -3,6 +3,7 @@ package verification
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -10,7 +11,7 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	GetAuthority() *protocol.Authority
-	GetSession(openIndex uint64) (*ledger.Session, error)
+	GetSession(openIndex uint64) (*state.Session, error)
 	GetSize() uint64
 }
 

@@ -1,0 +1,69 @@
+// Package table defines the keys of the ledger's rows, and reads rows from a store.
+package table
+
+import (
+	"encoding/binary"
+)
+
+// KeyPrefix is the first byte of every key that the ledger stores.
+const KeyPrefix = 'l'
+
+// Table is the second byte of a key. Large values are keyed by ledger index, so they are written in key order.
+type Table byte
+
+// The tables. Each comment gives the rest of the key, and the value.
+const (
+	Actions           Table = 'A' // Action digest: ledger index.
+	Backup            Table = 'B' // The size of the largest recorded backup.
+	BackupClaims      Table = 'C' // Signer: its latest record.Backup, from protocol version 5.
+	Addresses         Table = 'D' // Node name: SetAddress.
+	Epochs            Table = 'E' // Operator ID, epoch: epochRow.
+	AuthorityChanges  Table = 'G' // Authority number: ledger index.
+	Head              Table = 'H' // headRow.
+	Observers         Table = 'I' // Identity key: Observer, which is an auditor or an archivist.
+	AuditIndex        Table = 'J' // Scope, ledger index: the record's time.
+	EpochKeys         Table = 'K' // Canonical epoch key: ledger index.
+	Retained          Table = 'L' // Ledger index: RetainedEntry.
+	MoveTimes         Table = 'M' // Node name: proposal time of its address. Absent before protocol version 3.
+	Retention         Table = 'N' // retentionState.
+	Operators         Table = 'O' // Operator ID: Operator. Absent for an unchanged genesis operator.
+	Tickets           Table = 'Q' // Operator ID: its ticket. Absent for an admission before protocol version 3.
+	Retirements       Table = 'R' // Operator ID, epoch: ledger index of the RetireEpoch.
+	Summary           Table = 'S' // summary.
+	Tenants           Table = 'T' // Identity key: Tenant. Absent for an unchanged genesis tenant.
+	Unconfirmed       Table = 'U' // Open index: unconfirmedRow.
+	UnacceptedLosses  Table = 'V' // Tenant name: ledger index of the recovery that suspends its creates.
+	EpochProgress     Table = 'W' // Operator ID: epochProgress.
+	MissingRecoveries Table = 'Y' // Issue index: the same index. Written only by a Rebuilder.
+	SessionIDs        Table = 'a' // Session ID: open index.
+	LateHeaders       Table = 'b' // Open index, dealer: protocol.Header.
+	Owners            Table = 'c' // Tenant, 0, vault ID: vault hash.
+	PublicKeys        Table = 'd' // Public key: open index of generation 0.
+	Vaults            Table = 'e' // Vault hash: Vault.
+	Closings          Table = 'g' // Vault hash: Closing.
+	Releases          Table = 'j' // Ledger index of a release, issue index: the issue index.
+	KeptRecoveries    Table = 'k' // Issue index: protocol.Recovery that is released.
+	Enrollments       Table = 'p' // Tenant name: Enrollment.
+	RequestIDs        Table = 'q' // Request ID, tenant name: ledger index.
+	ExportRequests    Table = 'r' // Public key: ledger index of its latest export request.
+	Redraws           Table = 'm' // Vault hash: redrawRow.
+	Exemptions        Table = 'n' // Issue index: the same index.
+	ClosedSessions    Table = 'v' // Close index: ClosedSession.
+	Hashes            Table = 'w' // Ledger index: the Merkle hashes that the entry completes, from the leaf up.
+	Sessions          Table = 'x' // Open index: Session.
+	Recoveries        Table = 'y' // Issue index: protocol.Recovery.
+	Entries           Table = 'z' // Ledger index: Record. Absent for index 0.
+)
+
+// NewKey returns the key of the row with suffix.
+func (t Table) NewKey(suffix []byte) []byte {
+	return append(append(make([]byte, 0, 2+len(suffix)), KeyPrefix, byte(t)), suffix...)
+}
+
+// NewIndexKey returns the key of the row with index. Such keys sort by index.
+func (t Table) NewIndexKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 11), KeyPrefix, byte(t)), index)
+}
+
+// ParseIndexKey is the inverse of NewIndexKey.
+func ParseIndexKey(key []byte) uint64 { return binary.BigEndian.Uint64(key[2:]) }

@@ -1,0 +1,113 @@
+// Package log is the ledger's Merkle log: its entries, their proofs, and the segments in which entries are copied.
+// It applies no record.
+package log
+
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// Log is the Merkle log at one size. A copy is independent of later appends, and is safe for concurrent use.
+type Log struct {
+	// Size is the number of entries. The genesis record has index 0.
+	Size uint64
+	// Rows is the store, which may hold rows of later entries.
+	Rows table.Rows
+
+	genesisDigest protocol.Digest
+	frontier      frontier
+	hashCache     *hashCache
+}
+
+// Load returns the log of the first size entries in rows.
+func Load(rows table.Rows, genesisDigest protocol.Digest, size uint64) (loaded Log, err error) {
+	loaded = Log{Size: size, Rows: rows, genesisDigest: genesisDigest, hashCache: new(hashCache)}
+	for level := 0; size>>level > 0 && err == nil; level++ {
+		loaded.frontier[level], err = loaded.readSubtreeHash(level, size>>level-1)
+	}
+	return loaded, err
+}
+
+// AppendEntry adds an encoded record to l, and passes its rows to insertValue. It is not a method, because immutable
+// views embed a Log.
+func AppendEntry(l *Log, entry []byte, insertValue func(key, value []byte)) error {
+	hashes, err := l.frontier.appendLeaf(l.Size, entry)
+	if err != nil {
+		return err
+	}
+	insertValue(table.Entries.NewIndexKey(l.Size), entry)
+	insertValue(table.Hashes.NewIndexKey(l.Size), hashes)
+	l.Size++
+	return nil
+}
+
+// GetGenesisDigest returns the digest that the entry at index 0 holds.
+func (l *Log) GetGenesisDigest() protocol.Digest { return l.genesisDigest }
+
+// GetEntry returns the encoded record at index.
+func (l *Log) GetEntry(index uint64) ([]byte, error) {
+	if index >= l.Size {
+		return nil, fmt.Errorf("ledger index %d: %w", index, table.ErrNotFound)
+	}
+	if index == 0 {
+		return l.encodeGenesisEntry(), nil
+	}
+	key := table.Entries.NewIndexKey(index)
+	entry, err := l.Rows.FindValue(key)
+	if entry == nil && err == nil {
+		err = table.NewMissingRowError(key)
+	}
+	return entry, err
+}
+
+// GetRecord returns the decoded record at index.
+func (l *Log) GetRecord(index uint64) (*record.Record, error) {
+	entry, err := l.GetEntry(index)
+	if err != nil {
+		return nil, err
+	}
+	decoded := new(record.Record)
+	return decoded, table.DecodeRow(table.Entries.NewIndexKey(index), entry, decoded)
+}
+
+// GetBody returns the body of the record at index, or ErrNotFound if it has another type.
+func GetBody[B record.Body](l *Log, index uint64, description string) (body B, err error) {
+	decoded, err := l.GetRecord(index)
+	if err != nil {
+		return body, err
+	}
+	body, hasType := decoded.Body.(B)
+	if !hasType {
+		return body, fmt.Errorf("%s at ledger index %d: %w", description, index, table.ErrNotFound)
+	}
+	return body, nil
+}
+
+// GetEvidence returns the evidence of the verdict at index.
+func (l *Log) GetEvidence(index uint64) (protocol.OffenseProof, error) {
+	convict, err := GetBody[record.Conviction](l, index, "verdict")
+	if err != nil {
+		return nil, err
+	}
+	return convict.GetProof(), nil
+}
+
+// GetKeyRecord returns the key record of the Issue at index.
+func (l *Log) GetKeyRecord(index uint64) (*protocol.KeyRecord, error) {
+	issue, err := GetBody[*record.Issue](l, index, "key")
+	if err != nil {
+		return nil, err
+	}
+	return &issue.Key, nil
+}
+
+// GetAbort returns the Abort at index.
+func (l *Log) GetAbort(index uint64) (*record.Abort, error) {
+	return GetBody[*record.Abort](l, index, "abort")
+}
+
+// GetSize returns the number of entries.
+func (l *Log) GetSize() uint64 { return l.Size }

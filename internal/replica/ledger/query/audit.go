@@ -1,0 +1,89 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// ListAuditEvents returns all events of filter from startIndex to before nextIndex, in ledger order. They are at most
+// limit, which is positive, and may be none. The listing is complete once nextIndex is at least v.Size.
+func (v *View) ListAuditEvents(
+	filter *auditlog.Filter, startIndex uint64, limit int,
+) (events []*auditlog.Event, nextIndex uint64, err error) {
+	nextIndex = max(startIndex, 1)
+	if nextIndex < v.AuditIndexSize {
+		var indices []uint64
+		if indices, nextIndex, err = v.searchAuditIndex(filter, nextIndex, limit); err != nil {
+			return nil, 0, err
+		}
+		for _, index := range indices {
+			entry, err := v.GetRecord(index)
+			if err != nil {
+				return nil, 0, err
+			}
+			events = append(events, auditlog.NewEvent(index, entry.Time, entry.Body))
+		}
+	}
+	if nextIndex < v.AuditIndexSize || nextIndex >= v.Size || len(events) == limit {
+		return events, nextIndex, nil
+	}
+	endIndex := min(nextIndex+auditlog.PageSpan, v.Size)
+	err = table.ScanRows(v.Rows, table.Entries.NewIndexKey(nextIndex), table.Entries.NewIndexKey(endIndex),
+		func(entry *record.Record) bool {
+			if event := auditlog.NewEvent(nextIndex, entry.Time, entry.Body); filter.MatchesEvent(event) {
+				events = append(events, event)
+			}
+			nextIndex++
+			return len(events) < limit
+		})
+	if err == nil && nextIndex < endIndex && len(events) < limit {
+		err = table.NewMissingRowError(table.Entries.NewIndexKey(nextIndex))
+	}
+	return events, nextIndex, err
+}
+
+// searchAuditIndex is ListAuditEvents for the indexed entries, and returns ledger indices.
+func (v *View) searchAuditIndex(
+	filter *auditlog.Filter, startIndex uint64, limit int,
+) (indices []uint64, nextIndex uint64, err error) {
+	prefixes := [][]byte{table.NewAuditPrefix(table.ScopeTenantRequests, filter.Tenant),
+		table.NewAuditPrefix(table.ScopeRecoveries, "")}
+	if len(filter.PublicKey) > 0 {
+		prefixes[0] = table.NewAuditPrefix(table.ScopeKeyRequests, string(filter.PublicKey))
+	}
+	if filter.IncludesEnrollments {
+		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeEnrollments, filter.Tenant))
+	}
+	nextIndex = v.AuditIndexSize
+	for _, prefix := range prefixes {
+		rowCount, maxLength := 0, len(indices)+limit
+		err = cmp.Or(err, v.Rows.Scan(binary.BigEndian.AppendUint64(prefix, startIndex),
+			binary.BigEndian.AppendUint64(prefix, nextIndex), func(key, value []byte) (bool, error) {
+				index := binary.BigEndian.Uint64(bytes.TrimPrefix(key, prefix))
+				if rowCount == auditlog.PageSpan || len(indices) == maxLength {
+					nextIndex = index
+					return false, nil
+				}
+				rowCount++
+				// Times do not ascend across leaders, so each row is compared.
+				var recordTime table.IndexRow
+				err := table.DecodeRow(key, value, &recordTime)
+				if !record.Timestamp(recordTime).ToTime().Before(filter.Since) {
+					indices = append(indices, index)
+				}
+				return true, err
+			}))
+	}
+	slices.Sort(indices)
+	if len(indices) > limit {
+		nextIndex = min(nextIndex, indices[limit])
+	}
+	count, _ := slices.BinarySearch(indices, nextIndex)
+	return indices[:count], nextIndex, err
+}

@@ -1,0 +1,44 @@
+package state
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Command is what replicas agree on: a record and the data that is stored beside the log.
+type Command struct {
+	record.Record
+	// Owner accompanies an Open of generation 0.
+	Owner *log.Owner
+	// Recovery accompanies an Issue whose record has a recovery digest.
+	Recovery *protocol.Recovery
+	// CallerKey, unless zero, is the key of the certificate that requested the record. The leader does not propose the
+	// command after that certificate's revocation. It is not encoded.
+	CallerKey signature.PublicKey
+
+	// isReplay waives Owner and Recovery, which a ledger export does not contain.
+	isReplay bool
+	// isRebuild is set, with isReplay, by Machine.Rebuild, whose caller has verified Owner, and may lack Recovery.
+	isRebuild bool
+}
+
+// NewCommand returns a command for body, with the proposer's current time.
+func NewCommand(now time.Time, body record.Body) *Command {
+	recordTime := record.NewTimestamp(now)
+	if _, isLink := body.(*record.ExtendChain); isLink && IsReturnedLinkTime(recordTime) {
+		recordTime++
+	}
+	return &Command{Record: record.Record{Time: recordTime, Body: body}}
+}
+
+// Transcode implements wire.Value.
+func (m *Command) Transcode(c *wire.Codec) {
+	m.Record.Transcode(c)
+	wire.Optional(c, &m.Owner)
+	wire.Optional(c, &m.Recovery)
+}

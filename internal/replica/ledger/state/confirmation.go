@@ -1,0 +1,138 @@
+package state
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// unconfirmedRow exists for each current generation from a reshare that t members have not confirmed.
+type unconfirmedRow struct {
+	openIndex uint64
+	// pinnedEpochs are those of the key's earlier generations, back to the last confirmed one.
+	pinnedEpochs []record.EpochID
+}
+
+func (r *unconfirmedRow) Transcode(c *wire.Codec) {
+	wire.Uint(c, &r.openIndex)
+	wire.List(c, &r.pinnedEpochs, math.MaxInt32)
+}
+
+// preparePinEpochs returns the part of a reshare's issue that keeps the previous members' epochs from erasure.
+func preparePinEpochs(view *View, session *closingSession) (mutation, error) {
+	if session.Generation == 0 || !view.Rules.ErasesEpochs {
+		return func(*transaction) {}, nil
+	}
+	row, previousKey := new(unconfirmedRow), table.Unconfirmed.NewIndexKey(session.Previous.OpenIndex)
+	hasPrevious, err := view.Rows.FindRow(previousKey, row)
+	row.openIndex = session.OpenIndex
+	for _, member := range session.previous.Members {
+		if !slices.Contains(row.pinnedEpochs, member) {
+			row.pinnedEpochs = append(row.pinnedEpochs, member)
+		}
+	}
+	return func(t *transaction) {
+		if hasPrevious {
+			t.writer.Delete(previousKey)
+			// An earlier backup ends with a generation that was never confirmed, so it does not cover these epochs.
+			for _, id := range row.pinnedEpochs {
+				if view.Registry.Operators[id.Operator].FindEpoch(id.Epoch) == nil {
+					t.writeRow(newRetirementKey(id), (*table.IndexRow)(&t.index))
+				}
+			}
+		}
+		t.writeRow(table.Unconfirmed.NewIndexKey(row.openIndex), row)
+	}, err
+}
+
+// CollectRequiredRecipients returns the members whose signatures release the recovery data of keyRecord.
+func (r *Registry) CollectRequiredRecipients(
+	members []record.EpochID, keyRecord *protocol.KeyRecord,
+) (required protocol.IndexSet) {
+	if keyRecord.Dispute == nil {
+		return 0
+	}
+	for recipient := range (keyRecord.Dispute.GetRecipients() & protocol.NewIndexRange(len(members))).All() {
+		if !r.Operators[members[recipient-1].Operator].IsRemoved() {
+			required.Add(recipient)
+		}
+	}
+	return required
+}
+
+func prepareConfirmShares(view *View, r *record.ConfirmShares, command *Command) (mutation, error) {
+	if err := requireErasureRules(view, r); err != nil {
+		return nil, err
+	}
+	var mutations []mutation
+	var signatures signature.Batch
+	for index := range r.Confirmations {
+		if index > 0 && r.Confirmations[index].OpenIndex <= r.Confirmations[index-1].OpenIndex {
+			return nil, newRejection(ErrInvalid, "confirmation %d is not in ascending order of open indices", index)
+		}
+		apply, err := prepareConfirmation(view, &r.Confirmations[index], &signatures)
+		if err != nil {
+			return nil, err
+		}
+		if apply != nil {
+			mutations = append(mutations, apply)
+		}
+	}
+	// A replayed ledger has no recovery data to release.
+	if len(mutations) == 0 && !command.isReplay {
+		return nil, newRejection(ErrAlreadyApplied, "none of the %d confirmations has an effect", len(r.Confirmations))
+	}
+	if !signatures.Verify() {
+		return nil, newRejection(ErrInvalid, "a confirmation has an invalid signature")
+	}
+	return func(t *transaction) {
+		for _, apply := range mutations {
+			apply(t)
+		}
+	}, nil
+}
+
+// prepareConfirmation adds the confirmation's signatures to signatures. It returns nil if there is no effect.
+func prepareConfirmation(view *View, c *record.Confirmation, signatures *signature.Batch) (mutation, error) {
+	session, err := view.GetSession(c.OpenIndex)
+	if errors.Is(err, table.ErrNotFound) || err == nil && !session.State.IsIssued() {
+		return nil, newRejection(ErrUnknownTarget, "no session that opened at ledger index %d has issued a key", c.OpenIndex)
+	} else if err != nil {
+		return nil, err
+	}
+	keyRecord, err := view.GetKeyRecord(session.CloseIndex)
+	if err != nil {
+		return nil, err
+	}
+	digest := record.ComputeConfirmationDigest(view.Genesis.ClusterID, session.ID, keyRecord.Commitments,
+		c.ReleasesRecovery)
+	var signers protocol.IndexSet
+	for _, approval := range c.Approvals {
+		if int(approval.Signer) >= len(session.Members) {
+			return nil, newRejection(ErrInvalid, "signer %d is not a member of session %s", approval.Signer, session.ID)
+		}
+		signers.Add(protocol.Index(approval.Signer + 1))
+		signatures.Add(view.Registry.Operators[session.Members[approval.Signer].Operator].SigningKey, digest,
+			approval.Signature)
+	}
+	switch missing := view.Registry.CollectRequiredRecipients(session.Members, keyRecord) &^ signers; {
+	case c.ReleasesRecovery && missing != 0:
+		return nil, newRejection(ErrInvalid, "recipients %v of session %s have not signed", missing.ListIndices(), session.ID)
+	case !c.ReleasesRecovery && signers.Count() < int(view.Genesis.Threshold):
+		return nil, newRejection(ErrInvalid, "%d members confirm session %s, expected at least %d", signers.Count(),
+			session.ID, view.Genesis.Threshold)
+	case c.ReleasesRecovery:
+		return view.prepareRecoveryRelease(session.CloseIndex)
+	}
+	key := table.Unconfirmed.NewIndexKey(c.OpenIndex)
+	if row, err := view.Rows.FindValue(key); row == nil {
+		return nil, err
+	}
+	return func(t *transaction) { t.writer.Delete(key) }, nil
+}

@@ -1,0 +1,145 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// checkCredentialKeys requires that a chain's two keys are valid, distinct, and not those of certificates.
+func checkCredentialKeys(view *View, tenant string, spendingKey, recoveryKey protocol.SpendingKey) error {
+	return cmp.Or(checkSpendingKey(view, tenant, spendingKey, recoveryKey),
+		checkTenantSigningKey(view, tenant, recoveryKey))
+}
+
+func checkSpendingKey(view *View, tenant string, spendingKey, recoveryKey protocol.SpendingKey) error {
+	if bytes.Equal(spendingKey, recoveryKey) {
+		return newRejection(ErrInvalid, "the spending key and the recovery key are both %x; create a separate one",
+			recoveryKey)
+	}
+	return checkTenantSigningKey(view, tenant, spendingKey)
+}
+
+func checkTenantSigningKey(view *View, tenant string, key protocol.SpendingKey) error {
+	if err := key.ValidateKey(); err != nil {
+		return newRejection(ErrInvalid, "%v", err)
+	}
+	if view.Registry.FindIdentity(tenant, key) != nil {
+		return newRejection(ErrInvalid, "key %x is that of a TLS certificate; create a separate one", key)
+	}
+	return nil
+}
+
+// prepareExtendChain needs no certificate: the recovery key outranks all of them.
+func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
+	root := &e.Chain.Root
+	enrollment, err := view.loadEnrollment(root.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	if enrollment.Chain == nil || !bytes.Equal(wire.Encode(root), wire.Encode(&enrollment.Chain.Root)) {
+		return nil, newRejection(ErrUnknownTarget, "tenant %q has no credential chain with recovery key %x", root.Tenant,
+			root.RecoveryKey)
+	}
+	if err := e.Chain.VerifyLink(view.Genesis.ClusterID); err != nil {
+		return nil, newRejection(ErrInvalid, "%v", err)
+	}
+	link, current := e.Chain.GetHighestLink(), enrollment.Chain.GetHighestLink()
+	if link.Sequence <= current.Sequence {
+		return nil, newRejection(ErrStale, "the link's sequence is %d, expected more than %d", link.Sequence,
+			current.Sequence)
+	}
+	enrollment.Chain, enrollment.Active.Key = &e.Chain, link.SpendingKey
+	err = checkSpendingKey(view, root.Tenant, link.SpendingKey, root.RecoveryKey)
+	if !view.Rules.IgnoresRecoveryKeyCertificate {
+		err = cmp.Or(err, checkTenantSigningKey(view, root.Tenant, root.RecoveryKey))
+	}
+	return func(t *transaction) { t.putEnrollment(enrollment) }, err
+}
+
+// DeriveTenantSalt returns the result of protocol.DeriveTenantSalt. The referee reveals it only to tenant.
+func (v *View) DeriveTenantSalt(tenant string) protocol.Digest {
+	return protocol.DeriveTenantSalt(v.vaultHashKey, tenant)
+}
+
+// DerivePinSalt returns the salt of the pin of owner's vault, also if the ledger lacks that.
+func (v *View) DerivePinSalt(owner log.Owner) protocol.Digest {
+	return protocol.DerivePinSalt(v.DeriveTenantSalt(owner.Tenant), owner.VaultID)
+}
+
+// selectPin returns the pin of the session that o opens, or zero. Each replica computes it, so a proposal needs none.
+// A replay lacks the salt: it checks here that a reshare keeps the pin, and opens the pin in selectOpening.
+func selectPin(view *View, o *record.Open, vault *Vault, command *Command) (pin protocol.Digest, err error) {
+	switch {
+	case !view.Rules.PinsKeys:
+	case vault.IsPinned():
+		pin = vault.Pin
+	case command.isReplay:
+		pin = o.Pin
+	default:
+		enrollment, err := view.GetEnrollment(vault.Owner.Tenant)
+		if err != nil {
+			return pin, err
+		}
+		if chain := enrollment.Chain; chain != nil && view.isTenantOf(vault, vault.Owner.Tenant, command) {
+			pin = protocol.ComputePin(view.DerivePinSalt(vault.Owner), chain.Root.ComputeDigest(view.Genesis.ClusterID))
+		}
+	}
+	if o.Pin != pin && (command.isReplay || o.Pin != protocol.Digest{}) {
+		return pin, newRejection(ErrInvalid, "the session's pin is %s, expected %s", o.Pin, pin)
+	}
+	return pin, nil
+}
+
+// selectOpening returns the opening that the record of r holds. Like a pin, a proposal needs none.
+func selectOpening(
+	view *View, r *record.SpendingRequest, chain *protocol.CredentialChain, vault *Vault, command *Command,
+) (opening *protocol.PinOpening, err error) {
+	if chain != nil {
+		opening = &protocol.PinOpening{Salt: view.DerivePinSalt(log.Owner{Tenant: r.Tenant, VaultID: vault.Owner.VaultID}),
+			Chain: *chain}
+		if command.isReplay && r.Opening != nil {
+			opening.Salt = r.Opening.Salt
+		}
+	}
+	if (command.isReplay || r.Opening != nil) &&
+		!bytes.Equal(wire.Encode(&protocol.Grant{Opening: r.Opening}), wire.Encode(&protocol.Grant{Opening: opening})) {
+		return nil, newRejection(ErrInvalid, "the request does not hold the credential chain of tenant %q", r.Tenant)
+	}
+	if !vault.IsPinned() {
+		return opening, nil
+	}
+	if opening == nil {
+		return nil, newRejection(ErrInvalid, "the key is pinned, and tenant %q has no credential chain", r.Tenant)
+	}
+	if err := opening.VerifyPin(view.Genesis.ClusterID, vault.Pin); err != nil {
+		return nil, newRejection(ErrInvalid, "%v", err)
+	}
+	return opening, nil
+}
+
+// checkApproval requires that a tenant with a chain has signed digest with its key for purpose. advice says how.
+func checkApproval(
+	view *View, tenant string, purpose protocol.Purpose, approval *protocol.SpendingSignature, digest protocol.Digest,
+	advice string,
+) (hasChain bool, err error) {
+	enrollment, err := view.GetEnrollment(tenant)
+	switch {
+	case err != nil || enrollment.Chain == nil && approval == nil:
+		return false, err
+	case enrollment.Chain == nil:
+		return false, newRejection(ErrInvalid, "tenant %s has no recovery key yet, so its certificate alone signs this",
+			tenant)
+	case approval == nil || !bytes.Equal(approval.Key, enrollment.Chain.GetAuthorizingKey(purpose)):
+		return true, newRejection(ErrInvalid, "the request of tenant %s needs a signature by key %x; %s", tenant,
+			enrollment.Chain.GetAuthorizingKey(purpose), advice)
+	}
+	if err := approval.VerifyDigest(digest); err != nil {
+		return true, newRejection(ErrInvalid, "%v", err)
+	}
+	return true, nil
+}

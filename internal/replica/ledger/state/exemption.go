@@ -1,0 +1,124 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// From protocol version 5, an exemption covers the retirements that began in the ledger prefix that its signers saw.
+// So its effect depends neither on its own ledger index nor on the order in which a recovery reinstates records.
+
+// exemptionHistory is derived from the action records, because the tables of earlier versions lack these values.
+type exemptionHistory struct {
+	registry *Registry
+	// retirementIndices holds, by operator name, the ledger index of each record.Retire that is not immediate.
+	retirementIndices map[string]uint64
+	// signedSizes holds, by issue index, the largest ledger size that an exemption of the generation names. That of a
+	// record.ExemptKeys is its own ledger index.
+	signedSizes map[uint64]uint64
+}
+
+// loadExemptionHistory is complete for the operators with a status up to maxStatus. It reads the actions in reverse
+// order, and stops at the earliest of their retirements, which no earlier exemption covers.
+func (v *View) loadExemptionHistory(maxStatus Status) (*exemptionHistory, error) {
+	indices, err := v.ListActionIndices()
+	if err != nil {
+		return nil, err
+	}
+	isMissing := make(map[string]bool)
+	for _, operator := range v.Registry.Operators {
+		if operator.Status != StatusActive && operator.Status <= maxStatus {
+			isMissing[operator.Name] = true
+		}
+	}
+	history := &exemptionHistory{v.Registry, make(map[string]uint64), make(map[uint64]uint64)}
+	for _, index := range slices.Backward(indices) {
+		if len(isMissing) == 0 {
+			break
+		}
+		entry, err := v.GetRecord(index)
+		if err != nil {
+			return nil, err
+		}
+		signed, isAction := entry.Body.(*record.SignedAction)
+		if !isAction { // The table also holds each record.RequestRedraw.
+			continue
+		}
+		switch action := signed.Action.(type) {
+		case *record.Retire:
+			if !action.Immediate {
+				history.retirementIndices[action.Operator] = index
+				delete(isMissing, action.Operator)
+			}
+		case *record.ExemptKeys:
+			history.addExemption(action, index)
+		case *record.ExemptBranchKeys:
+			history.addExemption(&action.ExemptKeys, action.Size)
+		}
+	}
+	return history, nil
+}
+
+func (h *exemptionHistory) addExemption(e *record.ExemptKeys, signedSize uint64) {
+	for _, issueIndex := range e.IssueIndices {
+		h.signedSizes[issueIndex] = max(h.signedSizes[issueIndex], signedSize)
+	}
+}
+
+// findCoveredMembers returns the members of committee whose retirements began below signedSize.
+func (h *exemptionHistory) findCoveredMembers(
+	committee []record.EpochID, signedSize uint64,
+) (members protocol.IndexSet) {
+	for index, member := range committee {
+		if startIndex, isFound := h.retirementIndices[h.registry.Operators[member.Operator].Name]; isFound &&
+			startIndex < signedSize {
+			members.Add(protocol.Index(index + 1))
+		}
+	}
+	return members
+}
+
+// ExtendsCoverage reports whether e, which must be valid, covers a member that the ledger's exemptions do not.
+func (v *View) ExtendsCoverage(e *record.ExemptBranchKeys) (bool, error) {
+	history, err := v.loadExemptionHistory(StatusEjected)
+	if err != nil {
+		return false, err
+	}
+	for _, issueIndex := range e.IssueIndices {
+		var closed ClosedSession
+		if err := v.Rows.ReadRow(table.ClosedSessions.NewIndexKey(issueIndex), &closed); err != nil {
+			return false, err
+		}
+		covered := history.findCoveredMembers(closed.Members, history.signedSizes[issueIndex])
+		if history.findCoveredMembers(closed.Members, e.Size)&^covered != 0 {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// checkExemptionCoverage refuses a valid e that names a current generation and covers none of its members. Such an
+// exemption would never have an effect.
+func checkExemptionCoverage(view *View, e *record.ExemptBranchKeys) error {
+	if !view.Rules.LimitsExemptions {
+		return nil
+	}
+	history, err := view.loadExemptionHistory(StatusEjected)
+	if err != nil {
+		return err
+	}
+	for _, issueIndex := range e.IssueIndices {
+		var closed ClosedSession
+		if err := view.Rows.ReadRow(table.ClosedSessions.NewIndexKey(issueIndex), &closed); err != nil {
+			return err
+		}
+		if closed.IsCurrent() && history.findCoveredMembers(closed.Members, e.Size) == 0 {
+			return newRejection(ErrInvalid, "no holder of the key at ledger index %d was retiring when the exemption was "+
+				"proposed; run `keyforge admin retire` first, and then `keyforge admin exempt-keys` again", issueIndex)
+		}
+	}
+	return nil
+}

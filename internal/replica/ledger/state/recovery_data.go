@@ -1,0 +1,83 @@
+package state
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// prepareRecoveryStorage returns the part of an Issue that stores its recovery data.
+func prepareRecoveryStorage(i *record.Issue, command *Command) (mutation, error) {
+	expected, actual := log.GetRecoveryDigest(&i.Key), protocol.Digest{}
+	if command.Recovery != nil {
+		actual = command.Recovery.ComputeDigest()
+	}
+	if actual != expected && (command.Recovery != nil || !command.isReplay) {
+		return nil, newRejection(ErrInvalid, "the recovery data of session %s has digest %s, expected %s", i.SessionID,
+			actual, expected)
+	}
+	return func(t *transaction) {
+		if command.Recovery != nil {
+			t.insertRow(table.Recoveries.NewIndexKey(t.index), command.Recovery)
+		} else if command.isRebuild && actual != expected {
+			t.writeRow(table.MissingRecoveries.NewIndexKey(t.index), (*table.IndexRow)(&t.index))
+		}
+	}, nil
+}
+
+// prepareRecoveryRelease returns the deletion of the recovery data of issueIndex, or nil if it is released already.
+// Missing data counts as stored, so that a rebuilt replica accepts the same records as its peers.
+func (v *View) prepareRecoveryRelease(issueIndex uint64) (mutation, error) {
+	key, missingKey := table.Recoveries.NewIndexKey(issueIndex), table.MissingRecoveries.NewIndexKey(issueIndex)
+	recovery, err := v.Rows.FindValue(key)
+	if err != nil {
+		return nil, err
+	}
+	if size := len(recovery); size > 0 {
+		return func(t *transaction) {
+			t.writer.Delete(key)
+			t.view.Counters.StoredBytes -= uint64(len(key) + size)
+			t.keepReleasedRecovery(issueIndex, recovery)
+		}, nil
+	}
+	if missing, err := v.Rows.FindValue(missingKey); missing == nil {
+		return nil, err
+	}
+	return func(t *transaction) { t.writer.Delete(missingKey) }, nil
+}
+
+func prepareReleaseRecovery(view *View, r *record.ReleaseRecovery, command *Command) (mutation, error) {
+	if view.Rules.ErasesEpochs {
+		return nil, newRejection(ErrInvalid, "from protocol version 3, a release needs its recipients' signatures")
+	}
+	var releases []mutation
+	for index, issueIndex := range r.IssueIndices {
+		if issueIndex >= view.Size || index > 0 && issueIndex <= r.IssueIndices[index-1] {
+			return nil, newRejection(ErrInvalid, "issue index %d is out of range or not in ascending order", issueIndex)
+		}
+		release, err := view.prepareRecoveryRelease(issueIndex)
+		if err != nil {
+			return nil, err
+		}
+		if release != nil {
+			releases = append(releases, release)
+		}
+	}
+	if len(releases) == 0 && !command.isReplay {
+		return nil, newRejection(ErrAlreadyApplied, "none of the %d keys has recovery data", len(r.IssueIndices))
+	}
+	return func(t *transaction) {
+		for _, release := range releases {
+			release(t)
+		}
+	}, nil
+}
+
+// InsertMissingRecovery stores verified recovery data that Rebuild has listed in table.MissingRecoveries.
+func (m *Machine) InsertMissingRecovery(batch table.Batch, issueIndex uint64, recovery *protocol.Recovery) {
+	t := transaction{view: &m.applied, writer: batch}
+	batch.Delete(table.MissingRecoveries.NewIndexKey(issueIndex))
+	t.insertRow(table.Recoveries.NewIndexKey(issueIndex), recovery)
+	t.writeHead()
+}

@@ -1,0 +1,118 @@
+package state
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// From protocol version 4, the ledger indexes the records that operators retain for a recovery: see record.LossRule.
+
+// retentionState is stored with each retained record.
+type retentionState struct {
+	// endIndex follows the ledger index of the last retained record.
+	endIndex       uint64
+	latestRecovery LossyRecovery
+}
+
+func (s *retentionState) Transcode(c *wire.Codec) {
+	wire.Uint(c, &s.endIndex)
+	s.latestRecovery.Transcode(c)
+}
+
+// RetainedEntry locates a retained record.
+type RetainedEntry struct {
+	Index uint64
+	// Digest is the result of record.ComputeEntryDigest.
+	Digest protocol.Digest
+}
+
+// Transcode implements wire.Value.
+func (e *RetainedEntry) Transcode(c *wire.Codec) {
+	wire.Uint(c, &e.Index)
+	c.Fixed(e.Digest[:])
+}
+
+// GetRetentionEndIndex returns the ledger index after the last retained record, or 0 if there is none.
+func (v *View) GetRetentionEndIndex() uint64 { return v.retention.endIndex }
+
+// ScanRetainedEntries visits the retained records from startIndex on, in ledger order, until visit returns false.
+func (v *View) ScanRetainedEntries(startIndex uint64, visit func(*RetainedEntry) bool) error {
+	return table.ScanRows(v.Rows, table.Retained.NewIndexKey(min(startIndex, v.Size)), table.Retained.NewIndexKey(v.Size),
+		visit)
+}
+
+// IsQuorumMember reports whether the operator belongs to the pool of protocol.Genesis.ComputePoolQuorum. An admitted
+// operator joins it with its first epoch, because it may start long after its admission.
+func (o *Operator) IsQuorumMember(genesis *protocol.Genesis) bool {
+	return o.IsDrawable() || o.Status == StatusActive && int(o.ID) < len(genesis.Operators)
+}
+
+// FindJoinIndex returns the ledger index at which operator became a quorum member. It returns 0 if operator is none,
+// or has been one since before the first retained record.
+func (v *View) FindJoinIndex(operator *Operator) (uint64, error) {
+	if !operator.IsDrawable() || int(operator.ID) < len(v.Genesis.Operators) {
+		return 0, nil
+	}
+	var first protocol.EpochKeys
+	err := table.ScanRows(v.Rows, newEpochKey(record.EpochID{Operator: operator.ID}),
+		newEpochKey(record.EpochID{Operator: operator.ID + 1}), func(row *epochRow) bool {
+			first = cloneEpochKeys(row.Keys)
+			return false
+		})
+	if err != nil {
+		return 0, err
+	}
+	canonicalKeys, err := first.ListCanonicalKeys()
+	if err != nil {
+		return 0, err
+	}
+	var registrationIndex table.IndexRow
+	if _, err := v.Rows.FindRow(table.EpochKeys.NewKey(canonicalKeys[0]), &registrationIndex); err != nil {
+		return 0, err
+	}
+	var joinIndex uint64
+	err = v.ScanRetainedEntries(0, func(earliest *RetainedEntry) bool {
+		if earliest.Index <= uint64(registrationIndex) {
+			joinIndex = uint64(registrationIndex)
+		}
+		return false
+	})
+	return joinIndex, err
+}
+
+// HasRetentionGapAt is HasRetentionGap for a backup of backupSize entries.
+func (v *View) HasRetentionGapAt(backupSize uint64) (hasGap bool, err error) {
+	if !GetRules(v.Genesis.ProtocolVersion).RetainsRecords {
+		err = v.ScanRetainedEntries(0, func(selection *RetainedEntry) bool {
+			hasGap = backupSize <= selection.Index
+			return false
+		})
+	}
+	return hasGap, err
+}
+
+func (v *View) isRetained(body record.Body) bool {
+	// Every operator would store the first epoch of every other one. Any backup with a key holds those before that key.
+	if registration, isRegistration := body.(*record.RegisterEpoch); isRegistration &&
+		int(registration.Operator) < len(v.Genesis.Operators) && v.Counters.Keys == 0 {
+		return false
+	}
+	_, isBackup := body.(*record.Backup)
+	return v.Rules.RetainsRecords && (isBackup || record.IsReinstated(body))
+}
+
+// indexRetainedEntry follows the record's mutation, so that the selection of version 4 is retained too.
+func (t *transaction) indexRetainedEntry(body record.Body, encoded []byte) {
+	if t.view.isRetained(body) {
+		t.writeRow(table.Retained.NewIndexKey(t.index), &RetainedEntry{t.index, record.ComputeEntryDigest(encoded)})
+		t.view.retention.endIndex = t.index + 1
+		t.writeRow(table.Retention.NewKey(nil), &t.view.retention)
+	}
+}
+
+func (v *View) loadRetention() error {
+	_, err := v.Rows.FindRow(table.Retention.NewKey(nil), &v.retention)
+	return err
+}

@@ -1,0 +1,22 @@
+package state
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// These methods let a package declare the part of a View that it reads as an interface.
+
+// GetGenesis returns Genesis.
+func (v *View) GetGenesis() *protocol.Genesis { return v.Genesis }
+
+// GetRegistry returns Registry.
+func (v *View) GetRegistry() *Registry { return v.Registry }
+
+// GetCounters returns Counters.
+func (v *View) GetCounters() Counters { return v.Counters }
+
+// GetProtocolVersion returns ProtocolVersion.
+func (v *View) GetProtocolVersion() protocol.Version { return v.ProtocolVersion }
+
+// GetHolderChangeIndex returns HolderChangeIndex.
+func (v *View) GetHolderChangeIndex() uint64 { return v.HolderChangeIndex }
