@@ -1,0 +1,191 @@
+package witness
+
+import (
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+)
+
+const (
+	// recentSegmentCount segments are remembered. A repetition of an older one costs a proof and a write.
+	recentSegmentCount = 512
+	// maxUnprovedCount and maxUnprovedSize limit the pieces of one replica that await a consistency proof.
+	maxUnprovedCount = 64
+	maxUnprovedSize  = 2 * segment.MaxPieceSize
+)
+
+// segmentTracker holds what the witness knows about the recent segments of its term.
+type segmentTracker struct {
+	// isSynced has the header digest of each accepted segment.
+	isSynced *simplelru.LRU[protocol.Digest, bool]
+	// prefixes holds boundaries that the head is known to extend.
+	prefixes *simplelru.LRU[segment.Boundary, struct{}]
+	// unproved is indexed by the sender, so that a replica that withholds proofs displaces only its own pieces.
+	unproved [protocol.RefereeCount][]unprovedPiece
+	// hasLoggedConflict limits the log to one conflict per term.
+	hasLoggedConflict bool
+}
+
+// unprovedPiece is a verified piece whose end is not known to be consistent with the head.
+type unprovedPiece struct {
+	*storedPiece
+	// head is the one for which the proof was requested.
+	head segment.Boundary
+}
+
+// getProofRange returns the piece's end and the head, in ascending order.
+func (p *unprovedPiece) getProofRange() (older, newer segment.Boundary) {
+	if p.header.End.Size < p.head.Size {
+		return p.header.End, p.head
+	}
+	return p.head, p.header.End
+}
+
+func (p *unprovedPiece) buildRequest() *message.ConsistencyRequest {
+	older, newer := p.getProofRange()
+	return &message.ConsistencyRequest{OldSize: older.Size, NewSize: newer.Size}
+}
+
+func newCache[K comparable, V any](size int) *simplelru.LRU[K, V] {
+	cache, err := simplelru.NewLRU[K, V](size, nil)
+	if err != nil {
+		panic(err)
+	}
+	return cache
+}
+
+func (t *segmentTracker) resetSegments() {
+	*t = segmentTracker{isSynced: newCache[protocol.Digest, bool](recentSegmentCount),
+		prefixes: newCache[segment.Boundary, struct{}](recentSegmentCount)}
+}
+
+func (t *segmentTracker) markSynced(digest protocol.Digest) {
+	if t.isSynced.Contains(digest) {
+		t.isSynced.Add(digest, true)
+	}
+}
+
+func (w *Witness) handlePiece(replica int, received *message.SegmentPiece) {
+	header := &received.Header
+	if header.Term < w.accepted.term {
+		w.reportHead(replica, 0)
+		return
+	}
+	if w.writer.store == nil {
+		return
+	}
+	digest := header.ComputeDigest()
+	if isSynced, isAccepted := w.segments.isSynced.Peek(digest); isAccepted {
+		if isSynced {
+			w.sendMessage(replica, &message.SegmentAcknowledgement{HeaderDigest: digest})
+		}
+		return
+	}
+	if received.Piece.WitnessKey != w.options.SigningKey || header.Verify(w.options.Authority.GetAuthority()) != nil ||
+		header.VerifyPiece(&received.Piece) != nil {
+		return
+	}
+	w.acceptTerm(header.Term)
+	piece := &storedPiece{received.Header, received.Piece}
+	if w.isConsistent(&header.Header) {
+		w.acceptPiece(piece)
+		w.acceptProvedPieces()
+	} else {
+		w.requestProof(replica, piece)
+	}
+}
+
+// isConsistent reports whether the head and the end of a verified header of its term are known to be on one branch.
+// A correct replica has signed the header, so its end extends its start.
+func (w *Witness) isConsistent(header *segment.Header) bool {
+	head := w.accepted.head
+	return head.Size == 0 || header.Start == head || header.End == head || w.segments.prefixes.Contains(header.End)
+}
+
+// acceptPiece queues a verified piece that is consistent with the head.
+func (w *Witness) acceptPiece(piece *storedPiece) {
+	header, writer := &piece.header.Header, &w.writer
+	digest := header.ComputeDigest()
+	if writer.store == nil || writer.queuedSize >= maxQueuedSize || w.segments.isSynced.Contains(digest) {
+		return
+	}
+	w.segments.isSynced.Add(digest, false)
+	w.segments.prefixes.Add(header.Start, struct{}{})
+	w.segments.prefixes.Add(header.End, struct{}{})
+	w.accepted.mergeProgress(getSegmentProgress(header))
+	writer.queued, writer.queuedSize = append(writer.queued, piece), writer.queuedSize+len(piece.piece.Data)
+}
+
+// acceptProvedPieces accepts the unproved pieces that have become consistent, such as those after a late segment.
+func (w *Witness) acceptProvedPieces() {
+	for hasAccepted := true; hasAccepted; {
+		hasAccepted = false
+		for replica, pieces := range w.segments.unproved {
+			w.segments.unproved[replica] = slices.DeleteFunc(pieces, func(piece unprovedPiece) bool {
+				if !w.isConsistent(&piece.header.Header) {
+					return false
+				}
+				w.acceptPiece(piece.storedPiece)
+				hasAccepted = true
+				return true
+			})
+		}
+	}
+}
+
+func (w *Witness) requestProof(replica int, piece *storedPiece) {
+	unproved := unprovedPiece{piece, w.accepted.head}
+	if piece.header.End.Size == unproved.head.Size {
+		w.logConflict(replica, &unproved)
+		return
+	}
+	isRepeated := func(other unprovedPiece) bool { return other.header.Header == piece.header.Header }
+	pieces := append(slices.DeleteFunc(w.segments.unproved[replica], isRepeated), unproved)
+	size := 0
+	for _, piece := range pieces {
+		size += len(piece.piece.Data)
+	}
+	for len(pieces) > maxUnprovedCount || size > maxUnprovedSize {
+		size -= len(pieces[0].piece.Data)
+		pieces = slices.Delete(pieces, 0, 1)
+	}
+	w.segments.unproved[replica] = pieces
+	w.sendMessage(replica, unproved.buildRequest())
+}
+
+func (w *Witness) handleProof(replica int, proof *message.ConsistencyProof) {
+	var proved []unprovedPiece
+	w.segments.unproved[replica] = slices.DeleteFunc(w.segments.unproved[replica], func(piece unprovedPiece) bool {
+		isMatch := *piece.buildRequest() == proof.ConsistencyRequest
+		if isMatch {
+			proved = append(proved, piece)
+		}
+		return isMatch
+	})
+	for _, piece := range proved {
+		older, newer := piece.getProofRange()
+		switch {
+		case newer.GetCheckpoint().VerifyConsistency(older.GetCheckpoint(), proof.Proof) != nil:
+			w.logConflict(replica, &piece)
+		// An end that extends an earlier head can still conflict with the current one.
+		case newer == piece.head || piece.head == w.accepted.head || w.isConsistent(&piece.header.Header):
+			w.acceptPiece(piece.storedPiece)
+		default:
+			w.requestProof(replica, piece.storedPiece)
+		}
+	}
+	w.acceptProvedPieces()
+}
+
+func (w *Witness) logConflict(replica int, piece *unprovedPiece) {
+	if !w.segments.hasLoggedConflict {
+		w.segments.hasLoggedConflict = true
+		w.options.Logger.Error("refused a segment that is not consistent with the witnessed ledger",
+			"replica", w.replicas[replica].Name, "term", piece.header.Term, "end_size", piece.header.End.Size,
+			"end_root", piece.header.End.Root, "head_size", piece.head.Size, "head_root", piece.head.Root)
+	}
+}

@@ -1,0 +1,116 @@
+package witness
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+)
+
+const (
+	// reloadDelay separates a failure of the store from the next attempt.
+	reloadDelay = time.Second
+	// maxQueuedSize limits the bytes of the pieces that await the next sync. Replicas resend dropped pieces.
+	maxQueuedSize = 16 << 20
+)
+
+// storeWriter holds the store and its queue. An offloaded operation owns the store, so the loop reads the copies here.
+type storeWriter struct {
+	// store is nil from a failure until the next load.
+	store     *store
+	isBusy    bool
+	hasLoaded bool
+	// failure is the error of the last load or write. Only a successful write clears it.
+	failure    error
+	queued     []*storedPiece
+	queuedSize int
+
+	firstPosition *segment.Position
+	size          int64
+}
+
+func (w *storeWriter) copySummary() {
+	w.firstPosition, w.size = w.store.getFirstPosition(), w.store.computeSize()
+}
+
+// startOperation offloads a write or else a read, unless an operation is running or none is needed.
+func (w *Witness) startOperation() {
+	writer, s := &w.writer, w.writer.store
+	if s == nil || writer.isBusy {
+		return
+	}
+	pieces, state := writer.queued, w.accepted
+	awaitsSync := len(w.reads) > 0 || w.fenceTerms != [protocol.RefereeCount]uint64{}
+	mustWrite := len(pieces) > 0 || state != s.state || writer.failure != nil || awaitsSync && !s.isPrepared
+	if !mustWrite {
+		w.respondToFences()
+		w.startRead(s)
+		return
+	}
+	writer.isBusy, writer.queued, writer.queuedSize = true, nil, 0
+	var err error
+	w.options.Loop.Offload(func() { err = s.appendBatch(pieces, state) }, func() {
+		writer.isBusy = false
+		if err != nil {
+			w.handleFailure(fmt.Errorf("write the witness store: %w", err))
+			return
+		}
+		if writer.failure != nil {
+			w.options.Logger.Info("the witness store works again")
+		}
+		writer.failure = nil
+		writer.copySummary()
+		for _, piece := range pieces {
+			w.acknowledgePiece(piece)
+		}
+		w.respondToFences()
+		w.startRead(s) // Reads and writes alternate, so that neither starves.
+		w.startOperation()
+	})
+}
+
+func (w *Witness) acknowledgePiece(piece *storedPiece) {
+	acknowledgement := &message.SegmentAcknowledgement{HeaderDigest: piece.header.ComputeDigest()}
+	w.segments.markSynced(acknowledgement.HeaderDigest)
+	for replica := range w.replicas {
+		w.sendMessage(replica, acknowledgement)
+	}
+}
+
+// handleFailure drops everything that awaits the store, and loads it again later. The accepted term and head stay.
+func (w *Witness) handleFailure(err error) {
+	if w.writer.failure == nil {
+		w.options.Logger.Error("the witness store has failed, so this operator acknowledges no ledger entries; free "+
+			"disk space, or make witness_directory writable", "error", err)
+	}
+	w.writer = storeWriter{hasLoaded: w.writer.hasLoaded, failure: err, size: w.writer.size}
+	w.reads = nil
+	w.segments.isSynced.Purge()
+	w.anchors.stopRequests()
+	w.respondToFences()
+	w.options.Loop.Schedule(reloadDelay, func() {
+		var loaded *store
+		w.options.Loop.Offload(func() { loaded, err = w.loadStore() }, func() { w.handleLoad(loaded, err) })
+	})
+}
+
+func (w *Witness) handleLoad(loaded *store, err error) {
+	if err != nil {
+		w.handleFailure(err)
+		return
+	}
+	if loaded.isDamaged && w.writer.failure == nil {
+		w.options.Logger.Error("the witness store has lost synced data; it continues, and denies no earlier segment")
+	}
+	w.acceptTerm(loaded.state.term)
+	w.accepted.mergeProgress(loaded.state.progress)
+	w.accepted.anchor = loaded.state.anchor
+	w.writer.store, w.writer.hasLoaded = loaded, true
+	w.writer.copySummary()
+	if w.accepted.anchor == nil {
+		w.startAnchorRequest()
+	}
+	w.startOperation()
+}
