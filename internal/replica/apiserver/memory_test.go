@@ -65,6 +65,7 @@ func (s *virtualService) startUnreadCalls(t *testing.T, tenant, procedure, body 
 }
 
 func TestUnreadResponsesOfAllCallersShareOneLimit(t *testing.T) {
+	t.Parallel()
 	lookups := strings.Join(slices.Repeat([]string{`{"vault_id": "v", "query": {"certificate": true}}`}, 64), ",")
 	for procedure, body := range map[string]string{
 		keyforgev1.KeyforgeServiceExportKeyProcedure: `{"vault_id": "v"}`,

@@ -136,7 +136,14 @@ func (s *virtualService) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// runVirtualService marks t as parallel.
 func runVirtualService(t *testing.T, test func(*testing.T, *virtualService)) {
+	markParallel(t)
+	runVirtualServiceSerially(t, test)
+}
+
+// runVirtualServiceSerially is for a test that measures the whole process.
+func runVirtualServiceSerially(t *testing.T, test func(*testing.T, *virtualService)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &virtualService{service: newService()}
 		ctx, cancel := context.WithCancel(t.Context())

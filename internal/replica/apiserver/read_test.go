@@ -190,7 +190,6 @@ func TestColdClientVerifiesAKeyWithOneReadBarrier(t *testing.T) {
 }
 
 func TestOnlyAuthenticatedConnectionsStayOpen(t *testing.T) {
-	t.Parallel()
 	s := startService(t)
 	sendRequest := func(connection *tls.Conn) error {
 		_, err := io.WriteString(connection, "GET /unknown HTTP/1.1\r\nHost: referee\r\n\r\n")

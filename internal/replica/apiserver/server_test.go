@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -126,8 +127,19 @@ func newService() *service {
 	return s
 }
 
-// startService serves a newService on loopback.
+// parallelTests holds each *testing.T that markParallel has seen.
+var parallelTests sync.Map
+
+// markParallel makes a top-level test parallel, once. It ignores a subtest, whose parent may use its results.
+func markParallel(t *testing.T) {
+	if _, isMarked := parallelTests.LoadOrStore(t, true); !isMarked && !strings.Contains(t.Name(), "/") {
+		t.Parallel()
+	}
+}
+
+// startService marks t as parallel, and serves a newService on loopback.
 func startService(t *testing.T) *service {
+	markParallel(t)
 	s := newService()
 	var settings config.Referee
 	var listeners []net.Listener

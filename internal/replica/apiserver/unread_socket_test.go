@@ -47,7 +47,7 @@ func TestReplicaBoundsTheResponsesThatWaitForASocket(t *testing.T) {
 	// The limits admit 8,192 probes, 1,024 refusals and 4,096 resets.
 	const connectionCount, probeCount, maxGoroutineCount = 3, 9000, 13_400
 	for _, leader := range []int32{0, -1} { // Without a leader, the handler sets no header either.
-		runVirtualService(t, func(t *testing.T, s *virtualService) {
+		runVirtualServiceSerially(t, func(t *testing.T, s *virtualService) {
 			if s.leader.Store(leader); leader < 0 {
 				s.queueDelay.Store(int64(time.Minute)) // Otherwise the fixture polls for a leader.
 			}

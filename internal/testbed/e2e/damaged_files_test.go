@@ -202,6 +202,7 @@ func (f *damageFixture) requireStopOrAnswers(t *testing.T, path string) (hasStop
 }
 
 func TestEveryDamagedFileStopsItsNodeOrChangesNoAnswer(t *testing.T) {
+	t.Parallel()
 	for role, expectedKinds := range map[cluster.Role][]string{
 		cluster.RoleReferee:  {"state/N.log", "state/N.sst", "state/N.blob", "state/MANIFEST-N", "log/N.log", "log/N.sst"},
 		cluster.RoleOperator: {"database/N.log", "database/N.sst", "database/MANIFEST-N"},
@@ -240,6 +241,7 @@ func TestEveryDamagedFileStopsItsNodeOrChangesNoAnswer(t *testing.T) {
 }
 
 func TestDamagedAuthorityFileStopsItsNodeOrIsWrittenAgain(t *testing.T) {
+	t.Parallel()
 	for _, role := range []cluster.Role{cluster.RoleReferee, cluster.RoleOperator} {
 		t.Run(string(role), func(t *testing.T) {
 			acquireClusterSlot(t)
@@ -291,6 +293,7 @@ func recoverWithLostAddress(t *testing.T, ctx context.Context, c *localcluster.C
 }
 
 func TestDamagedAddressFileChangesNoAnswerAndIsWrittenAgain(t *testing.T) {
+	t.Parallel()
 	for _, role := range []cluster.Role{cluster.RoleReferee, cluster.RoleOperator} {
 		t.Run(string(role), func(t *testing.T) {
 			acquireClusterSlot(t)

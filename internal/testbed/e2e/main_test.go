@@ -27,10 +27,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
-// testTimeout only ends a test that hangs. It is longer if a cluster has fewer than coresPerCluster cores.
-var testTimeout = 2 * time.Minute * time.Duration(max(1, coresPerCluster/runtime.GOMAXPROCS(0)))
-
-const coresPerCluster = 8
+// testTimeout only ends a test that hangs. It allows 16 minutes of CPU time on the cores of a slot.
+var testTimeout = 16 * time.Minute / time.Duration(min(slottest.CoreCount, runtime.GOMAXPROCS(0)))
 
 var (
 	programs localcluster.Programs

@@ -24,11 +24,12 @@ const (
 	firstPort    = 2048
 	maxSlotCount = 16
 
-	coresPerSlot = 3
+	// CoreCount is the number of the machine's cores for each slot.
+	CoreCount    = 3
 	pollInterval = 50 * time.Millisecond
 )
 
-var machinePool = &pool{name: "keyforge-test", slotCount: min(max(runtime.GOMAXPROCS(0)/coresPerSlot, 1), maxSlotCount)}
+var machinePool = &pool{name: "keyforge-test", slotCount: min(max(runtime.GOMAXPROCS(0)/CoreCount, 1), maxSlotCount)}
 
 // Slot is the right to run one cluster of about 40 processes.
 type Slot struct {
