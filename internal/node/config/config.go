@@ -81,6 +81,8 @@ type Coordinator struct {
 type Operator struct {
 	Node
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the encrypted shares and unsent evidence"`
+	// WitnessDirectory is usually empty. GetWitnessDirectory supplies its default.
+	WitnessDirectory string `toml:"witness_directory,omitempty" kind:"path" usage:"directory of the witness store, of up to 1 GiB (default: data_directory followed by -witness)"`
 	// EnrollmentDelay is counted on the operator's own clock, besides the replicas'.
 	EnrollmentDelay Duration `toml:"enrollment_delay,omitempty" range:"1s..8760h" usage:"time for which a tenant can cancel a new spending key (default 168h)"`
 	// EpochRotationInterval bounds what a stolen key file reveals. It is off by default because each rotation

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +19,16 @@ func (r *Referee) CheckDataDirectory(configPath string) error {
 
 // CheckDataDirectory returns an error if emptying the operator's data directory would delete a secret.
 func (o *Operator) CheckDataDirectory(string) error { return o.checkKeyFileLocation(o.DataDirectory) }
+
+// GetWitnessDirectory returns the directory of the operator's witness store.
+func (o *Operator) GetWitnessDirectory() string {
+	return cmp.Or(o.WitnessDirectory, GetDefaultWitnessDirectory(o.DataDirectory))
+}
+
+// GetDefaultWitnessDirectory returns a sibling of dataDirectory, so that emptying that keeps the witness store.
+func GetDefaultWitnessDirectory(dataDirectory string) string {
+	return filepath.Clean(dataDirectory) + "-witness"
+}
 
 // CheckDataDirectory returns nil, because a coordinator has no data directory.
 func (*Coordinator) CheckDataDirectory(string) error { return nil }

@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/pool/witness"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
@@ -64,6 +65,7 @@ func RunWithMiddleware(
 		node, err = NewNode(ctx, Options{
 			Name: settings.Name, Genesis: process.Genesis, Authority: process.Authority, Keys: process.Keys,
 			AuthorityStore: process.AuthorityStore, Database: database,
+			WitnessDirectory: witness.OSDirectory(settings.GetWitnessDirectory()),
 			UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
 				return identity.UpdateKeyFile(settings.KeyFile, update)
 			},

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/pool/witness/witnesstest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -267,10 +268,12 @@ func (f *fixture) startProcess(database *kvtest.Memory, changes ...func(*Options
 	options := Options{
 		Genesis: f.cluster.Genesis, Keys: f.keyFile.readKeys(), UpdateKeyFile: f.keyFile.updateKeys, Database: database,
 		Loop: p, Sender: p, Random: protocoltest.NewRandom(fmt.Sprint(len(f.processes))),
-		Logger:      slog.New(slog.DiscardHandler),
-		WallClock:   func() time.Time { return time.Unix(0, 0).Add(f.loop.Now()) },
-		OnFailure:   func(err error) { p.failure, p.isStopped = err, true },
-		RunSlowTask: func(task func()) { p.isSlow = true; task() },
+		Logger:    slog.New(slog.DiscardHandler),
+		WallClock: func() time.Time { return time.Unix(0, 0).Add(f.loop.Now()) },
+		OnFailure: func(err error) { p.failure, p.isStopped = err, true },
+
+		WitnessDirectory: witnesstest.NewDirectory(kvtest.NewMemory()),
+		RunSlowTask:      func(task func()) { p.isSlow = true; task() },
 	}
 	for _, change := range changes {
 		change(&options)

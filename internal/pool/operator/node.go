@@ -22,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/leaderlink"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/pool/witness"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/member"
 	"github.com/fuller-keyforge/keyforge/internal/session/signing"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -43,8 +44,10 @@ type Options struct {
 	// UpdateKeyFile has the contract of identity.UpdateKeyFile. It is called outside the loop.
 	UpdateKeyFile func(update func(*identity.KeyFile) error) (*identity.KeyFile, error)
 	Database      kv.Store
-	Loop          eventloop.Loop
-	Sender        message.Sender
+	// WitnessDirectory holds the witness store.
+	WitnessDirectory witness.Directory
+	Loop             eventloop.Loop
+	Sender           message.Sender
 	// Random must be cryptographically secure. It is read only inside the loop.
 	Random io.Reader
 	// WallClock dates epoch secrets, and ends authorizations and enrollment delays.
@@ -87,6 +90,8 @@ type Node struct {
 	stream outcomeStream
 	outbox evidenceOutbox
 	syncer syncer
+
+	witness *witness.Witness
 
 	erasure   erasureState
 	pending   pendingShares
@@ -161,6 +166,9 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		n.stream.loadCertification(), headerStore{n}.restoreHeaders(), n.epochs.loadLostRegistration()); err != nil {
 		return nil, err
 	}
+	if err := n.startWitness(); err != nil {
+		return nil, err
+	}
 	n.stream.rewindForRestoredEpochs()
 	n.startRecovery()
 	n.updateCoordinatorNotices()
@@ -183,6 +191,9 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 }
 
 func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, received message.Message) {
+	if n.witness.HandleMessage(replica, received) { // Witnessing does not depend on the ledger that the operator follows.
+		return
+	}
 	if n.link.IsLeader(from) {
 		n.links.handleLeaderMessage(received)
 	}
@@ -263,6 +274,7 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 func (n *Node) HandleConnect(peer signature.PublicKey) {
 	if replica := n.link.FindReplica(peer); replica >= 0 {
 		n.link.HandleConnect(peer)
+		n.witness.HandleConnect(replica)
 		n.stream.handleLinkChange(replica)
 	} else {
 		n.otherLinks[peer] = true

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/coordinator"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
+	"github.com/fuller-keyforge/keyforge/internal/pool/witness/witnesstest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
@@ -34,7 +35,7 @@ const (
 	roleOperator
 )
 
-// disk holds a referee's log and state stores, an operator's database, or nothing for a coordinator.
+// disk holds a referee's log and state stores, an operator's database and witness store, or nothing.
 type disk []*kvtest.Memory
 
 func newEmptyDisk(storeCount int) (d disk) {
@@ -139,7 +140,7 @@ func (s *simulation) createNodes() {
 }
 
 func (s *simulation) addOperator(name string) *node {
-	n := s.addNode(name, roleOperator, 1, nil)
+	n := s.addNode(name, roleOperator, 2, nil)
 	s.operators = append(s.operators, n)
 	return n
 }
@@ -218,7 +219,8 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 			Keys: n.readKeyFile(), Authority: n.authority, MaxVersion: n.maxVersion, MeasureLoad: p.measureLoad,
 			EnrollmentDelay: enrollmentDelay, RunSlowTask: s.runRecovery,
 			UpdateKeyFile: p.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
-			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure})
+			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure,
+			WitnessDirectory: witnesstest.NewDirectory(n.disk[1])})
 		p.signingInbox = newSigningInbox(p.operator)
 		p.handler = p.signingInbox
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/coordinator"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
+	"github.com/fuller-keyforge/keyforge/internal/pool/witness/witnesstest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
@@ -66,10 +67,12 @@ type Cluster struct {
 	ReplicaClockOffsets [protocol.RefereeCount]time.Duration
 
 	operatorDisks map[string]*kvtest.Memory
-	settings      machine.Settings
-	handlers      map[signature.PublicKey]message.Handler
-	storages      [protocol.RefereeCount]replication.Storage
-	startCounts   [protocol.RefereeCount]int
+	// WitnessDisks holds the witness store of each operator.
+	WitnessDisks map[string]*kvtest.Memory
+	settings     machine.Settings
+	handlers     map[signature.PublicKey]message.Handler
+	storages     [protocol.RefereeCount]replication.Storage
+	startCounts  [protocol.RefereeCount]int
 }
 
 // StartCluster marks t as parallel, and returns a cluster with a leader and online operators.
@@ -82,8 +85,8 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 	secret := new(identity.Secret)
 	genesis.VRFKey = (&identity.KeyFile{RefereeSecret: secret}).DeriveVRFKey().GetPublicKey()
 	c := &Cluster{T: t, Genesis: genesis, Replicas: make([]*referee.Node, protocol.RefereeCount),
-		operatorDisks: make(map[string]*kvtest.Memory),
-		settings:      options.Settings, Authorities: make(map[string]*protocol.AuthorityTracker),
+		operatorDisks: make(map[string]*kvtest.Memory), WitnessDisks: make(map[string]*kvtest.Memory),
+		settings: options.Settings, Authorities: make(map[string]*protocol.AuthorityTracker),
 		KeyFiles: make(map[string]*identity.KeyFile), handlers: make(map[signature.PublicKey]message.Handler)}
 	for index, party := range genesis.Referees {
 		c.KeyFiles[party.Name] = &identity.KeyFile{SigningKey: protocoltest.NewKey(party.Name), RefereeSecret: secret}
@@ -151,10 +154,11 @@ func (c *Cluster) RestartReplica(n *referee.Node) *referee.Node {
 
 // StartOperator starts an admitted operator with a new key file and an empty disk.
 func (c *Cluster) StartOperator(name string) {
-	c.startOperatorOn(name, &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}, kvtest.NewMemory())
+	c.startOperatorOn(name, &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}, kvtest.NewMemory(),
+		kvtest.NewMemory())
 }
 
-func (c *Cluster) startOperatorOn(name string, keys *identity.KeyFile, database *kvtest.Memory) {
+func (c *Cluster) startOperatorOn(name string, keys *identity.KeyFile, database, witnessDisk *kvtest.Memory) {
 	key := keys.SigningKey.GetPublicKey()
 	n := protocoltest.Require(operator.NewNode(c.Context(), operator.Options{
 		Authority: c.getAuthorityTracker(name),
@@ -162,9 +166,9 @@ func (c *Cluster) startOperatorOn(name string, keys *identity.KeyFile, database 
 		UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) { return keys, update(keys) },
 		Loop:          &c.Loop, Sender: sender{c, key}, Random: protocoltest.NewRandom(name),
 		WallClock: c.ReadWallClock, Logger: slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
-		MeasureLoad: c.measureLoad,
+		MeasureLoad: c.measureLoad, WitnessDirectory: witnesstest.NewDirectory(witnessDisk),
 	}))
-	c.operatorDisks[name] = database
+	c.operatorDisks[name], c.WitnessDisks[name] = database, witnessDisk
 	c.KeyFiles[name], c.Operators = keys, append(c.Operators, n)
 	c.connectNode(key, slices.Concat(c.Genesis.Referees, c.Genesis.Coordinators), n)
 }
