@@ -32,3 +32,16 @@ Requiring a header would settle every title, but break every plain list. A first
 ## Ownership
 
 Refusing to run as root would break containers, and dropping privileges would lose access to a backup in root's home. So root gives each file the owner of the file it replaces, or else of its directory, unless everyone can write there.
+
+## Columns of a bulk file
+
+Fourteen fixes had tried to infer from a column's name and cells which chain a row was for: 219 lines with 21 patterns. Each review found another file that got a wrong permanent key with exit status 0. The last four had the columns `public_key`, `private_key`, `addressFormat` and `address`.
+
+| option | verdict |
+|---|---|
+| More patterns | No: the set of names, languages and chains is open |
+| Ignore all other columns, with a warning | No: a migration file with its old keys still gets new ones |
+| Refuse every undefined column unless `--ignore-columns` names it | Chosen: the user states what has no bearing on the keys |
+| Also require a header | No: it breaks every plain list, and a title that is shaped like the IDs only adds an unused vault |
+
+`public_key`, `state` and `address` are defined, because the output of `--csv` must read back. A row with a key never creates one, which also replaced the separate handling of ambiguous IDs in such rows. The checks of titles, spreadsheet values and moved cells remain: they judge the vault ID, and not what a column means.

@@ -36,7 +36,8 @@ func newKeyCreateCommand() *cobra.Command {
 		Long: `Create a vault's key, wait until the referee has issued it, verify it and print it.
 A vault has one key forever, so repeating the command prints the same key.
 
---file takes one vault ID per line, or CSV with the columns vault_id and optionally curve.
+--file takes one vault ID per line, or CSV with the columns vault_id and optionally curve. It refuses
+other columns unless --ignore-columns names them, and a public_key or an address that is not the vault's.
 The whole file is checked before the first request. To resume an interrupted run, repeat it.`,
 		Args: func(cmd *cobra.Command, arguments []string) error {
 			switch isBulk := cmd.Flags().Changed("file"); {
@@ -46,8 +47,9 @@ The whole file is checked before the first request. To resume an interrupted run
 			case !isBulk && isVaultFileName(arguments[0]):
 				return fmt.Errorf("%q is a file: pass it with --file, or run in another directory if it is a vault ID",
 					arguments[0])
-			case !isBulk && (cmd.Flags().Changed("csv") || cmd.Flags().Changed("concurrency") || bulk.isDryRun):
-				return fmt.Errorf("--csv, --concurrency and --dry-run need --file")
+			case !isBulk && slices.ContainsFunc([]string{"csv", "concurrency", "ignore-columns", "dry-run"},
+				cmd.Flags().Changed):
+				return fmt.Errorf("--csv, --concurrency, --ignore-columns and --dry-run need --file")
 			}
 			return nil
 		},
@@ -77,6 +79,8 @@ The whole file is checked before the first request. To resume an interrupted run
 	cmd.Flags().StringVar(&bulk.file, "file", "", "create the key of every vault in `FILE` (- for standard input)")
 	cmd.Flags().IntVar(&bulk.concurrency, "concurrency", defaultBulkConcurrency,
 		"with --file, the `NUMBER` of concurrent requests")
+	cmd.Flags().StringSliceVar(&bulk.ignoredColumns, "ignore-columns", nil,
+		"with --file, the `NAMES` of the columns that have no bearing on the keys")
 	addCSVFlag(cmd, &bulk.csv)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("curve",
 		cobra.FixedCompletions([]string{client.Ed25519, client.Secp256k1}, cobra.ShellCompDirectiveNoFileComp)))

@@ -28,10 +28,11 @@ const (
 )
 
 type bulkFlags struct {
-	file        string
-	concurrency int
-	csv         bool
-	isDryRun    bool
+	file           string
+	concurrency    int
+	csv            bool
+	isDryRun       bool
+	ignoredColumns []string
 }
 
 // bulkRequest is the creation of one vault's key. key and err are valid once done is closed.
@@ -42,7 +43,8 @@ type bulkRequest struct {
 	err   error
 }
 
-func readVaultFile(path string, defaultCurve group.ID) ([]vaultfile.Vault, error) {
+func readVaultFile(flags *bulkFlags, defaultCurve group.ID) ([]vaultfile.Vault, error) {
+	path := flags.file
 	var content []byte
 	var err error
 	if path == "-" {
@@ -54,7 +56,8 @@ func readVaultFile(path string, defaultCurve group.ID) ([]vaultfile.Vault, error
 	if err != nil {
 		return nil, err
 	}
-	vaults, err := vaultfile.Parse(content, defaultCurve)
+	vaults, err := vaultfile.Parse(content,
+		vaultfile.Options{DefaultCurve: defaultCurve, IgnoredColumns: flags.ignoredColumns})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w (no key was created)", path, err)
 	}
@@ -67,12 +70,12 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 	if flags.concurrency < 1 || flags.concurrency > maxBulkConcurrency {
 		return command.NewUsageError("--concurrency is %d, expected 1 to %d", flags.concurrency, maxBulkConcurrency)
 	}
-	vaults, err := readVaultFile(flags.file, defaultCurve)
+	vaults, err := readVaultFile(flags, defaultCurve)
 	if err != nil {
 		return err
 	}
 	ctx, timer, cancel := withProgressTimeout(ctx, call.timeout)
-	if err := checkAmbiguousVaults(ctx, call.client, vaults, timer); err != nil {
+	if err := checkPublicKeys(ctx, call.client, vaults, flags.concurrency, timer); err != nil {
 		cancel()
 		return fmt.Errorf("%s: %w (no key was created)", flags.file, err)
 	}
@@ -101,26 +104,6 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 	if progress.conflictCount > 0 {
 		return fmt.Errorf("%s refused, for the causes above", formatVaultFraction(progress.conflictCount, len(vaults),
 			"was", "were"))
-	}
-	return nil
-}
-
-// checkAmbiguousVaults returns the Ambiguity of the first vault that has one, and no key.
-func checkAmbiguousVaults(
-	ctx context.Context, connection *client.Client, vaults []vaultfile.Vault, timer *progressTimer,
-) error {
-	for _, vault := range vaults {
-		if vault.Ambiguity == nil {
-			continue
-		}
-		_, err := connection.GetKey(ctx, vault.ID)
-		if errors.Is(err, client.ErrNotFound) {
-			err = vault.Ambiguity
-		}
-		if err != nil {
-			return fmt.Errorf("line %d: %w", vault.Line, err)
-		}
-		timer.restartTimeout()
 	}
 	return nil
 }

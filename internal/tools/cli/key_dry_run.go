@@ -3,8 +3,10 @@ package cli
 import (
 	"bufio"
 	"encoding/csv"
+	"encoding/hex"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +21,7 @@ func printVaultFile(cmd *cobra.Command, flags *bulkFlags, curveName string) erro
 	if err != nil {
 		return command.NewUsageError("--curve: %w", err)
 	}
-	vaults, err := readVaultFile(flags.file, defaultCurve)
+	vaults, err := readVaultFile(flags, defaultCurve)
 	if err != nil {
 		return err
 	}
@@ -34,10 +36,8 @@ func printVaultFile(cmd *cobra.Command, flags *bulkFlags, curveName string) erro
 	if err := output.Flush(); err != nil { // Flush also returns the error of any earlier write.
 		return err
 	}
-	for _, vault := range vaults {
-		if vault.Ambiguity != nil {
-			cmd.PrintErrf("note: the file is refused unless this vault exists: line %d: %v\n", vault.Line, vault.Ambiguity)
-		}
+	if slices.ContainsFunc(vaults, func(vault vaultfile.Vault) bool { return vault.PublicKey != nil }) {
+		cmd.PrintErrln("note: the file is refused unless each public_key is its vault's key, which a dry run cannot check")
 	}
 	cmd.PrintErrf("dry run: no key was created; vaults in the file: %d\n", len(vaults))
 	return nil
@@ -59,12 +59,12 @@ func printVaultsAsJSON(output io.Writer, vaults []vaultfile.Vault) {
 	}
 }
 
-// printVaultsAsCSV leaves public_key empty. That column tells --file to remove the text markers.
+// printVaultsAsCSV copies public_key from the file. That column also tells --file to remove the text markers.
 func printVaultsAsCSV(output io.Writer, vaults []vaultfile.Vault) {
 	writer := csv.NewWriter(output)
 	_ = writer.Write([]string{"vault_id", "curve", "public_key"})
 	for _, vault := range vaults {
-		_ = writer.Write([]string{vaultfile.MarkAsText(vault.ID), vault.Curve.String(), ""})
+		_ = writer.Write([]string{vaultfile.MarkAsText(vault.ID), vault.Curve.String(), hex.EncodeToString(vault.PublicKey)})
 	}
 	writer.Flush()
 }

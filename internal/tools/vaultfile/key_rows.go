@@ -2,7 +2,6 @@ package vaultfile
 
 import (
 	"fmt"
-	"slices"
 )
 
 // VisitKeyRows calls visit for each row of CSV from DecodeText whose first row is a header, such as the output of
@@ -12,7 +11,7 @@ func VisitKeyRows(text []byte, visit func(vaultID, publicKey, state string) erro
 	return visitRows(text, func(current row) (err error) {
 		switch {
 		case columns == nil:
-			columns, err = parseHeader(current)
+			columns, err = parseHeader(current, nil)
 			return err
 		case columns.isRepeatedHeader(current):
 			return nil
@@ -21,6 +20,6 @@ func VisitKeyRows(text []byte, visit func(vaultID, publicKey, state string) erro
 			return fmt.Errorf("line %d: %w", current.line, err)
 		}
 		return visit(removeTextMarker(current.getCell(columns.vaultColumn)), current.getCell(columns.publicKeyColumn),
-			current.getCell(slices.Index(columns.header, "state")))
+			current.getCell(columns.stateColumn))
 	})
 }

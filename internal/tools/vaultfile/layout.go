@@ -4,84 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
-
-// layout holds the indices of the columns.
-type layout struct {
-	// header is nil if the file has none.
-	header      []string
-	vaultColumn int
-	// curveColumn and publicKeyColumn are -1 if the header has none.
-	curveColumn, publicKeyColumn int
-	// isAlgorithmColumn says for each column of the header whether its name suggests that it selects a curve.
-	isAlgorithmColumn []bool
-	// isSchemeColumn says whether its name is so specific that an unknown value is an unknown signature scheme.
-	isSchemeColumn []bool
-	// isChainColumn says whether its name suggests a chain or an asset.
-	isChainColumn []bool
-	// isNetworkColumn says whether its name suggests a chain, and not an asset.
-	isNetworkColumn []bool
-	// isPlatformColumn says whether its name suggests a chain only if the row names an asset.
-	isPlatformColumn []bool
-	// isCurrencyColumn says whether its name suggests an asset that may also be a national currency.
-	isCurrencyColumn []bool
-	// isQuantityColumn says whether its name suggests a number whose unit may be the row's asset, unlike a price's.
-	isQuantityColumn []bool
-	// headerFieldCount is the header's row.fieldCount. firstRow is the first row after the header, without its cells.
-	headerFieldCount int
-	firstRow         row
-}
-
-// normalizeColumnName maps "Vault ID", "vault-id" and "vault_id" to one name.
-func normalizeColumnName(name string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.IsLetter(character) || unicode.IsDigit(character) {
-			return unicode.ToLower(character)
-		}
-		return -1
-	}, name)
-}
-
-func isVaultColumn(name string) bool {
-	normalized := normalizeColumnName(name)
-	return normalized == "vaultid" || normalized == "vaultids"
-}
-
-func parseHeader(header row) (*layout, error) {
-	columns := &layout{
-		header: slices.Clone(header.cells), vaultColumn: -1, curveColumn: -1,
-		publicKeyColumn: slices.Index(header.cells, "public_key"), isAlgorithmColumn: make([]bool, len(header.cells)),
-		isChainColumn: make([]bool, len(header.cells)), isCurrencyColumn: make([]bool, len(header.cells)),
-		isNetworkColumn: make([]bool, len(header.cells)), headerFieldCount: header.fieldCount,
-		isSchemeColumn: make([]bool, len(header.cells)), isQuantityColumn: make([]bool, len(header.cells)),
-		isPlatformColumn: make([]bool, len(header.cells)),
-	}
-	for index, name := range header.cells {
-		column := &columns.curveColumn
-		if isVaultColumn(name) {
-			column = &columns.vaultColumn
-		} else if normalized := normalizeColumnName(name); normalized != "curve" {
-			columns.isAlgorithmColumn[index] = algorithmColumnPattern().MatchString(normalized)
-			columns.isSchemeColumn[index] = schemeColumnPattern().MatchString(normalized) &&
-				(strings.Contains(normalized, "sig") || !unrelatedAlgorithmPattern().MatchString(normalized))
-			columns.isChainColumn[index] = chainColumnPattern().MatchString(normalized)
-			columns.isNetworkColumn[index] = networkColumnPattern().MatchString(normalized)
-			columns.isPlatformColumn[index] = platformColumnPattern().MatchString(normalized)
-			isNumeric := quantityColumnPattern().MatchString(normalized)
-			columns.isQuantityColumn[index] = isNumeric && !strings.Contains(normalized, "price")
-			columns.isCurrencyColumn[index] = currencyColumnPattern().MatchString(normalized) && !isNumeric
-			continue
-		}
-		if *column >= 0 {
-			return nil, fmt.Errorf("line %d: the header has the column %q twice", header.line, name)
-		}
-		*column = index
-	}
-	return columns, nil
-}
 
 // isRepeatedHeader recognizes the header of a second file that was appended to the first.
 func (l *layout) isRepeatedHeader(candidate row) bool {
@@ -93,7 +19,7 @@ func (l *layout) isRepeatedHeader(candidate row) bool {
 // isOutputRow recognizes a row of --csv output, which is no header even if its vault ID resembles a column name.
 func (l *layout) isOutputRow(candidate row) bool {
 	_, err := group.ParseID(candidate.getCell(l.curveColumn))
-	return err == nil && l.publicKeyColumn >= 0
+	return err == nil && l.hasTextMarkers
 }
 
 func (r row) getCell(column int) string {
@@ -162,20 +88,29 @@ func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err 
 	if slices.ContainsFunc(current.cells, isVaultColumn) && !l.isOutputRow(current) {
 		return vault, fmt.Errorf("the header %q differs from the first header %q", current.cells, l.header)
 	}
-	hasKey := publicKeyPattern().MatchString(current.getCell(l.publicKeyColumn))
-	vault = Vault{Curve: defaultCurve, Line: current.line}
-	if err = vault.parseVaultID(current.getCell(l.vaultColumn), l.publicKeyColumn >= 0, hasKey); err != nil {
+	if err := l.checkUnnamedColumns(current); err != nil {
 		return vault, err
 	}
-	curveName := current.getCell(l.curveColumn)
-	if curveName != "" {
+	vault = Vault{ID: current.getCell(l.vaultColumn), Curve: defaultCurve, Line: current.line}
+	if l.hasTextMarkers {
+		vault.ID = removeTextMarker(vault.ID)
+	}
+	if err := protocol.ValidateVaultID(vault.ID); err != nil {
+		return vault, err
+	}
+	if vault.PublicKey, err = l.parsePublicKey(current); err != nil {
+		return vault, err
+	}
+	if vault.PublicKey == nil { // Otherwise the vault must exist, so no artifact gets a key.
+		if err := checkArtifact(vault.ID); err != nil {
+			return vault, err
+		}
+	}
+	if curveName := current.getCell(l.curveColumn); curveName != "" {
 		vault.Curve, err = group.ParseID(strings.ToLower(curveName))
 	}
-	switch {
-	case err != nil && l.header == nil:
-		return vault, fmt.Errorf("%w; %s", err, quotingHint)
-	case err != nil || l.header == nil:
-		return vault, err
+	if err != nil && l.header == nil {
+		err = fmt.Errorf("%w; %s", err, quotingHint)
 	}
-	return vault, l.checkCurve(current, vault.Curve, curveName != "")
+	return vault, err
 }

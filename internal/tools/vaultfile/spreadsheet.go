@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/vaultid"
 )
 
@@ -18,7 +17,6 @@ const monthNames = `(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
 var (
 	roundedNumberPattern = compileLazily(
 		`^(?:-?\d([.,]\d+)?[eE]\+\d+$|\d[.,]\d+[eE]-?\d+$|\d+[.,]0+$|\d{1,3}(,\d{3})+$)`)
-	publicKeyPattern = compileLazily(`^([0-9a-f]{2})+$`)
 	// summaryPattern matches the lines that reports and database clients print around the data.
 	summaryPattern = compileLazily(
 		`(?i)^(?:((sub|grand)[- ]?)?(totals?|totale|sum|summe|gesamt(ergebnis)?|((record|row) )?count|average)` +
@@ -57,22 +55,6 @@ func removeTextMarker(cell string) string {
 		return vaultID
 	}
 	return cell
-}
-
-// parseVaultID sets the ID, and returns the error of checkArtifact. For a row as Keyforge writes it, which has a key
-// and whose cell is the result of MarkAsText, it stores that error in Ambiguity instead.
-func (v *Vault) parseVaultID(cell string, hasTextMarkers, hasKey bool) error {
-	original := cell
-	if hasTextMarkers {
-		cell = removeTextMarker(cell)
-	}
-	if err := protocol.ValidateVaultID(cell); err != nil {
-		return err
-	}
-	if v.ID, v.Ambiguity = cell, checkArtifact(cell); hasKey && MarkAsText(cell) == original {
-		return nil
-	}
-	return v.Ambiguity
 }
 
 // checkArtifact refuses a valid vault ID that is more likely to be an artifact of an editor or spreadsheet.

@@ -32,13 +32,21 @@ type Vault struct {
 	Curve group.ID
 	// Line is the number of the first line that lists the vault.
 	Line int
-	// Ambiguity is set if only the public_key in its row suggests that ID is intended. Such a vault must exist already.
-	Ambiguity error
+	// PublicKey is nil, or the key that the file states. The caller must then check that the vault has it already.
+	PublicKey []byte
 }
 
-// Parse returns the distinct vaults of a list, or of a CSV file with the columns vault_id and optionally
-// curve, in the order of the file. The text is UTF-8, or UTF-16 with a byte order mark.
-func Parse(content []byte, defaultCurve group.ID) ([]Vault, error) {
+// Options configures Parse.
+type Options struct {
+	// DefaultCurve applies to the rows that name no curve.
+	DefaultCurve group.ID
+	// IgnoredColumns names the columns that are not read, regardless of case, spaces and punctuation.
+	IgnoredColumns []string
+}
+
+// Parse returns the distinct vaults of a list, or of a CSV file with the column vault_id and optionally curve,
+// public_key, state and address, in the order of the file. The text is UTF-8, or UTF-16 with a byte order mark.
+func Parse(content []byte, options Options) ([]Vault, error) {
 	decoded, err := DecodeText(content)
 	if err != nil {
 		return nil, err
@@ -46,7 +54,7 @@ func Parse(content []byte, defaultCurve group.ID) ([]Vault, error) {
 	if fileio.HasKeyContent(string(decoded[:min(len(decoded), maxRowSize)])) {
 		return nil, fmt.Errorf("the file %w, expected vault IDs", fileio.ErrKeyContent)
 	}
-	p := parser{defaultCurve: defaultCurve, indexByID: make(map[string]int)}
+	p := parser{Options: options, indexByID: make(map[string]int)}
 	switch err := visitRows(decoded, p.addRow); {
 	case err != nil:
 		return nil, err
@@ -77,7 +85,7 @@ func DecodeText(content []byte) ([]byte, error) {
 
 // parser collects the vaults of a file, one row at a time.
 type parser struct {
-	defaultCurve group.ID
+	Options
 	// columns is nil before the first row.
 	columns   *layout
 	vaults    []Vault
@@ -87,19 +95,21 @@ type parser struct {
 func (p *parser) addRow(current row) (err error) {
 	switch isHeader := slices.ContainsFunc(current.cells, isVaultColumn); {
 	case p.columns == nil && isHeader:
-		p.columns, err = parseHeader(current)
-		return err
+		if p.columns, err = parseHeader(current, p.IgnoredColumns); err != nil {
+			return err
+		}
+		return p.columns.checkOtherColumns(current.line)
 	case p.columns == nil && columnNamePattern().MatchString(normalizeColumnName(current.cells[0])):
 		return newTitleError(current.line, current.cells[0])
 	case p.columns == nil:
-		p.columns = &layout{curveColumn: 1, publicKeyColumn: -1}
+		p.columns = newListLayout()
 	case isHeader && p.columns.header == nil:
 		return fmt.Errorf("line %d: %q precedes the header on line %d; "+
 			"delete it if it is a title, or move it below the header", p.vaults[0].Line, p.vaults[0].ID, current.line)
 	case isHeader && p.columns.isRepeatedHeader(current):
 		return nil
 	}
-	vault, err := p.columns.parseRow(current, p.defaultCurve)
+	vault, err := p.columns.parseRow(current, p.DefaultCurve)
 	if err == nil {
 		err = p.addVault(vault)
 	}
@@ -114,6 +124,10 @@ func (p *parser) addVault(vault Vault) error {
 	case isDuplicate && p.vaults[index].Curve != vault.Curve:
 		first := p.vaults[index]
 		return fmt.Errorf("vault %q has curve %s, but %s on line %d", vault.ID, vault.Curve, first.Curve, first.Line)
+	case isDuplicate && p.vaults[index].PublicKey == nil:
+		p.vaults[index].PublicKey = vault.PublicKey
+	case isDuplicate && vault.PublicKey != nil && !bytes.Equal(p.vaults[index].PublicKey, vault.PublicKey):
+		return fmt.Errorf("vault %q has another public_key on line %d", vault.ID, p.vaults[index].Line)
 	case isDuplicate:
 	case len(p.vaults) == MaxVaultCount:
 		return fmt.Errorf("more than %d vaults; split the file", MaxVaultCount)

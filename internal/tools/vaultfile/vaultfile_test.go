@@ -15,6 +15,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
+var testOptions = Options{DefaultCurve: group.Ed25519,
+	IgnoredColumns: []string{"balance", "client", "note", "notes", "owner"}}
+
 func formatVaults(vaults []Vault) string {
 	var parts []string
 	for _, vault := range vaults {
@@ -49,7 +52,7 @@ func TestParseAcceptsSavedForms(t *testing.T) {
 		"own output":               {"vault_id,curve,public_key\n'007,ed25519,ab\ncafé,secp256k1,cd\n", table},
 		"quoted delimiter":         {"\"a,b\"\n", "a,b/ed25519"},
 	} {
-		vaults, err := Parse([]byte(test.content), group.Ed25519)
+		vaults, err := Parse([]byte(test.content), testOptions)
 		if actual := formatVaults(vaults); err != nil || actual != test.expected {
 			t.Errorf("%s: received %q and error %v, expected %q", name, actual, err, test.expected)
 		}
@@ -70,7 +73,7 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		"a,ed25519,note\n":                    "line 1: 3 columns",
 		"vault_id\na,secp256k1\n":             "line 2: 2 columns",
 		"vault_id,curve\n,ed25519\n":          "line 2: the vault ID is empty",
-		"vault_id,type\na,secp256k1\n":        `line 2: column "type" has "secp256k1", which does not match`,
+		"vault_id,type\na,secp256k1\n":        `line 1: unknown columns ["type"]`,
 		"vault_id,curve,Curve\n":              `line 1: the header has the column "Curve" twice`,
 		"vault_id,curve\na\ncurve,vault_id\n": "line 3: the header",
 		"Vaults for May\nvault_id\na\n":       `line 1: "Vaults for May" precedes the header on line 2`,
@@ -85,14 +88,14 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		"cafe\u0301\n":                        "line 1: vault ID \"cafe\\u0301\" has decomposed accents",
 		"a\n" + strings.Repeat("x", 257):      "257 bytes",
 	} {
-		if _, err := Parse([]byte(content), group.Ed25519); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Parse([]byte(content), testOptions); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("content %q: received error %v, expected %q", content, err, expected)
 		}
 	}
 }
 
 func TestParseRefusesTooManyLines(t *testing.T) {
-	if _, err := Parse(bytes.Repeat([]byte("a\r"), maxLineCount+1), group.Ed25519); err == nil ||
+	if _, err := Parse(bytes.Repeat([]byte("a\r"), maxLineCount+1), testOptions); err == nil ||
 		!strings.Contains(err.Error(), "3000001 lines") {
 		t.Errorf("received error %v, expected the line count", err)
 	}
@@ -113,7 +116,7 @@ func TestWrittenVaultIDThatEqualsAColumnNameReadsBack(t *testing.T) {
 	for _, vaultID := range []string{"vault id", "vault_id", "Vault-IDs", "_vault_id"} {
 		for _, publicKey := range []string{"ab", ""} { // A dry run writes no key.
 			content := "vault_id,curve,public_key\n" + MarkAsText(vaultID) + ",ed25519," + publicKey + "\n"
-			if vaults, err := Parse([]byte(content+content), group.Ed25519); err != nil || len(vaults) != 1 ||
+			if vaults, err := Parse([]byte(content+content), testOptions); err != nil || len(vaults) != 1 ||
 				vaults[0].ID != vaultID {
 				t.Errorf("%q yields %q and error %v, expected %q", content, formatVaults(vaults), err, vaultID)
 			}
@@ -135,7 +138,7 @@ func TestWrittenCSVRoundTrips(t *testing.T) {
 		if err := csv.NewWriter(&content).WriteAll(rows); err != nil {
 			t.Fatal(err)
 		}
-		vaults, err := Parse(content.Bytes(), group.Secp256k1)
+		vaults, err := Parse(content.Bytes(), Options{DefaultCurve: group.Secp256k1})
 		if err != nil || !slices.EqualFunc(vaults, expected, func(vault Vault, vaultID string) bool {
 			return vault.ID == vaultID
 		}) {
@@ -150,7 +153,7 @@ func FuzzParse(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		vaults, _ := Parse(content, group.Ed25519)
+		vaults, _ := Parse(content, testOptions)
 		seen := make(map[string]bool)
 		for _, vault := range vaults {
 			if _, err := group.Get(vault.Curve); err != nil || seen[vault.ID] || protocol.ValidateVaultID(vault.ID) != nil {

@@ -1,0 +1,128 @@
+package vaultfile
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+)
+
+// layout holds the indices of the columns.
+type layout struct {
+	// header is nil if the file has none.
+	header []string
+	// The index of a column is -1 if the file lacks it, or if Options.IgnoredColumns names it.
+	vaultColumn, curveColumn, publicKeyColumn, stateColumn, addressColumn int
+	// otherColumns has the names of the columns that are neither defined nor ignored.
+	otherColumns []string
+	// hasTextMarkers is set if the header has public_key, as the output of --csv does.
+	hasTextMarkers bool
+	// headerFieldCount is the header's row.fieldCount. firstRow is the first row after the header, without its cells.
+	headerFieldCount int
+	firstRow         row
+}
+
+// newListLayout returns the layout of a file without a header.
+func newListLayout() *layout {
+	return &layout{curveColumn: 1, publicKeyColumn: -1, stateColumn: -1, addressColumn: -1}
+}
+
+// normalizeColumnName maps "Vault ID", "vault-id" and "vault_id" to one name.
+func normalizeColumnName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, name)
+}
+
+func isVaultColumn(name string) bool {
+	normalized := normalizeColumnName(name)
+	return normalized == "vaultid" || normalized == "vaultids"
+}
+
+func parseHeader(header row, ignoredColumns []string) (*layout, error) {
+	l := &layout{header: slices.Clone(header.cells), headerFieldCount: header.fieldCount,
+		vaultColumn: -1, curveColumn: -1, publicKeyColumn: -1, stateColumn: -1, addressColumn: -1}
+	columnsByName := map[string]*int{"vaultid": &l.vaultColumn, "vaultids": &l.vaultColumn, "curve": &l.curveColumn,
+		"publickey": &l.publicKeyColumn, "state": &l.stateColumn, "address": &l.addressColumn}
+	for index, name := range header.cells {
+		normalized := normalizeColumnName(name)
+		column := columnsByName[normalized]
+		l.hasTextMarkers = l.hasTextMarkers || column == &l.publicKeyColumn
+		isIgnored := slices.ContainsFunc(ignoredColumns, func(ignored string) bool {
+			return normalizeColumnName(ignored) == normalized
+		})
+		switch {
+		case isIgnored && column == &l.vaultColumn:
+			return nil, fmt.Errorf("line %d: the column %q cannot be ignored", header.line, name)
+		case isIgnored || name == "":
+		case column == nil:
+			l.otherColumns = append(l.otherColumns, name)
+		case *column >= 0:
+			return nil, fmt.Errorf("line %d: the header has the column %q twice", header.line, name)
+		default:
+			*column = index
+		}
+	}
+	return l, nil
+}
+
+// checkOtherColumns refuses every column that Keyforge does not define. Such a column may state a requirement that a
+// new key would not meet: an existing key, an address, or a chain that needs another curve or ECDSA.
+func (l *layout) checkOtherColumns(line int) error {
+	if len(l.otherColumns) == 0 {
+		return nil
+	}
+	return fmt.Errorf("line %d: unknown columns %.64q. Each vault gets a new key on the curve in the column curve, or "+
+		"else of --curve; no key can be imported, and there is no ECDSA for Ethereum or pre-Taproot Bitcoin. If that "+
+		"suits every row, name these columns in --ignore-columns", line, l.otherColumns[:min(len(l.otherColumns), 20)])
+}
+
+// checkUnnamedColumns refuses a value below an empty cell of the header.
+func (l *layout) checkUnnamedColumns(current row) error {
+	for column, name := range l.header {
+		if name == "" && current.getCell(column) != "" {
+			return fmt.Errorf("column %d has a value but no name; delete it, or name it in the header and in "+
+				"--ignore-columns", column+1)
+		}
+	}
+	return nil
+}
+
+// parsePublicKey returns nil for a row that requests a new key. It refuses a state or an address that does not belong
+// to the result. No error quotes the key's cell, which may hold a private key.
+func (l *layout) parsePublicKey(current row) ([]byte, error) {
+	publicKey, err := hex.DecodeString(strings.TrimPrefix(current.getCell(l.publicKeyColumn), "0x"))
+	if err != nil {
+		return nil, errors.New("public_key is not hexadecimal; expected the key that `key list` prints for the vault, " +
+			"or an empty cell for a new key")
+	}
+	state, addressText := current.getCell(l.stateColumn), current.getCell(l.addressColumn)
+	if state != "" && (len(publicKey) == 0 || !slices.Contains([]string{"open", "closing", "closed"}, state)) {
+		return nil, fmt.Errorf("state is %.64q, expected open, closing or closed beside the vault's public_key; if the "+
+			"column means something else, name it in --ignore-columns", state)
+	}
+	if addressText != "" && !isAddressOfKey(addressText, publicKey) {
+		return nil, fmt.Errorf("address %.64q is not that of the row's public_key, and a new key gets a new address; if "+
+			"the column means something else, name it in --ignore-columns", addressText)
+	}
+	if len(publicKey) == 0 {
+		return nil, nil
+	}
+	return publicKey, nil
+}
+
+func isAddressOfKey(addressText string, publicKey []byte) bool {
+	chain, addressKey, err := address.ParseAddress(addressText)
+	if err == nil && chain == address.BitcoinTaproot {
+		publicKey, err = address.DeriveTaprootOutputKey(publicKey)
+	}
+	return err == nil && bytes.Equal(addressKey, publicKey)
+}
