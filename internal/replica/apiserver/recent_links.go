@@ -14,7 +14,7 @@ import (
 // It reads each retained record once.
 type recentLinkIndex struct {
 	mutex     sync.Mutex
-	recovery  state.LossyRecovery
+	recovery  state.Recovery
 	nextIndex uint64
 	hasLink   map[string]bool
 }

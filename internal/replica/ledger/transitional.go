@@ -21,7 +21,7 @@ type (
 	EpochState         = state.EpochState
 	Generation         = state.Generation
 	Key                = query.Key
-	LossyRecovery      = state.LossyRecovery
+	LossyRecovery      = state.Recovery
 	ObservationTally   = state.ObservationTally
 	Observer           = state.Observer
 	Operator           = state.Operator

@@ -162,9 +162,19 @@ func prepareSetProtocolVersion(view *View, s *record.SetProtocolVersion) (mutati
 	if err := checkVersionSupport(s.Version); err != nil {
 		return nil, err
 	}
-	return func(t *transaction) {
-		t.view.ProtocolVersion = s.Version
-		t.view.highestVersion = max(t.view.highestVersion, s.Version)
-		t.view.Rules = GetRules(t.view.highestVersion)
-	}, nil
+	if GetRules(s.Version).WitnessesEntries {
+		if err := view.checkFirstWitnessSet(view.Registry); err != nil {
+			return nil, err
+		}
+	}
+	return func(t *transaction) { t.selectVersion(s.Version) }, nil
+}
+
+func (t *transaction) selectVersion(version protocol.Version) {
+	view := t.view
+	view.ProtocolVersion, view.highestVersion = version, max(view.highestVersion, version)
+	view.Rules = GetRules(view.highestVersion)
+	if view.Rules.WitnessesEntries {
+		t.updateWitnessSet(t.index) // The first set witnesses the selection.
+	}
 }

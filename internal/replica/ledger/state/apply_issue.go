@@ -15,6 +15,10 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 		return nil, newRejection(ErrStale, "session %s opened before the recovery at ledger index %d, and can only abort",
 			session.ID, recovery.Index)
 	}
+	if view.Rules.WitnessesEntries && !GetRules(session.Version).WitnessesEntries {
+		return nil, newRejection(ErrStale, "session %s opened under protocol version %d, and can only abort", session.ID,
+			session.Version)
+	}
 	if err := checkDealers(i, view, session); err != nil {
 		return nil, err
 	}

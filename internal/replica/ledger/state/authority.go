@@ -82,8 +82,7 @@ func (r *Registry) appendAuthority(next *protocol.Authority, index uint64) {
 func (v *View) loadAuthority() error {
 	var indices []uint64
 	err := table.ScanTable(v.Rows, table.AuthorityChanges, func(index *table.IndexRow) {
-		indices = append(indices,
-			uint64(*index))
+		indices = append(indices, uint64(*index))
 	})
 	if err != nil {
 		return err

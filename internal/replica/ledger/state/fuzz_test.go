@@ -8,6 +8,5 @@ import (
 
 func FuzzDecodeRows(f *testing.F) {
 	wiretest.FuzzDecoders(f, new(headRow), new(summary), new(Verdict), new(Operator), new(Tenant), new(Vault),
-		new(Session),
-		new(ClosedSession), new(epochRow))
+		new(Session), new(ClosedSession), new(epochRow), new(WitnessSet))
 }

@@ -98,7 +98,8 @@ func loadView(rows table.Rows, genesis *protocol.Genesis) (*View, error) {
 		}
 		view.Registry.appendOperator(newOperator(protocol.OperatorID(index), admission))
 	}
-	for _, loadPart := range []func() error{view.loadRegistry, view.loadReferences, view.loadRetention} {
+	for _, loadPart := range []func() error{view.loadWitnessSets, view.loadRegistry, view.loadReferences,
+		view.loadRetention} {
 		if err := loadPart(); err != nil {
 			return nil, err
 		}

@@ -87,6 +87,9 @@ func (m *Machine) applyCommand(batch table.Batch, command *Command) (Result, err
 	t := transaction{view: view, writer: batch, index: view.Size, result: Result{Command: command, Index: view.Size}}
 	if err == nil {
 		applyBody(&t)
+		if t.changesWitnessEligibility && view.Rules.WitnessesEntries {
+			t.updateWitnessSet(t.index + 1) // The previous set witnesses this record.
+		}
 		err = t.appendEntry(&command.Record)
 	}
 	if err != nil {

@@ -8,29 +8,44 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// LossyRecovery describes a recorded record.RecoverReferee. It is zero for a ledger without one.
-type LossyRecovery struct {
+// Recovery describes the record of a recovery. It is zero for a ledger without one.
+type Recovery struct {
 	// Index is the ledger index of the record, and Size that of the ledger from which the replicas continued.
 	Index, Size uint64
 	RestartTerm uint64
-
+	// IsLossy is set if certified entries may be lost.
+	IsLossy bool
+	// CertifiedSize is the size from which entries are witnessed again. It is 0 for a lossy recovery.
+	CertifiedSize uint64
 	// scope is derived from the signed action.
 	scope protocol.ClusterID
 }
 
-// Transcode implements wire.Value.
-func (r *LossyRecovery) Transcode(c *wire.Codec) {
+// Transcode implements wire.Value. A zero value is encoded like a lossy one.
+func (r *Recovery) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.Index)
 	wire.Uint(c, &r.Size)
 	wire.Uint(c, &r.RestartTerm)
 	c.Fixed(r.scope[:])
+	if c.HasSuffix(r.CertifiedSize > 0) {
+		wire.Uint(c, &r.CertifiedSize)
+	}
+	if c.IsDecoding() {
+		r.IsLossy = r.Index > 0 && r.CertifiedSize == 0
+	}
 }
 
 // GetBranchID returns the name of the branch that the recovery starts.
-func (r LossyRecovery) GetBranchID() protocol.BranchID { return protocol.BranchID(r.scope) }
+func (r Recovery) GetBranchID() protocol.BranchID { return protocol.BranchID(r.scope) }
 
-// GetLatestRecovery returns the last lossy recovery that the ledger records.
-func (v *View) GetLatestRecovery() LossyRecovery { return v.retention.latestRecovery }
+// GetLatestRecovery returns the last recovery of any kind. Entries that were not certified before it may be lost.
+func (v *View) GetLatestRecovery() Recovery { return v.retention.latestRecovery }
+
+// GetLatestLoss returns the last lossy recovery. The ledger extends every checkpoint certified after it.
+func (v *View) GetLatestLoss() Recovery { return v.retention.latestRecovery }
+
+// GetTerm returns the RestartTerm of the latest recovery, or 0.
+func (v *View) GetTerm() uint64 { return v.GetLatestRecovery().RestartTerm }
 
 // GetStatementScope returns the value that replaces the cluster ID in the digests of clock readings and closing steps.
 // It changes with each lossy recovery, after which the ledger repeats the sequence numbers of public signatures.
@@ -60,7 +75,7 @@ func prepareRecovery(view *View, signed *record.SignedAction, r *record.RecoverR
 		cancelClosings(t)
 		t.suspendCreates()
 		suspendNewTenants(t)
-		t.view.retention.latestRecovery = LossyRecovery{Index: t.index, Size: r.Size, RestartTerm: r.RestartTerm,
+		t.view.retention.latestRecovery = Recovery{Index: t.index, Size: r.Size, RestartTerm: r.RestartTerm, IsLossy: true,
 			scope: protocol.ClusterID(digest[:len(protocol.ClusterID{})])}
 	}, errors.Join(enrollmentErr, closingErr, suspensionErr)
 }

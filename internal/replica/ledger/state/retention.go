@@ -13,7 +13,7 @@ import (
 type retentionState struct {
 	// endIndex follows the ledger index of the last retained record.
 	endIndex       uint64
-	latestRecovery LossyRecovery
+	latestRecovery Recovery
 }
 
 func (s *retentionState) Transcode(c *wire.Codec) {

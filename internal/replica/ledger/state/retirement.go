@@ -62,8 +62,7 @@ func prepareDrainedRetirement(view *View, r *record.CompleteRetirement) (mutatio
 func (v *View) LoadExemptKeys() (map[uint64]ExemptKey, error) {
 	var issueIndices []uint64
 	err := table.ScanTable(v.Rows, table.Exemptions, func(row *table.IndexRow) {
-		issueIndices = append(issueIndices,
-			uint64(*row))
+		issueIndices = append(issueIndices, uint64(*row))
 	})
 	if err != nil {
 		return nil, err

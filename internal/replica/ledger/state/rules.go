@@ -89,6 +89,9 @@ type Rules struct {
 	KeepsReleasedRecoveryData bool
 	// SuspendsCreates suspends each tenant's creates after a record.RecoverReferee.
 	SuspendsCreates bool
+
+	// WitnessesEntries maintains the witness set, and rejects the keys of sessions from earlier versions.
+	WitnessesEntries bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
@@ -137,6 +140,8 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			RequiresSecondBackup:          since(protocol.Version5),
 			KeepsReleasedRecoveryData:     since(protocol.Version5),
 			SuspendsCreates:               since(protocol.Version5),
+
+			WitnessesEntries: since(protocol.Version6),
 		}
 	}
 	return rules

@@ -20,6 +20,8 @@ type transaction struct {
 	index            uint64
 	result           Result
 	isRegistryCloned bool
+	// changesWitnessEligibility is set while the witness set may not reflect the registry.
+	changesWitnessEligibility bool
 }
 
 func (t *transaction) insertValue(key, value []byte) {
@@ -60,6 +62,9 @@ func (t *transaction) putOperator(operator *Operator) {
 	}
 	if previous.IsLiveHolder() != operator.IsLiveHolder() {
 		t.view.HolderChangeIndex = t.index
+	}
+	if registry.isEligibleWitness(previous) != registry.isEligibleWitness(operator) {
+		t.changesWitnessEligibility = true
 	}
 	registry.Operators[operator.ID] = operator
 }

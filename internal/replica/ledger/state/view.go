@@ -80,6 +80,7 @@ type View struct {
 	vaultCache   *vaultCache
 	summary      *summary
 	retention    retentionState
+	witnessSets  []*WitnessSet
 	vaultHashKey protocol.Secret
 	// encodeBuffer is used only by Apply.
 	encodeBuffer []byte

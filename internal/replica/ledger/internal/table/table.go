@@ -34,6 +34,7 @@ const (
 	Unconfirmed       Table = 'U' // Open index: unconfirmedRow.
 	UnacceptedLosses  Table = 'V' // Tenant name: ledger index of the recovery that suspends its creates.
 	EpochProgress     Table = 'W' // Operator ID: epochProgress.
+	WitnessSets       Table = 'X' // Start index: WitnessSet. Absent for that of the genesis.
 	MissingRecoveries Table = 'Y' // Issue index: the same index. Written only by a Rebuilder.
 	SessionIDs        Table = 'a' // Session ID: open index.
 	LateHeaders       Table = 'b' // Open index, dealer: protocol.Header.
