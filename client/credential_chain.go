@@ -114,7 +114,7 @@ type Enrollment struct {
 	SpendingKey crypto.Signer
 	// RecoveryKey alone replaces the spending key, and authorizes exports and closings. Nothing replaces it.
 	RecoveryKey crypto.PublicKey
-	// CurrentKey is the spending key that the tenant enrolled before protocol version 4, if that is not SpendingKey.
+	// CurrentKey is the spending key that the tenant enrolled without a recovery key, if that is not SpendingKey.
 	// Without either, a signature by that key cancels the enrollment.
 	CurrentKey crypto.Signer
 	// KeepPending makes the call fail with ErrConflict if another recovery key is pending, instead of superseding it.
@@ -142,7 +142,7 @@ func (Enrollment) LogValue() slog.Value { return slog.StringValue("[redacted enr
 
 // EnrollCredentials starts the tenant's credential chain, and from then on refuses keys that do not pin it. If the
 // tenant has a vault, the result shows the keys as pending until the enrollment delay ends. Repeating the call changes
-// nothing in the ledger, so each of the tenant's hosts can make it. It needs protocol version 4.
+// nothing in the ledger, so each of the tenant's hosts can make it.
 func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (*SpendingKeyStatus, error) {
 	spendingKey, spendingErr := protocol.NewSpendingKey(enrollment.SpendingKey.Public())
 	recoveryKey, recoveryErr := protocol.NewSpendingKey(enrollment.RecoveryKey)
@@ -153,8 +153,6 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 	switch {
 	case err != nil:
 		return nil, err
-	case !status.GetSupportsRecoveryKey():
-		return nil, newVersion4Error("a recovery key")
 	case status.GetRecoveryKey() != "":
 		if err := c.trustActiveChain(status, spendingKey, recoveryKey); err != nil {
 			return nil, err
@@ -162,7 +160,7 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 		if _, err := c.submitLink(ctx, convertHighestLink(status)); !errors.Is(err, ErrConflict) {
 			return status, err
 		}
-		// The status is stale, or the leader runs 36c4681, which rejects every repeated link.
+		// The status is stale.
 		return c.EnrollSpendingKey(ctx, enrollment.SpendingKey, nil)
 	case status.GetActiveKey() == hex.EncodeToString(spendingKey):
 		enrollment.CurrentKey = enrollment.SpendingKey

@@ -100,12 +100,6 @@ func newConflictError(format string, arguments ...any) error {
 	return &Error{Reason: keyforgev1.Reason_REASON_REJECTED, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// newVersion4Error refuses feature on a cluster that has not selected protocol version 4.
-func newVersion4Error(feature string) error {
-	return newConflictError("%s needs protocol version 4; administrators select it with "+
-		"`keyforge admin set-protocol-version 4`", feature)
-}
-
 func newArgumentError(cause error) error {
 	return &Error{Reason: keyforgev1.Reason_REASON_INVALID_ARGUMENT, Message: cause.Error()}
 }

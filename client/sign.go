@@ -1,13 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -28,8 +26,6 @@ const (
 
 	// authorizationLifetime tolerates clocks that differ by five minutes in either direction.
 	authorizationLifetime = protocol.MaxAuthorizationLifetime / 2
-	// legacyReplayAdvice ends the refusal of a repeated authorization by a leader that lacks protocol version 4.
-	legacyReplayAdvice = "sign a new authorization"
 )
 
 // SignOptions holds the optional parameters of Sign.
@@ -40,7 +36,7 @@ type SignOptions struct {
 	MerkleRoot []byte
 	// RequestID has RequestIDSize bytes, and is random if empty. For five minutes after its first use, any of the tenant's
 	// hosts can repeat it with the same message, which returns a signature and adds no record. Any other use fails with
-	// ErrConflict. It needs protocol version 4.
+	// ErrConflict.
 	RequestID []byte
 }
 
@@ -51,8 +47,7 @@ type Signature struct {
 	Signature Hex `json:"signature"`
 	// PublicKey has the 32 bytes that verify it. On secp256k1 it is x-only, and includes the Taproot tweak.
 	PublicKey Hex `json:"public_key"`
-	// RequestID and LedgerIndex identify the record of the authorization. LedgerIndex is 0 if a replica without protocol
-	// version 4 responded.
+	// RequestID and LedgerIndex identify the record of the authorization.
 	RequestID   Hex    `json:"request_id"`
 	LedgerIndex uint64 `json:"ledger_index"`
 	// Salt proves which message that record authorized: see AuditEvent.
@@ -87,16 +82,13 @@ func (c *Client) Sign(
 	}
 	rand.Read(authorization.RequestID[:])
 	copy(authorization.RequestID[:], options.RequestID)
-	salt, hasVersion4, err := c.deriveMessageSalt(ctx, authorization.RequestID)
+	salt, err := c.deriveMessageSalt(ctx, authorization.RequestID)
 	if err != nil {
 		return nil, err
 	}
-	if !hasVersion4 && len(options.RequestID) > 0 {
-		return nil, newVersion4Error("a request ID")
-	}
 	signed.RequestID, signed.Salt = authorization.RequestID[:], salt[:]
 	authorization.MessageDigest = protocol.ComputeMessageDigest(salt, message)
-	result, err := invokeAuthorized(ctx, c, credential, &authorization, !hasVersion4,
+	result, err := invokeAuthorized(ctx, c, credential, &authorization,
 		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
 			response, err := service.Sign(ctx, &keyforgev1.SignRequest{Authorization: encoded, Message: message, Salt: salt[:]})
 			if err != nil {
@@ -106,43 +98,42 @@ func (c *Client) Sign(
 			if !frost.VerifySignature(g, signed.PublicKey, message, signed.Signature) {
 				return nil, newVerificationError("the signature for vault %q is invalid", vaultID)
 			}
-			if certified := response.GetCertifiedRecord(); hasVersion4 || len(certified) > 0 {
-				if signed.LedgerIndex, err = c.verifyRequestRecord(certified, authorization); err != nil {
-					return nil, newVerificationError("the record of the signature for vault %q: %w", vaultID, err)
-				}
+			if signed.LedgerIndex, err = c.verifyRequestRecord(response.GetCertifiedRecord(), authorization); err != nil {
+				return nil, newVerificationError("the record of the signature for vault %q: %w", vaultID, err)
 			}
 			return signed, nil
 		})
-	if hasVersion4 && (errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) ||
-		err != nil && ctx.Err() != nil) {
+	if errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) ||
+		err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("%w; a retry with request ID %s adds no second record", err, signed.RequestID)
 	}
 	return result, err
 }
 
-// deriveMessageSalt returns the same salt on all of the tenant's hosts or, before protocol version 4, a random one.
-func (c *Client) deriveMessageSalt(
-	ctx context.Context, id protocol.RequestID,
-) (salt protocol.Digest, hasVersion4 bool, err error) {
+// deriveMessageSalt returns the same salt on all of the tenant's hosts.
+func (c *Client) deriveMessageSalt(ctx context.Context, id protocol.RequestID) (salt protocol.Digest, err error) {
 	tenantSalt := c.tenantSalt.Load()
 	if chain := c.chains.findChain(""); chain != nil && len(chain.Salt) == len(salt) {
 		tenantSalt = &chain.Salt
 	}
 	if tenantSalt == nil {
-		status, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*SpendingKeyStatus, error) {
-			return service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest))
+		tenantSalt, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*Hex, error) {
+			status, err := service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest))
+			if err != nil {
+				return nil, err
+			}
+			decoded := make(Hex, SaltSize)
+			if err := wire.DecodeHex(decoded, []byte(status.GetTenantSalt()), "tenant_salt"); err != nil {
+				return nil, newVerificationError("the spending key's status: %w", err)
+			}
+			return &decoded, nil
 		})
 		if err != nil {
-			return salt, false, err
+			return salt, err
 		}
-		if wire.DecodeHex(salt[:], []byte(status.GetTenantSalt()), "tenant_salt") != nil {
-			rand.Read(salt[:])
-			return salt, false, nil //nolint:nilerr // The field is empty before protocol version 4.
-		}
-		tenantSalt = new(Hex(bytes.Clone(salt[:])))
 		c.tenantSalt.Store(tenantSalt)
 	}
-	return protocol.ComputeDigest("message-salt", *tenantSalt, id[:]), true, nil
+	return protocol.ComputeDigest("message-salt", *tenantSalt, id[:]), nil
 }
 
 // verifyRequestRecord returns the ledger index of a certified record that authorizes the same as expected.
@@ -190,7 +181,7 @@ func (c *Client) AuthorizeExport(ctx context.Context, vaultID string, credential
 	}
 	authorization := protocol.Authorization{Purpose: protocol.PurposeExport, PublicKey: key.PublicKey}
 	rand.Read(authorization.RequestID[:])
-	_, err = invokeAuthorized(ctx, c, credential, &authorization, c.GetTrustedChain() == nil,
+	_, err = invokeAuthorized(ctx, c, credential, &authorization,
 		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (any, error) {
 			return service.AuthorizeExport(ctx, &keyforgev1.AuthorizeExportRequest{Authorization: encoded})
 		})
@@ -208,31 +199,25 @@ func (c *Client) getAnyGeneration(ctx context.Context, vaultID string) (*Key, er
 	return c.GetKey(ctx, vaultID)
 }
 
-// invokeAuthorized has credential sign authorization, and repeats call with it until it expires. While mayBeUpgrading
-// is set, a leader can be one that refuses a repeated request ID, and only then does credential sign again.
+// invokeAuthorized has credential sign authorization, and repeats call with it until it expires.
 func invokeAuthorized[Response any](
-	ctx context.Context, c *Client, credential crypto.Signer, authorization *protocol.Authorization, mayBeUpgrading bool,
+	ctx context.Context, c *Client, credential crypto.Signer, authorization *protocol.Authorization,
 	call func(context.Context, serviceClient, *keyforgev1.Authorization) (Response, error),
 ) (response Response, err error) {
 	expiry := time.Now().Add(authorizationLifetime)
 	authorization.Expiry = uint64(expiry.UnixMilli())
 	ctx, cancel := context.WithDeadline(ctx, expiry)
 	defer cancel()
-	for {
-		digest := authorization.ComputeDigest(c.getClusterID())
-		authorization.Signature, err = protocol.NewSpendingSignature(bindSigner(ctx, credential), digest)
-		if err != nil {
-			return response, err
-		}
-		encoded := convertAuthorization(*authorization)
-		response, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (Response, error) {
-			return call(ctx, service, encoded)
-		})
-		if !mayBeUpgrading || !errors.Is(err, ErrConflict) || !strings.HasSuffix(err.Error(), legacyReplayAdvice) {
-			return response, c.checkRefusal(ctx, err)
-		}
-		rand.Read(authorization.RequestID[:])
+	digest := authorization.ComputeDigest(c.getClusterID())
+	authorization.Signature, err = protocol.NewSpendingSignature(bindSigner(ctx, credential), digest)
+	if err != nil {
+		return response, err
 	}
+	encoded := convertAuthorization(*authorization)
+	response, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (Response, error) {
+		return call(ctx, service, encoded)
+	})
+	return response, c.checkRefusal(ctx, err)
 }
 
 func convertAuthorization(authorization protocol.Authorization) *keyforgev1.Authorization {

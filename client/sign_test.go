@@ -12,8 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // lyingReplicaName is that of the stub that a client calls first.
@@ -28,7 +34,23 @@ func (r *stubReplica) Sign(_ context.Context, request *keyforgev1.SignRequest) (
 	if r.name == lyingReplicaName {
 		request.Message = []byte("another message")
 	}
-	return &keyforgev1.SignResponse{Signature: ed25519.Sign(stubVaultKey, request.GetMessage())}, nil
+	return &keyforgev1.SignResponse{Signature: ed25519.Sign(stubVaultKey, request.GetMessage()),
+		CertifiedRecord: certifyRequest(request)}, nil
+}
+
+// certifyRequest returns a certified ledger whose only entry records the authorization of request.
+func certifyRequest(request *keyforgev1.SignRequest) []byte {
+	encoded, genesis := request.GetAuthorization(), protocoltest.NewCluster(4, 4, 3).Genesis
+	entry := wire.Encode(&record.Record{Body: &record.SpendingRequest{Tenant: "tenant",
+		Authorization: protocol.Authorization{Purpose: protocol.PurposeSign, PublicKey: encoded.GetPublicKey(),
+			RequestID:     protocol.RequestID(encoded.GetRequestId()),
+			MessageDigest: protocol.ComputeMessageDigest(protocol.Digest(request.GetSalt()), request.GetMessage()),
+			Signature: protocol.SpendingSignature{Key: encoded.GetSignature().GetKey(),
+				Value: encoded.GetSignature().GetValue()}}}})
+	checkpoint := record.Checkpoint{Size: 1, Root: protocol.Digest(tlog.RecordHash(entry))}
+	checkpoint.Approvals = ledgertest.SignAsReplicas(genesis, checkpoint.ComputeDigest(genesis.ClusterID),
+		record.CertificationQuorum)
+	return wire.Encode(&record.CertifiedEntry{Checkpoint: checkpoint, Entry: entry})
 }
 
 func (r *stubReplica) GetSpendingKey(context.Context, *keyforgev1.GetSpendingKeyRequest) (*SpendingKeyStatus, error) {
@@ -39,7 +61,7 @@ func (r *stubReplica) GetSpendingKey(context.Context, *keyforgev1.GetSpendingKey
 	if r.name != "referee-2" { // The false status arrives second.
 		time.Sleep(10 * time.Millisecond)
 	}
-	return &SpendingKeyStatus{Sequence: 1, PendingKey: "01"}, nil
+	return &SpendingKeyStatus{Sequence: 1, PendingKey: "01", TenantSalt: protocol.Digest{1}.String()}, nil
 }
 
 // CancelEnrollment confirms a cancellation that has no effect.

@@ -67,7 +67,7 @@ func isEqualStatus(a, b *SpendingKeyStatus) bool {
 // EnrollSpendingKey enrolls an Ed25519 or P-256 credential. That takes effect at once if current is the tenant's
 // current credential, or if the tenant has neither a vault nor a credential. Otherwise pass nil: the result then
 // shows credential as pending, until the enrollment delay ends. Repeating the call changes nothing.
-// From protocol version 4 it only resumes a suspended credential; call EnrollCredentials or ReplaceSpendingKey instead.
+// It only resumes a suspended credential; call EnrollCredentials or ReplaceSpendingKey instead.
 func (c *Client) EnrollSpendingKey(ctx context.Context, credential, current crypto.Signer) (*SpendingKeyStatus, error) {
 	key, keyErr := protocol.NewSpendingKey(credential.Public())
 	if keyErr != nil {
@@ -167,7 +167,7 @@ func (c *Client) submitEnrollment(
 }
 
 // CancelEnrollment discards the pending credential, if there is one. signer is the current credential, or nil for
-// the key of the client's certificate. From protocol version 4, that must not be revoked.
+// the key of the client's certificate. That must not be revoked.
 // It fails with ErrConflict if the latest enrollment has taken effect after its delay, or during the call. One that
 // needed no delay and preceded the call stays active: the call succeeds, and the result shows its keys.
 func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*SpendingKeyStatus, error) {
@@ -237,9 +237,6 @@ func (c *Client) changeEnrollment(
 		}
 		if status.GetSuspended() && status.GetActiveKey() == status.GetPendingKey() {
 			break // This certificate can end the suspension, so its enrollment does not repeat the pending one.
-		}
-		if !status.GetSupportsRecoveryKey() { // The leader may run cb8afe3, which rejects every repetition.
-			return status, nil
 		}
 		return nil, newVerificationError("two replicas show the enrollment, but the leader rejects it (%v)", submitErr)
 	}

@@ -80,7 +80,7 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 	if report.Pin, err = chain.verifyPin(); err != nil {
 		return nil, err
 	}
-	if err := chain.checkCertification(report.Checkpoint, chain.highestVersion >= protocol.Version3); err != nil {
+	if err := chain.checkCertification(report.Checkpoint, chain.highestVersion.RequiresCertification()); err != nil {
 		return nil, err
 	}
 	return report, nil

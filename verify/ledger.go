@@ -47,7 +47,7 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 	if !c.authority.Extends(report.authority) {
 		return nil, errors.New("line 1 omits an authority change of the ledger, so a replaced key may have signed it")
 	}
-	if err := c.checkCertification(checkpoint, report.hasVersion3Records); err != nil {
+	if err := c.checkCertification(checkpoint, report.requiresCertification); err != nil {
 		return nil, err
 	}
 	report.Checkpoint = checkpoint
@@ -99,7 +99,7 @@ func (c *Checker) verifyEntries(
 		}
 	}
 	counters, report := view.Counters, r.report
-	report.hasVersion3Records = view.HasVersion3Rules()
+	report.requiresCertification = view.HasVersion3Rules()
 	report.authority = view.GetAuthority()
 	report.KeyCount, report.ReshareCount = counters.Keys, counters.Reshares
 	report.UnanimousSessionCount, report.DisputedSessionCount = counters.UnanimousSessions, counters.DisputedSessions

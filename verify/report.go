@@ -32,8 +32,8 @@ func (c *Checker) verifyCheckpoint(checkpoint *record.Checkpoint) (*validity.Che
 
 // checkCertification accepts an uncertified checkpoint only if a release before protocol version 3 could have signed
 // it.
-func (c *Checker) checkCertification(checkpoint CheckpointReport, hasVersion3Records bool) error {
-	mayBeOld := !hasVersion3Records && c.genesis.ProtocolVersion < protocol.Version3 && c.authority.Number == 0
+func (c *Checker) checkCertification(checkpoint CheckpointReport, requiresCertification bool) error {
+	mayBeOld := !requiresCertification && !c.genesis.ProtocolVersion.RequiresCertification() && c.authority.Number == 0
 	if checkpoint.IsCertified || mayBeOld && c.allowsUncertified {
 		return nil
 	}
@@ -73,7 +73,7 @@ type LedgerReport struct {
 	Changes  []Change  `json:"changes"`
 	Verdicts []Verdict `json:"verdicts"`
 
-	hasVersion3Records bool
+	requiresCertification bool
 
 	// authority is that after the last entry.
 	authority *protocol.Authority

@@ -6,7 +6,7 @@ import "testing"
 
 func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 2 --protocol-version 3")()
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 2")()
 	s.runScript(`cd cluster
 		export KEYFORGE_PROFILE=client.toml
 		create_profile() {
@@ -27,13 +27,9 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		keyforge spending-key enroll spending.pem --profile first.toml
 		keyforge key create vault --profile first.toml
 		expect_failure "certificate" spending-key enroll spending.pem --profile second.toml
-		expect_failure "is not the current" spending-key approve-certificate second.key --spending-key dana.key \
-			--profile first.toml
-		keyforge spending-key approve-certificate second.key --spending-key spending.pem --profile first.toml | grep approved
 		expect_failure "certificate" sign vault --message 00 --spending-key spending.pem --profile second.toml
 		keyforge sign vault --message 00 --spending-key spending.pem --profile first.toml
-		keyforge admin add-tenant custody second.crt --rotate 2> notes
-		grep "spending-key approve-certificate" notes
+		keyforge admin add-tenant custody second.crt --rotate
 		keyforge sign vault --message 00 --spending-key spending.pem --profile second.toml
 		expect_failure "is not the current" sign vault --message 00 --spending-key second.key --profile second.toml
 		keyforge sign vault --message 0x --spending-key spending.pem --profile first.toml
@@ -46,14 +42,8 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		keyforge key get vault --profile second.toml
 		keyforge sign vault --message 00 --spending-key spending.pem --profile second.toml
 		keyforge admin add-tenant custody third.crt --rotate
-		expect_failure "new certificate" sign vault --message 00 --spending-key spending.pem --profile second.toml
-		keyforge key address vault --chain solana --profile second.toml 2>&1 | grep "is suspended"
-		keyforge spending-key approve-certificate third.key --spending-key spending.pem --profile second.toml
 		keyforge sign vault --message 00 --spending-key spending.pem --profile third.toml
 		expect_failure revoked key get vault --profile first.toml
-		expect_failure "needs protocol version 4" spending-key enroll spending.pem --recovery-key dana.key \
-			--profile third.toml
-		keyforge admin set-protocol-version 4
 
 		expect_failure "at most 2160h" admin add-auditor auditor auditor.crt --valid-for 2161h
 		keyforge admin add-auditor auditor auditor.crt

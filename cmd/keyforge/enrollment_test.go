@@ -29,27 +29,6 @@ const enrollmentPrelude = shellFunctions + `for name in first second; do create_
 	keyforge admin add-tenant custody first.crt
 	`
 
-func TestNewCertificateResumesSigningDuringTheEnrollmentDelay(t *testing.T) {
-	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1 --protocol-version 3")()
-	s.runScript(enrollmentPrelude + `keyforge spending-key enroll spending.pem --profile first.toml
-		keyforge key create vault --profile first.toml
-		keyforge admin set-protocol-version 4
-		enroll="spending-key enroll spending.pem --recovery-key recovery.pem.pub"
-		keyforge $enroll --profile first.toml | grep pending
-		keyforge admin add-tenant custody second.crt --rotate
-		keyforge $enroll --profile first.toml
-		require_event_count first.toml enrollment 2
-		expect_failure "new certificate" sign vault --message 00 --spending-key spending.pem --profile second.toml
-		keyforge $enroll --profile second.toml | grep pending
-		keyforge sign vault --message 00 --spending-key spending.pem --profile second.toml
-		keyforge $enroll --profile second.toml
-		require_event_count first.toml enrollment 4
-
-		keyforge spending-key create spending.pem.recovery
-		expect_failure "was not enrolled" spending-key enroll spending.pem --profile second.toml`)
-}
-
 func TestRepeatedReplacementAddsNoRecordAndNeedsNoValidCertificate(t *testing.T) {
 	s := newShell(t)
 	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
@@ -64,20 +43,6 @@ func TestRepeatedReplacementAddsNoRecordAndNeedsNoValidCertificate(t *testing.T)
 		require_event_count second.toml replacement 1
 		keyforge key create vault --profile second.toml
 		keyforge sign vault --message 00 --spending-key next.pem --profile second.toml`)
-}
-
-func TestAdaptedCommandsWorkDuringTheEnrollmentDelay(t *testing.T) {
-	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1 --protocol-version 3")()
-	s.runScript(enrollmentPrelude + `keyforge spending-key enroll spending.pem
-		public_key=$(keyforge key create vault --json | grep -o '"public_key":"[0-9a-f]*' | head -n 1 | cut -d '"' -f 4)
-		keyforge admin set-protocol-version 4
-		keyforge spending-key enroll spending.pem --recovery-key recovery.pem.pub | grep pending
-		keyforge key reshare vault --spending-key spending.pem
-		expect_failure "not the current spending key" spending-key authorize-export vault --recovery-key recovery.pem
-		keyforge spending-key authorize-export vault --recovery-key recovery.pem --spending-key spending.pem
-		expect_failure "no recovery key yet" key close vault --confirm $public_key --recovery-key next.pem
-		keyforge key close vault --confirm $public_key --recovery-key recovery.pem | grep closing`)
 }
 
 func TestReplacementNeedsNoWritableChainFile(t *testing.T) {

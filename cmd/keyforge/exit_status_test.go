@@ -134,35 +134,11 @@ var commandsWithoutRotation = map[string]ledgerCommand{
 		effect: "started the retirement of operator $n"},
 }
 
-const enrollAtVersion3 = tenantCommand + "spending-key enroll $n.first\n"
-
-// version3Commands are those of a tenant without a recovery key.
-var version3Commands = map[string]ledgerCommand{
-	"enroll": {setup: addTenant, command: enrollAtVersion3, state: listEvents, effect: "Z +enrollment "},
-	"cancel": {setup: addTenant + createVault + enrollAtVersion3, command: cancelEnrollment, state: listEvents,
-		effect: "Z +cancellation ", reversal: enrollAtVersion3},
-	"approve-certificate": {setup: addTenant + enrollAtVersion3 + "create_profile $n-next", state: listEvents,
-		command: tenantCommand + "spending-key approve-certificate $n-next.key --spending-key $n.first",
-		effect:  "Z +enrollment ", reversal: tenantCommand + "spending-key enroll $n.next --spending-key $n.first; " +
-			tenantCommand + "spending-key enroll $n.first --spending-key $n.next"},
-}
-
-// upgradeCommands select version 4 in the first scenario, and version 5 in the second.
-var upgradeCommands = map[string]ledgerCommand{
-	"set-protocol-version": {effect: "selected protocol version",
-		command: `keyforge admin set-protocol-version $(test $n = set-protocol-version-lost && echo 4 || echo 5)`},
-}
-
 func TestExitStatusMatchesTheLedger(t *testing.T) {
 	t.Parallel()
 	t.Run("rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 1", ledgerCommands) })
 	t.Run("no-rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 2", commandsWithoutRotation) })
-	t.Run("version-3", func(t *testing.T) {
-		checkLedgerCommands(t, "--coordinators 1 --protocol-version 3", version3Commands)
-	})
-	t.Run("upgrade", func(t *testing.T) {
-		checkLedgerCommands(t, "--coordinators 1 --protocol-version 3", upgradeCommands)
-	})
+
 }
 
 func checkLedgerCommands(t *testing.T, clusterFlags string, commands map[string]ledgerCommand) {

@@ -22,7 +22,7 @@ import (
 
 func TestChangeOfAdministratorsVoidsUnsubmittedProposals(t *testing.T) {
 	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1 --protocol-version 4")()
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
 	s.writeJoinRequest("joiner")
 	s.runScript(enrollmentPrelude + `keyforge admin revoke-tenant custody --output revocation.json
 		keyforge admin admit joiner.json --output admission.json
@@ -43,7 +43,7 @@ func TestChangeOfAdministratorsVoidsUnsubmittedProposals(t *testing.T) {
 
 func TestAPIRefusesSignaturesFromBeforeAChangeOfAdministrators(t *testing.T) {
 	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1 --protocol-version 4")()
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
 	directory := filepath.Join(s.directory, "cluster")
 	settings := protocoltest.Require(client.LoadProfile(filepath.Join(directory, "client.toml")))
 	administrator := protocoltest.Require(client.New(settings))
@@ -57,7 +57,7 @@ func TestAPIRefusesSignaturesFromBeforeAChangeOfAdministrators(t *testing.T) {
 			t.Errorf("the submission of %s returned %v, expected error %q", name, err, expectedError)
 		}
 	}
-	// An earlier CLI writes a nonce without an authority's number.
+	// A program can omit the binding.
 	writeUnboundProposal := func(name string) {
 		profile := protocoltest.Require(config.LoadProfile(filepath.Join(directory, "client.toml")))
 		action := &record.SignedAction{Action: &record.AddAuditor{Party: ledgertest.NewParty(name)},

@@ -33,14 +33,9 @@ func enrollTenant(tenant *load.Tenant, profile string) error {
 	credential := signature.NewPrivateKey(seed).GetSigner()
 	ctx, cancel := context.WithTimeout(context.Background(), refereeTimeout)
 	defer cancel()
-	status, err := connection.GetSpendingKey(ctx)
-	if err == nil && status.GetSupportsRecoveryKey() {
-		recoveryKey := signature.NewPrivateKey(protocol.ComputeDigest("testbed-recovery-key", seed[:])).GetSigner()
-		status, err = connection.EnrollCredentials(ctx,
-			client.Enrollment{SpendingKey: credential, RecoveryKey: recoveryKey.Public()})
-	} else if err == nil {
-		status, err = connection.EnrollSpendingKey(ctx, credential, nil)
-	}
+	recoveryKey := signature.NewPrivateKey(protocol.ComputeDigest("testbed-recovery-key", seed[:])).GetSigner()
+	status, err := connection.EnrollCredentials(ctx,
+		client.Enrollment{SpendingKey: credential, RecoveryKey: recoveryKey.Public()})
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,6 @@ func SetBranch(header http.Header, branch record.Branch) {
 
 // ParseBranch returns the branch in a response's header.
 func ParseBranch(header http.Header) (branch record.Branch) {
-	_, _ = fmt.Sscan(header.Get(branchHeader), &branch.ID, &branch.CommonSize) // Earlier releases send none.
+	_, _ = fmt.Sscan(header.Get(branchHeader), &branch.ID, &branch.CommonSize)
 	return branch
 }

@@ -21,8 +21,7 @@ const (
 	windowFrameCount = 128
 	// maxTunnelCount bounds the tunnels that one peer has opened.
 	maxTunnelCount = 8
-	// openTimeout also ends the attempt at a node of an earlier release, which ignores the frames.
-	openTimeout = 3 * time.Second
+	openTimeout    = 3 * time.Second
 )
 
 var errClosed = errors.New("the peer closed the tunnel, or its link changed")

@@ -15,16 +15,14 @@ import (
 
 // Node holds the settings that every daemon has.
 type Node struct {
-	Name       string    `toml:"name" usage:"name of this node"`
-	Genesis    string    `toml:"genesis" kind:"path" usage:"genesis file of the cluster"`
-	KeyFile    string    `toml:"key_file" kind:"path" usage:"file with this node's secret keys"`
-	SourceHost string    `toml:"source_host,omitempty" usage:"local IP address of outgoing connections (default: chosen by the kernel)"`
-	MaxProcs   uint16    `toml:"max_procs,omitempty" range:"1..4096" usage:"threads that run Go code at once (default: 1 for an operator, otherwise all cores)"`
-	Log        Log       `toml:"log,omitempty"`
-	Telemetry  Telemetry `toml:"telemetry,omitempty"`
-	// MaxProtocolVersion holds the cluster at an older version during an upgrade, so that it can be rolled back.
-	MaxProtocolVersion         uint8    `toml:"max_protocol_version,omitempty" usage:"highest protocol version to advertise (default: the latest of this build)"`
-	CertificateRenewalInterval Duration `toml:"certificate_renewal_interval,omitempty" range:"100ms..8760h" usage:"age at which the TLS certificate and its key are replaced (default 24h)"`
+	Name                       string    `toml:"name" usage:"name of this node"`
+	Genesis                    string    `toml:"genesis" kind:"path" usage:"genesis file of the cluster"`
+	KeyFile                    string    `toml:"key_file" kind:"path" usage:"file with this node's secret keys"`
+	SourceHost                 string    `toml:"source_host,omitempty" usage:"local IP address of outgoing connections (default: chosen by the kernel)"`
+	MaxProcs                   uint16    `toml:"max_procs,omitempty" range:"1..4096" usage:"threads that run Go code at once (default: 1 for an operator, otherwise all cores)"`
+	Log                        Log       `toml:"log,omitempty"`
+	Telemetry                  Telemetry `toml:"telemetry,omitempty"`
+	CertificateRenewalInterval Duration  `toml:"certificate_renewal_interval,omitempty" range:"100ms..8760h" usage:"age at which the TLS certificate and its key are replaced (default 24h)"`
 }
 
 // Log configures the structured log on standard error.

@@ -55,7 +55,7 @@ func RunWithMiddleware(
 
 	node := NewNode(Options{
 		Genesis: process.Genesis, Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, Logger: t.Logger,
-		Authority: process.Authority, MaxVersion: protocol.Version(settings.MaxProtocolVersion),
+		Authority: process.Authority,
 		OnDirectory: func(directory *message.Directory) {
 			process.ApplyDirectory(directory)
 			for _, removed := range operators.replaceKeys(directory.Operators) {

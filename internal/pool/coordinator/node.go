@@ -3,7 +3,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -37,8 +36,6 @@ type Options struct {
 	Logger *slog.Logger
 	// OnDirectory, if set, receives the operators that may connect and the addresses that the ledger holds.
 	OnDirectory func(*message.Directory)
-	// MaxVersion is the highest protocol version to advertise. Zero selects protocol.LatestVersion.
-	MaxVersion protocol.Version
 }
 
 // Node is a coordinator.Coordinator that follows the referee leader. It implements message.Handler.
@@ -60,8 +57,8 @@ func NewNode(options Options) *Node {
 		loop: options.Loop, meter: fairshare.NewMeter(followerLimits),
 		link: leaderlink.New(leaderlink.Options{
 			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees, Authority: options.Authority,
-			LatestVersion: min(cmp.Or(options.MaxVersion, protocol.LatestVersion), protocol.LatestVersion),
-			OnDirectory:   options.OnDirectory,
+
+			OnDirectory: options.OnDirectory,
 		}),
 		sessions: coordinator.New(coordinator.Config{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender,
 			Random: options.Random, Logger: options.Logger}),

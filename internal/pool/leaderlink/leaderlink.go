@@ -24,8 +24,6 @@ type Options struct {
 	Referees []protocol.Party
 	// Authority receives the authority changes that replicas announce.
 	Authority *protocol.AuthorityTracker
-	// LatestVersion is the highest protocol version that heartbeats advertise.
-	LatestVersion protocol.Version
 	// HeartbeatOffset, which is below message.HeartbeatInterval, shortens the interval after the first heartbeat to a
 	// leader. That announces itself to all nodes at once, so their heartbeats would otherwise stay synchronized.
 	HeartbeatOffset time.Duration
@@ -95,7 +93,6 @@ func New(options Options) *Link {
 		operators:   operators,
 		options:     options,
 		isConnected: make([]bool, len(options.Referees)),
-		heartbeat:   message.Heartbeat{LatestVersion: options.LatestVersion},
 		claims:      make([]claim, len(options.Referees)),
 
 		recoveries:            make(map[signature.PublicKey]certifiedRecovery),

@@ -28,7 +28,7 @@ func (f *fixture) Send(to signature.PublicKey, m message.Message) {
 func newFixture() *fixture {
 	f := &fixture{heartbeats: make(map[signature.PublicKey][]message.Heartbeat)}
 	f.Link = New(Options{
-		Loop: &f.loop, Sender: f, Referees: []protocol.Party{{Key: first}, {Key: second}}, LatestVersion: 1,
+		Loop: &f.loop, Sender: f, Referees: []protocol.Party{{Key: first}, {Key: second}},
 		Authority: protocol.NewAuthorityTracker(new(protocol.Genesis)),
 		OnLeader:  func() { f.leaderCount++ }, OnDirectory: func(*message.Directory) { f.directoryCount++ },
 	})
@@ -85,7 +85,7 @@ func TestHeartbeatReportsOnlyLeadersDirectory(t *testing.T) {
 	f.HandleMessage(first, &message.Directory{Revision: 4})
 	f.HandleMessage(second, &message.Directory{Revision: 9})
 	f.loop.Advance(message.HeartbeatInterval)
-	if heartbeat := f.heartbeats[first][1]; heartbeat.DirectoryRevision != 4 || heartbeat.LatestVersion != 1 ||
+	if heartbeat := f.heartbeats[first][1]; heartbeat.DirectoryRevision != 4 ||
 		f.directoryCount != 1 {
 		t.Fatalf("heartbeat is %+v after %d directories", heartbeat, f.directoryCount)
 	}

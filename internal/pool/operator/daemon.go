@@ -17,7 +17,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
 
@@ -70,7 +69,6 @@ func RunWithMiddleware(
 			Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
 			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor, IsReceiving: process.IsReceiving,
 			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
-			MaxVersion:       protocol.Version(settings.MaxProtocolVersion),
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
 			RotationInterval: time.Duration(settings.EpochRotationInterval),
 			OnFailure: func(cause error) {

@@ -6,10 +6,8 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -61,8 +59,6 @@ type Options struct {
 	OnDirectory func(*message.Directory)
 	// RunSlowTask, if set, is called outside the loop to run a computation that can take a minute.
 	RunSlowTask func(task func())
-	// MaxVersion is the highest protocol version to advertise and take part in. Zero selects protocol.LatestVersion.
-	MaxVersion protocol.Version
 	// RotationInterval is the age at which an epoch is replaced. Zero rotates only on request.
 	RotationInterval time.Duration
 	// EnrollmentDelay is that of signing.Policy.
@@ -119,11 +115,6 @@ type Node struct {
 // NewNode loads the node's state from options.Database. It must be called inside the loop.
 // The end of ctx interrupts slow offloaded work, so that the loop can be closed promptly.
 func NewNode(ctx context.Context, options Options) (*Node, error) {
-	options.MaxVersion = cmp.Or(options.MaxVersion, protocol.LatestVersion)
-	if options.MaxVersion > protocol.LatestVersion {
-		return nil, fmt.Errorf("max_protocol_version is %d, this build supports 1 to %d", options.MaxVersion,
-			protocol.LatestVersion)
-	}
 	if options.RunSlowTask == nil {
 		options.RunSlowTask = func(task func()) { task() }
 	}
@@ -138,13 +129,13 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	n.inventory.node, n.retention.node, n.links.node, n.pending = n, n, n, newPendingShares(n)
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
 	n.link = leaderlink.New(leaderlink.Options{
-		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
+		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees,
 		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory, OnBranch: n.followBranch,
 		MeasureLoad: options.MeasureLoad, HeartbeatOffset: message.ComputeOffset(n.signingKey, message.HeartbeatInterval),
 		WallClock: options.WallClock,
 	})
 	n.member = member.New(member.Config{
-		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,
+		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey,
 		Loop: n.loop, Sender: options.Sender, Host: &n.host, HeaderStore: headerStore{n}, Random: options.Random,
 		Logger: n.logger,
 	})

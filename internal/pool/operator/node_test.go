@@ -174,19 +174,6 @@ func TestOperatorLearnsMembershipAfterRestart(t *testing.T) {
 	}
 }
 
-func TestMaxVersionIsAdvertisedAndChecked(t *testing.T) {
-	f := newFixture(t)
-	f.startProcess(kvtest.NewMemory(), func(options *Options) { options.MaxVersion = protocol.VersionFullCheck })
-	f.loop.Advance(time.Second)
-	if version := listReceived[*message.Heartbeat](f)[0].LatestVersion; version != protocol.VersionFullCheck {
-		t.Fatalf("the heartbeat advertises version %d", version)
-	}
-	if _, err := NewNode(t.Context(), Options{MaxVersion: protocol.LatestVersion + 1}); err == nil ||
-		!strings.Contains(err.Error(), "max_protocol_version") {
-		t.Fatalf("error for an unsupported version is %v", err)
-	}
-}
-
 func TestMetricsShowShareCounts(t *testing.T) {
 	f := newFixture(t)
 	f.issueKeys(3)

@@ -99,7 +99,7 @@ func (n *Node) GetStatus() *control.Status {
 	counts, registration := n.countEntries(), n.epochs.registration
 	status := &control.Status{
 		Name: n.options.Name, SigningKey: n.signingKey.String(), Membership: membershipNames[registration.Membership],
-		Ready: true, MaxProtocolVersion: int(n.options.MaxVersion),
+		Ready: true, MaxProtocolVersion: int(protocol.LatestVersion),
 		CurrentEpoch: registration.Epoch, StoredEpochs: []uint32{}, MissingEpochs: n.epochs.listMissingEpochs(),
 		LedgerIndex: n.shares.GetProgress().Cursor, CaughtUp: n.stream.isCaughtUp,
 		ShareCount: counts.stored, RecoveringShareCount: counts.recovering, LostShareCount: counts.lost,

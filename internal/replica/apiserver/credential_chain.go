@@ -13,11 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-// describeChain sets no field before protocol version 4, so that replicas of both builds report the same status.
 func describeChain(response *keyforgev1.GetSpendingKeyResponse, view *ledger.View, enrollment *ledger.Enrollment) {
-	if !view.HasVersion4Rules() {
-		return
-	}
 	response.SupportsRecoveryKey, response.TenantSalt = true, view.DeriveTenantSalt(enrollment.ID.Tenant).String()
 	response.PendingRecoveryKey = hex.EncodeToString(enrollment.PendingRecoveryKey)
 	response.PendingEndorsed = enrollment.IsPendingEndorsed

@@ -10,13 +10,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-// runReshare requests a new committee if the tenant has signed for one. Before protocol version 3 every reshare
-// draws one, and the ledger has no record for the signature.
+// runReshare requests a new committee if the tenant has signed for one.
 func (s *server) runReshare(
 	ctx context.Context, view *ledger.View, vault *ledger.Vault, request *keyforgev1.ReshareKeyRequest,
 ) error {
 	authorization, tenantKey := request.GetRedraw(), getCaller(ctx).key
-	if authorization == nil || !view.HasVersion3Rules() {
+	if authorization == nil {
 		return s.Backend.ReshareKey(ctx, tenantKey, vault.Owner, request.GetGeneration())
 	}
 	key, err := view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex)

@@ -10,8 +10,8 @@ import (
 // closingPageSize bounds the closed vaults that one status request reads.
 const closingPageSize = 4096
 
-// unpinnedKeyCounter counts the keys that lack a pin and are not closed. The ledger's counters include closed keys, and
-// earlier releases store them too, so it scans the closings, and caches the result.
+// unpinnedKeyCounter counts the keys that lack a pin and are not closed. The ledger's counters include closed keys,
+// so it scans the closings, and caches the result.
 type unpinnedKeyCounter struct {
 	mutex sync.Mutex
 	// closedCount is the highest count of any scan on the branch of restartTerm.
@@ -30,7 +30,7 @@ type closingScan struct {
 // countKeys returns an upper bound until its calls have completed the scan, and with an error.
 func (c *unpinnedKeyCounter) countKeys(view *ledger.View) (count uint64, err error) {
 	totalCount := view.Counters.Keys - view.Counters.PinnedKeys
-	if totalCount == 0 || !view.HasVersion4Rules() {
+	if totalCount == 0 {
 		return 0, nil
 	}
 	c.mutex.Lock()

@@ -116,7 +116,6 @@ func (s *snapshot) buildProblems() g.Node {
 	}
 	return buildSection("Problems", h.Class(s.getHealth().class), buildHeading("Problems", nil),
 		g.Map(s.Status.GetProblems(), func(problem *keyforgev1.Problem) g.Node {
-			// A replica of an earlier release sends no start time.
 			startTime, err := time.Parse(time.RFC3339, problem.GetStartTime())
 			return h.Div(h.Class("problem"), h.Data("key", problem.GetNode()+problem.GetRemedy()),
 				h.Div(g.Text(problem.GetDescription())),

@@ -16,7 +16,7 @@ func TestOnlyValidActionsWithAPermanentEffectAreRedundant(t *testing.T) {
 	isRedundant := func(body record.Body) bool {
 		return protocoltest.Require(f.GetView().IsRedundantAction(state.NewCommand(ledgertest.Now, body)))
 	}
-	selection := &record.SetProtocolVersion{Version: protocol.Version5}
+	selection := &record.SetProtocolVersion{Version: protocol.LatestVersion}
 	requireEqual(t, "first selection", isRedundant(f.SignAction(selection)), false)
 	f.CommitAction(selection)
 	repeated := f.SignAction(selection)

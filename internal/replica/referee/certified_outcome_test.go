@@ -86,7 +86,7 @@ func TestReplicasConfirmOnlyTrueSettlements(t *testing.T) {
 }
 
 func TestVaultKeepsItsKeyAndGetsOwnerApprovalsAfterTheUpgrade(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version3 - 1})
+	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
 	owner := c.GetOwner("old")
 	open := &record.Open{VaultHash: protocoltest.Require(c.Leader.GetView().ComputeVaultHash(owner)), Curve: group.Ed25519}
 	// The ledger does not verify a key record of protocol version 2.
@@ -96,7 +96,7 @@ func TestVaultKeepsItsKeyAndGetsOwnerApprovalsAfterTheUpgrade(t *testing.T) {
 		command.Owner = &owner
 		c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 	}
-	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}))
 	c.Loop.Advance(time.Second)
 	for _, vaultID := range []string{"old", "new", "new"} {
 		c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Followers[0], vaultID), time.Second))

@@ -31,24 +31,21 @@ func (n *Node) recordClockSample(from machine.Peer, sample *message.ClockSample)
 // compareClocks sends the peers this replica's time, and impairs the replica while that contradicts theirs.
 func (n *Node) compareClocks() {
 	n.replica.SetWrongClock(n.findClockError() != 0)
-	if !n.GetView().HasVersion4Rules() {
-		n.clockSampleDueTime = n.options.Loop.Now() + clockSampleLifetime
-	}
 	for index := range n.config.Genesis.Referees {
 		n.sendClockSample(index)
 	}
 }
 
-// sendClockSample sends this replica's time to the peer with replicaIndex, from protocol version 4.
+// sendClockSample sends this replica's time to the peer with replicaIndex.
 func (n *Node) sendClockSample(replicaIndex int) {
-	if replicaIndex != n.config.ReplicaIndex && n.GetView().HasVersion4Rules() {
+	if replicaIndex != n.config.ReplicaIndex {
 		n.sender.Send(n.config.Genesis.Referees[replicaIndex].Key,
 			&message.ClockSample{Time: record.NewTimestamp(n.options.WallClock())})
 	}
 }
 
 // checkClock returns a temporary refusal unless a majority of the replicas confirms this one's clock, by which the
-// ledger judges an expiry. Before protocol version 4, replicas send no samples.
+// ledger judges an expiry.
 func (n *Node) checkClock() error {
 	name := n.config.Genesis.Referees[n.config.ReplicaIndex].Name
 	if offset := n.findClockError(); offset != 0 {
@@ -56,8 +53,7 @@ func (n *Node) checkClock() error {
 			"the clock of the leader, %s, differs from those of the other replicas by %v; correct it", name,
 			offset.Abs().Round(time.Second))
 	}
-	areSamplesDue := n.GetView().HasVersion4Rules() && n.options.Loop.Now() >= n.clockSampleDueTime
-	if areSamplesDue && len(n.listClockOffsets()) <= len(n.config.Genesis.Referees)/2 {
+	if len(n.listClockOffsets()) <= len(n.config.Genesis.Referees)/2 {
 		return refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
 			"the leader, %s, has not yet compared its clock with those of the other replicas", name)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // startWithSilentMember returns a cluster in which operator 0 has just missed sessions. It still sends heartbeats, and
@@ -103,15 +102,6 @@ func TestSelectivelySilentOperatorCostsFewProbes(t *testing.T) {
 		probeCount > 3*protocol.RefereeCount {
 		t.Fatalf("the replicas sent %d probes, expected one each per 3 s", probeCount)
 	}
-}
-
-// Operators of the previous release cannot answer.
-func TestReplicasSendNoDealProbeBeforeVersion4(t *testing.T) {
-	c := startWithSilentMember(t, refereetest.Options{ProtocolVersion: protocol.Version3},
-		func(*refereetest.Cluster, *refereetest.Message) bool { return false })
-	c.Loop.Advance(10 * time.Second)
-	c.RequireEqual("the number of probes", len(refereetest.ListSent[*message.DealProbe](c)), 0)
-	c.RequireEqual("the availability", int(getFirstOperator(c).Availability), int(record.AvailabilityOnline))
 }
 
 func TestOperatorAnswersADealProbeUnlessItLacksTheEpoch(t *testing.T) {

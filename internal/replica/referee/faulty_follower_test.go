@@ -34,14 +34,10 @@ type faultyFollower struct {
 }
 
 func runWithFaultyFollower(t *testing.T, runTest func(*faultyFollower)) {
-	for _, version := range []protocol.Version{protocol.Version3, protocol.LatestVersion} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version})
-			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
-			c.Loop.Advance(10 * time.Minute)
-			runTest(&faultyFollower{c, c.Followers[0].GetIdentityKey(), c.GetKey(c.Leader, "vault"), false})
-		})
-	}
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	c.Loop.Advance(10 * time.Minute)
+	runTest(&faultyFollower{c, c.Followers[0].GetIdentityKey(), c.GetKey(c.Leader, "vault"), false})
 }
 
 func (f *faultyFollower) signAlone(digest protocol.Digest) []protocol.Approval {

@@ -6,7 +6,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // problemCheckInterval is the resolution of a problem's start time.
@@ -61,18 +60,12 @@ func (n *Node) watchProblems() {
 }
 
 // forgetRemovedOperators keeps those operators, of which any number may be faulty, from impairing a replica.
-// Before protocol version 5, a peer may run a release that counts them.
 func (n *Node) forgetRemovedOperators() {
-	view, removedCount := n.GetView(), 0
-	for _, operator := range view.Registry.Operators {
+	for _, operator := range n.GetView().Registry.Operators {
 		if operator.IsRemoved() {
 			delete(n.connectedOperators, operator.SigningKey)
-			if n.connected[operator.SigningKey] && view.GetProtocolVersion() < protocol.Version5 {
-				removedCount++
-			}
 		}
 	}
-	n.replica.SetRemovedOperatorCount(removedCount)
 	n.replica.SetOperatorCount(len(n.connectedOperators))
 }
 

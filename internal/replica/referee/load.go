@@ -9,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 const (
@@ -37,10 +36,10 @@ type loadMonitor struct {
 	*machine.Scope
 	node    *Node
 	limiter *scheduler.Limiter
-	// isCapable lists the peers that know message.LoadRequest.
-	isCapable map[signature.PublicKey]bool
-	panel     []signature.PublicKey
-	reports   map[signature.PublicKey]loadReport
+	// hasHeartbeat holds the connected operators that have found this leader. Only those answer it.
+	hasHeartbeat map[signature.PublicKey]bool
+	panel        []signature.PublicKey
+	reports      map[signature.PublicKey]loadReport
 
 	roundTime, panelDeadline, activityDeadline           time.Duration
 	areOperatorsBusy, areReplicasBusy, isLeaderSaturated bool
@@ -63,21 +62,18 @@ type loadReport struct {
 
 func startLoadMonitor(n *Node, c *machine.Scope, limiter *scheduler.Limiter) *loadMonitor {
 	m := &loadMonitor{Scope: c, node: n, limiter: limiter, reports: make(map[signature.PublicKey]loadReport),
-		isCapable: map[signature.PublicKey]bool{n.GetIdentityKey(): true}, distances: scheduler.NewWindow(busyRoundCount),
+		hasHeartbeat: make(map[signature.PublicKey]bool), distances: scheduler.NewWindow(busyRoundCount),
 		areReplicasBusy: n.IsBusy()}
 	for range c.Genesis.Coordinators {
 		m.coordinators = append(m.coordinators, coordinatorLink{roundTrips: scheduler.NewWindow(coordinatorSampleCount)})
 	}
 	for _, role := range []machine.Role{machine.RoleOperator, machine.RoleCoordinator, machine.RoleReplica} {
 		machine.HandleMessage(c, role, m.handleReport)
-		machine.HandleMessage(c, role, func(from machine.Peer, heartbeat *message.Heartbeat) {
-			m.isCapable[from.Key] = heartbeat.LatestVersion >= protocol.Version4
-		})
 	}
-	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, report *message.ReplicaReport) {
-		m.isCapable[from.Key] = report.LatestVersion >= protocol.Version4
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, _ *message.Heartbeat) {
+		m.hasHeartbeat[from.Key] = true
 	})
-	machine.HandleEvent(c, func(peer machine.Disconnected) { delete(m.isCapable, peer.Key) })
+	machine.HandleEvent(c, func(peer machine.Disconnected) { delete(m.hasHeartbeat, peer.Key) })
 	machine.HandleEvent(c, func(peer machine.Connected) {
 		if peer.Role == machine.RoleCoordinator {
 			m.coordinators[peer.Index].warmUpDeadline = c.Now() + coordinatorWarmUp
@@ -149,14 +145,14 @@ func (m *loadMonitor) updatePanel() {
 	if m.Now() >= m.panelDeadline {
 		m.panel, m.panelDeadline = nil, m.Now()+panelLifetime
 	}
-	m.panel = slices.DeleteFunc(m.panel, func(key signature.PublicKey) bool { return !m.isCapable[key] })
+	m.panel = slices.DeleteFunc(m.panel, func(key signature.PublicKey) bool { return !m.hasHeartbeat[key] })
 	operators := m.node.GetView().Registry.Operators
 	if len(m.panel) == min(panelSize, len(operators)) {
 		return
 	}
 	for _, index := range rand.New(rand.NewPCG(uint64(m.Now()), 0)).Perm(len(operators)) {
 		key := operators[index].SigningKey
-		if len(m.panel) < panelSize && m.isCapable[key] && !slices.Contains(m.panel, key) {
+		if len(m.panel) < panelSize && m.hasHeartbeat[key] && !slices.Contains(m.panel, key) {
 			m.panel = append(m.panel, key)
 		}
 	}
@@ -171,7 +167,7 @@ func (m *loadMonitor) requestReports() {
 		recipients = append(recipients, party.Key)
 	}
 	for _, key := range recipients {
-		if m.isCapable[key] {
+		if key == m.node.GetIdentityKey() || m.IsConnected(key) {
 			m.Send(key, request)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 func TestOnlyAMajorityOfOneRoleMakesTheClusterBusyOrDistant(t *testing.T) {
@@ -42,24 +41,6 @@ func TestOnlyTheLeaderMakesANodeBusy(t *testing.T) {
 	if c.Followers[1].IsBusy() || slices.ContainsFunc(refereetest.ListSent[*message.LoadReport](c), isAnswer) {
 		t.Fatal("a follower's request had an effect")
 	}
-}
-
-func TestNodeOfAnEarlierReleaseGetsNoLoadRequest(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version3})
-	c.Intercept = func(m *refereetest.Message) {
-		switch content := m.Content.(type) {
-		case *message.Heartbeat:
-			content.LatestVersion = protocol.Version3
-		case *message.ReplicaReport:
-			content.LatestVersion = protocol.Version3
-		}
-	}
-	c.Loop.Advance(2 * time.Second)
-	c.Sent = nil
-	c.CreateKeys(c.Leader, 4)
-	c.Loop.Advance(2 * time.Second)
-	c.RequireEqual("the number of new messages",
-		len(refereetest.ListSent[*message.LoadRequest](c))+len(refereetest.ListSent[*message.ClockSample](c)), 0)
 }
 
 func TestSlowLeaderOfASaturatedClusterKeepsLeading(t *testing.T) {

@@ -69,8 +69,7 @@ func mutateValue(random *rand.Rand, target any) {
 func runSeeds(t *testing.T, seedCount uint64, test func(*refereetest.Cluster, *rand.Rand)) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			options := refereetest.Options{OperatorCount: 5, ProtocolVersion: protocol.Version3 + protocol.Version(seed%2),
-				Settings: machine.Settings{SampleInterval: time.Second}}
+			options := refereetest.Options{OperatorCount: 5, Settings: machine.Settings{SampleInterval: time.Second}}
 			test(refereetest.StartCluster(t, options), rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
@@ -95,6 +94,9 @@ func TestMutatedMessagesStopNoNode(t *testing.T) {
 					// The mutant precedes the original, and also takes a link that its type does not belong on.
 					other := c.Sent[random.IntN(len(c.Sent))]
 					c.SendMessage(other.From, other.To, mutant)
+					if refereetest.HasType[*message.ReplicaReport](m) { // Lasting reports of full disks stop all sessions.
+						c.SendMessage(other.From, other.To, m.Content)
+					}
 					if random.IntN(8) == 0 || !mutatedTypes[reflect.TypeOf(mutant)] {
 						c.SendMessage(m.From, m.To, mutant)
 					}

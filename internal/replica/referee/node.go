@@ -99,8 +99,6 @@ type Node struct {
 	connectedOperators map[signature.PublicKey]bool
 	problems           status.History
 	clockSamples       [protocol.RefereeCount]clockSample
-	// clockSampleDueTime gives the peers time for their first samples after the selection of protocol version 4.
-	clockSampleDueTime time.Duration
 	problemTimer       eventloop.Timer
 	isDiskLow          bool
 	isStopped          bool
@@ -147,8 +145,7 @@ func NewNode(options Options) (*Node, error) {
 		IsReceiving: func(from replication.ReplicaID) bool {
 			return options.IsReceiving != nil && options.IsReceiving(genesis.Referees[from-1].Key)
 		},
-		ForbidsRollback: func() bool { return n.GetView().HasVersion5Rules() },
-		SigningKey:      options.Keys.SigningKey, WallClock: options.WallClock,
+		SigningKey: options.Keys.SigningKey, WallClock: options.WallClock,
 		GetPublicKey: func(id replication.ReplicaID) signature.PublicKey {
 			return options.Authority.GetAuthority().Referees[id-1].Key
 		},

@@ -38,7 +38,7 @@ func TestStatusIsNotReadyIfMostDrawsLackOnlineMembers(t *testing.T) {
 }
 
 func TestStatusIsNotReadyWhileSessionsKeepAborting(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: 3})
+	c := refereetest.StartCluster(t, refereetest.Options{})
 	abortSessions := func(vaultID string) {
 		c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.DealResponse](m) }
 		c.RequireRefusal(c.WaitForCall(c.StartCreate(c.Leader, vaultID), 5*time.Minute), refusal.TooFewOperators)
@@ -77,7 +77,7 @@ func TestStatusNamesAConnectedReplicaThatDoesNotRespond(t *testing.T) {
 // An operator that refuses the leader's ledger sends no heartbeat, but answers the requests of the followers. So the
 // ledger records no absence, and a session is aborted only at its deadline.
 func TestStatusIsNotReadyIfFewerThanThresholdOperatorsReachTheLeader(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: 3})
+	c := refereetest.StartCluster(t, refereetest.Options{})
 	dropHeartbeats := func(operatorCount int) {
 		c.Intercept = func(m *refereetest.Message) {
 			for _, operator := range c.Genesis.Operators[:operatorCount] {

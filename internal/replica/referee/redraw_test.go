@@ -9,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -22,9 +21,9 @@ type redrawCluster struct {
 	request *record.RequestRedraw
 }
 
-func startRedrawCluster(t *testing.T, version protocol.Version) redrawCluster {
+func startRedrawCluster(t *testing.T) redrawCluster {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 11, CommitteeSize: 10, Threshold: 7,
-		ProtocolVersion: version, Settings: machine.Settings{LostAfter: 20 * time.Second, MinLiveHolders: 8}})
+		Settings: machine.Settings{LostAfter: 20 * time.Second, MinLiveHolders: 8}})
 	createGenerations(c, 1, 1)
 	key, tenant := c.GetKey(c.Leader, "0"), c.Genesis.Tenants[0]
 	request := &record.RequestRedraw{PublicKey: key.Record.PublicKey, TenantKey: tenant.Key}
@@ -58,7 +57,7 @@ func (c redrawCluster) waitForRetirement() {
 }
 
 func TestRedrawWithoutACommitteeIsRefusedAndChangesNothing(t *testing.T) {
-	c := startRedrawCluster(t, protocol.Version4)
+	c := startRedrawCluster(t)
 	loseOperators(c.Cluster, c.members[0].Operator, c.members[1].Operator)
 	c.RequireRefusal(c.redrawKey(), refusal.TooFewOperators)
 	c.requireRedrawState(ledger.RedrawNone)
@@ -66,26 +65,12 @@ func TestRedrawWithoutACommitteeIsRefusedAndChangesNothing(t *testing.T) {
 	c.waitForRetirement()
 }
 
-func TestCompletedRedrawIsConfirmedWithoutACommittee(t *testing.T) {
-	c := startRedrawCluster(t, protocol.LatestVersion)
-	c.RequireSuccess(c.redrawKey())
-	loseOperators(c.Cluster, 0, 1)
-	c.RequireSuccess(c.redrawKey())
-}
-
-func TestPendingRedrawWithoutACommitteeIsReportedAndEndsAtVersion5(t *testing.T) {
-	c := startRedrawCluster(t, protocol.Version4)
+func TestPendingRedrawWithoutACommitteeEnds(t *testing.T) {
+	c := startRedrawCluster(t)
 	c.Leader.RedrawKey(c.request, func(error) {})() // The record commits, but the canceled call opens no session.
 	c.Loop.Advance(time.Second)
 	loseOperators(c.Cluster, c.members[0].Operator, c.members[1].Operator)
 	c.startRetirement()
-	c.Loop.Advance(time.Minute)
-	c.requireRedrawState(ledger.RedrawRequested)
-	c.WaitUntil("status reports the key", 0, func() bool {
-		return hasLeaderProblem(c.Cluster, "1 key waits for an eligible replacement")
-	})
-
-	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version5}))
 	c.waitForRetirement()
 	c.requireRedrawState(ledger.RedrawFailed)
 	if members := c.GetKey(c.Leader, "0").Session.Members; !slices.Equal(members[3:], c.members[3:]) {
@@ -94,4 +79,11 @@ func TestPendingRedrawWithoutACommitteeIsReportedAndEndsAtVersion5(t *testing.T)
 	if refused := c.RequireRefusal(c.redrawKey(), refusal.Rejected); !strings.Contains(refused.Message, "keeps its") {
 		t.Fatalf("the repeated request is refused with %q", refused.Message)
 	}
+}
+
+func TestCompletedRedrawIsConfirmedWithoutACommittee(t *testing.T) {
+	c := startRedrawCluster(t)
+	c.RequireSuccess(c.redrawKey())
+	loseOperators(c.Cluster, 0, 1)
+	c.RequireSuccess(c.redrawKey())
 }

@@ -79,7 +79,7 @@ func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err e
 		done(0, err)
 		return
 	}
-	if admit, isAdmit := body.(*record.Admit); isAdmit && n.GetView().HasVersion3Rules() {
+	if admit, isAdmit := body.(*record.Admit); isAdmit {
 		body = admit.ProveTicket(n.config.Genesis.ClusterID, n.getVRFKey(n.GetView().Size))
 	}
 	n.router.RunStep(func() {

@@ -154,8 +154,7 @@ func RunWithMiddleware(
 func convertSettings(settings *config.Referee) machine.Settings {
 	return machine.Settings{MaxDisputes: int(settings.MaxDisputes), MinFreeDiskBytes: uint64(settings.MinFreeDiskMB) << 20,
 		MinLiveHolders: int(settings.Repair.MinLiveHolders), RepairRate: int(settings.Repair.Rate),
-		MaxVersion: protocol.Version(settings.MaxProtocolVersion),
-		LostAfter:  time.Duration(settings.Repair.LostAfter), SampleInterval: time.Duration(settings.Repair.SampleInterval),
+		LostAfter: time.Duration(settings.Repair.LostAfter), SampleInterval: time.Duration(settings.Repair.SampleInterval),
 		ClosingDelay:     time.Duration(settings.ClosingDelay),
 		EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
 		MinGenerationAge: time.Duration(settings.Repair.MinGenerationAge)}

@@ -34,7 +34,7 @@ func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
 		Key: *protocoltest.NewCluster(4, 4, 3).NewSession(group.Ed25519).IssueUnanimous()}
 	command = state.NewCommand(c.ReadWallClock(), issue)
 	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
-	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}))
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	c.RequireSuccess(os.WriteFile(backupPath, c.TakeBackup(), 0o600))
 	report, err := refereed.RestoreBackup(t.Context(), c.Genesis, refereed.RestoreOptions{}, backupPath, t.TempDir())

@@ -115,8 +115,6 @@ type Config struct {
 	OnAppend func(commands [][]byte)
 	// IsSaturated, if set, reports whether the load takes all processor time, so that any leader would be slow.
 	IsSaturated func() bool
-	// ForbidsRollback, if set, reports whether the state has a protocol version that no build without incarnations has.
-	ForbidsRollback func() bool
 	// Threshold is the number of operators that a session needs, and FaultLimit the number that may be faulty.
 	Threshold, FaultLimit uint32
 	// OnFailure is called once, when a storage or Apply error has stopped the node for

@@ -33,7 +33,7 @@ type failedEntry struct {
 }
 
 // failureReport says that an entry fails at the sender, or else that the sender no longer knows whether it did. A
-// replica that has applied the entry sends none, like the builds without this message.
+// replica that has applied the entry sends none.
 type failureReport struct {
 	entryID               EntryID
 	hasFailed, isResponse bool

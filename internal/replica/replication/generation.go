@@ -15,8 +15,6 @@ const (
 	generationInterval = 64 * time.Millisecond
 	// minGeneration exceeds the numbers without a generation, which are times in milliseconds.
 	minGeneration = 1 << 20
-	// upgradedDiskBit is Node.hasUpgradedDisk in the last byte of a boot's nonce.
-	upgradedDiskBit = 4
 )
 
 // computeBootNumber returns the number of the incarnation after previous, which is zero if there is none. The wall
@@ -43,11 +41,10 @@ func (n *Node) needsGeneration() bool {
 		slices.ContainsFunc(n.peers, func(p *peer) bool { return n.incarnations[p.id-1].hasGeneration() }))
 }
 
-// precedesGenerations reports whether from, which has sent m, runs an older build, has the disk of one, or has rejoined
-// beside such a disk.
+// precedesGenerations reports whether from, which has sent m, has a disk without a generation, or has rejoined beside
+// such a disk.
 func precedesGenerations(from ReplicaID, e *envelope, m *announcement) bool {
-	return !e.senderBoot.hasIncarnation() || e.senderBoot[len(e.senderBoot)-1]&upgradedDiskBit != 0 ||
-		m.phase == phaseRunning && e.incarnations != nil && !e.incarnations[from-1].hasGeneration()
+	return m.hasUpgradedDisk || m.phase == phaseRunning && e.incarnations != nil && !e.incarnations[from-1].hasGeneration()
 }
 
 func (n *Node) getTimeSinceEpoch() time.Duration {

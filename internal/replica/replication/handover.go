@@ -45,7 +45,7 @@ func (n *Node) TransferLeadership(target ReplicaID) (ReplicaID, error) {
 	case p == nil:
 		return 0, fmt.Errorf("replica ID is %d, expected 1 to %d", target, ReplicaCount)
 	case !n.hasCurrentReport(p):
-		return 0, fmt.Errorf("%s is unreachable, is rejoining or runs an earlier release", n.getName(target))
+		return 0, fmt.Errorf("%s is unreachable or is rejoining", n.getName(target))
 	case p.health.report.Cause != 0:
 		return 0, fmt.Errorf("%s is impaired: %s", n.getName(target), p.health.report.DescribeCause())
 	}

@@ -78,8 +78,6 @@ type healthState struct {
 	isImpaired atomic.Bool
 	// hasWrongClock and isDiskLow come from the replica's owner.
 	hasWrongClock, isDiskLow bool
-	// removedOperatorCount is the number of connected operators that OperatorCount omits, but a peer may count.
-	removedOperatorCount uint32
 }
 
 // peerHealth is the result of the probes of one boot of a peer.
@@ -103,9 +101,6 @@ func (n *Node) IsImpaired() bool { return n.health.isImpaired.Load() }
 
 // SetOperatorCount reports the number of operators that are connected to this replica.
 func (n *Node) SetOperatorCount(count int) { n.health.OperatorCount = uint32(count) }
-
-// SetRemovedOperatorCount reports the number of connected, removed operators that a peer of an earlier release counts.
-func (n *Node) SetRemovedOperatorCount(count int) { n.health.removedOperatorCount = uint32(count) }
 
 // SetWrongClock reports whether this replica's wall clock is wrong, which impairs it.
 func (n *Node) SetWrongClock(isWrong bool) { n.health.hasWrongClock = isWrong }
@@ -251,9 +246,8 @@ func (n *Node) isMoreDistant(baseRoundTrip, reference time.Duration) bool {
 // a quarter fewer. The latter ignores a shortfall that faulty operators can cause at every leader.
 func (n *Node) lacksOperators(peerCount uint32) bool {
 	count := n.health.OperatorCount
-	totalCount := count + n.health.removedOperatorCount
 	return count < n.config.Threshold && peerCount >= n.config.Threshold ||
-		totalCount < peerCount/4*3 && peerCount-totalCount > n.config.FaultLimit
+		count < peerCount/4*3 && peerCount-count > n.config.FaultLimit
 }
 
 // findCause compares the local measurement with the second best of the peers.

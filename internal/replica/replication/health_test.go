@@ -74,20 +74,6 @@ func TestImpairedLeaderHandsOverOnce(t *testing.T) {
 	}
 }
 
-// The peers report 40 operators, as an earlier release does if 15 of them are removed.
-func TestRemovedOperatorsOfEarlierReleasesImpairNoReplica(t *testing.T) {
-	c, ids := startCluster(t, 1, Limits{})
-	upgraded := c.getReplica(ids[1]).node
-	upgraded.SetOperatorCount(25)
-	upgraded.SetRemovedOperatorCount(15)
-	c.clock.Advance(10 * time.Second)
-	if upgraded.IsImpaired() {
-		t.Fatalf("the replica is impaired: %s", upgraded.GetHealth(ids[1]).DescribeCause())
-	}
-	upgraded.SetRemovedOperatorCount(0)
-	c.waitUntil("the replica that lacks 15 operators is impaired", 3*time.Second, upgraded.IsImpaired)
-}
-
 func TestImpairmentEnds(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	r := c.getReplica(ids[1])

@@ -24,10 +24,6 @@ var (
 	errSuperseded   = errors.New("a second process with this replica's key has superseded this one; run exactly one")
 )
 
-// hasIncarnation reports whether boot exchanges incarnations. Builds without them draw only odd nonces, and cannot
-// decode the suffix of an envelope.
-func (boot nonce) hasIncarnation() bool { return boot != nonce{} && boot[len(boot)-1]&1 == 0 }
-
 // incarnation is the position of a boot among those of its replica. It has that replica's signature, so one peer
 // suffices to relay it, and no peer can invent one.
 type incarnation struct {
@@ -84,10 +80,6 @@ func (n *Node) startBoot(previous incarnation) {
 	}
 	n.boot, n.peers, n.rejoin.poll = n.drawNonce(), nil, nil
 	n.answersChallenges, n.claim = false, claimState{}
-	n.boot[len(n.boot)-1] = n.boot[len(n.boot)-1]&^(1|upgradedDiskBit) | 2 // Even and not zero. See hasIncarnation.
-	if n.hasUpgradedDisk {
-		n.boot[len(n.boot)-1] |= upgradedDiskBit
-	}
 	for id := ReplicaID(1); id <= ReplicaCount; id++ {
 		if id != n.config.ID {
 			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: n.tickCount + exitTicks,
@@ -206,7 +198,7 @@ func (n *Node) handleLaterIncarnation(later incarnation) {
 	}
 }
 
-// isSuperseded reports whether boot has an incarnation, which is not the latest one of id.
+// isSuperseded reports whether boot is set, and is not the latest one of id.
 func (n *Node) isSuperseded(id ReplicaID, boot nonce) bool {
-	return boot.hasIncarnation() && boot != n.incarnations[id-1].boot
+	return boot != nonce{} && boot != n.incarnations[id-1].boot
 }

@@ -89,8 +89,8 @@ func newBody(kind messageKind) body {
 type envelope struct {
 	senderBoot, receiverBoot nonce
 	body                     body
-	// incarnationsVersion is that of the sender's table, which follows it in an announcement. Both are absent unless the
-	// receiver's boot has an incarnation.
+	// incarnationsVersion is that of the sender's table, which follows it in an announcement. Both are zero until the
+	// sender answers a challenge of the receiver.
 	incarnationsVersion uint64
 	incarnations        *incarnationTable
 }
@@ -112,18 +112,9 @@ func (e *envelope) Transcode(c *wire.Codec) {
 		}
 	}
 	e.body.Transcode(c)
-	if !c.HasSuffix(e.incarnationsVersion != 0) {
-		return
-	}
 	wire.Uint(c, &e.incarnationsVersion)
-	if e.incarnationsVersion == 0 {
-		c.Fail("the version of the incarnations is 0")
-	}
 	if kind == kindAnnouncement {
-		if c.IsDecoding() {
-			e.incarnations = new(incarnationTable)
-		}
-		e.incarnations.Transcode(c)
+		wire.Optional(c, &e.incarnations)
 	}
 }
 
@@ -195,6 +186,8 @@ type announcement struct {
 	appliedIndex uint64
 	// grant is the committed rejoin entry for the receiver's boot, or zero.
 	grant EntryID
+	// hasUpgradedDisk is the sender's Node.hasUpgradedDisk.
+	hasUpgradedDisk bool
 }
 
 func (*announcement) getKind() messageKind { return kindAnnouncement }
@@ -206,6 +199,7 @@ func (m *announcement) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.phase)
 	wire.Uint(c, &m.appliedIndex)
 	m.grant.Transcode(c)
+	c.Bool(&m.hasUpgradedDisk)
 }
 
 // pollRequest is the second round of a cold rejoin. The handshake is the first.

@@ -257,7 +257,7 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 
 func (n *Node) newEnvelope(receiverBoot nonce, content body) *envelope {
 	e := &envelope{senderBoot: n.boot, receiverBoot: receiverBoot, body: content}
-	if receiverBoot.hasIncarnation() {
+	if receiverBoot != (nonce{}) {
 		e.incarnationsVersion = n.incarnationsVersion
 		if content.getKind() == kindAnnouncement {
 			e.incarnations = new(n.incarnations)

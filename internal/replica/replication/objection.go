@@ -34,8 +34,6 @@ func (r *rejoinNumber) Transcode(c *wire.Codec) { wire.Uint(c, r) }
 // claimState determines how long a boot waits for an objection. Its arrays are indexed by ReplicaID-1.
 type claimState struct {
 	deadlineTick uint64
-	// isOlderBuild marks the peers that cannot decode a bootClaim.
-	isOlderBuild [ReplicaCount]bool
 	// isRunning marks the peers whose last announcement, of any boot, had phaseRunning.
 	isRunning [ReplicaCount]bool
 	// confirmsLastRejoin marks the running peers that know no local boot after Node.rejoinNumber.
@@ -85,10 +83,9 @@ func (n *Node) updateClaimState(from *peer, e *envelope, m *announcement) {
 		n.claim.deadlineTick = n.tickCount + objectionTimeoutTicks
 	}
 	n.claim.hasUpgradedPeer = n.claim.hasUpgradedPeer || precedesGenerations(from.id, e, m)
-	isOlderBuild := !e.senderBoot.hasIncarnation()
-	n.claim.isOlderBuild[from.id-1], n.claim.isRunning[from.id-1] = isOlderBuild, m.phase == phaseRunning
+	n.claim.isRunning[from.id-1] = m.phase == phaseRunning
 	n.claim.confirmsLastRejoin[from.id-1] = m.phase == phaseRunning &&
-		(isOlderBuild || e.incarnations != nil && e.incarnations[n.config.ID-1].number <= uint64(n.rejoinNumber))
+		e.incarnations != nil && e.incarnations[n.config.ID-1].number <= uint64(n.rejoinNumber)
 }
 
 // tickClaim sends the local claim with each announcement, and at each tick while the timeout runs.
@@ -98,9 +95,7 @@ func (n *Node) tickClaim() {
 		return
 	}
 	for _, p := range n.peers {
-		if !n.claim.isOlderBuild[p.id-1] {
-			n.sendClaim(p, &bootClaim{replica: n.config.ID, boot: n.boot, rejoinNumber: n.rejoinNumber})
-		}
+		n.sendClaim(p, &bootClaim{replica: n.config.ID, boot: n.boot, rejoinNumber: n.rejoinNumber})
 	}
 }
 

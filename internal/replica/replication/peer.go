@@ -35,7 +35,6 @@ type peer struct {
 	incarnationsVersion uint64
 	// hasStoredLocalBoot is set once the peer's table has named the local boot.
 	hasStoredLocalBoot bool
-	olderBuild         olderBuildState
 
 	// The following fields come from the last announcement of boot.
 	phase          phase
@@ -133,7 +132,7 @@ func (n *Node) markUnreachable(p *peer) {
 
 func (n *Node) newAnnouncement(p *peer) *announcement {
 	return &announcement{challenge: p.challenge, echo: p.echo, phase: n.phase, appliedIndex: n.applied.Index,
-		grant: p.grant}
+		grant: p.grant, hasUpgradedDisk: n.hasUpgradedDisk}
 }
 
 func (n *Node) sendAnnouncement(p *peer) { n.sendMessage(p, n.newAnnouncement(p)) }
@@ -145,31 +144,31 @@ func (n *Node) sendSupersession(p *peer, boot nonce) {
 // confirmSender runs the handshake. It reports whether the announcement e is from the latest boot of p, and to the
 // local one.
 func (n *Node) confirmSender(p *peer, e *envelope, m *announcement) bool {
-	hasTable, addressed := e.incarnations != nil && e.senderBoot.hasIncarnation(), e.receiverBoot == n.boot
+	hasTable, addressed := e.incarnations != nil, e.receiverBoot == n.boot
 	isLatest := !n.isSuperseded(p.id, e.senderBoot)
 	isLater := hasTable && e.incarnations[p.id-1].boot == e.senderBoot && n.supersedesStored(p.id, &e.incarnations[p.id-1])
 	if slices.Contains(p.supersededBoots, e.senderBoot) || hasTable && !isLatest && !isLater {
 		n.sendSupersession(p, e.senderBoot)
 		return false
 	}
-	if !n.admitSender(p, e.senderBoot, m) || !n.recordChallenge(p, m) {
+	if !n.recordChallenge(p, m) {
 		return false
 	}
 	p.echo = m.challenge
-	known, isComplete := e.senderBoot == p.boot, hasTable || !e.senderBoot.hasIncarnation()
-	if !known && m.echo == p.challenge && isComplete {
+	known := e.senderBoot == p.boot
+	if !known && m.echo == p.challenge && hasTable {
 		n.confirmBoot(p, e.senderBoot)
 		if isLater {
 			n.adoptIncarnation(p, e.incarnations[p.id-1])
 		}
 	}
 	if !known || !addressed {
-		// The sender's boot selects the encoding, but the reply is addressed to the confirmed one.
+		// The reply has the table even if no boot is confirmed yet.
 		reply := n.newEnvelope(e.senderBoot, n.newAnnouncement(p))
 		reply.receiverBoot = p.boot
 		n.config.Send(p.id, reply.encode())
 	}
-	if e.senderBoot != p.boot || !isComplete || n.isSuperseded(p.id, p.boot) {
+	if e.senderBoot != p.boot || !hasTable || n.isSuperseded(p.id, p.boot) {
 		return false
 	}
 	p.incarnationsVersion = max(p.incarnationsVersion, e.incarnationsVersion)
@@ -209,7 +208,6 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 }
 
 // handleSupersession stops this process once two peers have confirmed a later one. One peer could be lying.
-// It is needed only if that process or those peers have no incarnations.
 func (n *Node) handleSupersession(from *peer) {
 	if from.reportsSecondProcess {
 		return

@@ -10,8 +10,8 @@ import (
 // index, and another follower, the witness, for its term. If all three are in one term after the request, no later
 // leader had committed anything before it. See journal/reads.md.
 //
-// A query is a MsgReadIndex and its answer a MsgReadIndexResp, both with a context in place of Raft's entry. A replica
-// of protocol version 3 drops the query, so a follower also uses ReadIndex until it has had both answers.
+// A query is a MsgReadIndex and its answer a MsgReadIndexResp, both with a context in place of Raft's entry. A follower
+// that reaches only the leader gets one answer, so it also uses ReadIndex until it has had both.
 
 // witnessRotationInterval is the longest gap between queries at which the witnesses take turns. The next query then
 // replaces a slow witness. After a longer gap, all are asked.

@@ -32,23 +32,6 @@ func TestBusyRunnerSendsBodiesOnlyToVictimsAndAbsentMembers(t *testing.T) {
 	})
 }
 
-// No verifier of an earlier version would check the combination.
-func TestMemberAcknowledgesHeadersOnlyFromVersion4(t *testing.T) {
-	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
-		hasAcknowledged := false
-		h.filter = func(e *envelope) {
-			if sent, isAcknowledgement := e.Message.(*message.AcknowledgementSubmission); isAcknowledgement {
-				hasAcknowledged = sent.Acknowledgement.Accepted != 0
-			}
-		}
-		h.handlers[s.GetMember(2).SigningKey](h.leader,
-			&message.DisputeUpdate{Signed: s.Signed, Held: 0b1, Headers: []protocol.Header{s.Dealings[0].Header}})
-		if hasAcknowledged != (s.Version >= protocol.Version4) {
-			t.Fatalf("hasAcknowledged is %t", hasAcknowledged)
-		}
-	})
-}
-
 // The slow justifications keep the dispute open beyond a retransmission.
 func TestRejectedDealingsAreNotSentAgain(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {

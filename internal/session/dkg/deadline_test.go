@@ -245,23 +245,15 @@ func TestInvalidUnsignedJustificationEjectsNobodyAndIsNotTakenAgain(t *testing.T
 
 func TestFaultyMembersCannotSplitTheRecipientSetBeforeTheDeadline(t *testing.T) {
 	const limit = dkg.MinGracePeriod + dkg.MinComplaintWindow + 20*linkDelay
-	closeTime, proofCount := runSplitAcknowledgements(t, protocol.LatestVersion, 40*time.Millisecond)
+	closeTime, proofCount := runSplitAcknowledgements(t, 40*time.Millisecond)
 	if closeTime > limit || proofCount != 21 {
 		t.Fatalf("closed after %v and %d justifications, expected at most %v and 21", closeTime, proofCount, limit)
 	}
 }
 
-func TestSplitRecipientSetsAreRepairedAfterTheDeadline(t *testing.T) {
-	const delay = 2 * dkg.MinComplaintWindow
-	closeTime, proofCount := runSplitAcknowledgements(t, protocol.Version3, delay)
-	if closeTime > 2*delay || proofCount <= 21 {
-		t.Fatalf("closed after %v and %d justifications, expected at most %v and over 21", closeTime, proofCount, 2*delay)
-	}
-}
-
 func TestSlowMemberIsNotNamedWhileMoreThanFMembersAreUnserved(t *testing.T) {
 	const delay = 2 * dkg.MinComplaintWindow
-	closeTime, proofCount := runSplitAcknowledgements(t, protocol.LatestVersion, delay)
+	closeTime, proofCount := runSplitAcknowledgements(t, delay)
 	if closeTime > 2*delay || proofCount != 21 {
 		t.Fatalf("closed after %v and %d justifications, expected at most %v and 21", closeTime, proofCount, 2*delay)
 	}
@@ -295,12 +287,9 @@ func TestRunnerFollowsADealerWhoseEarlierRecipientsLeaveNoRoom(t *testing.T) {
 }
 
 // runSplitAcknowledgements has ten faulty members each accept another dealer, while an honest one is slow by delay.
-func runSplitAcknowledgements(
-	t *testing.T, version protocol.Version, delay time.Duration,
-) (closeTime time.Duration, proofCount uint64) {
+func runSplitAcknowledgements(t *testing.T, delay time.Duration) (closeTime time.Duration, proofCount uint64) {
 	t.Parallel()
 	cluster := protocoltest.NewCluster(31, 31, 21)
-	cluster.Genesis.ProtocolVersion = version
 	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
 	faulty := protocol.NewIndexRange(10)
 	h.filter = func(e *envelope) {

@@ -124,8 +124,8 @@ func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 func (h *harness) restartMember(operator *protocoltest.Operator) {
 	host := memberHost{endpoint{h, operator.SigningKey.GetPublicKey()}, operator.Keyring}
 	h.members[host.key] = member.New(member.Config{Genesis: h.cluster.Genesis, SigningKey: host.key,
-		MaxVersion: protocol.LatestVersion,
-		Loop:       &h.loop, Sender: host, Host: host, Random: protocoltest.NewRandom(host.key.String()),
+
+		Loop: &h.loop, Sender: host, Host: host, Random: protocoltest.NewRandom(host.key.String()),
 		Logger: slog.New(slog.DiscardHandler)})
 	h.handlers[host.key] = h.members[host.key].HandleMessage
 }

@@ -56,7 +56,7 @@ func TestIdentityJointCommitmentAbortsTheSession(t *testing.T) {
 		certificate := &protocol.Certificate{Transcript: s.CombineDealings(dealings),
 			Possession: protocoltest.Require(s.AggregatePossession(dealings))}
 		record := protocoltest.Require(s.NewKeyRecord(certificate, disputeRecord, h.cluster.VRFKey))
-		if s.Version >= protocol.Version3 && s.VerifyKeyRecord(record, h.cluster.Genesis.VRFKey) == nil {
+		if s.VerifyKeyRecord(record, h.cluster.Genesis.VRFKey) == nil {
 			t.Fatal("VerifyKeyRecord accepted an identity commitment")
 		}
 	})

@@ -1,7 +1,6 @@
 package dkg_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -132,25 +131,22 @@ func TestOldMemberDealsOnlyToAdmittedOperators(t *testing.T) {
 // BenchmarkReshare measures the computation of all roles for one 21-of-31 reshare between disjoint committees.
 func BenchmarkReshare(b *testing.B) {
 	for _, curve := range protocoltest.Curves {
-		for version := protocol.MinSessionVersion; version <= protocol.LatestVersion; version++ {
-			b.Run(fmt.Sprintf("%v/version=%d", curve, version), func(b *testing.B) {
-				h := newHarness(b, protocoltest.NewCluster(62, 31, 21))
-				h.cluster.Genesis.ProtocolVersion = version
-				runReshare := func(s *protocoltest.Session) {
-					h.startSession(s)
-					h.loop.Advance(time.Second)
-					if h.outcomes[s.SessionID].Record == nil {
-						b.Fatal("the session was aborted")
-					}
+		b.Run(curve.String(), func(b *testing.B) {
+			h := newHarness(b, protocoltest.NewCluster(62, 31, 21))
+			runReshare := func(s *protocoltest.Session) {
+				h.startSession(s)
+				h.loop.Advance(time.Second)
+				if h.outcomes[s.SessionID].Record == nil {
+					b.Fatal("the session was aborted")
 				}
-				runReshare(h.prepareReshare(h.cluster.NewSession(curve), 31)) // Fills the credential caches.
-				for b.Loop() {
-					b.StopTimer()
-					s := h.prepareReshare(h.cluster.NewSession(curve), 31)
-					b.StartTimer()
-					runReshare(s)
-				}
-			})
-		}
+			}
+			runReshare(h.prepareReshare(h.cluster.NewSession(curve), 31)) // Fills the credential caches.
+			for b.Loop() {
+				b.StopTimer()
+				s := h.prepareReshare(h.cluster.NewSession(curve), 31)
+				b.StartTimer()
+				runReshare(s)
+			}
+		})
 	}
 }

@@ -1,7 +1,6 @@
 package dkg_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -16,18 +15,15 @@ import (
 
 const allSeven protocol.IndexSet = 0b1111111
 
-// runVariants runs test on a 5-of-7 session for each protocol version and curve, and once with a busy runner.
+// runVariants runs test on a 5-of-7 session for each curve, and once with a busy runner.
 func runVariants(t *testing.T, test func(*testing.T, *harness, *protocoltest.Session)) {
 	t.Helper()
-	for version := protocol.MinSessionVersion; version <= protocol.LatestVersion; version++ {
-		for _, curve := range protocoltest.Curves {
-			t.Run(fmt.Sprintf("version %d %v", version, curve), func(t *testing.T) {
-				t.Parallel()
-				cluster := protocoltest.NewCluster(10, 7, 5)
-				cluster.Genesis.ProtocolVersion = version
-				test(t, newHarness(t, cluster), cluster.NewSession(curve))
-			})
-		}
+	for _, curve := range protocoltest.Curves {
+		t.Run(curve.String(), func(t *testing.T) {
+			t.Parallel()
+			cluster := protocoltest.NewCluster(10, 7, 5)
+			test(t, newHarness(t, cluster), cluster.NewSession(curve))
+		})
 	}
 	t.Run("busy", func(t *testing.T) {
 		t.Parallel()

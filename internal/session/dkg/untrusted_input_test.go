@@ -100,9 +100,9 @@ func TestReplayedDescriptorsCannotEvictSessions(t *testing.T) {
 	}
 }
 
-func TestMemberRefusesASessionOfVersion2(t *testing.T) {
+func TestMemberRefusesASessionOfAnEarlierVersion(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
-	cluster.Genesis.ProtocolVersion = protocol.VersionJointCheck
+	cluster.Genesis.ProtocolVersion = protocol.Version5
 	if newHarness(t, cluster).answersDealRequest(0, cluster.NewSession(group.Ed25519).Signed) {
 		t.Fatal("the member dealt")
 	}

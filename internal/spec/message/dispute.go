@@ -30,20 +30,15 @@ func (m *DelayReport) Transcode(c *wire.Codec) {
 type DisputeAssignment struct {
 	Signed   *protocol.SignedDescriptor
 	Dealings []protocol.Dealing
-	// Approval, from protocol version 5, is the leader's signature of protocol.ComputeRunnerDigest for a follower, or nil.
+	// Approval is the leader's signature of protocol.ComputeRunnerDigest for a follower, or nil.
 	Approval *protocol.Approval
-	// reserved is sent as zeros, and ignored.
-	reserved [32]byte
 }
 
 // Transcode implements wire.Value.
 func (m *DisputeAssignment) Transcode(c *wire.Codec) {
 	transcodeSigned(c, &m.Signed)
 	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
-	c.Fixed(m.reserved[:])
-	if m.Signed.Descriptor.Version >= protocol.Version5 {
-		wire.Optional(c, &m.Approval)
-	}
+	wire.Optional(c, &m.Approval)
 }
 
 // RunnerApprovalRequest (from a leader that runs a dispute itself) asks a follower to approve it as the runner.

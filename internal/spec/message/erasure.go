@@ -43,7 +43,7 @@ func (m *SignedConfirmation) Transcode(c *wire.Codec) {
 	c.Fixed(m.Signature[:])
 }
 
-// EpochStatus is one replica's statement about an operator's rotation and erasure, from protocol version 3.
+// EpochStatus is one replica's statement about an operator's rotation and erasure.
 // Every replica sends it after a change, and repeats it periodically.
 type EpochStatus struct {
 	// RequiredEpoch is the lowest epoch that satisfies the administrators' latest rotation of the pool.

@@ -16,7 +16,7 @@ type ImpairmentNotice struct{}
 // Transcode implements wire.Value.
 func (*ImpairmentNotice) Transcode(*wire.Codec) {}
 
-// ClockSample is a replica's wall-clock time. From protocol version 4, it sends one to each other replica when their
+// ClockSample is a replica's wall-clock time. It sends one to each other replica when their
 // link opens, and every second.
 type ClockSample struct{ Time record.Timestamp }
 

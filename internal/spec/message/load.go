@@ -12,7 +12,7 @@ const LoadLifetime = 1500 * time.Millisecond
 // UnknownUtilization is reported by a node without a recent measurement.
 const UnknownUtilization = 255
 
-// LoadRequest (from the leader) asks a node for a LoadReport. It goes only to nodes that support protocol version 4.
+// LoadRequest (from the leader) asks a node for a LoadReport.
 type LoadRequest struct {
 	// SendTime is on the leader's monotonic clock, in nanoseconds.
 	SendTime uint64

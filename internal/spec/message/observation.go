@@ -19,14 +19,13 @@ type ObservationResponse struct {
 	record.Observation
 }
 
-// HeartbeatRequest asks an operator for one Heartbeat. Any replica may send it, from protocol version 3.
+// HeartbeatRequest asks an operator for one Heartbeat. Any replica may send it.
 type HeartbeatRequest struct{}
 
 // Transcode implements wire.Value.
 func (*HeartbeatRequest) Transcode(*wire.Codec) {}
 
-// DealProbe asks an operator whether it could deal with the epoch that draws name. Any replica may send it, from
-// protocol version 4.
+// DealProbe asks an operator whether it could deal with the epoch that draws name. Any replica may send it.
 type DealProbe struct {
 	Epoch       uint32
 	ExchangeKey [32]byte
@@ -47,7 +46,7 @@ func (*DealProbeResponse) Transcode(*wire.Codec) {}
 // MaxRegistrationCount limits ReturnReport.Registrations.
 const MaxRegistrationCount = 16
 
-// ReturnReport is a follower's objection to whom draws skip, from protocol version 3. The lists ascend.
+// ReturnReport is a follower's objection to whom draws skip. The lists ascend.
 type ReturnReport struct {
 	// Operators answer the sender, although its ledger shows them offline.
 	Operators []protocol.OperatorID

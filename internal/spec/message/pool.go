@@ -77,8 +77,6 @@ func (m *Directory) Transcode(c *wire.Codec) {
 // Heartbeat tells the leader that an operator or coordinator is running, and what it knows.
 // The leader responds only with what is out of date.
 type Heartbeat struct {
-	// LatestVersion is the highest protocol version that the sender implements.
-	LatestVersion protocol.Version
 	// DirectoryRevision is that of the latest Directory received since the sender started, or 0.
 	DirectoryRevision uint64
 	// Registration is the latest one received since the sender started. It is zero for a coordinator.
@@ -87,7 +85,6 @@ type Heartbeat struct {
 
 // Transcode implements wire.Value.
 func (m *Heartbeat) Transcode(c *wire.Codec) {
-	wire.Uint(c, &m.LatestVersion)
 	wire.Uint(c, &m.DirectoryRevision)
 	m.Registration.Transcode(c)
 }

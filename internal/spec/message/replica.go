@@ -48,14 +48,12 @@ func (m *ApprovalResponse) Transcode(c *wire.Codec) {
 
 // ReplicaReport is a follower's answer to a LeaderAnnouncement.
 type ReplicaReport struct {
-	LatestVersion protocol.Version
 	// IsDiskLow is set if the replica's free disk space is below its watermark.
 	IsDiskLow bool
 }
 
 // Transcode implements wire.Value.
 func (m *ReplicaReport) Transcode(c *wire.Codec) {
-	wire.Uint(c, &m.LatestVersion)
 	c.Bool(&m.IsDiskLow)
 }
 

@@ -47,7 +47,7 @@ type DealRequest struct {
 // Transcode implements wire.Value.
 func (m *DealRequest) Transcode(c *wire.Codec) { transcodeSigned(c, &m.Signed) }
 
-// EarlyDealRequest (from the leader, from protocol version 3) asks a member to send Coordinator its dealing, half a
+// EarlyDealRequest (from the leader) asks a member to send Coordinator its dealing, half a
 // round trip before the coordinator's DealRequest can.
 type EarlyDealRequest struct {
 	DealRequest
@@ -64,7 +64,7 @@ func (m *EarlyDealRequest) Transcode(c *wire.Codec) {
 type DealResponse struct {
 	SessionID protocol.SessionID
 	Dealing   protocol.Dealing
-	// IsEarly marks the response to an EarlyDealRequest. It is an optional suffix of the encoding.
+	// IsEarly marks the response to an EarlyDealRequest.
 	IsEarly bool
 }
 
@@ -72,12 +72,7 @@ type DealResponse struct {
 func (m *DealResponse) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	transcodeHintedDealing(&m.Dealing, c)
-	if c.HasSuffix(m.IsEarly) {
-		c.Bool(&m.IsEarly)
-		if !m.IsEarly {
-			c.Fail("a DealResponse has a suffix without IsEarly")
-		}
-	}
+	c.Bool(&m.IsEarly)
 }
 
 func transcodeHintedDealing(dealing *protocol.Dealing, c *wire.Codec) {
@@ -104,7 +99,7 @@ func (m *JointProposal) Transcode(c *wire.Codec) {
 type Endorsement struct {
 	SessionID protocol.SessionID
 	Signature signature.Signature
-	// Basis is the result of protocol.Receiver.SignEndorsementBasis. It is a suffix of the encoding, unless it is zero.
+	// Basis is the result of protocol.Receiver.SignEndorsementBasis.
 	Basis signature.Signature
 }
 
@@ -112,12 +107,7 @@ type Endorsement struct {
 func (m *Endorsement) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	c.Fixed(m.Signature[:])
-	if c.HasSuffix(m.Basis != signature.Signature{}) {
-		c.Fixed(m.Basis[:])
-		if m.Basis == (signature.Signature{}) {
-			c.Fail("the basis of an endorsement is zero")
-		}
-	}
+	c.Fixed(m.Basis[:])
 }
 
 // Refusal tells a coordinator that a member does not endorse its proposal. Any node that holds the proposal's
@@ -146,28 +136,15 @@ func (m *SignedDealings) Transcode(c *wire.Codec) {
 type CertificateSubmission struct {
 	SessionID   protocol.SessionID
 	Certificate protocol.Certificate
-	// Basis is empty before protocol version 5.
-	Basis protocol.CertificateBasis
+	Basis       protocol.CertificateBasis
 }
 
 // Transcode implements wire.Value.
 func (m *CertificateSubmission) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Certificate.Transcode(c)
-	// Only a session of protocol version 3 or later has proof hints.
-	hints := &m.Certificate.ProofHints
-	if !c.HasSuffix(len(hints.Signatures) > 0 || !m.Basis.IsEmpty()) {
-		return
-	}
 	m.Certificate.TranscodeHints(c)
-	if c.HasSuffix(!m.Basis.IsEmpty()) {
-		m.Basis.TranscodeHinted(c)
-		if m.Basis.IsEmpty() {
-			c.Fail("the basis of a certificate is empty")
-		}
-	} else if len(hints.Signatures) == 0 {
-		c.Fail("the hints of a certificate's signatures are empty")
-	}
+	m.Basis.TranscodeHinted(c)
 }
 
 // NewDraft returns the draft of the certificate's key.
@@ -179,23 +156,12 @@ func (m *CertificateSubmission) NewDraft() *protocol.KeyDraft {
 type DisputeRequest struct {
 	SessionID protocol.SessionID
 	Dealings  []protocol.Dealing
-	// HasHints adds the dealings' hints as a suffix, from protocol version 4.
-	HasHints bool
 }
 
 // Transcode implements wire.Value.
 func (m *DisputeRequest) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
-	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
-	if !c.HasSuffix(m.HasHints) {
-		return
-	}
-	if c.IsDecoding() {
-		m.HasHints = true
-	}
-	for index := range m.Dealings {
-		m.Dealings[index].Hints.Transcode(c)
-	}
+	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
 }
 
 // DisputeUpdate (from a runner) tells an operator what a dispute needs from it. It is self-contained and idempotent.
@@ -207,13 +173,13 @@ type DisputeUpdate struct {
 	Held protocol.IndexSet
 	// Dealings are those to check and acknowledge. They carry their hints.
 	Dealings []protocol.Dealing
-	// Headers, from protocol version 4, are those of dealings to acknowledge by a protocol.PadCombination.
+	// Headers are those of dealings to acknowledge by a protocol.PadCombination.
 	Headers []protocol.Header
 	// Recipients, unless empty, asks the operator to justify its dealing for these members.
 	Recipients protocol.IndexSet
 	// AllowUnsigned permits a justification of which only the receipt is signed.
 	AllowUnsigned bool
-	// Approval is nil, or another replica's signature of protocol.ComputeRunnerDigest. From protocol version 5, a dealer
+	// Approval is nil, or another replica's signature of protocol.ComputeRunnerDigest. A dealer
 	// ignores Recipients without it.
 	Approval *protocol.Approval
 }
@@ -226,12 +192,8 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
 	c.Bool(&m.AllowUnsigned)
 	wire.Uint(c, &m.Recipients)
-	if m.Signed.Descriptor.Version >= protocol.Version4 {
-		wire.List(c, &m.Headers, protocol.MaxCommitteeSize)
-	}
-	if m.Signed.Descriptor.Version >= protocol.Version5 {
-		wire.Optional(c, &m.Approval)
-	}
+	wire.List(c, &m.Headers, protocol.MaxCommitteeSize)
+	wire.Optional(c, &m.Approval)
 }
 
 // AcknowledgementSubmission carries a member's acknowledgement to a runner.
@@ -244,12 +206,7 @@ type AcknowledgementSubmission struct {
 func (m *AcknowledgementSubmission) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Acknowledgement.Transcode(c)
-	if basis := &m.Acknowledgement.Basis; c.HasSuffix(*basis != protocol.AcknowledgementBasis{}) {
-		basis.Transcode(c)
-		if *basis == (protocol.AcknowledgementBasis{}) {
-			c.Fail("the basis of an acknowledgement is empty")
-		}
-	}
+	m.Acknowledgement.Basis.Transcode(c)
 }
 
 // JustificationSubmission carries a dealer's justification to a runner.

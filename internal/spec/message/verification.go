@@ -39,12 +39,12 @@ func (m *KeyVerificationRequest) Transcode(c *wire.Codec) {
 	wire.Optional(c, &m.Draft)
 	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
 	wire.ListFunc(c, &m.Justifications, protocol.MaxCommitteeSize, transcodeHintedJustification)
-	if m.Descriptor.Version >= protocol.Version4 && m.Draft != nil && m.Draft.Dispute != nil {
+	if m.Draft != nil && m.Draft.Dispute != nil {
 		for index := range m.Draft.Dispute.Acknowledgements {
 			m.Draft.Dispute.Acknowledgements[index].Basis.Transcode(c)
 		}
 	}
-	if m.Descriptor.Version >= protocol.Version5 && m.Draft != nil && m.Draft.Certificate != nil {
+	if m.Draft != nil && m.Draft.Certificate != nil {
 		m.Draft.Basis.TranscodeHinted(c)
 	}
 }

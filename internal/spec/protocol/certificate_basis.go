@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// CertificateBasis lets a replica check every single share behind a unanimous certificate, from protocol version 5.
+// CertificateBasis lets a replica check every single share behind a unanimous certificate.
 // The key record does not store it. See journal/endorsement-basis.md.
 type CertificateBasis struct {
 	// Dealings are those of the certificate's headers, in the same order.
@@ -43,12 +43,9 @@ func (s *Session) computeEndorsementBasisDigest(member Index, combination *PadCo
 }
 
 // SignEndorsementBasis signs this member's combination of its pads with the dealers of a transcript that has passed
-// EndorseTranscript. It returns zero before protocol version 5.
+// EndorseTranscript.
 func (r *Receiver) SignEndorsementBasis(transcript *Transcript) signature.Signature {
 	s := r.Session
-	if s.Version < Version5 {
-		return signature.Signature{}
-	}
 	var headerDigests HeaderDigests
 	for index := range transcript.Headers {
 		header := &transcript.Headers[index]
@@ -61,9 +58,6 @@ func (r *Receiver) SignEndorsementBasis(transcript *Transcript) signature.Signat
 // verifyCertificateBasis checks that the dealing of each header holds a valid share for each member. The certificate
 // must have passed ValidateTranscript.
 func (s *Session) verifyCertificateBasis(certificate *Certificate, basis *CertificateBasis) error {
-	if s.Version < Version5 {
-		return nil
-	}
 	if len(basis.Dealings) != len(certificate.Headers) || len(basis.Signatures) != len(s.Members) {
 		return fmt.Errorf("the certificate's basis has %d dealings and %d signatures, expected %d and %d",
 			len(basis.Dealings), len(basis.Signatures), len(certificate.Headers), len(s.Members))

@@ -16,7 +16,7 @@ type Acknowledgement struct {
 	Member    Index
 	Accepted  IndexSet
 	Signature signature.Signature
-	// Basis is not part of the encoding. From protocol version 4, a message carries it beside that.
+	// Basis is not part of the encoding. A message carries it beside that.
 	Basis AcknowledgementBasis
 }
 
@@ -74,10 +74,10 @@ func (r *DisputeRecord) GetRecipients() (recipients IndexSet) {
 	return recipients
 }
 
-// FindSpareDealers returns the unqualified dealers that a busy runner of release 36c4681 may not have asked to justify:
-// it asked t of those that were no recipients. It needs the record of a new key.
+// FindSpareDealers returns the unqualified dealers that a runner may not have asked to justify: without
+// Version.asksAllDealers, a busy one asked t of those that were no recipients. It needs the record of a new key.
 func (r *KeyRecord) FindSpareDealers(descriptor *Descriptor) IndexSet {
-	if descriptor.Version >= Version5 || r.Dispute == nil || len(r.Dispute.Receipts) != int(descriptor.Threshold) {
+	if descriptor.Version.asksAllDealers() || r.Dispute == nil || len(r.Dispute.Receipts) != int(descriptor.Threshold) {
 		return 0
 	}
 	return collectDealers(r.Dispute.ExcludedHeaders) &^ (r.Dispute.GetRecipients() | r.Dispute.Ejected)

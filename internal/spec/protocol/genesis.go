@@ -58,7 +58,8 @@ type Genesis struct {
 	AdministratorQuorum uint8               `json:"administrator_quorum"`
 	Tenants             []Party             `json:"tenants"`
 	Operators           []Admission         `json:"operators"`
-	// Approvals holds a quorum's signatures of ComputeDigest, which does not cover them. It may be empty before Version3.
+	// Approvals holds a quorum's signatures of ComputeDigest, which does not cover them.
+	// See Version.RequiresSignedGenesis.
 	Approvals []Approval `json:"approvals,omitempty"`
 }
 
@@ -95,7 +96,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 		if err := genesis.GetAuthority().VerifyAdministratorQuorum(genesis.ComputeDigest(), genesis.Approvals); err != nil {
 			return nil, fmt.Errorf("invalid genesis: it was changed after the administrators signed it: %w", err)
 		}
-	} else if genesis.ProtocolVersion >= Version3 {
+	} else if genesis.ProtocolVersion.RequiresSignedGenesis() {
 		return nil, errors.New(`the administrators have not signed the genesis; see "keyforge genesis sign"`)
 	}
 	return genesis, nil

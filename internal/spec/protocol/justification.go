@@ -117,7 +117,7 @@ func (d *Descriptor) getEncryptionCurve() group.ID { return d.Version.selectEncr
 
 // selectEncryptionCurve returns the curve on which sessions of this version verifiably encrypt shares of keyCurve.
 func (v Version) selectEncryptionCurve(keyCurve group.ID) group.ID {
-	if v >= Version3 {
+	if v.encryptsOnEd25519() {
 		return group.Ed25519
 	}
 	return keyCurve

@@ -13,7 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// VerificationQuorum is the number of replicas that verify and sign a key record, from protocol version 3.
+// VerificationQuorum is the number of replicas that verify and sign a key record.
 const VerificationQuorum = 2
 
 // KeyDraft determines a key record, but does not reveal its offset. Exactly one of Certificate and Dispute is set.

@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// AcknowledgementBasis says, from protocol version 4, which of an acknowledgement's shares its member has left to the
+// AcknowledgementBasis says which of an acknowledgement's shares its member has left to the
 // two verifying replicas to check. See journal/cheaper-disputes.md.
 type AcknowledgementBasis struct {
 	// Combined lists the dealers of the PadCombination that Signature covers. It is empty if the member has checked every
@@ -88,9 +88,7 @@ func (s *Session) SignAcknowledgement(
 ) Acknowledgement {
 	digest := s.ComputeAcknowledgementDigest(member, accepted, headerDigests)
 	acknowledgement := Acknowledgement{Member: member, Accepted: accepted, Signature: key.Sign(digest)}
-	if s.Version >= Version4 {
-		acknowledgement.Basis.Signature = key.Sign(s.computeBasisDigest(member, digest, combination))
-	}
+	acknowledgement.Basis.Signature = key.Sign(s.computeBasisDigest(member, digest, combination))
 	if combination != nil {
 		acknowledgement.Basis.Combined = combination.Dealers
 	}
@@ -113,8 +111,6 @@ func (s *Session) addBasis(
 	batch *signature.Batch, acknowledgement *Acknowledgement, digest Digest, combination *PadCombination,
 ) bool {
 	switch combined := acknowledgement.Basis.Combined; {
-	case s.Version < Version4:
-		return true
 	case combined == 0:
 		combination = nil
 	case combination == nil || combination.Dealers != combined:
@@ -165,9 +161,6 @@ func (s *Session) CombineDraftPads(draft *KeyDraft, inputs *DisputeInputs) *PadC
 func (s *Session) prepareBases(
 	certificate *Certificate, draft *KeyDraft, inputs *DisputeInputs, batch *signature.Batch,
 ) error {
-	if s.Version < Version4 {
-		return nil
-	}
 	var headerDigests HeaderDigests
 	for _, header := range slices.Concat(certificate.Headers, draft.Dispute.ExcludedHeaders) {
 		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(&header)

@@ -17,34 +17,54 @@ import (
 // Version selects the rules of sessions and of the ledger.
 type Version uint8
 
-// Protocol versions. All share the signed formats of a session.
+// Protocol versions. This build runs only LatestVersion, and decodes, verifies and replays the data of all.
 const (
-	// VersionFullCheck had every member check every dealing. Its records verify, but its sessions do not run.
+	// VersionFullCheck had every member check every dealing.
 	VersionFullCheck Version = 1
-	// VersionJointCheck introduced the check of one joint share. Its sessions do not run either.
+	// VersionJointCheck introduced the check of one joint share.
 	VersionJointCheck Version = 2
-	// Version3 activates the ledger rules that builds for version 2 lack. A cluster never leaves it for a lower one.
+	// Version3 has two replicas verify each key, and three certify each checkpoint.
 	Version3 Version = 3
-	// Version4 pins each key to its tenant's credentials, and records lossy recoveries. Selecting it is permanent too.
+	// Version4 pins each key to its tenant's credentials, and records lossy recoveries.
 	Version4 Version = 4
-	// Version5 activates the ledger rules that builds for version 4 lack. Selecting it is permanent too.
+	// Version5 binds each session to a branch of the ledger and to a VRF key.
 	Version5 Version = 5
-	// Version6 has operators witness the ledger. Its sessions follow the rules of Version5.
+	// Version6 has operators witness the ledger. Its sessions have the formats of Version5.
 	Version6 Version = 6
-	// MinSessionVersion is the lowest version whose sessions this build runs.
-	MinSessionVersion = Version3
-	// LatestVersion is the highest version that this build implements.
+	// LatestVersion is the version that this build runs.
 	LatestVersion = Version6
 )
 
 // CheckSessionSupport returns an error unless this build runs sessions of the version.
 func (v Version) CheckSessionSupport() error {
-	if v < MinSessionVersion || v > LatestVersion {
-		return fmt.Errorf("protocol version is %d, this build runs sessions of versions %d to %d", v, MinSessionVersion,
-			LatestVersion)
+	if v != LatestVersion {
+		return fmt.Errorf("protocol version is %d, this build runs only version %d", v, LatestVersion)
 	}
 	return nil
 }
+
+// The rules of stored data that depend on its version. The ledger has its own table.
+
+// RequiresSignedGenesis reports whether a genesis is valid only with its administrators' signatures.
+func (v Version) RequiresSignedGenesis() bool { return v >= Version3 }
+
+// RequiresCertification reports whether a checkpoint needs a quorum of replicas. Earlier ones had one signature.
+func (v Version) RequiresCertification() bool { return v >= Version3 }
+
+// HasVerifiedKeys reports whether two replicas have verified and signed a key record, so that its commitments decode.
+func (v Version) HasVerifiedKeys() bool { return v >= Version3 }
+
+// encryptsOnEd25519 reports whether justifications encrypt on Ed25519, and not on the key's curve.
+func (v Version) encryptsOnEd25519() bool { return v >= Version3 }
+
+// HasPin reports whether a descriptor has the field Pin.
+func (v Version) HasPin() bool { return v >= Version4 }
+
+// HasBranch reports whether a descriptor has the field Branch and, for a new key, VRFKey.
+func (v Version) HasBranch() bool { return v >= Version5 }
+
+// asksAllDealers reports whether a dispute's runner has asked every dealer to justify, and not only a threshold.
+func (v Version) asksAllDealers() bool { return v >= Version5 }
 
 // Size limits that decoding enforces.
 const (

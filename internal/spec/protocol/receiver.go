@@ -92,8 +92,7 @@ func (r *Receiver) CreateComplaint(dealer Index, subject Digest) *Complaint {
 }
 
 // CreateAcknowledgement accepts dealings that passed CheckDealing, and the unchecked ones of the member's own
-// combination, unless that is nil. Only a session of protocol version 4 or later may have one: no earlier verifier
-// would check it.
+// combination, unless that is nil.
 func (r *Receiver) CreateAcknowledgement(
 	accepted IndexSet, headerDigests *HeaderDigests, combination *PadCombination,
 ) Acknowledgement {

@@ -53,8 +53,8 @@ func (s *Session) DecodeCommitments(transcript *Transcript) (vss.Commitments, er
 // ListPublicCommitments returns the RFC 9591 encodings of a verified record's commitments.
 func (s *Session) ListPublicCommitments(record *KeyRecord) ([]wire.Hex, error) {
 	encoded := slices.Clone(record.Commitments)
-	// The two encodings of secp256k1 are equal, and from version 3 a record is valid only if its commitments decode.
-	if s.Curve != group.Secp256k1 || s.Version < Version3 {
+	// The two encodings of secp256k1 are equal, and a verified key's commitments decode.
+	if s.Curve != group.Secp256k1 || !s.Version.HasVerifiedKeys() {
 		commitments, err := s.DecodeCommitments(&record.Transcript)
 		if err != nil {
 			return nil, err
@@ -121,7 +121,7 @@ func (s *Session) verifyKeyRecord(record *KeyRecord, vrfKey signature.PublicKey)
 	if err := s.ValidateTranscript(&record.Transcript); err != nil {
 		return err
 	}
-	if s.Version >= Version3 {
+	if s.Version.HasVerifiedKeys() {
 		if _, err := s.DecodeCommitments(&record.Transcript); err != nil {
 			return fmt.Errorf("joint commitments: %w", err)
 		}

@@ -1,7 +1,7 @@
 package protocol
 
 // ComputeRunnerDigest returns what a replica signs to let another one request justifications in the session with
-// context, from protocol version 5. runner is an index in the genesis. See journal/runner-approval.md.
+// context. runner is an index in the genesis. See journal/runner-approval.md.
 func ComputeRunnerDigest(context Digest, runner int) Digest {
 	return ComputeDigest("runner", context[:], encodeInteger(uint8(runner)))
 }

@@ -61,9 +61,9 @@ type Descriptor struct {
 	Members []Member
 	// Previous is set exactly when Generation is above 0.
 	Previous *PreviousGeneration
-	// Pin is the result of ComputePin. It is zero before Version4, and if the tenant has no credential chain.
+	// Pin is the result of ComputePin. It is zero without Version.HasPin, and if the tenant has no credential chain.
 	Pin Digest
-	// Branch keeps a session after a recovery from repeating a lost one's context. It is zero before Version5.
+	// Branch keeps a session after a recovery from repeating a lost one's context. See Version.HasBranch.
 	Branch BranchID
 	// VRFKey proves a new key's offset, also after a later authority change. It is zero unless HasVRFKey.
 	VRFKey signature.PublicKey
@@ -81,10 +81,10 @@ func (d *Descriptor) Transcode(c *wire.Codec) {
 	wire.Uint(c, &d.Threshold)
 	wire.List(c, &d.Members, MaxCommitteeSize)
 	wire.Optional(c, &d.Previous)
-	if d.Version >= Version4 {
+	if d.Version.HasPin() {
 		TranscodePin(c, &d.Pin)
 	}
-	if d.Version >= Version5 {
+	if d.Version.HasBranch() {
 		d.Branch.Transcode(c)
 	}
 	if d.HasVRFKey() {
@@ -93,7 +93,7 @@ func (d *Descriptor) Transcode(c *wire.Codec) {
 }
 
 // HasVRFKey reports whether the descriptor has the field VRFKey. A reshare has no offset.
-func (d *Descriptor) HasVRFKey() bool { return d.Version >= Version5 && d.Generation == 0 }
+func (d *Descriptor) HasVRFKey() bool { return d.Version.HasBranch() && d.Generation == 0 }
 
 // ComputeContext returns the session context, which every signature, proof and pad of the session binds.
 func (d *Descriptor) ComputeContext() Digest {

@@ -1,7 +1,7 @@
 package protocol
 
 // AwaitsTranscriptReceipts reports whether a disputed key or reshare is proposed only after Threshold members have
-// synced their shares. Operators of builds before Version5 send no receipt.
+// synced their shares.
 func (d *Descriptor) AwaitsTranscriptReceipts() bool { return d.Version >= Version5 }
 
 // ComputeExcerptDigest identifies an excerpt of the session with context.

@@ -26,6 +26,8 @@ type SignedAction struct {
 	// Expiry is the latest record time at which the action applies.
 	Expiry Timestamp
 	Action Action
+	// Binding is nil unless BindToAuthority was called.
+	Binding *AuthorityBinding
 	// Approvals are signatures of ComputeDigest, in ascending signer order.
 	Approvals []protocol.Approval
 }
@@ -34,13 +36,13 @@ type SignedAction struct {
 func (s *SignedAction) Transcode(c *wire.Codec) {
 	c.Fixed(s.Nonce[:])
 	wire.Uint(c, &s.Expiry)
-	actionKinds.Transcode(c, &s.Action)
+	s.transcodeAction(c)
 	wire.List(c, &s.Approvals, protocol.MaxAdministratorCount)
 }
 
 // ComputeDigest returns what administrators sign.
 func (s *SignedAction) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
-	unsigned := SignedAction{Nonce: s.Nonce, Expiry: s.Expiry, Action: s.Action}
+	unsigned := SignedAction{Nonce: s.Nonce, Expiry: s.Expiry, Action: s.Action, Binding: s.Binding}
 	return protocol.ComputeDigest("action", clusterID[:], wire.Encode(&unsigned))
 }
 

@@ -47,7 +47,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	61: (*limitedBackup)(nil),
 })
 
-// actionKinds assigns each action kind its number, which never changes.
+// actionKinds assigns each action kind its number, which never changes. boundActionKinds adds 63.
 var actionKinds = wire.NewUnion(map[uint8]Action{
 	1:  (*Retire)(nil),
 	2:  (*AddTenant)(nil),

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 )
 
@@ -19,6 +20,17 @@ func NewUnion[U Value](prototypes map[uint8]U) *Union[U] {
 		u.typeByKind[kind], u.kindByType[pointerType] = pointerType.Elem(), kind
 	}
 	return u
+}
+
+// AddKind returns a copy of the union that also has the type of prototype.
+func (u *Union[U]) AddKind(kind uint8, prototype U) *Union[U] {
+	if existing, isUsed := u.typeByKind[kind]; isUsed {
+		panic(fmt.Sprintf("wire: kind %d is that of %v", kind, existing))
+	}
+	extended := NewUnion(map[uint8]U{kind: prototype})
+	maps.Copy(extended.typeByKind, u.typeByKind)
+	maps.Copy(extended.kindByType, u.kindByType)
+	return extended
 }
 
 // GetKind returns the number of value's type. It panics if the union lacks that type.

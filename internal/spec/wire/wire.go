@@ -66,8 +66,8 @@ func Decode(data []byte, value Value) error {
 // IsDecoding reports whether fields are read from the buffer.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 
-// HasSuffix reports whether fields follow that a later protocol version has appended to a whole message. When encoding,
-// that is isPresent.
+// HasSuffix reports whether fields follow that a later release has appended to a stored value. When encoding, that
+// is isPresent.
 func (c *Codec) HasSuffix(isPresent bool) bool {
 	if c.decoding {
 		return len(c.buffer) > 0

@@ -25,27 +25,24 @@ const (
 	allIndices     protocol.IndexSet = 1<<7 - 1
 )
 
-// runVariants repeats test for every protocol version, with seeds that alternate between the curves.
+// runVariants repeats test with seeds that alternate between the curves.
 func runVariants(
 	t *testing.T, behavior cheat.Behavior, names []string, seedCount int, test func(*testing.T, *harness,
 		*protocoltest.Session),
 ) {
-	for version := protocol.MinSessionVersion; version <= protocol.LatestVersion; version++ {
-		for seed := range seedCount {
-			t.Run(fmt.Sprintf("%s/version %d/seed %d", behavior, version, seed), func(t *testing.T) {
-				t.Parallel()
-				cluster := protocoltest.NewCluster(9, 7, 5)
-				cluster.Genesis.ProtocolVersion = version
-				h := newHarness(t, cluster, uint64(seed), cheat.Group{Behavior: behavior, Nodes: names, Probability: 1})
-				session := cluster.NewSession(protocoltest.Curves[seed%2])
-				test(t, h, session)
-				for _, event := range h.events { // The simulation finds a cheat's session by its context.
-					if event.SessionID == session.SessionID.String() {
-						requireEqual(t, "context", event.Context, session.Context.String())
-					}
+	for seed := range seedCount {
+		t.Run(fmt.Sprintf("%s/seed %d", behavior, seed), func(t *testing.T) {
+			t.Parallel()
+			cluster := protocoltest.NewCluster(9, 7, 5)
+			h := newHarness(t, cluster, uint64(seed), cheat.Group{Behavior: behavior, Nodes: names, Probability: 1})
+			session := cluster.NewSession(protocoltest.Curves[seed%2])
+			test(t, h, session)
+			for _, event := range h.events { // The simulation finds a cheat's session by its context.
+				if event.SessionID == session.SessionID.String() {
+					requireEqual(t, "context", event.Context, session.Context.String())
 				}
-			})
-		}
+			}
+		})
 	}
 }
 

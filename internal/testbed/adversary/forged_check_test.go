@@ -1,14 +1,12 @@
 package adversary
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestForgedCheckHidesNoCancelingShares(t *testing.T) {
@@ -18,15 +16,6 @@ func TestForgedCheckHidesNoCancelingShares(t *testing.T) {
 		qualified := h.requireKey(s).GetQualified()
 		requireEqual(t, "injected cheats", fmt.Sprint(h.listReporters(cheat.StageInjected)),
 			fmt.Sprint(append([]string{coordinatorNames[0]}, cheaterNames...)))
-		if s.Version < protocol.Version5 {
-			knownissue.Bug{Name: "forged-check-before-version-5"}.ExpectFailure(t, func() error {
-				if qualified == allIndices {
-					return errors.New("both dealers of invalid shares are qualified")
-				}
-				return nil
-			})
-			return
-		}
 		requireEqual(t, "qualified dealers", qualified, allIndices&^cheaterIndices)
 		h.requireConvictions(protocol.OffenseInvalidShare)
 	})

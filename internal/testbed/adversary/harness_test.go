@@ -117,7 +117,7 @@ func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups
 		p.keyring = operator.Keyring
 		h.handlers[p.key] = p.interceptor.WrapHandler(memberHandler{member.New(member.Config{Genesis: genesis,
 			SigningKey: p.key,
-			MaxVersion: protocol.LatestVersion, Loop: &h.loop, Sender: p.interceptor, Host: p,
+			Loop:       &h.loop, Sender: p.interceptor, Host: p,
 			Random: protocoltest.NewRandom(p.key.String()), Logger: logger})})
 	}
 	leader := &port{harness: h, key: genesis.Referees[0].Key}

@@ -42,7 +42,7 @@ func newUnadmittedKey(index int) *signature.PrivateKey {
 
 // newForgedOutcome completes descriptor to 3 of 4 with unadmitted members, and signs the headers of the last three.
 func (r *Replica) newForgedOutcome(descriptor protocol.Descriptor) *forgedOutcome {
-	descriptor.ClusterID, descriptor.Version, descriptor.Threshold = r.Genesis.ClusterID, protocol.Version3, 3
+	descriptor.ClusterID, descriptor.Version, descriptor.Threshold = r.Genesis.ClusterID, protocol.LatestVersion, 3
 	random := r.drawDigest()
 	copy(descriptor.SessionID[:], random[:])
 	for len(descriptor.Members) < 4 {
@@ -103,7 +103,7 @@ func (r *Replica) sendForgedOutcomes(victim signature.PublicKey, request message
 		return false
 	}
 	members := held[0].Descriptor.Members
-	descriptor, err := view.GetDescriptor(&ledger.Session{Curve: group.Ed25519, Version: protocol.Version3,
+	descriptor, err := view.GetDescriptor(&ledger.Session{Curve: group.Ed25519, Version: protocol.LatestVersion,
 		Members: []record.EpochID{{Operator: operator.ID, Epoch: members[protocol.FindIndex(members, victim)-1].Epoch}}})
 	if r.logFailure(err) {
 		return false

@@ -33,8 +33,7 @@ type raftMessage struct {
 	isRejection                              bool
 	context                                  []byte
 	entries                                  []raftEntry
-	// incarnationsVersion is the optional suffix of the envelope.
-	incarnationsVersion uint64
+	incarnationsVersion                      uint64
 }
 
 type raftEntry struct {
@@ -60,9 +59,7 @@ func (m *raftMessage) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.rejectHint)
 	c.Bytes(&m.context, math.MaxInt32)
 	wire.List(c, &m.entries, math.MaxInt32)
-	if c.HasSuffix(m.incarnationsVersion != 0) {
-		wire.Uint(c, &m.incarnationsVersion)
-	}
+	wire.Uint(c, &m.incarnationsVersion)
 }
 
 func (m *raftMessage) hasType(messageType raftpb.MessageType) bool {
@@ -116,7 +113,7 @@ func (r *Replica) isStarving() bool { return r.isActive && r.Loop.Now() < r.star
 
 // starveFollowers keeps two followers connected, and tells them that their ledgers are current.
 func (r *Replica) starveFollowers(t *target) bool {
-	if !r.node.IsLeading() || r.isStarving() || !t.view.HasVersion4Rules() {
+	if !r.node.IsLeading() || r.isStarving() {
 		return false
 	}
 	r.drawFollowers()

@@ -8,14 +8,13 @@ import (
 )
 
 // exhaustRecipients asks the dealers of each open new key to justify for f members, with the replica's own approval.
-// It omits sessions before protocol version 5, which a follower can abort in this way.
 func (r *Replica) exhaustRecipients(view *ledger.View) {
 	sessions, err := view.ListOpenSessions()
 	if r.logFailure(err) {
 		return
 	}
 	for _, opened := range sessions {
-		if opened.Version < protocol.Version5 || opened.Generation > 0 {
+		if opened.Generation > 0 {
 			continue
 		}
 		descriptor, err := view.GetDescriptor(opened)

@@ -68,14 +68,14 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 	fmt.Fprintf(cmd.OutOrStdout(), "seeds=%d violations=%d faults=%d messages=%d reads=%d keys=%d reshares=%d "+
 		"disputed=%d aborted=%d ejected=%d shares_verified=%d signatures=%d partials=%d "+
 		"relayed=%d delegated=%d abbreviated=%d recoveries=%d erasures=%d authority_changes=%d attacks=%d "+
-		"actions=%d retirements=%d lying_replicas=%d upgrades=%d disasters=%d restores=%d returns=%d rescued_keys=%d "+
+		"actions=%d retirements=%d lying_replicas=%d disasters=%d restores=%d returns=%d rescued_keys=%d "+
 		"forks=%d max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
 		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures, summary.Partials,
 		summary.Relayed, summary.Delegated,
 		summary.Abbreviated, summary.Recoveries, summary.Erasures, summary.AuthorityChanges, summary.Attacks,
-		summary.Actions, summary.Retirements, summary.LyingReplicas, summary.Upgrades, summary.Disasters,
+		summary.Actions, summary.Retirements, summary.LyingReplicas, summary.Disasters,
 		summary.Restores, summary.Returns, summary.RescuedKeys, summary.Forks,
 		summary.MaxConvergenceTime.Round(time.Millisecond))
 	if err != nil {

@@ -28,7 +28,7 @@ const (
 )
 
 // fixedScripts must succeed, because their bugs are fixed.
-var fixedScripts = []string{"restore/lost-machines-stop-version-3", "restore/old-release-machine-loses-key"}
+var fixedScripts = []string{"restore/lost-machines-stop-replicas"}
 
 // TestScriptsShowTheirBugs runs each file testdata/AREA/NAME, which prints VIOLATION if its bug occurs.
 func TestScriptsShowTheirBugs(t *testing.T) {
@@ -62,7 +62,7 @@ func TestScriptsShowTheirBugs(t *testing.T) {
 	}
 }
 
-// buildPrograms returns a directory with this build, beside which the scripts find that of 36c4681.
+// buildPrograms returns a directory with this build.
 func buildPrograms(t *testing.T) string {
 	runCommand := func(name string, arguments ...string) string {
 		process := exec.CommandContext(t.Context(), name, arguments...)
@@ -71,9 +71,6 @@ func buildPrograms(t *testing.T) string {
 	}
 	directory := filepath.Join(t.TempDir(), "bin")
 	runCommand("go", "build", "-buildvcs=false", "-o", directory+"/", "./cmd/...")
-	if err := os.Symlink(runCommand("scripts/build-previous-release", "36c4681"), directory+"-36c4681"); err != nil {
-		t.Fatal(err)
-	}
 	return directory
 }
 

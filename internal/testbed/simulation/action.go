@@ -54,7 +54,6 @@ func (s *simulation) scheduleActions() {
 	for range s.random.IntN(maxActionCount + 1) {
 		s.scheduleAction(s.drawDuration(faultDuration), drawElement(s, kinds))
 	}
-	s.scheduleUpgrade()
 }
 
 func (s *simulation) scheduleAction(start time.Duration, kind actionKind) {

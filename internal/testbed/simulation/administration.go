@@ -30,33 +30,6 @@ func (s *simulation) commitAction(action record.Action, next func()) {
 	}, next)
 }
 
-// scheduleUpgrade restarts each node with support for the latest protocol version, and then selects that.
-func (s *simulation) scheduleUpgrade() {
-	if s.genesis.ProtocolVersion == protocol.LatestVersion {
-		return
-	}
-	duration := s.drawDuration(faultDuration - time.Second)
-	for _, n := range s.nodes {
-		n.maxVersion = s.genesis.ProtocolVersion
-		s.clock.Schedule(s.drawDuration(duration), func() {
-			n.maxVersion = protocol.LatestVersion
-			s.restartNode(n, s.drawDuration(300*time.Millisecond))
-		})
-	}
-	s.clock.Schedule(duration, s.selectLatestVersion)
-}
-
-// selectLatestVersion ends with a backup, unless the latest one holds every record that operators do not retain.
-func (s *simulation) selectLatestVersion() {
-	s.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}, func() {
-		s.result.Upgrades++
-		if latest := s.backups.latestRecorded; latest == nil || latest.size <= s.backups.lastUnretainedIndex {
-			s.backups.areStopped = false
-			s.takeBackup()
-		}
-	})
-}
-
 // replaceOperators admits up to f+1 operators, and then retires as many honest ones. A restore loses a key that all of
 // those held, unless one of their key files still exists.
 func (s *simulation) replaceOperators() {
@@ -149,7 +122,6 @@ func (s *simulation) exemptKey() {
 	for _, key := range s.history.acknowledged.keys {
 		if vault, err := s.history.view.FindVault(key.owner); err == nil && len(vault.Generations) > 1 {
 			nonce, index := s.random.Uint64(), vault.Generations[0].IssueIndex
-			// Each attempt signs again, because the selection of protocol version 4 voids an earlier exemption.
 			s.commitRecord("exempt a key", (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
 				return signAction(view.GetAuthority(), nonce, ledgertest.NewExemption(view, index))
 			}, nil)
@@ -179,7 +151,7 @@ func (s *simulation) addAndRevokeObserver() {
 	observer := ledgertest.NewParty(s.allocateName("observer"))
 	var addition, revocation record.Action = &record.AddAuditor{Party: observer},
 		&record.RevokeAuditor{Name: observer.Name}
-	if s.history.view.HasVersion4Rules() && s.drawBool(0.5) {
+	if s.drawBool(0.5) {
 		addition, revocation = &record.AddArchivist{Party: observer}, &record.RevokeArchivist{Name: observer.Name}
 	}
 	s.commitAction(addition, func() {

@@ -31,8 +31,6 @@ type backups struct {
 	taken   []*backup
 	// latestRecorded is the longest backup that the ledger has recorded, or nil.
 	latestRecorded *backup
-	// lastUnretainedIndex is that of the last record that operators would have retained from protocol version 4.
-	lastUnretainedIndex uint64
 	// areStopped prevents further backups.
 	areStopped bool
 }
@@ -156,12 +154,4 @@ func (s *simulation) restoreBackup(source *backup, n *node) {
 	prefix := archivetest.Memory{Archive: source.archive.Archive, Pages: source.archive.Pages[:source.pageCount]}
 	s.reportViolation(archivetest.RestoreFile(prefix.EncodeFile(), storage.State, s.genesis, &vaultHashKey))
 	s.reportViolation(replication.MarkRestored(storage, s.genesis.ComputeDigest()))
-}
-
-func isRetained(view *ledger.View, index uint64) (isFound bool) {
-	protocoltest.Require(view, view.ScanRetainedEntries(index, func(entry *ledger.RetainedEntry) bool {
-		isFound = entry.Index == index
-		return false
-	}))
-	return isFound
 }

@@ -19,7 +19,6 @@ func newLyingSimulation(t *testing.T) *simulation {
 
 func newLyingSimulationOfSeed(seed uint64) *simulation {
 	s := newSimulation(seed, Options{HasLyingReplica: true})
-	s.clock.Schedule(0, s.selectLatestVersion)
 	s.coalition = coalition{simulation: s, plan: cheat.Plan{StartTime: startTime}}
 	for _, n := range s.nodes {
 		n.isCheater = false

@@ -61,8 +61,6 @@ type node struct {
 	key signature.PublicKey
 	// authority survives a crash and the loss of disk, as its file is beside the key file.
 	authority *protocol.AuthorityTracker
-	// maxVersion is the highest protocol version that the next process supports.
-	maxVersion protocol.Version
 	// keyFile is the encoded key file. No fault damages it.
 	keyFile []byte
 	disk    disk
@@ -112,7 +110,6 @@ func (s *simulation) createNodes() {
 	s.maxOffloadDelay = drawElement(s, offloadDelays)
 	committeeSize := 3*faultLimit + 1
 	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
-	s.genesis.ProtocolVersion = drawElement(s, []protocol.Version{protocol.Version3, protocol.LatestVersion})
 	secret := identity.Secret(protocol.ComputeDigest("simulation-referee-secret", fmt.Append(nil, s.result.Seed)))
 	refereeKeys := &identity.KeyFile{RefereeSecret: &secret}
 	s.genesis.VRFKey = refereeKeys.DeriveVRFKey().GetPublicKey()
@@ -166,7 +163,7 @@ func (s *simulation) addNode(name string, role role, storeCount int, refereeSecr
 	keys := identity.KeyFile{SigningKey: protocoltest.NewKey(name), RefereeSecret: refereeSecret}
 	n := &node{name: name, role: role, key: keys.SigningKey.GetPublicKey(), keyFile: protocoltest.Require(keys.Encode()),
 		disk: newEmptyDisk(storeCount), links: make(map[signature.PublicKey]*link), maxOffloadDelay: s.maxOffloadDelay,
-		authority: protocol.NewAuthorityTracker(s.genesis), maxVersion: protocol.LatestVersion}
+		authority: protocol.NewAuthorityTracker(s.genesis)}
 	s.createLinks(n)
 	s.nodes = append(s.nodes, n)
 	return n
@@ -200,7 +197,7 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	}
 	switch n.role {
 	case roleReferee:
-		settings := machine.Settings{EnrollmentDelay: enrollmentDelay, ClosingDelay: closingDelay, MaxVersion: n.maxVersion}
+		settings := machine.Settings{EnrollmentDelay: enrollmentDelay, ClosingDelay: closingDelay}
 		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(),
 			Name: n.name, Authority: n.authority, Storage: n.disk.getStorage(), OnLeadershipChange: p.handleLeadership,
 			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
@@ -211,11 +208,11 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 		}
 	case roleCoordinator:
 		p.handler = coordinator.NewNode(coordinator.Options{Genesis: s.genesis, Loop: p, Sender: sender, Random: random,
-			Authority: n.authority, MaxVersion: n.maxVersion, Logger: logger,
+			Authority: n.authority, Logger: logger,
 			OnDirectory: func(directory *message.Directory) { p.directory = directory }})
 	case roleOperator:
 		p.operator, err = operator.NewNode(context.Background(), operator.Options{Name: n.name, Genesis: s.genesis,
-			Keys: n.readKeyFile(), Authority: n.authority, MaxVersion: n.maxVersion, MeasureLoad: p.measureLoad,
+			Keys: n.readKeyFile(), Authority: n.authority, MeasureLoad: p.measureLoad,
 			EnrollmentDelay: enrollmentDelay, RunSlowTask: s.runRecovery,
 			UpdateKeyFile: p.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
 			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure})

@@ -54,16 +54,15 @@ func newRecordHistory(vaultHashKey protocol.Secret) recordHistory {
 		sessions: make(map[string]*sessionHistory), vaultHashKey: vaultHashKey}
 }
 
-// monitorReturns updates each operator's returnTime. Before protocol version 4, and for a cheater, the delay starts
+// monitorReturns updates each operator's returnTime. For a cheater, the delay starts
 // only once every replica shows the operator offline.
 func (s *simulation) monitorReturns() {
 	now := s.clock.Now()
 	for _, n := range s.operators {
-		isAnswering := !n.isCheater && s.history.view.HasVersion4Rules()
 		if s.isRecovering || s.failsProbes(n) || !s.areLinksHealthy(n, s.referees, now-monitorInterval) ||
 			slices.ContainsFunc(s.referees, func(replica *node) bool {
 				p := replica.process
-				return p.referee.GetLeadership().Leader == 0 || !isAnswering && !isShownOffline(p.getView(), n)
+				return p.referee.GetLeadership().Leader == 0 || n.isCheater && !isShownOffline(p.getView(), n)
 			}) {
 			n.returnTime = now
 		}
@@ -76,7 +75,7 @@ func (s *simulation) checkObservation(replica *node, observation *record.Observa
 	for _, absence := range observation.Absences {
 		operator := view.Registry.Operators[absence.Operator]
 		n := s.findOperator(operator.SigningKey)
-		if view.HasVersion4Rules() && !n.isCheater && !operator.IsRemoved() && !s.isRecovering &&
+		if !n.isCheater && !operator.IsRemoved() && !s.isRecovering &&
 			s.areLinksHealthy(n, []*node{replica}, s.clock.Now()-maxReturnDelay) {
 			return fmt.Errorf("%s observed %s as %v, which it has reached for over %v", replica.name, n.name,
 				absence.Availability, maxReturnDelay)
@@ -116,9 +115,6 @@ func readAvailabilityAt(view *ledger.View, operator *ledger.Operator, index uint
 // checkRecord checks a new ledger entry against what the run has really done, without the ledger's own rules.
 func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 	entry := protocoltest.Require(view.GetRecord(index))
-	if record.IsReinstated(entry.Body) && !isRetained(view, index) {
-		s.backups.lastUnretainedIndex = index
-	}
 	switch body := entry.Body.(type) {
 	case *record.Open:
 		return s.checkOpen(view, index, body)

@@ -16,7 +16,6 @@ import (
 func newDisasterSimulation(t *testing.T, kinds ...actionKind) *simulation {
 	s := newHonestSimulation(t)
 	s.ending, s.losesAllDisks = endingDisaster, true
-	s.clock.Schedule(0, s.selectLatestVersion)
 	s.clock.Schedule(15*time.Second, func() {
 		s.takeBackup()
 		s.backups.areStopped = true

@@ -57,7 +57,7 @@ type Counters struct {
 	// exported shares have yielded.
 	Restores, Returns, RescuedKeys uint64
 	// Each of these is at most 1 per run.
-	LyingReplicas, Upgrades, Disasters, Forks uint64
+	LyingReplicas, Disasters, Forks uint64
 }
 
 // Result describes one run.

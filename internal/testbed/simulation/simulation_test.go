@@ -16,8 +16,8 @@ func TestSeedsKeepPromises(t *testing.T) {
 	var summary Summary
 	t.Cleanup(func() {
 		if summary.SeedCount == 12 && slices.Contains([]uint64{summary.Recoveries, summary.Attacks, summary.Signatures,
-			summary.Actions, summary.Upgrades, summary.Disasters, summary.RescuedKeys, summary.Forks}, 0) {
-			t.Errorf("the totals are %+v, expected recoveries, attacks, signatures, actions, upgrades, disasters, "+
+			summary.Actions, summary.Disasters, summary.RescuedKeys, summary.Forks}, 0) {
+			t.Errorf("the totals are %+v, expected recoveries, attacks, signatures, actions, disasters, "+
 				"rescued keys and forks", summary)
 		}
 	})

@@ -36,7 +36,6 @@ func (s *Summary) AddResult(result Result) {
 	s.Actions += result.Actions
 	s.Retirements += result.Retirements
 	s.LyingReplicas += result.LyingReplicas
-	s.Upgrades += result.Upgrades
 	s.Disasters += result.Disasters
 	s.Restores += result.Restores
 	s.Returns += result.Returns

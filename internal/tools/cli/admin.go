@@ -158,11 +158,8 @@ func newSetAddressCommand() *cobra.Command {
 		if err != nil {
 			return nil, command.WithExitStatus(command.ExitUsage, err)
 		}
-		address := &record.SetAddress{Node: arguments[0], Address: arguments[1], APIAddress: *apiAddress}
-		action := record.Action(address)
-		if call.hasVersion3Rules() {
-			action = &record.MoveNode{SetAddress: *address, ProposalTime: record.NewTimestamp(time.Now())}
-		}
+		action := &record.MoveNode{ProposalTime: record.NewTimestamp(time.Now()),
+			SetAddress: record.SetAddress{Node: arguments[0], Address: arguments[1], APIAddress: *apiAddress}}
 		return []record.Action{action}, validateNameArgument("NODE", arguments[0])
 	})
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
@@ -49,12 +48,6 @@ func (c *adminInvocation) getAuthority() *protocol.Authority {
 	return authority
 }
 
-// hasVersion3Rules reports whether the cluster is known to have selected protocol version 3.
-func (c *adminInvocation) hasVersion3Rules() bool {
-	return c.genesis.ProtocolVersion >= protocol.Version3 || c.getAuthority().Number > 0 ||
-		c.status.GetProtocolVersion() >= uint32(protocol.Version3)
-}
-
 // authorityEditor completes the change after current from a command's arguments.
 type authorityEditor func(arguments []string, current *protocol.Authority, change *protocol.AuthorityChange) error
 
@@ -71,9 +64,6 @@ func newAuthorityCommand(cmd *cobra.Command, find authorityFinder, edit authorit
 		}
 		if _, err := current.ApplyChange(&change.AuthorityChange, nil); err != nil {
 			return nil, command.WithExitStatus(command.ExitUsage, err)
-		}
-		if !call.hasVersion3Rules() {
-			return nil, errors.New("this change needs protocol version 3; run `keyforge admin set-protocol-version 3`")
 		}
 		return []*administration.Change{newActionChange(change, 0)}, nil
 	})

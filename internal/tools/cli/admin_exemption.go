@@ -30,19 +30,13 @@ The command must reach a replica, also with --output, because the change names t
 			}
 		}
 		var root protocol.Digest
-		if root.UnmarshalText([]byte(call.status.GetLedgerRoot())) != nil && (call.status == nil ||
-			call.status.GetProtocolVersion() >= uint32(protocol.Version4)) {
+		if root.UnmarshalText([]byte(call.status.GetLedgerRoot())) != nil {
 			return nil, fmt.Errorf("%w: an exemption names the ledger's root, which no replica has reported",
 				client.ErrUnavailable)
 		}
 		for batch := range slices.Chunk(indices, record.MaxBatchSize) {
-			exemption := record.ExemptKeys{IssueIndices: batch}
-			if call.status.GetProtocolVersion() < uint32(protocol.Version4) {
-				actions = append(actions, &exemption)
-			} else {
-				actions = append(actions,
-					&record.ExemptBranchKeys{ExemptKeys: exemption, Size: call.status.GetLedgerSize(), Root: root})
-			}
+			actions = append(actions, &record.ExemptBranchKeys{ExemptKeys: record.ExemptKeys{IssueIndices: batch},
+				Size: call.status.GetLedgerSize(), Root: root})
 		}
 		return actions, nil
 	})

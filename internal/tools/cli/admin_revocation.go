@@ -67,16 +67,13 @@ func (c *adminInvocation) warnOfRemainingKeys(revoked protocol.Party) {
 	}
 }
 
-// findRevocableKey returns the current key of the tenant name. It returns "" before protocol version 3, and for an
-// administrator who signs offline: from version 3, the ledger refuses a revocation without a key if it is ambiguous.
+// findRevocableKey returns the current key of the tenant name. It returns "" for an administrator who signs
+// offline: the ledger refuses a revocation without a key if it is ambiguous.
 func (c *adminInvocation) findRevocableKey(ctx context.Context, name string) (string, error) {
 	status, err := c.getCurrentStatus(ctx)
 	if err != nil {
 		_, err = fmt.Fprintln(c.stderr, "warning: cannot look up the tenant's key:", err)
 		return "", err
-	}
-	if status.GetProtocolVersion() < uint32(protocol.Version3) {
-		return "", nil
 	}
 	keys, isKnown := listActiveTenantKeys(status, name)
 	switch {

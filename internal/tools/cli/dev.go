@@ -60,8 +60,6 @@ every party, so its keys must never protect anything of value.`,
 		"use the lowest free ports from this one on, 1024 to 10239 (default: random ports from 10240 to 16383)")
 	cmd.Flags().IntVar(&spec.TenantCount, "tenants", 0,
 		"number of tenants besides the administrator, with profiles in DIR/clients")
-	cmd.Flags().Uint8Var((*uint8)(&spec.ProtocolVersion), "protocol-version", 0,
-		"protocol version of the genesis (default: the latest)")
 	return cmd
 }
 

@@ -49,7 +49,7 @@ no secret of any operator, tenant or administrator.`,
 				return err
 			}
 			nextStep := formatBundleInstruction(outputDirectory)
-			if topology.ProtocolVersion >= protocol.Version3 && len(keys) < int(topology.AdministratorQuorum) {
+			if len(keys) < int(topology.AdministratorQuorum) {
 				nextStep = `Next, a quorum must sign the genesis: see "keyforge genesis sign".`
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Created cluster %s with %d operators on %s.\n%s\n",

@@ -214,7 +214,7 @@ ready         %s
 leader        %s
 referees      %s
 coordinators  %s
-protocol      up to version %d
+protocol      version %d
 epoch         %d (key file holds %v)
 ledger index  %d, %s
 shares        %d stored, %d recovering, %d lost

@@ -23,7 +23,7 @@ func newSpendingKeyEnrollCommand() *cobra.Command {
 
 The first enrollment also names the tenant's recovery key, permanently. Its public key suffices. Without --recovery-key,
 the command writes a new one to FILE.recovery. If the tenant already has a vault, both keys are pending for the
-enrollment delay, seven days by default. Pass a spending key from before protocol version 4 as FILE or in
+enrollment delay, seven days by default. Pass a spending key that an earlier release enrolled as FILE or in
 --spending-key, or its next signature cancels the enrollment.
 
 Every later enrollment needs a signature by the recovery key, and takes effect at once.
@@ -65,8 +65,6 @@ func (c *clientInvocation) enrollSpendingKey(
 	enrollment := client.Enrollment{SpendingKey: spendingKey, CurrentKey: keys.spending,
 		AbandonLostChain: abandonLostChain}
 	switch {
-	case keys.recovery == nil && !status.GetSupportsRecoveryKey():
-		return c.client.EnrollSpendingKey(ctx, spendingKey, keys.spending)
 	case keys.recovery == nil && isReplacement:
 		return nil, fmt.Errorf("tenant %s has recovery key %s, which alone replaces its spending key; pass it in "+
 			"--recovery-key", status.GetTenant(), status.GetRecoveryKey())

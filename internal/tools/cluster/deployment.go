@@ -154,9 +154,9 @@ func (d *deployment) addRefereeSecret(node *plannedNode) error {
 	return err
 }
 
-// signGenesis needs a quorum, and protocol version 3: builds that lack it refuse a genesis with approvals.
+// signGenesis signs only if signers are a quorum.
 func (d *deployment) signGenesis(signers ...*signature.PrivateKey) {
-	if d.genesis.ProtocolVersion >= protocol.Version3 && len(signers) >= int(d.genesis.AdministratorQuorum) {
+	if len(signers) >= int(d.genesis.AdministratorQuorum) {
 		d.genesis.Sign(signers...)
 	}
 }

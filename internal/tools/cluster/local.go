@@ -34,10 +34,9 @@ type Spec struct {
 	FailureDomainCount int
 	CoordinatorCount   int
 	// TenantCount is the number of tenants besides the administrator, who is a tenant too.
-	TenantCount     int
-	CommitteeSize   uint8
-	Threshold       uint8
-	ProtocolVersion protocol.Version
+	TenantCount   int
+	CommitteeSize uint8
+	Threshold     uint8
 	// FirstPort, if set, selects the lowest free ports from it on, instead of random ones. Open never moves a port
 	// below 10240.
 	FirstPort int
@@ -50,7 +49,6 @@ func (s *Spec) applyDefaults() {
 	s.CoordinatorCount = cmp.Or(s.CoordinatorCount, max(2, min(s.OperatorCount/50, runtime.GOMAXPROCS(0)/8)))
 	s.CommitteeSize = cmp.Or(s.CommitteeSize, DefaultCommitteeSize)
 	s.Threshold = cmp.Or(s.Threshold, DefaultThreshold)
-	s.ProtocolVersion = cmp.Or(s.ProtocolVersion, protocol.LatestVersion)
 }
 
 func (s *Spec) validate() error {
@@ -129,7 +127,7 @@ func formatName(prefix string, index, count int) string {
 
 func (c *Cluster) writeLocalCluster(spec Spec) error {
 	d := newDeployment(protocol.Genesis{
-		ClusterID: generateClusterID(), ProtocolVersion: spec.ProtocolVersion,
+		ClusterID: generateClusterID(), ProtocolVersion: protocol.LatestVersion,
 		CommitteeSize: spec.CommitteeSize, Threshold: spec.Threshold, AdministratorQuorum: 1,
 	})
 	if err := c.planLocalNodes(d, spec); err != nil {

@@ -126,16 +126,13 @@ func (a *announcer) reportProblems(replica *status.Replica) {
 // ledger lacks, as after a restore from a backup. Otherwise the ledger would accept replaced keys again.
 func StartProposer(c *Context) {
 	var proposedChange []byte
-	var hadVersion5Rules bool // Those accept a change that the ledger has rejected before.
 	proposeNextChange := func() {
-		view := c.GetView()
-		number := view.GetAuthority().Number
+		number := c.GetView().GetAuthority().Number
 		missing := c.Authority.GetAuthority().ListChanges(number)
-		if len(missing) == 0 || bytes.Equal(missing[0], proposedChange) && hadVersion5Rules == view.HasVersion5Rules() ||
-			!view.HasVersion3Rules() {
+		if len(missing) == 0 || bytes.Equal(missing[0], proposedChange) {
 			return
 		}
-		proposedChange, hadVersion5Rules = missing[0], view.HasVersion5Rules()
+		proposedChange = missing[0]
 		signed := new(record.SignedAction)
 		_ = wire.Decode(missing[0], signed) // The tracker holds only changes that were decoded and verified.
 		c.ProposeCommand(c.NewCommand(signed), func(_ uint64, err error) {

@@ -12,8 +12,6 @@ import (
 type Ledger interface {
 	GetAuthority() *protocol.Authority
 	GetRegistry() *ledger.Registry
-	HasVersion3Rules() bool
-	HasVersion5Rules() bool
 }
 
 // Context holds the dependencies of this package's machines.

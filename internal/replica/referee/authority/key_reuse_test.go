@@ -12,8 +12,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-func TestVersion5CommitsAnAdoptedChangeWithAReusedKey(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version4})
+func TestLeaderCommitsAnAdoptedChangeWithAReusedKey(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
 	auditor, authority := ledgertest.NewParty("auditor"), c.Genesis.GetAuthority()
 	c.RequireSuccess(c.SubmitAction(&record.AddAuditor{Party: auditor}))
 	change := record.NewChangeAuthority(authority)
@@ -21,12 +21,7 @@ func TestVersion5CommitsAnAdoptedChangeWithAReusedKey(t *testing.T) {
 	validity.LearnAuthority(c.Authorities[c.Followers[0].GetStatus().Name],
 		[][]byte{wire.Encode(ledgertest.SignCurrentAction(authority, change))})
 	c.Loop.Advance(6 * time.Second)
-	if !hasProblem(c.Leader, "lacks authority change 1") {
-		t.Fatalf("the problems are %v, expected that version 4 rejects the change", c.Leader.GetStatus().Problems)
-	}
 
-	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version5}))
-	c.Loop.Advance(time.Second)
 	requireAuthorityEverywhere(c, 1)
 	c.RequireSuccess(c.SubmitAction(ledgertest.NewAdministratorChange(c.Leader.GetView().GetAuthority(), "dana")))
 }

@@ -60,8 +60,8 @@ func (m *archiveMonitor) isReportExpired() bool {
 	return m.size > 0 && m.Now()-m.reportTime >= maxArchiveLag
 }
 
-// listStoppedArchivists returns the names of the current archivists whose reports have expired. From version 5,
-// no backup may be recorded without them.
+// listStoppedArchivists returns the names of the current archivists whose reports have expired.
+// No backup may be recorded without them.
 func (m *archiveMonitor) listStoppedArchivists() (names []string) {
 	registry := m.GetView().GetRegistry()
 	for key, reportTime := range m.reportTimes {

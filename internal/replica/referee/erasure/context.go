@@ -13,7 +13,6 @@ type Ledger interface {
 	GetRegistry() *ledger.Registry
 	GetRetentionEndIndex() uint64
 	GetSize() uint64
-	HasVersion3Rules() bool
 	ListEpochStates(operators ...*ledger.Operator) ([]ledger.EpochState, error)
 }
 

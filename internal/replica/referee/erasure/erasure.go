@@ -46,7 +46,7 @@ func Start(c *Context) {
 
 func (n *notifier) refreshStates() {
 	// A replica without a leader may have an old disk, or none.
-	if _, hasLeader := n.GetLeader(); !hasLeader || !n.GetView().HasVersion3Rules() {
+	if _, hasLeader := n.GetLeader(); !hasLeader {
 		n.Schedule(refreshInterval, n.refreshStates)
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -104,20 +103,6 @@ func TestErasureNeedsFourSignaturesOnTheOperatorsOwnRecord(t *testing.T) {
 	c.Loop.Advance(10 * refereetest.NetworkDelay)
 	c.RequireEqual("the epoch count of the record's operator", len(c.KeyFiles[first.Name].Epochs), 1)
 	c.RequireEqual("the epoch count of another operator", len(c.KeyFiles[c.Genesis.Operators[1].Name].Epochs), 2)
-	requireErasure(c)
-}
-
-func TestNothingIsErasedBeforeVersion3(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
-	for _, n := range c.Operators {
-		protocoltest.Require(n.RotateEpoch())
-	}
-	c.Loop.Advance(30 * time.Second)
-	requireDelay(c, "", "protocol version 3")
-	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
-	c.Loop.Advance(5 * time.Second)
-	requireDelay(c, "until a backup covers", "referee backup")
-	c.TakeBackup()
 	requireErasure(c)
 }
 

@@ -20,8 +20,8 @@ type keyHolder struct {
 	name string
 }
 
-func startKeyHolder(t *testing.T, version protocol.Version) keyHolder {
-	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 8, ProtocolVersion: version})
+func startKeyHolder(t *testing.T) keyHolder {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 8})
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 	id := c.GetKey(c.Leader, "vault").Descriptor.Members[0].Operator
 	return keyHolder{c, id, c.Genesis.Operators[id].Name}
@@ -47,7 +47,7 @@ func (h keyHolder) requireAdvice(isNeeded bool, expectedReason string, expectedE
 func TestRestoredOlderKeyFileDoesNotAllowDestruction(t *testing.T) {
 	for name, backupEpochCount := range map[string]int{"without epochs": 0, "with an erased epoch": 1} {
 		t.Run(name, func(t *testing.T) {
-			h := startKeyHolder(t, protocol.LatestVersion)
+			h := startKeyHolder(t)
 			backupEpochs := slices.Clone(h.KeyFiles[h.name].Epochs[:backupEpochCount])
 			h.RequireSuccess(h.SubmitAction(new(record.RotatePool)))
 			h.Loop.Advance(30 * time.Second)
@@ -66,7 +66,7 @@ func TestRestoredOlderKeyFileDoesNotAllowDestruction(t *testing.T) {
 }
 
 func TestUnregisteredEpochIsErasedWithTheRegisteredOnes(t *testing.T) {
-	h := startKeyHolder(t, protocol.LatestVersion)
+	h := startKeyHolder(t)
 	h.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.EpochRegistration](m) }
 	protocoltest.Require(h.Operators[h.id].RotateEpoch())
 	h.retireOperator()
@@ -76,12 +76,10 @@ func TestUnregisteredEpochIsErasedWithTheRegisteredOnes(t *testing.T) {
 	h.RequireEqual("the problem count", len(h.Leader.GetStatus().Problems), 0)
 }
 
-func TestKeyFileIsNeededUntilVersion5CertifiesTheFinalErasure(t *testing.T) {
-	h := startKeyHolder(t, protocol.Version4)
+func TestKeySurvivesARestoreAfterTheFinalErasure(t *testing.T) {
+	h := startKeyHolder(t)
 	h.retireOperator()
 	backup := h.TakeBackup()
-	h.requireAdvice(true, "protocol version 5")
-	h.RequireSuccess(h.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version5}))
 	h.requireAdvice(false, "destroy it")
 
 	publicKey := h.GetKey(h.Leader, "vault").Record.PublicKey

@@ -13,7 +13,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
@@ -75,7 +74,7 @@ func (f conflictFixture) requireFollowedAuthority(expected *protocol.Authority) 
 }
 
 func TestRestoredReplicasFollowTheAuthorityOfMostOperators(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+	for _, version := range []protocol.Version{protocol.LatestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			f := startConflictFixture(t, version)
 			confirmed := f.confirmChanges()
@@ -93,7 +92,7 @@ func TestRestoredReplicasFollowTheAuthorityOfMostOperators(t *testing.T) {
 }
 
 func TestReplicasFollowAReinstatedChangeThatNoOperatorHasAnnounced(t *testing.T) {
-	f := startConflictFixture(t, protocol.Version5)
+	f := startConflictFixture(t, protocol.LatestVersion)
 	f.commitAction(ledgertest.NewVRFKeyChange(f.Leader.GetView().GetAuthority(), "confirmed"))
 	confirmed := f.Leader.GetView().GetAuthority()
 	f.offerAbandonedChange(1, time.Hour)
@@ -103,27 +102,8 @@ func TestReplicasFollowAReinstatedChangeThatNoOperatorHasAnnounced(t *testing.T)
 	f.requireFollowedAuthority(confirmed)
 }
 
-// Replicas of release 36c4681 did not let operators prove that a record follows a recovery.
-func TestFollowedChangeIsReinstatedWithoutAProofOfItsBranch(t *testing.T) {
-	f := startConflictFixture(t, protocol.Version4)
-	f.CreateKeys(f.Leader, 4) // The confirmed change then has the higher ledger index.
-	confirmed, registry := f.confirmChanges(), f.Leader.GetView().Registry
-	f.Intercept = func(m *refereetest.Message) {
-		if page, isPage := m.Content.(*message.RetainedRecords); isPage && registry.FindOperatorByKey(m.From) != nil {
-			page.Entries = slices.DeleteFunc(page.Entries, func(entry record.CertifiedEntry) bool {
-				var decoded record.Record
-				f.RequireSuccess(wire.Decode(entry.Entry, &decoded))
-				return record.GetRecovery(decoded.Body) != nil
-			})
-		}
-	}
-	f.recoverReferee(f.backup)
-	f.requireFollowedAuthority(confirmed)
-	f.requireFollowedAuthority(f.Leader.GetView().GetAuthority())
-}
-
 func TestRecordsAreCollectedAgainUnderTheConfirmedReplicaKeys(t *testing.T) {
-	f := startConflictFixture(t, protocol.Version5)
+	f := startConflictFixture(t, protocol.LatestVersion)
 	for index, node := range f.Genesis.Referees[:record.CertificationQuorum] {
 		name := "new-" + node.Name
 		node.Key = ledgertest.NewParty(name).Key
@@ -156,7 +136,7 @@ func TestRecordsAreCollectedAgainUnderTheConfirmedReplicaKeys(t *testing.T) {
 }
 
 func TestKnownIssueBackupHoldsAnAbandonedChange(t *testing.T) {
-	f := startConflictFixture(t, protocol.Version5)
+	f := startConflictFixture(t, protocol.LatestVersion)
 	confirmed := f.confirmChanges()
 	f.RestoreBackup(f.abandonedBackup)
 	knownissue.Bug{Name: "replica-follows-abandoned-change"}.ExpectFailure(t, func() error {
@@ -168,7 +148,7 @@ func TestKnownIssueBackupHoldsAnAbandonedChange(t *testing.T) {
 }
 
 func TestBackupOfTheAbandonedBranchDoesNotReplaceAConfirmedChange(t *testing.T) {
-	f := startConflictFixture(t, protocol.Version5)
+	f := startConflictFixture(t, protocol.LatestVersion)
 	confirmed := f.confirmChanges()
 	for index := range f.Replicas {
 		f.RestoreDisk(index, f.abandonedBackup)

@@ -8,8 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
@@ -36,16 +34,6 @@ func TestListingMarksOnlyTheKeysOfAnEarlierRecoveryAsAbandoned(t *testing.T) {
 	}
 }
 
-func TestListingMarksAnAbandonedKeyAtVersion4(t *testing.T) {
-	first, _ := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4}).loseKeysInTwoDisasters()
-	knownissue.Bug{Name: "second-recovery-drops-logged-key"}.ExpectFailure(t, func() error {
-		if !first.IsAbandoned {
-			return errors.New("a key of an abandoned branch can contradict an entry of a surviving Raft log")
-		}
-		return nil
-	})
-}
-
 func TestListingReportsTheSizeThatHonestOperatorsHaveSeen(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
@@ -61,29 +49,6 @@ func TestListingReportsTheSizeThatHonestOperatorsHaveSeen(t *testing.T) {
 	}
 	if missing := f.RestoreBackup(backup); !isForged || missing.SeenLedgerSize != lostSize {
 		t.Fatalf("SeenLedgerSize is %d, expected %d (forged: %t)", missing.SeenLedgerSize, lostSize, isForged)
-	}
-}
-
-func TestListOfAVersion3BackupIsNeverComplete(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
-	backup := f.TakeBackup()
-	f.admitOperator("unknown")
-	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version4})
-	if missing := f.RestoreBackup(backup); missing.IsComplete() || len(missing.SilentOperators) > 0 {
-		t.Fatalf("the listing before the recovery is %+v, expected an incomplete one without silent operators", missing)
-	}
-	f.AcceptLoss()
-	if missing := f.ListMissingKeys(f.Leader); missing.IsComplete() || !f.Leader.GetView().HasVersion4Rules() {
-		t.Fatalf("the listing after the recovery is %+v, expected an incomplete one at version 4", missing)
-	}
-	f.createKey("later")
-}
-
-func TestListOfABackupAfterTheSelectionOfVersion4IsComplete(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
-	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version4})
-	if missing := f.RestoreBackup(f.TakeBackup()); !missing.IsComplete() {
-		t.Fatalf("the listing is %+v, expected a complete one", missing)
 	}
 }
 

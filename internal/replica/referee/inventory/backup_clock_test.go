@@ -1,13 +1,11 @@
 package inventory_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // loseMisdatedBackup records a recovery with fast clocks, and restores the first of two later backups.
@@ -24,18 +22,7 @@ func (f fixture) loseMisdatedBackup() (reportedSize, recordedSize int) {
 }
 
 func TestListingReportsAMissingBackupThatIsDatedBeforeItsRecovery(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version5})
+	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.LatestVersion})
 	reportedSize, recordedSize := f.loseMisdatedBackup()
 	f.RequireEqual("MissingBackupSize", reportedSize, recordedSize)
-}
-
-func TestListingReportsAMisdatedBackupAtVersion4(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4})
-	reportedSize, recordedSize := f.loseMisdatedBackup()
-	knownissue.Bug{Name: "fast-clocks-hide-missing-backup"}.ExpectFailure(t, func() error {
-		if reportedSize != recordedSize {
-			return fmt.Errorf("MissingBackupSize is %d, expected %d", reportedSize, recordedSize)
-		}
-		return nil
-	})
 }

@@ -36,7 +36,7 @@ func (f fixture) recoverFirstBranch(clockOffset time.Duration) (publicKey, short
 }
 
 func TestBackupRecordOfAnotherBranchDeletesNoClosing(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, shortBackup, longBackup := f.recoverFirstBranch(0)
 	f.requireVaultState(publicKey, ledger.VaultClosed)
 	f.requireReinstatedClosing(longBackup, publicKey)
@@ -44,7 +44,7 @@ func TestBackupRecordOfAnotherBranchDeletesNoClosing(t *testing.T) {
 }
 
 func TestBackupRecordOfABranchWithFastClocksDeletesNoClosing(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, shortBackup, longBackup := f.recoverFirstBranch(time.Hour)
 	f.requireVaultState(publicKey, ledger.VaultClosed)
 	f.requireReinstatedClosing(longBackup, publicKey)
@@ -52,7 +52,7 @@ func TestBackupRecordOfABranchWithFastClocksDeletesNoClosing(t *testing.T) {
 }
 
 func TestRecordedBackupDeletesTheProofOfAClosingThatIsDatedAfterIt(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKeys, backup := [][]byte{f.createKey("first"), f.createKey("second")}, f.TakeBackup()
 	for _, publicKey := range publicKeys {
 		f.closeVault(publicKey)

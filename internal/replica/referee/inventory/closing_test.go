@@ -14,7 +14,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 const testClosingDelay = 7 * time.Second
@@ -70,7 +69,7 @@ func (f fixture) emptyOperatorDisks() {
 }
 
 func TestClosedVaultStaysClosedAcrossRecoveries(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	reopened, closed, later := f.createKey("reopened"), f.createKey("closed"), f.createKey("later")
 	f.requestClosing(reopened, false)
 	backup := f.TakeBackup()
@@ -95,7 +94,7 @@ func TestClosedVaultStaysClosedAcrossRecoveries(t *testing.T) {
 
 func TestSeveralPagesOfClosingsAndOtherRecordsAreReinstated(t *testing.T) {
 	const closingCount = 70
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	var publicKeys [][]byte
 	for index := range closingCount {
 		publicKeys = append(publicKeys, f.createKey(fmt.Sprint("vault-", index)))
@@ -117,7 +116,7 @@ func TestSeveralPagesOfClosingsAndOtherRecordsAreReinstated(t *testing.T) {
 }
 
 func TestClosingThatRunsInTheBackupIsCompletedBeforeItsCertificateIsRevoked(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey := f.createKey("vault")
 	f.requestClosing(publicKey, false)
 	f.Loop.Advance(testClosingDelay / 2)
@@ -129,7 +128,7 @@ func TestClosingThatRunsInTheBackupIsCompletedBeforeItsCertificateIsRevoked(t *t
 }
 
 func TestClosingIsReinstatedAlthoughTheBackupHasAnOpenReshare(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey := f.createKey("vault")
 	f.Intercept = func(m *refereetest.Message) {
 		if refereetest.HasType[*message.Endorsement](m) {
@@ -146,17 +145,8 @@ func TestClosingIsReinstatedAlthoughTheBackupHasAnOpenReshare(t *testing.T) {
 	f.createKey("new")
 }
 
-func TestClosingIsReinstatedAfterALostSelectionOfVersion5(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version4)
-	publicKey, backup := f.createKey("vault"), f.TakeBackup()
-	f.closeVault(publicKey)
-	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version5})
-	f.commitAction(ledgertest.NewAdministratorChange(f.Leader.GetView().GetAuthority(), "dana"))
-	f.requireReinstatedClosing(backup, publicKey)
-}
-
 func TestOperatorsWithEmptiedDisksReturnAClosing(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.closeVault(publicKey)
 	f.emptyOperatorDisks()
@@ -164,7 +154,7 @@ func TestOperatorsWithEmptiedDisksReturnAClosing(t *testing.T) {
 }
 
 func TestClosingThatARecordedBackupCoversIsOnlyListed(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, earlierBackup := f.createKey("vault"), f.TakeBackup()
 	f.closeVault(publicKey)
 	f.takeRetainedBackup()
@@ -175,7 +165,7 @@ func TestClosingThatARecordedBackupCoversIsOnlyListed(t *testing.T) {
 }
 
 func TestClosingThatOneOperatorReportsIsNeverOmittedFromACompleteListing(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.closeVault(publicKey)
 	returnsRecords := true
@@ -199,36 +189,9 @@ func TestClosingThatOneOperatorReportsIsNeverOmittedFromACompleteListing(t *test
 	f.RequireEqual("UnconfirmedKeyCount", int(missing.UnconfirmedKeyCount), 1)
 }
 
-// Its tenant may use the vault again after the first recovery.
-func TestClosingThatAnEarlierRecoveryHasLostIsNotReinstated(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version4)
-	publicKey, backup := f.createKey("vault"), f.TakeBackup()
-	f.closeVault(publicKey)
-	f.RestoreBackup(backup)
-	f.AcceptLoss()
-	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version5})
-	f.requireListedClosing(f.RestoreBackup(backup), publicKey)
-	f.AcceptLoss()
-	f.requireVaultState(publicKey, ledger.VaultOpen)
-}
-
-func TestClosedVaultStaysClosedAtVersion4(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version4)
-	publicKey, backup := f.createKey("vault"), f.TakeBackup()
-	f.closeVault(publicKey)
-	f.requireListedClosing(f.RestoreBackup(backup), publicKey)
-	f.AcceptLoss()
-	knownissue.Bug{Name: "known-5-closed-vault-reopens"}.ExpectFailure(t, func() error {
-		if state := f.getVaultState("vault"); state != ledger.VaultClosed {
-			return fmt.Errorf("the vault is %s", state)
-		}
-		return nil
-	})
-}
-
 // The API shows a vault as closed only once operators or a recorded backup hold its closing.
 func TestOneCompletedClosingCallsForABackup(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	requireNeedsBackup := func(description string, expected bool) {
 		f.Helper()
 		actual := protocoltest.Require(f.Leader.GetView().NeedsBackup(f.Genesis.Administrators[0].Key))
@@ -243,15 +206,4 @@ func TestOneCompletedClosingCallsForABackup(t *testing.T) {
 	requireNeedsBackup("after the closing", true)
 	f.takeRetainedBackup()
 	requireNeedsBackup("after a backup of the closing", false)
-}
-
-func TestClosingFromBeforeVersion5IsReinstatedBeforeALaterRevocation(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version4)
-	publicKey := f.createKey("vault")
-	f.requestClosing(publicKey, false)
-	backup := f.TakeBackup()
-	f.Loop.Advance(2 * testClosingDelay)
-	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version5})
-	f.commitAction(&record.RevokeTenant{Name: f.tenant})
-	f.requireReinstatedClosing(backup, publicKey)
 }

@@ -59,20 +59,13 @@ func TestListingDuringAnOutageLeavesNoSecondShareOfAReshare(t *testing.T) {
 	f.RequireSharing(f.ExportShares(publicKey), publicKey, 1, len(f.Operators))
 }
 
-func TestListingDuringAnOutageLeavesNoShareAtVersion4(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4})
-	knownissue.Bug{Name: "aborted-session-blocks-key-file-destruction"}.ExpectFailure(t, func() error {
-		return f.checkListingDuringOutage(func() { f.StartCreate(f.Leader, "vault") })
-	})
-}
-
 func TestListingDuringAnOutageAllowsTheDestructionOfKeyFiles(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+	for _, version := range []protocol.Version{protocol.LatestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			f := startFixture(t, refereetest.Options{ProtocolVersion: version})
 			t.Log("the listing's result:", f.checkListingDuringOutage(func() { f.StartCreate(f.Leader, "vault") }))
-			if version < protocol.Version5 {
-				f.commitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+			if version < protocol.LatestVersion {
+				f.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 			}
 			f.admitOperator("successor")
 			f.commitAction(&record.Retire{Operator: f.Genesis.Operators[0].Name})
@@ -83,7 +76,7 @@ func TestListingDuringAnOutageAllowsTheDestructionOfKeyFiles(t *testing.T) {
 			if status := f.Operators[0].GetStatus(); status.KeyFileNeeded {
 				err = fmt.Errorf("the retired operator needs its key file: %s", status.Reason)
 			}
-			if version == protocol.Version5 {
+			if version == protocol.LatestVersion {
 				f.RequireSuccess(err)
 			} else {
 				knownissue.Bug{Name: "aborted-session-blocks-key-file-destruction"}.ExpectFailure(t, func() error { return err })
@@ -94,7 +87,7 @@ func TestListingDuringAnOutageAllowsTheDestructionOfKeyFiles(t *testing.T) {
 
 // The restored ledger aborts the lost key's session if that is open in the backup, and otherwise reuses its ID.
 func TestListedShareOfALostKeyOutlastsLaterOutcomes(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+	for _, version := range []protocol.Version{protocol.LatestVersion} {
 		for _, isOpenInBackup := range []bool{false, true} {
 			t.Run(fmt.Sprintf("version=%d,isOpenInBackup=%t", version, isOpenInBackup), func(t *testing.T) {
 				f := startFixture(t, refereetest.Options{ProtocolVersion: version})

@@ -21,7 +21,7 @@ func (f fixture) recordArchivistBackup() {
 }
 
 func TestRecoveryNeedsOnlyTheBackupThatASecondKeyHasRecorded(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	shortBackup := f.TakeBackup()
 	for _, name := range []string{"archivist", "stopped"} {
 		f.commitAction(&record.AddArchivist{Party: ledgertest.NewParty(name)})

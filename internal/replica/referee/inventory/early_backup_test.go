@@ -33,7 +33,7 @@ func (f fixture) checkFirstOperatorRetired() error {
 }
 
 func TestRetirementIsReinstatedIntoABackupFromBeforeTheFirstKey(t *testing.T) {
-	f := loseEarlyRetirement(t, protocol.Version5)
+	f := loseEarlyRetirement(t, protocol.LatestVersion)
 	f.RequireSuccess(f.checkFirstOperatorRetired())
 	f.RequireEqual("the count of records that were not reinstated", len(f.ListMissingKeys(f.Leader).Records), 0)
 	f.requireRejection(f.signAction(&record.Retire{Operator: f.Genesis.Operators[1].Name}), ledger.ErrNoCommittee)

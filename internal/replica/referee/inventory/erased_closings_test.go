@@ -27,7 +27,7 @@ func (f fixture) eraseClosedKey(publicKey []byte) {
 }
 
 func TestVaultWithoutSharesStaysClosedAcrossRecoveriesFromAnOutdatedBackup(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	closed, open, backup := f.createKey("closed"), f.createKey("open"), f.TakeBackup()
 	f.eraseClosedKey(closed)
 	f.commitAction(ledgertest.NewAdministratorChange(f.Leader.GetView().GetAuthority(), "dana"))
@@ -42,7 +42,7 @@ func TestVaultWithoutSharesStaysClosedAcrossRecoveriesFromAnOutdatedBackup(t *te
 // After each later backup, operators delete their ordinary copy of the reinstated closing. The next disaster precedes
 // their next erasure.
 func TestReinstatedErasedClosingOutlastsLaterBackups(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.eraseClosedKey(publicKey)
 	for range 3 {
@@ -53,7 +53,7 @@ func TestReinstatedErasedClosingOutlastsLaterBackups(t *testing.T) {
 }
 
 func TestSeveralPagesOfErasedClosingsAreReinstated(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	var publicKeys [][]byte
 	for index := range 70 {
 		publicKeys = append(publicKeys, f.createKey(fmt.Sprint("vault-", index)))
@@ -71,7 +71,7 @@ func TestSeveralPagesOfErasedClosingsAreReinstated(t *testing.T) {
 
 // For five seconds, each response is one to the earlier request, as if it had been in transit during the restart.
 func TestLatePageWithoutErasedClosingsDoesNotCompleteTheCollection(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.eraseClosedKey(publicKey)
 	f.RestoreBackup(backup)
@@ -109,7 +109,7 @@ func (f fixture) restoreWithOneHolder(backup []byte, intercept func(*refereetest
 }
 
 func TestRecoveryWaitsForASlowHolderOfErasedClosings(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.eraseClosedKey(publicKey)
 	f.restoreWithOneHolder(backup, func(m *refereetest.Message) { m.Delay = 30 * time.Second })
@@ -119,7 +119,7 @@ func TestRecoveryWaitsForASlowHolderOfErasedClosings(t *testing.T) {
 }
 
 func TestHolderThatWithholdsErasedClosingsDoesNotBlockTheRecovery(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.eraseClosedKey(publicKey)
 	f.restoreWithOneHolder(backup, func(m *refereetest.Message) { m.IsDropped = true })
@@ -137,7 +137,7 @@ func TestHolderThatWithholdsErasedClosingsDoesNotBlockTheRecovery(t *testing.T) 
 }
 
 func TestRecoveryFromTheLatestBackupRequestsNoErasedClosing(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey := f.createKey("vault")
 	f.eraseClosedKey(publicKey)
 	backup := f.TakeBackup()
@@ -154,7 +154,7 @@ func TestRecoveryFromTheLatestBackupRequestsNoErasedClosing(t *testing.T) {
 
 // The leader's collection has started on an empty disk, and the closing follows an earlier recovery.
 func TestLeaderThatCopiedTheOutdatedLedgerReinstatesAnErasedClosing(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.RestoreBackup(backup)
 	f.AcceptLoss()
@@ -175,7 +175,7 @@ func TestLeaderThatCopiedTheOutdatedLedgerReinstatesAnErasedClosing(t *testing.T
 
 // An empty replica asks every operator of the genesis, and no longer asks a retired one once it has copied the ledger.
 func TestRecoveryDoesNotAwaitErasedClosingsOfARetiredOperator(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	f.admitOperator("successor")
 	f.commitAction(&record.Retire{Operator: f.Genesis.Operators[0].Name, Immediate: true})
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
@@ -195,7 +195,7 @@ func TestRecoveryDoesNotAwaitErasedClosingsOfARetiredOperator(t *testing.T) {
 }
 
 func TestRecoveryWaitsForAHolderOfErasedClosingsThatReconnects(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.eraseClosedKey(publicKey)
 	var holder signature.PublicKey

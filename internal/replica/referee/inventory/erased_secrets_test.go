@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -36,7 +35,7 @@ func (f fixture) recoverFromOutdatedBackup(backup []byte) {
 }
 
 func TestKnownIssueErasedSecretsStopSignaturesAndThePoolRotation(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	f.enrollKey("spending")
 	publicKey := f.createKey("vault")
 	f.RequireSuccess(f.signMessage(publicKey, "spending"))
@@ -54,21 +53,6 @@ func TestKnownIssueErasedSecretsStopSignaturesAndThePoolRotation(t *testing.T) {
 		return nil
 	})
 	f.RequireSharing(f.exportAllGenerations(publicKey), publicKey, 1, len(f.Operators))
-}
-
-func TestKnownIssueErasedSecretsReopenAVaultWithoutSharesAtVersion4(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version4)
-	publicKey, backup := f.createKey("vault"), f.TakeBackup()
-	f.closeVault(publicKey)
-	f.rotatePoolAndErase()
-	f.recoverFromOutdatedBackup(backup)
-	f.requireListedClosing(f.ListMissingKeys(f.Leader), publicKey)
-	erasedSecretsBug.ExpectFailure(t, func() error {
-		if f.getVaultState("vault") == ledger.VaultOpen && len(f.exportAllGenerations(publicKey)) == 0 {
-			return errors.New("the closed vault is open again, and no operator exports a share of its key")
-		}
-		return nil
-	})
 }
 
 // A failed possession check counts only if a threshold of other holders pass it, so only one operator erases.

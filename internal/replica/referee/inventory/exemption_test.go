@@ -49,14 +49,14 @@ func (f fixture) requireSettledStatus(member record.EpochID, expected ledger.Sta
 }
 
 func TestRecoveryCompletesAnExemptedRetirementAgain(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+	for _, version := range []protocol.Version{protocol.LatestVersion} {
 		t.Run(fmt.Sprint("version-", version), func(t *testing.T) {
 			f, key := startWithUnmovableKey(t, version)
 			backup := f.takeUnrecordedBackup()
 			f.retireMember(key.Members[0])
 			f.commitAction(ledgertest.NewExemption(f.Leader.GetView(), key.CloseIndex))
 			f.requireSettledStatus(key.Members[0], ledger.StatusRetired)
-			f.commitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+			f.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 			f.retireMember(key.Members[1])
 			f.RestoreBackup(backup)
 			f.AcceptLoss()
@@ -69,7 +69,7 @@ func TestRecoveryCompletesAnExemptedRetirementAgain(t *testing.T) {
 
 // The first recovery voids the exemption. The second restores the ledger that its signers saw, and proposes it last.
 func TestSecondRecoveryDoesNotWidenAVoidedExemption(t *testing.T) {
-	f, key := startWithUnmovableKey(t, protocol.Version5)
+	f, key := startWithUnmovableKey(t, protocol.LatestVersion)
 	shortBackup := f.TakeBackup()
 	f.retireMember(key.Members[0])
 	longBackup := f.takeUnrecordedBackup()

@@ -10,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // checkRetirementAfterRecovery retires a holder immediately after its ordinary retirement has completed, and recovers
@@ -42,12 +41,7 @@ func checkRetirementAfterRecovery(t *testing.T, version protocol.Version) error 
 }
 
 func TestRecoveryKeepsTheImmediateRetirementOfARetiredOperator(t *testing.T) {
-	if err := checkRetirementAfterRecovery(t, protocol.Version5); err != nil {
+	if err := checkRetirementAfterRecovery(t, protocol.LatestVersion); err != nil {
 		t.Fatal(err)
 	}
-}
-
-func TestKnownIssueRecoveryUndoesTheImmediateRetirementOfARetiredOperatorAtVersion4(t *testing.T) {
-	err := checkRetirementAfterRecovery(t, protocol.Version4)
-	knownissue.Bug{Name: "immediate-retirement-is-not-recorded"}.ExpectFailure(t, func() error { return err })
 }

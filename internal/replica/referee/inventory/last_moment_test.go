@@ -87,11 +87,6 @@ func TestAbsentMemberSyncsItsShareOfADisputedKeyAtOnce(t *testing.T) {
 	f.RequireSharing(f.ExportShares(publicKey), publicKey, 0, 4)
 }
 
-func TestDisputedReshareOfTheLastMomentIsListedAtVersion4(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4})
-	knownissue.Bug{Name: "disputed-reshare-unlisted"}.ExpectFailure(t, f.checkLastReshareIsListed)
-}
-
 // One member is absent. Of the three that have acknowledged the key, one lies, and exports nothing.
 func TestDisputedKeyOfTheLastMomentIsExportedDespiteALiar(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})

@@ -41,14 +41,6 @@ func TestOperatorsThatWereAdmittedAfterTheBackupListTheirKeysAndReturnToThePool(
 	f.createKey("later")
 }
 
-func TestListingAtVersion3AdmitsThatUnknownOperatorsHoldMoreKeys(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
-	missing := f.RestoreBackup(f.loseKeysOfNewOperators())
-	if missing.UnconfirmedKeyCount != 2 || missing.IsComplete() {
-		t.Fatalf("the listing is %+v, expected 2 unconfirmed keys", missing)
-	}
-}
-
 func TestOtherGenerationOfAListedKeyLeavesTheListingComplete(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	backup := f.TakeBackup()
@@ -114,7 +106,7 @@ func TestPinnedLostKeyIsNotExportedOnTheWordOfStoppedReplicas(t *testing.T) {
 }
 
 func TestLastKeySurvivesAVRFKeyChangeAfterTheBackup(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version3, protocol.Version4} {
+	for _, version := range []protocol.Version{protocol.LatestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			f := startFixture(t, refereetest.Options{ProtocolVersion: version})
 			backup := f.TakeBackup()

@@ -25,7 +25,7 @@ func (f fixture) checkLossIsReported(backup []byte) error {
 }
 
 func TestListingReportsLostRequests(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+	for _, version := range []protocol.Version{protocol.LatestVersion} {
 		for _, kind := range []string{"signature", "closing request", "reopening"} {
 			t.Run(fmt.Sprintf("%s at version %d", kind, version), func(t *testing.T) {
 				f := startFixture(t, refereetest.Options{ProtocolVersion: version})
@@ -41,7 +41,7 @@ func TestListingReportsLostRequests(t *testing.T) {
 					f.requestClosing(publicKey, kind == "reopening")
 				}
 				f.Loop.Advance(5 * time.Second)
-				if err := f.checkLossIsReported(backup); version == protocol.Version5 {
+				if err := f.checkLossIsReported(backup); version == protocol.LatestVersion {
 					f.RequireSuccess(err)
 				} else {
 					knownissue.Bug{Name: "intact-recovery-loses-keys-silently"}.ExpectFailure(t, func() error { return err })

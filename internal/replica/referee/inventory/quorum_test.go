@@ -146,28 +146,3 @@ func TestRecoveryWithoutLostOperatorsNeedsASignedOverride(t *testing.T) {
 	f.requireServingCount("with the override", protocol.RefereeCount)
 	f.requireRevokedAuditor("former")
 }
-
-func TestRecoveryOfAVersion3BackupWaitsForOperatorsThatConnectLate(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
-	f.commitAction(&record.AddAuditor{Party: ledgertest.NewParty("former")})
-	backup := f.TakeBackup()
-	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version4})
-	f.commitAction(&record.RevokeAuditor{Name: "former"})
-	f.silenceOperators(0, len(f.Genesis.Operators))
-	f.RestoreBackup(backup)
-	for _, n := range f.Replicas {
-		for _, operator := range f.Genesis.Operators {
-			n.HandleDisconnect(operator.SigningKey)
-		}
-	}
-	f.authorizeRecovery(f.Genesis.GetAuthority(), f.Replicas...)
-	f.requireServingCount("without operators", 0)
-	f.Intercept = nil
-	for _, n := range f.Replicas {
-		for _, operator := range f.Genesis.Operators {
-			n.HandleConnect(operator.SigningKey)
-		}
-	}
-	f.requireServingCount("with operators", protocol.RefereeCount)
-	f.requireRevokedAuditor("former")
-}

@@ -43,7 +43,7 @@ func (f fixture) checkActiveKey(name string) error {
 }
 
 func TestAbandonedEnrollmentDoesNotDisplaceALaterOne(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+	for _, version := range []protocol.Version{protocol.LatestVersion} {
 		for _, hasNewBackup := range []bool{false, true} {
 			t.Run(fmt.Sprintf("version %d, new backup %t", version, hasNewBackup), func(t *testing.T) {
 				f := startFixture(t, refereetest.Options{ProtocolVersion: version})
@@ -70,7 +70,7 @@ func TestAbandonedEnrollmentDoesNotDisplaceALaterOne(t *testing.T) {
 }
 
 func TestAbandonedClosingDoesNotCloseAReopenedVault(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, firstBackup := f.createKey("vault"), f.TakeBackup()
 	f.closeVault(publicKey)
 	for index := range 20 { // These move the first recovery beyond the closing's ledger index.

@@ -8,9 +8,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -99,33 +97,6 @@ func TestRestoreDoesNotActivateACanceledSpendingKey(t *testing.T) {
 	f.WallClockOffset += protocol.DefaultEnrollmentDelay
 	f.Loop.Advance(5 * time.Second)
 	f.RequireSuccess(f.signMessage(publicKey, "next"))
-}
-
-func TestReopenedVaultStaysOpenAndAClosedOneIsListed(t *testing.T) {
-	const closingDelay = 7 * time.Second
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4,
-		Settings: machine.Settings{ClosingDelay: closingDelay}})
-	reopened, closed := f.createKey("reopened"), f.createKey("closed")
-	f.requestClosing(reopened, false)
-	backup := f.TakeBackup()
-	f.requestClosing(reopened, true)
-	f.requestClosing(closed, false)
-	f.Loop.Advance(2 * closingDelay)
-	requireListedClosing := func(missing *status.MissingKeys) {
-		t.Helper()
-		if len(missing.Closings) != 1 || missing.Closings[0].PublicKey != string(closed) || len(missing.Keys) > 0 {
-			t.Fatalf("the listing is %+v, expected only the closing of %x", missing, closed)
-		}
-	}
-	requireListedClosing(f.RestoreBackup(backup))
-	f.AcceptLoss()
-	f.Loop.Advance(2 * closingDelay)
-	f.RequireEqual("the reopened vault's state", int(f.getVaultState("reopened")), int(ledger.VaultOpen))
-	requireListedClosing(f.ListMissingKeys(f.Leader))
-
-	f.requestClosing(closed, false)
-	f.Loop.Advance(2 * closingDelay)
-	f.RequireEqual("the count of listed closings after the repetition", len(f.ListMissingKeys(f.Leader).Closings), 0)
 }
 
 func TestReplicasServeNothingUntilMostOperatorsHaveReturnedTheirRecords(t *testing.T) {
@@ -245,52 +216,6 @@ func TestSecondRestoreOfTheSameBackupReinstatesBothBranches(t *testing.T) {
 	f.AcceptLoss()
 	f.requireRevokedAuditor("former")
 	f.createKey("later")
-}
-
-func TestBackupFromBeforeVersion4GetsTheLaterRecords(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
-	f.commitAction(&record.AddAuditor{Party: ledgertest.NewParty("former")})
-	backup := f.TakeBackup()
-	f.commitAction(ledgertest.NewAdministratorChange(f.Genesis.GetAuthority(), "dana"))
-	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version4})
-	f.commitAction(&record.RevokeAuditor{Name: "former"})
-	f.RestoreBackup(backup)
-	f.AcceptLoss()
-	f.requireRevokedAuditor("former")
-	f.createKey("later")
-}
-
-func TestSelectionOfVersion4WaitsForARecordedBackup(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
-	requireGap := func(expected bool) {
-		t.Helper()
-		isReported := slices.ContainsFunc(f.Leader.GetStatus().Problems, func(problem status.Problem) bool {
-			return strings.Contains(problem.Description, "selection of protocol version 4")
-		})
-		isNeeded := protocoltest.Require(f.Leader.GetView().NeedsBackup(f.Genesis.Administrators[0].Key))
-		if isNeeded != expected || isReported != expected {
-			t.Fatalf("NeedsBackup is %t and isReported is %t, expected %t", isNeeded, isReported, expected)
-		}
-	}
-	f.TakeBackup()
-	requireGap(false)
-	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version4})
-	requireGap(true)
-	f.TakeBackup()
-	requireGap(false)
-}
-
-func TestVersion3RecoversWithOperatorsThatRetainNothing(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
-	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.RetainedRecordRequest](m) }
-	backup := f.TakeBackup()
-	f.commitAction(ledgertest.NewAdministratorChange(f.Genesis.GetAuthority(), "dana"))
-	f.createKey("lost")
-	f.RequireEqual("the missing key count", len(f.RestoreBackup(backup).Keys), 1)
-	f.AcceptLoss()
-	f.RequireEqual("the authority number", int(f.Leader.GetView().GetAuthority().Number), 1)
-	f.createKey("later")
-	f.RequireEqual("the missing key count afterwards", len(f.ListMissingKeys(f.Leader).Keys), 1)
 }
 
 func TestOperatorIgnoresARecoveryThatNoAdministratorSigned(t *testing.T) {

@@ -8,17 +8,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestReshareDuringTheReplayOfARestoredLedgerDropsTheLostShares(t *testing.T) {
 	f := startFixture(t, refereetest.Options{OperatorCount: 7})
 	f.RequireSuccess(f.checkReshareDuringReplay())
-}
-
-func TestReshareDuringAManualReplayDropsTheLostShares(t *testing.T) {
-	f := startFixture(t, refereetest.Options{OperatorCount: 7, ProtocolVersion: protocol.Version3})
-	knownissue.Bug{Name: "repeated-reshare-keeps-lost-sharing"}.ExpectFailure(t, f.checkReshareDuringReplay)
 }
 
 // checkReshareDuringReplay repeats a lost reshare before any operator has replayed the restored ledger.

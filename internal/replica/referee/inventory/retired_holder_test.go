@@ -96,28 +96,3 @@ func TestKnownIssueListingOmitsAKeyThatOnlyStoppedRetiredOperatorsHold(t *testin
 		return nil
 	})
 }
-
-// An operator that has retired before the selection of version 5 may run a release that cannot decode RequestsBranch.
-func TestKnownIssueListingAsksAnOperatorThatRetiredAtVersion4ForItsBranch(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4})
-	f.createKey("vault")
-	f.admitOperator("successor")
-	backup, retired := f.TakeBackup(), f.Genesis.Operators[0]
-	f.commitAction(&record.Retire{Operator: retired.Name})
-	f.WaitUntil("the retirement completes", time.Minute, func() bool {
-		return f.Leader.GetView().Registry.FindOperatorByKey(retired.SigningKey).IsRemoved()
-	})
-	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version5})
-	f.RestoreBackup(backup)
-	var err error
-	f.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = refereetest.HasType[*message.DealResponse](m) // No reshare completes the retirement again.
-		if request, isRequest := m.Content.(*message.InventoryRequest); isRequest && request.RequestsBranch &&
-			m.To == retired.SigningKey {
-			err = fmt.Errorf("the request to %s has RequestsBranch", retired.Name)
-		}
-	}
-	f.AcceptLoss()
-	f.ListMissingKeys(f.Leader)
-	knownissue.Bug{Name: "old-retired-operator-stalls-recover"}.ExpectFailure(t, func() error { return err })
-}

@@ -46,7 +46,7 @@ func (f fixture) requireRetiredShare(id protocol.OperatorID, publicKey []byte, e
 }
 
 func TestRetiredOperatorKeepsTheShareOfALostReshareUntilTheNextReshare(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+	for _, version := range []protocol.Version{protocol.LatestVersion} {
 		t.Run(fmt.Sprint("version-", version), func(t *testing.T) {
 			f := startFixture(t, refereetest.Options{OperatorCount: 7, ProtocolVersion: version})
 			publicKey := f.createKey("vault")
@@ -57,7 +57,7 @@ func TestRetiredOperatorKeepsTheShareOfALostReshareUntilTheNextReshare(t *testin
 
 			f.redrawKey("vault")
 			f.requireRetiredShare(retired, publicKey)
-			if isNeeded := f.Operators[retired].GetStatus().KeyFileNeeded; isNeeded != (version < protocol.Version5) {
+			if isNeeded := f.Operators[retired].GetStatus().KeyFileNeeded; isNeeded != (version < protocol.LatestVersion) {
 				t.Fatalf("KeyFileNeeded is %t at version %d", isNeeded, version)
 			}
 		})

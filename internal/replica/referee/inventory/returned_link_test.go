@@ -29,7 +29,7 @@ func (f fixture) requireReplacement(replacedName, activeName string, timeout tim
 }
 
 func TestOperatorsReturnALostLinkToTheServingLedger(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
+	for _, version := range []protocol.Version{protocol.LatestVersion} {
 		for _, restartsNodes := range []bool{false, true} {
 			t.Run(fmt.Sprintf("version %d, restart %t", version, restartsNodes), func(t *testing.T) {
 				f := startFixture(t, refereetest.Options{ProtocolVersion: version})

@@ -10,7 +10,7 @@ import (
 )
 
 func TestClosingThatReachedNoOperatorIsListed(t *testing.T) {
-	f := startClosingFixture(t, protocol.Version5)
+	f := startClosingFixture(t, protocol.LatestVersion)
 	publicKey, backup := f.createKey("vault"), f.TakeBackup()
 	f.silenceOperators(0, len(f.Operators))
 	f.closeVault(publicKey)

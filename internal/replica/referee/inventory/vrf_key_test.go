@@ -1,7 +1,6 @@
 package inventory_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,9 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // loseKeyAcrossVRFKeyChange replaces the VRF key between the two records of a key whose outcome reaches no operator,
@@ -48,18 +45,6 @@ func TestLastKeySurvivesAVRFKeyChangeDuringItsSession(t *testing.T) {
 	f.RequireSharing(f.ExportShares(publicKey), publicKey, 0, len(f.Operators))
 	f.AcceptLoss()
 	f.createKey("later")
-}
-
-func TestLastKeySurvivesAVRFKeyChangeDuringItsSessionAtVersion4(t *testing.T) {
-	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version4})
-	knownissue.Bug{Name: "known-7-vrf-key-change-during-session"}.ExpectFailure(t, func() error {
-		publicKey, missing := f.loseKeyAcrossVRFKeyChange()
-		f.RequireEqual("the missing key count", len(missing.Keys), 1)
-		if listed := missing.Keys[0].PublicKey; listed != string(publicKey) {
-			return fmt.Errorf("the missing key is %x, expected %x", listed, publicKey)
-		}
-		return nil
-	})
 }
 
 func TestListingIsIncompleteWithoutTheVRFKeyOfAPendingShare(t *testing.T) {

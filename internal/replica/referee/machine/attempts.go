@@ -46,12 +46,12 @@ func TrackAttempts(owner Scoped) *AttemptClock {
 }
 
 // ComputeWait returns the time that remains until a vault's first key may come from the session of attempt.
-// The ledger must hold the earlier attempts. Those before protocol version 3 do not count.
+// The ledger must hold the earlier attempts. Those of an earlier protocol version do not count.
 func (a *AttemptClock) ComputeWait(vaultHash protocol.Digest, attempt uint32) time.Duration {
 	abortCount := uint32(0)
 	for ; attempt >= freeAttemptCount && abortCount < min(attempt, maxAttemptExponent); abortCount++ {
 		aborted := a.findSession(protocol.DeriveSessionID(vaultHash, 0, attempt-abortCount-1))
-		if aborted != nil && aborted.Version < protocol.Version3 {
+		if aborted != nil && aborted.Version != protocol.LatestVersion {
 			break
 		}
 	}

@@ -29,8 +29,6 @@ type Settings struct {
 	EnrollmentDelay time.Duration
 	// ClosingDelay is how long a tenant can reopen a vault. The default is record.DefaultClosingDelay.
 	ClosingDelay time.Duration
-	// MaxVersion is the highest protocol version to advertise. The default is protocol.LatestVersion.
-	MaxVersion protocol.Version
 }
 
 // ApplyDefaults returns the complete settings, or an error if they do not suit genesis.
@@ -39,7 +37,6 @@ func (s Settings) ApplyDefaults(genesis *protocol.Genesis) (Settings, error) {
 	s.MaxDisputes = cmp.Or(s.MaxDisputes, 48)
 	s.MinFreeDiskBytes = cmp.Or(s.MinFreeDiskBytes, 1<<30)
 	s.MinLiveHolders = cmp.Or(s.MinLiveHolders, committeeSize-(committeeSize-threshold)/2)
-	s.MaxVersion = min(cmp.Or(s.MaxVersion, protocol.LatestVersion), protocol.LatestVersion)
 	s.MinGenerationAge = cmp.Or(s.MinGenerationAge, 90*24*time.Hour)
 	s.RepairRate = cmp.Or(s.RepairRate, 100)
 	s.LostAfter = cmp.Or(s.LostAfter, 24*time.Hour)

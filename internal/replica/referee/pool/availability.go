@@ -86,10 +86,6 @@ func (p *monitor) countReachable(id protocol.OperatorID) int {
 	return 0
 }
 
-func (p *monitor) isReachable(id protocol.OperatorID) bool {
-	return p.detector.GetState(id) == liveness.Online
-}
-
 // updateAvailability proposes one record with every operator whose availability in the ledger is out of date.
 func (p *monitor) updateAvailability() {
 	view := p.GetView()
@@ -98,8 +94,7 @@ func (p *monitor) updateAvailability() {
 		if operator.IsRemoved() || max(len(transitions), len(suspected)) == record.MaxBatchSize {
 			continue
 		}
-		transition := record.Transition{Operator: operator.ID,
-			Availability: p.computeAvailability(operator, view.GetProtocolVersion())}
+		transition := record.Transition{Operator: operator.ID, Availability: p.computeAvailability(operator)}
 		if operator.Availability == record.AvailabilityOnline && !p.operators[operator.ID].absenceLimit.IsAllowed(p.Now()) {
 			continue
 		}
@@ -114,11 +109,8 @@ func (p *monitor) updateAvailability() {
 			suspected = append(suspected, transition)
 		}
 	}
-	var observations []record.Observation
-	if view.HasVersion3Rules() {
-		p.requestObservations(suspected)
-		transitions, observations = p.confirmTransitions(view, transitions)
-	}
+	p.requestObservations(suspected)
+	transitions, observations := p.confirmTransitions(view, transitions)
 	if len(transitions) > 0 && !p.isProposing {
 		p.proposeTransitions(transitions, observations)
 	}
@@ -147,11 +139,10 @@ func (p *monitor) proposeTransitions(transitions []record.Transition, observatio
 	})
 }
 
-func (p *monitor) computeAvailability(operator *ledger.Operator, version protocol.Version) record.Availability {
+func (p *monitor) computeAvailability(operator *ledger.Operator) record.Availability {
 	state, link := p.operators[operator.ID], p.detector.GetState(operator.ID)
-	// An operator that lacks the cluster's protocol version takes part in no session, so draws must skip it.
 	hasReturned := p.isReturnReported(operator.ID)
-	isUsable := link == liveness.Online && state.latestVersion >= version || hasReturned
+	isUsable := link == liveness.Online || hasReturned
 	isLost := operator.Availability == record.AvailabilityLost
 	state.isExpired = state.isExpired && !isUsable
 	switch {

@@ -26,7 +26,7 @@ type operatorClock struct {
 
 func (p *monitor) requestClockSample(operator *ledger.Operator) {
 	state := p.operators[operator.ID]
-	if state.latestVersion >= protocol.VersionFullCheck && p.Now() >= state.clock.nextRequestTime {
+	if p.Now() >= state.clock.nextRequestTime {
 		state.clock.nextRequestTime = p.Now() + clockSampleInterval
 		p.Send(operator.SigningKey, &message.ClockSample{Time: record.NewTimestamp(p.WallClock())})
 	}

@@ -20,8 +20,6 @@ type Ledger interface {
 	GetSession(openIndex uint64) (*ledger.Session, error)
 	GetSize() uint64
 	HasEpochKey(canonicalKeys ...[]byte) (bool, error)
-	HasVersion3Rules() bool
-	HasVersion4Rules() bool
 	ListOpenSessions() (sessions []*ledger.Session, err error)
 	TallyObservations(observations []record.Observation) ledger.ObservationTally
 }

@@ -61,14 +61,14 @@ func selectAnsweringMembers(result *ledger.Result) (members protocol.IndexSet) {
 }
 
 func (o *observer) startDealProbes(id protocol.OperatorID) {
-	if o.dealProbes[id] == nil && o.GetView().HasVersion4Rules() {
+	if o.dealProbes[id] == nil {
 		o.dealProbes[id] = &dealProbe{silenceStart: o.clock + probeInterval}
 	}
 }
 
 // hasAnswered reports whether the operator has answered every kind of probe that it is sent.
 func (o *observer) hasAnswered(operator *ledger.Operator, s *subject) bool {
-	if !o.GetView().HasVersion4Rules() || operator.GetCurrentEpoch() == nil {
+	if operator.GetCurrentEpoch() == nil {
 		return s.hasAnswered
 	}
 	probe := o.dealProbes[operator.ID]

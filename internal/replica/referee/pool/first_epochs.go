@@ -50,7 +50,7 @@ func (o *observer) requestFirstEpochs() {
 // handleEpochRegistration keeps only what the leader could commit, so that no operator can block draws.
 func (o *observer) handleEpochRegistration(from machine.Peer, registration *message.EpochRegistration) {
 	view, body := o.GetView(), record.RegisterEpoch{Operator: from.Operator.ID, Keys: registration.Keys}
-	if !needsFirstEpoch(from.Operator) || !view.HasVersion3Rules() || o.IsLeader(o.ReplicaIndex) {
+	if !needsFirstEpoch(from.Operator) || o.IsLeader(o.ReplicaIndex) {
 		return
 	}
 	// A large pool repeats its registrations faster than a replica can verify them.

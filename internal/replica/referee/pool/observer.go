@@ -140,7 +140,7 @@ func (o *observer) probeSubjects() {
 			continue
 		}
 		if operator.IsRemoved() || operator.Availability == record.AvailabilityOnline && o.clock > s.suspicionEnd &&
-			(s.findUnjudgedRange(view, operator).IsEmpty() || !view.HasVersion3Rules()) {
+			s.findUnjudgedRange(view, operator).IsEmpty() {
 			delete(o.subjects, operator.ID)
 			continue
 		}
@@ -156,14 +156,14 @@ func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
 	if !isOnline {
 		s.nextProbeTime = 0
 	}
-	if o.clock >= s.nextProbeTime && o.GetView().HasVersion3Rules() && o.IsConnected(operator.SigningKey) {
+	if o.clock >= s.nextProbeTime && o.IsConnected(operator.SigningKey) {
 		if isOnline {
 			s.nextProbeTime = o.clock + probeTimeout
 		}
 		o.Send(operator.SigningKey, new(message.HeartbeatRequest))
 	}
 	// Another machine checks the shares of lost operators for the leader.
-	checksShares := o.GetView().HasVersion3Rules() && !o.IsLeader(o.ReplicaIndex)
+	checksShares := !o.IsLeader(o.ReplicaIndex)
 	isLost, isSilent := operator.Availability == record.AvailabilityLost, o.isSilent(operator, s)
 	if !isLost || isSilent || !checksShares {
 		s.proofWait = 0
@@ -189,8 +189,8 @@ func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
 	}
 }
 
-func (o *observer) handleHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
-	if s := o.subjects[from.Operator.ID]; s != nil && heartbeat.LatestVersion >= o.GetView().GetProtocolVersion() {
+func (o *observer) handleHeartbeat(from machine.Peer, _ *message.Heartbeat) {
+	if s := o.subjects[from.Operator.ID]; s != nil {
 		s.silenceStart, s.hasAnswered = max(o.clock+probeInterval, s.nextProbeTime), true
 	}
 }
@@ -241,7 +241,7 @@ func (o *observer) handlePossession(event machine.PossessionObserved) {
 // handleRequest signs only with a ledger as long as two peers have signed. A leader could otherwise keep this replica
 // at a state in which current holders appear to have lost their shares.
 func (o *observer) handleRequest(from machine.Peer, request *message.ObservationRequest) {
-	if !o.IsLeader(from.Index) || !o.GetView().HasVersion3Rules() {
+	if !o.IsLeader(from.Index) {
 		return
 	}
 	if len(o.observeAbsences(request)) == 0 {

@@ -48,9 +48,6 @@ func (s *subject) findUnjudgedRange(view Ledger, operator *ledger.Operator) mach
 func (o *observer) judgeDraws() {
 	view, previous := o.GetView(), o.registry
 	o.trackTransitions(view)
-	if !view.HasVersion3Rules() {
-		return
-	}
 	refused := machine.IndexRange{Start: math.MaxUint64}
 	withheld := refused
 	for id, s := range o.subjects {

@@ -31,11 +31,9 @@ type monitor struct {
 	announcedCount   int
 
 	// operators is indexed by operator ID.
-	operators []*operatorState
-	// coordinatorVersions holds the latest protocol version of each connected coordinator, by index in the genesis.
-	coordinatorVersions []protocol.Version
-	replicaReports      *machine.ReplicaReports
-	isProposing         bool
+	operators      []*operatorState
+	replicaReports *machine.ReplicaReports
+	isProposing    bool
 	// suspected is the last list of absences that the followers were asked to confirm.
 	suspected                  []record.Transition
 	nextObservationRequestTime time.Duration
@@ -53,8 +51,6 @@ type monitor struct {
 
 // operatorState is what the leader has learned about an operator during its term.
 type operatorState struct {
-	// latestVersion is 0 before the first heartbeat.
-	latestVersion protocol.Version
 	// isRegistering is set while a registration from the operator itself is in progress, and isForwarding while one from
 	// the replica at that index is. No sender can thereby keep the leader from the registration of another.
 	isRegistering bool
@@ -79,7 +75,7 @@ type operatorState struct {
 // Start starts the leader's machine.
 func Start(c *Context) {
 	p := &monitor{Context: c, detector: liveness.NewDetector(c.Now()), replicaReports: machine.TrackReplicaReports(c),
-		coordinatorVersions: make([]protocol.Version, len(c.Genesis.Coordinators)), abortingSessions: make(map[uint64]bool)}
+		abortingSessions: make(map[uint64]bool)}
 	machine.HandleEvent(c, p.startTerm)
 	machine.HandleEvent(c, p.handleTick)
 	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceLeadership() })
@@ -89,7 +85,6 @@ func Start(c *Context) {
 	machine.HandleEvent(c, p.handlePossessionChange)
 	machine.HandleEvent(c, func(event machine.OperatorExpired) { p.operators[event.Operator].isExpired = true })
 	machine.HandleEvent(c, p.handleDealerChange)
-	machine.HandleEvent(c, p.checkAction)
 	machine.HandleEvent(c, p.recordAborts)
 	machine.HandleEvent(c, p.addStatus)
 	machine.HandleEvent(c, p.addLinkProblem)
@@ -208,7 +203,6 @@ func (p *monitor) handleOperatorHeartbeat(from machine.Peer, heartbeat *message.
 	if p.publishReachability(operator.ID) {
 		p.publishCondition()
 	}
-	p.operators[operator.ID].latestVersion = heartbeat.LatestVersion
 	p.requestClockSample(operator)
 	if registration := newRegistration(operator); registration != heartbeat.Registration {
 		p.Send(operator.SigningKey, &registration)
@@ -219,18 +213,14 @@ func (p *monitor) handleOperatorHeartbeat(from machine.Peer, heartbeat *message.
 }
 
 func (p *monitor) handleCoordinatorHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
-	p.coordinatorVersions[from.Index] = heartbeat.LatestVersion
 	if heartbeat.DirectoryRevision != p.coordinatorDirectory.Revision {
 		p.Send(from.Key, p.coordinatorDirectory)
 	}
 }
 
 func (p *monitor) handleDisconnect(peer machine.Disconnected) {
-	switch peer.Role {
-	case machine.RoleOperator:
+	if peer.Role == machine.RoleOperator {
 		p.detector.RecordDisconnect(peer.Operator.ID)
 		p.publishReachability(peer.Operator.ID)
-	case machine.RoleCoordinator:
-		p.coordinatorVersions[peer.Index] = 0
 	}
 }

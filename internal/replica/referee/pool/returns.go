@@ -23,7 +23,7 @@ type ownReport struct{ *message.ReturnReport }
 // reportReturns lets an honest leader record the return of an operator that it cannot reach itself.
 func (o *observer) reportReturns() {
 	leader, hasLeader := o.GetLeader()
-	if !hasLeader || !o.GetView().HasVersion3Rules() {
+	if !hasLeader {
 		return
 	}
 	o.requestFirstEpochs()

@@ -26,9 +26,8 @@ type enrolledCluster struct {
 	publicKey []byte
 }
 
-// startEnrolledCluster selects protocol version 3, in which only the referee's tables decide who may spend.
 func startEnrolledCluster(t *testing.T) enrolledCluster {
-	return enrollTenant(StartCluster(t, Options{OperatorCount: 8, ProtocolVersion: protocol.Version3}))
+	return enrollTenant(StartCluster(t, Options{OperatorCount: 8}))
 }
 
 func enrollTenant(c *Cluster) enrolledCluster {

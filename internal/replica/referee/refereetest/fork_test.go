@@ -119,6 +119,7 @@ func (f *forkedCluster) continueChosenBranch(storage replication.Storage) {
 	f.WaitForLeader()
 	f.RequireSuccess(f.SubmitAction(&record.ChooseBranch{Size: checkpoint.Size, Root: checkpoint.Root}))
 	f.Loop.Advance(3 * time.Minute)
+	f.AcceptLossAsTenant()
 }
 
 func TestForkProcedureRestoresService(t *testing.T) {

@@ -37,8 +37,8 @@ func (c *Cluster) switchMachines(storages [protocol.RefereeCount]replication.Sto
 }
 
 // dialLostMachines returns a recovered cluster whose nodes were linked to the longer, abandoned branch for a minute.
-func dialLostMachines(t *testing.T, version protocol.Version, restartsOperators, hasRecoveredKey bool) *Cluster {
-	c := StartCluster(t, Options{ProtocolVersion: version})
+func dialLostMachines(t *testing.T, restartsOperators, hasRecoveredKey bool) *Cluster {
+	c := StartCluster(t, Options{})
 	backup := c.TakeBackup()
 	c.CreateKeys(c.Leader, 10)
 	c.Intercept = func(m *Message) { m.IsDropped = !protocol.ContainsParty(c.Genesis.Referees, m.To) }
@@ -59,36 +59,21 @@ func dialLostMachines(t *testing.T, version protocol.Version, restartsOperators,
 
 func TestLostMachinesDoNotStopAnOperatorThatDialsThem(t *testing.T) {
 	for name, test := range map[string]struct {
-		version           protocol.Version
 		restartsOperators bool
 		hasRecoveredKey   bool
 	}{
-		"running":    {protocol.LatestVersion, false, false},
-		"restarted":  {protocol.LatestVersion, true, false},
-		"version 4":  {protocol.Version4, true, false},
-		"with a key": {protocol.LatestVersion, true, true},
+		"running":    {false, false},
+		"restarted":  {true, false},
+		"with a key": {true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := dialLostMachines(t, test.version, test.restartsOperators, test.hasRecoveredKey)
+			c := dialLostMachines(t, test.restartsOperators, test.hasRecoveredKey)
 			for _, n := range c.Operators {
 				c.RequireEqual("the fork count", len(n.GetStatus().Forks), 0)
 			}
 			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "later"), 10*time.Second))
 		})
 	}
-}
-
-// At version 3 no record names a recovery.
-func TestKnownIssueLostMachinesStopAnOperatorAtVersion3(t *testing.T) {
-	c := dialLostMachines(t, protocol.Version3, true, true)
-	knownissue.Bug{Name: "lost-machines-stop-operator"}.ExpectFailure(t, func() error {
-		for id, n := range c.Operators {
-			if forkCount := len(n.GetStatus().Forks); forkCount > 0 {
-				return fmt.Errorf("operator %d reports %d forks, expected none", id, forkCount)
-			}
-		}
-		return nil
-	})
 }
 
 // The first operator streams from a recovered replica, but has no proof of the recovery when the lost machines return.
@@ -114,7 +99,7 @@ func TestKnownIssueLostMachinesStopAnOperatorBeforeItFollowsTheRecovery(t *testi
 }
 
 func TestOperatorThatDialedLostMachinesStoresWhatItConfirms(t *testing.T) {
-	c := dialLostMachines(t, protocol.LatestVersion, false, false)
+	c := dialLostMachines(t, false, false)
 	backup, tenant := c.TakeBackup(), c.Genesis.Tenants[0]
 	c.RequireSuccess(c.SubmitAction(&record.RevokeTenant{Name: tenant.Name}))
 	c.Loop.Advance(5 * time.Second)
@@ -129,7 +114,7 @@ func TestOperatorThatDialedLostMachinesStoresWhatItConfirms(t *testing.T) {
 func TestOperatorsDoNotDealForLostMachines(t *testing.T) {
 	for name, restartsOperators := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			c := StartCluster(t, Options{ProtocolVersion: protocol.LatestVersion})
+			c := StartCluster(t, Options{})
 			backup := c.TakeBackup()
 			c.CreateKeys(c.Leader, 10)
 			lost := c.storages

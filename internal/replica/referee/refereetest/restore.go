@@ -87,23 +87,18 @@ func (c *Cluster) AcceptLossAsTenant() {
 	c.Helper()
 	acceptance := ledgertest.NewLossAcceptance(c.Leader.GetView(), protocoltest.NewKey(c.Genesis.Tenants[0].Name))
 	isFinished := false
-	// The ledger rejects it before protocol version 5, and from a revoked tenant.
+	// The ledger rejects it from a revoked tenant.
 	c.Leader.SubmitTenantRecord(acceptance, func(uint64, error) { isFinished = true })
 	c.WaitUntil("the tenant has accepted the loss", 5*time.Second, func() bool { return isFinished })
 }
 
-// AcceptLossAsAdministrators completes RestoreBackup on the replicas and, before protocol version 4, on the operators.
+// AcceptLossAsAdministrators completes RestoreBackup on the replicas.
 func (c *Cluster) AcceptLossAsAdministrators() {
 	c.Helper()
 	c.AuthorizeRecovery(slices.MaxFunc(c.Replicas, func(a, b *referee.Node) int {
 		return cmp.Compare(a.GetView().Size, b.GetView().Size)
 	}).GetView().ComputeCheckpoint())
 	c.WaitForLeader()
-	if !c.Leader.GetView().HasVersion4Rules() {
-		for _, n := range c.Operators {
-			n.ReplayOutcomes(true)
-		}
-	}
 	c.Loop.Advance(10 * time.Second)
 }
 

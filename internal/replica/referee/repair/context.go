@@ -17,7 +17,6 @@ type Ledger interface {
 	GetRetentionEndIndex() uint64
 	GetSession(openIndex uint64) (*state.Session, error)
 	GetVault(hash protocol.Digest) (*state.Vault, error)
-	HasVersion3Rules() bool
 	PrecedesPoolRotation(id record.EpochID) (bool, error)
 }
 

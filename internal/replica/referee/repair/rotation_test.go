@@ -19,6 +19,7 @@ func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
 	for range unrestrictedGenerationCount + 1 {
 		generations = append(generations, f.IssueKey("vault", group.Ed25519).ClosedSession)
 	}
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 	rotateEpoch := func(id protocol.OperatorID) {
 		keyring := protocol.NewKeyring(f.Genesis.ClusterID, f.Operators[id].SigningKey, 2, f.Operators[id].Secret)
 		f.CommitBody(&record.RegisterEpoch{Operator: id, Keys: keyring.GetEpochKeys()})
@@ -71,7 +72,7 @@ func TestOpeningTimeInTheFuturePreventsNoReshare(t *testing.T) {
 
 func TestPoolRotationMovesKeysWhateverTheEpochNumbers(t *testing.T) {
 	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
-	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 	rotateEpoch := func(id protocol.OperatorID, epoch uint32) {
 		operator := f.Operators[id]
 		operator.Keyring = protocol.NewKeyring(f.Genesis.ClusterID, operator.SigningKey, epoch, operator.Secret)

@@ -52,7 +52,7 @@ func (p *planner) summarizePool(view Ledger) (pool poolSummary) {
 		if !slices.ContainsFunc(operator.Epochs, (*state.Epoch).IsReferenced) {
 			continue
 		}
-		pool.mayNeedRepair = pool.mayNeedRepair || view.HasVersion3Rules() && operator.Status != state.StatusActive
+		pool.mayNeedRepair = pool.mayNeedRepair || operator.Status != state.StatusActive
 		if !operator.IsLiveHolder() {
 			liveCount--
 		}
@@ -65,11 +65,10 @@ func (p *planner) summarizePool(view Ledger) (pool poolSummary) {
 	return pool
 }
 
-// hasPoolChanged reports whether the last scan had other live holders, replacements or rules than view.
+// hasPoolChanged reports whether the last scan had other live holders or replacements than view.
 func (p *planner) hasPoolChanged(view Ledger) bool {
 	return view.GetHolderChangeIndex() >= p.scanSize ||
-		plan.ComputeFreshHolderCount(view.GetRegistry()) != p.freshHolderCount ||
-		view.HasVersion3Rules() != p.reportView.HasVersion3Rules()
+		plan.ComputeFreshHolderCount(view.GetRegistry()) != p.freshHolderCount
 }
 
 func (p *planner) scanMargins(view Ledger) {

@@ -120,8 +120,7 @@ func (m *manager) recordCoordinatorMessage(id protocol.SessionID, from machine.P
 // handleCertificate has a session's first certificate verified.
 func (m *manager) handleCertificate(from machine.Peer, submission *message.CertificateSubmission) {
 	s := m.recordCoordinatorMessage(submission.SessionID, from)
-	// A draft of an earlier version is sent without a basis, so the verifiers would answer for another draft digest.
-	if s == nil || s.Version < protocol.Version5 && !submission.Basis.IsEmpty() {
+	if s == nil {
 		return
 	}
 	if s.hasCertificate || s.hasRunner {

@@ -63,7 +63,7 @@ func (m *manager) addRunner(s *session) {
 
 func (m *manager) assignDispute(s *session, runner int, dealings []protocol.Dealing) {
 	assignment := &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings}
-	if s.Version >= protocol.Version5 && runner != m.ReplicaIndex {
+	if runner != m.ReplicaIndex {
 		assignment.Approval = new(m.approveRunner(s.Context, runner))
 	}
 	m.Send(m.Genesis.Referees[runner].Key, assignment)

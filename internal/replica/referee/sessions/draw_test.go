@@ -1,7 +1,6 @@
 package sessions_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -17,19 +16,15 @@ import (
 )
 
 func TestFollowerCannotChooseTheDrawSeed(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version3, protocol.LatestVersion} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version})
-			c.Intercept = func(m *refereetest.Message) {
-				if request, isRequest := m.Content.(*message.KeyRequest); isRequest {
-					request.DrawProof = c.KeyFiles["referee-1"].DeriveVRFKey().ProveVRF([]byte("a chosen input"))
-				}
-			}
-			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Followers[0], "vault"), time.Second))
-			opening := protocoltest.Require(c.Leader.GetView().GetRecord(c.GetKey(c.Leader, "vault").Session.OpenIndex))
-			c.RequireSuccess(opening.Body.(*record.Open).VerifyDraw(c.Genesis))
-		})
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
+		if request, isRequest := m.Content.(*message.KeyRequest); isRequest {
+			request.DrawProof = c.KeyFiles["referee-1"].DeriveVRFKey().ProveVRF([]byte("a chosen input"))
+		}
 	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Followers[0], "vault"), time.Second))
+	opening := protocoltest.Require(c.Leader.GetView().GetRecord(c.GetKey(c.Leader, "vault").Session.OpenIndex))
+	c.RequireSuccess(opening.Body.(*record.Open).VerifyDraw(c.Genesis))
 }
 
 // skipToAttempt makes the leader abort the vault's sessions at once, and open the one of attempt.
@@ -82,7 +77,7 @@ func TestVaultGetsItsKeyAfterALeaderAbortedFortySessions(t *testing.T) {
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 }
 
-func TestAbortsBeforeVersion3CauseNoDelay(t *testing.T) {
+func TestAbortsOfAnEarlierVersionCauseNoDelay(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
 	owner := c.GetOwner("vault")
 	open := &record.Open{VaultHash: protocoltest.Require(c.Leader.GetView().ComputeVaultHash(owner)), Curve: group.Ed25519}
@@ -93,7 +88,7 @@ func TestAbortsBeforeVersion3CauseNoDelay(t *testing.T) {
 			c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 		}
 	}
-	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}))
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 	c.RequireEqual("the attempt", int(c.GetKey(c.Leader, "vault").Session.Attempt), 30)
 }

@@ -27,7 +27,7 @@ const (
 	maxProposalCount = 4
 )
 
-// collector requests one kind of signed confirmation, and proposes each complete set. It runs from protocol version 3.
+// collector requests one kind of signed confirmation, and proposes each complete set.
 // Losing its state repeats the requests.
 type collector struct {
 	*Context
@@ -62,7 +62,7 @@ func newCollector(c *Context, releasesRecovery bool) *collector {
 
 // sweepUnconfirmed requests the confirmations of the next page of reshares.
 func (s *collector) sweepUnconfirmed(machine.MaintenanceDue) {
-	if s.isReading || s.Now() < s.nextSweepTime || len(s.complete) > pageSize || !s.GetView().HasVersion3Rules() {
+	if s.isReading || s.Now() < s.nextSweepTime || len(s.complete) > pageSize {
 		return
 	}
 	s.isReading = true

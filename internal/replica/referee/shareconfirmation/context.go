@@ -14,7 +14,6 @@ type Ledger interface {
 	GetRecord(index uint64) (*record.Record, error)
 	GetRegistry() *ledger.Registry
 	GetSession(openIndex uint64) (*ledger.Session, error)
-	HasVersion3Rules() bool
 	ListRecoveryIndices(startIndex uint64, limit int) (indices []uint64, err error)
 	ListUnconfirmedIndices(startIndex uint64, limit int) (indices []uint64, err error)
 }

@@ -178,9 +178,6 @@ func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed f
 }
 
 func (t *recoveryTracker) releaseConfirmed(machine.MaintenanceDue) {
-	if !t.GetView().HasVersion3Rules() { // The ledger accepts no confirmation yet.
-		return
-	}
 	for batch := range slices.Chunk(t.releasable, record.MaxBatchSize) {
 		var openIndices []uint64
 		for _, tracked := range batch {

@@ -1,7 +1,6 @@
 package signingservice_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -62,11 +61,7 @@ func (f *fixture) requireGrantedExport(publicKey []byte, grant *protocol.Grant, 
 }
 
 func TestExportNeedsTheAuthorizationOfAnEnrolledTenant(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version3, protocol.Version4} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			startEnrolledCluster(t, refereetest.Options{ProtocolVersion: version}).checkExportAuthorization()
-		})
-	}
+	startEnrolledCluster(t, refereetest.Options{}).checkExportAuthorization()
 }
 
 func (f *fixture) checkExportAuthorization() {
@@ -105,23 +100,6 @@ func TestExportStaysFreeForATenantThatHasNotEnrolled(t *testing.T) {
 	f.createVault()
 	f.requireExport(f.publicKey, "")
 	f.RequireEqual("the query count", len(refereetest.ListSent[*message.ExportQuery](f.Cluster)), protocol.RefereeCount)
-}
-
-func TestReplacingTheCredentialRevokesItsExportAuthorization(t *testing.T) {
-	f := startEnrolledCluster(t, refereetest.Options{ProtocolVersion: protocol.Version3})
-	f.submitRecord(f.newRequest(protocol.PurposeExport))
-	f.Intercept = func(m *refereetest.Message) { // One replica's early refusal does not prevent the export.
-		if response, isResponse := m.Content.(*message.ExportResponse); isResponse && m.From == f.Genesis.Referees[0].Key {
-			response.Request = nil
-		} else if isResponse {
-			m.Delay = 100 * time.Millisecond
-		}
-	}
-	f.requireExport(f.publicKey, "")
-	tenant := f.Genesis.Tenants[0].Name
-	f.submitRecord(ledgertest.NewEnroll(f.Leader.GetView(), tenant, protocoltest.NewKey(tenant).GetSigner(),
-		protocoltest.NewKey("successor").GetSigner(), credential))
-	f.requireExport(f.publicKey, "the ledger has no authorization")
 }
 
 // newDelayStart returns readings at clockTime by signers, for an enrollment of the first tenant.

@@ -64,7 +64,7 @@ func (f *fixture) newRequest(purpose protocol.Purpose) *record.SpendingRequest {
 		Expiry:        uint64(f.ReadWallClock().Add(time.Minute).UnixMilli())}
 	rand.Read(authorization.RequestID[:])
 	signer := credential
-	if purpose == protocol.PurposeExport && f.Leader.GetView().HasVersion4Rules() {
+	if purpose == protocol.PurposeExport {
 		signer = f.getRecoveryKey()
 	}
 	return protocoltest.Require(f.Leader.GetView().PlanSpendingRequest(f.Genesis.Tenants[0].Name,

@@ -2,7 +2,6 @@ package signingservice_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -18,8 +17,8 @@ import (
 )
 
 // startWithUnretainedActivation returns a backup that holds an unpinned key. No operator stores the later enrollment.
-func startWithUnretainedActivation(t *testing.T, version protocol.Version) (f *fixture, backup []byte) {
-	f = &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version})}
+func startWithUnretainedActivation(t *testing.T) (f *fixture, backup []byte) {
+	f = &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{})}
 	f.createVault()
 	backup = f.TakeBackup()
 	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "lost"), time.Second))
@@ -29,33 +28,31 @@ func startWithUnretainedActivation(t *testing.T, version protocol.Version) (f *f
 }
 
 func TestKeySignsForOtherKeysAfterALostActivation(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
-		for _, vaultID := range []string{"vault", "lost"} { // The new key of a lost vault inherits the pin of a reshare.
-			t.Run(fmt.Sprintf("version %d, %s", version, vaultID), func(t *testing.T) {
-				f, backup := startWithUnretainedActivation(t, version)
-				t.Log("the reshare's error:", f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), time.Minute))
-				f.Loop.Advance(time.Second)
-				f.RestoreBackup(backup)
-				f.Intercept = nil
-				f.AcceptLoss()
-				f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, vaultID), time.Minute))
-				f.publicKey = f.GetKey(f.Leader, vaultID).Record.PublicKey
-				tenant := f.Genesis.Tenants[0].Name
-				f.submitRecord(ledgertest.NewEnroll(f.Leader.GetView(), tenant, protocoltest.NewKey(tenant).GetSigner(),
-					successor, nil))
-				f.Loop.Advance(2 * time.Second)
-				f.WallClockOffset += protocol.DefaultEnrollmentDelay
-				f.Loop.Advance(2 * time.Second)
-				f.RequireSuccess(f.signWith(successor))
-				f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), time.Minute))
-			})
-		}
+	for _, vaultID := range []string{"vault", "lost"} { // The new key of a lost vault inherits the pin of a reshare.
+		t.Run(vaultID, func(t *testing.T) {
+			f, backup := startWithUnretainedActivation(t)
+			t.Log("the reshare's error:", f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), time.Minute))
+			f.Loop.Advance(time.Second)
+			f.RestoreBackup(backup)
+			f.Intercept = nil
+			f.AcceptLoss()
+			f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, vaultID), time.Minute))
+			f.publicKey = f.GetKey(f.Leader, vaultID).Record.PublicKey
+			tenant := f.Genesis.Tenants[0].Name
+			f.submitRecord(ledgertest.NewEnroll(f.Leader.GetView(), tenant, protocoltest.NewKey(tenant).GetSigner(),
+				successor, nil))
+			f.Loop.Advance(2 * time.Second)
+			f.WallClockOffset += protocol.DefaultEnrollmentDelay
+			f.Loop.Advance(2 * time.Second)
+			f.RequireSuccess(f.signWith(successor))
+			f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), time.Minute))
+		})
 	}
 }
 
 // No operator returns the activation, as with --accept-responses.
 func TestKnownIssueLostPinStopsSignaturesAndThePoolRotation(t *testing.T) {
-	f, backup := startWithUnretainedActivation(t, protocol.Version5)
+	f, backup := startWithUnretainedActivation(t)
 	f.TakeBackup()
 	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute))
 	f.RestoreBackup(backup)
@@ -80,7 +77,7 @@ func TestKnownIssueLostPinStopsSignaturesAndThePoolRotation(t *testing.T) {
 }
 
 func TestRecordedBackupOfTheActivationAllowsTheFirstPin(t *testing.T) {
-	f, _ := startWithUnretainedActivation(t, protocol.Version5)
+	f, _ := startWithUnretainedActivation(t)
 	f.TakeBackup()
 	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute))
 	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 1)
@@ -88,7 +85,7 @@ func TestRecordedBackupOfTheActivationAllowsTheFirstPin(t *testing.T) {
 
 // Such a session was proposed before the activation was applied, or by a leader of an earlier release.
 func TestOpenReshareWaitsForTheRetentionOfTheActivation(t *testing.T) {
-	f, _ := startWithUnretainedActivation(t, protocol.Version5)
+	f, _ := startWithUnretainedActivation(t)
 	vault := protocoltest.Require(f.Leader.GetView().FindVaultByPublicKey(f.publicKey))
 	open := vault.PlanOpen(vault.Curve)
 	open.ProveDraw(f.Genesis.ClusterID, f.KeyFiles[f.Genesis.Referees[0].Name].DeriveVRFKey())
@@ -103,28 +100,24 @@ func TestOpenReshareWaitsForTheRetentionOfTheActivation(t *testing.T) {
 }
 
 func TestRepairDoesNotWaitForTheRetentionOfTheActivation(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
-		t.Run(fmt.Sprintf("version %d", version), func(t *testing.T) {
-			f := &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version,
-				OperatorCount: 9, CommitteeSize: 7, Threshold: 5, Settings: machine.Settings{LostAfter: 20 * time.Second}})}
-			f.createVault()
-			isOffline := map[signature.PublicKey]bool{}
-			f.Intercept = func(m *refereetest.Message) {
-				m.IsDropped = refereetest.HasType[*message.RetainedRecords](m) || isOffline[m.From] || isOffline[m.To]
-			}
-			f.enrollAndEndDelay()
-			for _, member := range f.GetKey(f.Leader, "vault").Session.Members[:2] {
-				isOffline[f.Genesis.Operators[member.Operator].SigningKey] = true
-			}
-			f.WaitUntil("the key is repaired", 2*time.Minute, func() bool {
-				return f.GetKey(f.Leader, "vault").Session.Generation > 0
-			})
-		})
+	f := &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{
+		OperatorCount: 9, CommitteeSize: 7, Threshold: 5, Settings: machine.Settings{LostAfter: 20 * time.Second}})}
+	f.createVault()
+	isOffline := map[signature.PublicKey]bool{}
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = refereetest.HasType[*message.RetainedRecords](m) || isOffline[m.From] || isOffline[m.To]
 	}
+	f.enrollAndEndDelay()
+	for _, member := range f.GetKey(f.Leader, "vault").Session.Members[:2] {
+		isOffline[f.Genesis.Operators[member.Operator].SigningKey] = true
+	}
+	f.WaitUntil("the key is repaired", 2*time.Minute, func() bool {
+		return f.GetKey(f.Leader, "vault").Session.Generation > 0
+	})
 }
 
 func TestActivationNeedsARecordedBackup(t *testing.T) {
-	f, _ := startWithUnretainedActivation(t, protocol.Version5)
+	f, _ := startWithUnretainedActivation(t)
 	for _, expected := range []bool{true, false} {
 		actual := protocoltest.Require(f.Leader.GetView().NeedsBackup(f.Genesis.Administrators[0].Key))
 		if actual != expected {

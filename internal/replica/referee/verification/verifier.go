@@ -145,9 +145,6 @@ func (s *verifiedSession) newUnanimousDraft() *protocol.KeyDraft {
 		draft.Certificate.Endorsements = append(draft.Certificate.Endorsements, endorsement.Signature)
 		draft.Basis.Signatures = append(draft.Basis.Signatures, endorsement.Basis)
 	}
-	if s.Version < protocol.Version5 {
-		draft.Basis = protocol.CertificateBasis{}
-	}
 	return draft
 }
 

@@ -80,8 +80,7 @@ type coordinatedSession struct {
 	dealings          []*protocol.Dealing // By member index - 1.
 	proposals         []message.Message   // By member index - 1.
 	certificate       protocol.Certificate
-	// basis is empty before protocol version 5.
-	basis protocol.CertificateBasis
+	basis             protocol.CertificateBasis
 	// verifier is nil unless the leader has named one.
 	verifier *message.VerifierAssignment
 	// result is the certificate or the dispute request that was sent to the leader.
@@ -122,9 +121,7 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 		c.observeAnswer(from, received.SessionID)
 		if s, member := c.findEndorser(received.SessionID, from); s != nil {
 			s.certificate.Endorsements[member-1] = received.Signature
-			if s.Version >= protocol.Version5 {
-				s.basis.Signatures[member-1] = received.Basis
-			}
+			s.basis.Signatures[member-1] = received.Basis
 			c.recordAnswer(s, member)
 		}
 	case *message.Refusal:
@@ -354,9 +351,7 @@ func (c *Coordinator) proposeTranscript(s *coordinatedSession) {
 			return
 		}
 		s.certificate, s.proposals = certificate, proposals
-		if s.Version >= protocol.Version5 {
-			s.basis = protocol.CertificateBasis{Dealings: dealings, Signatures: make([]signature.Signature, len(s.Members))}
-		}
+		s.basis = protocol.CertificateBasis{Dealings: dealings, Signatures: make([]signature.Signature, len(s.Members))}
 		c.startPhase(s, phaseEndorsing, s.GetAllIndices())
 		c.archiveDealings(s, dealings)
 		c.announceVerifier(s)

@@ -37,8 +37,7 @@ func (c *Coordinator) reportDelay(s *coordinatedSession) {
 
 // requestDispute ends the unanimous attempt.
 func (c *Coordinator) requestDispute(s *coordinatedSession) {
-	c.submitResult(s, &message.DisputeRequest{SessionID: s.SessionID, Dealings: s.takeUnreported(),
-		HasHints: s.Version >= protocol.Version4})
+	c.submitResult(s, &message.DisputeRequest{SessionID: s.SessionID, Dealings: s.takeUnreported()})
 }
 
 // takeUnreported returns the dealings that no earlier call has returned.

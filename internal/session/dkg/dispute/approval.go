@@ -8,7 +8,7 @@ import (
 
 // requestApproval asks the other replicas for the approval that a leader cannot give itself.
 func (d *dispute) requestApproval() {
-	if d.approval != nil || d.session.Version < protocol.Version5 {
+	if d.approval != nil {
 		return
 	}
 	config := &d.runner.config

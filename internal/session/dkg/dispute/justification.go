@@ -56,7 +56,7 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 
 // exceedsRecipientLimit reports whether a dealer that has justified for earlier refuses to do so for recipients.
 func (d *dispute) exceedsRecipientLimit(earlier, recipients protocol.IndexSet) bool {
-	return d.session.Version >= protocol.Version4 && (earlier|recipients).Count() > d.session.GetFaultLimit()
+	return (earlier | recipients).Count() > d.session.GetFaultLimit()
 }
 
 // followSubstitute takes the justification that a dealer sent instead of the requested one, once all other members have

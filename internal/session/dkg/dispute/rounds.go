@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 const (
@@ -222,9 +221,9 @@ func (d *dispute) markAcceptedDealings() {
 }
 
 // getSplitTime returns the time from which dealers may be asked for different recipients. Such sets can exceed a new
-// key's size limit, and from version 4 a dealer may have no room left for a common one. So slow members get longer.
+// key's size limit, and a dealer may have no room left for a common one. So slow members get longer.
 func (d *dispute) getSplitTime() time.Duration {
-	if d.session.Version < protocol.Version4 || d.session.IsReshare() {
+	if d.session.IsReshare() {
 		return d.getDeadline()
 	}
 	return max(d.getDeadline(), (d.startTime+d.abortTime)/2)

@@ -38,7 +38,7 @@ func (d *dispute) collectDealings() {
 	if !s.IsReshare() {
 		d.dealtInTime = d.served
 	}
-	if d.isBusy && s.Version >= protocol.Version4 {
+	if d.isBusy {
 		d.serveHeaders()
 	}
 }

@@ -57,7 +57,7 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 // checkRunner reports whether runner may request justifications, which use up the dealer's recipients.
 func (m *Member) checkRunner(s *session, runner signature.PublicKey, approval *protocol.Approval) bool {
 	replica := protocol.FindParty(m.config.Genesis.Referees, runner)
-	s.isApproved[replica] = s.isApproved[replica] || s.Version < protocol.Version5 ||
+	s.isApproved[replica] = s.isApproved[replica] ||
 		s.IsRunnerApproved(m.config.Authority.GetAuthority(), replica, approval)
 	return s.isApproved[replica]
 }
@@ -85,7 +85,7 @@ func (m *Member) sendJustification(s *session) {
 	s.requested = nil
 	// Replicas that forge records can use a recipient as a decryption oracle, so they must never hold encryptions of more
 	// than f shares of this dealing. The earlier recipients tell an honest runner what it can still request.
-	if s.Version >= protocol.Version4 && request.recipients&^s.GetAllIndices() == 0 {
+	if request.recipients&^s.GetAllIndices() == 0 {
 		request.recipients = m.config.Host.ReserveRecipients(s.Session, request.recipients)
 	}
 	if request.recipients == 0 {
@@ -174,7 +174,7 @@ func (m *Member) answerDealings(
 	}
 	state := s.acceptances[replica]
 	var offered protocol.IndexSet
-	if len(update.Headers) > 0 && s.Version >= protocol.Version4 {
+	if len(update.Headers) > 0 {
 		offered = m.acceptHeaders(s, state, update.Headers)
 	}
 	offered |= m.acceptDealings(s, state, update)

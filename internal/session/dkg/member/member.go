@@ -47,8 +47,6 @@ type Config struct {
 	// Authority supplies the keys of replicas and administrators. Nil selects those of Genesis.
 	Authority  protocol.AuthoritySource
 	SigningKey signature.PublicKey
-	// MaxVersion is the highest protocol version that the member takes part in.
-	MaxVersion protocol.Version
 	Loop       eventloop.Loop
 	Sender     message.Sender
 	Host       Host

@@ -167,10 +167,6 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor, quota *replicaQuo
 	if dealer == 0 && member == 0 {
 		return nil, fmt.Errorf("%w: this operator is neither a dealer nor a member", errInvalidDescriptor)
 	}
-	if described.Version > m.config.MaxVersion {
-		return nil, fmt.Errorf("protocol version %d exceeds this operator's maximum of %d", described.Version,
-			m.config.MaxVersion)
-	}
 	verifyDescriptor := m.verifier.VerifyDescriptor
 	if dealer == 0 {
 		verifyDescriptor = m.verifier.VerifyOpening

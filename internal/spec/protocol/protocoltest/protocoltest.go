@@ -211,9 +211,6 @@ func (s *Session) NewCertificate() *protocol.Certificate {
 // NewUnanimousDraft returns the result of NewCertificate with its basis.
 func (s *Session) NewUnanimousDraft() *protocol.KeyDraft {
 	draft := &protocol.KeyDraft{Certificate: s.NewCertificate()}
-	if s.Version < protocol.Version5 {
-		return draft
-	}
 	for index, receiver := range s.Receivers {
 		draft.Basis.Dealings = append(draft.Basis.Dealings, *s.Dealings[index])
 		draft.Basis.Signatures = append(draft.Basis.Signatures, receiver.SignEndorsementBasis(&draft.Certificate.Transcript))

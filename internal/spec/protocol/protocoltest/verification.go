@@ -3,11 +3,11 @@ package protocoltest
 import "github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 
 // SignVerifications returns the last two replicas' signatures of record, which it does not verify.
-// Before protocol version 3 it returns none.
+// Without Version.HasVerifiedKeys it returns none.
 func (c *Cluster) SignVerifications(
 	descriptor *protocol.Descriptor, record *protocol.KeyRecord,
 ) (verifications []protocol.Approval) {
-	if descriptor.Version < protocol.Version3 {
+	if !descriptor.Version.HasVerifiedKeys() {
 		return nil
 	}
 	digest := protocol.ComputeVerificationDigest(descriptor.ComputeContext(), c.VRFKey.GetPublicKey(), record)
