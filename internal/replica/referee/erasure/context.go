@@ -12,7 +12,6 @@ type Ledger interface {
 	GetRecord(index uint64) (*record.Record, error)
 	GetRegistry() *ledger.Registry
 	GetSize() uint64
-	HasVersion3Rules() bool
 	ListEpochStates(operators ...*ledger.Operator) ([]ledger.EpochState, error)
 }
 
