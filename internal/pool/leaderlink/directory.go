@@ -13,7 +13,7 @@ import (
 // certifiedAddress is a node's address from a certified action.
 type certifiedAddress struct {
 	message.Endpoint
-	// proposalTime orders addresses also across a restore of the ledger, after which ledgerIndex decreases.
+	// proposalTime orders the addresses that precede the latest recovery, which can belong to different branches.
 	proposalTime record.Timestamp
 	ledgerIndex  uint64
 	// restartTerm is that of the recovery that is proven to precede the action on its branch, or 0.
@@ -70,8 +70,10 @@ func (l *Link) putAddress(received certifiedAddress) {
 	if l.followsRecovery(*known) && !l.followsRecovery(received) {
 		return
 	}
-	order := cmp.Or(cmp.Compare(received.proposalTime, known.proposalTime),
-		cmp.Compare(received.ledgerIndex, known.ledgerIndex))
+	order := cmp.Compare(received.ledgerIndex, known.ledgerIndex)
+	if !l.followsRecovery(received) { // On one branch, a time from a fast clock must not outrank later addresses.
+		order = cmp.Or(cmp.Compare(received.proposalTime, known.proposalTime), order)
+	}
 	// Nothing certifies that a replica awaits a recovery, so any other replica overrules it.
 	if order > 0 || order == 0 && known.PrecedesRecovery && !received.PrecedesRecovery ||
 		l.followsRecovery(received) && !l.followsRecovery(*known) {

@@ -130,3 +130,28 @@ func TestBranchDecidesWhetherAnAddressFollowsARecovery(t *testing.T) {
 		requireAddressAfter("third:1", 0, abandoned, index)
 	}
 }
+
+func TestAddressFromAFastClockDoesNotOutrankALaterOne(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	moved := f.Genesis.Coordinators[0]
+	certifyMove := func(address string, now time.Time) *message.CertifiedAction {
+		signed := &record.SignedAction{Expiry: record.NewTimestamp(now), Action: &record.MoveNode{
+			SetAddress: record.SetAddress{Node: moved.Name, Address: address}, ProposalTime: record.NewTimestamp(now)}}
+		signed.Approvals = ledgertest.SignAsQuorum(f.Genesis, signed.ComputeDigest(f.Genesis.ClusterID))
+		index := f.CommitCommand(state.NewCommand(now, signed)).Index
+		return &message.CertifiedAction{CertifiedEntry: *protocoltest.Require(ledgertest.CertifyView(f.GetView(),
+			3).ProveEntry(index))}
+	}
+	future, latest := certifyMove("future:1", ledgertest.Now.Add(8*time.Hour)), certifyMove("latest:1", ledgertest.Now)
+	var endpoints []message.Endpoint
+	link := leaderlink.New(leaderlink.Options{Loop: new(eventloop.Virtual), Referees: f.Genesis.Referees,
+		Authority:   protocol.NewAuthorityTracker(f.Genesis),
+		OnDirectory: func(directory *message.Directory) { endpoints = directory.Endpoints }})
+	for _, received := range []message.Message{future, latest, future} {
+		link.HandleMessage(f.Genesis.Referees[0].Key, received)
+	}
+	if !slices.Equal(endpoints, []message.Endpoint{{Key: moved.Key, Address: "latest:1"}}) {
+		t.Errorf("the endpoints are %v, expected latest:1", endpoints)
+	}
+}

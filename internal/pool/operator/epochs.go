@@ -144,7 +144,8 @@ func (m *epochManager) isRotationDue() bool {
 	interval := m.node.options.RotationInterval
 	return interval > 0 && m.hasRegisteredEpoch() &&
 		m.registration.Epoch-m.registration.RetiredEpoch < maxScheduledEpochCount &&
-		m.node.options.WallClock().Sub(m.set.findEpoch(m.registration.Epoch).createdAt) >= interval
+		// A secret that a fast clock has dated must not outlast its interval by that clock's offset.
+		m.node.options.WallClock().Sub(m.set.findEpoch(m.registration.Epoch).createdAt).Abs() >= interval
 }
 
 // reconcileEpochs takes the next step towards a registered epoch whose secret is in the key file.

@@ -92,6 +92,17 @@ func TestScheduledRotationSurvivesRestarts(t *testing.T) {
 	f.requireEpochs(3, 1, 2, 3)
 }
 
+func TestSecretFromAFastClockDoesNotPostponeTheScheduledRotation(t *testing.T) {
+	f := newFixture(t)
+	protocoltest.Require(f.keyFile.updateKeys(func(keys *identity.KeyFile) error {
+		keys.Epochs[0].CreatedAt = int64(8 * time.Hour / time.Second)
+		return nil
+	}))
+	f.startProcess(kvtest.NewMemory(), func(options *Options) { options.RotationInterval = 10 * time.Minute })
+	f.loop.Advance(5 * time.Minute)
+	f.requireEpochs(2, 1, 2)
+}
+
 func TestSecretIsErasedOnlyAfterRetirement(t *testing.T) {
 	f := newFixture(t)
 	issued := f.issueKeys(1)[0]

@@ -156,7 +156,7 @@ func TestSignerLimitsTheRunsOfOneAuthorization(t *testing.T) {
 // The ledger compares the expiry only with the record's time, which the leader chooses.
 func TestSignerRefusesAnExpiryBeyondTheMaximumLifetime(t *testing.T) {
 	f := newPinnedFixture(t)
-	latest := f.now.Add(protocol.MaxAuthorizationLifetime + maxClockLag)
+	latest := f.now.Add(protocol.MaxAuthorizationLifetime + protocol.MaxClockLag)
 	f.body.Authorization.Expiry = uint64(latest.Add(time.Millisecond).UnixMilli())
 	f.requestSignedBy("credential")
 	f.requireLog("expires after", 0)

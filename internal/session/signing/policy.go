@@ -12,9 +12,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-// maxClockLag is how far a holder's clock may be behind the leader's when it limits an authorization's lifetime.
-const maxClockLag = 5 * time.Minute
-
 // Policy decides whether a holder uses its share for a request.
 type Policy struct {
 	Authority protocol.AuthoritySource
@@ -65,7 +62,7 @@ func (p *Policy) VerifyGrant(grant *protocol.Grant, purpose protocol.Purpose) er
 	if authorization.Purpose != purpose {
 		return fmt.Errorf("the authorization has purpose %d, expected %d", authorization.Purpose, purpose)
 	}
-	if err := authorization.CheckLifetime(p.WallClock().Add(maxClockLag), grant.Opening != nil); err != nil {
+	if err := authorization.CheckLifetime(p.WallClock().Add(protocol.MaxClockLag), grant.Opening != nil); err != nil {
 		return err
 	}
 	if err := authorization.Signature.VerifyDigest(authorization.ComputeDigest(p.getClusterID())); err != nil {

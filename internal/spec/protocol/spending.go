@@ -25,6 +25,8 @@ const (
 	MaxAuthorizationLifetime = 10 * time.Minute
 	// MaxExportLifetime replaces that for an export that a recovery key authorizes, possibly on an offline machine.
 	MaxExportLifetime = time.Hour
+	// MaxClockLag extends both lifetimes for a holder whose clock is behind that of the referee.
+	MaxClockLag = 5 * time.Minute
 	// DefaultEnrollmentDelay is the default of the enrollment_delay setting of replicas and operators.
 	DefaultEnrollmentDelay = 7 * 24 * time.Hour
 

@@ -14,9 +14,14 @@ const maxProposalClockSkew = 5 * time.Minute
 func prepareMoveNode(view *View, m *record.MoveNode, command *Command) (mutation, error) {
 	key := table.MoveTimes.NewKey([]byte(m.Node))
 	var latestTime table.IndexRow
-	switch _, err := view.Rows.FindRow(key, &latestTime); {
-	case err != nil:
+	if _, err := view.Rows.FindRow(key, &latestTime); err != nil {
 		return nil, err
+	}
+	maxTime := command.Time + record.Timestamp(maxProposalClockSkew.Milliseconds())
+	if view.Rules.ReplacesFutureTimes && record.Timestamp(latestTime) > maxTime {
+		latestTime = 0
+	}
+	switch {
 	case !view.Rules.OrdersMoves:
 		return nil, newRejection(ErrInvalid, "an address with a proposal time needs protocol version 3")
 	case m.ProposalTime <= record.Timestamp(latestTime) && slices.Contains(view.Registry.Addresses, m.SetAddress):
@@ -24,7 +29,7 @@ func prepareMoveNode(view *View, m *record.MoveNode, command *Command) (mutation
 	case m.ProposalTime <= record.Timestamp(latestTime):
 		return nil, newRejection(ErrStale, "node %s has an address that was proposed later, at %s; sign a new one",
 			m.Node, record.Timestamp(latestTime))
-	case m.ProposalTime > command.Time+record.Timestamp(maxProposalClockSkew.Milliseconds()):
+	case m.ProposalTime > maxTime:
 		return nil, newRejection(ErrInvalid, "the proposal time %s is in the future; check the clock", m.ProposalTime)
 	}
 	if err := ValidateAddress(&m.SetAddress, view.Genesis); err != nil {

@@ -92,6 +92,8 @@ type Rules struct {
 
 	// WitnessesEntries maintains the witness set, and rejects the keys of sessions from earlier versions.
 	WitnessesEntries bool
+	// ReplacesFutureTimes lets an export request or a move replace one that a clock has dated in the future.
+	ReplacesFutureTimes bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
@@ -142,6 +144,8 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			SuspendsCreates:               since(protocol.Version5),
 
 			WitnessesEntries: since(protocol.Version6),
+
+			ReplacesFutureTimes: since(protocol.Version6),
 		}
 	}
 	return rules

@@ -114,7 +114,7 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 	case isUsed:
 		return nil, newRejection(ErrRequestIDUsed, "%x was used at ledger index %d", authorization.RequestID, usedIndex)
 	}
-	isLongestExport, err := outlastsRecordedExport(view, authorization)
+	isLongestExport, err := outlastsRecordedExport(view, authorization, command.Time)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 
 // outlastsRecordedExport reports whether authorization is for an export, and replaces the one that holders fetch.
 // Before version 5, each does.
-func outlastsRecordedExport(view *View, authorization *protocol.Authorization) (bool, error) {
+func outlastsRecordedExport(view *View, authorization *protocol.Authorization, now record.Timestamp) (bool, error) {
 	if isExport := authorization.Purpose == protocol.PurposeExport; !isExport || !view.Rules.KeepsLongestExport {
 		return isExport, nil
 	}
@@ -144,7 +144,16 @@ func outlastsRecordedExport(view *View, authorization *protocol.Authorization) (
 		return false, err
 	}
 	recorded, err := log.GetBody[*record.SpendingRequest](&view.Log, index, "spending request")
-	return err == nil && authorization.Expiry >= recorded.Authorization.Expiry, err
+	if err != nil {
+		return false, err
+	}
+	return authorization.Expiry >= recorded.Authorization.Expiry ||
+		view.Rules.ReplacesFutureTimes && isFutureRequest(recorded, now), nil
+}
+
+// isFutureRequest reports whether clocks that were ahead have dated r, so that holders refuse it at the time now.
+func isFutureRequest(r *record.SpendingRequest, now record.Timestamp) bool {
+	return r.Authorization.CheckLifetime(now.ToTime().Add(protocol.MaxClockLag), r.Opening != nil) != nil
 }
 
 func newRequestKey(r *record.SpendingRequest) []byte {
@@ -174,6 +183,8 @@ func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
 		reason = "for another message, salt, key or purpose"
 	case first.CheckExpiry(command.Time.ToTime()) != nil:
 		reason = "by an authorization that expired at " + record.Timestamp(first.Expiry).String()
+	case isFutureRequest(recorded, command.Time):
+		reason = "by an authorization that a fast clock has dated " + record.Timestamp(first.Expiry).String()
 	case !bytes.Equal(first.Signature.Key, r.Authorization.Signature.Key):
 		reason = "by a spending key that has been replaced"
 	case first.Purpose == protocol.PurposeSign && recorded.Opening != nil && enrollment.Chain != nil &&
