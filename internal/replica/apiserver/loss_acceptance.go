@@ -51,14 +51,14 @@ func (s *server) hasUnacceptedLoss(ctx context.Context) (bool, error) {
 	if err := s.Backend.WaitForReadBarrier(ctx); err != nil || tenant == "" {
 		return false, err
 	}
-	recoveryIndex, err := s.Backend.GetView().FindUnacceptedLoss(tenant)
-	return recoveryIndex != 0, err
+	suspension, err := s.Backend.GetView().FindSuspension(tenant)
+	return suspension != nil, err
 }
 
 // isSuspended is false for a revoked key, and after a storage error, despite which the status must answer.
 func isSuspended(view *ledger.View, tenant *state.Tenant) bool {
-	recoveryIndex, _ := view.FindUnacceptedLoss(tenant.Name)
-	return recoveryIndex != 0 && !tenant.IsRevoked
+	suspension, _ := view.FindSuspension(tenant.Name)
+	return suspension != nil && !tenant.IsRevoked
 }
 
 // addSuspensionProblem names the tenants whose creates are suspended. A tenant learns only of itself.
@@ -79,7 +79,7 @@ func addSuspensionProblem(ctx context.Context, replica *status.Replica, view *le
 	if slices.Contains(names, origin.tenant) {
 		severity = status.Blocking
 	}
-	if recovery, err := view.GetRecord(view.GetLatestRecovery().Index); err == nil {
+	if recovery, err := view.GetRecord(view.GetLatestLoss().Index); err == nil {
 		startTime = recovery.Time.ToTime()
 	}
 	replica.AddRecordedProblem(startTime, severity,

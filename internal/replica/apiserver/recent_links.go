@@ -21,7 +21,7 @@ type recentLinkIndex struct {
 
 // precedesRecovery reports whether view has a lossy recovery after which tenant has signed no link.
 func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bool, error) {
-	recovery := view.GetLatestRecovery()
+	recovery := view.GetLatestLoss()
 	if recovery.Index == 0 {
 		return false, nil
 	}

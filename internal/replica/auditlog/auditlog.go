@@ -96,7 +96,7 @@ func NewEvent(index uint64, recordTime record.Timestamp, body record.Body) *Even
 		event = &Event{Kind: KindReplacement, Tenant: body.Chain.Root.Tenant, Sequence: link.Sequence,
 			AuthorizedBy: wire.Hex(body.Chain.Root.RecoveryKey), SpendingKey: wire.Hex(link.SpendingKey)}
 	case *record.SignedAction:
-		if record.GetRecovery(body) != nil {
+		if record.GetLossyRecovery(body) != nil {
 			event = &Event{Kind: KindRecovery}
 		}
 	}

@@ -26,7 +26,7 @@ func TestTenantThatARecoveryMayHaveLostIsSuspendedWhenItIsAdded(t *testing.T) {
 			}
 			f.CommitBody(f.SignAction(recovery))
 			requireEqual(t, "the reload error", f.Reload(), nil)
-			isSuspended := func() bool { return protocoltest.Require(f.GetView().FindUnacceptedLoss("lost")) > 0 }
+			isSuspended := func() bool { return protocoltest.Require(f.GetView().FindSuspension("lost")) != nil }
 			f.CommitBody(f.SignAction(&record.AddTenant{Party: ledgertest.NewParty("lost")}))
 			requireEqual(t, "the suspension", isSuspended(), test.hasOverride || test.lacksSelection)
 			if isSuspended() {

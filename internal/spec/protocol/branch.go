@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/fuller-keyforge/keyforge/internal/spec/wire"
 
-// BranchID names the latest lossy recovery of a ledger. It is zero for a ledger without one.
+// BranchID names the latest recovery of a ledger. It is zero for a ledger without one.
 type BranchID [16]byte
 
 // Transcode implements wire.Value. A zero ID is an absent optional value.

@@ -7,8 +7,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// ChooseBranch resolves a Fork. Only a ledger that extends the checkpoint of Size and Root accepts it, and operators
-// that have stopped follow the ledger that certifies it.
+// ChooseBranch resolves a Fork in protocol versions 3 to 5. Only a ledger that extends the checkpoint of Size and Root
+// accepts it.
 type ChooseBranch struct {
 	Size uint64
 	Root protocol.Digest

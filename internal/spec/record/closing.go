@@ -19,7 +19,7 @@ const LastClosingStep = 7
 type ClosingID struct {
 	// PublicKey names the key, in RFC 9591 encoding.
 	PublicKey []byte
-	// Sequence counts the key's requests from 1, and skips ahead at each lossy recovery.
+	// Sequence counts the key's requests from 1, and skips ahead at each recovery.
 	Sequence uint64
 }
 

@@ -87,8 +87,7 @@ func (r *RevokeAuditor) Transcode(c *wire.Codec) { c.String(&r.Name, protocol.Ma
 // Describe implements Action.
 func (r *RevokeAuditor) Describe() string { return "revoked auditor " + r.Name }
 
-// RecoverReferee authorizes one `keyforge referee recover`. It is addressed to replicas that cannot commit.
-// From protocol version 4, the ledger then records one that accepts a loss.
+// RecoverReferee is the lossy recovery of protocol versions 4 and 5. RecoverLedger replaces it.
 type RecoverReferee struct {
 	// Intact names the replicas whose disks have lost no write. If RestartTerm is set, it names none. It also
 	// holds the arguments of AddOverride.

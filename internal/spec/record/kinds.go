@@ -45,6 +45,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 
 	60: (*AcceptLoss)(nil),
 	61: (*limitedBackup)(nil),
+	62: (*SignedResumption)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes. boundActionKinds adds 63.
@@ -68,6 +69,8 @@ var actionKinds = wire.NewUnion(map[uint8]Action{
 	25: (*RevokeArchivist)(nil),
 	26: (*ExemptBranchKeys)(nil),
 
+	27: (*RecoverLedger)(nil),
+	28: (*ResumeTenant)(nil),
 	15: (*RotatePool)(nil),
 
 	40: (*Fence)(nil),

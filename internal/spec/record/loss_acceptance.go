@@ -6,7 +6,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// AcceptLoss lets a tenant create keys again after a lossy recovery, although a vault may then get a second key.
+// AcceptLoss lets a tenant create keys again after a RecoverReferee, in protocol version 5. ResumeTenant replaces it.
 type AcceptLoss struct {
 	// Size and Root name the ledger that the tenant has compared with its records. It must hold the latest recovery.
 	Size      uint64

@@ -169,20 +169,23 @@ func (s *simulation) checkLeader() error {
 
 // useEveryKey signs with each key of the ledger whose vault was not closed in lost, and creates another key.
 func (s *simulation) useEveryKey(lost *ledger.View) {
-	for _, t := range s.tenants {
-		s.commitTenantRecord("accept the loss for "+t.name, func(view *ledger.View) record.Body {
-			if protocoltest.Require(view.FindUnacceptedLoss(t.name)) == 0 && !t.hasUnacceptedLoss {
-				return nil
-			}
-			t.hasUnacceptedLoss = false
-			return ledgertest.NewLossAcceptance(view, t.getCertificate())
-		}, nil)
-		for _, vault := range listVaults(s.history.view, t.name) {
-			if getVaultState(lost, vault.Owner) != ledger.VaultClosed {
-				s.startSignature(vault.Owner)
-			}
+	s.takeBackupBefore(func() {
+		for _, t := range s.tenants {
+			s.commitTenantRecord("resume "+t.name, func(view *ledger.View) record.Body {
+				t.hasUnacceptedLoss = false
+				if protocoltest.Require(view.FindSuspension(t.name)) == nil {
+					return nil
+				}
+				return ledgertest.NewResumption(view, t.name)
+			}, func() {
+				for _, vault := range listVaults(s.history.view, t.name) {
+					if getVaultState(lost, vault.Owner) != ledger.VaultClosed {
+						s.startSignature(vault.Owner)
+					}
+				}
+			})
 		}
-	}
+	})
 	s.startRequest(request{owner: ledger.Owner{Tenant: drawElement(s, s.tenants).name, VaultID: s.allocateName("vault")},
 		curve: drawElement(s, protocoltest.Curves)})
 }

@@ -20,6 +20,9 @@ func (v *View) NeedsBackup(signer signature.PublicKey) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	if lossIndex := v.GetLatestLoss().Index; v.Rules.SuspendsTenants && lossIndex >= max(backupSize, 1) {
+		return true, nil // Suspended tenants wait for it.
+	}
 	if hasGap, err := v.HasRetentionGapAt(backupSize); hasGap || err != nil {
 		return hasGap, err
 	}

@@ -10,7 +10,7 @@ import (
 
 // ReadBranch describes the ledger's lossy recoveries.
 func (v *View) ReadBranch() (record.Branch, error) {
-	latest := v.GetLatestRecovery()
+	latest := v.GetLatestLoss()
 	if latest.Index == 0 {
 		return record.Branch{}, nil
 	}
@@ -26,7 +26,7 @@ func (v *View) ReadBranch() (record.Branch, error) {
 		if err != nil {
 			return false, err
 		}
-		if recovery := record.GetRecovery(entry.Body); recovery != nil {
+		if recovery := record.GetLossyRecovery(entry.Body); recovery != nil {
 			branch.CommonSize = min(branch.CommonSize, recovery.Size)
 		}
 		return true, nil

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"errors"
-
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -46,22 +44,4 @@ func (v *View) HasRetentionGap() (hasGap bool, err error) {
 		return false, err
 	}
 	return v.HasRetentionGapAt(backupSize)
-}
-
-// HasRecoveryBetween reports whether a lossy recovery is recorded from startIndex on, and before endIndex.
-func (v *View) HasRecoveryBetween(startIndex, endIndex uint64) (isFound bool, err error) {
-	if v.GetLatestRecovery().Index < startIndex {
-		return false, nil
-	}
-	var readErr error
-	err = v.ScanRetainedEntries(startIndex, func(retained *state.RetainedEntry) bool {
-		if retained.Index >= endIndex {
-			return false
-		}
-		var decoded *record.Record
-		decoded, readErr = v.GetRecord(retained.Index)
-		isFound = readErr == nil && record.GetRecovery(decoded.Body) != nil
-		return readErr == nil && !isFound
-	})
-	return isFound, errors.Join(err, readErr)
 }

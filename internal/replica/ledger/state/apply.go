@@ -61,6 +61,8 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 		return prepareAdvanceClosing(view, body, command)
 	case *record.AcceptLoss:
 		return prepareAcceptLoss(view, body)
+	case *record.SignedResumption:
+		return prepareResumeTenant(view, &body.Resumption, &body.Approval)
 	case *record.ConvictSigner:
 		return prepareConvictSigner(view, body, command)
 	}
@@ -103,7 +105,13 @@ func prepareAction(view *View, signed *record.SignedAction, command *Command) (m
 	case *record.RevokeArchivist:
 		return prepareRevokeObserver(view, RoleArchivist, action.Name)
 	case *record.RecoverReferee:
-		return prepareRecovery(view, signed, action)
+		return prepareRecoverReferee(view, signed, action)
+	case *record.RecoverLedger:
+		return prepareRecoverLedger(view, signed, action)
+	case *record.Fence:
+		return nil, newRejection(ErrInvalid, "a fence is no record; pass it to `keyforge referee restore --fence`")
+	case *record.ResumeTenant:
+		return prepareResumeTenant(view, action, nil)
 	case *record.SetProtocolVersion:
 		return prepareSetProtocolVersion(view, action)
 	}

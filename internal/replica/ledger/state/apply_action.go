@@ -50,7 +50,7 @@ func prepareRetire(view *View, r *record.Retire) (mutation, error) {
 	switch {
 	case operator == nil:
 		return nil, newRejection(ErrUnknownTarget, "no operator is named %q", r.Operator)
-	case r.Immediate && operator.Status == StatusRetired && view.Rules.ReinstatesRetirements:
+	case r.Immediate && operator.Status == StatusRetired && view.Rules.RetiresRetiredOperators:
 		return prepareRetireOfRetiredOperator(view, r)
 	case operator.Status == status || operator.Status == StatusRetired:
 		return nil, newRejection(ErrAlreadyApplied, "operator %s is %s", r.Operator, operator.Status)
@@ -71,7 +71,7 @@ func prepareRetire(view *View, r *record.Retire) (mutation, error) {
 }
 
 // prepareRetireOfRetiredOperator records the operator's first immediate retirement, which changes no state. Its status
-// then stems from a record.CompleteRetirement, which a recovery does not reinstate.
+// then stems from a record.CompleteRetirement, which operators do not copy.
 func prepareRetireOfRetiredOperator(view *View, r *record.Retire) (mutation, error) {
 	indices, err := view.ListActionIndices()
 	if err != nil {

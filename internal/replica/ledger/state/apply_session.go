@@ -32,7 +32,7 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 		}
 	}
 	if o.Generation == 0 && !command.isReplay { // A replay has no verified owners.
-		if err := view.checkLossAccepted(vault.Owner.Tenant); err != nil {
+		if err := view.checkCreateAllowed(vault.Owner.Tenant); err != nil {
 			return nil, err
 		}
 	}

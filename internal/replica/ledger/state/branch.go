@@ -11,7 +11,7 @@ import (
 
 func prepareChooseBranch(view *View, b *record.ChooseBranch) (mutation, error) {
 	if !view.Rules.ChoosesBranches {
-		return nil, newRejection(ErrInvalid, "choosing a branch needs protocol version 3")
+		return nil, newRejection(ErrInvalid, "choosing a branch needs protocol version 3, 4 or 5")
 	}
 	return func(*transaction) {}, view.requirePrefix(b.Size, b.Root, "submit to a replica of that branch")
 }

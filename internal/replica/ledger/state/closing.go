@@ -82,7 +82,7 @@ func (v *View) ListClosings(state VaultState, start protocol.Digest, limit int) 
 // sequencesPerRestartTerm exceeds the number of one vault's requests in a second, which is the unit of a restart term.
 const sequencesPerRestartTerm = 1 << 20
 
-// GetClosingSequence returns the sequence before that of the vault's next record.RequestClosing. A lossy recovery
+// GetClosingSequence returns the sequence before that of the vault's next record.RequestClosing. A recovery
 // raises it above that of every lost request, so that a replica cannot replay a closing which the tenant has reopened.
 func (v *View) GetClosingSequence(vault *Vault) uint64 {
 	return max(vault.Closing.Request.Sequence, v.GetLatestRecovery().RestartTerm*sequencesPerRestartTerm)
@@ -166,7 +166,7 @@ func prepareRequestClosing(view *View, r *record.RequestClosing, command *Comman
 	case latest.State != requiredState && (latest.State != VaultOpen || !view.Rules.ReopensOpenVaults):
 		err = cmp.Or(vault.CheckNotClosed(), newRejection(ErrStale, "the vault is %s already", latest.State))
 	case !r.IsReopening:
-		err = checkClosingSigners(view, r, identity)
+		err = cmp.Or(view.checkSpendingAllowed(identity.Name), checkClosingSigners(view, r, identity))
 	case r.Approval != nil:
 		err = newRejection(ErrInvalid, "a request to reopen a vault has a signature by key %x, expected none",
 			r.Approval.Key)

@@ -99,7 +99,7 @@ func loadView(rows table.Rows, genesis *protocol.Genesis) (*View, error) {
 		view.Registry.appendOperator(newOperator(protocol.OperatorID(index), admission))
 	}
 	for _, loadPart := range []func() error{view.loadWitnessSets, view.loadRegistry, view.loadReferences,
-		view.loadRetention} {
+		view.loadRetention, view.loadRecoveries} {
 		if err := loadPart(); err != nil {
 			return nil, err
 		}

@@ -2,7 +2,9 @@ package state
 
 import (
 	"errors"
+	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -21,7 +23,7 @@ type Recovery struct {
 	scope protocol.ClusterID
 }
 
-// Transcode implements wire.Value. A zero value is encoded like a lossy one.
+// Transcode implements wire.Value. It derives IsLossy from CertifiedSize.
 func (r *Recovery) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.Index)
 	wire.Uint(c, &r.Size)
@@ -39,16 +41,16 @@ func (r *Recovery) Transcode(c *wire.Codec) {
 func (r Recovery) GetBranchID() protocol.BranchID { return protocol.BranchID(r.scope) }
 
 // GetLatestRecovery returns the last recovery of any kind. Entries that were not certified before it may be lost.
-func (v *View) GetLatestRecovery() Recovery { return v.retention.latestRecovery }
+func (v *View) GetLatestRecovery() Recovery { return v.latestRecovery }
 
 // GetLatestLoss returns the last lossy recovery. The ledger extends every checkpoint certified after it.
-func (v *View) GetLatestLoss() Recovery { return v.retention.latestRecovery }
+func (v *View) GetLatestLoss() Recovery { return v.latestLoss }
 
 // GetTerm returns the RestartTerm of the latest recovery, or 0.
 func (v *View) GetTerm() uint64 { return v.GetLatestRecovery().RestartTerm }
 
 // GetStatementScope returns the value that replaces the cluster ID in the digests of clock readings and closing steps.
-// It changes with each lossy recovery, after which the ledger repeats the sequence numbers of public signatures.
+// It changes with each recovery, after which the ledger may repeat the sequence numbers of public signatures.
 func (v *View) GetStatementScope() protocol.ClusterID {
 	if recovery := v.GetLatestRecovery(); recovery.Index > 0 {
 		return recovery.scope
@@ -56,28 +58,122 @@ func (v *View) GetStatementScope() protocol.ClusterID {
 	return v.Genesis.ClusterID
 }
 
-// prepareRecovery cancels every running delay, because the lost records may have canceled it. It does not compare
-// r.Root with the ledger: a second restore from an earlier backup reinstates the record.
-func prepareRecovery(view *View, signed *record.SignedAction, r *record.RecoverReferee) (mutation, error) {
-	switch latest := view.GetLatestRecovery(); {
-	case r.RestartTerm == 0 || !view.Rules.RecordsLossyRecoveries:
-		return nil, newRejection(ErrInvalid, "only a recovery that accepts a loss is a record, from protocol version 4")
-	case r.RestartTerm <= latest.RestartTerm:
+func (v *View) setLatestRecovery(recovery *Recovery) {
+	v.latestRecovery = *recovery
+	if recovery.IsLossy {
+		v.latestLoss = *recovery
+	}
+}
+
+// loadRecoveries follows loadRetention.
+func (v *View) loadRecoveries() error {
+	v.setLatestRecovery(&v.retention.latestRecovery)
+	return table.ScanTable(v.Rows, table.Restarts, v.setLatestRecovery)
+}
+
+// prepareRestart returns the effect that all recoveries share. It cancels every running delay, because a lost record
+// may have canceled it.
+func prepareRestart(view *View, signed *record.SignedAction) (mutation, error) {
+	r, digest := record.GetRecovery(signed), signed.ComputeDigest(view.Genesis.ClusterID)
+	if latest := view.GetLatestRecovery(); r.RestartTerm <= latest.RestartTerm {
 		return nil, newRejection(ErrStale, "the restart term is %d, expected more than %d, that of ledger index %d",
 			r.RestartTerm, latest.RestartTerm, latest.Index)
 	}
 	cancelEnrollments, enrollmentErr := prepareCancelEnrollments(view)
 	cancelClosings, closingErr := prepareCancelClosings(view)
-	suspendNewTenants, suspensionErr := prepareNewTenantSuspension(view, r)
-	digest := signed.ComputeDigest(view.Genesis.ClusterID)
 	return func(t *transaction) {
 		cancelEnrollments(t)
 		cancelClosings(t)
-		t.suspendCreates()
-		suspendNewTenants(t)
-		t.view.retention.latestRecovery = Recovery{Index: t.index, Size: r.Size, RestartTerm: r.RestartTerm, IsLossy: true,
-			scope: protocol.ClusterID(digest[:len(protocol.ClusterID{})])}
-	}, errors.Join(enrollmentErr, closingErr, suspensionErr)
+		view.setLatestRecovery(&Recovery{Index: t.index, Size: r.Size, RestartTerm: r.RestartTerm, IsLossy: r.AcceptsLoss,
+			CertifiedSize: r.CertifiedSize, scope: protocol.ClusterID(digest[:len(protocol.ClusterID{})])})
+	}, errors.Join(enrollmentErr, closingErr)
+}
+
+// prepareRecoverReferee does not compare r.Root with the ledger, because a second restore reinstated the record.
+func prepareRecoverReferee(view *View, signed *record.SignedAction, r *record.RecoverReferee) (mutation, error) {
+	if r.RestartTerm == 0 || !view.Rules.RecordsLossyRecoveries {
+		return nil, newRejection(ErrInvalid, "this form of a recovery is a record only if it accepts a loss, and only in "+
+			"protocol versions 4 and 5")
+	}
+	restart, err := prepareRestart(view, signed)
+	if err != nil {
+		return nil, err
+	}
+	suspendCreates, err := prepareCreateSuspension(view, r)
+	return func(t *transaction) {
+		restart(t)
+		suspendCreates(t)
+		view.retention.latestRecovery = view.latestRecovery
+	}, err
+}
+
+func prepareRecoverLedger(view *View, signed *record.SignedAction, r *record.RecoverLedger) (mutation, error) {
+	restart, err := prepareRestart(view, signed)
+	if err != nil {
+		return nil, err
+	}
+	if err := view.checkRestoredLedger(r); err != nil {
+		return nil, err
+	}
+	acceptLoss := func(*transaction) {}
+	switch {
+	case r.AcceptsLoss:
+		acceptLoss, err = prepareLastResort(view, r)
+	case !view.Rules.WitnessesEntries:
+		err = newRejection(ErrInvalid, "a recovery without a loss needs protocol version 6, and the ledger has version %d",
+			view.highestVersion)
+	case r.CertifiedSize == 0 || r.CertifiedSize > r.Size:
+		err = newRejection(ErrInvalid, "the certified size is %d, expected 1 to %d", r.CertifiedSize, r.Size)
+	}
+	return func(t *transaction) {
+		restart(t)
+		t.writeRow(table.Restarts.NewIndexKey(t.index), &view.latestRecovery)
+		acceptLoss(t)
+	}, err
+}
+
+// checkRestoredLedger requires that only authority changes follow the ledger that r names. Otherwise a leader could
+// keep an unused authorization, and commit it in a cluster that serves.
+func (v *View) checkRestoredLedger(r *record.RecoverLedger) error {
+	if err := v.requirePrefix(r.Size, r.Root, "repeat the recovery"); err != nil {
+		return err
+	}
+	indices := v.Registry.authorityIndices
+	earlierCount, _ := slices.BinarySearch(indices, r.Size)
+	if otherCount := v.Size - r.Size - uint64(len(indices)-earlierCount); otherCount > 0 {
+		return newRejection(ErrStale, "%d records other than authority changes follow the %d restored entries", otherCount,
+			r.Size)
+	}
+	return nil
+}
+
+// prepareLastResort follows the mutation of prepareRestart. The resulting set witnesses the record, because the loss of
+// the previous one may be its reason.
+func prepareLastResort(view *View, r *record.RecoverLedger) (mutation, error) {
+	remaining := view.Registry.clone()
+	var retired []*Operator
+	for _, name := range r.RetiredOperators {
+		operator := remaining.FindOperatorByName(name)
+		if operator == nil {
+			return nil, newRejection(ErrUnknownTarget, "no operator is named %q", name)
+		}
+		if !operator.IsRemoved() {
+			updated := *operator
+			updated.Status = StatusRetired
+			remaining.Operators[operator.ID], retired = &updated, append(retired, &updated)
+		}
+	}
+	if err := view.checkFirstWitnessSet(remaining); err != nil {
+		return nil, err
+	}
+	suspendTenants, err := prepareTenantSuspension(view)
+	return func(t *transaction) {
+		for _, operator := range retired {
+			t.putOperator(operator)
+		}
+		t.selectVersion(max(view.highestVersion, protocol.Version6))
+		suspendTenants(t)
+	}, err
 }
 
 func prepareCancelEnrollments(view *View) (mutation, error) {

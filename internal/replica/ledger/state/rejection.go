@@ -38,8 +38,8 @@ var (
 	ErrSessionClosed = errors.New("session closed")
 	// ErrDealerEjected means that a qualified dealer was ejected before the Issue. The session stays open.
 	ErrDealerEjected = errors.New("qualified dealer ejected")
-	// ErrLossNotAccepted means that a lossy recovery suspends the creates of the tenant.
-	ErrLossNotAccepted = errors.New("creates are suspended")
+	// ErrLossNotAccepted means that a lossy recovery suspends the tenant.
+	ErrLossNotAccepted = errors.New("the tenant is suspended")
 	// ErrHeaderConflict means that the ledger has a different header of the dealer. See View.FindHeader.
 	ErrHeaderConflict = errors.New("conflicting header")
 )

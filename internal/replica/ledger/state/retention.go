@@ -7,12 +7,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// From protocol version 4, the ledger indexes the records that operators retain for a recovery: see record.LossRule.
+// From protocol version 4, the ledger indexes the records that operators copy.
 
 // retentionState is stored with each retained record.
 type retentionState struct {
 	// endIndex follows the ledger index of the last retained record.
-	endIndex       uint64
+	endIndex uint64
+	// latestRecovery is that of the last record.RecoverReferee.
 	latestRecovery Recovery
 }
 

@@ -75,8 +75,10 @@ type Rules struct {
 	ReopensOpenVaults bool
 	// ReinstatesClosings accepts the last step of a closing without the earlier ones.
 	ReinstatesClosings bool
-	// ReinstatesRetirements accepts retirements that do not depend on first epochs or on a completed retirement.
+	// ReinstatesRetirements accepts a retirement before the operators of the genesis have their first epochs.
 	ReinstatesRetirements bool
+	// RetiresRetiredOperators records the first immediate retirement of an operator whose retirement is complete.
+	RetiresRetiredOperators bool
 	// LimitsExemptions applies an exemption only to the retirements in the ledger prefix that it names.
 	LimitsExemptions bool
 	// FailsUnfillableRedraws returns to the key's members if the pool cannot fill a redraw.
@@ -90,16 +92,20 @@ type Rules struct {
 	// SuspendsCreates suspends each tenant's creates after a record.RecoverReferee.
 	SuspendsCreates bool
 
-	// WitnessesEntries maintains the witness set, and rejects the keys of sessions from earlier versions.
+	// WitnessesEntries maintains the witness set, accepts a recovery without a loss, and rejects the keys of sessions
+	// from earlier versions.
 	WitnessesEntries bool
 	// ReplacesFutureTimes lets an export request or a move replace one that a clock has dated in the future.
 	ReplacesFutureTimes bool
+	// SuspendsTenants replaces record.AcceptLoss with record.ResumeTenant.
+	SuspendsTenants bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
 var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 	for version := range protocol.LatestVersion + 1 {
 		since := func(first protocol.Version) bool { return version >= first }
+		between := func(first, last protocol.Version) bool { return version >= first && version <= last }
 		rules[version] = Rules{
 			ForbidsDowngrades:     since(protocol.Version3),
 			VerifiesAllDraws:      since(protocol.Version3),
@@ -113,7 +119,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			OrdersMoves:           since(protocol.Version3),
 			RotatesTenantKeys:     since(protocol.Version3),
 			HasAuditors:           since(protocol.Version3),
-			ChoosesBranches:       since(protocol.Version3),
+			ChoosesBranches:       between(protocol.Version3, protocol.Version5),
 			AuthorizesSpending:    since(protocol.Version3),
 			ClosesVaults:          since(protocol.Version3),
 			ErasesEpochs:          since(protocol.Version3),
@@ -125,7 +131,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			HasArchivists:                since(protocol.Version4),
 			IndexesAuditEvents:           since(protocol.Version4),
 			RetainsRecords:               since(protocol.Version4),
-			RecordsLossyRecoveries:       since(protocol.Version4),
+			RecordsLossyRecoveries:       between(protocol.Version4, protocol.Version5),
 			BindsExemptionsToRoot:        since(protocol.Version4),
 
 			BindsSessionsToBranch:         since(protocol.Version5),
@@ -134,18 +140,20 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			IgnoresRecoveryKeyCertificate: since(protocol.Version5),
 			KeepsLongestExport:            since(protocol.Version5),
 			ReopensOpenVaults:             since(protocol.Version5),
-			ReinstatesClosings:            since(protocol.Version5),
-			ReinstatesRetirements:         since(protocol.Version5),
+			ReinstatesClosings:            between(protocol.Version5, protocol.Version5),
+			ReinstatesRetirements:         between(protocol.Version5, protocol.Version5),
+			RetiresRetiredOperators:       since(protocol.Version5),
 			LimitsExemptions:              since(protocol.Version5),
 			FailsUnfillableRedraws:        since(protocol.Version5),
 			ErasesFinalEpoch:              since(protocol.Version5),
 			RequiresSecondBackup:          since(protocol.Version5),
 			KeepsReleasedRecoveryData:     since(protocol.Version5),
-			SuspendsCreates:               since(protocol.Version5),
+			SuspendsCreates:               between(protocol.Version5, protocol.Version5),
 
 			WitnessesEntries: since(protocol.Version6),
 
 			ReplacesFutureTimes: since(protocol.Version6),
+			SuspendsTenants:     since(protocol.Version6),
 		}
 	}
 	return rules

@@ -70,7 +70,7 @@ func checkSpendingCredential(view *View, r *record.SpendingRequest, enrollment *
 	if err := signed.VerifyDigest(r.Authorization.ComputeDigest(view.Genesis.ClusterID)); err != nil {
 		return newRejection(ErrInvalid, "authorization: %v", err)
 	}
-	return nil
+	return view.checkSpendingAllowed(r.Tenant)
 }
 
 // checkSpendingRequest holds every check of r, at the time of command, except that of its request ID.

@@ -77,11 +77,13 @@ type View struct {
 	Genesis  *protocol.Genesis
 	Registry *Registry
 
-	vaultCache   *vaultCache
-	summary      *summary
-	retention    retentionState
-	witnessSets  []*WitnessSet
-	vaultHashKey protocol.Secret
+	vaultCache *vaultCache
+	summary    *summary
+	retention  retentionState
+	// latestRecovery is of any kind, and latestLoss is lossy.
+	latestRecovery, latestLoss Recovery
+	witnessSets                []*WitnessSet
+	vaultHashKey               protocol.Secret
 	// encodeBuffer is used only by Apply.
 	encodeBuffer []byte
 	// startCheck is set only during Replay.

@@ -86,6 +86,7 @@ func (c *Cluster) AuthorizeRecovery(checkpoint *record.Checkpoint) {
 func SignRecovery(
 	authority *protocol.Authority, checkpoint *record.Checkpoint, now time.Time,
 ) *record.SignedAction {
-	action := &record.RecoverReferee{RestartTerm: uint64(now.Unix()), Size: checkpoint.Size, Root: checkpoint.Root}
+	action := &record.RecoverLedger{RestartTerm: uint64(now.Unix()), Size: checkpoint.Size, Root: checkpoint.Root,
+		AcceptsLoss: true}
 	return ledgertest.SignCurrentAction(authority, action)
 }

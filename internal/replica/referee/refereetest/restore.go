@@ -61,21 +61,24 @@ func (c *Cluster) RestoreBackup(backup []byte) {
 	}
 }
 
-// AcceptLoss is AcceptLossAsAdministrators, after which the first tenant resumes its creates.
+// AcceptLoss is AcceptLossAsAdministrators, after which the first tenant is resumed.
 func (c *Cluster) AcceptLoss() {
 	c.Helper()
 	c.AcceptLossAsAdministrators()
 	c.AcceptLossAsTenant()
 }
 
-// AcceptLossAsTenant ends the suspension of the first tenant's creates.
+// AcceptLossAsTenant records a backup, and ends the suspension of the first tenant.
 func (c *Cluster) AcceptLossAsTenant() {
 	c.Helper()
-	acceptance := ledgertest.NewLossAcceptance(c.Leader.GetView(), protocoltest.NewKey(c.Genesis.Tenants[0].Name))
+	c.TakeBackup()
 	isFinished := false
-	// The ledger rejects it from a revoked tenant.
-	c.Leader.SubmitTenantRecord(acceptance, func(uint64, error) { isFinished = true })
-	c.WaitUntil("the tenant has accepted the loss", 5*time.Second, func() bool { return isFinished })
+	c.Leader.SubmitTenantRecord(ledgertest.NewResumption(c.Leader.GetView(), c.Genesis.Tenants[0].Name),
+		func(_ uint64, err error) {
+			c.RequireSuccess(err)
+			isFinished = true
+		})
+	c.WaitUntil("the tenant is resumed", 5*time.Second, func() bool { return isFinished })
 }
 
 // AcceptLossAsAdministrators completes RestoreBackup on the replicas.

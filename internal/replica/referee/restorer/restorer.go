@@ -41,7 +41,7 @@ type Ledger interface {
 // pendingRecovery is a recovery that the ledger does not record yet.
 type pendingRecovery struct {
 	authorization *record.SignedAction
-	action        *record.RecoverReferee
+	action        *record.RecoverLedger
 	isProposing   bool
 	// rejection is the ledger's, of the authorization.
 	rejection error

@@ -18,6 +18,7 @@ const (
 	BackupClaims      Table = 'C' // Signer: its latest record.Backup, from protocol version 5.
 	Addresses         Table = 'D' // Node name: SetAddress.
 	Epochs            Table = 'E' // Operator ID, epoch: epochRow.
+	Restarts          Table = 'F' // Ledger index: the Recovery of a record.RecoverLedger.
 	AuthorityChanges  Table = 'G' // Authority number: ledger index.
 	Head              Table = 'H' // headRow.
 	Observers         Table = 'I' // Identity key: Observer, which is an auditor or an archivist.
@@ -32,7 +33,7 @@ const (
 	Summary           Table = 'S' // summary.
 	Tenants           Table = 'T' // Identity key: Tenant. Absent for an unchanged genesis tenant.
 	Unconfirmed       Table = 'U' // Open index: unconfirmedRow.
-	UnacceptedLosses  Table = 'V' // Tenant name: ledger index of the recovery that suspends its creates.
+	Suspensions       Table = 'V' // Tenant name: Suspension.
 	EpochProgress     Table = 'W' // Operator ID: epochProgress.
 	WitnessSets       Table = 'X' // Start index: WitnessSet. Absent for that of the genesis.
 	MissingRecoveries Table = 'Y' // Issue index: the same index. Written only by a Rebuilder.
