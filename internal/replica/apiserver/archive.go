@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
@@ -29,7 +30,7 @@ func (s *server) ReadArchivePage(
 		return nil, refusal.New(refusal.PermissionDenied,
 			"this method needs an administrator's certificate, or an archivist's")
 	}
-	view, _, err := s.readLedger(ctx, nil)
+	view, err := s.readView(ctx)
 	if err == nil && !getCaller(ctx).isArchivist {
 		err = requireAdministrator(s.dropRemovedAdministrator(ctx))
 	}
@@ -44,6 +45,10 @@ func (s *server) ReadArchivePage(
 		s.Backend.ReportArchive(getCaller(ctx).key, start)
 	}
 	log, err := s.Backend.WaitForCertification(ctx, max(view.Size, start))
+	if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.TooFewOperators {
+		// While the witnesses are absent, a backup is the only other copy of the certified entries.
+		log, err = s.Backend.WaitForCertification(ctx, start)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -41,15 +42,23 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 		}
 	}
 	view := s.Backend.GetView()
-	if err := s.resolveCaller(&origin, view); err == nil || view.Registry.FindTenantByKey(origin.key) != nil {
-		if acceptsRevokedTenant(request.URL.Path) {
-			return origin, nil
-		}
-		return origin, err // A revocation is permanent.
+	refusalErr, isTenant := s.resolveCaller(&origin, view), view.Registry.FindTenantByKey(origin.key) != nil
+	if refusalErr == nil || isTenant && acceptsRevokedTenant(request.URL.Path) {
+		return origin, nil
+	}
+	if _, isCertified := s.certifiedRevocations.Load(origin.key); isCertified && isTenant {
+		return origin, refusalErr
 	}
 	if !s.unknownKeys.Allow() {
 		return caller{}, &refusal.Error{Reason: refusal.Overloaded, RetryAfter: callerRetryDelay,
 			Message: "this replica does not know the client certificate, and receives too many such requests to check them all"}
+	}
+	if isTenant { // A revocation is permanent, and so needs no read barrier.
+		if err := s.certifyLedger(request.Context()); err != nil {
+			return caller{}, err
+		}
+		s.certifiedRevocations.Store(origin.key, true)
+		return origin, refusalErr
 	}
 	if s.isRemovedSubmitter(request.URL.Path, origin.key) {
 		return origin, nil
@@ -58,7 +67,10 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 	if err := s.waitForReadBarrier(request.Context()); err != nil {
 		return caller{}, err
 	}
-	return origin, s.resolveCaller(&origin, s.Backend.GetView())
+	if err := s.resolveCaller(&origin, s.Backend.GetView()); err != nil {
+		return caller{}, cmp.Or(s.certifyLedger(request.Context()), err)
+	}
+	return origin, nil
 }
 
 func listAdministrators(authority *protocol.Authority) []protocol.Party {

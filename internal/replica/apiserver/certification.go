@@ -19,6 +19,9 @@ import (
 type CertificationBackend interface {
 	// WaitForCertification returns a certified log of at least size entries.
 	WaitForCertification(ctx context.Context, size uint64) (*ledger.CertifiedLog, error)
+	// WaitForLedgerCertification is WaitForCertification for every entry that a read of the store has reflected. The
+	// store can be ahead of the latest view.
+	WaitForLedgerCertification(ctx context.Context) error
 	// ApproveOwners returns the approvals of the protocol.OwnerClaim of each of a tenant's vaults.
 	ApproveOwners(ctx context.Context, tenantKey signature.PublicKey, vaultIDs []string) ([][]protocol.Approval, error)
 }
@@ -30,11 +33,6 @@ type signedView struct {
 	prover     log.Prover
 	encoded    []byte
 	proofs     sync.Map // From a pinnedCheckpoint to its *keyforgev1.LedgerProof.
-}
-
-// certifyView returns a certified checkpoint that covers view.
-func (s *server) certifyView(ctx context.Context, view *ledger.View) (*signedView, error) {
-	return s.certifyPrefix(ctx, view, view.Size)
 }
 
 // certifyPrefix returns a certified checkpoint that covers the first size entries of view.
@@ -51,10 +49,12 @@ func (s *server) certifyPrefix(ctx context.Context, view *ledger.View, size uint
 	return signed, nil
 }
 
-// certifyExport is certifyView for a file. The resulting view covers the checkpoint, and its authority, which the file
-// carries, accepts the signatures.
-func (s *server) certifyExport(ctx context.Context, view *ledger.View) (*ledger.View, *record.Checkpoint, error) {
-	signed, err := s.certifyView(ctx, view)
+// certifyExport is certifyPrefix for a file. The resulting view covers the checkpoint, and its authority, which the
+// file carries, accepts the signatures.
+func (s *server) certifyExport(
+	ctx context.Context, view *ledger.View, size uint64,
+) (*ledger.View, *record.Checkpoint, error) {
+	signed, err := s.certifyPrefix(ctx, view, size)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -14,6 +14,8 @@ func (b fixtureBackend) WaitForCertification(context.Context, uint64) (*ledger.C
 	return ledgertest.CertifyView(b.GetView(), record.CertificationQuorum), nil
 }
 
+func (fixtureBackend) WaitForLedgerCertification(context.Context) error { return nil }
+
 func (b fixtureBackend) ApproveOwners(
 	_ context.Context, tenantKey signature.PublicKey, vaultIDs []string,
 ) (approvals [][]protocol.Approval, _ error) {

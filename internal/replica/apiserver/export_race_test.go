@@ -33,11 +33,11 @@ func TestExportThatOverlapsAKeyReplacementIsRetried(t *testing.T) {
 	cluster := ledgertest.NewCluster(4, 4, 3)
 	cluster.Genesis.ProtocolVersion = protocol.Version3
 	s := &server{Options: Options{Backend: racingBackend{fixture: ledgertest.NewFixture(cluster, kvtest.NewMemory())}}}
-	_, _, err := s.certifyExport(t.Context(), s.Backend.GetView())
+	_, _, err := s.certifyExport(t.Context(), s.Backend.GetView(), s.Backend.GetView().Size)
 	if refused, isRefused := errors.AsType[*refusal.Error](err); !isRefused || refused.Reason != refusal.NoQuorum {
 		t.Errorf("the error is %v, expected a retryable refusal", err)
 	}
-	if _, _, err := s.certifyExport(t.Context(), s.Backend.GetView()); err != nil {
+	if _, _, err := s.certifyExport(t.Context(), s.Backend.GetView(), s.Backend.GetView().Size); err != nil {
 		t.Error(err)
 	}
 }

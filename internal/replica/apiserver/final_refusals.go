@@ -8,7 +8,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
@@ -16,11 +15,6 @@ import (
 // permanent, and authenticateRequest passes a read barrier before it refuses an unknown certificate.
 var ledgerReasons = []refusal.Reason{refusal.PermissionDenied, refusal.NotFound, refusal.CurveConflict,
 	refusal.Rejected, refusal.LedgerBehind, refusal.CreatesSuspended}
-
-// localProcedures concern one replica's own state, and must answer without a quorum.
-var localProcedures = []string{keyforgev1.KeyforgeServiceRecoverReplicaProcedure,
-	keyforgev1.KeyforgeServiceTransferLeaderProcedure,
-	keyforgev1.KeyforgeServiceValidateRecoveryProcedure}
 
 // barrierContextKey holds an *atomic.Bool, which is set once the call has passed a read barrier.
 type barrierContextKey struct{}
@@ -47,7 +41,7 @@ func (c refusalConfirmer) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		view, hasPassedBarrier := c.Backend.GetView(), new(atomic.Bool)
 		response, err := next(context.WithValue(ctx, barrierContextKey{}, hasPassedBarrier), request)
 		if err == nil || hasPassedBarrier.Load() || !dependsOnLocalLedger(err) ||
-			slices.Contains(localProcedures, request.Spec().Procedure) {
+			outputClasses[request.Spec().Procedure] == localOutput {
 			return response, err
 		}
 		current, barrierErr := c.refreshCaller(ctx)

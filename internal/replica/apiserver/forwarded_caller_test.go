@@ -51,7 +51,7 @@ func TestReplicaCannotStartARecoveryForAnAdministrator(t *testing.T) {
 
 func TestAPISignsNoCheckpointItself(t *testing.T) {
 	s := newIsolatedServer(ledgertest.NewCluster(4, 4, 3).Genesis)
-	if _, err := s.proveView(t.Context(), s.Backend.GetView(), new(keyforgev1.Pin)); err == nil {
+	if _, err := s.provePrefix(t.Context(), s.Backend.GetView(), 1, new(keyforgev1.Pin)); err == nil {
 		t.Error("a replica without peers returned a signed checkpoint")
 	}
 }

@@ -26,7 +26,7 @@ func (s *server) prepareKeyFile(
 	if vault, err = s.readVault(ctx, vaultID, pin); err != nil {
 		return vault, nil, err
 	}
-	view, checkpoint, err := s.certifyExport(ctx, vault.view)
+	view, checkpoint, err := s.certifyExport(ctx, vault.view, findShownSize(vault.view, vault.Vault))
 	return vault, func(output io.Writer) error {
 		return export.WriteKey(output, view, vault.Vault, s.deriveSalt(vault.Owner), checkpoint)
 	}, err

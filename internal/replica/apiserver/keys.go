@@ -227,7 +227,7 @@ func (s *server) ListKeys(
 	if err := cmp.Or(tenantErr, sizeErr); err != nil {
 		return nil, err
 	}
-	view, proof, err := s.readLedger(ctx, request.GetPin())
+	view, err := s.readView(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -235,8 +235,13 @@ func (s *server) ListKeys(
 	if err != nil {
 		return nil, err
 	}
+	page := vaults[:min(len(vaults), pageSize)]
+	proof, err := s.provePrefix(ctx, view, findShownSize(view, page...), request.GetPin())
+	if err != nil {
+		return nil, err
+	}
 	response := &keyforgev1.ListKeysResponse{HasMore: len(vaults) > pageSize, Ledger: proof}
-	for _, vault := range vaults[:min(len(vaults), pageSize)] {
+	for _, vault := range page {
 		key, certificate, err := s.presentKey(ctx, view, vault, &keyforgev1.KeyQuery{Certificate: request.GetCertificate()})
 		if err == nil {
 			err = addResponsePart(ctx, &keyforgev1.KeyResult{Key: key, Certificate: certificate})

@@ -32,7 +32,7 @@ func (s *server) ListVerdicts(
 	}
 	// The wait is sliced, so that a replica that loses its quorum fails the next read and the caller fails over.
 	for deadline := time.Now().Add(getResponseTimeout(ctx, wait)); ; {
-		view, proof, err := s.readLedger(ctx, request.GetPin())
+		view, err := s.readView(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -45,6 +45,14 @@ func (s *server) ListVerdicts(
 			return nil, err
 		}
 		verdicts := view.Registry.ListVerdicts(afterIndex, pageSize+1)
+		page, shownSize := append(missed, verdicts[:min(len(verdicts), pageSize)]...), uint64(0)
+		for _, verdict := range page {
+			shownSize = max(shownSize, verdict.LedgerIndex+1)
+		}
+		proof, err := s.provePrefix(ctx, view, shownSize, request.GetPin())
+		if err != nil {
+			return nil, err
+		}
 		if len(verdicts) == 0 && time.Now().Before(deadline) {
 			if err := getCallMemory(ctx).limitError; err != nil {
 				return nil, err // A long poll would occupy the reserved slot.
@@ -58,7 +66,6 @@ func (s *server) ListVerdicts(
 			continue
 		}
 		response := &keyforgev1.ListVerdictsResponse{HasMore: len(verdicts) > pageSize, Ledger: proof}
-		page := append(missed, verdicts[:min(len(verdicts), pageSize)]...)
 		for _, verdict := range page {
 			listed := &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex, Cursor: branch.NewCursor(verdict.LedgerIndex),
 				Time:     verdict.Time.String(),
@@ -83,7 +90,11 @@ func (s *server) ListVerdicts(
 func (s *server) ExportEvidence(
 	ctx context.Context, request *keyforgev1.ExportEvidenceRequest,
 ) (*keyforgev1.ExportEvidenceResponse, error) {
-	view, proof, err := s.readLedger(ctx, request.GetPin())
+	view, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := s.provePrefix(ctx, view, min(request.GetLedgerIndex(), view.Size-1)+1, request.GetPin())
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +133,7 @@ func (s *server) ExportLedger(
 	if err != nil {
 		return err
 	}
-	view, checkpoint, err := s.certifyExport(ctx, view)
+	view, checkpoint, err := s.certifyExport(ctx, view, view.Size)
 	if err != nil {
 		return err
 	}

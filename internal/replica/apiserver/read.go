@@ -35,16 +35,21 @@ func (s *server) waitForReadBarrier(ctx context.Context) error {
 	return err
 }
 
-// readLedger returns a view that holds every record that was committed before the call, and its proof for pin.
-func (s *server) readLedger(ctx context.Context, pin *keyforgev1.Pin) (*ledger.View, *keyforgev1.LedgerProof, error) {
+// readView returns a view that holds every record that was committed before the call. They may be uncertified.
+func (s *server) readView(ctx context.Context) (*ledger.View, error) {
 	if err := s.waitForReadBarrier(ctx); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	view, err := s.getAuthorizedView(ctx)
+	return s.getAuthorizedView(ctx)
+}
+
+// readLedger is readView with the proof of the whole view for pin.
+func (s *server) readLedger(ctx context.Context, pin *keyforgev1.Pin) (*ledger.View, *keyforgev1.LedgerProof, error) {
+	view, err := s.readView(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	proof, err := s.proveView(ctx, view, pin)
+	proof, err := s.provePrefix(ctx, view, view.Size, pin)
 	return view, proof, err
 }
 
@@ -83,42 +88,41 @@ func (s *server) readLocalVaults(
 	if read.view, err = s.getAuthorizedView(ctx); err != nil {
 		return read, err
 	}
-	size := max(pin.GetSize(), 1)
 	read.vaults = make([]*state.Vault, len(owners))
 	for index, owner := range owners {
-		vault, err := read.view.GetOwnedVault(owner)
-		if err != nil {
+		if read.vaults[index], err = read.view.GetOwnedVault(owner); err != nil {
 			return read, err
+		}
+	}
+	read.proof, err = s.provePrefix(ctx, read.view, findShownSize(read.view, read.vaults...), pin)
+	return read, err
+}
+
+// findShownSize returns a ledger size that includes every record that a description of vaults shows. A vault's closing
+// can be ahead of view.
+func findShownSize(view *ledger.View, vaults ...*state.Vault) (size uint64) {
+	for _, vault := range vaults {
+		if !vault.IsIssued() || view.Registry.IsClosingCanceled(&vault.Closing) {
+			size = max(size, view.Size)
 		}
 		if vault.IsIssued() {
 			size = max(size, vault.GetCurrentGeneration().IssueIndex+1, vault.Closing.ChangeIndex+1)
 		}
-		read.vaults[index] = vault
 	}
-	read.proof, err = s.provePrefix(ctx, read.view, min(size, read.view.Size), pin)
-	return read, err
+	return size
 }
 
-// proveView returns nil for a nil pin. The view must be current, or a newer pin would be reported as lost data.
-func (s *server) proveView(
-	ctx context.Context, view *ledger.View, pin *keyforgev1.Pin,
-) (*keyforgev1.LedgerProof, error) {
-	return s.provePrefix(ctx, view, view.Size, pin)
-}
-
-// provePrefix is proveView for a checkpoint that covers at least size entries.
+// provePrefix waits until size entries are certified, and returns the proof of a checkpoint that covers them and pin,
+// or nil for a nil pin. The view must be current, or a newer pin would be reported as lost data.
 func (s *server) provePrefix(
 	ctx context.Context, view *ledger.View, size uint64, pin *keyforgev1.Pin,
 ) (*keyforgev1.LedgerProof, error) {
-	if pin == nil {
-		return nil, nil
-	}
 	pinned, err := parsePin(pin)
 	if err != nil {
 		return nil, err
 	}
-	signed, err := s.certifyPrefix(ctx, view, size)
-	if err != nil {
+	signed, err := s.certifyPrefix(ctx, view, max(size, min(pinned.size, view.Size), 1))
+	if err != nil || pin == nil {
 		return nil, err
 	}
 	if cached, found := signed.proofs.Load(pinned); found {

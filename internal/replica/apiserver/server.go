@@ -69,7 +69,7 @@ type server struct {
 	vaultHashKey identity.Secret
 	peers        peerLinks
 	recovery     recoveryGuard
-	// certifiedView is the last result of certifyView.
+	// certifiedView is the last result of certifyPrefix.
 	certifiedView atomic.Pointer[signedView]
 	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
 	taprootIndex  query.TaprootIndex
@@ -81,6 +81,8 @@ type server struct {
 	streams       streamTable
 	refusals      *refusalLog
 	unknownKeys   *rate.Limiter
+	// certifiedRevocations holds the tenant keys whose revocation is known to be certified.
+	certifiedRevocations sync.Map
 	// enrollmentTokens maps the name of a tenant to its *enrollmentToken.
 	enrollmentTokens sync.Map
 	// idempotentActionMutex lets the second of two concurrent, equal actions see the first.
@@ -113,7 +115,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	routes := http.NewServeMux()
 	path, service := keyforgev1.NewKeyforgeServiceHandler(s,
 		connect.WithInterceptors(errorInterceptor{s}, requestChecker{}, memoryInterceptor{s},
-			refusalConfirmer{s}, reauthenticator{s}),
+			outputGate{s}, refusalConfirmer{s}, reauthenticator{s}),
 		connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithCodec(requestCodec{apilink.BinaryCodec{}}), connect.WithCodec(requestCodec{jsonCodec{"json"}}),
 		connect.WithCodec(requestCodec{jsonCodec{"json; charset=utf-8"}}),

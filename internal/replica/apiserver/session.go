@@ -26,7 +26,7 @@ func (s *server) GetSession(
 	}
 	return serveOnLeader(ctx, s, request,
 		func(ctx context.Context, request *keyforgev1.GetSessionRequest) (*keyforgev1.GetSessionResponse, error) {
-			if _, _, err := s.readLedger(ctx, nil); err != nil {
+			if _, err := s.readView(ctx); err != nil {
 				return nil, err
 			}
 			session, err := find(ctx, request)

@@ -30,7 +30,7 @@ func (s *server) GetStatus(
 		leadershipErr = s.waitForReadBarrier(ctx)
 	}
 	replica, view := s.Backend.GetStatus(), s.Backend.GetView()
-	if leadershipErr != nil && !errors.Is(leadershipErr, refusal.ErrRecoveryPending) {
+	if _, hasQuorum := errors.AsType[refusal.AfterQuorum](leadershipErr); leadershipErr != nil && !hasQuorum {
 		hasLeader = false
 		replica.AddRecordedProblem(time.Now(), status.Blocking, "start or reconnect the replicas",
 			"%s cannot confirm that it still leads", s.getReplicaName(s.ownIndex))

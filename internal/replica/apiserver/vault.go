@@ -23,7 +23,7 @@ func (s *server) searchVault(ctx context.Context, encoded string) (found issuedV
 	if err != nil || len(publicKey) != 32 && len(publicKey) != 33 {
 		return found, refusal.New(refusal.InvalidArgument, "public_key is %.80q, expected 32 or 33 bytes in hex", encoded)
 	}
-	if found.view, _, err = s.readLedger(ctx, nil); err != nil {
+	if found.view, err = s.readView(ctx); err != nil {
 		return found, err
 	}
 	found.Vault, err = s.taprootIndex.SearchVault(ctx, &found.view.View, publicKey)
@@ -39,6 +39,9 @@ func (s *server) readVaultByPublicKey(ctx context.Context, encoded string) (foun
 	found, err = s.searchVault(ctx, encoded)
 	if err == nil && found.Owner.Tenant != tenant {
 		err = ledger.ErrNotFound
+	}
+	if err == nil {
+		_, err = s.provePrefix(ctx, found.view, findShownSize(found.view, found.Vault), nil)
 	}
 	return found, convertNotFound(err, "tenant %s has no vault with public key %s", tenant, strings.ToLower(encoded))
 }

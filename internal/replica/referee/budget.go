@@ -91,6 +91,7 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 			return queryCost
 		}
 	case *message.SessionQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery, *message.CheckpointRequest,
+		*message.ConsistencyRequest, *message.LedgerSizeRequest,
 		*message.ExportQuery, *message.ClosedKeyQuery, *message.RetainedRecordRequest:
 		if peer.Role == machine.RoleOperator && peer.Operator.IsRemoved() {
 			return abuseFactor * queryCost

@@ -22,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/ticker"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/verdicts"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/verification"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 )
@@ -42,6 +43,7 @@ type contexts struct {
 	verdicts      *verdicts.Context
 	sessions      *sessions.Context
 	verification  *verification.Context
+	witness       *witness.Context
 }
 
 func (n *Node) newContexts(scope *machine.Scope) contexts {
@@ -61,6 +63,7 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		verdicts:      verdicts.NewContext(scope),
 		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey),
 		verification:  verification.NewContext(scope, signingKey, n.getVRFKey),
+		witness:       witness.NewContext(scope, signingKey, n.options.Keys.DeriveSegmentSecret(), n.options.Storage.Log),
 	}
 }
 
@@ -72,6 +75,8 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	authority.StartAnnouncer(c.authority)
 	certification.Start(c.certification)
 	machine.HandleEvent(scope, n.reportConflicts)
+	machine.HandleEvent(scope, func(condition machine.WitnessCondition) { n.witnessCondition = condition })
+	witness.Start(c.witness, n.storedPrefix)
 	certification.StartOwnerApprover(c.certification)
 	outcomes.Start(c.outcomes)
 	relay.StartClient(c.relay)
@@ -131,6 +136,8 @@ func (h host) GetLeader() (index int, isKnown bool) {
 }
 
 func (h host) IsConnected(peer signature.PublicKey) bool { return h.connected[peer] }
+
+func (h host) GetWitnessCondition() machine.WitnessCondition { return h.witnessCondition }
 
 func (h host) IsDiskLow() bool { return h.isDiskLow }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -54,6 +55,8 @@ type Options struct {
 	IsReceiving func(peer signature.PublicKey) bool
 	// GetRoundTrip, if set, returns the round trip of the link to an operator.
 	GetRoundTrip func(operator signature.PublicKey) time.Duration
+	// GetQueueSize, if set, returns the unsent bytes on the link to an operator.
+	GetQueueSize func(operator signature.PublicKey) int
 	// OnFailure is called once, when an error has stopped the node permanently. The process must exit.
 	OnFailure func(error)
 	// OnDirectory, if set, receives the addresses that the ledger holds whenever they change.
@@ -89,10 +92,13 @@ type Node struct {
 	store      ledgerStore
 	ledger     *ledger.Ledger
 	// applied holds the accepted commands of the batch that is not committed yet.
-	applied        []ledger.Result
-	addresses      recordedAddresses
-	verdictWaiters machine.WaiterList
-	restoration    restoration
+	applied   []ledger.Result
+	addresses recordedAddresses
+	// storedPrefix is the witnessed prefix on the disk at the start.
+	storedPrefix     witness.Prefix
+	witnessCondition machine.WitnessCondition
+	verdictWaiters   machine.WaiterList
+	restoration      restoration
 
 	connected          map[signature.PublicKey]bool
 	budgets            peerBudgets
@@ -154,6 +160,9 @@ func NewNode(options Options) (*Node, error) {
 		replicaConfig.Names[index] = party.Name
 	}
 	if n.replica, err = replication.NewNode(replicaConfig); err != nil {
+		return nil, err
+	}
+	if n.storedPrefix, err = witness.ReadStoredPrefix(options.Storage.Log); err != nil {
 		return nil, err
 	}
 	if err := n.openLedger(); err != nil {

@@ -50,6 +50,14 @@ func (n *Node) GetRoundTrip(operator signature.PublicKey) time.Duration {
 	return n.options.GetRoundTrip(operator)
 }
 
+// GetQueueSize implements machine.Host.
+func (n *Node) GetQueueSize(operator signature.PublicKey) int {
+	if n.options.GetQueueSize == nil {
+		return 0
+	}
+	return n.options.GetQueueSize(operator)
+}
+
 // HandleDisconnect implements message.Handler.
 func (n *Node) HandleDisconnect(key signature.PublicKey) {
 	delete(n.connected, key)

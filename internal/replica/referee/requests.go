@@ -127,7 +127,10 @@ func (n *Node) RequestReadBarrier(done func(error)) {
 	requiredSize := n.peerSizes.GetRequiredSize()
 	n.replica.RequestReadBarrier(func(err error) {
 		if err == nil && n.restoration.isPending {
-			err = refusal.ErrRecoveryPending
+			err = refusal.AfterQuorum{Refusal: refusal.ErrRecoveryPending}
+		}
+		if refused := n.witnessCondition.ReadRefusal; err == nil && refused != nil {
+			err = refusal.AfterQuorum{Refusal: refused}
 		}
 		// An honest leader's read index covers every entry that a peer has signed.
 		if size := n.GetView().Size; err == nil && size < requiredSize {

@@ -16,6 +16,14 @@ func (b *backend) WaitForCertification(ctx context.Context, size uint64) (*ledge
 	})
 }
 
+func (b *backend) WaitForLedgerCertification(ctx context.Context) error {
+	return b.waitForCompletion(ctx, func(done func(error)) func() {
+		b.node.RequestCertification(b.GetView().Size, record.CertificationQuorum,
+			func(_ *ledger.CertifiedLog, err error) { done(err) })
+		return nil
+	})
+}
+
 func (b *backend) ApproveOwners(
 	ctx context.Context, tenantKey signature.PublicKey, vaultIDs []string,
 ) ([][]protocol.Approval, error) {

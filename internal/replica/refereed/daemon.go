@@ -84,6 +84,7 @@ func RunWithMiddleware(
 		IsSaturatedByOwnWork: meter.IsSaturatedByOwnWork, IsReceiving: process.IsReceiving,
 		AuthorityStore: process.AuthorityStore,
 		GetRoundTrip:   process.Endpoint.GetRoundTrip,
+		GetQueueSize:   process.Endpoint.GetQueueSize,
 		OnPendingRecovery: func(authorization *record.SignedAction) {
 			select {
 			case <-pendingRecoveries: // It is superseded. The loop is the only sender, and so never blocks.

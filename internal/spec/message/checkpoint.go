@@ -7,8 +7,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// CheckpointSignature is a replica's signature of a checkpoint that it has applied. Its receiver signs the same
-// size once it has applied that, and sends its signature to all replicas.
+// CheckpointSignature is a replica's signature of a checkpoint that it has synced and knows to be witnessed. Its
+// receiver signs the same size once that is true of it too, and sends its signature to all replicas.
 type CheckpointSignature struct {
 	Size      uint64
 	Root      protocol.Digest
@@ -33,3 +33,19 @@ func (m *CheckpointRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.MinSize) 
 
 // RelayedCheckpoint is the sender's largest certified checkpoint.
 type RelayedCheckpoint struct{ record.Checkpoint }
+
+// RootComparison has the root of a prefix of the sender's ledger. It is not signed, because that prefix can belong to
+// a branch that no witness has stored.
+type RootComparison struct {
+	Size uint64
+	Root protocol.Digest
+	// IsResponse is set if the sender has found that the receiver's root of Size differs.
+	IsResponse bool
+}
+
+// Transcode implements wire.Value.
+func (m *RootComparison) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Size)
+	c.Fixed(m.Root[:])
+	c.Bool(&m.IsResponse)
+}

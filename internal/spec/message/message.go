@@ -5,6 +5,8 @@ package message
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -133,10 +135,11 @@ var prototypes = map[byte]Message{
 	106: (*RestoredAddress)(nil),
 	173: (*ActionRequest)(nil),
 	107: (*ForkNotice)(nil),
-	108: (*LedgerStateQuery)(nil),
-	109: (*LedgerState)(nil),
 	110: (*CheckpointRequest)(nil),
 	111: (*RelayedCheckpoint)(nil),
+	120: (*RootComparison)(nil),
+	121: (*SegmentProposal)(nil),
+	122: (*WitnessedPrefix)(nil),
 
 	128: (*AuthorityChanges)(nil),
 	136: (*ImpairmentNotice)(nil),
@@ -173,6 +176,9 @@ var prototypes = map[byte]Message{
 }
 
 var kinds = wire.NewUnion(prototypes)
+
+// ListPrototypes returns a nil pointer of each message type, in no order.
+func ListPrototypes() []Message { return slices.Collect(maps.Values(prototypes)) }
 
 // Append appends the type byte and the encoding of m to destination.
 func Append(destination []byte, m Message) []byte {

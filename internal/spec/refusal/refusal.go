@@ -39,7 +39,14 @@ const (
 // forwards the request.
 var ErrNotLeader = errors.New("this replica is not the leader")
 
-// ErrRecoveryPending is the result of a read barrier that has reached a quorum, while the referee does not serve yet.
+// AfterQuorum wraps the refusal of a read barrier that has reached a quorum of replicas.
+type AfterQuorum struct{ Refusal error }
+
+func (a AfterQuorum) Error() string { return a.Refusal.Error() }
+
+func (a AfterQuorum) Unwrap() error { return a.Refusal }
+
+// ErrRecoveryPending refuses reads while the referee does not serve yet.
 var ErrRecoveryPending = error(New(NoQuorum,
 	"the referee was restored, and its recovery is not complete"))
 

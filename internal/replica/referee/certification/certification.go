@@ -1,17 +1,18 @@
 // Package certification collects the replicas' signatures of checkpoints.
 //
-// Replicas apply records in different batches, so one of them chooses a size by signing it, and the others follow.
-// The leader does so with each commit, and any other replica when a request needs a size that it has not signed.
+// A replica signs only entries that it has synced and knows to be witnessed. It signs each witnessed size that it
+// reaches, and the sizes that its peers sign, because replicas can skip different ones.
 package certification
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -76,8 +77,10 @@ type request struct {
 
 type collector struct {
 	*Context
-	// syncedSize is the durable size of the ledger, and awaitedSize its size after the last entry other than an Open.
-	syncedSize, awaitedSize uint64
+	// syncedSize is the durable size of the ledger, and witnessedSize that of the last machine.LedgerWitnessed.
+	syncedSize, witnessedSize uint64
+	// unsyncedSizes holds the witnessed sizes that exceed syncedSize, in ascending order.
+	unsyncedSizes []uint64
 	// signatures is indexed by signer. They are verified only when a checkpoint needs them.
 	signatures [protocol.RefereeCount]signatureList
 	// comparisons is indexed by signer.
@@ -95,23 +98,33 @@ type collector struct {
 
 // Start starts the machine of every replica.
 func Start(context *Context) {
-	startFreshnessChecker(context)
 	c := &collector{Context: context}
 	machine.HandleEvent(context, func(event machine.LedgerReplaced) {
 		c.syncedSize, c.signatures[c.ReplicaIndex] = event.Size, nil
+		c.witnessedSize, c.unsyncedSizes = 0, nil
 		clear(c.logByQuorum[:])
 		for signer := range c.comparisons {
 			c.resetComparison(signer)
 		}
 	})
 	machine.HandleEvent(context, c.handleDisconnect)
-	machine.HandleEvent(context, func(machine.LeadershipChanged) { c.signDueSizes() })
+	machine.HandleEvent(context, func(machine.LeadershipChanged) {
+		c.signDueSizes()
+		c.signSize(c.getSignableSize())
+	})
 	machine.HandleEvent(context, c.handleConnect)
 	machine.HandleEvent(context, c.handleCommit)
 	machine.HandleEvent(context, c.handleSync)
+	machine.HandleEvent(context, c.handleWitnessed)
 	machine.HandleEvent(context, c.addProblems)
+	machine.HandleEvent(context, func(report *status.Replica) { report.UncertifiedCount = c.countUncertified() })
+	machine.HandleEvent(context, func(query *machine.MetricsQuery) {
+		query.AddSample("referee_uncertified_entries", "Ledger entries that fewer than three replicas have signed.",
+			c.countUncertified())
+	})
 	machine.HandleEvent(context, c.handleRequest)
 	machine.HandleMessage(context, machine.RoleReplica, c.handleSignature)
+	machine.HandleMessage(context, machine.RoleReplica, c.handleComparison)
 	machine.HandleMessage(context, machine.RoleReplica, c.relayCheckpoint)
 	machine.HandleMessage(context, machine.RoleReplica, c.handleRelayedCheckpoint)
 	machine.HandleStop(context, func() {
@@ -128,34 +141,37 @@ func (c *collector) handleConnect(peer machine.Connected) {
 	}
 }
 
-func (c *collector) handleCommit(event machine.Committed) {
+func (c *collector) handleCommit(machine.Committed) {
 	if number := c.GetView().GetAuthority().Number; number != c.authorityNumber {
 		c.authorityNumber = number
 		clear(c.logByQuorum[:])
 	}
-	// Nobody waits for the certification of an Open.
-	if slices.ContainsFunc(event.Results, func(result state.Result) bool {
-		return result.Session == nil || result.ClosedSession != nil
-	}) {
-		c.awaitedSize = c.GetView().GetSize()
-	}
 }
 
 func (c *collector) handleSync(event machine.LedgerSynced) {
-	isAwaited := c.syncedSize < c.awaitedSize
 	c.syncedSize = event.Size
-	if isAwaited && c.IsLeader(c.ReplicaIndex) {
-		c.signSize(event.Size)
-	}
 	c.signDueSizes()
 	c.comparePendingRoots()
 	c.adoptRelayedCheckpoints()
 }
 
-// signDueSizes signs each peer's largest durable size, and the whole ledger if a request needs more. It also does
-// so if the replica has signed nothing yet, so that an idle cluster compares its ledgers.
+func (c *collector) handleWitnessed(event machine.LedgerWitnessed) {
+	if event.Size < c.witnessedSize {
+		c.unsyncedSizes = nil
+	}
+	c.witnessedSize, c.unsyncedSizes = event.Size, append(c.unsyncedSizes, event.Size)
+	c.signDueSizes()
+	c.adoptRelayedCheckpoints()
+}
+
+// signDueSizes signs the largest witnessed size that is synced, each peer's largest signable size, and the signable
+// size if a request needs more.
 func (c *collector) signDueSizes() {
-	size := c.syncedSize
+	size := c.getSignableSize()
+	if syncedCount, _ := slices.BinarySearch(c.unsyncedSizes, size+1); syncedCount > 0 {
+		c.signSize(c.unsyncedSizes[syncedCount-1])
+		c.unsyncedSizes = c.unsyncedSizes[syncedCount:]
+	}
 	for signer := range c.signatures {
 		c.signSize(c.signatures[signer].findLargestSize(size))
 	}
@@ -166,11 +182,17 @@ func (c *collector) signDueSizes() {
 	}
 }
 
-// canSignSize requires that the replica has synced size entries and knows a leader, which implies that it has
-// rejoined: an old or restored disk signs nothing.
-func (c *collector) canSignSize(size uint64) bool {
+func (c *collector) getSignableSize() uint64 { return min(c.syncedSize, c.witnessedSize) }
+
+// hasSynced requires that the replica has synced size entries and knows a leader, which implies that it has rejoined:
+// an old or restored disk vouches for nothing.
+func (c *collector) hasSynced(size uint64) bool {
 	_, hasLeader := c.GetLeader()
 	return hasLeader && size > 0 && size <= c.syncedSize
+}
+
+func (c *collector) canSignSize(size uint64) bool {
+	return c.hasSynced(size) && size <= c.witnessedSize
 }
 
 func (c *collector) signSize(size uint64) {
@@ -190,6 +212,10 @@ func (c *collector) signSize(size uint64) {
 }
 
 func (c *collector) signCheckpoint(checkpoint *record.Checkpoint) *message.CheckpointSignature {
+	if checkpoint.Size > c.getSignableSize() {
+		panic(fmt.Sprintf("signing a checkpoint of size %d, but %d entries are synced and %d are witnessed",
+			checkpoint.Size, c.syncedSize, c.witnessedSize))
+	}
 	return &message.CheckpointSignature{Size: checkpoint.Size, Root: checkpoint.Root,
 		Signature: c.SigningKey.Sign(checkpoint.ComputeDigest(c.Genesis.ClusterID))}
 }
@@ -216,7 +242,7 @@ func (c *collector) handleSignature(from machine.Peer, signed *message.Checkpoin
 		}
 		c.assembleCheckpoints(signed.Size)
 	}
-	c.compareRoot(from.Index, signed)
+	c.compareSignedRoot(from.Index, signed)
 }
 
 func (c *collector) isCertified(size uint64, quorum int) bool {
@@ -259,7 +285,7 @@ func (c *collector) handleRequest(event machine.CertificationRequested) {
 	}
 	c.requests = append(c.requests, request{event, c.Now() + requestTimeout})
 	if signedSize := c.signatures[c.ReplicaIndex].findLargestSize(c.syncedSize); signedSize < max(event.Size, 1) {
-		c.signSize(c.syncedSize)
+		c.signSize(c.getSignableSize())
 	} else if event.Quorum > record.CertificationQuorum {
 		c.assembleCheckpoints(signedSize)
 	}
@@ -272,15 +298,29 @@ func (c *collector) completeRequests() {
 		case c.isCertified(r.Size, r.Quorum):
 			c.Defer(func() { r.Done(log, nil) })
 		case c.Now() >= r.deadline:
-			c.Defer(func() {
-				r.Done(nil, refusal.New(refusal.NoQuorum, "fewer than %d replicas signed a checkpoint of size %d within %v",
-					r.Quorum, r.Size, requestTimeout))
-			})
+			err := c.explainTimeout(r)
+			c.Defer(func() { r.Done(nil, err) })
 		default:
 			return false
 		}
 		return true
 	})
+}
+
+func (c *collector) explainTimeout(r request) error {
+	if shortage := c.GetWitnessCondition().Shortage; shortage != nil && r.Size > c.witnessedSize && c.hasSynced(r.Size) {
+		return shortage
+	}
+	return refusal.New(refusal.NoQuorum, "fewer than %d replicas signed a checkpoint of size %d within %v", r.Quorum,
+		r.Size, requestTimeout)
+}
+
+func (c *collector) countUncertified() uint64 {
+	size := c.GetView().GetSize()
+	if log := c.logByQuorum[record.CertificationQuorum]; log != nil {
+		return size - min(log.GetSize(), size)
+	}
+	return size
 }
 
 // scheduleRetry repeats the latest signature while a request is overdue, since messages can be lost.
@@ -292,9 +332,8 @@ func (c *collector) scheduleRetry() {
 	oldestDeadline := c.requests[0].deadline
 	c.Schedule(retryInterval, func() {
 		c.isRetryScheduled = false
-		if own := c.signatures[c.ReplicaIndex]; len(own) > 0 && len(c.requests) > 0 &&
-			c.requests[0].deadline == oldestDeadline {
-			sendToPeers(c.Context, own.repeatLargest())
+		if len(c.requests) > 0 && c.requests[0].deadline == oldestDeadline {
+			c.repeatRoots()
 			c.requestRelayedCheckpoint()
 		}
 		c.completeRequests()

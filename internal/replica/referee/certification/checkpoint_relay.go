@@ -6,6 +6,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
@@ -45,10 +46,11 @@ func (c *collector) adoptRelayedCheckpoints() {
 	}
 }
 
-// adoptCheckpoint accepts only what signSize would sign. It neither signs nor reports a conflict: a relay can replay
-// the signatures of an abandoned branch, which must not make this replica withdraw.
+// adoptCheckpoint accepts only synced entries, after the check that follows a start. It reports no conflict: a relay
+// can replay the signatures of an abandoned branch, which must not make this replica withdraw.
 func (c *collector) adoptCheckpoint(candidate *record.Checkpoint) {
-	if !c.canSignSize(candidate.Size) || c.isCertified(candidate.Size, record.CertificationQuorum) {
+	if !c.hasSynced(candidate.Size) || c.witnessedSize == 0 ||
+		c.isCertified(candidate.Size, record.CertificationQuorum) {
 		return
 	}
 	view := c.GetView()
@@ -62,6 +64,7 @@ func (c *collector) adoptCheckpoint(candidate *record.Checkpoint) {
 	}
 	if checkpoint := validity.AssembleCheckpoint(view, *candidate, record.CertificationQuorum); checkpoint != nil {
 		c.logByQuorum[record.CertificationQuorum] = view.AttachCheckpoint(checkpoint)
+		c.Publish(machine.CheckpointRelayed{Boundary: segment.NewBoundary(candidate)})
 		c.completeRequests()
 	}
 }

@@ -13,7 +13,6 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	AttachCheckpoint(checkpoint *validity.CertifiedCheckpoint) *ledger.CertifiedLog
-	ComputeCheckpoint() *record.Checkpoint
 	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
 	GetAuthority() *protocol.Authority
 	GetRecord(index uint64) (*record.Record, error)

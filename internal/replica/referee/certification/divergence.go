@@ -16,50 +16,86 @@ const ForkRemedy = "a replica is compromised or corrupt; keep every data directo
 // comparisonDelay is how long a replica waits to reach a size that its peers have signed.
 const comparisonDelay = time.Second
 
-// ConflictsChanged lists, by index in the genesis, the peers that have signed another root for a size of the local
-// ledger. Each has sent that signature itself, since its last disconnection and since the ledger was last replaced.
+// ConflictsChanged lists, by index in the genesis, the peers that have sent another root for a size of the local
+// ledger. Each has sent it itself, since its last disconnection and since the ledger was last replaced.
 type ConflictsChanged struct {
 	Peers []int
 }
 
-// comparison is the result of comparing one peer's signed roots with the local ledger. Raft cannot detect a difference:
+// comparison is the result of comparing one peer's roots with the local ledger. Raft cannot detect a difference:
 // a compromised leader can give followers different entries with one index and term.
 type comparison struct {
 	// conflictSize is a size whose roots differ, or 0.
 	conflictSize uint64
-	// pending is the first signature that the local ledger is too short for, or nil.
-	pending *message.CheckpointSignature
+	// pending is the first root that the local ledger is too short for, or nil.
+	pending *claimedRoot
 }
 
-// compareRoot answers the first conflicting signature of a peer with the local one, because the peer may hold no other
-// size that this replica signs.
-func (c *collector) compareRoot(signer int, signed *message.CheckpointSignature) {
-	state := &c.comparisons[signer]
-	if signed.Size > c.syncedSize && state.pending == nil {
-		state.pending = signed
+// claimedRoot is a root that a peer has sent.
+type claimedRoot struct {
+	message.RootComparison
+	// signed is nil unless the root came in a checkpoint signature.
+	signed *message.CheckpointSignature
+}
+
+func (c *collector) compareSignedRoot(signer int, signed *message.CheckpointSignature) {
+	c.compareRoot(signer, &claimedRoot{message.RootComparison{Size: signed.Size, Root: signed.Root}, signed})
+}
+
+func (c *collector) handleComparison(from machine.Peer, received *message.RootComparison) {
+	if from.Index != c.ReplicaIndex {
+		c.compareRoot(from.Index, &claimedRoot{RootComparison: *received})
+	}
+}
+
+// compareRoot answers a conflicting root of a peer with the local one, because the peer may hold no other size that
+// this replica signs. Of the signatures that are not repeated, it answers only the first.
+func (c *collector) compareRoot(signer int, claimed *claimedRoot) {
+	state, signed := &c.comparisons[signer], claimed.signed
+	if claimed.Size > c.syncedSize && state.pending == nil {
+		state.pending = claimed
 		c.scheduleComparison()
 	}
-	if signed.Size > c.syncedSize || signed.Size == 0 {
+	if claimed.Size > c.syncedSize || claimed.Size == 0 {
 		return
 	}
-	own := c.signatures[c.ReplicaIndex].findSignature(signed.Size)
-	if own != nil && own.Root == signed.Root && state.conflictSize == 0 {
+	own := c.signatures[c.ReplicaIndex].findSignature(claimed.Size)
+	if own != nil && own.Root == claimed.Root && state.conflictSize == 0 {
 		return
 	}
-	checkpoint, err := c.GetView().ComputePrefixCheckpoint(signed.Size)
+	checkpoint, err := c.GetView().ComputePrefixCheckpoint(claimed.Size)
 	switch {
 	case err != nil:
 		c.ReportFailure(err)
-	case checkpoint.Root == signed.Root:
-		if signed.Size >= state.conflictSize {
+	case checkpoint.Root == claimed.Root:
+		if claimed.Size >= state.conflictSize {
 			c.setConflictSize(signer, 0)
 		}
-	case (state.conflictSize == 0 || signed.IsRepeated) && c.verifySignature(signer, signed):
-		c.setConflictSize(signer, signed.Size)
-		if _, hasLeader := c.GetLeader(); hasLeader {
-			c.Send(c.Genesis.Referees[signer].Key, c.signCheckpoint(checkpoint))
+	case signed == nil || (state.conflictSize == 0 || signed.IsRepeated) && c.verifySignature(signer, signed):
+		c.setConflictSize(signer, claimed.Size)
+		if c.hasSynced(claimed.Size) && !claimed.IsResponse {
+			c.Send(c.Genesis.Referees[signer].Key,
+				&message.RootComparison{Size: checkpoint.Size, Root: checkpoint.Root, IsResponse: true})
 		}
 	}
+}
+
+// repeatRoots asks the peers for their signatures of the largest signed size. It also sends the root of the entries
+// beyond it, which nobody signs if the witnesses are divided between two branches.
+func (c *collector) repeatRoots() {
+	own := c.signatures[c.ReplicaIndex]
+	if len(own) > 0 {
+		sendToPeers(c.Context, own.repeatLargest())
+	}
+	if !c.hasSynced(c.syncedSize) || own.findSignature(c.syncedSize) != nil {
+		return
+	}
+	checkpoint, err := c.GetView().ComputePrefixCheckpoint(c.syncedSize)
+	if err != nil {
+		c.ReportFailure(err)
+		return
+	}
+	sendToPeers(c.Context, &message.RootComparison{Size: checkpoint.Size, Root: checkpoint.Root})
 }
 
 func (c *collector) verifySignature(signer int, signed *message.CheckpointSignature) bool {
@@ -70,14 +106,14 @@ func (c *collector) verifySignature(signer int, signed *message.CheckpointSignat
 
 func (c *collector) comparePendingRoots() {
 	for signer := range c.comparisons {
-		if signed := c.comparisons[signer].pending; signed != nil && signed.Size <= c.syncedSize {
+		if claimed := c.comparisons[signer].pending; claimed != nil && claimed.Size <= c.syncedSize {
 			c.comparisons[signer].pending = nil
-			c.compareRoot(signer, signed)
+			c.compareRoot(signer, claimed)
 		}
 	}
 }
 
-// scheduleComparison has the peers sign the local size while this replica stays behind two of them: on a shorter
+// scheduleComparison has the peers compare the local root while this replica stays behind two of them: on a shorter
 // branch, it may never reach a size that they sign.
 func (c *collector) scheduleComparison() {
 	if c.isComparisonScheduled {
@@ -96,12 +132,8 @@ func (c *collector) scheduleComparison() {
 				}
 			}
 		}
-		if overdueCount < 2 {
-			return
-		}
-		c.signSize(c.syncedSize)
-		if own := c.signatures[c.ReplicaIndex]; len(own) > 0 {
-			sendToPeers(c.Context, own.repeatLargest())
+		if overdueCount >= 2 {
+			c.repeatRoots()
 		}
 	})
 }

@@ -21,13 +21,10 @@ type collector struct {
 // StartCollector starts the leader's machine.
 func StartCollector(context *Context) {
 	c := &collector{context, make(map[string]*quorum.SignatureCollector)}
-	machine.HandleEvent(context, c.handleReport)
 	machine.HandleEvent(context, func(due reopeningDue) {
 		c.CheckAndPropose(c.NewCommand(due.request), func(uint64, error) {})
 	})
-	machine.HandleMessage(context, machine.RoleReplica, func(_ machine.Peer, report *message.ClosingReport) {
-		c.handleReport(report)
-	})
+	machine.HandleMessage(context, machine.RoleReplica, c.handleReport)
 	machine.HandleEvent(context, func(event machine.Committed) {
 		for index := range event.Results {
 			if closing := event.Results[index].Closing; closing != nil {
@@ -49,7 +46,7 @@ func findClosing(c *Context, publicKey []byte) state.Closing {
 	return state.Closing{}
 }
 
-func (c *collector) handleReport(report *message.ClosingReport) {
+func (c *collector) handleReport(_ machine.Peer, report *message.ClosingReport) {
 	view, step, publicKey := c.GetView(), report.Step, string(report.Step.PublicKey)
 	closing := findClosing(c.Context, step.PublicKey)
 	if !closing.IsNextStep(&step) || closing.ChangeIndex >= view.GetSize() {

@@ -142,9 +142,7 @@ func (m *monitor) sendReport(closing *state.Closing) {
 		IsExpired: closing.NextStep == 0 && record.NewTimestamp(m.WallClock()) > closing.Request.Expiry}
 	report := &message.ClosingReport{Step: step, Approval: protocol.Approval{Signer: uint8(m.ReplicaIndex),
 		Signature: m.SigningKey.Sign(step.ComputeDigest(m.GetView().GetStatementScope()))}}
-	if leader, hasLeader := m.GetLeader(); m.IsLeader(m.ReplicaIndex) {
-		m.Publish(report)
-	} else if hasLeader {
+	if leader, hasLeader := m.GetLeader(); hasLeader {
 		m.Send(m.Genesis.Referees[leader].Key, report)
 	}
 }

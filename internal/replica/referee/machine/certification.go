@@ -57,16 +57,3 @@ func (c *Scope) ServeCertifiedEntry(
 		})
 	})
 }
-
-// FreshnessCheckRequested is the event of Scope.RequestFreshnessCheck.
-type FreshnessCheckRequested struct{ Done func(error) }
-
-// RequestFreshnessCheck calls done(nil) once the local ledger holds every entry that was certified before the call, or
-// with a *refusal.Error after two seconds. Unlike a read barrier, it needs no leader.
-func (c *Scope) RequestFreshnessCheck(done func(error)) {
-	c.Publish(FreshnessCheckRequested{func(err error) {
-		if !c.isStopped {
-			done(err)
-		}
-	}})
-}

@@ -11,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
-	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -50,6 +49,9 @@ type Host interface {
 	IsConnected(peer signature.PublicKey) bool
 	// GetRoundTrip returns the round trip of the link to an operator, or 0 if it is unknown.
 	GetRoundTrip(operator signature.PublicKey) time.Duration
+	// GetQueueSize returns the unsent bytes on the link to an operator.
+	GetQueueSize(operator signature.PublicKey) int
+	GetWitnessCondition() WitnessCondition
 	// IsDiskLow reports whether free disk space is below Settings.MinFreeDiskBytes.
 	IsDiskLow() bool
 	scheduler.Load
@@ -90,9 +92,6 @@ func (c *Scope) IsLeader(index int) bool {
 	leader, isKnown := c.GetLeader()
 	return isKnown && leader == index
 }
-
-// Send implements message.Sender.
-func (c *Scope) Send(to signature.PublicKey, m message.Message) { c.Emit(Send{to, m}) }
 
 // Publish emits an event.
 func (c *Scope) Publish(event any) { c.Emit(Publish{event}) }

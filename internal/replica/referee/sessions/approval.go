@@ -66,15 +66,36 @@ func (a approver) handleRequest(from machine.Peer, request *message.ApprovalRequ
 		}
 		omissions := *a.omissions
 		var response *message.ApprovalResponse
+		var requiredSize uint64
 		a.OffloadRead(func(view Ledger) (err error) {
-			response, err = a.approveReshare(view, omissions, request.SessionID)
+			if response, err = a.approveReshare(view, omissions, request.SessionID); response != nil {
+				requiredSize, err = findActivationSize(view, request.SessionID)
+			}
 			return err
 		}, func() {
 			if response != nil {
-				a.Send(from.Key, response)
+				a.SendWhenCertified(requiredSize, from.Key, response)
 			}
 		})
 	})
+}
+
+// findActivationSize returns the ledger size that includes the activation of the enrollment that the reshare with id
+// pins, or 1. Dealers keep a pin permanently, so no recovery may lose its enrollment.
+func findActivationSize(view Ledger, id protocol.SessionID) (uint64, error) {
+	session, err := view.FindSession(id)
+	if err != nil || session.Pin == (protocol.Digest{}) {
+		return 1, err
+	}
+	vault, err := view.GetVault(session.VaultHash)
+	if err != nil {
+		return 0, err
+	}
+	enrollment, err := view.GetEnrollment(vault.Owner.Tenant)
+	if err != nil {
+		return 0, err
+	}
+	return enrollment.ChainIndex + 1, nil
 }
 
 // approveReshare returns nil unless id names an open reshare whose draw is outside omissions.

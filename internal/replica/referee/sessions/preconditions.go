@@ -34,7 +34,7 @@ func (m *manager) checkAdmission() *refusal.Error {
 			"%d operators are online, a session needs %d; unreachable: %s",
 			m.pool.OnlineCount, m.Genesis.Threshold, protocol.FormatNames(m.listUnavailableOperators()))
 	}
-	return nil
+	return m.GetWitnessCondition().WriteRefusal
 }
 
 func (m *manager) listLowDiskReplicas() (names []string) {

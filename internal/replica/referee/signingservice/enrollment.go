@@ -115,11 +115,7 @@ func (m *enrollmentMonitor) sendReports() {
 			Signature: m.SigningKey.Sign(enrollment.ID.ComputeClockDigest(m.GetView().GetStatementScope(), start, now))}
 		report := &message.ClockReport{Advance: record.AdvanceEnrollment{ID: enrollment.ID, DelayStart: start,
 			Readings: []record.ClockReading{{Time: now, Approval: approval}}}}
-		if leader == m.ReplicaIndex {
-			m.Publish(report)
-		} else {
-			m.Send(m.Genesis.Referees[leader].Key, report)
-		}
+		m.Send(m.Genesis.Referees[leader].Key, report)
 	}
 }
 
@@ -138,13 +134,10 @@ type pendingAdvance struct {
 // StartClockCollector starts that machine on the leader.
 func StartClockCollector(c *Context) {
 	collector := &clockCollector{c, make(map[string]*pendingAdvance)}
-	machine.HandleEvent(c, collector.handleReport)
-	machine.HandleMessage(c, machine.RoleReplica, func(_ machine.Peer, report *message.ClockReport) {
-		collector.handleReport(report)
-	})
+	machine.HandleMessage(c, machine.RoleReplica, collector.handleReport)
 }
 
-func (c *clockCollector) handleReport(report *message.ClockReport) {
+func (c *clockCollector) handleReport(_ machine.Peer, report *message.ClockReport) {
 	reported, tenant := &report.Advance, report.Advance.ID.Tenant
 	enrollment, err := c.GetView().GetEnrollment(tenant)
 	if err != nil {

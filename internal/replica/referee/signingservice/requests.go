@@ -130,6 +130,8 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 	case d.IsDiskLow():
 		d.refuseRequest(request, refusal.NewWithDelay(refusal.DiskFull, refusal.UnavailableRetryDelay,
 			"the leader's free disk space is below the watermark, and the rest is kept for verdicts; add disk space"))
+	case d.GetWitnessCondition().WriteRefusal != nil:
+		d.refuseRequest(request, d.GetWitnessCondition().WriteRefusal)
 	case !d.limiter.CanEnqueue(flow, scheduler.PriorityLive):
 		d.refuseRequest(request, refusal.NewWithDelay(refusal.Overloaded, refusal.MinRetryDelay,
 			"too many signature requests are queued"))

@@ -51,6 +51,9 @@ type Replica struct {
 	IsConnected map[signature.PublicKey]bool
 	// ArchiveSize is the number of entries that a following archive has reported, or 0.
 	ArchiveSize uint64
+	Witnessing  Witnessing
+	// UncertifiedCount is the number of local entries beyond the largest checkpoint that three replicas have signed.
+	UncertifiedCount uint64
 	// The remaining fields are set only on the leader.
 	OpenSessionCount, DisputedSessionCount, QueuedRequestCount int
 	Operators                                                  map[protocol.OperatorID]OperatorCounts

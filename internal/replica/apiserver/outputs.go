@@ -1,0 +1,148 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// certificationTimeout exceeds the replica's own timeout, whose refusal names the cause.
+const certificationTimeout = 3 * time.Second
+
+// outputClass says which entries must be certified before a procedure responds.
+type outputClass uint8
+
+const (
+	// wholeLedgerOutput waits for the ledger as it is after the handler. It applies to a procedure without a class.
+	wholeLedgerOutput outputClass = iota
+	// recordOutput is for a handler that waits for the records that it shows, or shows only what their authors have
+	// signed. Its refusals wait like wholeLedgerOutput.
+	recordOutput
+	// localOutput describes or changes one replica's own state, and must not depend on a quorum.
+	localOutput
+)
+
+var outputClasses = map[string]outputClass{
+	keyforgev1.KeyforgeServiceAcceptLossProcedure:         wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceAuthorizeExportProcedure:    wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceBackUpRefereeProcedure:      wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceCancelEnrollmentProcedure:   wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceCheckKeyProcedure:           wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceCloseKeyProcedure:           wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure:  wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceExportLedgerProcedure:       wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceGetSessionProcedure:         wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceGetSpendingKeyProcedure:     wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceListAuditEventsProcedure:    wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceReplaceSpendingKeyProcedure: wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceSubmitAdminActionProcedure:  wholeLedgerOutput,
+
+	keyforgev1.KeyforgeServiceCreateKeyProcedure:       recordOutput,
+	keyforgev1.KeyforgeServiceExportEvidenceProcedure:  recordOutput,
+	keyforgev1.KeyforgeServiceExportKeyProcedure:       recordOutput,
+	keyforgev1.KeyforgeServiceGetAddressProcedure:      recordOutput,
+	keyforgev1.KeyforgeServiceGetCredentialsProcedure:  recordOutput,
+	keyforgev1.KeyforgeServiceGetKeyProcedure:          recordOutput,
+	keyforgev1.KeyforgeServiceGetKeysProcedure:         recordOutput,
+	keyforgev1.KeyforgeServiceGetVaultProcedure:        recordOutput,
+	keyforgev1.KeyforgeServiceListKeysProcedure:        recordOutput,
+	keyforgev1.KeyforgeServiceListVerdictsProcedure:    recordOutput,
+	keyforgev1.KeyforgeServiceReadArchivePageProcedure: recordOutput,
+	keyforgev1.KeyforgeServiceReshareKeyProcedure:      recordOutput,
+	keyforgev1.KeyforgeServiceSignProcedure:            recordOutput,
+	keyforgev1.KeyforgeServiceStreamKeyFileProcedure:   recordOutput,
+
+	keyforgev1.KeyforgeServiceGetStatusProcedure:        localOutput,
+	keyforgev1.KeyforgeServiceRecoverReplicaProcedure:   localOutput,
+	keyforgev1.KeyforgeServiceTransferLeaderProcedure:   localOutput,
+	keyforgev1.KeyforgeServiceValidateRecoveryProcedure: localOutput,
+}
+
+// outputGate withholds each response, final refusal and stream until the entries that it can reflect are certified, so
+// that no recovery contradicts what a caller has seen.
+type outputGate struct{ *server }
+
+// releaseOutput returns handlerErr once the result of a handler of procedure may be sent, or else a refusal.
+func (g outputGate) releaseOutput(ctx context.Context, procedure string, handlerErr error) error {
+	class := outputClasses[procedure]
+	if class == localOutput || class == recordOutput && handlerErr == nil ||
+		handlerErr != nil && !reflectsLedger(handlerErr) {
+		return handlerErr
+	}
+	err := g.certifyLedger(ctx)
+	if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
+		return refusal.NewWithDelay(refused.Reason, refused.RetryAfter, "the result is not certified yet, although a "+
+			"requested change may be in effect; repeat the request: %s", refused.Message)
+	} else if err != nil {
+		return err
+	}
+	return handlerErr
+}
+
+// reflectsLedger reports whether err is a final refusal that this replica's ledger can have caused.
+func reflectsLedger(err error) bool {
+	refused, isRefusal := errors.AsType[*refusal.Error](err)
+	_, isFromLeader := errors.AsType[leaderRefusal](err)
+	return isRefusal && !isFromLeader &&
+		(refused.Reason == refusal.Unauthenticated || slices.Contains(ledgerReasons, refused.Reason))
+}
+
+// certifyLedger returns once every entry that the caller can have read is certified.
+func (s *server) certifyLedger(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, certificationTimeout))
+	defer cancel()
+	err := s.Backend.WaitForLedgerCertification(limited)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return s.newQuorumRefusal(errors.New("the latest ledger entries are not certified"))
+	}
+	return err
+}
+
+func (g outputGate) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err := g.releaseOutput(ctx, request.Spec().Procedure, err); err != nil {
+			return nil, err
+		}
+		return response, nil
+	}
+}
+
+func (outputGate) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+func (g outputGate) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		procedure := stream.Spec().Procedure
+		err := next(ctx, &gatedStream{StreamingHandlerConn: stream,
+			releaseOutput: func() error { return g.releaseOutput(ctx, procedure, nil) }})
+		if err == nil {
+			return nil
+		}
+		return g.releaseOutput(ctx, procedure, err)
+	}
+}
+
+// gatedStream waits before its first message. Every stream carries one file, whose content is fixed by then.
+type gatedStream struct {
+	connect.StreamingHandlerConn
+	releaseOutput func() error
+	isReleased    bool
+}
+
+func (s *gatedStream) Send(message any) error {
+	if !s.isReleased {
+		if err := s.releaseOutput(); err != nil {
+			return err
+		}
+		s.isReleased = true
+	}
+	return s.StreamingHandlerConn.Send(message)
+}

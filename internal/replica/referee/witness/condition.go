@@ -1,0 +1,125 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+const (
+	// acknowledgementTimeout is how long a quorum of healthy witnesses takes to acknowledge a segment.
+	acknowledgementTimeout = 1500 * time.Millisecond
+	// stallTimeout is how long the witnessed size may stay below the required size before the leader refuses new work.
+	stallTimeout = 5 * time.Second
+)
+
+// conditionState holds the times from which the writer derives machine.WitnessCondition.
+type conditionState struct {
+	// progressTime is when the witnessed size last increased, or the required size first exceeded it.
+	progressTime time.Duration
+	// unrequiredTime is the leader's last tick at which every entry was required or witnessed.
+	unrequiredTime time.Duration
+}
+
+var (
+	errFenced = refusal.New(refusal.NoQuorum, "the administrators have fenced this replica's term for a recovery; it "+
+		"serves again only as part of that recovery")
+	errUnchecked = refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay, "neither two other replicas nor a "+
+		"quorum of witnesses have confirmed this replica's ledger since its start")
+	errRecoveryUnwitnessed = refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay,
+		"the referee has recovered, and the witnesses have not stored its ledger again yet")
+)
+
+func (w *writer) getStallDuration() time.Duration {
+	if _, hasLeader := w.GetLeader(); !hasLeader || w.requiredSize <= w.witnessed.Size {
+		return 0
+	}
+	return w.Now() - w.progressTime
+}
+
+func (w *writer) publishCondition() { w.Publish(w.computeCondition()) }
+
+func (w *writer) computeCondition() (condition machine.WitnessCondition) {
+	if !w.isReadable() {
+		return machine.WitnessCondition{ReadRefusal: errUnchecked}
+	}
+	sets := w.listSets()
+	if len(sets) == 0 {
+		return condition
+	}
+	condition.Shortage = w.checkQuorum(sets[0])
+	switch {
+	case w.isFenced(sets):
+		return machine.WitnessCondition{ReadRefusal: errFenced, Shortage: errFenced, WriteRefusal: errFenced}
+	case !w.isCurrent:
+		condition.ReadRefusal = cmp.Or(condition.Shortage, errUnchecked)
+	case w.witnessed.Size <= w.GetView().GetLatestRecovery().Index:
+		condition.ReadRefusal = cmp.Or(condition.Shortage, errRecoveryUnwitnessed)
+	}
+	if duration := w.getStallDuration(); duration >= stallTimeout {
+		condition.WriteRefusal = cmp.Or(condition.Shortage, refusal.NewWithDelay(refusal.NoQuorum,
+			refusal.UnavailableRetryDelay, "no follower has sent ledger index %d to the witnesses for %v", w.witnessed.Size,
+			duration.Round(time.Second)))
+	}
+	return condition
+}
+
+// checkQuorum returns a refusal if too few members of set are healthy, or acknowledge a segment that has reached them.
+func (w *writer) checkQuorum(set *witnessSet) *refusal.Error {
+	description := w.describeWitnesses(set)
+	count, segments := description.CountHealthy(), w.listRecomputedSegments()
+	if index := slices.IndexFunc(segments, func(s *pendingSegment) bool {
+		return s.header.Start.Size <= w.witnessed.Size && w.witnessed.Size < s.header.End.Size &&
+			(len(w.sent) > 0 || s.acknowledgements != 0)
+	}); index >= 0 && w.getStallDuration() >= acknowledgementTimeout {
+		count = min(count, segments[index].acknowledgements.Count())
+	}
+	if count >= set.quorum.AcknowledgementCount {
+		return nil
+	}
+	return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
+		"%d of the %d witnesses store the ledger, and the referee needs %d; start or reconnect those that "+
+			"`keyforge status` lists", count, set.quorum.WitnessCount,
+		set.quorum.AcknowledgementCount)
+}
+
+func (w *writer) describeFirstSet() status.Witnessing {
+	if sets := w.listSets(); w.isReadable() && len(sets) > 0 {
+		return w.describeWitnesses(sets[0])
+	}
+	return status.Witnessing{}
+}
+
+func (w *writer) addStatus(report *status.Replica) {
+	report.Witnessing = w.describeFirstSet()
+	_, hasLeader := w.GetLeader()
+	switch condition := w.computeCondition(); {
+	case !hasLeader: // The replica already reports why it cannot serve.
+	case condition.ReadRefusal == errFenced:
+		report.AddProblem(status.Blocking, "complete the recovery; see disaster-recovery.md", "%v", errFenced)
+	case condition.ReadRefusal != nil:
+		report.AddProblem(status.Blocking, "", "%v", condition.ReadRefusal)
+	case condition.WriteRefusal != nil && w.proposer != nil: // Package sessions reports it.
+	case condition.Shortage != nil:
+		report.AddProblem(status.Degraded, "", "%v", condition.Shortage)
+	}
+	if w.proposalError != nil && w.witnessed.Size <= w.invalidIndex {
+		report.AddProblem(status.Degraded, "if this persists, run `keyforge referee transfer-leader`; see witnesses.md",
+			"%v", w.proposalError)
+	}
+}
+
+func (w *writer) addMetrics(query *machine.MetricsQuery) {
+	description, size := w.describeFirstSet(), w.GetView().GetSize()
+	query.AddSample("referee_witnesses", "Members of the witness set.", uint64(description.Quorum.WitnessCount))
+	query.AddSample("referee_healthy_witnesses", "Witnesses that are connected, respond and can store the ledger.",
+		uint64(description.CountHealthy()))
+	query.AddSample("referee_required_witnesses", "Witnesses that must acknowledge a segment.",
+		uint64(description.Quorum.AcknowledgementCount))
+	query.AddSample("referee_unwitnessed_entries", "Ledger entries that are not known to be witnessed.",
+		size-min(w.witnessed.Size, size))
+}

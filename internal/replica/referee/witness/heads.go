@@ -1,0 +1,164 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// A replica asks each witness for its head every headInterval, or every urgentHeadInterval while it waits for them.
+	headInterval       = 5 * time.Second
+	urgentHeadInterval = 500 * time.Millisecond
+	// headTimeout is how long a healthy witness takes to respond.
+	headTimeout = 3 * time.Second
+)
+
+// headState is the writer's knowledge of the witnesses' stores.
+type headState struct {
+	heads     map[protocol.OperatorID]*head
+	lastNonce uint64
+}
+
+type head struct {
+	// report is the latest one since the replica's start, or nil.
+	report *message.HeadReport
+	// nonce is that of the request that awaits its report since firstRequestTime, or 0.
+	nonce                             uint64
+	firstRequestTime, lastRequestTime time.Duration
+}
+
+// listSets returns the set that witnesses the first unwitnessed entry and, if that differs, the latest one.
+func (w *writer) listSets() (sets []*witnessSet) {
+	for _, index := range []uint64{w.witnessed.Size, w.GetView().GetSize()} {
+		if len(sets) == 0 || index >= sets[0].endIndex {
+			if set := w.findSet(index); set != nil {
+				sets = append(sets, set)
+			}
+		}
+	}
+	return sets
+}
+
+func (w *writer) requestHead(operator protocol.OperatorID, key signature.PublicKey) {
+	if w.heads[operator] == nil {
+		w.heads[operator] = new(head)
+	}
+	h := w.heads[operator]
+	if h.lastRequestTime = w.Now(); h.nonce == 0 {
+		w.lastNonce++
+		h.nonce, h.firstRequestTime = w.lastNonce, w.Now()
+	}
+	w.Send(key, &message.HeadRequest{Nonce: h.nonce})
+}
+
+func (w *writer) requestHeadOnConnect(peer machine.Peer) {
+	if slices.ContainsFunc(w.listSets(), func(set *witnessSet) bool {
+		return slices.Contains(set.members, peer.Operator.ID)
+	}) {
+		w.requestHead(peer.Operator.ID, peer.Key)
+	}
+}
+
+func (w *writer) pollHeads() {
+	interval := headInterval
+	if !w.isCurrent || w.getStallDuration() >= urgentHeadInterval {
+		interval = urgentHeadInterval
+	}
+	for _, set := range w.listSets() {
+		for index, operator := range set.members {
+			h := w.heads[operator]
+			if w.IsConnected(set.keys[index]) && (h == nil || w.Now()-h.lastRequestTime >= interval ||
+				h.nonce != 0 && w.Now()-h.lastRequestTime >= urgentHeadInterval) {
+				w.requestHead(operator, set.keys[index])
+			}
+		}
+	}
+}
+
+// handleHeadReport accepts one report per request, which bounds the roots that a witness makes the replica compute. An
+// unsolicited report refuses a piece, and counts only if it raises the witness's term above the ledger's.
+func (w *writer) handleHeadReport(from machine.Peer, report *message.HeadReport) {
+	switch h := w.heads[from.Operator.ID]; {
+	case h == nil:
+		return
+	case report.Nonce != 0 && report.Nonce == h.nonce:
+		h.report, h.nonce = report, 0
+	case report.Term > w.witnessed.Term && (h.report == nil || h.report.Term <= w.witnessed.Term):
+		h.report = report
+	default:
+		return
+	}
+	if !w.isCurrent {
+		w.updateState()
+	} else if report.Term > w.witnessed.Term {
+		w.publishCondition()
+	}
+}
+
+func (w *writer) countReports(set *witnessSet, isMatch func(*message.HeadReport) bool) (count int) {
+	for _, operator := range set.members {
+		if h := w.heads[operator]; h != nil && h.report != nil && isMatch(h.report) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasConsistentHeads reports whether a quorum has shown an earlier term, or a head that the ledger contains. Each
+// acknowledged segment and each fence has reached a correct one among them.
+func (w *writer) hasConsistentHeads() bool {
+	sets := w.listSets()
+	return len(sets) > 0 && !slices.ContainsFunc(sets, func(set *witnessSet) bool {
+		return w.countReports(set, func(report *message.HeadReport) bool {
+			return report.Term < w.witnessed.Term ||
+				report.Term == w.witnessed.Term && (report.Head.Size == 0 || w.containsBoundary(report.Head))
+		}) < set.quorum.AcknowledgementCount
+	})
+}
+
+// isFenced reports whether a correct witness has accepted a later term.
+func (w *writer) isFenced(sets []*witnessSet) bool {
+	return slices.ContainsFunc(sets, func(set *witnessSet) bool {
+		return w.countReports(set, func(report *message.HeadReport) bool { return report.Term > w.witnessed.Term }) >
+			set.quorum.FaultCount
+	})
+}
+
+func (w *writer) describeWitnesses(set *witnessSet) status.Witnessing {
+	description := status.Witnessing{Quorum: set.quorum, WitnessedSize: w.witnessed.Size,
+		Members: make([]status.Witness, len(set.members))}
+	for index, operator := range set.members {
+		member, h := &description.Members[index], w.heads[operator]
+		member.Operator, member.Health = operator, w.assessWitness(set.keys[index], h)
+		if h != nil && h.report != nil {
+			member.FirstPosition = h.report.FirstPosition
+		}
+	}
+	return description
+}
+
+func (w *writer) assessWitness(key signature.PublicKey, h *head) status.WitnessHealth {
+	switch {
+	case !w.IsConnected(key):
+		return status.WitnessDisconnected
+	case h != nil && h.nonce != 0 && w.Now()-h.firstRequestTime >= headTimeout:
+		return status.WitnessUnresponsive
+	case h == nil || h.report == nil:
+		return status.WitnessHealthy
+	case h.report.IsFailing:
+		return status.WitnessFailing
+	case h.report.Term > w.witnessed.Term:
+		return status.WitnessFenced
+	}
+	if local, found := w.findBoundary(h.report.Head.Size); found && h.report.Term == w.witnessed.Term &&
+		local != h.report.Head {
+		return status.WitnessConflicting
+	}
+	return status.WitnessHealthy
+}

@@ -1,0 +1,155 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// busyProposalInterval separates the proposals of a busy cluster.
+	busyProposalInterval = 25 * time.Millisecond
+	// idleProposalDelay is how long entries that nobody awaits stay without a proposal.
+	idleProposalDelay = time.Second
+	// realignmentTimeout is how long the followers may stay at a size at which no proposal starts.
+	realignmentTimeout = 750 * time.Millisecond
+	// reencodingTimeout is how long they may stay at any size. Private data that a follower lacks can be deleted since.
+	reencodingTimeout = 5 * time.Second
+)
+
+var proposalsMetric = machine.NewMetric("referee_proposed_segments_total", "Segments proposed for witnessing.")
+
+// proposer is the leader's sequence of contiguous segments. Replacing it abandons the segment that is being encoded.
+type proposer struct {
+	// segments holds those that the leader or the followers do not know to be witnessed.
+	segments []*pendingSegment
+	// nextIndex is the start of the next segment, or 0 for the witnessed size at that time.
+	nextIndex uint64
+	// isBlocked is set while a segment is encoded, or until the next one is due.
+	isBlocked bool
+	// proposalTime is when the last segment was started.
+	proposalTime time.Duration
+	// commonSize is the result of findCommonSize at every tick since commonSizeTime.
+	commonSize     uint64
+	commonSizeTime time.Duration
+}
+
+// findCommonSize returns the size that the leader and two followers know to be witnessed, or 0. Two correct replicas
+// are among them, from which all others adopt it.
+func (w *writer) findCommonSize() uint64 { return min(w.witnessed.Size, w.findPeerSize()) }
+
+// proposeSegment waits for the sizes of two followers, so that an emptied disk adopts their size first.
+func (w *writer) proposeSegment() {
+	p, commonSize := w.proposer, w.findCommonSize()
+	if p == nil || !w.isReadable() || commonSize == 0 {
+		return
+	}
+	p.segments = slices.DeleteFunc(p.segments, func(s *pendingSegment) bool { return s.header.End.Size <= commonSize })
+	if p.nextIndex == 0 {
+		p.nextIndex = w.witnessed.Size
+	}
+	if p.isBlocked || p.nextIndex >= max(w.requiredSize, w.witnessed.Size) || isWindowFull(p.segments) {
+		return
+	}
+	set, startIndex := w.findSet(p.nextIndex), p.nextIndex
+	if set == nil {
+		return
+	}
+	p.isBlocked = true
+	if delay := p.proposalTime + busyProposalInterval - w.Now(); delay > 0 && w.IsBusy() {
+		w.Schedule(delay, func() { w.resumeProposer(p) })
+		return
+	}
+	p.proposalTime = w.Now()
+	view, s := w.GetView(), &pendingSegment{set: set, proposal: new(message.SegmentProposal)}
+	var err error
+	w.Offload(func() {
+		encoded, encodeErr := w.encodeSegment(view, set, startIndex, view.GetSize(), targetSegmentSize)
+		if err = encodeErr; err == nil {
+			s.header, s.digest = encoded.Header, encoded.Header.ComputeDigest()
+			s.proposal.Header, s.proposal.Signature = s.header, w.SigningKey.Sign(s.digest)
+		}
+	}, func() {
+		switch {
+		case w.proposer != p:
+		case err != nil:
+			w.ReportFailure(err)
+			w.Schedule(reencodingTimeout, func() { w.resumeProposer(p) })
+		default:
+			s.startTime, s.proposal.Senders = w.Now(), w.chooseSenders()
+			p.segments, p.nextIndex = append(p.segments, s), s.header.End.Size
+			w.cacheRoot(s.header.End)
+			w.RecordMetric(proposalsMetric, 1)
+			w.sendProposal(s)
+			w.resumeProposer(p)
+		}
+	})
+}
+
+func (w *writer) resumeProposer(p *proposer) {
+	p.isBlocked = false
+	w.proposeSegment()
+}
+
+// chooseSenders divides the witnesses among the followers only if the cluster is busy.
+func (w *writer) chooseSenders() (senders protocol.IndexSet) {
+	for index := range protocol.RefereeCount {
+		if link := w.GetReplicaLink(index); w.IsBusy() && index != w.ReplicaIndex && link.IsConnected && !link.IsImpaired &&
+			w.peers[index].verified.End.Size > 0 {
+			senders.Add(protocol.Index(index + 1))
+		}
+	}
+	return senders
+}
+
+func (w *writer) sendProposal(s *pendingSegment) {
+	for index, party := range w.Genesis.Referees {
+		if index != w.ReplicaIndex && w.peers[index].verified.End.Size < s.header.End.Size {
+			w.Send(party.Key, s.proposal)
+		}
+	}
+}
+
+// isBoundary reports whether a proposed segment, or the next one, starts at size.
+func (p *proposer) isBoundary(size uint64) bool {
+	return size == p.nextIndex ||
+		slices.ContainsFunc(p.segments, func(s *pendingSegment) bool { return s.header.Start.Size == size })
+}
+
+// realignProposals follows an increase of the witnessed size. If the segments of an earlier leader have caused it,
+// followers accept only a segment that starts there.
+func (w *writer) realignProposals() {
+	if p := w.proposer; p != nil && !p.isBoundary(w.witnessed.Size) {
+		w.proposer = new(proposer)
+	}
+}
+
+// checkProposals runs at each tick. It repeats proposals, and restarts the sequence at the followers' size if that
+// stays behind: they have missed acknowledgements that only the leader has received.
+func (w *writer) checkProposals() {
+	p, commonSize, now := w.proposer, w.findCommonSize(), w.Now()
+	if p == nil || commonSize == 0 {
+		return
+	}
+	if commonSize != p.commonSize || commonSize >= p.nextIndex {
+		p.commonSize, p.commonSizeTime = commonSize, now
+	}
+	if age := now - p.commonSizeTime; age >= reencodingTimeout || age >= realignmentTimeout && !p.isBoundary(commonSize) {
+		p = &proposer{nextIndex: commonSize}
+		w.proposer = p
+	}
+	for _, s := range p.segments {
+		if now-s.startTime >= tickInterval {
+			w.sendProposal(s)
+		}
+	}
+	if w.GetView().GetSize() <= max(w.requiredSize, w.witnessed.Size) {
+		w.unrequiredTime = now
+	} else if now-w.unrequiredTime >= idleProposalDelay {
+		w.raiseRequiredSize(w.GetView().GetSize())
+	}
+	w.proposeSegment()
+}

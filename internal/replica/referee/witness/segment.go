@@ -1,0 +1,147 @@
+package witness
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const (
+	// targetSegmentSize bounds the bytes of a proposed segment with more than one entry.
+	targetSegmentSize = 512 << 10
+	// maxWindowLength and maxWindowSize bound the count and the plaintext bytes of a replica's pending segments.
+	maxWindowLength = 64
+	maxWindowSize   = 4 << 20
+	// maxEntrySizeExcess bounds by how many bytes View.ReadSegment overestimates an encoded entry.
+	maxEntrySizeExcess = 16
+)
+
+// witnessSet is a set of the ledger, with what follows from it. It is immutable.
+type witnessSet struct {
+	members []protocol.OperatorID
+	// keys is indexed like members.
+	keys   []signature.PublicKey
+	quorum segment.Quorum
+	// The set witnesses the entries from startIndex to endIndex - 1.
+	startIndex, endIndex uint64
+}
+
+// findSet returns the set that witnesses the entry at index, which is at most the ledger size, or nil if it needs none.
+func (c *Context) findSet(index uint64) *witnessSet {
+	view := c.GetView()
+	stored, endIndex := view.GetWitnessSetAt(index)
+	if stored == nil {
+		return nil
+	}
+	set := &witnessSet{members: stored.Members, startIndex: stored.StartIndex, endIndex: endIndex,
+		keys:   make([]signature.PublicKey, len(stored.Members)),
+		quorum: segment.NewQuorum(len(stored.Members), int(c.Genesis.CommitteeSize-c.Genesis.Threshold))}
+	for index, id := range set.members {
+		set.keys[index] = view.GetRegistry().Operators[id].SigningKey
+	}
+	return set
+}
+
+// pendingSegment is a segment that the leader has proposed.
+type pendingSegment struct {
+	header   segment.Header
+	digest   protocol.Digest
+	proposal *message.SegmentProposal
+	// set is nil until the local ledger has reached the segment's start.
+	set *witnessSet
+	// acknowledgements holds the witnesses by their index in set plus 1.
+	acknowledgements protocol.IndexSet
+	// startTime is when this replica had computed the header.
+	startTime time.Duration
+
+	// The remaining fields are set on a follower that has recomputed the header.
+	encoded     *segment.Encoded
+	signed      segment.SignedHeader
+	resendTimer eventloop.Timer
+}
+
+func (s *pendingSegment) isAcknowledged() bool {
+	return s.set != nil && s.acknowledgements.Count() >= s.set.quorum.AcknowledgementCount
+}
+
+func isWindowFull(segments []*pendingSegment) bool {
+	size := 0
+	for _, s := range segments {
+		size += int(s.header.PlaintextSize)
+	}
+	return len(segments) >= maxWindowLength || size >= maxWindowSize
+}
+
+// listRecomputedSegments returns the pending segments whose headers this replica has computed from its own ledger.
+func (w *writer) listRecomputedSegments() []*pendingSegment {
+	if w.proposer == nil {
+		return w.sent
+	}
+	return slices.Concat(w.sent, w.proposer.segments)
+}
+
+func (w *writer) handleAcknowledgement(from machine.Peer, acknowledgement *message.SegmentAcknowledgement) {
+	lists := [3][]*pendingSegment{w.sent, w.queue}
+	if w.proposer != nil {
+		lists[2] = w.proposer.segments
+	}
+	isQuorumReached := false
+	for _, list := range lists {
+		for _, s := range list {
+			if s.digest != acknowledgement.HeaderDigest || !w.resolveSet(s) || s.isAcknowledged() {
+				continue
+			}
+			if index := slices.Index(s.set.members, from.Operator.ID); index >= 0 {
+				s.acknowledgements.Add(protocol.Index(index + 1))
+				isQuorumReached = isQuorumReached || s.isAcknowledged()
+			}
+		}
+	}
+	if isQuorumReached {
+		w.updateState()
+	}
+}
+
+func (w *writer) resolveSet(s *pendingSegment) (isResolved bool) {
+	if s.set == nil && s.header.Start.Size <= w.GetView().GetSize() {
+		s.set = w.findSet(s.header.Start.Size)
+	}
+	return s.set != nil
+}
+
+// encodeSegment encodes the entries from startIndex on that precede endIndex, belong to set and fit in maxBytes, but at
+// least one. It runs outside the loop.
+func (c *Context) encodeSegment(
+	view Ledger, set *witnessSet, startIndex, endIndex uint64, maxBytes int,
+) (*segment.Encoded, error) {
+	entries, err := view.ReadSegment(startIndex, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	entryCount := min(entries.GetEnd(), endIndex, set.endIndex) - startIndex
+	plaintext := wire.Encode(&log.Segment{Start: startIndex, Entries: entries.Entries[:entryCount]})
+	if len(plaintext) > segment.MaxPlaintextSize {
+		return nil, fmt.Errorf("the %d entries from ledger index %d have %d bytes, expected at most %d", entryCount,
+			startIndex, len(plaintext), segment.MaxPlaintextSize)
+	}
+	start, err := view.ComputePrefixCheckpoint(startIndex)
+	if err != nil {
+		return nil, err
+	}
+	end, err := view.ComputePrefixCheckpoint(startIndex + entryCount)
+	if err != nil {
+		return nil, err
+	}
+	header := segment.Header{ClusterID: c.Genesis.ClusterID, Term: view.GetTerm(), Start: segment.NewBoundary(start),
+		End: segment.NewBoundary(end)}
+	return c.SegmentKeys.Encode(header, set.quorum, set.keys, plaintext), nil
+}
