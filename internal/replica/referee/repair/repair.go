@@ -58,7 +58,8 @@ type planner struct {
 	// reportView is the view that report describes, and supersededKeys lists the reshares during the running scan.
 	reportView     Ledger
 	supersededKeys []supersededKey
-	// freshHolderCount is the registry's at scanSize.
+	// scanRegistry is the registry at scanSize, and freshHolderCount the live holders of a committee drawn from it.
+	scanRegistry     *state.Registry
 	freshHolderCount int
 	// repairIssueIndex is the ledger index of the latest generation that needed a repair when it was issued, or 0.
 	repairIssueIndex uint64

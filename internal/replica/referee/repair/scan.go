@@ -65,9 +65,19 @@ func (p *planner) summarizePool(view Ledger) (pool poolSummary) {
 	return pool
 }
 
-// hasPoolChanged reports whether the last scan had other live holders or replacements than view.
+// haveHoldersChanged reports whether a key can have other holders in view than in the ledger of scanSize entries, whose
+// registry is scanned. The ledger's index misses the changes of an operator that was no live holder before.
+func haveHoldersChanged(view Ledger, scanSize uint64, scanned *state.Registry) bool {
+	return view.GetHolderChangeIndex() >= scanSize || !slices.EqualFunc(scanned.Operators,
+		view.GetRegistry().Operators[:len(scanned.Operators)], func(before, after *state.Operator) bool {
+			return before.Status == after.Status &&
+				(before.Availability == record.AvailabilityLost) == (after.Availability == record.AvailabilityLost)
+		})
+}
+
+// hasPoolChanged reports whether the last scan had other holders or replacements than view.
 func (p *planner) hasPoolChanged(view Ledger) bool {
-	return view.GetHolderChangeIndex() >= p.scanSize ||
+	return haveHoldersChanged(view, p.scanSize, p.scanRegistry) ||
 		plan.ComputeFreshHolderCount(view.GetRegistry()) != p.freshHolderCount
 }
 
@@ -78,7 +88,7 @@ func (p *planner) scanMargins(view Ledger) {
 		return
 	}
 	isChange := p.hasPoolChanged(view)
-	p.isScanning, p.scanSize = true, view.GetSize()
+	p.isScanning, p.scanSize, p.scanRegistry = true, view.GetSize(), view.GetRegistry()
 	p.freshHolderCount = plan.ComputeFreshHolderCount(view.GetRegistry())
 	p.rescanDelay = min(2*p.rescanDelay, maxRescanDelay)
 	if p.hasProgress || isChange {

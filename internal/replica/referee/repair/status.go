@@ -24,7 +24,8 @@ func formatExamples(keys plan.KeyGroup) string {
 // generation may have raised it since the scan.
 func (p *planner) checkReport() (isRepairCountKnown, isUnavailableCountKnown bool) {
 	view, report := p.GetView(), &p.report
-	pool, isCurrent := p.summarizePool(view), view.GetHolderChangeIndex() < report.ScanSize
+	pool := p.summarizePool(view)
+	isCurrent := report.ScanSize > 0 && !haveHoldersChanged(view, report.ScanSize, p.reportView.GetRegistry())
 	return !pool.mayNeedRepair || isCurrent && p.repairIssueIndex < report.ScanSize ||
 			report.RepairableCount+report.BelowThresholdCount > 0,
 		!pool.mayBeUnavailable || isCurrent && pool.availabilityIndex < report.ScanSize || report.Unavailable.Count > 0
