@@ -22,3 +22,18 @@ func TestReopeningAnOpenVaultVoidsAClosingRequestInTransit(t *testing.T) {
 	f.CommitBody(f.advanceToLastStep())
 	f.requireRejected(f.newClosing("identity", true), "was closed")
 }
+
+func TestReopeningWinsATieWithAClosingRequest(t *testing.T) {
+	f := newClosingFixture(t, protocol.Version5)
+	closing, reopening := f.newClosing("identity", false), f.newClosing("identity", true)
+	f.CommitBody(closing)
+	f.requireRejected(reopening, "sequence is 1, expected 2")
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	f.CommitBody(reopening)
+	requireEqual(t, "the state", f.GetVault("vault").Closing.State, state.VaultOpen)
+	f.requireRejected(closing, "sequence is 1, expected 2")
+	f.requireRejected(reopening, "sequence is 1, expected 2")
+
+	f.CommitBody(f.newClosing("identity", false))
+	f.requireRejected(reopening, "sequence is 1, expected 3")
+}

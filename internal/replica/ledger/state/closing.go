@@ -88,6 +88,13 @@ func (v *View) GetClosingSequence(vault *Vault) uint64 {
 	return max(vault.Closing.Request.Sequence, v.GetLatestRecovery().RestartTerm*sequencesPerRestartTerm)
 }
 
+// IsCanceledBy reports whether request reopens the vault during this closing. It follows the closing's request, or was
+// signed for the open vault and has lost its sequence to that request.
+func (r *Closing) IsCanceledBy(request *record.RequestClosing) bool {
+	return r.State == VaultClosing && request.IsReopening &&
+		(request.Sequence == r.Request.Sequence || request.Sequence == r.Request.Sequence+1)
+}
+
 // IsClosingCanceled reports whether the certificate that requested a running closing is revoked. The next step of that
 // closing reopens the vault.
 func (r *Registry) IsClosingCanceled(closing *Closing) bool {
@@ -160,7 +167,7 @@ func prepareRequestClosing(view *View, r *record.RequestClosing, command *Comman
 		err = newRejection(ErrInvalid, "key %s is not a current key of the vault's tenant", r.TenantKey)
 	case !signature.Verify(r.TenantKey, r.ComputeDigest(view.Genesis.ClusterID), r.Signature):
 		err = newRejection(ErrInvalid, "the closing signature of tenant %s is invalid", identity.Name)
-	case r.Sequence != expectedSequence:
+	case r.Sequence != expectedSequence && (!view.Rules.ReopeningWinsTie || !latest.IsCanceledBy(r)):
 		err = newRejection(ErrStale, "sequence is %d, expected %d", r.Sequence, expectedSequence)
 	// From version 5, reopening an open vault uses up the sequence, which a closing request in transit may have.
 	case latest.State != requiredState && (latest.State != VaultOpen || !view.Rules.ReopensOpenVaults):

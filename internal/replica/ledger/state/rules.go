@@ -90,6 +90,8 @@ type Rules struct {
 	// SuspendsCreates suspends each tenant's creates after a record.RecoverReferee.
 	SuspendsCreates bool
 
+	// ReopeningWinsTie accepts a reopening with the sequence of the running closing, which had competed with it.
+	ReopeningWinsTie bool
 	// WitnessesEntries maintains the witness set, and rejects the keys of sessions from earlier versions.
 	WitnessesEntries bool
 	// ReplacesFutureTimes lets an export request or a move replace one that a clock has dated in the future.
@@ -143,6 +145,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			KeepsReleasedRecoveryData:     since(protocol.Version5),
 			SuspendsCreates:               since(protocol.Version5),
 
+			ReopeningWinsTie: since(protocol.Version6),
 			WitnessesEntries: since(protocol.Version6),
 
 			ReplacesFutureTimes: since(protocol.Version6),

@@ -1,7 +1,6 @@
 package closing_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func (c cluster) newRequest(signer string, isReopening bool) *record.RequestClosing {
@@ -91,12 +89,13 @@ func TestLeaderCannotOmitTheReopeningOfAnOpenVault(t *testing.T) {
 	c.omitReopening(c.newRequest(tenant, true))
 	c.Leader.SubmitTenantRecord(interrupted, func(uint64, error) {})
 	c.Loop.Advance(2 * closingDelay)
-	knownissue.Bug{Name: "leader-omits-reopening"}.ExpectFailure(t, func() error {
-		if vaultState := c.getClosing().State; vaultState == state.VaultClosed {
-			return fmt.Errorf("the vault is %s, although its tenant has reopened it", vaultState)
-		}
-		return nil
-	})
+	c.waitForState(state.VaultClosing, 0)
+	c.RequireEqual("the sequence of the closing", int(c.getClosing().Request.Sequence), int(interrupted.Sequence))
+
+	c.Intercept = nil
+	c.waitForState(state.VaultOpen, 3*time.Second)
+	c.Leader.SubmitTenantRecord(c.newRequest(tenant, false), func(uint64, error) {})
+	c.waitForState(state.VaultClosed, 2*closingDelay)
 }
 
 func TestReopeningOfAnIsolatedFollowerDoesNotCancelALaterClosing(t *testing.T) {

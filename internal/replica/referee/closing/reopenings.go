@@ -68,14 +68,10 @@ func startReopeningRelay(c *Context) *reopeningRelay {
 	return r
 }
 
-func cancelsClosing(request *record.RequestClosing, closing *state.Closing) bool {
-	return closing.State == state.VaultClosing && request.Sequence == closing.Request.Sequence+1
-}
-
 // hasReopening reports whether the tenant has asked to cancel closing.
 func (r *reopeningRelay) hasReopening(closing *state.Closing) bool {
 	request := r.requests[string(closing.Request.PublicKey)]
-	return request != nil && cancelsClosing(request, closing)
+	return request != nil && closing.IsCanceledBy(request)
 }
 
 func (r *reopeningRelay) isKnown(request *record.RequestClosing) bool {
@@ -126,8 +122,8 @@ func (r *reopeningRelay) isObsolete(request *record.RequestClosing) bool {
 		r.ReportFailure(err)
 		return false
 	}
-	return r.isRevoked(request) ||
-		view.GetClosingSequence(vault)+1 >= request.Sequence && !cancelsClosing(request, &vault.Closing)
+	return r.isRevoked(request) || vault.CheckNotClosed() != nil ||
+		view.GetClosingSequence(vault) >= request.Sequence && !vault.Closing.IsCanceledBy(request)
 }
 
 // pruneRequests deletes the obsolete requests, and returns the others.
