@@ -38,9 +38,7 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 		return nil, err
 	}
 	report, err := c.verifyEntries(ctx, reader.ReadEntry, reader.Checkpoint.Root, scratchDirectory,
-		func(view *ledger.View) error {
-			return reader.ScanRecoveryData(view, func(uint64, *protocol.Recovery) error { return nil })
-		})
+		reader.CheckRecoveryData)
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,12 @@ func (w *FileWriter) writeFrame(payload []byte) error {
 
 // WriteFile writes all of log as a backup file.
 func WriteFile(output io.Writer, log *ledger.CertifiedLog) error {
+	return log.GetView().ReadSnapshot(log.GetSize(), func(view *ledger.View) error {
+		return writePages(output, view.AttachCheckpoint(log.CertifiedCheckpoint))
+	})
+}
+
+func writePages(output io.Writer, log *ledger.CertifiedLog) error {
 	writer := NewFileWriter(output, log.GetView().Genesis)
 	for size := uint64(1); size < log.GetSize(); {
 		page, err := ReadPage(log, size, MaxPageSize)

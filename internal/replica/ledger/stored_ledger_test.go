@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"archive/zip"
 	"bytes"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -85,6 +88,13 @@ func TestStoredLedgersReplayToTheSameRootsAndRows(t *testing.T) {
 			for index := uint64(1); index < stored.Size; index++ {
 				result := protocoltest.Require(replayed.Replay(batch, *protocoltest.Require(stored.GetRecord(index)), nil))
 				requireEqual(t, "rejection", result.Rejection, nil)
+			}
+			// A checker's scratch store lists the recovery data that the export must hold, which the stored ledger has.
+			listed := protocoltest.Require((&query.View{View: *replayed.GetAppliedView()}).ListMissingRecoveries(0, 100))
+			requireEqual(t, "keys with recovery data", fmt.Sprint(listed),
+				fmt.Sprint(protocoltest.Require(stored.ListRecoveryIndices(0, 100))))
+			for _, issueIndex := range listed {
+				batch.Delete(table.MissingRecoveries.NewIndexKey(issueIndex))
 			}
 			requireEqual(t, "error of the commit", batch.Commit(kv.NoSync), nil)
 			replayed.Publish()

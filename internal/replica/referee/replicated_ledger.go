@@ -24,6 +24,28 @@ type ledgerStore struct {
 	current atomic.Pointer[kv.Reader]
 }
 
+// ledgerSnapshot is a snapshot of a ledgerStore.
+type ledgerSnapshot struct {
+	ledgerStore
+	closeSource func()
+}
+
+// Close implements kv.Snapshot.
+func (s *ledgerSnapshot) Close() { s.closeSource() }
+
+// NewSnapshot implements ledger.SnapshotStore. If it overlaps a state transfer, every read of the snapshot fails.
+func (s *ledgerStore) NewSnapshot() kv.Snapshot {
+	snapshot := &ledgerSnapshot{closeSource: func() {}}
+	if reader := s.current.Load(); reader != nil {
+		source := (*reader).(kv.Store).NewSnapshot()
+		snapshot.closeSource = source.Close
+		if s.current.Load() == reader {
+			snapshot.attachReader(source)
+		}
+	}
+	return snapshot
+}
+
 func (s *ledgerStore) attachReader(reader kv.Reader) { s.current.Store(&reader) }
 
 func (s *ledgerStore) runRead(read func(kv.Reader) error) error {

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -24,37 +26,47 @@ func formatEndLine(recoveryCount int) string {
 	return fmt.Sprintf(`{"recovery_count":%d}`, recoveryCount)
 }
 
-// WriteLedgerWithRecoveryData is WriteLedger, followed by one line for each key of view that still has recovery data.
+// WriteLedgerWithRecoveryData is WriteLedger, followed by one line for each key that has recovery data at checkpoint.
+// If the replica lacks some of that data, it writes the rest and returns a refusal.
 func WriteLedgerWithRecoveryData(output io.Writer, view *ledger.View, checkpoint *record.Checkpoint) error {
-	const pageSize = 256
-	hasEndLine := view.HasVersion5Rules() // Checkers of earlier releases refuse that line, and the header's field.
-	if err := writeEntries(output, view, checkpoint, hasEndLine); err != nil {
-		return err
-	}
-	buffered := bufio.NewWriterSize(output, writeBufferSize)
-	for start, recoveryCount := uint64(0), 0; ; {
-		indices, err := view.ListRecoveryIndices(start, pageSize)
-		if err != nil {
+	return view.ReadSnapshot(checkpoint.Size, func(view *ledger.View) error {
+		if err := writeEntries(output, view, checkpoint, true); err != nil {
 			return err
 		}
-		for _, index := range indices {
-			encoded, err := view.FindEncodedRecovery(index)
-			if encoded != nil && index < checkpoint.Size {
-				err = json.NewEncoder(buffered).Encode(recoveryLine{index, encoded})
-				recoveryCount++
-			}
-			start = index + 1
-			if err != nil {
-				return err
-			}
+		buffered, recoveryCount := bufio.NewWriterSize(output, writeBufferSize), 0
+		if err := view.ScanRecoveryDataAt(checkpoint.Size, func(issueIndex uint64, encoded []byte) error {
+			recoveryCount++
+			return json.NewEncoder(buffered).Encode(recoveryLine{issueIndex, encoded})
+		}); err != nil {
+			return err
 		}
-		if len(indices) < pageSize {
-			if hasEndLine {
-				fmt.Fprintln(buffered, formatEndLine(recoveryCount)) // Flush returns its error.
-			}
-			return buffered.Flush()
+		fmt.Fprintln(buffered, formatEndLine(recoveryCount)) // Flush returns its error.
+		missing, err := view.ListMissingRecoveries(0, 1)
+		if err := cmp.Or(buffered.Flush(), err); err != nil || len(missing) == 0 {
+			return err
+		}
+		return refusal.New(refusal.Rejected, "this replica lacks the recovery data of the key at ledger index %d, so the "+
+			"export is incomplete; export from another replica, or reshare that key", missing[0])
+	})
+}
+
+// CheckRecoveryData is ScanRecoveryData for a checker. It also refuses a file that announces recovery data, and omits
+// any that its entries have not released.
+func (r *LedgerReader) CheckRecoveryData(view *ledger.View) error {
+	isPresent := make(map[uint64]bool)
+	if err := r.ScanRecoveryData(view, func(issueIndex uint64, _ *protocol.Recovery) error {
+		isPresent[issueIndex] = true
+		return nil
+	}); err != nil || !r.hasRecoveryData {
+		return err
+	}
+	unreleased, err := view.ListMissingRecoveries(0, len(isPresent)+1)
+	for _, issueIndex := range unreleased {
+		if !isPresent[issueIndex] {
+			return fmt.Errorf("the file lacks the recovery data of the key at ledger index %d; export it again", issueIndex)
 		}
 	}
+	return err
 }
 
 // ScanRecoveryData visits the recovery data that follows the entries, after checking it against view, the result of

@@ -93,13 +93,3 @@ func TestExportWithRecoveryDataIsRefusedIfItLacksALine(t *testing.T) {
 		}
 	}
 }
-
-func TestExportKeepsItsEarlierFormatBeforeVersion5(t *testing.T) {
-	f := newLedgerFixture(protocol.Version4)
-	var expected strings.Builder
-	checkpoint := ledgertest.CertifyView(f.GetView(), record.CertificationQuorum).GetSigned()
-	protocoltest.Require(0, export.WriteLedger(&expected, f.GetView(), checkpoint))
-	if file := exportLedger(f); file != expected.String() {
-		t.Fatalf("the export is %s, expected %s", file, &expected)
-	}
-}

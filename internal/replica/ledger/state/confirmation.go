@@ -84,7 +84,7 @@ func prepareConfirmShares(view *View, r *record.ConfirmShares, command *Command)
 			mutations = append(mutations, apply)
 		}
 	}
-	// A replayed ledger has no recovery data to release.
+	// A replay accepts a confirmation without an effect, as every release has.
 	if len(mutations) == 0 && !command.isReplay {
 		return nil, newRejection(ErrAlreadyApplied, "none of the %d confirmations has an effect", len(r.Confirmations))
 	}

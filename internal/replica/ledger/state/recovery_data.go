@@ -20,7 +20,7 @@ func prepareRecoveryStorage(i *record.Issue, command *Command) (mutation, error)
 	return func(t *transaction) {
 		if command.Recovery != nil {
 			t.insertRow(table.Recoveries.NewIndexKey(t.index), command.Recovery)
-		} else if command.isRebuild && actual != expected {
+		} else if actual != expected {
 			t.writeRow(table.MissingRecoveries.NewIndexKey(t.index), (*table.IndexRow)(&t.index))
 		}
 	}, nil
