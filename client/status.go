@@ -105,5 +105,11 @@ func (c *Client) getEndpointService(endpointIndex int) (serviceClient, error) {
 // GetEndpointCount returns the length of Config.Endpoints.
 func (c *Client) GetEndpointCount() int { return c.replicas.endpointCount }
 
+// GetPinnedCheckpoint returns the result of GetPinnedSize with the Merkle root of those entries.
+func (c *Client) GetPinnedCheckpoint() (size uint64, root [32]byte) {
+	latest := c.pin.latest.Load()
+	return latest.Size, latest.Root
+}
+
 // GetPinnedSize returns the number of ledger entries that this client knows to be committed.
 func (c *Client) GetPinnedSize() uint64 { return c.pin.latest.Load().Size }

@@ -479,12 +479,16 @@ type GetStatusResponse struct {
 	LedgerRoot string `protobuf:"bytes,31,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
 	// Shows that ledger_root extends the first prefix_size entries, if the replica has that many.
 	ConsistencyProof []byte `protobuf:"bytes,32,opt,name=consistency_proof,json=consistencyProof,proto3" json:"consistency_proof,omitempty"`
-	// Set for a local request: the term of the latest recovery in the replica's ledger, or 0.
+	// The term of the latest recovery in the replica's ledger, or 0.
 	RestartTerm uint64 `protobuf:"varint,34,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
-	// Set for a local request, from `keyforge referee restore --fence` until the replica rejoins.
+	// Set for a local request, from `keyforge referee restore --fence` until the ledger records the recovery.
 	RecoveryMarker *RecoveryMarker `protobuf:"bytes,35,opt,name=recovery_marker,json=recoveryMarker,proto3" json:"recovery_marker,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica has accepted a recovery that its ledger does not record yet.
+	RecoveryPending bool `protobuf:"varint,36,opt,name=recovery_pending,json=recoveryPending,proto3" json:"recovery_pending,omitempty"`
+	// The recovery of restart_term was a last resort.
+	RecoveryAcceptedLoss bool `protobuf:"varint,37,opt,name=recovery_accepted_loss,json=recoveryAcceptedLoss,proto3" json:"recovery_accepted_loss,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -711,6 +715,20 @@ func (x *GetStatusResponse) GetRecoveryMarker() *RecoveryMarker {
 		return x.RecoveryMarker
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetRecoveryPending() bool {
+	if x != nil {
+		return x.RecoveryPending
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetRecoveryAcceptedLoss() bool {
+	if x != nil {
+		return x.RecoveryAcceptedLoss
+	}
+	return false
 }
 
 // RecoveryMarker states that a replica has read every acknowledged ledger entry from the witnesses.
@@ -1373,7 +1391,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\x8e\n" +
+	"prefixSize\"\xef\n" +
 	"\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -1407,7 +1425,9 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"ledgerRoot\x12+\n" +
 	"\x11consistency_proof\x18  \x01(\fR\x10consistencyProof\x12!\n" +
 	"\frestart_term\x18\" \x01(\x04R\vrestartTerm\x12D\n" +
-	"\x0frecovery_marker\x18# \x01(\v2\x1b.keyforge.v1.RecoveryMarkerR\x0erecoveryMarker\x1a@\n" +
+	"\x0frecovery_marker\x18# \x01(\v2\x1b.keyforge.v1.RecoveryMarkerR\x0erecoveryMarker\x12)\n" +
+	"\x10recovery_pending\x18$ \x01(\bR\x0frecoveryPending\x124\n" +
+	"\x16recovery_accepted_loss\x18% \x01(\bR\x14recoveryAcceptedLoss\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b!\x10\"\"\x9c\x01\n" +

@@ -42,9 +42,9 @@ func (g *recoveryGuard) getNonce() uint64 {
 
 // verifyRecovery checks that a quorum of authority has signed a recovery for this process.
 func (g *recoveryGuard) verifyRecovery(authority *protocol.Authority, signed *record.SignedAction, now time.Time) error {
-	action := record.GetRecovery(signed)
+	action, isRecovery := signed.Action.(*record.RecoverLedger)
 	switch {
-	case action == nil:
+	case !isRecovery:
 		return errors.New("the administrators signed another action")
 	case record.NewTimestamp(now) > signed.Expiry:
 		return fmt.Errorf("it expired at %s; sign a new proposal", signed.Expiry)

@@ -35,7 +35,7 @@ func findFirstError[T any](sequence iter.Seq2[T, error]) error {
 var methodsWithoutCheckpoint = map[string]string{
 	"Close": "local", "GetEndpointCount": "local", "GetLinkCount": "local", "GetPinnedSize": "local",
 	"GetTrustedChain": "local", "ListAuthorityChanges": "local", "Format": "local", "LogValue": "local",
-	"CheckAuthorityConflict": "local",
+	"CheckAuthorityConflict": "local", "GetPinnedCheckpoint": "local",
 
 	"ResetCheckpoint": "recovery", "RecoverReplica": "recovery",
 	"ValidateRecovery":            "recovery",

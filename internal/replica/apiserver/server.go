@@ -23,6 +23,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/console"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -59,6 +60,8 @@ type Options struct {
 	UsesConfiguredAddress func(index int) bool
 	// PendingRecoveries, if set, supplies the authorizations of the lossy recoveries that the replica learns of.
 	PendingRecoveries <-chan *record.SignedAction
+	// RecoveryMarker is that of the storage.
+	RecoveryMarker recovery.Marker
 }
 
 // server implements keyforgev1.KeyforgeServiceHandler.

@@ -44,9 +44,14 @@ func (s *server) GetStatus(
 	}
 	if request.GetLocal() {
 		response.RecoveryNonce, response.LedgerRoot = s.recovery.getNonce(), view.ComputeCheckpoint().Root.String()
-		response.RestartTerm = view.GetLatestRecovery().RestartTerm
+		if marker := s.RecoveryMarker; marker.Term > view.GetTerm() {
+			response.RecoveryMarker = &keyforgev1.RecoveryMarker{RestartTerm: marker.Term, LedgerSize: marker.Ledger.Size,
+				LedgerRoot: marker.Ledger.Root.String(), CertifiedSize: marker.CertifiedSize}
+		}
 		response.ConsistencyProof, _ = view.ProveConsistency(request.GetPrefixSize()) // Empty for a size out of range.
 	}
+	response.RestartTerm, response.RecoveryPending = view.GetTerm(), replica.IsRecoveryPending
+	response.RecoveryAcceptedLoss = view.GetLatestRecovery().IsLossy
 	for _, problem := range replica.Problems {
 		response.Problems = append(response.Problems, convertProblem(problem))
 	}

@@ -15,7 +15,7 @@ import (
 // pendingRecoveryKey holds a record.SignedAction in the log store, which no state transfer replaces.
 var pendingRecoveryKey = []byte("PendingRecovery")
 
-var errServing = errors.New("this replica serves, so the referee needs no recovery; repeat the command to confirm that")
+var errServing = errors.New("this replica follows a leader; repeat the command to see whether the referee serves")
 
 // restoration is the Node's part of a recovery. Package restorer decides when one starts and ends.
 type restoration struct {
@@ -56,6 +56,14 @@ func (n *Node) checkRecovery(recovery replication.Recovery) error {
 	case recovery.RestartTerm < latest.RestartTerm:
 		return fmt.Errorf("the restart term is %d, expected more than %d, that of the recovery at ledger index %d; "+
 			"check the clock", recovery.RestartTerm, latest.RestartTerm, latest.Index)
+	case n.replica.HasStartedLog(recovery.RestartTerm):
+		// Two logs with one start must have one state.
+		own := n.GetView().ComputeCheckpoint()
+		if own.Size != recovery.Checkpoint.Size || own.Root != recovery.Checkpoint.Root {
+			return fmt.Errorf("this replica has started term %d with another ledger, and has %d entries; %s",
+				recovery.RestartTerm, own.Size, restorer.RestartRemedy)
+		}
+		return nil
 	}
 	return n.replica.ValidateRecovery(recovery)
 }
@@ -73,8 +81,10 @@ func (n *Node) Recover(authorization *record.SignedAction) error {
 	} else if err != nil {
 		return err
 	}
-	if err := n.replica.Recover(recovery); err != nil {
-		return err
+	if !n.replica.HasStartedLog(recovery.RestartTerm) {
+		if err := n.replica.Recover(recovery); err != nil {
+			return err
+		}
 	}
 	n.router.DeliverEvent(restorer.RecoveryAuthorized{Authorization: authorization})
 	return nil
@@ -97,7 +107,10 @@ func (n *Node) startRestoration() error {
 	if err != nil {
 		return fmt.Errorf("read the pending recovery: %w", err)
 	}
-	n.router.DeliverEvent(restorer.RecoveryAuthorized{Authorization: authorization})
+	// No ledger accepts the recovery of an earlier release any longer, so the administrators repeat it.
+	if _, isCurrent := authorization.Action.(*record.RecoverLedger); isCurrent {
+		n.router.DeliverEvent(restorer.RecoveryAuthorized{Authorization: authorization})
+	}
 	return nil
 }
 

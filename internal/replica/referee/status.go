@@ -30,7 +30,7 @@ func (n *Node) CheckReadiness() error {
 // GetStatus returns what only this replica's memory knows.
 func (n *Node) GetStatus() *status.Replica {
 	replica := &status.Replica{Name: n.config.Genesis.Referees[n.config.ReplicaIndex].Name, Term: n.leadership.Term,
-		IsConnected: make(map[signature.PublicKey]bool)}
+		IsConnected: make(map[signature.PublicKey]bool), IsRecoveryPending: n.restoration.isPending}
 	addDisconnected := func(parties []protocol.Party, remedy string) {
 		for _, party := range parties {
 			replica.IsConnected[party.Key] = n.connected[party.Key] || party.Key == n.GetIdentityKey()

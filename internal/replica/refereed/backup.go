@@ -13,8 +13,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
@@ -48,24 +50,64 @@ type RestoreOptions struct {
 // The stores enter dataDirectory only once complete, so no replica starts from a refused backup.
 func RestoreBackup(
 	ctx context.Context, genesis *protocol.Genesis, options RestoreOptions, path, dataDirectory string,
-) (_ *BackupReport, err error) {
+) (*BackupReport, error) {
 	if err := prepareEmptyDirectory(dataDirectory); err != nil {
 		return nil, err
 	}
-	stagingDirectory := filepath.Join(dataDirectory, stagingDirectoryName)
-	removeStagingDirectory := failstop.AddCleanup(func() error { return os.RemoveAll(stagingDirectory) })
-	defer func() { err = errors.Join(err, removeStagingDirectory()) }()
-	report, err := rebuildStorage(ctx, genesis, options, path, stagingDirectory)
+	report := new(BackupReport)
+	err := stageStorage(genesis, options, dataDirectory, func(staged *stagedStorage) (_ bool, err error) {
+		if report.Damage, err = staged.addBackup(ctx, path); err != nil {
+			return false, err
+		}
+		view := staged.rebuilder.GetView()
+		marker := recovery.Marker{Ledger: segment.NewBoundary(view.ComputeCheckpoint()), CertifiedSize: view.Size}
+		return true, errors.Join(report.describeLedger(staged.rebuilder),
+			recovery.CompleteRestore(staged.Storage, view, marker))
+	})
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
-	stores, err := os.ReadDir(stagingDirectory)
-	for _, store := range stores {
-		if name := store.Name(); name != scratchDirectoryName {
-			err = errors.Join(err, os.Rename(filepath.Join(stagingDirectory, name), filepath.Join(dataDirectory, name)))
+	return report, nil
+}
+
+// stagedStorage is a replica's storage in a subdirectory of its data directory.
+type stagedStorage struct {
+	replication.Storage
+	directory string
+	rebuilder *ledger.Rebuilder
+}
+
+// stageStorage passes empty storage to fill. If that succeeds and returns true, the stores move into dataDirectory.
+func stageStorage(
+	genesis *protocol.Genesis, options RestoreOptions, dataDirectory string, fill func(*stagedStorage) (bool, error),
+) (err error) {
+	if err := fileio.CreateDirectory(dataDirectory, 0o700); err != nil {
+		return err
+	}
+	staged := &stagedStorage{directory: filepath.Join(dataDirectory, stagingDirectoryName)}
+	removeStagingDirectory := failstop.AddCleanup(func() error { return os.RemoveAll(staged.directory) })
+	defer func() { err = errors.Join(err, removeStagingDirectory()) }()
+	if staged.Storage, err = replication.OpenStorage(staged.directory, slog.New(slog.DiscardHandler)); err != nil {
+		return err
+	}
+	var isInstalled bool
+	if staged.rebuilder, err = ledger.NewRebuilder(staged.State, genesis, options.VaultHashKey); err == nil {
+		staged.rebuilder.VerifiesKeys = !options.SkipsKeyVerification
+		isInstalled, err = fill(staged)
+	}
+	if err = errors.Join(err, staged.Close()); err != nil || !isInstalled {
+		return err
+	}
+	// The log, which holds the marker, follows the state that the marker describes.
+	for _, name := range []string{replication.StateDirectoryName, replication.LogDirectoryName} {
+		if err := os.Rename(filepath.Join(staged.directory, name), filepath.Join(dataDirectory, name)); err != nil {
+			return err
+		}
+		if err := fileio.SyncDirectory(dataDirectory); err != nil {
+			return err
 		}
 	}
-	return report, errors.Join(err, fileio.SyncDirectory(dataDirectory))
+	return nil
 }
 
 func prepareEmptyDirectory(directory string) error {
@@ -82,34 +124,31 @@ func prepareEmptyDirectory(directory string) error {
 	return err
 }
 
-func rebuildStorage(
-	ctx context.Context, genesis *protocol.Genesis, options RestoreOptions, path, directory string,
-) (_ *BackupReport, err error) {
-	storage, err := replication.OpenStorage(directory, slog.New(slog.DiscardHandler))
-	if err != nil {
-		return nil, err
+// addBackup returns the damage that has ended the backup at path after its first record, or nil.
+func (s *stagedStorage) addBackup(ctx context.Context, path string) (damage, _ error) {
+	damage = readBackup(ctx, path, s.rebuilder, filepath.Join(s.directory, scratchDirectoryName))
+	switch isEmpty := s.rebuilder.GetView().Size == 1; {
+	case damage != nil && (!errors.Is(damage, archive.ErrDamaged) || isEmpty):
+		return nil, fmt.Errorf("%s: %w", path, damage)
+	case isEmpty:
+		return nil, fmt.Errorf("%s: the backup holds no record", path)
 	}
-	defer func() { err = errors.Join(err, storage.Close()) }()
-	rebuilder, err := ledger.NewRebuilder(storage.State, genesis, options.VaultHashKey)
-	if err != nil {
-		return nil, err
-	}
-	rebuilder.VerifiesKeys = !options.SkipsKeyVerification
-	damage := readBackup(ctx, path, rebuilder, filepath.Join(directory, scratchDirectoryName))
+	return damage, nil
+}
+
+// describeLedger sets every field but Damage.
+func (r *BackupReport) describeLedger(rebuilder *ledger.Rebuilder) error {
 	view := rebuilder.GetView()
-	if damage != nil && (!errors.Is(damage, archive.ErrDamaged) || view.Size == 1) {
-		return nil, damage
-	}
+	r.RebuildReport, r.EntryCount, r.KeyCount = rebuilder.Report, view.Size, view.Counters.Keys
+	r.VerdictCount = len(view.Registry.Verdicts)
 	if view.Size == 1 {
-		return nil, errors.New("the backup holds no record")
+		return nil
 	}
 	last, err := view.GetRecord(view.Size - 1)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		r.LastRecordTime = last.Time.ToTime()
 	}
-	report := &BackupReport{RebuildReport: rebuilder.Report, EntryCount: view.Size, KeyCount: view.Counters.Keys,
-		VerdictCount: len(view.Registry.Verdicts), LastRecordTime: last.Time.ToTime(), Damage: damage}
-	return report, replication.MarkRestored(storage, genesis.ComputeDigest())
+	return err
 }
 
 func readBackup(ctx context.Context, path string, rebuilder *ledger.Rebuilder, scratchDirectory string) error {

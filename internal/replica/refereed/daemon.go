@@ -24,6 +24,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
@@ -57,6 +58,10 @@ func RunWithMiddleware(
 		return err
 	}
 	defer func() { err = errors.Join(err, storage.Close()) }()
+	marker, err := recovery.ReadMarker(storage)
+	if err != nil {
+		return err
+	}
 	var current atomic.Pointer[referee.Node]
 	apiTunnels := tunnel.NewListener()
 	process, err := daemon.Open(daemon.Options{Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
@@ -131,7 +136,8 @@ func RunWithMiddleware(
 		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
 			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
 			IsImpaired: node.GetReplica().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI,
-			UsesConfiguredAddress: process.UsesConfiguredAddress, PendingRecoveries: pendingRecoveries})
+			UsesConfiguredAddress: process.UsesConfiguredAddress, PendingRecoveries: pendingRecoveries,
+			RecoveryMarker: marker})
 	})
 	tasks.Go(func() error {
 		for ticks := time.Tick(diskCheckInterval); ; {

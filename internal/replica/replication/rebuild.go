@@ -12,7 +12,8 @@ import (
 const (
 	// restartIndexShift converts a RestartTerm, which is a time in seconds, to an index that no earlier log has reached.
 	restartIndexShift = 20
-	maxRestartTerm    = 1 << 40
+	// MaxRestartTerm keeps that index from overflowing.
+	MaxRestartTerm = 1 << 40
 	// chunksPerRebuildResponse scales with Limits.ChunkBytes.
 	chunksPerRebuildResponse = 4
 	maxRebuildRequestSize    = 16 << 10
@@ -81,10 +82,15 @@ func (r *Recovery) getRestartEntryID() EntryID {
 	return EntryID{Term: r.RestartTerm, Index: r.RestartTerm << restartIndexShift}
 }
 
+// HasStartedLog reports whether the replica has completed a rebuild with restartTerm, and no later one.
+func (n *Node) HasStartedLog(restartTerm uint64) bool {
+	return n.log.lastIndex>>restartIndexShift == restartTerm
+}
+
 func (n *Node) newRebuild(recovery Recovery) (Rebuild, error) {
-	if recovery.RestartTerm > maxRestartTerm || recovery.getRestartEntryID().Index <= n.log.lastIndex {
+	if recovery.RestartTerm > MaxRestartTerm || recovery.getRestartEntryID().Index <= n.log.lastIndex {
 		return nil, fmt.Errorf("the restart term is %d, expected %d to %d; check the administrator's clock",
-			recovery.RestartTerm, n.log.lastIndex>>restartIndexShift+1, uint64(maxRestartTerm))
+			recovery.RestartTerm, n.log.lastIndex>>restartIndexShift+1, uint64(MaxRestartTerm))
 	}
 	return n.config.StateMachine.NewRebuild(recovery.Checkpoint)
 }

@@ -14,6 +14,12 @@ import (
 // formatVersion is the version of the stored records and of the messages.
 const formatVersion = 1
 
+// The subdirectories of a data directory that hold Storage.Log and Storage.State.
+const (
+	LogDirectoryName   = "log"
+	StateDirectoryName = "state"
+)
+
 var (
 	// stateEnd bounds the keys of the state machine in Storage.State.
 	stateEnd = []byte{ReservedKeyPrefix}
@@ -52,12 +58,12 @@ type Storage struct {
 
 // OpenStorage opens or creates the stores in dataDirectory/log and dataDirectory/state.
 func OpenStorage(dataDirectory string, logger *slog.Logger) (Storage, error) {
-	log, err := pebblekv.Open(filepath.Join(dataDirectory, "log"), pebblekv.Options{Profile: pebblekv.ProfileLog,
+	log, err := pebblekv.Open(filepath.Join(dataDirectory, LogDirectoryName), pebblekv.Options{Profile: pebblekv.ProfileLog,
 		Logger: logger})
 	if err != nil {
 		return Storage{}, err
 	}
-	state, err := pebblekv.Open(filepath.Join(dataDirectory, "state"), pebblekv.Options{Profile: pebblekv.ProfileLarge,
+	state, err := pebblekv.Open(filepath.Join(dataDirectory, StateDirectoryName), pebblekv.Options{Profile: pebblekv.ProfileLarge,
 		Logger: logger})
 	if err != nil {
 		return Storage{}, errors.Join(err, log.Close())

@@ -192,7 +192,7 @@ func newShowProposalCommand() *cobra.Command {
 func newApproveProposalCommand() *cobra.Command {
 	return newProposalCommand("approve", "Add the profile's signatures to a proposal file; works offline",
 		func(ctx context.Context, call *adminInvocation, proposal *administration.Proposal) error {
-			if !isRecoveryProposal(proposal) { // A restored ledger may have earlier administrators.
+			if getRecoveryInstruction(proposal) == "" { // Otherwise no replica serves, and the operators may know less.
 				call.probeReplicas(ctx) // The responses carry the authority changes.
 				if proposal.IsStale(call.getAuthority()) {
 					return errors.New("the administrators have changed since this proposal was written; write a new one")
@@ -214,23 +214,31 @@ func newSubmitProposalCommand() *cobra.Command {
 				return fmt.Errorf(`%s lacks %d of %s: collect them with "keyforge admin approve"`, call.arguments[0],
 					missingCount, protocol.FormatCount(proposal.GetQuorum(), "signature", "signatures"))
 			}
-			if isRecoveryProposal(proposal) {
-				return command.NewUsageError("%s authorizes a recovery: %s", call.arguments[0], recoveryInstruction)
+			if instruction := getRecoveryInstruction(proposal); instruction != "" {
+				return command.NewUsageError("%s authorizes a recovery: %s", call.arguments[0], instruction)
 			}
 			return call.submitAndRelease(ctx, proposal)
 		})
 }
 
-const recoveryInstruction = `repeat the "keyforge referee recover" command that wrote this file`
+// getRecoveryInstruction returns the next step of a proposal that no leader can commit, or "" for any other.
+func getRecoveryInstruction(proposal *administration.Proposal) string {
+	switch {
+	case isProposalOf[*record.RecoverLedger](proposal):
+		return `repeat the "keyforge referee recover" command that wrote this file`
+	case isProposalOf[*record.Fence](proposal):
+		return `pass this file to "keyforge referee restore --fence"`
+	}
+	return ""
+}
 
-// isRecoveryProposal reports whether proposal is for replicas without a leader, which cannot commit a submission.
-func isRecoveryProposal(proposal *administration.Proposal) bool {
+func isProposalOf[A record.Action](proposal *administration.Proposal) bool {
 	signed := proposal.Changes[0].GetSignedAction()
 	if signed == nil {
 		return false
 	}
-	_, isRecovery := signed.Action.(*record.RecoverReferee)
-	return isRecovery
+	_, isMatch := signed.Action.(A)
+	return isMatch
 }
 
 func (c *adminInvocation) approveProposal(proposal *administration.Proposal) error {
@@ -262,9 +270,10 @@ func (c *adminInvocation) approveAndWrite(proposal *administration.Proposal, wri
 
 func (c *adminInvocation) printProposal(proposal *administration.Proposal) error {
 	var descriptions []string
+	isFence := isProposalOf[*record.Fence](proposal)
 	for _, change := range proposal.Changes {
 		description := change.Describe()
-		if signed := change.GetSignedAction(); signed != nil && signed.CanExpire() {
+		if signed := change.GetSignedAction(); signed != nil && signed.CanExpire() && !isFence {
 			description += fmt.Sprintf(" (signatures expire at %s)", signed.Expiry)
 		}
 		descriptions = append(descriptions, description)
@@ -277,11 +286,14 @@ func (c *adminInvocation) printProposal(proposal *administration.Proposal) error
 	nextStep := `Next: "keyforge admin submit".`
 	if missingCount > 0 {
 		nextStep = fmt.Sprintf(`Next: "keyforge admin approve", by %d more.`, missingCount)
-	} else if isRecoveryProposal(proposal) {
-		nextStep = "Next: " + recoveryInstruction + "."
+	} else if instruction := getRecoveryInstruction(proposal); instruction != "" {
+		nextStep = "Next: " + instruction + "."
 	}
-	_, err := fmt.Fprintf(c.stdout,
-		"Once submitted, the ledger of cluster %s records that the administrators\n  %s\nSigned by: %s. %s\n",
+	heading := "Once submitted, the ledger of cluster %s records that the administrators"
+	if isFence {
+		heading = "Once a restore uses this file, the administrators of cluster %s have"
+	}
+	_, err := fmt.Fprintf(c.stdout, heading+"\n  %s\nSigned by: %s. %s\n",
 		proposal.ClusterID, strings.Join(descriptions, "\n  "), cmp.Or(strings.Join(signers, ", "), "nobody"), nextStep)
 	return err
 }

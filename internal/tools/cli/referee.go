@@ -16,8 +16,8 @@ import (
 func newRefereeCommand() *cobra.Command {
 	return newCommandGroup("referee", "Run and maintain a referee replica",
 		NewRunCommand("referee", config.LoadReferee, runReferee),
-		newBackupCommand(), newVerifyBackupCommand(), newRestoreCommand(), newRecoverCommand(), newTransferLeaderCommand(),
-		newNodeKeyCommand(true))
+		newBackupCommand(), newVerifyBackupCommand(), newFenceCommand(), newRestoreCommand(), newRecoverCommand(),
+		newTransferLeaderCommand(), newNodeKeyCommand(true))
 }
 
 func runReferee(ctx context.Context, settings *config.Referee, observability *telemetry.Telemetry) error {

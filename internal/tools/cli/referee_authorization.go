@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -22,13 +24,13 @@ const recoveryValidity = 4 * time.Hour
 // authorizeRecovery returns expected with a quorum's signatures. They come from the profile and from the file at path,
 // if set, which it creates or updates if signatures are missing.
 func authorizeRecovery(
-	ctx context.Context, client *clientInvocation, expected *record.RecoverReferee, endpoints []int, path string,
+	ctx context.Context, client *clientInvocation, expected *record.RecoverLedger, path string,
 ) (*record.SignedAction, error) {
 	call, err := newAdminInvocation(client)
 	if err != nil {
 		return nil, err
 	}
-	authority, err := call.findRecoveryAuthority(ctx, endpoints)
+	authority, err := call.findRecoveryAuthority(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -40,9 +42,9 @@ func authorizeRecovery(
 	if err != nil {
 		return nil, err
 	}
-	// The description covers every field except the term and the nonces, which the proposal's author chose.
-	if change := proposal.Changes[0]; len(proposal.Changes) != 1 || change.Describe() != expected.Describe() {
-		return nil, fmt.Errorf("%s proposes another change: the administrators %s", path, change.Describe())
+	if change := proposal.Changes[0]; len(proposal.Changes) != 1 || !isSameRecovery(change.GetSignedAction(), *expected) {
+		return nil, fmt.Errorf("%s proposes another change, so delete it unless the flags are wrong: the administrators %s",
+			path, change.Describe())
 	}
 	if err := call.approveProposal(proposal); err != nil {
 		return nil, err
@@ -59,11 +61,27 @@ func authorizeRecovery(
 	return proposal.Changes[0].GetSignedAction(), nil
 }
 
-// findRecoveryAuthority returns the authority against which the replicas at endpoints verify a recovery: the one
+// isSameRecovery ignores the nonces and the term of a last resort, which the proposal's author chose.
+func isSameRecovery(signed *record.SignedAction, expected record.RecoverLedger) bool {
+	if signed == nil {
+		return false
+	}
+	actual, isRecovery := signed.Action.(*record.RecoverLedger)
+	if !isRecovery {
+		return false
+	}
+	expected.Nonces = actual.Nonces
+	if expected.AcceptsLoss {
+		expected.RestartTerm = actual.RestartTerm
+	}
+	return bytes.Equal(wire.Encode(actual), wire.Encode(&expected))
+}
+
+// findRecoveryAuthority returns the authority against which the replicas verify a recovery: the one
 // that most of them follow. It warns of each change in the profile that this authority lacks.
-func (c *adminInvocation) findRecoveryAuthority(ctx context.Context, endpoints []int) (*protocol.Authority, error) {
+func (c *adminInvocation) findRecoveryAuthority(ctx context.Context) (*protocol.Authority, error) {
 	agreed, counts := c.genesis.GetAuthority(), make(map[protocol.Digest]int)
-	for _, endpoint := range endpoints {
+	for endpoint := range c.client.GetEndpointCount() {
 		changes, err := c.client.ListReplicaAuthorityChanges(ctx, endpoint)
 		if err != nil {
 			return nil, fmt.Errorf("read the authority changes of endpoint %d of the profile: %w", endpoint+1, err)

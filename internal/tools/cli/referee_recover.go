@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -20,96 +21,185 @@ import (
 
 const (
 	replicaProbeTimeout = 10 * time.Second
-	// recoveryPollInterval paces the requests that wait for operators, or for the end of a recovery.
-	recoveryPollInterval = 500 * time.Millisecond
+	// recoveryPollInterval paces the requests that wait for replicas, or for the end of a recovery.
+	recoveryPollInterval = 200 * time.Millisecond
+	// recoveryTimeout covers the peer rebuild of a ledger with a few hundred thousand keys.
+	recoveryTimeout = 10 * time.Minute
 )
 
 type recoverFlags struct {
-	proposalPath, source string
-	acceptsLoss          bool
+	recovery.Request
+	proposalPath string
 }
-
-// replicaStatuses holds the local status of each responding replica, by the index of its endpoint.
-type replicaStatuses map[int]*keyforgev1.GetStatusResponse
 
 func newRecoverCommand() *cobra.Command {
 	var flags recoverFlags
-	cmd := &cobra.Command{Use: "recover", Short: "Let five waiting replicas continue from a restored ledger",
-		Args: cobra.NoArgs}
-	cmd.Flags().StringVar(&flags.source, "source", "", "continue from the ledger of the replica `NAME`")
-	cmd.Flags().BoolVar(&flags.acceptsLoss, "accept-loss", false,
-		"confirm the recovery, although later records may be lost")
+	cmd := &cobra.Command{Use: "recover [--accept-loss]", Args: cobra.NoArgs,
+		Short: "Finish a disaster recovery: let the five replicas continue from the restored ledger",
+		Long: `Let five waiting replicas continue from the ledger that two of them have read with "referee restore --fence".
+That ledger holds every acknowledged record, so tenants and operators do nothing.
+
+--accept-loss is the last resort, if no restore completes. It continues from the longest ledger on any disk, loses all
+later records, and suspends every tenant. docs/disaster-recovery.md describes both.`}
+	cmd.Flags().StringVar(&flags.Source, "source", "", "continue from the ledger of the replica `NAME`")
+	cmd.Flags().BoolVar(&flags.AcceptsLoss, "accept-loss", false,
+		"continue without proof that the ledger is complete, and suspend every tenant")
+	cmd.Flags().StringSliceVar(&flags.RetiredOperators, "retire", nil,
+		"with --accept-loss, retire the operators with these `NAMES` at once, so that they are no longer witnesses")
+	term := addTermFlag(cmd, "with --accept-loss, ")
 	cmd.Flags().StringVar(&flags.proposalPath, "proposal", "",
 		"`FILE` that collects the signatures of a quorum, if the profile holds too few keys")
-	return newRequestCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
-		if !flags.acceptsLoss {
-			return command.NewUsageError("expected --accept-loss")
+	return newRequestCommand(cmd, recoveryTimeout, func(ctx context.Context, call *clientInvocation) error {
+		if !flags.AcceptsLoss && (cmd.Flags().Changed("retire") || cmd.Flags().Changed("term")) {
+			return command.NewUsageError("--retire and --term need --accept-loss")
 		}
-		statuses, err := probeReplicas(ctx, call)
+		statuses, probeErr := probeAllReplicas(ctx, call)
+		if isRunning, err := reportRunningReferee(ctx, call, &flags, statuses); isRunning {
+			return err
+		} else if probeErr != nil {
+			return probeErr
+		}
+		action, err := chooseRecovery(ctx, call, statuses, flags.Request)
+		if err == nil {
+			err = applyTermFlag(cmd, *term, &action.RestartTerm)
+		}
 		if err != nil {
 			return err
 		}
-		chosen, err := chooseLedger(ctx, call, statuses, flags.source)
+		signed, err := authorizeRecovery(ctx, call, action, flags.proposalPath)
+		if err == nil {
+			err = sendRecovery(ctx, call, signed, statuses)
+		}
 		if err != nil {
 			return err
 		}
-		action := &record.RecoverReferee{Size: chosen.Size, Root: chosen.Root,
-			RestartTerm: record.ChooseRestartTerm(time.Now(), statuses[chosen.endpoint].GetRestartTerm())}
-		if err := sendRecovery(ctx, call, action, statuses, flags.proposalPath); err != nil {
-			return err
-		}
-		for eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
-			status, err := call.client.GetReplicaStatus(ctx, chosen.endpoint)
-			if err == nil && status.GetRestartTerm() > statuses[chosen.endpoint].GetRestartTerm() {
-				return call.printNote("The referee serves again.\n")
-			}
-		}
-		return ctx.Err()
+		return waitForRecovery(ctx, call, record.GetRecovery(signed))
 	})
 }
 
-// probeReplicas asks all five replicas. With an error, it also returns the statuses that it has.
-func probeReplicas(ctx context.Context, call *clientInvocation) (replicaStatuses, error) {
-	statuses := make(replicaStatuses)
-	var probeErrors []error
-	for endpoint := range call.client.GetEndpointCount() {
-		probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
-		status, err := call.client.GetReplicaStatus(probe, endpoint)
-		cancel()
-		if err != nil {
-			probeErrors = append(probeErrors, fmt.Errorf(
-				"endpoint %d of the profile does not respond; start its replica or correct its address, or replace its key "+
-					"if the current key file is lost: %w", endpoint+1, err))
-		} else {
-			statuses[endpoint] = status
-		}
-	}
+// probeAllReplicas returns the local status of each endpoint. With an error, some are nil.
+func probeAllReplicas(ctx context.Context, call *clientInvocation) ([]*keyforgev1.GetStatusResponse, error) {
+	statuses := make([]*keyforgev1.GetStatusResponse, call.client.GetEndpointCount())
 	if len(statuses) != protocol.RefereeCount {
-		return statuses, errors.Join(fmt.Errorf("%d replicas respond, expected %d", len(statuses), protocol.RefereeCount),
-			errors.Join(probeErrors...),
-			errors.New("a restored replica that cannot confirm its state may not know this administrator: check the "+
-				"profile, and start an operator, or copy its .authority file as docs/disaster-recovery.md describes"))
+		return nil, fmt.Errorf("the profile has %d endpoints, expected one for each of the %d replicas", len(statuses),
+			protocol.RefereeCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+	defer cancel()
+	probeErrors := make([]error, len(statuses))
+	var probes sync.WaitGroup
+	for endpoint := range statuses {
+		probes.Go(func() {
+			var err error
+			for statuses[endpoint], err = call.client.GetReplicaStatus(ctx, endpoint); err != nil; {
+				// A replica that has just started may not listen yet, or may learn of this administrator from an operator.
+				if !eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
+					return
+				}
+				probeErrors[endpoint] = fmt.Errorf("endpoint %d of the profile does not respond: %w", endpoint+1, err)
+				statuses[endpoint], err = call.client.GetReplicaStatus(ctx, endpoint)
+			}
+			probeErrors[endpoint] = nil
+		})
+	}
+	probes.Wait()
+	if slices.Contains(statuses, nil) {
+		return statuses, errors.Join(append(probeErrors, errors.New("a recovery needs all five replicas: start each, even "+
+			"with an empty disk, correct its address, or replace its key if the current key file is lost"))...)
 	}
 	return statuses, nil
 }
 
-// sendRecovery authorizes request, and sends it to each replica of statuses unless one of them would refuse it.
-func sendRecovery(
-	ctx context.Context, call *clientInvocation, action *record.RecoverReferee, statuses replicaStatuses, path string,
-) error {
-	endpoints := slices.Sorted(maps.Keys(statuses))
-	for _, endpoint := range endpoints {
-		action.Nonces = append(action.Nonces, statuses[endpoint].GetRecoveryNonce())
+// reportRunningReferee reports whether a quorum follows a leader, so that no ledger can be replaced. err is nil if the
+// referee serves, and the command needs nothing else or repeats the latest recovery.
+func reportRunningReferee(
+	ctx context.Context, call *clientInvocation, flags *recoverFlags, statuses []*keyforgev1.GetStatusResponse,
+) (isRunning bool, err error) {
+	running := slices.DeleteFunc(slices.Clone(statuses), func(status *keyforgev1.GetStatusResponse) bool {
+		return status.GetLeader() == "" || status.GetRecoveryPending()
+	})
+	if len(running) <= protocol.RefereeCount/2 {
+		return false, nil
 	}
-	signed, err := authorizeRecovery(ctx, call, action, endpoints, path)
+	waiting, cancel := context.WithTimeout(ctx, 3*replicaProbeTimeout)
+	defer cancel()
+	status := waitForService(waiting, call, 0)
+	recoveryTime := time.Unix(int64(status.GetRestartTerm()), 0)
+	isRepetition := flags.Source == "" && time.Since(recoveryTime) < recoveryValidity && status.GetRecoveryAcceptedLoss()
+	if status != nil && (!flags.AcceptsLoss || isRepetition) {
+		return true, call.printNote("The referee serves, and needs no recovery.\n")
+	}
+	return true, errors.New("the replicas run with a leader, so this command has changed nothing; `keyforge status` says " +
+		"what they wait for. To recover anyway, stop all five, and start at most two on disks that no restore has written")
+}
+
+func chooseRecovery(
+	ctx context.Context, call *clientInvocation, statuses []*keyforgev1.GetStatusResponse, request recovery.Request,
+) (*record.RecoverLedger, error) {
+	replicas := make([]recovery.Replica, len(statuses))
+	var nonces []uint64
+	for endpoint, status := range statuses {
+		replicas[endpoint], nonces = parseReplica(ctx, call, endpoint, status), append(nonces, status.GetRecoveryNonce())
+	}
+	request.Now = time.Now()
+	request.Pinned.Size, request.Pinned.Root = call.client.GetPinnedCheckpoint()
+	action, sourceIndex, err := recovery.ChooseLedger(replicas, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	action.Nonces = nonces
+	source := statuses[sourceIndex]
+	for _, name := range action.RetiredOperators {
+		if !slices.ContainsFunc(source.GetOperators(), func(o *keyforgev1.OperatorStatus) bool { return o.GetName() == name }) {
+			return nil, command.NewUsageError("--retire names %q, which is no operator in the ledger of %s", name,
+				source.GetReplica())
+		}
+	}
+	if action.AcceptsLoss && request.Pinned.Size > action.Size {
+		fmt.Fprintf(call.stderr, "warning: this profile has seen %d entries, so at least %d are lost\n", request.Pinned.Size,
+			request.Pinned.Size-action.Size)
+	}
+	return action, call.printNote("The ledger of %s has %s and %s.\n", source.GetReplica(),
+		protocol.FormatCount(action.Size, "entry", "entries"), protocol.FormatCount(source.GetKeyCount(), "key", "keys"))
+}
+
+// parseReplica leaves a malformed root zero, so that it matches no ledger.
+func parseReplica(
+	ctx context.Context, call *clientInvocation, endpoint int, status *keyforgev1.GetStatusResponse,
+) recovery.Replica {
+	marker := status.GetRecoveryMarker()
+	replica := recovery.Replica{Name: status.GetReplica(), Term: status.GetRestartTerm(),
+		Marker: recovery.Marker{Term: marker.GetRestartTerm(), CertifiedSize: marker.GetCertifiedSize()}}
+	replica.Ledger.Size, replica.Marker.Ledger.Size = status.GetLedgerSize(), marker.GetLedgerSize()
+	_ = replica.Ledger.Root.UnmarshalText([]byte(status.GetLedgerRoot()))
+	_ = replica.Marker.Ledger.Root.UnmarshalText([]byte(marker.GetLedgerRoot()))
+	replica.ProveConsistency = func(prefixSize uint64) (record.Proof, error) {
+		proof, err := call.client.GetReplicaConsistencyProof(ctx, endpoint, prefixSize)
+		if err != nil {
+			return nil, err
+		}
+		// The proof is that of the replica's current ledger, which a running recovery extends.
+		current, err := call.client.GetReplicaStatus(ctx, endpoint)
+		if err == nil && current.GetLedgerRoot() != status.GetLedgerRoot() {
+			err = errors.New("its ledger has just changed, as during an earlier recovery; repeat this command")
+		}
+		if err != nil {
+			return nil, command.WithExitStatus(command.ExitUnavailable, err)
+		}
+		return proof, nil
+	}
+	return replica
+}
+
+// sendRecovery sends signed to each replica, unless one of them would refuse it.
+func sendRecovery(
+	ctx context.Context, call *clientInvocation, signed *record.SignedAction, statuses []*keyforgev1.GetStatusResponse,
+) error {
 	request := &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(signed)}
 	callReplicas := func(method func(context.Context, int, *keyforgev1.RecoverReplicaRequest) error) (err error) {
-		for _, endpoint := range endpoints {
+		for endpoint, status := range statuses {
 			if callErr := method(ctx, endpoint, request); callErr != nil {
-				err = errors.Join(err, fmt.Errorf("%s: %w", statuses[endpoint].GetReplica(), callErr))
+				err = errors.Join(err, fmt.Errorf("%s: %w", status.GetReplica(), callErr))
 			}
 		}
 		return err
@@ -120,8 +210,7 @@ func sendRecovery(
 	if err := callReplicas(call.client.RecoverReplica); err != nil {
 		return fmt.Errorf("the recovery may have started on some replicas, so repeat this command: %w", err)
 	}
-	return call.printNote("%s rejoining; follow them with `keyforge status`.\n",
-		protocol.FormatCount(len(endpoints), "replica is", "replicas are"))
+	return call.printNote("The replicas are copying it; follow them with `keyforge status`.\n")
 }
 
 // printNote prints text that JSON output omits.
@@ -131,4 +220,32 @@ func (c *clientInvocation) printNote(format string, arguments ...any) error {
 	}
 	_, err := fmt.Fprintf(c.stdout, format, arguments...)
 	return err
+}
+
+// waitForService returns the status of a leader that serves a ledger of at least restartTerm, or nil once ctx ends.
+func waitForService(ctx context.Context, call *clientInvocation, restartTerm uint64) *keyforgev1.GetStatusResponse {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+		status, err := call.client.GetStatus(attempt)
+		cancel()
+		if err == nil && status.GetLeader() == status.GetReplica() && !status.GetRecoveryPending() &&
+			status.GetRestartTerm() >= restartTerm {
+			return status
+		}
+		if !eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
+			return nil
+		}
+	}
+}
+
+func waitForRecovery(ctx context.Context, call *clientInvocation, action *record.RecoverLedger) error {
+	switch {
+	case waitForService(ctx, call, action.RestartTerm) == nil:
+		return command.WithExitStatus(command.ExitUnavailable, fmt.Errorf("the replicas have accepted the recovery, and do "+
+			"not serve yet after %v; `keyforge status` says what they wait for", call.timeout))
+	case action.AcceptsLoss:
+		return call.printNote("The referee serves again, and every tenant is suspended. Repeat each administrator action " +
+			"that the ledger lacks, and record a backup.\nEach tenant then runs `keyforge key reconcile`.\n")
+	}
+	return call.printNote("The referee serves again, with every acknowledged record.\n")
 }

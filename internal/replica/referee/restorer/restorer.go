@@ -35,6 +35,7 @@ type PendingRecoveryChanged struct{ Authorization *record.SignedAction }
 type Ledger interface {
 	GetAuthority() *protocol.Authority
 	GetLatestRecovery() ledger.LossyRecovery
+	GetRegistry() *ledger.Registry
 	GetSize() uint64
 }
 
@@ -70,11 +71,14 @@ func Start(scope *machine.Scope, authority *protocol.AuthorityTracker) {
 	machine.HandleEvent(scope, func(peer machine.Connected) {
 		if peer.Role == machine.RoleReplica {
 			r.sendNotice(peer.Key)
+		} else if peer.Role == machine.RoleOperator {
+			r.sendFence(peer.Key)
 		}
 	})
 	machine.HandleEvent(scope, r.addProblem)
 	machine.HandleEvent(scope, func(query *machine.ActionQuery) {
-		if _, isRecovery := query.Action.(*record.RecoverReferee); isRecovery {
+		switch query.Action.(type) {
+		case *record.RecoverLedger, *record.RecoverReferee:
 			query.Refusal = refusal.New(refusal.Rejected, "pass a recovery to `keyforge referee recover --proposal`")
 		}
 	})
@@ -90,7 +94,17 @@ func (r *restorer) setPending(authorization *record.SignedAction) {
 			r.sendNotice(replica.Key)
 		}
 	}
+	for _, operator := range r.GetView().GetRegistry().Operators {
+		r.sendFence(operator.SigningKey)
+	}
 	r.schedulePoll(r.pending)
+}
+
+// sendFence stops the lost machines at an operator that no restore may have reached. A last resort is its own fence.
+func (r *restorer) sendFence(operator signature.PublicKey) {
+	if r.pending != nil && r.pending.action.AcceptsLoss && r.IsConnected(operator) {
+		r.Send(operator, &message.FenceRequest{Fence: *r.pending.authorization})
+	}
 }
 
 func (r *restorer) schedulePoll(recovery *pendingRecovery) {
@@ -150,8 +164,8 @@ func (r *restorer) handleNotice(from machine.Peer, notice *message.RecoveryNotic
 	if wire.Decode(notice.Authorization, authorization) != nil {
 		return
 	}
-	action := record.GetRecovery(authorization)
-	if action == nil || action.RestartTerm <= r.GetView().GetLatestRecovery().RestartTerm ||
+	action, isRecovery := authorization.Action.(*record.RecoverLedger)
+	if !isRecovery || action.RestartTerm <= r.GetView().GetLatestRecovery().RestartTerm ||
 		r.verifyAuthorization(authorization) != nil {
 		return
 	}

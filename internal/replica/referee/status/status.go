@@ -59,6 +59,8 @@ type Replica struct {
 	Operators                                                  map[protocol.OperatorID]OperatorCounts
 	// FailedHolders holds, by issue index, the members that failed the latest possession check of a current generation.
 	FailedHolders map[uint64]protocol.IndexSet
+	// IsRecoveryPending is set from the authorization of a recovery until the ledger records it.
+	IsRecoveryPending bool
 }
 
 // AddProblem adds a problem with a formatted description.

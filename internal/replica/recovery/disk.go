@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"context"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+)
+
+// CopyDisk adds the entries of a stopped replica's disk to rebuilder, as far as they are known to be witnessed. Later
+// ones may belong to a branch that nobody has acknowledged. witnessed is the boundary that the replica has stored.
+// diskSize is the number of all entries on the disk.
+func CopyDisk(
+	ctx context.Context, disk replication.Storage, witnessed segment.Boundary, rebuilder *ledger.Rebuilder,
+) (diskSize uint64, _ error) {
+	loaded, err := ledger.Load(disk.State, rebuilder.GetView().Genesis)
+	if err != nil {
+		return 0, err
+	}
+	view := loaded.GetView()
+	endSize, err := findTrustedSize(disk, view, witnessed)
+	for size := rebuilder.GetView().Size; size < endSize && err == nil; size = rebuilder.GetView().Size {
+		var copied *ledger.Segment
+		if copied, err = ledger.ReadStoredSegment(disk.State, size, ledger.SegmentBytes); err != nil {
+			break
+		}
+		copied.Entries = copied.Entries[:min(uint64(len(copied.Entries)), endSize-size)]
+		if len(copied.Entries) == 0 {
+			return 0, ledger.ErrNotFound
+		}
+		if err = rebuilder.AddSegment(copied); err == nil {
+			err = ctx.Err()
+		}
+	}
+	return view.Size, err
+}
+
+// findTrustedSize returns the largest prefix of view that the replica or an earlier restore has found to be witnessed.
+func findTrustedSize(disk replication.Storage, view *ledger.View, witnessed segment.Boundary) (uint64, error) {
+	marker, err := ReadMarker(disk)
+	if err != nil {
+		return 0, err
+	}
+	size := view.GetWitnessBaseSize()
+	if isContained, err := containsBoundary(view, marker.Ledger); err != nil {
+		return 0, err
+	} else if isContained {
+		size = max(size, marker.CertifiedSize)
+	}
+	isContained, err := containsBoundary(view, witnessed)
+	if isContained {
+		size = max(size, witnessed.Size)
+	}
+	return size, err
+}

@@ -1,0 +1,157 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+)
+
+// requiredMarkerCount markers include that of a correct replica.
+const requiredMarkerCount = 2
+
+// ErrTooFewMarkers is wrapped by the error of a recovery without loss that too few replicas have prepared.
+var ErrTooFewMarkers = errors.New("too few replicas have restored the ledger from the witnesses")
+
+// Replica is what one replica claims about its disk. One of them may lie.
+type Replica struct {
+	Name   string
+	Ledger segment.Boundary
+	// Term is that of the latest recovery in the ledger.
+	Term uint64
+	// Marker has the Term 0 if there is none.
+	Marker Marker
+	// ProveConsistency returns the proof that Ledger extends its first prefixSize entries.
+	ProveConsistency func(prefixSize uint64) (record.Proof, error)
+}
+
+func (r *Replica) extendsBoundary(prefix segment.Boundary) (bool, error) {
+	if prefix.Size == 0 || prefix.Size >= r.Ledger.Size {
+		return prefix == r.Ledger, nil
+	}
+	proof, err := r.ProveConsistency(prefix.Size)
+	if err != nil {
+		return false, fmt.Errorf("ask %s for a consistency proof: %w", r.Name, err)
+	}
+	return r.Ledger.GetCheckpoint().VerifyConsistency(prefix.GetCheckpoint(), proof) == nil, nil
+}
+
+// Request holds the administrators' inputs of a recovery.
+type Request struct {
+	// Source, if set, names the replica whose ledger continues. The default is the longest ledger of the highest term.
+	Source string
+	// Pinned is the administrator's checkpoint, or zero. Only the last resort may lack it.
+	Pinned segment.Boundary
+	// AcceptsLoss selects the last resort, which alone uses the remaining fields.
+	AcceptsLoss      bool
+	RetiredOperators []string
+	// Now determines the term.
+	Now time.Time
+}
+
+// ChooseLedger returns the recovery for the administrators to sign, without its nonces, and the index in replicas of
+// the one that holds its ledger.
+func ChooseLedger(replicas []Replica, request Request) (action *record.RecoverLedger, sourceIndex int, err error) {
+	if sourceIndex, err = chooseSource(replicas, request.Source); err != nil {
+		return nil, 0, err
+	}
+	source := &replicas[sourceIndex]
+	action = &record.RecoverLedger{Size: source.Ledger.Size, Root: source.Ledger.Root}
+	if request.AcceptsLoss {
+		action.AcceptsLoss = true
+		action.RetiredOperators = slices.Compact(slices.Sorted(slices.Values(request.RetiredOperators)))
+		action.RestartTerm = record.ChooseRestartTerm(request.Now, max(source.Term, source.Marker.Term))
+		return action, sourceIndex, nil
+	}
+	markers, err := selectMarkers(replicas, source, request.Source != "")
+	if err != nil {
+		return nil, 0, err
+	}
+	// A forged marker can neither exempt entries from being witnessed again nor, among three, require too many.
+	slices.SortFunc(markers, func(a, b Marker) int { return cmp.Compare(b.CertifiedSize, a.CertifiedSize) })
+	action.RestartTerm, action.CertifiedSize = markers[0].Term, markers[requiredMarkerCount-1].CertifiedSize
+	if isPinned, err := source.extendsBoundary(request.Pinned); request.Pinned.Size > 0 && !isPinned {
+		return nil, 0, cmp.Or(err, fmt.Errorf("the %d entries of %s do not extend the profile's checkpoint of size %d: "+
+			"either entries are lost, or an earlier last resort has abandoned that checkpoint, and its file must be moved "+
+			"aside", source.Ledger.Size, source.Name, request.Pinned.Size))
+	}
+	return action, sourceIndex, nil
+}
+
+// chooseSource returns the index of the replica with name or, if that is empty, of one whose ledger extends all others.
+func chooseSource(replicas []Replica, name string) (int, error) {
+	sourceIndex := 0
+	for index, replica := range replicas {
+		if replica.Name == name {
+			return index, nil
+		}
+		source := replicas[sourceIndex]
+		if cmp.Or(cmp.Compare(replica.Term, source.Term), cmp.Compare(replica.Ledger.Size, source.Ledger.Size)) > 0 {
+			sourceIndex = index
+		}
+	}
+	if name != "" {
+		return 0, fmt.Errorf("the source is %q, expected the name of a replica", name)
+	}
+	for _, replica := range replicas {
+		if isExtended, err := replicas[sourceIndex].extendsBoundary(replica.Ledger); !isExtended {
+			return 0, cmp.Or(err, newConflictError(replicas, replicas[sourceIndex].Name, "the ledger of "+replica.Name))
+		}
+	}
+	return sourceIndex, nil
+}
+
+// selectMarkers returns those that the ledger of source extends, of the highest term that has enough of them. Unless
+// the administrators have named the source, it must extend every marker of that term.
+func selectMarkers(replicas []Replica, source *Replica, isNamed bool) (markers []Marker, _ error) {
+	var term uint64
+	for _, replica := range replicas {
+		others := slices.DeleteFunc(slices.Clone(replicas), func(r Replica) bool { return r.Marker.Term != replica.Marker.Term })
+		if len(others) >= requiredMarkerCount && replica.Marker.Term > source.Term {
+			term = max(term, replica.Marker.Term)
+		}
+	}
+	for _, replica := range replicas {
+		if term == 0 || replica.Marker.Term != term {
+			continue
+		}
+		switch isExtended, err := source.extendsBoundary(replica.Marker.Ledger); {
+		case err != nil:
+			return nil, err
+		case isExtended:
+			markers = append(markers, replica.Marker)
+		case !isNamed:
+			return nil, newConflictError(replicas, source.Name, "the marker of "+replica.Name)
+		}
+	}
+	if len(markers) < requiredMarkerCount {
+		return nil, fmt.Errorf("%w: the ledger of %s must extend %d markers of one fence; run `keyforge referee restore "+
+			"--fence` on more replicas%s", ErrTooFewMarkers, source.Name, requiredMarkerCount, formatReplicas(replicas))
+	}
+	return markers, nil
+}
+
+func newConflictError(replicas []Replica, sourceName, conflicting string) error {
+	return fmt.Errorf("the ledger of %s does not extend %s, so there is a fork or one of them lies; name the replica to "+
+		"continue from with --source, and give empty data directories to those that contradict it%s", sourceName,
+		conflicting, formatReplicas(replicas))
+}
+
+func formatReplicas(replicas []Replica) string {
+	var table strings.Builder
+	for _, r := range replicas {
+		marker := "no marker"
+		if r.Marker.Term != 0 {
+			marker = fmt.Sprintf("marker of term %d", r.Marker.Term)
+		}
+		fmt.Fprintf(&table, "\n  %s  %s, root %s, %s", r.Name, protocol.FormatCount(r.Ledger.Size, "entry", "entries"),
+			r.Ledger.Root, marker)
+	}
+	return table.String()
+}
