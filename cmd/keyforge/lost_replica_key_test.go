@@ -16,8 +16,8 @@ func TestRecoveryReplacesALostReplicaKeyAndAsksForItsBackup(t *testing.T) {
 	c := startRestorableClusterWithoutProxy(t)
 	replicas := c.manifest.ListNodes(cluster.RoleReferee)
 	lost := replicas[1]
-	c.runCommands("keyforge key create vault; " + backUpReferee)
-	c.restoreArchive()
+	c.runCommands("keyforge key create vault; " + backUpReferee + "; " + signFence)
+	c.restoreFromWitnesses("fence.json")
 	c.requireNoError(syscall.Kill(c.processIDs[lost.Name], syscall.SIGKILL))
 	c.waitForExit(lost)
 
@@ -28,8 +28,7 @@ func TestRecoveryReplacesALostReplicaKeyAndAsksForItsBackup(t *testing.T) {
 	c.runCommands("keyforge admin replace-node-key " + lost.Name + " replacement.crt --timeout 10s || test $? = 3\n" +
 		"mv replacement.key.json $(dirname " + lost.Config + ")/key.json")
 	c.startReplica(lost)
-	c.runCommands(waitForRestoredReplicas + "\n" + recoverReferee + "; " + acceptLoss +
-		"; keyforge key get vault; keyforge key create later-vault")
+	c.runCommands(waitForRestoredReplicas + "\n" + recoverAndCreate)
 }
 
 // Only the profile knows a replacement of the replica's key, and the file of that key is lost.
@@ -47,8 +46,9 @@ func checkReplacementAfterLostChange(t *testing.T, lostCommand string) {
 	lost := c.manifest.ListNodes(cluster.RoleReferee)[1]
 	c.runCommands("keyforge key create vault; " + backUpReferee)
 	c.runCommands(fmt.Sprintf(`for name in lost replacement; do keyforge referee new-key $name --config %q; done
-		keyforge admin %s --output change.json`, lost.Config, lostCommand))
-	c.restoreArchive()
+		keyforge admin %s --output change.json
+		%s`, lost.Config, lostCommand, signFence))
+	c.restoreFromWitnesses("fence.json")
 	c.requireNoError(syscall.Kill(c.processIDs[lost.Name], syscall.SIGKILL))
 	c.waitForExit(lost)
 
@@ -61,8 +61,7 @@ func checkReplacementAfterLostChange(t *testing.T, lostCommand string) {
 		t.Fatalf("replace-node-key printed %q, expected it to contain %q", output, expected)
 	}
 	c.startReplica(lost)
-	c.runCommands(waitForRestoredReplicas + "\n" + recoverReferee + "; " + acceptLoss +
-		"; keyforge key get vault; keyforge key create later-vault")
+	c.runCommands(waitForRestoredReplicas + "\n" + recoverAndCreate)
 }
 
 // Only the proposal tells the second signer's profile of the lost change.
@@ -74,8 +73,9 @@ func TestSecondSignerResubmitsALostAuthorityChange(t *testing.T) {
 		keyforge key create vault; %s
 		for name in lost replacement; do keyforge referee new-key $name --config %q; done
 		keyforge admin replace-node-key %s lost.crt --output lost.json
-		keyforge admin approve lost.json --profile bob.toml`, backUpReferee, lost.Config, lost.Name))
-	c.restoreArchive()
+		keyforge admin approve lost.json --profile bob.toml
+		%s; keyforge admin approve fence.json --profile bob.toml`, backUpReferee, lost.Config, lost.Name, signFence))
+	c.restoreFromWitnesses("fence.json")
 	c.requireNoError(syscall.Kill(c.processIDs[lost.Name], syscall.SIGKILL))
 	c.waitForExit(lost)
 
@@ -90,7 +90,7 @@ func TestSecondSignerResubmitsALostAuthorityChange(t *testing.T) {
 	}
 	c.startReplica(lost)
 	c.runCommands(waitForRestoredReplicas + `
-		recover="referee recover --from-backup --accept-loss --proposal recovery.json"
+		recover="referee recover --proposal recovery.json"
 		expect_failure "lacks 1 signature" $recover
 		keyforge admin approve recovery.json --profile bob.toml
 		keyforge $recover
@@ -122,7 +122,7 @@ func TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost(t *testing.T) {
 	}
 
 	// A replica that does not listen yet must not count as refused.
-	const probeReplicas = `while output=$(keyforge referee recover --from-backup 2>&1) || true
+	const probeReplicas = `while output=$(keyforge referee recover --timeout 1s 2>&1) || true
 			echo "$output" | grep "of the profile does not respond" | grep -q -v "wrong certificate"; do
 			sleep 0.1
 		done
@@ -150,10 +150,13 @@ func TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost(t *testing.T) {
 		c.runCommands(fmt.Sprintf("keyforge referee new-key new-%[1]s --config %[2]q\n"+replacement+`
 			mv new-%[1]s.key.json "$(dirname %[2]q)/key.json"`, node.Name, node.Config,
 			filepath.Join(filepath.Dir(operator.Config), operator.Name+".authority")))
+		if index < 2 {
+			c.runCommands(fmt.Sprintf("test -f fence.json || %s; keyforge referee restore --fence fence.json --config %q",
+				signFence, node.Config))
+		}
 		c.startReplica(node)
-		c.runCommands(fmt.Sprintf(`until keyforge referee recover --from-backup 2>&1 |
-			grep -E "%d of the required replicas|would be lost"; do sleep 0.1; done`, index+1))
+		c.runCommands(fmt.Sprintf(`until { keyforge status --timeout 1s || true; } | grep 'referees  *%d of 5'; do
+			sleep 0.1; done`, index+1))
 	}
-	c.runCommands(waitForRestoredReplicas + "\n" + recoverReferee + "; " + acceptLoss +
-		"; keyforge key get vault; keyforge key create later-vault")
+	c.runCommands(waitForRestoredReplicas + "\n" + recoverAndCreate)
 }

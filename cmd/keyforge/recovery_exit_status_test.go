@@ -20,18 +20,27 @@ import (
 
 const (
 	// recoverReferee repeats the command after status 3, and if another run has overtaken it.
-	recoverReferee = `until output=$(keyforge referee recover --from-backup --accept-loss 2>&1); do
+	recoverReferee = `until output=$(keyforge referee recover --accept-loss 2>&1); do
 			exit_status=$?
 			echo "$output" >&2
-			test $exit_status = 3 || echo "$output" | grep -q -e "not started: .* serves" -e "this replica has used it"
+			test $exit_status = 3 || echo "$output" | grep -q -e "not started: .* follows a leader" \
+				-e "this replica has used it"
 			sleep 0.01
 		done`
+	// resumeNodes follows the last resort.
+	resumeNodes = `for config in $(find . -path '*/operators/*' -name config.toml); do
+			until keyforge operator reset --config "$config"; do sleep 0.1; done
+		done
+		` + backUpReferee
 	acceptLoss    = "keyforge key reconcile --accept-loss"
 	backUpReferee = "rm -rf archive*; keyforge referee backup --output archive"
 
-	waitForRestoredReplicas = `until keyforge referee recover --from-backup 2>&1 | grep "would be lost"; do
+	waitForRestoredReplicas = `until { keyforge status --timeout 1s || true; } | grep 'referees  *5 of 5'; do
 			sleep 0.2
 		done`
+	// recoverAndCreate needs two replicas that were restored with a fence.
+	recoverAndCreate = "keyforge referee recover; keyforge key get vault; keyforge key create later-vault"
+	signFence        = "keyforge referee fence --output fence.json"
 )
 
 // restorableCluster serves the commands that TestExitStatusMatchesTheLedger cannot hold, because they need stopped
@@ -98,14 +107,21 @@ func (c *restorableCluster) waitForExit(node *cluster.Node) {
 	}
 }
 
-// restoreArchive returns once the replicas wait for a recovery, with the archive on one disk and the others empty.
-func (c *restorableCluster) restoreArchive() {
+// restoreArchive returns once the replicas wait for the last resort, with the archive on one disk and the others empty.
+func (c *restorableCluster) restoreArchive() { c.restoreReplicas(1, "") }
+
+// restoreFromWitnesses returns once the replicas wait for a recovery without loss.
+func (c *restorableCluster) restoreFromWitnesses(fencePath string) {
+	c.restoreReplicas(2, " --fence "+fencePath)
+}
+
+func (c *restorableCluster) restoreReplicas(restoredCount int, flags string) {
 	c.signalReplicas(syscall.SIGKILL)
 	for index, node := range c.manifest.ListNodes(cluster.RoleReferee) {
 		c.waitForExit(node)
 		c.runCommands(fmt.Sprintf("rm -r %q; mkdir -m 700 %[1]q", node.DataDirectory))
-		if index == 0 {
-			c.runCommands("keyforge referee restore archive --config " + node.Config)
+		if index < restoredCount {
+			c.runCommands("keyforge referee restore archive --config " + node.Config + flags)
 		}
 		c.startReplica(node)
 	}
@@ -147,6 +163,7 @@ func TestExitStatusOfARecoveryMatchesTheLedger(t *testing.T) {
 	c.proxy.dropsResponse.Store(true)
 	c.runCommands(recoverReferee)
 	c.requireRecordCount("a lost response of the recovery", isRecovery, 1)
+	c.runCommands(resumeNodes)
 	c.proxy.dropsResponse.Store(true)
 	c.runCommands(acceptLoss)
 	c.requireRecordCount("a lost response of the acceptance", isAcceptance, 1)
@@ -159,6 +176,7 @@ func TestExitStatusOfARecoveryMatchesTheLedger(t *testing.T) {
 	c.restoreArchive()
 	c.runTwins(recoverReferee)
 	c.requireRecordCount("concurrent recoveries", isRecovery, 2)
+	c.runCommands(resumeNodes)
 	c.runTwins(acceptLoss)
 	c.requireRecordCount("concurrent acceptances", isAcceptance, 2)
 	c.runCommands("keyforge key create vault")
@@ -208,6 +226,6 @@ func TestExitStatusOfAnOperatorRotationMatchesTheLedger(t *testing.T) {
 
 	// The recovery reverses the twins.
 	c.restoreArchive()
-	c.runCommands(recoverReferee)
+	c.runCommands(recoverReferee + "\n" + resumeNodes)
 	requireEpochs("a run after the reversal", c.runCommands(rotate), epoch)
 }

@@ -82,7 +82,8 @@ func (r *Reader) isAwaited(set *setState, w *witness) bool {
 // chooseEntries returns nil if no acknowledged segment can continue the ledger.
 func (r *Reader) chooseEntries() (*choice, error) {
 	if !r.options.Authority.GetAuthority().Extends(r.view.GetAuthority()) {
-		return nil, fmt.Errorf("%w: the ledger and this replica hold different authority changes with number %d",
+		return nil, fmt.Errorf("%w: the ledger and this replica hold different authority changes with number %d; if a "+
+			"last resort has abandoned the replica's, delete its .authority file",
 			ErrUnprovable, r.options.Authority.GetAuthority().FindConflictNumber(r.view.GetAuthority()))
 	}
 	set := r.getSetState()

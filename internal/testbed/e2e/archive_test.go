@@ -86,10 +86,7 @@ func TestFollowingArchiveAllowsErasureAndRestoresAfterSIGKILL(t *testing.T) {
 	if !strings.Contains(output, "is valid") || !strings.Contains(output, "2 keys") {
 		t.Fatalf("restore printed %q, expected a valid backup with 2 keys", output)
 	}
-	requireNoError(t, c.RestartNodes(referees))
-	waitForOutput(t, ctx, c, "31 of 31 operators responded", "referee", "recover", "--from-backup")
-	l.runClient("referee", "recover", "--from-backup", "--accept-loss")
-	requireNoError(t, c.WaitUntilReady(ctx, referees))
+	l.recoverWithoutLoss()
 	l.requireUsableKey(key, 31)
 	// The restored ledger extends the archive.
 	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "backup", "--output", directory, "--profile",

@@ -284,12 +284,9 @@ func recoverWithLostAddress(t *testing.T, ctx context.Context, c *localcluster.C
 	for _, node := range referees {
 		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
 	}
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", referees[0].Config))
-	requireNoError(t, c.RestartNodes(c.Nodes))
-	waitForOutput(t, ctx, c, "31 of 31 operators responded", "referee", "recover", "--from-backup")
-	waitForOutput(t, ctx, c, "The referee serves", "referee", "recover", "--from-backup", "--accept-loss")
+	requireNoError(t, c.RestartNodes(append(c.ListNodes(cluster.RoleOperator), c.ListNodes(cluster.RoleCoordinator)...)))
+	newLifecycle(ctx, t, c).recoverWithoutLoss(path)
 	requireNoError(t, c.WaitUntilReady(ctx, c.Nodes))
-	requireNoError(t, c.Administrator.ResetCheckpointWithContext(ctx))
 }
 
 func TestDamagedAddressFileChangesNoAnswerAndIsWrittenAgain(t *testing.T) {

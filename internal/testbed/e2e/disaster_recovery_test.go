@@ -3,149 +3,278 @@
 package e2e
 
 import (
-	"bytes"
-	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
-func (l *lifecycle) runClient(arguments ...string) []byte {
-	l.Helper()
-	output, err := runProgram(l.ctx, programs.Keyforge, append(arguments, "--profile", l.GetProfilePath())...)
-	requireNoError(l.T, err)
-	return output
+// disasterFixture is a cluster whose tenant has enrolled a spending key.
+type disasterFixture struct {
+	*lifecycle
+	referees  []*cluster.Node
+	directory string
 }
 
-// saveOutput returns the path of a file with the output of a client command.
-func (l *lifecycle) saveOutput(arguments ...string) string {
-	l.Helper()
-	path := filepath.Join(l.TempDir(), "output")
-	requireNoError(l.T, os.WriteFile(path, l.runClient(arguments...), 0o600))
-	return path
-}
-
-// waitForBackupRequest waits until every operator reports that only a backup is missing for its erasure.
-func (l *lifecycle) waitForBackupRequest() {
-	l.Helper()
-	for _, node := range l.operators {
-		l.waitForStatus(node, func(status *control.Status) bool {
-			return strings.Contains(fmt.Sprint(status.Warnings), "referee backup")
-		})
-	}
-}
-
-// startUnpausedLoad creates keys without a pause until stop, which returns the acknowledged ones.
-func (l *lifecycle) startUnpausedLoad() (stop func() []*client.Key) {
-	var keys [4][]*client.Key
-	var started, finished sync.WaitGroup
-	ctx, cancel := context.WithCancel(l.ctx)
-	started.Add(len(keys))
-	for worker := range keys {
-		finished.Go(func() {
-			reportStart := sync.OnceFunc(started.Done)
-			defer reportStart()
-			for {
-				key, err := l.Administrator.CreateKey(ctx, fmt.Sprint("late-", worker, "-", len(keys[worker])),
-					client.CreateOptions{Curve: protocoltest.Curves[worker%2].String()})
-				if err != nil {
-					return
-				}
-				keys[worker] = append(keys[worker], key)
-				reportStart()
-			}
-		})
-	}
-	started.Wait()
-	return func() []*client.Key {
-		cancel()
-		finished.Wait()
-		return slices.Concat(keys[:]...)
-	}
-}
-
-func (l *lifecycle) requireExportedKeys(keys []*client.Key) {
-	var checks sync.WaitGroup
-	for _, key := range keys {
-		checks.Go(func() {
-			if !l.exportShares(key).yieldsKey(key) {
-				l.Errorf("the exported shares of %s do not yield its public key", key.VaultID)
-			}
-		})
-	}
-	checks.Wait()
-}
-
-func TestDisasterRecoveryUnderLoadLosesNoAcknowledgedKey(t *testing.T) {
+func startDisasterFixture(t *testing.T, operatorCount int, adversaries ...scenario.Adversary) *disasterFixture {
 	acquireClusterSlot(t)
-	ctx, c := startClusterWithPool(t, 33, scenario.Adversary{Behavior: cheat.InvalidShare, Operators: 1})
-	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
-	maps.DeleteFunc(l.operators, func(name string, _ *cluster.Node) bool { return c.IsFixedCheater(name) })
-	recorded := protocoltest.Require(l.createKey(0))
-	backupPath := l.saveOutput("referee", "backup")
+	s := scenario.NewDefault()
+	s.Cluster.Operators, s.Adversaries = operatorCount, adversaries
+	ctx, c := startScenarioCluster(t, s, "KEYFORGE_CLOSING_DELAY=1s")
+	f := &disasterFixture{newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee), t.TempDir()}
+	maps.DeleteFunc(f.operators, func(name string, _ *cluster.Node) bool { return c.IsFixedCheater(name) })
+	for _, name := range []string{"spending.pem", "recovery.pem"} {
+		f.requireOutput(true, []string{"spending-key", "create", f.getPath(name)})
+	}
+	f.runClient("spending-key", "enroll", f.getPath("spending.pem"), "--recovery-key", f.getPath("recovery.pem"))
+	return f
+}
 
-	// A verdict, a rotation, reshares and keys follow the backup.
-	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now() }))
-	var lost []*client.Key
-	for protocoltest.Require(c.Administrator.GetStatus(ctx)).GetVerdictCount() == 0 {
-		lost = append(lost, protocoltest.Require(l.createKey(1+len(lost))))
-	}
-	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now().Add(time.Hour) }))
-	requireNoError(t, l.runAdmin("rotate-pool"))
-	l.waitForBackupRequest()
-	for index, key := range lost {
-		lost[index] = protocoltest.Require(c.Administrator.GetKey(ctx, key.VaultID))
-	}
-	stopLoad := l.startUnpausedLoad()
-	protocoltest.Require(c.Administrator.ReshareKey(ctx, recorded.VaultID))
-	requireNoError(t, c.KillNodes(referees))
-	lost = append(lost, stopLoad()...)
+func (f *disasterFixture) getPath(name string) string { return filepath.Join(f.directory, name) }
 
-	for _, node := range referees {
-		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
+func (f *disasterFixture) newSignCommand(vaultID, spendingKeyName string) []string {
+	return f.addProfile("sign", vaultID, "--message", strings.Repeat("01", 32), "--spending-key",
+		f.getPath(spendingKeyName))
+}
+
+// requireSignatures requires that each vault still has its key, and signs. The client verifies each signature.
+func (f *disasterFixture) requireSignatures(keys []*client.Key, spendingKeyName string) {
+	f.Helper()
+	for _, key := range keys {
+		if current, err := f.Administrator.GetKey(f.ctx, key.VaultID); err != nil ||
+			!slices.Equal(current.PublicKey, key.PublicKey) {
+			f.Fatalf("%s has the key %+v with error %v, expected %s", key.VaultID, current, err, key.PublicKey)
+		}
+		f.requireOutput(true, f.newSignCommand(key.VaultID, spendingKeyName), "signature")
 	}
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "restore", backupPath, "--config",
-		referees[0].Config))
-	requireNoError(t, c.RestartNodes(referees))
-	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup")
-	listed := string(l.runClient("referee", "recover", "--from-backup", "--accept-loss"))
-	for _, key := range append(lost, recorded) {
-		if !strings.Contains(listed, fmt.Sprintf("%x  generation", []byte(key.PublicKey))) {
-			t.Errorf("recover does not list %s: %s", key.VaultID, listed)
+}
+
+// cutPowerUnderLoad kills every node during creates, and returns the acknowledged keys. Only operators and
+// coordinators start again, and all replicas lose their disks.
+func (f *disasterFixture) cutPowerUnderLoad(prefix string) []*client.Key {
+	stopLoad := f.startUnpausedLoad(prefix)
+	requireNoError(f.T, f.KillNodes(f.Nodes))
+	keys := stopLoad()
+	f.destroyReplicas()
+	requireNoError(f.T, f.RestartNodes(append(f.ListNodes(cluster.RoleOperator), f.ListNodes(cluster.RoleCoordinator)...)))
+	return keys
+}
+
+func TestPowerLossAndLossOfAllDisksUnderLoadLosesNothing(t *testing.T) {
+	f := startDisasterFixture(t, 33, scenario.Adversary{Behavior: cheat.InvalidShare, Operators: 1})
+	keys, closed := []*client.Key{protocoltest.Require(f.createKey(0))}, protocoltest.Require(f.createKey(1))
+	archivistProfile, archive := f.addArchivist(), f.getPath("archive")
+	f.runClient("referee", "backup", "--output", archive)
+
+	// The backup lacks a verdict, a reshare, a closing, a revocation, a spending key and most keys.
+	requireNoError(t, f.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now() }))
+	for protocoltest.Require(f.Administrator.GetStatus(f.ctx)).GetVerdictCount() == 0 {
+		keys = append(keys, protocoltest.Require(f.createKey(1+len(keys))))
+	}
+	f.requireEjectedCheaters(1)
+	reshared := protocoltest.Require(f.Administrator.ReshareKey(f.ctx, keys[0].VaultID))
+	f.runClient("key", "close", closed.VaultID, "--confirm", closed.PublicKey.String(), "--recovery-key",
+		f.getPath("recovery.pem"))
+	checkClosed := func() error {
+		vault, err := f.Administrator.GetVault(f.ctx, closed.VaultID)
+		if err == nil && vault.GetState() != keyforgev1.VaultState_VAULT_STATE_CLOSED {
+			return fmt.Errorf("the vault's state is %v, expected it to be closed", vault.GetState())
+		}
+		return err
+	}
+	f.waitUntil(checkClosed)
+	f.runClient("admin", "revoke-archivist", "archivist")
+	f.requireOutput(true, []string{"spending-key", "create", f.getPath("next.pem")})
+	f.runClient("spending-key", "enroll", f.getPath("next.pem"), "--recovery-key", f.getPath("recovery.pem"))
+	requireWholeHistory := func() {
+		t.Helper()
+		f.requireEjectedCheaters(1)
+		requireNoError(t, checkClosed())
+		f.requireExitStatus(command.ExitFailure, "revoked", "referee", "backup", "--profile", archivistProfile)
+		f.requireOutput(false, f.newSignCommand(keys[0].VaultID, "spending.pem"), "not the current spending key")
+		if current := protocoltest.Require(f.Administrator.GetKey(f.ctx, reshared.VaultID)); current.Generation == 0 {
+			t.Fatalf("%s is at generation 0, expected its reshare", reshared.VaultID)
+		}
+		f.requireSignatures(keys, "next.pem")
+	}
+
+	keys = append(keys, f.cutPowerUnderLoad("first")...)
+	f.recoverWithoutLoss(archive)
+	requireNoError(t, f.WaitUntilReady(f.ctx, f.ListNodes(cluster.RoleCoordinator)))
+	requireWholeHistory()
+
+	// The next disaster repeats itself just after the replicas have accepted its recovery, and destroys the backup.
+	keys = append(keys, f.cutPowerUnderLoad("second")...)
+	_, err := f.restoreReplicas(f.signFence(), archive)
+	requireNoError(t, errors.Join(err, f.RestartNodes(f.referees)))
+	term := protocoltest.Require(f.waitForReplicaStatus(0)).GetRecoveryMarker().GetRestartTerm()
+	recovered := make(chan struct{})
+	go func() {
+		_, _ = runProgram(f.ctx, programs.Keyforge, f.addProfile("referee", "recover", "--timeout", "10s")...)
+		close(recovered)
+	}()
+	f.waitUntil(func() error {
+		if status := protocoltest.Require(f.waitForReplicaStatus(4)); !status.GetRecoveryPending() &&
+			status.GetRestartTerm() != term {
+			return errors.New("the last replica has not accepted the recovery")
+		}
+		return nil
+	})
+	f.destroyReplicas()
+	f.recoverWithoutLoss()
+	<-recovered
+	requireWholeHistory()
+
+	// The archive continues, and an outside checker accepts the ledger.
+	protocoltest.Require(f.createKey(1000))
+	f.runClient("referee", "backup", "--output", archive)
+	exported := strings.NewReader(string(f.runClient("ledger", "export")))
+	protocoltest.Require(loadChecker(f.Cluster.Cluster).VerifyLedger(f.ctx, exported, t.TempDir()))
+}
+
+func (f *disasterFixture) waitForReplicaStatus(endpoint int) (status *keyforgev1.GetStatusResponse, err error) {
+	f.waitUntil(func() error {
+		status, err = f.Administrator.GetReplicaStatus(f.ctx, endpoint)
+		return err
+	})
+	return status, err
+}
+
+// Two disks survive. After the recovery, the old copies of all five run again at the replicas' addresses.
+func TestSurvivingDisksRecoverAndLostMachinesObtainNothing(t *testing.T) {
+	f := startDisasterFixture(t, 31)
+	key := protocoltest.Require(f.createKey(0))
+	f.requireOutput(false, []string{"referee", "restore", "--fence", f.signFence(), "--config", f.referees[0].Config},
+		"stopped replica")
+	f.requireSignatures([]*client.Key{key}, "spending.pem")
+	requireNoError(t, f.KillNodes(f.referees))
+	for index, node := range f.referees {
+		requireNoError(t, os.CopyFS(f.getPath(node.Name), os.DirFS(node.DataDirectory)))
+		if index >= 2 {
+			requireNoError(t, f.ReplaceDisk(node, scenario.Empty))
 		}
 	}
-	requireNoError(t, c.WaitUntilReady(ctx, referees))
-	requireNoError(t, c.Administrator.ResetCheckpoint())
+	output, err := f.restoreReplicas(f.signFence())
+	if err != nil || !strings.Contains(output, "1 key and") || !strings.Contains(output, "Its earlier content is in") {
+		t.Fatalf("restore printed %q with error %v, expected the key and the directory of the old stores", output, err)
+	}
+	f.startRecovery("with every acknowledged record")
+	f.requireOutput(true, f.addProfile("referee", "recover"), "needs no recovery")
+	f.requireOutput(false, f.addProfile("referee", "recover", "--accept-loss"), "has changed nothing")
+	later := protocoltest.Require(f.createKey(1))
 
-	// The verdict returns, the rotation repeats, and the next backup allows the erasure.
-	waitForOutput(t, ctx, c, ", 1 verdict\n", "status")
-	l.requireEjectedCheaters(1)
-	l.waitForBackupRequest()
-	l.runClient("referee", "backup", "--output", filepath.Join(t.TempDir(), "archive"))
-	for _, node := range l.operators {
-		l.waitForStatus(node, func(status *control.Status) bool { return slices.Equal(status.StoredEpochs, []uint32{2}) })
+	swapDisks := func() {
+		requireNoError(t, f.KillNodes(f.referees))
+		for _, node := range f.referees {
+			requireNoError(t, errors.Join(os.Rename(node.DataDirectory, f.getPath("swapped")),
+				os.Rename(f.getPath(node.Name), node.DataDirectory), os.Rename(f.getPath("swapped"), f.getPath(node.Name))))
+		}
+		requireNoError(t, f.RestartNodes(f.referees))
 	}
-	l.requireExportedKeys(lost)
-	current, shares := l.requireUsableKey(recorded, 31)
-	holder := l.operators[current.Committee[0]]
-	share := protocoltest.Require(runKeyforge[control.Share](ctx, "share", "recover", l.saveOutput("ledger", "export",
-		"--recovery-data"),
-		"--key-file", holder.KeyFile, "--genesis", c.GetGenesisPath()))
-	if !bytes.Equal(share.Share, shares[share.Index].Append(nil)) {
-		t.Fatalf("the offline recovery of %s yields another share than its daemon", holder.Name)
+	swapDisks()
+	f.waitUntil(func() error {
+		if status := protocoltest.Require(f.waitForReplicaStatus(0)); status.GetLeader() == "" || status.GetKeyCount() != 1 {
+			return fmt.Errorf("the lost machines have the status %v, expected a leader and 1 key", status)
+		}
+		return nil
+	})
+	// A profile without a checkpoint cannot tell that the ledger is stale.
+	profile := protocoltest.Require(config.LoadProfile(f.GetProfilePath()))
+	profile.CheckpointFile = f.getPath("new.checkpoint")
+	requireNoError(t, config.WriteFile(f.getPath("new.toml"), profile))
+	for _, arguments := range [][]string{{"key", "create", later.VaultID}, {"key", "get", key.VaultID},
+		f.newSignCommand(key.VaultID, "spending.pem")} {
+		f.requireExitStatus(command.ExitUnavailable, "",
+			append(arguments, "--profile", f.getPath("new.toml"), "--timeout", "3s")...)
 	}
-	protocoltest.Require(l.createKey(1))
+	swapDisks()
+	requireNoError(t, f.WaitUntilReady(f.ctx, f.Nodes))
+	f.requireSignatures([]*client.Key{key, later, protocoltest.Require(f.createKey(2))}, "spending.pem")
+}
+
+func TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants(t *testing.T) {
+	f := startDisasterFixture(t, 31)
+	recorded, archive := protocoltest.Require(f.createKey(0)), f.getPath("archive")
+	f.runClient("referee", "backup", "--output", archive)
+	lost := protocoltest.Require(runKeyforge[*client.Key](f.ctx, f.addProfile("key", "create", "lost")...))
+	knownKeys := f.saveOutput("key", "list", "--csv")
+	f.waitForStoredShares(2)
+	operators := f.ListNodes(cluster.RoleOperator)
+	emptyStores := func(nodes []*cluster.Node) {
+		requireNoError(t, f.KillNodes(nodes))
+		for _, node := range nodes {
+			requireNoError(t, os.RemoveAll(config.GetDefaultWitnessDirectory(node.DataDirectory)))
+		}
+		requireNoError(t, f.RestartNodes(nodes))
+	}
+	requireRefusal := func(expectedTexts ...string) {
+		t.Helper()
+		_, err := f.restoreReplicas(f.signFence(), archive)
+		for _, expected := range append(expectedTexts, "may lack acknowledged entries", "exit status 1") {
+			if !strings.Contains(fmt.Sprint(err), expected) {
+				t.Fatalf("restore ended with %v, expected %q", err, expected)
+			}
+		}
+	}
+	f.destroyReplicas()
+	emptyStores(operators[:11])
+	requireRefusal("20 of 31 witnesses", "expected 21", "because they are new", "2 keys")
+	emptyStores(operators[11:])
+	requireRefusal("0 of 31 witnesses", "1 key and")
+
+	requireNoError(t, f.RestartNodes(f.referees))
+	f.requireOutput(false, f.addProfile("referee", "recover"), "too few replicas have restored")
+	f.requireOutput(true, f.addProfile("referee", "recover", "--accept-loss"), "every tenant is suspended")
+	f.resetOperators()
+	requireNoError(t, errors.Join(f.Administrator.ResetCheckpointWithContext(f.ctx), f.WaitUntilReady(f.ctx, f.Nodes)))
+	f.requireOutput(false, f.newSignCommand(recorded.VaultID, "spending.pem"), "suspended")
+	f.requireOutput(false, f.addProfile("key", "create", lost.VaultID), "suspended")
+	f.requireOutput(false, f.addProfile("key", "reconcile", knownKeys), lost.PublicKey.String(), "1 of 2 keys")
+	f.runClient("referee", "backup", "--output", archive)
+	f.runClient("key", "reconcile", knownKeys, "--accept-loss", "--recovery-key", f.getPath("recovery.pem"))
+	f.requireSignatures([]*client.Key{recorded, protocoltest.Require(f.createKey(1))}, "spending.pem")
+
+	// A disaster after the last resort loses nothing.
+	later := protocoltest.Require(f.createKey(2))
+	f.destroyReplicas()
+	f.recoverWithoutLoss(archive)
+	f.requireSignatures([]*client.Key{recorded, later}, "spending.pem")
+}
+
+// The replicas keep their disks, but eleven of the 31 witnesses are gone for good.
+func TestLastResortRetiresLostWitnesses(t *testing.T) {
+	f := startDisasterFixture(t, 31)
+	key, gone := protocoltest.Require(f.createKey(0)), f.ListNodes(cluster.RoleOperator)[:11]
+	f.stopOperators(gone)
+	requireNoError(t, f.KillNodes(f.referees))
+	for _, node := range f.referees[2:] {
+		requireNoError(t, f.ReplaceDisk(node, scenario.Empty))
+	}
+	_, err := f.restoreReplicas(f.signFence(), "--timeout", "3s")
+	for _, expected := range []string{"20 of 31 witnesses", "have not responded: " + gone[0].Name[:4], "is unchanged"} {
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Fatalf("restore ended with %v, expected %q", err, expected)
+		}
+	}
+	arguments := []string{"--accept-loss"}
+	for _, node := range gone {
+		arguments = append(arguments, "--retire", node.Name)
+	}
+	f.startRecovery("every tenant is suspended", arguments...)
+	f.requireOutput(true, f.addProfile("key", "get", key.VaultID), key.PublicKey.String())
+	f.requireOutput(true, f.addProfile("admin", "rotate-pool"))
 }

@@ -5,7 +5,6 @@ package e2e
 import (
 	"bufio"
 	"context"
-	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -171,12 +170,7 @@ func TestTenantRecoversFromALeakWithTheRecoveryKeyAlone(t *testing.T) {
 	for _, node := range referees {
 		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
 	}
-	s.requireOutput("referee restore archive --config "+referees[0].Config, "")
-	requireNoError(t, c.RestartNodes(referees))
-	waitForOutput(t, ctx, c, "31 of 31 operators responded", "referee", "recover", "--from-backup")
-	s.requireOutput("referee recover --from-backup --accept-loss", "")
-	requireNoError(t, errors.Join(c.WaitUntilReady(ctx, referees), os.Remove(s.getPath("next.checkpoint")),
-		os.Remove(s.getPath("leaked.checkpoint"))))
+	newLifecycle(ctx, t, c).recoverWithoutLoss(s.getPath("archive"))
 	s.requireOutput(signLeaked+" --profile leaked.toml", "error: revoked")
 	s.requireOutput(signLeaked+" --profile next.toml", "error: not the current spending key")
 	s.requireOutput(signNext, "signature")

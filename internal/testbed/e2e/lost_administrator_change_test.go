@@ -42,7 +42,7 @@ func TestProfileWithALostChangeOfAdministratorsProposesARecovery(t *testing.T) {
 	requireNoError(t, c.RestartNodes(append(pool, referees...)))
 
 	recoveryPath := filepath.Join(directory, "recovery.json")
-	recovery := []string{"referee", "recover", "--from-backup", "--accept-loss", "--proposal", recoveryPath,
+	recovery := []string{"referee", "recover", "--accept-loss", "--proposal", recoveryPath,
 		"--profile", c.GetProfilePath()}
 	waitForOutput(t, ctx, c, "lacks 1 signature", recovery...)
 	l.requireOutput(false, recovery, "the replicas lack authority change 2")

@@ -3,21 +3,16 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/node/config"
-	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
-	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // With seed 2 the lying replica leads from the start, so the clients prefer it.
@@ -46,7 +41,7 @@ func (l *lifecycle) findAttack(name string) (cheat.Event, error) {
 	return cheat.Event{}, fmt.Errorf("no event has the attack %s", name)
 }
 
-func TestStaleResponsesHideNoClosingAndAForkEndsByTheManual(t *testing.T) {
+func TestStaleResponsesHideNoClosing(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t, scenario.Adversary{Behavior: cheat.LyingReplica, Referees: 1})
 	l := newLifecycle(ctx, t, c)
@@ -65,50 +60,4 @@ func TestStaleResponsesHideNoClosingAndAForkEndsByTheManual(t *testing.T) {
 		_, err := l.findAttack("stale-response")
 		return err
 	})
-
-	var fork cheat.Event
-	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.Groups[0].ForkSeconds = 0.001 }))
-	l.waitUntil(func() (err error) {
-		fork, err = l.findAttack(cheat.ForkAttack)
-		return err
-	})
-	l.waitUntil(func() error { return l.runAdmin("rotate-pool") })
-	l.waitUntil(func() error {
-		for _, node := range l.operators {
-			if status, err := control.NewClient(node.DataDirectory).GetStatus(ctx); err == nil && len(status.Forks) > 0 {
-				return nil
-			}
-		}
-		return errors.New("no operator has detected the fork")
-	})
-
-	referees := c.ListNodes(cluster.RoleReferee)
-	requireNoError(t, c.KillNodes(referees))
-	for _, node := range referees {
-		if node.Name == fork.Node || slices.Contains(fork.Victims, node.Name) {
-			requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
-		}
-	}
-	c.RemoveAdversary(fork.Node)
-	requireNoError(t, c.RestartNodes(referees))
-	// The profile may have pinned the abandoned branch.
-	requireNoError(t, errors.Join(c.Administrator.Close(),
-		os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
-	c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
-	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup")
-	// The two remaining disks hold one branch, and either can have been behind.
-	source, sourceSize := "", uint64(0)
-	for endpoint := range referees {
-		status := protocoltest.Require(c.Administrator.GetReplicaStatus(ctx, endpoint))
-		if status.GetLedgerSize() > sourceSize {
-			source, sourceSize = status.GetReplica(), status.GetLedgerSize()
-		}
-	}
-	l.runClient("referee", "recover", "--from-backup", "--source", source, "--accept-loss")
-	requireNoError(t, c.WaitUntilReady(ctx, referees))
-	requireNoError(t, l.runAdmin("choose-branch", l.saveOutput("ledger", "export")))
-	requireNoError(t, c.WaitUntilReady(ctx, c.Nodes))
-	l.runClient("key", "reconcile", "--accept-loss")
-	protocoltest.Require(l.createKey(1))
-	l.requireUsableKey(key, 31)
 }

@@ -48,7 +48,10 @@ func TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail(t *testing.T) {
 	for _, node := range referees {
 		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
 	}
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", referees[0].Config))
+	pool := append(c.ListNodes(cluster.RoleOperator), c.ListNodes(cluster.RoleCoordinator)...)
+	requireNoError(t, c.RestartNodes(pool))
+	protocoltest.Require(l.restoreReplicas(l.signFence(), path))
+	requireNoError(t, c.KillNodes(pool))
 	dialCount.Store(0)
 	requireNoError(t, c.RestartNodes(c.Nodes[:1]))
 	checkDialed := func() error {
@@ -59,10 +62,8 @@ func TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail(t *testing.T) {
 	}
 	l.waitUntil(checkDialed) // The restored replica reaches no peer at its configured address.
 	requireNoError(t, c.RestartNodes(c.Nodes[1:]))
-	waitForOutput(t, ctx, c, "31 of 31 operators responded", "referee", "recover", "--from-backup")
-	waitForOutput(t, ctx, c, "The referee serves", "referee", "recover", "--from-backup", "--accept-loss")
+	l.runClient("referee", "recover")
 	requireNoError(t, c.WaitUntilReady(ctx, c.Nodes))
-	waitForOutput(t, ctx, c, key.VaultID, "key", "reconcile", "--accept-loss")
 	requireServiceResumes(t, ctx, c, key)
 	l.requireUsableKey(key, 31)
 	l.waitUntil(func() error {
@@ -140,11 +141,11 @@ func TestRecoveryUsesRecordedAddressesIfTheConfiguredOnesFail(t *testing.T) {
 		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
 		protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", node.Config))
 	}
-	requireNoError(t, c.RestartNodes(c.Nodes))
-	waitForOutput(t, ctx, c, "31 of 31 operators responded", "referee", "recover", "--from-backup")
-	waitForOutput(t, ctx, c, "The referee serves", "referee", "recover", "--from-backup", "--accept-loss")
+	requireNoError(t, c.RestartNodes(append(c.ListNodes(cluster.RoleOperator), c.ListNodes(cluster.RoleCoordinator)...)))
+	protocoltest.Require(l.restoreReplicas(l.signFence()))
+	requireNoError(t, c.RestartNodes(referees))
+	l.runClient("referee", "recover")
 	requireNoError(t, c.WaitUntilReady(ctx, c.Nodes))
-	waitForOutput(t, ctx, c, key.VaultID, "key", "reconcile", "--accept-loss")
 	requireNoError(t, c.KillNodes(referees[:2]))
 	requireServiceResumes(t, ctx, c, key)
 }

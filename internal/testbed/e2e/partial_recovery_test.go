@@ -13,12 +13,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
-// Two replicas keep running, and the administrators' request reaches only two of the three with empty disks.
+// The administrators' request reaches only two of the three with empty disks.
 func TestReplicaThatMissesARecoveryReceivesItFromItsPeers(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
@@ -34,21 +33,17 @@ func TestReplicaThatMissesARecoveryReceivesItFromItsPeers(t *testing.T) {
 			}
 		}
 	}
-	waitForStatus(0, keyLedgerSize)
-	requireNoError(t, c.KillNodes(referees[2:]))
-	for _, node := range referees[2:] {
-		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
-	}
-	requireNoError(t, c.RestartNodes(referees[2:]))
+	l := newLifecycle(ctx, t, c)
+	l.destroyReplicas()
+	protocoltest.Require(l.restoreReplicas(l.signFence()))
+	requireNoError(t, c.RestartNodes(referees))
 
-	action := &record.RecoverReferee{RestartTerm: record.ChooseRestartTerm(time.Now(), 0)}
+	marker := waitForStatus(0, keyLedgerSize).GetRecoveryMarker()
+	action := &record.RecoverLedger{RestartTerm: marker.GetRestartTerm(), Size: marker.GetLedgerSize(),
+		CertifiedSize: marker.GetCertifiedSize()}
+	requireNoError(t, action.Root.UnmarshalText([]byte(marker.GetLedgerRoot())))
 	for endpoint := range referees {
-		status := waitForStatus(endpoint, 1)
-		action.Nonces = append(action.Nonces, status.GetRecoveryNonce())
-		if status.GetLedgerSize() > action.Size {
-			action.Size = status.GetLedgerSize()
-			requireNoError(t, action.Root.UnmarshalText([]byte(status.GetLedgerRoot())))
-		}
+		action.Nonces = append(action.Nonces, waitForStatus(endpoint, 1).GetRecoveryNonce())
 	}
 	profile := protocoltest.Require(config.LoadProfile(c.GetProfilePath()))
 	change := administration.NewAction(&record.SignedAction{Action: action,
@@ -61,8 +56,10 @@ func TestReplicaThatMissesARecoveryReceivesItFromItsPeers(t *testing.T) {
 		requireNoError(t, c.Administrator.RecoverReplica(ctx, endpoint, request))
 	}
 
-	waitForOutput(t, ctx, c, key.VaultID, "key", "reconcile", "--accept-loss")
-	requireNoError(t, c.Administrator.ResetCheckpoint())
+	l.waitUntil(func() error {
+		_, err := c.Administrator.GetKey(ctx, key.VaultID)
+		return err
+	})
 	requireNoError(t, c.Administrator.RecoverReplica(ctx, 4, request)) // The late request is a repetition.
 	requireServiceResumes(t, ctx, c, key)
 }

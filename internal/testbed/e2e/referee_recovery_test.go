@@ -5,7 +5,6 @@ package e2e
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -48,7 +47,7 @@ func requireServiceResumes(t *testing.T, ctx context.Context, c *localcluster.Cl
 	requireNoError(t, err)
 }
 
-func TestRecoverStartsReplicasWithoutADeadPeer(t *testing.T) {
+func TestEmptyReplicaReplacesADeadPeerAfterAPowerLoss(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	key, err := c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})
@@ -56,9 +55,8 @@ func TestRecoverStartsReplicasWithoutADeadPeer(t *testing.T) {
 	referees := c.ListNodes(cluster.RoleReferee)
 	requireNoError(t, c.KillNodes(referees))
 	requireNoError(t, c.RestartNodes(referees[:4]))
-	waitForOutput(t, ctx, c, "referee recover", "status")
-	waitForOutput(t, ctx, c, "3 replicas are rejoining", "referee", "recover", "--intact",
-		referees[0].Name+","+referees[1].Name+","+referees[2].Name)
+	waitForOutput(t, ctx, c, "even with empty disks", "status")
+	requireNoError(t, errors.Join(c.ReplaceDisk(referees[4], scenario.Empty), c.RestartNodes(referees[4:])))
 	requireServiceResumes(t, ctx, c, key)
 }
 
@@ -91,15 +89,11 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 		"It lacks every record from") {
 		t.Fatalf("restore printed %q with error %v, expected the key count and what the backup lacks", output, err)
 	}
-	requireNoError(t, c.RestartNodes(referees))
-	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup")
-	waitForOutput(t, ctx, c, "5 replicas are rejoining", "referee", "recover", "--from-backup", "--accept-loss")
-	waitForOutput(t, ctx, c, "creates are suspended", "key", "create", "after-recovery")
-	waitForOutput(t, ctx, c, key.VaultID, "key", "reconcile", "--accept-loss")
+	newLifecycle(ctx, t, c).recoverWithoutLoss(path)
 	requireServiceResumes(t, ctx, c, key)
 }
 
-func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
+func TestStaleBackupLosesKeysOnlyInTheLastResort(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
@@ -127,23 +121,15 @@ func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
 		t.Fatalf("the restored replica has %d keys, expected 3", keyCount)
 	}
 
-	restoreFirstReplica(referees)
-	waitForOutput(t, ctx, c, "31 of 31 operators responded. They hold 2 keys", "referee", "recover", "--from-backup")
-	output := string(protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "recover", "--from-backup",
-		"--accept-loss", "--profile", c.GetProfilePath())))
-	for generation, key := range []*client.Key{missing, reshared} {
-		if expected := fmt.Sprintf("%x  generation %d", []byte(key.PublicKey), generation); !strings.Contains(output,
-			expected) {
-			t.Fatalf("recover printed %q, expected %q", output, expected)
-		}
-	}
-	requireNoError(t, c.WaitUntilReady(ctx, referees))
+	l.destroyReplicas()
+	l.acceptLoss(path)
 	if _, err := c.Administrator.GetKey(ctx, missing.VaultID); !errors.Is(err, client.ErrLedgerDiverged) {
 		t.Fatalf("reading the lost key with a pinned checkpoint returned %v, expected ErrLedgerDiverged", err)
 	}
 
-	// Operators follow the record of the recovery. A client accepts the shorter ledger only when told to.
-	requireNoError(t, c.Administrator.ResetCheckpoint())
+	// Operators and clients accept the shorter ledger only when told to.
+	l.resetOperators()
+	l.resumeTenant()
 	requireServiceResumes(t, ctx, c, unchanged)
 	l.waitForStoredShares(3)
 	if !l.exportShares(missing).yieldsKey(missing) {

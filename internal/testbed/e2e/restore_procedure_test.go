@@ -3,11 +3,11 @@
 package e2e
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -59,13 +59,13 @@ func TestDocumentedRestoreOnRebuiltMachinesUndoesNoChange(t *testing.T) {
 	l.joinOperators("later", 1)
 	l.runClient("spending-key", "enroll", getPath("next.pem"), recoveryFlag)
 	l.runClient("admin", "replace-vrf-key")
-	lost := protocoltest.Require(runKeyforge[*client.Key](ctx, asTenant("key", "create", "lost")...))
+	late := protocoltest.Require(runKeyforge[*client.Key](ctx, asTenant("key", "create", "late")...))
 	danaCertificate, danaProfile := l.createAdministrator("dana")
 	erinCertificate, erinProfile := l.createAdministrator("erin")
 	l.runClient("admin", "change-administrators", "--remove", c.Genesis.Administrators[0].Name, "--quorum", "2",
 		"--add", "dana="+danaCertificate, "--add", "erin="+erinCertificate)
-	knownKeys := l.saveOutput("key", "list", "--csv")
-	holder := l.operators[lost.Committee[0]]
+	l.requireOutput(true, []string{"status", "--profile", danaProfile}) // The profile learns the changes.
+	holder := l.operators[late.Committee[0]]
 	l.waitUntil(func() error {
 		changes, err := os.ReadFile(filepath.Join(filepath.Dir(holder.KeyFile), holder.Name+".authority"))
 		if count := strings.Count(string(changes), "\n"); err == nil && count != 2 {
@@ -79,36 +79,28 @@ func TestDocumentedRestoreOnRebuiltMachinesUndoesNoChange(t *testing.T) {
 		requireNoError(t, errors.Join(c.ReplaceDisk(node, scenario.Empty),
 			os.RemoveAll(filepath.Join(filepath.Dir(node.KeyFile), node.Name+".authority"))))
 	}
-	l.requireOutput(true, []string{"referee", "restore", getPath("archive"), "--config", referees[0].Config})
+	// The removed administrator's profile knows of its removal, and a new profile learns the changes from the proposal.
+	l.requireOutput(false, asTenant("referee", "fence", "--output", getPath("removed.json")), "not an administrator's key")
+	fencePath := l.signFence("--profile", danaProfile)
+	_, err := l.restoreReplicas(fencePath, getPath("archive"))
+	if !strings.Contains(fmt.Sprint(err), "lacks 1 signature") {
+		t.Fatalf("a restore with half of a quorum ended with %v, expected a request for the other signature", err)
+	}
+	l.requireOutput(true, []string{"admin", "approve", fencePath, "--profile", erinProfile}, "restore --fence")
+	l.requireOutput(false, []string{"admin", "submit", fencePath, "--profile", erinProfile}, "authorizes a recovery")
+	output, err := l.restoreReplicas(fencePath, getPath("archive"))
+	if err != nil || !strings.Contains(output, "No acknowledged entry is missing") || !strings.Contains(output, "2 keys") {
+		t.Fatalf("restore printed %q with error %v, expected both keys", output, err)
+	}
 	requireNoError(t, c.RestartNodes(referees))
-	listing := []string{"referee", "recover", "--from-backup", "--profile", danaProfile}
-	l.waitUntil(func() error {
-		if _, err := runProgram(ctx, programs.Keyforge, listing...); !strings.Contains(fmt.Sprint(err), "would be lost") {
-			return fmt.Errorf("the listing ends with %w", err)
-		}
-		return nil
-	})
-	lostLine := lost.PublicKey.String() + "  generation 0"
-	l.requireOutput(false, listing, "32 of 32 operators", lostLine, "replaced its spending key", "The list is complete")
-	l.requireOutput(false, asTenant("referee", "recover", "--from-backup", "--accept-loss"), "administrator")
+	recovery := []string{"referee", "recover", "--profile", danaProfile, "--proposal", getPath("recovery.json")}
+	l.requireOutput(false, recovery[:4], "pass --proposal")
+	l.requireOutput(false, recovery, "lacks 1 signature:")
+	l.requireOutput(true, []string{"admin", "approve", getPath("recovery.json"), "--profile", erinProfile}, "Next: repeat")
+	l.requireOutput(false, append(slices.Clone(recovery), "--accept-loss"), "proposes another change")
+	l.requireOutput(true, recovery, "The referee serves again")
 
-	var granted struct{ Grant string }
-	requireNoError(t, json.Unmarshal(l.runClient("spending-key", "authorize-export", "lost", recoveryFlag, "--public-key",
-		lost.PublicKey.String(), "--json"), &granted))
-	export := []string{"share", "export", lost.PublicKey.String(), "--grant", granted.Grant, "--config", holder.Config}
-	l.requireOutput(true, export)
-
-	acceptance := append([]string{"referee", "recover", "--from-backup", "--accept-loss", "--proposal"},
-		getPath("recovery.json"), "--profile", danaProfile)
-	l.requireOutput(false, acceptance, "lacks 1 signature:")
-	l.requireOutput(true, []string{"admin", "approve", getPath("recovery.json"), "--profile", erinProfile})
-	l.requireOutput(true, acceptance, "The referee serves again")
-
-	l.requireOutput(false, asTenant("key", "list"), "keyforge key reconcile")
-	l.requireOutput(false, asTenant("key", "reconcile", knownKeys), lost.PublicKey.String(), "1 of 2 keys")
-	l.requireOutput(true, asTenant("key", "reconcile", knownKeys, "--accept-loss"), lost.PublicKey.String())
-	l.requireOutput(true, listing, lostLine, "The list is complete")
-	l.requireOutput(true, export)
+	l.requireOutput(true, asTenant("key", "get", "late"), late.PublicKey.String())
 	l.requireOutput(false, asTenant("admin", "rotate-pool"))
 	l.requireOutput(false, asTenant("sign", "recorded", "--message", "00", "--spending-key", getPath("leaked.pem")),
 		"not the current spending key")
@@ -118,7 +110,7 @@ func TestDocumentedRestoreOnRebuiltMachinesUndoesNoChange(t *testing.T) {
 	report, err := runProgram(ctx, programs.Keyforge, "ledger", "export", "--profile", danaProfile)
 	requireNoError(t, err)
 	verified, err := loadChecker(c.Cluster).VerifyLedger(ctx, strings.NewReader(string(report)), t.TempDir())
-	if err != nil || !strings.Contains(fmt.Sprint(verified.Changes), "accepted the loss") {
+	if err != nil || !strings.Contains(fmt.Sprint(verified.Changes), "let the referee continue") {
 		t.Fatalf("the checker reports %+v with error %v, expected the record of the recovery", verified, err)
 	}
 }

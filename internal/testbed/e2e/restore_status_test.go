@@ -66,8 +66,6 @@ func TestExitStatusesSayWhetherARevocationOrAnArchiveSurvivesADisaster(t *testin
 	requireNoError(t, os.WriteFile(path, slices.Concat(pages, interruptedFrame), 0o600))
 	l.requireExitStatus(command.ExitSuccess, "The backup is valid", restore...)
 
-	requireNoError(t, c.RestartNodes(referees))
-	waitForOutput(t, ctx, c, "revoked archivist", "referee", "recover", "--from-backup")
-	l.runClient("referee", "recover", "--from-backup", "--accept-loss")
+	l.recoverWithoutLoss()
 	l.requireExitStatus(command.ExitFailure, "revoked", "referee", "backup", "--profile", archivistProfile)
 }

@@ -13,15 +13,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
-	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
-	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
+	l := newLifecycle(ctx, t, c)
 	certificate, profile := l.createAdministrator("acme")
 	l.runClient("admin", "add-tenant", "acme", certificate)
 	certificate, _ = l.createAdministrator("revoked")
@@ -32,14 +30,8 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 	directory, vaultPath := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "vaults")
 	requireNoError(t, os.WriteFile(vaultPath, []byte("new-1\nnew-2\nnew-3\n"), 0o600))
 	l.runClient("referee", "backup", "--output", directory)
-	requireNoError(t, c.KillNodes(referees))
-	for _, node := range referees {
-		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
-	}
-	l.requireExitStatus(command.ExitSuccess, "valid", "referee", "restore", directory, "--config", referees[0].Config)
-	requireNoError(t, c.RestartNodes(referees))
-	waitForOutput(t, ctx, c, "replicas are rejoining", "referee", "recover", "--from-backup", "--accept-loss")
-	requireNoError(t, c.WaitUntilReady(ctx, referees))
+	l.destroyReplicas()
+	l.acceptLoss(directory)
 	l.waitUntil(func() error {
 		_, err := runProgram(ctx, programs.Keyforge, "status", "--profile", administratorProfile)
 		return err

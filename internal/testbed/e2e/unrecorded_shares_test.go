@@ -12,14 +12,13 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 func TestAdviceAfterARecoveryKeepsTheSharesOfALostKey(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
-	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
+	l := newLifecycle(ctx, t, c)
 	holders := c.ListNodes(cluster.RoleOperator)[:1]
 	waitForWarning := func(isExpected bool) {
 		t.Helper()
@@ -37,15 +36,11 @@ func TestAdviceAfterARecoveryKeepsTheSharesOfALostKey(t *testing.T) {
 	lost := protocoltest.Require(runKeyforge[*client.Key](ctx, "key", "create", "lost", "--profile", c.GetProfilePath()))
 	l.waitForStoredShares(2)
 	waitForWarning(false)
-	requireNoError(t, c.KillNodes(referees))
-	for _, node := range referees {
-		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
-	}
-	l.requireOutput(true, []string{"referee", "restore", path, "--config", referees[0].Config})
-	requireNoError(t, c.RestartNodes(referees))
-	waitForOutput(t, ctx, c, "The referee serves", "referee", "recover", "--from-backup", "--accept-loss")
+	l.destroyReplicas()
+	l.acceptLoss(path)
+	l.resetOperators()
 	waitForOutput(t, ctx, c, "repeat that with --accept-loss, and restart", "key", "list")
-	l.runClient("key", "reconcile", "--accept-loss")
+	l.resumeTenant()
 	waitForWarning(true)
 
 	// The operator follows the advice for a damaged directory, and later returns to the one that it has kept.

@@ -90,22 +90,23 @@ func probeAllReplicas(ctx context.Context, call *clientInvocation) ([]*keyforgev
 	var probes sync.WaitGroup
 	for endpoint := range statuses {
 		probes.Go(func() {
-			var err error
-			for statuses[endpoint], err = call.client.GetReplicaStatus(ctx, endpoint); err != nil; {
-				// A replica that has just started may not listen yet, or may learn of this administrator from an operator.
-				if !eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
+			// A replica that has just started may not listen yet, or may learn of this administrator from an operator.
+			for isFirst := true; isFirst || eventloop.SleepUnlessDone(ctx, recoveryPollInterval); isFirst = false {
+				status, err := call.client.GetReplicaStatus(ctx, endpoint)
+				if err == nil {
+					statuses[endpoint], probeErrors[endpoint] = status, nil
 					return
 				}
-				probeErrors[endpoint] = fmt.Errorf("endpoint %d of the profile does not respond: %w", endpoint+1, err)
-				statuses[endpoint], err = call.client.GetReplicaStatus(ctx, endpoint)
+				if isFirst || ctx.Err() == nil {
+					probeErrors[endpoint] = fmt.Errorf("endpoint %d of the profile does not respond: %w", endpoint+1, err)
+				}
 			}
-			probeErrors[endpoint] = nil
 		})
 	}
 	probes.Wait()
-	if slices.Contains(statuses, nil) {
-		return statuses, errors.Join(append(probeErrors, errors.New("a recovery needs all five replicas: start each, even "+
-			"with an empty disk, correct its address, or replace its key if the current key file is lost"))...)
+	if failed := slices.DeleteFunc(probeErrors, func(err error) bool { return err == nil }); len(failed) > 0 {
+		return statuses, fmt.Errorf("%d of 5 replicas respond; start each, even with an empty disk, correct its address, "+
+			"or replace its key if the current key file is lost\n%w", len(statuses)-len(failed), errors.Join(failed...))
 	}
 	return statuses, nil
 }

@@ -72,7 +72,9 @@ type Cluster struct {
 	settings     machine.Settings
 	handlers     map[signature.PublicKey]message.Handler
 	storages     [protocol.RefereeCount]replication.Storage
-	startCounts  [protocol.RefereeCount]int
+	// operatorNames has the order of Operators.
+	operatorNames []string
+	startCounts   [protocol.RefereeCount]int
 }
 
 // StartCluster marks t as parallel, and returns a cluster with a leader and online operators.
@@ -169,6 +171,9 @@ func (c *Cluster) startOperatorOn(name string, keys *identity.KeyFile, database,
 		MeasureLoad: c.measureLoad, WitnessDirectory: witnesstest.NewDirectory(witnessDisk),
 	}))
 	c.operatorDisks[name], c.WitnessDisks[name] = database, witnessDisk
+	if !slices.Contains(c.operatorNames, name) {
+		c.operatorNames = append(c.operatorNames, name)
+	}
 	c.KeyFiles[name], c.Operators = keys, append(c.Operators, n)
 	c.connectNode(key, slices.Concat(c.Genesis.Referees, c.Genesis.Coordinators), n)
 }

@@ -2,9 +2,13 @@ package refereetest
 
 import (
 	"slices"
+	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
 // RestoreOperator replaces an operator of the genesis by a process with an empty disk, and with the key file from
@@ -33,9 +37,31 @@ func (c *Cluster) replaceOperator(id protocol.OperatorID, startOperator func(nam
 	admitted := c.Genesis.Operators[id]
 	for _, peer := range slices.Concat(c.Genesis.Referees, c.Genesis.Coordinators) {
 		c.Operators[id].HandleDisconnect(peer.Key)
-		c.handlers[peer.Key].HandleDisconnect(admitted.SigningKey)
+		if handler := c.handlers[peer.Key]; handler != nil {
+			handler.HandleDisconnect(admitted.SigningKey)
+		}
 	}
 	operatorCount := len(c.Operators)
 	startOperator(admitted.Name)
 	c.Operators[id], c.Operators = c.Operators[operatorCount], c.Operators[:operatorCount]
+}
+
+// EmptyWitnessStore restarts an operator of the genesis without its witness store.
+func (c *Cluster) EmptyWitnessStore(id protocol.OperatorID) {
+	c.WitnessDisks[c.Genesis.Operators[id].Name] = kvtest.NewMemory()
+	c.RestartOperator(id)
+}
+
+// AdmitOperator admits and starts an operator in a failure domain of its own.
+func (c *Cluster) AdmitOperator(name string) {
+	c.Helper()
+	isAdmitted := false
+	admission := ledgertest.NewAdmission(c.Genesis, name, name)
+	c.Leader.SubmitAdminAction(&record.Admit{Admission: admission}, func(_ uint64, err error) {
+		c.RequireSuccess(err)
+		isAdmitted = true
+	})
+	c.WaitUntil("the operator is admitted", 5*time.Second, func() bool { return isAdmitted })
+	c.Loop.Advance(time.Second)
+	c.StartOperator(name)
 }
