@@ -14,7 +14,7 @@ func (n *Node) ListMetrics() []machine.Sample {
 	query.AddSample("raft_term", "Current Raft term.", status.Term)
 	query.AddSample("raft_log_bytes", "Approximate size of the Raft log.", status.LogBytes)
 	query.AddSample("raft_fenced_peers", "Peers whose votes the replica ignores, because they are or were down.",
-		uint64(status.FencedPeerCount))
+		uint64(status.ExcludedPeerCount))
 	query.AddSample("ledger_entries", "Entries of the Merkle log.", view.Size)
 	query.AddSample("ledger_bytes", "Bytes of the ledger's rows, before the store's overhead.", view.Counters.StoredBytes)
 	if status.WaitingFor == "" { // Otherwise the view may be empty or old.

@@ -26,7 +26,7 @@ type catchUp struct {
 	term uint64
 	// cold means that target may be uncommitted, so it can disappear from all peers.
 	cold bool
-	// absent holds the replicas whose fences have admitted a cold rejoin.
+	// absent holds the replicas whose exclusions have admitted a cold rejoin.
 	absent replicaSet
 	// wasRunning means that this boot has rejoined already.
 	wasRunning bool
@@ -53,7 +53,7 @@ func (n *Node) startCatchUp(next *catchUp) {
 	n.catchUp = next
 	n.enterPhase(phaseCatchingUp)
 	if next.absent != 0 {
-		n.inheritFence(next.absent)
+		n.inheritExclusion(next.absent)
 	}
 	n.requestEntriesAfter(n.log.getLast())
 }
@@ -63,7 +63,7 @@ func (n *Node) startCatchUp(next *catchUp) {
 func (n *Node) suspendRaft(next *catchUp) {
 	n.raft, next.wasRunning = nil, true
 	for _, p := range n.peers {
-		n.distrustFences(p, nonce{}) // A state transfer may skip rejoin entries.
+		n.distrustExclusions(p, nonce{}) // A state transfer may skip rejoin entries.
 	}
 	n.startCatchUp(next)
 	n.setLeadership(Leadership{Term: n.log.term})

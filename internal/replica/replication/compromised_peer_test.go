@@ -49,8 +49,8 @@ func (c *testCluster) drawMessage(receiver *Node) body {
 		&stateChunk{id: id, sequence: drawNear(0), applied: drawEntryID(), final: drawBool()},
 		&summaryRequest{id: id, index: drawIndex()},
 		&summaryResponse{id: id, summary: stateSummary{applied: drawEntryID()}},
-		&probe{sendTime: c.clock.Now(), applied: drawEntryID(), fence: fence{replicas: replicaSet(drawNear(0))}},
-		&probeResponse{sendTime: c.drawDuration(c.clock.Now())}, &fenceReport{id: id},
+		&probe{sendTime: c.clock.Now(), applied: drawEntryID(), exclusion: exclusion{replicas: replicaSet(drawNear(0))}},
+		&probeResponse{sendTime: c.drawDuration(c.clock.Now())}, &exclusionReport{id: id},
 	}
 	return bodies[c.random.IntN(len(bodies))]
 }

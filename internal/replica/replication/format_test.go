@@ -13,7 +13,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		&raftMessage{messageType: 3, term: 2, entries: entries}, &announcement{phase: phaseRunning},
 		&pollRequest{id: 1}, &pollResponse{id: 1, last: genesisEntryID},
 		&logRequest{id: 1, target: genesisEntryID}, &logResponse{id: 1, entries: entries},
-		&probe{sendTime: 1}, &probeResponse{}, &fenceReport{}, &summaryRequest{}, &summaryResponse{},
+		&probe{sendTime: 1}, &probeResponse{}, &exclusionReport{}, &summaryRequest{}, &summaryResponse{},
 		&rebuildRequest{id: 1, payload: countKey}, &rebuildResponse{id: 1}, &failureReport{hasFailed: true},
 		&bootClaim{replica: 1}, &stateRequest{id: 1}, &stateChunk{id: 1, pairs: pairList{{countKey, []byte{1}}}},
 	} {

@@ -132,7 +132,7 @@ func (n *Node) hasCurrentReport(p *peer) bool {
 func (n *Node) sendProbe(p *peer) {
 	now := n.getUptime()
 	n.sendMessage(p, &probe{sendTime: now, Health: n.health.Health, isSlow: n.health.score > 0 || n.health.isDiskLow,
-		loadLatency: n.handover.loadLatency, fence: n.promiseFence(p, now), applied: n.applied})
+		loadLatency: n.handover.loadLatency, exclusion: n.promiseExclusion(p, now), applied: n.applied})
 }
 
 // getUptime returns the time since Start. Its results increase strictly, so they also order the probes.
@@ -150,7 +150,7 @@ func (n *Node) handleProbe(from *peer, m *probe) {
 
 func (n *Node) handleProbeResponse(from *peer, m *probeResponse) {
 	if h, now := &from.health, n.getUptime(); m.sendTime > h.answeredTime && m.sendTime < now {
-		if h.answeredTime == 0 { // From now on, the peer can hold a fence.
+		if h.answeredTime == 0 { // From now on, the peer can hold an exclusion.
 			defer n.sendProbes()
 		}
 		h.answeredTime = m.sendTime
@@ -175,7 +175,7 @@ func (n *Node) tickHealth() {
 }
 
 func (n *Node) sendProbes() {
-	n.updateFence()
+	n.updateExclusion()
 	for _, p := range n.peers {
 		if n.isReachable(p) {
 			n.sendProbe(p)

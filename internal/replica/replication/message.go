@@ -29,7 +29,7 @@ const (
 	kindStateChunk
 	kindProbe
 	kindProbeResponse
-	kindFenceReport
+	kindExclusionReport
 	kindSummaryRequest
 	kindSummaryResponse
 	kindRebuildRequest
@@ -66,8 +66,8 @@ func newBody(kind messageKind) body {
 		return &probe{}
 	case kindProbeResponse:
 		return &probeResponse{}
-	case kindFenceReport:
-		return &fenceReport{}
+	case kindExclusionReport:
+		return &exclusionReport{}
 	case kindSummaryRequest:
 		return &summaryRequest{}
 	case kindSummaryResponse:

@@ -79,7 +79,7 @@ type Node struct {
 	sourceError   error
 	transferCount int
 	divergence    divergence
-	fence         fence
+	exclusion     exclusion
 	health        healthState
 	handover      handoverState
 
@@ -240,8 +240,8 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 		n.handleProbe(p, m)
 	case *probeResponse:
 		n.handleProbeResponse(p, m)
-	case *fenceReport:
-		n.handleFenceReport(p, m)
+	case *exclusionReport:
+		n.handleExclusionReport(p, m)
 	case *summaryRequest:
 		n.handleSummaryRequest(p, m)
 	case *summaryResponse:

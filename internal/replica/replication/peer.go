@@ -54,12 +54,12 @@ type peer struct {
 	reportsSecondProcess bool
 
 	health peerHealth
-	// previousFence is the last fence of the boot before boot. See distrustFences for the other two fields.
-	previousFence   fence
-	unconfirmedBoot nonce
-	distrustTime    time.Duration
-	// fenceSendTimes holds, by ReplicaID-1, the time of the last probe to boot that fenced that replica, or zero.
-	fenceSendTimes [ReplicaCount]time.Duration
+	// previousExclusion is the last exclusion of the boot before boot. See distrustExclusions for the other two fields.
+	previousExclusion exclusion
+	unconfirmedBoot   nonce
+	distrustTime      time.Duration
+	// exclusionSendTimes holds, by ReplicaID-1, the time of the last probe to boot that excluded that replica, or zero.
+	exclusionSendTimes [ReplicaCount]time.Duration
 
 	// grant is the committed rejoin entry for boot. proposedTerm is the term in which the
 	// local replica last proposed one.
@@ -200,7 +200,7 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 	}
 	n.updateRejoinDeadline(p, m.phase)
 	p.phase, p.appliedIndex, p.reachableUntil = m.phase, m.appliedIndex, n.tickCount+reachabilityTicks
-	if n.fence.replicas.containsReplica(p.id) && !n.listDownReplicas().containsReplica(p.id) {
+	if n.exclusion.replicas.containsReplica(p.id) && !n.listDownReplicas().containsReplica(p.id) {
 		n.sendProbes() // The holders must confirm the withdrawal before they stop, which they may once p is ready.
 	}
 	n.proposeRejoins()
@@ -229,11 +229,11 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	}
 	p.boot, p.challenge, p.incarnationsVersion = boot, n.drawNonce(), 0
 	p.phase, p.grant, p.proposedTerm, p.failedCatchUpCount = phaseStopped, EntryID{}, 0, 0
-	p.previousFence = p.health.report.fence
+	p.previousExclusion = p.health.report.exclusion
 	if p.isDistrusted() && boot != p.unconfirmedBoot {
-		p.previousFence = fence{}
+		p.previousExclusion = exclusion{}
 	}
-	p.health, p.unconfirmedBoot, p.fenceSendTimes = newPeerHealth(), nonce{}, [ReplicaCount]time.Duration{}
+	p.health, p.unconfirmedBoot, p.exclusionSendTimes = newPeerHealth(), nonce{}, [ReplicaCount]time.Duration{}
 	p.closeOutgoingTransfer()
 	p.outgoingTransfer, p.unsentHeartbeat = nil, nil
 	n.markUnreachable(p)

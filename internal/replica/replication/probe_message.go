@@ -16,7 +16,7 @@ func transcodeDuration(c *wire.Codec, duration *time.Duration, limit time.Durati
 	*duration = time.Duration(nanoseconds)
 }
 
-// probe measures a round trip, and carries the sender's health and fence.
+// probe measures a round trip, and carries the sender's health and exclusion.
 type probe struct {
 	// sendTime is the sender's uptime.
 	sendTime time.Duration
@@ -24,7 +24,7 @@ type probe struct {
 	// isSlow means that the sender should not lead.
 	isSlow      bool
 	loadLatency time.Duration
-	fence       fence
+	exclusion   exclusion
 	applied     EntryID
 }
 
@@ -38,11 +38,11 @@ func (m *probe) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Cause)
 	c.Bool(&m.isSlow)
 	transcodeDuration(c, &m.loadLatency, 2*maxSample)
-	m.fence.Transcode(c)
+	m.exclusion.Transcode(c)
 	m.applied.Transcode(c)
 }
 
-// probeResponse also confirms that the probe's fence has replaced all earlier ones.
+// probeResponse also confirms that the probe's exclusion has replaced all earlier ones.
 type probeResponse struct {
 	sendTime time.Duration
 }
@@ -51,20 +51,20 @@ func (*probeResponse) getKind() messageKind { return kindProbeResponse }
 
 func (m *probeResponse) Transcode(c *wire.Codec) { transcodeDuration(c, &m.sendTime, math.MaxInt64) }
 
-// fenceReport precedes the pollResponse of a running replica. By ReplicaID-1, it holds each peer's confirmed boot,
-// and the last fence of the boot before that.
-type fenceReport struct {
-	id     uint64
-	boots  [ReplicaCount]nonce
-	fences [ReplicaCount]fence
+// exclusionReport precedes the pollResponse of a running replica. By ReplicaID-1, it holds each peer's confirmed boot,
+// and the last exclusion of the boot before that.
+type exclusionReport struct {
+	id         uint64
+	boots      [ReplicaCount]nonce
+	exclusions [ReplicaCount]exclusion
 }
 
-func (*fenceReport) getKind() messageKind { return kindFenceReport }
+func (*exclusionReport) getKind() messageKind { return kindExclusionReport }
 
-func (m *fenceReport) Transcode(c *wire.Codec) {
+func (m *exclusionReport) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.id)
 	for index := range m.boots {
 		c.Fixed(m.boots[index][:])
-		m.fences[index].Transcode(c)
+		m.exclusions[index].Transcode(c)
 	}
 }

@@ -68,7 +68,7 @@ func (n *Node) acknowledgeGrant() {
 		return
 	}
 	for _, p := range n.peers {
-		if !n.isFenced(p) {
+		if !n.isExcluded(p) {
 			n.sendMessage(p, &raftMessage{messageType: uint8(raftpb.MsgAppResp), term: c.target.Term,
 				entryID: EntryID{Index: c.target.Index}})
 		}
@@ -76,7 +76,7 @@ func (n *Node) acknowledgeGrant() {
 }
 
 func (n *Node) handleRaftMessage(from *peer, m *raftMessage) {
-	if n.phase != phaseRunning || n.isFenced(from) {
+	if n.phase != phaseRunning || n.isExcluded(from) {
 		return
 	}
 	if m.isReadQueryOrAnswer() {

@@ -38,7 +38,7 @@ type readQueue struct {
 	sentTime                        time.Duration
 	// requestDue means that another request must be sent.
 	requestDue bool
-	// skipsReadIndex is set from a confirmation by a witness until the next retransmission or leader change.
+	// skipsReadIndex is set from a confirmation by a confirmer until the next retransmission or leader change.
 	skipsReadIndex bool
 	timer          eventloop.Timer
 }
@@ -103,7 +103,7 @@ func (n *Node) submitReads() {
 	q.sentSequence++
 	// The leader responds to the current boot, even if an earlier one sent the request.
 	context := binary.BigEndian.AppendUint64(bytes.Clone(n.boot[:]), q.sentSequence)
-	n.sendReadQueries(context, !q.skipsReadIndex || now > q.sentTime+witnessRotationInterval)
+	n.sendReadQueries(context, !q.skipsReadIndex || now > q.sentTime+confirmerRotationInterval)
 	if !q.skipsReadIndex {
 		n.raft.ReadIndex(context)
 	}

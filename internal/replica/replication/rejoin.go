@@ -27,9 +27,9 @@ type rejoinState struct {
 type poll struct {
 	id        uint64
 	responses [ReplicaCount]*pollResponse
-	// absent holds the unreachable peers, for which fenceReports must substitute.
-	absent       replicaSet
-	fenceReports [ReplicaCount]*fenceReport
+	// absent holds the unreachable peers, for which exclusionReports must substitute.
+	absent           replicaSet
+	exclusionReports [ReplicaCount]*exclusionReport
 }
 
 // pollTally combines the responses to a poll.
@@ -139,7 +139,7 @@ func (n *Node) retryRejoin() {
 		return
 	}
 	if runningCount := n.countRunningPeers(); n.phase != phaseRejoining || runningCount >= QuorumSize ||
-		absent != 0 && runningCount < witnessCount {
+		absent != 0 && runningCount < minHolderCount {
 		n.rejoin.poll = nil
 		return
 	}
@@ -163,8 +163,8 @@ func (n *Node) describeLog(pollID uint64) *pollResponse {
 }
 
 func (n *Node) handlePollRequest(from *peer, m *pollRequest) {
-	if n.phase == phaseRunning && from.previousFence.replicas != 0 {
-		n.sendMessage(from, n.describeFences(m.id))
+	if n.phase == phaseRunning && from.previousExclusion.replicas != 0 {
+		n.sendMessage(from, n.describeExclusions(m.id))
 	}
 	n.sendMessage(from, n.describeLog(m.id))
 }
@@ -178,9 +178,9 @@ func (n *Node) findPoll(from *peer, id uint64) *poll {
 	return current
 }
 
-func (n *Node) handleFenceReport(from *peer, m *fenceReport) {
+func (n *Node) handleExclusionReport(from *peer, m *exclusionReport) {
 	if current := n.findPoll(from, m.id); current != nil {
-		current.fenceReports[from.id-1] = m
+		current.exclusionReports[from.id-1] = m
 	}
 }
 
@@ -197,9 +197,9 @@ func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
 	}
 	next, tally := n.evaluatePoll(current)
 	if next == nil && current.absent != 0 {
-		// A peer that has returned may have no fence. This is the poll that would complete if it were still down.
+		// A peer that has returned may have no exclusion. This is the poll that would complete if it were still down.
 		for _, p := range n.peers {
-			if current.fenceReports[p.id-1] == nil {
+			if current.exclusionReports[p.id-1] == nil {
 				current.absent |= 1 << p.id
 			}
 		}
@@ -227,8 +227,8 @@ func (n *Node) evaluatePoll(current *poll) (next *catchUp, tally pollTally) {
 	}
 	term, isAllowed := tally.decideTerm(QuorumSize)
 	if current.absent != 0 {
-		// The witnesses may be on a later, unused log, and lack what the absent replicas have committed.
-		isAllowed = !isDiscounted && !tally.last.isLogStart() && n.checkFences(current, tally)
+		// The holders may be on a later, unused log, and lack what the absent replicas have committed.
+		isAllowed = !isDiscounted && !tally.last.isLogStart() && n.checkExclusions(current, tally)
 	}
 	if !isAllowed {
 		return nil, tally

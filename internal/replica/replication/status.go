@@ -22,22 +22,22 @@ type Status struct {
 	LastIndex    uint64
 	// LogBytes is the approximate size of the Raft log.
 	LogBytes uint64
-	// FencedPeerCount is the number of peers whose Raft messages the replica drops, because they were down.
-	FencedPeerCount int
+	// ExcludedPeerCount is the number of peers whose Raft messages the replica drops, because they were down.
+	ExcludedPeerCount int
 }
 
 // GetStatus describes the replica.
 func (n *Node) GetStatus() Status {
 	return Status{
-		Leadership:      n.leadership,
-		Running:         n.phase == phaseRunning,
-		HasWithdrawn:    n.hasWithdrawn() && n.rebuild == nil,
-		IsInitialized:   n.log.initialized,
-		WaitingFor:      n.describeWait(),
-		AppliedIndex:    n.applied.Index,
-		LastIndex:       n.log.lastIndex,
-		LogBytes:        n.log.countBytes(),
-		FencedPeerCount: bits.OnesCount8(uint8(n.fence.replicas | n.listFencedReplicas())),
+		Leadership:        n.leadership,
+		Running:           n.phase == phaseRunning,
+		HasWithdrawn:      n.hasWithdrawn() && n.rebuild == nil,
+		IsInitialized:     n.log.initialized,
+		WaitingFor:        n.describeWait(),
+		AppliedIndex:      n.applied.Index,
+		LastIndex:         n.log.lastIndex,
+		LogBytes:          n.log.countBytes(),
+		ExcludedPeerCount: bits.OnesCount8(uint8(n.exclusion.replicas | n.listExcludedReplicas())),
 	}
 }
 
@@ -77,18 +77,18 @@ func (n *Node) describeWait() string {
 }
 
 func (n *Node) describeElection() string {
-	fenceText := "was down, and may vote once another replica confirms its return" +
+	exclusionText := "was down, and may vote once another replica confirms its return" +
 		n.describeUnreachable(n.peers, "; start one of %s, even with an empty disk")
 	for _, p := range n.peers {
-		if n.isReachable(p) && n.listFencedReplicas().containsReplica(p.id) {
-			return fmt.Sprintf("waiting for a leader: %s %s", n.getName(p.id), fenceText)
+		if n.isReachable(p) && n.listExcludedReplicas().containsReplica(p.id) {
+			return fmt.Sprintf("waiting for a leader: %s %s", n.getName(p.id), exclusionText)
 		}
 	}
 	runningCount := 1 + n.countRunningPeers()
 	text := fmt.Sprintf("waiting for a leader: %d of the %d replicas that an election needs are running and reachable%s",
 		min(runningCount, QuorumSize), QuorumSize, n.describeUnreachable(n.peers, "; unreachable: %s"))
-	if runningCount == QuorumSize { // Only the replica that has promised a fence knows whether it binds.
-		text += "; if this persists, one of the three " + fenceText
+	if runningCount == QuorumSize { // Only the replica that has promised an exclusion knows whether it binds.
+		text += "; if this persists, one of the three " + exclusionText
 	}
 	return text
 }

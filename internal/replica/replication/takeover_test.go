@@ -361,8 +361,8 @@ func TestLaterBootOfSameDiskCopyHasHigherNumberInSameGeneration(t *testing.T) {
 	}
 }
 
-// Isolated witnesses admit a process to which none objects. They hold every commit, so it loses none.
-func TestOldMachineThatIsolatedWitnessesAdmitLosesNoCommand(t *testing.T) {
+// Isolated holders admit a process to which none objects. They hold every commit, so it loses none.
+func TestOldMachineThatIsolatedHoldersAdmitLosesNoCommand(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.crashReplicas(ids[3:]...)
 	c.clock.Advance(time.Minute)

@@ -132,7 +132,7 @@ func TestRestartBesideAWithdrawnAndADownReplicaNeedsNoAdministrator(t *testing.T
 	}
 }
 
-func TestWithdrawnReplicaIsFencedAgainAfterEachOutageOfARollingRestart(t *testing.T) {
+func TestWithdrawnReplicaIsExcludedAgainAfterEachOutageOfARollingRestart(t *testing.T) {
 	for _, restartsWithdrawn := range []bool{false, true} {
 		t.Run(fmt.Sprintf("restarted=%v", restartsWithdrawn), func(t *testing.T) {
 			c, ids := startCluster(t, 1, Limits{})
@@ -155,7 +155,7 @@ func TestWithdrawnReplicaIsFencedAgainAfterEachOutageOfARollingRestart(t *testin
 }
 
 // A disk whose applied entry has another branch's term gets logMismatch from every source, and repeats its rejoin.
-func TestReplicaWhoseCatchUpsFailIsFenced(t *testing.T) {
+func TestReplicaWhoseCatchUpsFailIsExcluded(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.closesLinks = true
 	diverged, mismatchCount := ids[3], 0
@@ -182,7 +182,7 @@ func TestReplicaWhoseCatchUpsFailIsFenced(t *testing.T) {
 	c.waitForConvergence(ids...)
 }
 
-// runRollingRestart restarts each of quorum twice. Each outage lasts until the two witnesses have dropped their fences.
+// runRollingRestart restarts each of quorum twice. Each outage lasts until both holders have dropped their exclusions.
 func (c *testCluster) runRollingRestart(quorum []ReplicaID) {
 	for index := range 2 * len(quorum) {
 		restarted := quorum[index%len(quorum)]
@@ -194,7 +194,7 @@ func (c *testCluster) runRollingRestart(quorum []ReplicaID) {
 	}
 }
 
-func TestReplicaWhoseLaterCatchUpContinuesIsNotFenced(t *testing.T) {
+func TestReplicaWhoseLaterCatchUpContinuesIsNotExcluded(t *testing.T) {
 	for _, failureCount := range []int{1, 2, 3} {
 		t.Run(fmt.Sprint("failures=", failureCount), func(t *testing.T) {
 			c, ids := startCluster(t, 1, Limits{})
@@ -225,7 +225,7 @@ func TestReplicaWhoseLaterCatchUpContinuesIsNotFenced(t *testing.T) {
 }
 
 // Each source is refused only after 3 s, as after a state transfer.
-func TestReplicaWhoseLongCatchUpsFailIsFenced(t *testing.T) {
+func TestReplicaWhoseLongCatchUpsFailIsExcluded(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() == kindLogResponse }
 	c.crashReplicas(ids[3])
@@ -233,8 +233,8 @@ func TestReplicaWhoseLongCatchUpsFailIsFenced(t *testing.T) {
 	for index := range 40 {
 		c.clock.Advance(3 * time.Second)
 		c.getReplica(ids[3]).node.abandonSource()
-		if count := c.getReplica(ids[0]).node.GetStatus().FencedPeerCount; index >= 24 && count != 1 {
-			t.Fatalf("after %d sources, FencedPeerCount is %d, expected 1", index, count)
+		if count := c.getReplica(ids[0]).node.GetStatus().ExcludedPeerCount; index >= 24 && count != 1 {
+			t.Fatalf("after %d sources, ExcludedPeerCount is %d, expected 1", index, count)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (m *stoppingMiddleware) HandleDisconnect(peer signature.PublicKey) {
 	m.Node.HandleDisconnect(peer)
 }
 
-func TestStoppingReplicaFencesNoPeer(t *testing.T) {
+func TestStoppingReplicaExcludesNoPeer(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	replicas := c.ListNodes(cluster.RoleReferee)[:1]

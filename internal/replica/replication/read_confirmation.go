@@ -7,15 +7,15 @@ import (
 )
 
 // A follower confirms a read barrier in one round trip, where ReadIndex takes two. It asks the leader for its commit
-// index, and another follower, the witness, for its term. If all three are in one term after the request, no later
+// index, and another follower, the confirmer, for its term. If all three are in one term after the request, no later
 // leader had committed anything before it. See journal/reads.md.
 //
 // A query is a MsgReadIndex and its answer a MsgReadIndexResp, both with a context in place of Raft's entry. A follower
 // that reaches only the leader gets one answer, so it also uses ReadIndex until it has had both.
 
-// witnessRotationInterval is the longest gap between queries at which the witnesses take turns. The next query then
-// replaces a slow witness. After a longer gap, all are asked.
-const witnessRotationInterval = 20 * time.Millisecond
+// confirmerRotationInterval is the longest gap between queries at which the confirmers take turns. The next query then
+// replaces a slow confirmer. After a longer gap, all are asked.
+const confirmerRotationInterval = 20 * time.Millisecond
 
 // readAnswer is a peer's answer to the query with sequence. commitIndex is 0 unless the peer was the leader.
 type readAnswer struct {
@@ -26,24 +26,24 @@ func (m *raftMessage) isReadQueryOrAnswer() bool {
 	return len(m.entries) == 0 && (m.getType() == raftpb.MsgReadIndex || m.getType() == raftpb.MsgReadIndexResp)
 }
 
-// sendReadQueries asks the leader, and all witnesses or the next one.
-func (n *Node) sendReadQueries(context []byte, asksAllWitnesses bool) {
+// sendReadQueries asks the leader, and all confirmers or the next one.
+func (n *Node) sendReadQueries(context []byte, asksAllConfirmers bool) {
 	leader := n.getPeer(n.leadership.Leader)
 	if leader == nil {
 		return
 	}
-	var witnesses []*peer
+	var confirmers []*peer
 	for _, p := range n.peers {
 		if p != leader && n.isReachable(p) && p.phase == phaseRunning {
-			witnesses = append(witnesses, p)
+			confirmers = append(confirmers, p)
 		}
 	}
-	if !asksAllWitnesses && len(witnesses) > 0 {
-		witnesses = witnesses[n.reads.sentSequence%uint64(len(witnesses)):][:1]
+	if !asksAllConfirmers && len(confirmers) > 0 {
+		confirmers = confirmers[n.reads.sentSequence%uint64(len(confirmers)):][:1]
 	}
 	query := &raftMessage{messageType: uint8(raftpb.MsgReadIndex), context: context}
 	n.sendMessage(leader, query)
-	for _, p := range witnesses {
+	for _, p := range confirmers {
 		n.sendMessage(p, query)
 	}
 }
@@ -68,13 +68,13 @@ func (n *Node) handleReadMessage(from *peer, m *raftMessage) {
 	if leader == nil || leader.readAnswer.term != status.GetTerm() || leader.readAnswer.commitIndex == 0 {
 		return
 	}
-	var witnessedSequence uint64
+	var peerConfirmedSequence uint64
 	for _, p := range n.peers {
 		if p != leader && p.readAnswer.term == status.GetTerm() {
-			witnessedSequence = max(witnessedSequence, p.readAnswer.sequence)
+			peerConfirmedSequence = max(peerConfirmedSequence, p.readAnswer.sequence)
 		}
 	}
-	if sequence = min(witnessedSequence, leader.readAnswer.sequence); sequence > n.reads.confirmedSequence {
+	if sequence = min(peerConfirmedSequence, leader.readAnswer.sequence); sequence > n.reads.confirmedSequence {
 		n.reads.skipsReadIndex = true
 		n.reads.confirmBarriers(sequence, leader.readAnswer.commitIndex)
 		n.completeReads()

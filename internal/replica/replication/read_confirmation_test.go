@@ -16,7 +16,7 @@ func TestFollowerConfirmsAReadInOneRoundTrip(t *testing.T) {
 	for range 5 {
 		isConfirmed := c.readState(ids[1])
 		c.waitUntil("the read succeeds", 2*c.delay, func() bool { return *isConfirmed })
-		c.clock.Advance(witnessRotationInterval)
+		c.clock.Advance(confirmerRotationInterval)
 	}
 }
 
@@ -47,7 +47,7 @@ func TestOnlyAnswersOfOneTermToTheLatestQueryConfirmARead(t *testing.T) {
 	c.clock.Advance(tickInterval)
 	isConfirmed, earlierCount := c.readState(ids[1]), len(answers[ids[0]])
 	c.clock.Advance(tickInterval)
-	leader, witness, node := ids[0], ids[2], c.getReplica(ids[1]).node
+	leader, confirmer, node := ids[0], ids[2], c.getReplica(ids[1]).node
 	for name, corrupt := range map[string]func(m *raftMessage, from ReplicaID){
 		"no change":     nil,
 		"earlier query": func(m *raftMessage, from ReplicaID) { *m = *answers[from][0] },
@@ -55,10 +55,10 @@ func TestOnlyAnswersOfOneTermToTheLatestQueryConfirmARead(t *testing.T) {
 		"other boot":    func(m *raftMessage, _ ReplicaID) { m.context[0]++ },
 		"unsent query":  func(m *raftMessage, _ ReplicaID) { m.context[len(m.context)-2]++ },
 	} {
-		for _, corrupted := range []ReplicaID{leader, witness} {
+		for _, corrupted := range []ReplicaID{leader, confirmer} {
 			barriers := node.reads
 			barriers.barriers = slices.Clone(barriers.barriers)
-			for _, from := range []ReplicaID{leader, witness} {
+			for _, from := range []ReplicaID{leader, confirmer} {
 				answer := *answers[from][earlierCount]
 				answer.context = slices.Clone(answer.context)
 				if corrupt != nil && from == corrupted {
@@ -71,7 +71,7 @@ func TestOnlyAnswersOfOneTermToTheLatestQueryConfirmARead(t *testing.T) {
 				t.Errorf("with %q in the answer of replica %d, isConfirmed is %t", name, corrupted, *isConfirmed)
 			}
 			node.reads, *isConfirmed = barriers, false
-			node.getPeer(leader).readAnswer, node.getPeer(witness).readAnswer = readAnswer{}, readAnswer{}
+			node.getPeer(leader).readAnswer, node.getPeer(confirmer).readAnswer = readAnswer{}, readAnswer{}
 		}
 	}
 }

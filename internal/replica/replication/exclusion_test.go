@@ -37,7 +37,7 @@ func TestRestartsBesideDownReplicasNeedNoAdministrator(t *testing.T) {
 	}
 }
 
-func TestSilentReplicaIsFencedAfterTimeout(t *testing.T) {
+func TestSilentReplicaIsExcludedAfterTimeout(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.crashReplicas(ids[4])
 	c.runUnderLoad(downTicks*tickInterval + time.Second)
@@ -46,7 +46,7 @@ func TestSilentReplicaIsFencedAfterTimeout(t *testing.T) {
 	c.waitForConvergence(ids[:4]...)
 }
 
-func TestFenceBindsUntilAWitnessReleasesIt(t *testing.T) {
+func TestExclusionBindsUntilAHolderReleasesIt(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.closesLinks = true
 	c.partitionNetwork(ids[4])
@@ -58,8 +58,8 @@ func TestFenceBindsUntilAWitnessReleasesIt(t *testing.T) {
 	c.waitForConvergence(ids[2:]...)
 }
 
-// The witnesses receive the fence, but not the entries or the term that preceded it.
-func TestFenceProvesNothingToLaggingWitnesses(t *testing.T) {
+// The holders receive the exclusion, but not the entries or the term that preceded it.
+func TestExclusionProvesNothingToLaggingHolders(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.closesLinks = true
 	c.intercept = func(_, to ReplicaID, content body, _ func()) bool {
@@ -74,11 +74,11 @@ func TestFenceProvesNothingToLaggingWitnesses(t *testing.T) {
 	c.requireWaiting(ids[2], "waiting for "+testNames[min(ids[0], ids[1])-1])
 }
 
-// A boot that the witnesses never confirm rejoins through the leader, and commits without them.
-func TestFenceOfEarlierBootProvesNothing(t *testing.T) {
+// A boot that the holders never confirm rejoins through the leader, and commits without them.
+func TestExclusionOfEarlierBootProvesNothing(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.closesLinks = true
-	witnesses, restarted, returning := ids[:2], ids[2], ids[3:]
+	holders, restarted, returning := ids[:2], ids[2], ids[3:]
 	c.partitionNetwork(returning...)
 	c.runUnderLoad(time.Second)
 	c.crashReplicas(restarted)
@@ -87,12 +87,12 @@ func TestFenceOfEarlierBootProvesNothing(t *testing.T) {
 	if _, err := c.getReplica(c.waitForLeader(ids...)).node.TransferLeadership(returning[0]); err != nil {
 		t.Fatal(err)
 	}
-	for _, id := range witnesses {
+	for _, id := range holders {
 		c.blocked[id][restarted], c.blocked[restarted][id] = true, true
 	}
 	c.startReplicas(restarted)
 	c.runUnderLoad(time.Second)
-	c.partitionNetwork(witnesses...)
+	c.partitionNetwork(holders...)
 	c.commitCommands(returning[0], 3)
 	c.partitionNetwork(returning...)
 	c.replaceDisk(restarted, newEmptyDisk())
@@ -119,7 +119,7 @@ func TestPollIsDiscardedWhenPeerRestarts(t *testing.T) {
 	}
 }
 
-func TestReplicasWithoutProbesHoldNoFence(t *testing.T) {
+func TestReplicasWithoutProbesHoldNoExclusion(t *testing.T) {
 	c := newTestCluster(t, 1, Limits{})
 	c.closesLinks = true
 	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() > kindStateChunk }
@@ -131,16 +131,16 @@ func TestReplicasWithoutProbesHoldNoFence(t *testing.T) {
 	c.waitForConvergence(allReplicas...)
 }
 
-// The restarted replica has fenced one absent replica, and has committed with it through the other.
-func TestFenceMustCoverEveryAbsentReplica(t *testing.T) {
+// The restarted replica has excluded one absent replica, and has committed with it through the other.
+func TestExclusionMustCoverEveryAbsentReplica(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
-	leader, restarted, fenced, witnesses := ids[0], ids[1], ids[2], ids[3:]
-	c.blocked[fenced][restarted] = true
-	c.getReplica(restarted).node.HandleDisconnect(fenced)
+	leader, restarted, excluded, holders := ids[0], ids[1], ids[2], ids[3:]
+	c.blocked[excluded][restarted] = true
+	c.getReplica(restarted).node.HandleDisconnect(excluded)
 	c.runUnderLoad(time.Second)
-	c.partitionNetwork(witnesses...)
+	c.partitionNetwork(holders...)
 	c.commitCommands(leader, 3)
-	c.partitionNetwork(leader, fenced)
+	c.partitionNetwork(leader, excluded)
 	c.replaceDisk(restarted, newEmptyDisk())
 	c.startReplicas(restarted)
 	c.requireWaiting(restarted, "all five must compare")
@@ -164,7 +164,7 @@ func TestCopiedStateSurvivesLossOfBothSources(t *testing.T) {
 	c.waitForConvergence(ids...)
 }
 
-func TestFenceSurvivesRejoinEntryOfNextBoot(t *testing.T) {
+func TestExclusionSurvivesRejoinEntryOfNextBoot(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.closesLinks = true
 	c.crashReplicas(ids[3:]...)
@@ -177,7 +177,7 @@ func TestFenceSurvivesRejoinEntryOfNextBoot(t *testing.T) {
 	c.waitForConvergence(ids[:3]...)
 }
 
-func TestFenceSurvivesUncommittedEntryOfCrashedLeader(t *testing.T) {
+func TestExclusionSurvivesUncommittedEntryOfCrashedLeader(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.closesLinks = true
 	c.crashReplicas(ids[4])
@@ -193,7 +193,7 @@ func TestFenceSurvivesUncommittedEntryOfCrashedLeader(t *testing.T) {
 	c.waitForConvergence(ids[:4]...)
 }
 
-func TestFenceSurvivesLinksThatCloseOneByOne(t *testing.T) {
+func TestExclusionSurvivesLinksThatCloseOneByOne(t *testing.T) {
 	for _, isStopped := range []bool{false, true} {
 		t.Run(fmt.Sprintf("stopped=%v", isStopped), func(t *testing.T) {
 			c, ids := startCluster(t, 1, Limits{})
@@ -240,7 +240,7 @@ func TestRepeatedCrashesBesideDownReplicasNeedNoAdministrator(t *testing.T) {
 }
 
 // The second boot has an empty disk, so its own log does not bound what the first one has committed.
-func TestInheritedFenceProvesNothingToLaggingWitnesses(t *testing.T) {
+func TestInheritedExclusionProvesNothingToLaggingHolders(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.closesLinks = true
 	c.commitCommands(ids[0], 3)
@@ -252,16 +252,16 @@ func TestInheritedFenceProvesNothingToLaggingWitnesses(t *testing.T) {
 	c.startReplicas(ids[2])
 	c.expireObjectionTimeout(ids[2])
 	c.clock.Advance(500 * time.Millisecond)
-	held := c.getReplica(ids[0]).node.getPeer(ids[2]).health.report.fence
+	held := c.getReplica(ids[0]).node.getPeer(ids[2]).health.report.exclusion
 	absent := replicaSet(1<<ids[3] | 1<<ids[4])
 	lagging := pollTally{term: committed.Term, last: EntryID{Term: committed.Term, Index: committed.Index - 1}}
 	if held.replicas != absent || held.coversReplicas(absent, lagging) {
-		t.Fatalf("the witness holds the fence %+v, expected one of %b that is bounded by %v", held, absent, committed)
+		t.Fatalf("the holder holds the exclusion %+v, expected one of %b that is bounded by %v", held, absent, committed)
 	}
 }
 
-// The returning replica stopped first, so its previous boot has no fence of the lost one.
-func TestReturningReplicaDoesNotBlockRejoinByFence(t *testing.T) {
+// The returning replica stopped first, so its previous boot has no exclusion of the lost one.
+func TestReturningReplicaDoesNotBlockRejoinByExclusion(t *testing.T) {
 	for _, wipesDisk := range []bool{false, true} {
 		t.Run(fmt.Sprintf("wiped=%v", wipesDisk), func(t *testing.T) {
 			c, ids := startCluster(t, 1, Limits{})
@@ -285,14 +285,14 @@ func TestReturningReplicaDoesNotBlockRejoinByFence(t *testing.T) {
 	}
 }
 
-// The restarted replica has fenced the lost one, and has committed with it through the returning one.
-func TestFenceMustCoverReturningReplica(t *testing.T) {
+// The restarted replica has excluded the lost one, and has committed with it through the returning one.
+func TestExclusionMustCoverReturningReplica(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
-	returning, restarted, lost, witnesses := ids[0], ids[1], ids[2], ids[3:]
+	returning, restarted, lost, holders := ids[0], ids[1], ids[2], ids[3:]
 	c.blocked[lost][restarted] = true
 	c.getReplica(restarted).node.HandleDisconnect(lost)
 	c.runUnderLoad(time.Second)
-	c.partitionNetwork(witnesses...)
+	c.partitionNetwork(holders...)
 	c.commitCommands(returning, 3)
 	c.partitionNetwork(lost)
 	c.replaceDisk(restarted, newEmptyDisk())
@@ -350,29 +350,29 @@ func TestRestartedReplicaVotesAsSoonAsItIsReady(t *testing.T) {
 	}
 }
 
-// The witnesses stop before they confirm the withdrawal, so the fence binds. Its subject does not know of it.
-func TestStatusOfFencedReplicaNamesTheWitnessesToStart(t *testing.T) {
+// The holders stop before they confirm the withdrawal, so the exclusion binds. Its subject does not know of it.
+func TestStatusOfExcludedReplicaNamesTheHoldersToStart(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.closesLinks = true
-	restarted, witnesses := ids[2], ids[3:]
+	restarted, holders := ids[2], ids[3:]
 	c.crashReplicas(restarted)
 	c.clock.Advance(time.Second)
 	c.intercept = func(from, _ ReplicaID, content body, _ func()) bool {
-		return slices.Contains(witnesses, from) && content.getKind() == kindProbeResponse
+		return slices.Contains(holders, from) && content.getKind() == kindProbeResponse
 	}
 	c.startReplicas(restarted)
 	c.clock.Advance(time.Second)
-	c.crashReplicas(witnesses...)
+	c.crashReplicas(holders...)
 	c.intercept = nil
-	c.requireWaiting(restarted, "confirms its return; start one of "+testNames[slices.Min(witnesses)-1])
-	requireFencedPeerCount := func(expected int) {
+	c.requireWaiting(restarted, "confirms its return; start one of "+testNames[slices.Min(holders)-1])
+	requireExcludedPeerCount := func(expected int) {
 		t.Helper()
-		if actual := c.getReplica(ids[1]).node.GetStatus().FencedPeerCount; actual != expected {
-			t.Fatalf("FencedPeerCount is %d, expected %d", actual, expected)
+		if actual := c.getReplica(ids[1]).node.GetStatus().ExcludedPeerCount; actual != expected {
+			t.Fatalf("ExcludedPeerCount is %d, expected %d", actual, expected)
 		}
 	}
-	requireFencedPeerCount(1)
-	c.startReplicas(witnesses...)
+	requireExcludedPeerCount(1)
+	c.startReplicas(holders...)
 	c.waitForConvergence(ids...)
-	requireFencedPeerCount(0)
+	requireExcludedPeerCount(0)
 }
