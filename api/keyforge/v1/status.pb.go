@@ -487,8 +487,10 @@ type GetStatusResponse struct {
 	RecoveryPending bool `protobuf:"varint,36,opt,name=recovery_pending,json=recoveryPending,proto3" json:"recovery_pending,omitempty"`
 	// The recovery of restart_term was a last resort.
 	RecoveryAcceptedLoss bool `protobuf:"varint,37,opt,name=recovery_accepted_loss,json=recoveryAcceptedLoss,proto3" json:"recovery_accepted_loss,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// This response is from the leader, which serves reads. Not set for a local request.
+	Serving       bool `protobuf:"varint,38,opt,name=serving,proto3" json:"serving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -727,6 +729,13 @@ func (x *GetStatusResponse) GetRecoveryPending() bool {
 func (x *GetStatusResponse) GetRecoveryAcceptedLoss() bool {
 	if x != nil {
 		return x.RecoveryAcceptedLoss
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetServing() bool {
+	if x != nil {
+		return x.Serving
 	}
 	return false
 }
@@ -1391,8 +1400,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\xef\n" +
-	"\n" +
+	"prefixSize\"\x89\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1427,7 +1435,8 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\frestart_term\x18\" \x01(\x04R\vrestartTerm\x12D\n" +
 	"\x0frecovery_marker\x18# \x01(\v2\x1b.keyforge.v1.RecoveryMarkerR\x0erecoveryMarker\x12)\n" +
 	"\x10recovery_pending\x18$ \x01(\bR\x0frecoveryPending\x124\n" +
-	"\x16recovery_accepted_loss\x18% \x01(\bR\x14recoveryAcceptedLoss\x1a@\n" +
+	"\x16recovery_accepted_loss\x18% \x01(\bR\x14recoveryAcceptedLoss\x12\x18\n" +
+	"\aserving\x18& \x01(\bR\aserving\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b!\x10\"\"\x9c\x01\n" +

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
@@ -16,19 +15,19 @@ type pendingRead struct {
 }
 
 func (w *Witness) handleFence(replica int, request *message.FenceRequest) {
-	fence, isFence := request.Fence.Action.(*record.Fence)
+	fenceTerm, isFence := segment.GetFenceTerm(&request.Fence)
 	if !isFence {
 		return
 	}
 	if _, err := segment.VerifyFence(w.options.Authority, &request.Fence); err != nil {
-		w.sendFenceResponse(replica, fence.Term, err.Error())
+		w.sendFenceResponse(replica, fenceTerm, err.Error())
 		return
 	}
-	if fence.Term > w.accepted.term {
-		w.options.Logger.Warn("the administrators have fenced the referee", "term", fence.Term)
+	if fenceTerm > w.accepted.term {
+		w.options.Logger.Warn("the administrators have fenced the referee", "term", fenceTerm)
 	}
-	w.acceptTerm(fence.Term)
-	w.fenceTerms[replica] = fence.Term
+	w.acceptTerm(fenceTerm)
+	w.fenceTerms[replica] = fenceTerm
 	if w.writer.store == nil {
 		w.respondToFences()
 	}

@@ -51,6 +51,7 @@ func (s *server) GetStatus(
 		response.ConsistencyProof, _ = view.ProveConsistency(request.GetPrefixSize()) // Empty for a size out of range.
 	}
 	response.RestartTerm, response.RecoveryPending = view.GetTerm(), replica.IsRecoveryPending
+	response.Serving = hasLeader && leader == s.ownIndex && !request.GetLocal() && leadershipErr == nil
 	response.RecoveryAcceptedLoss = view.GetLatestRecovery().IsLossy
 	for _, problem := range replica.Problems {
 		response.Problems = append(response.Problems, convertProblem(problem))

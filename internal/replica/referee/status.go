@@ -44,7 +44,7 @@ func (n *Node) GetStatus() *status.Replica {
 		replica.AddNodeProblem(replica.Name, status.Blocking, certification.ForkRemedy, "%s", local.WaitingFor)
 	} else if waitingFor := local.WaitingFor; waitingFor != "" {
 		replica.AddProblem(status.Blocking,
-			"start or reconnect the replicas; if one is permanently lost, see `keyforge referee recover`", "%s", waitingFor)
+			"start or reconnect the replicas; if one is permanently lost, start it with an empty disk", "%s", waitingFor)
 	}
 	if n.term != nil && n.countConnectedCoordinators() == 0 {
 		replica.AddProblem(status.Degraded, "start a coordinator or check the network",

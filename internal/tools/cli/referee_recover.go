@@ -229,8 +229,7 @@ func waitForService(ctx context.Context, call *clientInvocation, restartTerm uin
 		attempt, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
 		status, err := call.client.GetStatus(attempt)
 		cancel()
-		if err == nil && status.GetLeader() == status.GetReplica() && !status.GetRecoveryPending() &&
-			status.GetRestartTerm() >= restartTerm {
+		if err == nil && status.GetServing() && status.GetRestartTerm() >= restartTerm {
 			return status
 		}
 		if !eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {

@@ -20,9 +20,15 @@ const actionRepeatInterval = 10 * time.Second
 // maxKnownStreamCount covers an operator that runs four times, with a stream and an audit each.
 const maxKnownStreamCount = 8
 
+// These subjects are not valid names of nodes.
+const (
+	lossSubject     = "/loss"
+	recoverySubject = "/recovery"
+)
+
 type actionRelay struct {
 	*Context
-	// indexBySubject locates the latest address of each node by its name, and the latest recovery by "/".
+	// indexBySubject locates the latest address of each node by its name, and the latest recovery of each kind.
 	indexBySubject map[string]uint64
 	// certified holds the messages for indexBySubject, once they are proved.
 	certified          []message.Message
@@ -69,8 +75,10 @@ func StartActionRelay(c *Context, isAwaitingRecovery func() bool) {
 func addAction(indexBySubject map[string]uint64, signed *record.SignedAction, index uint64) {
 	if address, _ := record.GetAddress(signed.Action); address != nil {
 		indexBySubject[address.Node] = index
+	} else if record.GetLossyRecovery(signed) != nil {
+		indexBySubject[lossSubject] = index
 	} else if record.GetRecovery(signed) != nil {
-		indexBySubject["/"] = index
+		indexBySubject[recoverySubject] = index
 	}
 }
 
@@ -137,7 +145,7 @@ func proveActions(
 		switch entry, err := log.ProveEntry(indexBySubject[subject]); {
 		case err != nil:
 			return nil, err
-		case subject == "/":
+		case subject == lossSubject || subject == recoverySubject:
 			branches = append(branches, &message.CertifiedAction{CertifiedEntry: *entry})
 		case isRestored:
 			addresses = append(addresses, &message.RestoredAddress{CertifiedEntry: *entry})
