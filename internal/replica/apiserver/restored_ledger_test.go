@@ -12,8 +12,9 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -57,12 +58,12 @@ func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
 
 // liftCreateSuspension commits alice's acceptance of the loss, as another of her hosts would.
 func (s *restorableService) liftCreateSuspension(t *testing.T) {
-	view, owner := s.fixture.GetView(), ledger.Owner{Tenant: "alice", VaultID: "lost"}
+	view, owner := s.fixture.GetView(), log.Owner{Tenant: "alice", VaultID: "lost"}
 	open := protocoltest.Require(view.GetVault(protocoltest.Require(view.ComputeVaultHash(owner)))).PlanOpen(group.Ed25519)
 	open.ProveDraw(view.Genesis.ClusterID, s.fixture.VRFKey)
-	command := ledger.NewCommand(time.Now(), open)
+	command := state.NewCommand(time.Now(), open)
 	command.Owner = &owner
-	if err := view.CheckCommand(command); !errors.Is(err, ledger.ErrLossNotAccepted) {
+	if err := view.CheckCommand(command); !errors.Is(err, state.ErrLossNotAccepted) {
 		t.Fatalf("the check of a create returned %v, expected ErrLossNotAccepted", err)
 	}
 	s.fixture.CommitBody(ledgertest.NewLossAcceptance(view, protocoltest.NewKey("alice")))

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -95,13 +95,13 @@ func (s *server) GetStatus(
 	return response, nil
 }
 
-func getOperatorState(operator *ledger.Operator) keyforgev1.OperatorState {
+func getOperatorState(operator *state.Operator) keyforgev1.OperatorState {
 	switch {
-	case operator.Status == ledger.StatusEjected:
+	case operator.Status == state.StatusEjected:
 		return keyforgev1.OperatorState_OPERATOR_STATE_EJECTED
-	case operator.Status == ledger.StatusRetired:
+	case operator.Status == state.StatusRetired:
 		return keyforgev1.OperatorState_OPERATOR_STATE_RETIRED
-	case operator.Status == ledger.StatusRetiring:
+	case operator.Status == state.StatusRetiring:
 		return keyforgev1.OperatorState_OPERATOR_STATE_RETIRING
 	case operator.GetCurrentEpoch() == nil:
 		return keyforgev1.OperatorState_OPERATOR_STATE_UNREGISTERED

@@ -2,8 +2,11 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
@@ -21,13 +24,12 @@ func CopyDisk(
 	view := loaded.GetView()
 	endSize, err := findTrustedSize(disk, view, witnessed)
 	for size := rebuilder.GetView().Size; size < endSize && err == nil; size = rebuilder.GetView().Size {
-		var copied *ledger.Segment
-		if copied, err = ledger.ReadStoredSegment(disk.State, size, ledger.SegmentBytes); err != nil {
+		var copied *log.Segment
+		if copied, err = query.ReadStoredSegment(disk.State, size, endSize, ledger.SegmentBytes); err != nil {
 			break
 		}
-		copied.Entries = copied.Entries[:min(uint64(len(copied.Entries)), endSize-size)]
 		if len(copied.Entries) == 0 {
-			return 0, ledger.ErrNotFound
+			return 0, fmt.Errorf("the disk lacks ledger index %d", size)
 		}
 		if err = rebuilder.AddSegment(copied); err == nil {
 			err = ctx.Err()

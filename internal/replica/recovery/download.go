@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -150,7 +150,7 @@ func (r *Reader) handlePieceChunk(w *witness, chunk *message.PieceChunk) {
 func (r *Reader) decodeSegment(s *storedSegment) {
 	pieces := s.pieces
 	s.isDecoding, s.pieces = true, nil
-	var entries []ledger.Entry
+	var entries []log.Entry
 	var err error
 	r.options.Loop.Offload(func() { entries, err = decodeEntries(r.options.Keys, &s.header, pieces) }, func() {
 		s.isDecoding, s.entries, s.decodingErr = false, entries, err
@@ -158,12 +158,12 @@ func (r *Reader) decodeSegment(s *storedSegment) {
 	})
 }
 
-func decodeEntries(keys *segment.Keys, header *segment.Header, pieces []*segment.Piece) ([]ledger.Entry, error) {
+func decodeEntries(keys *segment.Keys, header *segment.Header, pieces []*segment.Piece) ([]log.Entry, error) {
 	plaintext, err := keys.Decode(header, pieces)
 	if err != nil {
 		return nil, err
 	}
-	var decoded ledger.Segment
+	var decoded log.Segment
 	if err := wire.Decode(plaintext, &decoded); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -208,7 +209,7 @@ func (r *Reader) runStep() {
 
 func (r *Reader) addEntries(next *choice) {
 	r.isAdding = true
-	added := &ledger.Segment{Start: r.view.Size, Entries: next.source.getEntries(r.view.Size, next.endSize)}
+	added := &log.Segment{Start: r.view.Size, Entries: next.source.getEntries(r.view.Size, next.endSize)}
 	var err error
 	r.options.Loop.Offload(func() { err = r.options.Rebuilder.AddSegment(added) }, func() {
 		r.isAdding, r.view = false, r.options.Rebuilder.GetView()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
@@ -138,7 +139,7 @@ func TestRestoreFollowsAChangeOfTheWitnessSet(t *testing.T) {
 
 func TestRestoreToleratesLyingWitnesses(t *testing.T) {
 	for name, change := range map[string]func(*refereetest.Message) bool{
-		"silence": func(m *refereetest.Message) bool { m.IsDropped = true; return true },
+		"silence":         func(m *refereetest.Message) bool { m.IsDropped = true; return true },
 		"omitted headers": changeContent(func(page *message.HeaderList) { page.Headers = nil }),
 		"endless listing": changeContent(func(page *message.HeaderList) {
 			page.IsComplete, page.NextCursor = false, page.Request.Cursor+1
@@ -295,7 +296,7 @@ func TestRestoreRefusesAUsedOrUnsignedFence(t *testing.T) {
 	used.Action.(*record.Fence).Term = c.Leader.GetView().GetTerm()
 	c.DestroyReplicas()
 	unsigned := c.SignFence()
-	unsigned.Approvals = unsigned.Approvals[:1]
+	unsigned.Approvals = nil
 	used = ledgertest.SignCurrentAction(c.Genesis.GetAuthority(), used.Action)
 	for expected, fence := range map[string]*record.SignedAction{"have a later fence": earlier, "already used": used,
 		"refused the fence": unsigned} {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
@@ -24,7 +24,7 @@ type storedSegment struct {
 	pieces     []*segment.Piece
 	isDecoding bool
 	// entries or decodingErr is set once the pieces are decoded.
-	entries     []ledger.Entry
+	entries     []log.Entry
 	decodingErr error
 	// matchedSize is the size up to which the segment is known to equal the ledger, or 0.
 	matchedSize uint64
@@ -53,7 +53,7 @@ func (s *storedSegment) findHolder(w *witness) *holder {
 }
 
 // getEntries returns those from ledger index startSize to endSize - 1 of a decoded segment.
-func (s *storedSegment) getEntries(startSize, endSize uint64) []ledger.Entry {
+func (s *storedSegment) getEntries(startSize, endSize uint64) []log.Entry {
 	return s.entries[startSize-s.header.Start.Size : endSize-s.header.Start.Size]
 }
 

@@ -23,7 +23,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
@@ -97,7 +97,7 @@ func RunWithMiddleware(
 			}
 			pendingRecoveries <- authorization
 		},
-		OnSessionClosed: func(state ledger.SessionState, duration time.Duration) {
+		OnSessionClosed: func(state state.SessionState, duration time.Duration) {
 			durations.WithLabelValues(state.String()).Observe(duration.Seconds())
 		}})
 	if err != nil {

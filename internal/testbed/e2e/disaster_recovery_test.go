@@ -91,7 +91,7 @@ func TestPowerLossAndLossOfAllDisksUnderLoadLosesNothing(t *testing.T) {
 		f.getPath("recovery.pem"))
 	checkClosed := func() error {
 		vault, err := f.Administrator.GetVault(f.ctx, closed.VaultID)
-		if err == nil && vault.GetState() != keyforgev1.VaultState_VAULT_STATE_CLOSED {
+		if err == nil && vault.GetState() != "closed" {
 			return fmt.Errorf("the vault's state is %v, expected it to be closed", vault.GetState())
 		}
 		return err

@@ -15,7 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -129,9 +129,9 @@ func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administr
 		if signed := change.GetSignedAction(); signed != nil {
 			switch action := signed.Action.(type) {
 			case *record.SetAddress:
-				return ledger.ValidateAddress(action, c.genesis)
+				return state.ValidateAddress(action, c.genesis)
 			case *record.MoveNode:
-				return ledger.ValidateAddress(&action.SetAddress, c.genesis)
+				return state.ValidateAddress(&action.SetAddress, c.genesis)
 			case *record.Retire:
 				operatorNames = append(operatorNames, action.Operator)
 			}

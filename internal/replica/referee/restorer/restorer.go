@@ -9,6 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -34,8 +35,8 @@ type PendingRecoveryChanged struct{ Authorization *record.SignedAction }
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	GetAuthority() *protocol.Authority
-	GetLatestRecovery() ledger.LossyRecovery
-	GetRegistry() *ledger.Registry
+	GetLatestRecovery() state.Recovery
+	GetRegistry() *state.Registry
 	GetSize() uint64
 }
 
@@ -131,7 +132,7 @@ func (r *restorer) proposeNext(recovery *pendingRecovery) {
 		return
 	}
 	r.ProposeCommand(r.NewCommand(change), func(_ uint64, err error) {
-		if _, isRejection := errors.AsType[*ledger.Rejection](err); isRejection {
+		if _, isRejection := errors.AsType[*state.Rejection](err); isRejection {
 			r.proposeRecovery(recovery)
 		} else {
 			recovery.isProposing = false
@@ -143,9 +144,9 @@ func (r *restorer) proposeRecovery(recovery *pendingRecovery) {
 	// The authorization was accepted before its expiry, and the rebuild may have taken longer.
 	authorization := recovery.authorization
 	proposed := record.Record{Time: min(record.NewTimestamp(r.WallClock()), authorization.Expiry), Body: authorization}
-	r.ProposeCommand(&ledger.Command{Record: proposed}, func(_ uint64, err error) {
+	r.ProposeCommand(&state.Command{Record: proposed}, func(_ uint64, err error) {
 		recovery.isProposing = false
-		if _, isRejection := errors.AsType[*ledger.Rejection](err); isRejection {
+		if _, isRejection := errors.AsType[*state.Rejection](err); isRejection {
 			recovery.rejection = err
 		}
 	})
