@@ -16,17 +16,21 @@ const (
 	socketWriteTimeout = 30 * time.Second
 )
 
-// deadlineWriter restarts a timeout at each write, so that a response ends only if its caller stops reading.
+// deadlineWriter limits the duration of each write, so that a response ends only if its caller stops reading. No
+// deadline is set between writes, because HTTP/2 would reset the idle stream.
 type deadlineWriter struct {
 	http.ResponseWriter
 	timeout time.Duration
 }
 
+func (w *deadlineWriter) setDeadline(deadline time.Time) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline) // If it fails, so does the write.
+}
+
 func (w *deadlineWriter) Write(data []byte) (total int, _ error) {
+	defer w.setDeadline(time.Time{})
 	for part := range slices.Chunk(data, maxWriteSize) {
-		if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(w.timeout)); err != nil {
-			return total, err
-		}
+		w.setDeadline(time.Now().Add(w.timeout))
 		count, err := w.ResponseWriter.Write(part)
 		total += count
 		if err != nil {
@@ -44,6 +48,8 @@ func (w *deadlineWriter) WriteHeader(status int) {
 
 // Flush implements http.Flusher, which Connect requires for a stream.
 func (w *deadlineWriter) Flush() {
+	w.setDeadline(time.Now().Add(w.timeout))
+	defer w.setDeadline(time.Time{})
 	_ = http.NewResponseController(w.ResponseWriter).Flush() // The next Write reports the error.
 }
 
@@ -54,6 +60,7 @@ func (w *deadlineWriter) waitUntilSent(request *http.Request) {
 		w.Header().Set("Content-Length", "0") // It has no effect once the handler has written.
 		w.Flush()
 	}
+	w.setDeadline(time.Now().Add(w.timeout)) // The server writes the rest once the handler has returned.
 }
 
 // Unwrap serves http.ResponseController.
