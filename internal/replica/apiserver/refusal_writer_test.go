@@ -52,7 +52,10 @@ func TestBurstOfRefusalsIsBoundedWhileAResetHoldsTheMutex(t *testing.T) {
 		}
 	}
 	other := refuseRequests(1)
-	time.Sleep(100 * time.Millisecond) // The request usually arrives while the limit is reached.
+	// The other request must arrive while the limit is reached. It then waits for the mutex, or is dropped.
+	for writer.runningCount.Load() <= limit && !other.isClosed.Load() {
+		time.Sleep(time.Millisecond)
+	}
 	writer.mutex.Unlock()
 	handlers.Wait()
 	if !flooding.isClosed.Load() || other.isClosed.Load() {
