@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,17 +14,16 @@ import (
 )
 
 const (
-	// maxPendingHandshakes bounds the memory and the descriptors that unauthenticated peers hold.
-	maxPendingHandshakes = 512
+	// MaxHandshakeCount is the default of Options.MaxHandshakeCount.
+	MaxHandshakeCount = 512
 	// minHandshakeTime is how long a handshake may run before a new connection can evict it.
 	minHandshakeTime = time.Second
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-var errEvicted = fmt.Errorf("the handshake was the oldest of %d pending ones and took more than %s",
-	maxPendingHandshakes, minHandshakeTime)
+var errEvicted = fmt.Errorf("the handshake was the oldest pending one and took more than %s", minHandshakeTime)
 
-// handshakeSlot is one of maxPendingHandshakes slots, which connections use in rotation.
+// handshakeSlot is one of Options.MaxHandshakeCount slots, which connections use in rotation.
 type handshakeSlot struct {
 	start  time.Time
 	done   <-chan struct{}
@@ -47,7 +47,7 @@ func (s *handshakeSlot) acquireSlot(parent context.Context) (context.Context, co
 
 func (e *Endpoint) acceptLinks(listener net.Listener) {
 	config := configureLinkTLS(e.options.Identity.NewServerConfig())
-	slots := make([]handshakeSlot, maxPendingHandshakes)
+	slots := make([]handshakeSlot, cmp.Or(e.options.MaxHandshakeCount, MaxHandshakeCount))
 	for index := 0; ; index = (index + 1) % len(slots) {
 		tcpConn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {

@@ -103,7 +103,7 @@ func TestReplicationMessageCanReachSecondProcess(t *testing.T) {
 func TestOldestLinkOfOneIdentityIsReplaced(t *testing.T) {
 	server := startNode(t, 1)
 	oldest, _ := dialRaw(t, server, 2)
-	for count := 1; count <= maxLinksPerPeer; count++ {
+	for count := 1; count <= MaxLinksPerPeer; count++ {
 		server.waitForEvents(t, count, 0)
 		dialRaw(t, server, 2)
 	}
@@ -233,7 +233,7 @@ func TestSilentLinkClosesAndIdleOrBlockedLinkStays(t *testing.T) {
 
 func TestIdleConnectionsCannotOccupyAllHandshakeSlots(t *testing.T) {
 	server := startNode(t, 1)
-	for range maxPendingHandshakes {
+	for range MaxHandshakeCount {
 		conn, err := net.Dial("tcp", server.GetAddress())
 		if err != nil {
 			t.Fatal(err)

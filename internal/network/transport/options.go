@@ -88,6 +88,8 @@ type Options struct {
 	OnDialed func(name, address string)
 	// RelayListener, if set, accepts the connections that other nodes relay to this one.
 	RelayListener net.Listener
+	// MaxHandshakeCount bounds the memory and the file descriptors that unauthenticated peers hold.
+	MaxHandshakeCount int
 	// Logger and Metrics may be nil.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	// maxLinksPerPeer admits two copies of an operator, each with one link not yet detected as closed.
-	maxLinksPerPeer = 4
+	// MaxLinksPerPeer admits two copies of an operator, each with one link not yet detected as closed.
+	MaxLinksPerPeer = 4
 	// burstsPerSecond sets a peer's burst to a quarter of a second of its rate.
 	burstsPerSecond = 4
 	// acceptsPerSecond limits the links that one identity can open, and so its HandleConnect calls.
 	acceptsPerSecond = 10
 )
 
-var errReplaced = fmt.Errorf("the peer opened more than %d links, and this one was the oldest", maxLinksPerPeer)
+var errReplaced = fmt.Errorf("the peer opened more than %d links, and this one was the oldest", MaxLinksPerPeer)
 
 // peerState is what an endpoint keeps per identity key.
 type peerState struct {
@@ -115,7 +115,7 @@ func (e *Endpoint) addLink(l *link) {
 	defer peer.eventMutex.Unlock()
 	e.mutex.Lock()
 	peer.links = append(slices.Clone(peer.links), l)
-	if excess := len(peer.links) - maxLinksPerPeer; excess > 0 {
+	if excess := len(peer.links) - MaxLinksPerPeer; excess > 0 {
 		peer.links[excess-1].abortLink(errReplaced)
 	}
 	e.mutex.Unlock()

@@ -20,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/host"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -53,6 +54,8 @@ type Authorizer func(signature.PublicKey) (transport.Role, error)
 type Options struct {
 	Node      *config.Node
 	Telemetry *telemetry.Telemetry
+	// DataDirectory is empty for a coordinator.
+	DataDirectory string
 	// Referees and Coordinators are the peers to dial.
 	Referees, Coordinators []config.Peer
 	// Listen and Authorize are those of transport.Options.
@@ -72,6 +75,9 @@ type Process struct {
 	// Sender is the one that the state machine must use.
 	Sender   message.Sender
 	Endpoint *transport.Endpoint
+	Host     *host.Monitor
+	// replicaName is empty unless the node is a replica.
+	replicaName string
 	// AuthorityStore writes NAME.authority, and repeats a failed write until cancelRetries is called.
 	AuthorityStore *authorityfile.Store
 	cancelRetries  context.CancelFunc
@@ -109,6 +115,9 @@ func Open(options Options) (*Process, error) {
 	if s.Keys, err = identity.ReadKeyFile(options.Node.KeyFile); err != nil {
 		return nil, err
 	}
+	if err := s.openHostMonitor(options); err != nil {
+		return nil, err
+	}
 	authorityPath := filepath.Join(filepath.Dir(options.Node.KeyFile), options.Node.Name+".authority")
 	retries, cancelRetries := context.WithCancel(context.Background())
 	s.Authority, s.cancelRetries = protocol.NewAuthorityTracker(s.Genesis), cancelRetries
@@ -135,7 +144,8 @@ func Open(options Options) (*Process, error) {
 		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
 		Authorize: s.translateAuthorization(options.Authorize), Logger: s.Logger, Metrics: options.Telemetry.Registry,
 		KeepaliveInterval: time.Second, IsOperator: options.Listen == "", DialRelay: dialRelay,
-		RelayListener: s.relayListener, OnDialed: s.handleDialedLink, IsReplica: options.ConnectAPI != nil,
+		MaxHandshakeCount: s.Host.PlanDescriptors().HandshakeCount,
+		RelayListener:     s.relayListener, OnDialed: s.handleDialedLink, IsReplica: options.ConnectAPI != nil,
 	})
 	if err != nil {
 		return nil, err
@@ -172,6 +182,10 @@ func (s *Process) Run(ctx context.Context, node message.Handler) {
 		s.Logger.Info("learned an authority change", "number", authority.Number)
 		go s.Loop.Do(func() { handler.applyAuthority() }) // The caller may be inside the loop.
 	})
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	firstNotice := s.checkHost(new(message.HostNotice)) // No node is ready before its status has the result.
+	watcher.Go(func() { s.watchHost(ctx, node, firstNotice) })
 	s.Loop.Do(func() {
 		for id := range s.peers {
 			s.dialPeer(id)

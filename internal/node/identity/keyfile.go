@@ -162,34 +162,53 @@ func ReadKeyFile(path string) (*KeyFile, error) {
 // result. It holds an exclusive lock throughout, so processes that share the file see each other's
 // updates. If update returns an error, the file is unchanged.
 func UpdateKeyFile(path string, update func(*KeyFile) error) (*KeyFile, error) {
+	var keys *KeyFile
+	if err := replaceKeyFile(path, func(path string) (_ []byte, err error) {
+		if keys, err = ReadKeyFile(path); err != nil {
+			return nil, err
+		}
+		if err := update(keys); err != nil {
+			return nil, err
+		}
+		// An unchanged file is also rewritten: its last writer may have crashed before the directory sync.
+		return keys.Encode()
+	}); err != nil {
+		return nil, err
+	}
+	return keys, nil
+}
+
+// RewriteKeyFile replaces the key file at path by one with the same bytes, to learn whether UpdateKeyFile can.
+func RewriteKeyFile(path string) error {
+	return replaceKeyFile(path, func(path string) ([]byte, error) { return fileio.ReadFile(path, MaxKeyFileSize) })
+}
+
+// ErrKeyFileNotReplaced wraps the errors of the host's file system. The key file then has its old or its new content,
+// and the write may be repeated.
+var ErrKeyFileNotReplaced = errors.New("the key file cannot be replaced")
+
+// replaceKeyFile calls buildContent with the file's resolved path, while it holds the file's lock.
+func replaceKeyFile(path string, buildContent func(path string) ([]byte, error)) error {
 	// The rename must replace the target of a symbolic link, or erased secrets would remain there.
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
-		return nil, fmt.Errorf("read key file: %w", err)
+		return fmt.Errorf("read key file: %w", err)
 	}
 	lock, err := fileio.LockFile(path + ".lock")
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("%w: %w", ErrKeyFileNotReplaced, err)
 	}
 	defer lock.Close()
 	// A writer that crashed may have left a copy of secrets that have since been erased.
 	if err := fileio.RemoveTemporaryFiles(path); err != nil {
-		return nil, err
+		return fmt.Errorf("%w: %w", ErrKeyFileNotReplaced, err)
 	}
-	keys, err := ReadKeyFile(path)
+	content, err := buildContent(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := update(keys); err != nil {
-		return nil, err
-	}
-	content, err := keys.Encode()
-	if err != nil {
-		return nil, err
-	}
-	// An unchanged file is also rewritten: its last writer may have crashed before the directory sync.
 	if err := fileio.ReplaceFile(path, content, 0o600); err != nil {
-		return nil, err
+		return fmt.Errorf("%w: %w", ErrKeyFileNotReplaced, err)
 	}
-	return keys, nil
+	return nil
 }

@@ -15,15 +15,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 )
 
 const (
 	requestHeaderTimeout = 5 * time.Second
-	idleTimeout          = 2 * time.Minute
 	maxHeaderSize        = 16 << 10
 	maxConcurrentScrapes = 4
+	// maxConnectionCount keeps the listener's clients from taking the file descriptors of the node's storage.
+	maxConnectionCount = 32
 )
 
 // ErrNeverReady is wrapped by the readiness error of a node that waiting cannot make ready, such as
@@ -105,12 +107,12 @@ func (t *Telemetry) startServer(settings config.Telemetry) error {
 	server := &http.Server{
 		Handler:           t.newHandler(settings.Pprof),
 		ReadHeaderTimeout: requestHeaderTimeout,
-		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
 		ErrorLog:          slog.NewLogLogger(t.Logger.Handler(), slog.LevelWarn),
 	}
+	server.SetKeepAlivesEnabled(false) // Idle connections would keep probes waiting at maxConnectionCount.
 	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(netutil.LimitListener(listener, maxConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
 			t.Logger.Error("telemetry listener failed", "error", err)
 		}
 	}()

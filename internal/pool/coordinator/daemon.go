@@ -58,6 +58,7 @@ func RunWithMiddleware(
 		Authority: process.Authority,
 		OnDirectory: func(directory *message.Directory) {
 			process.ApplyDirectory(directory)
+			process.SetOperatorCount(len(directory.Operators))
 			for _, removed := range operators.replaceKeys(directory.Operators) {
 				process.Endpoint.Disconnect(removed)
 			}

@@ -14,7 +14,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/cpuload"
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
@@ -37,7 +36,7 @@ func RunWithMiddleware(
 	go tuneGarbageCollector(ctx)
 	process, err := daemon.Open(daemon.Options{
 		Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Coordinators: settings.Coordinators,
-		Middleware: middleware,
+		Middleware: middleware, DataDirectory: settings.DataDirectory,
 	})
 	if err != nil {
 		return err
@@ -63,10 +62,8 @@ func RunWithMiddleware(
 		node, err = NewNode(ctx, Options{
 			Name: settings.Name, Genesis: process.Genesis, Authority: process.Authority, Keys: process.Keys,
 			AuthorityStore: process.AuthorityStore, Database: database,
-			UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
-				return identity.UpdateKeyFile(settings.KeyFile, update)
-			},
-			Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
+			UpdateKeyFile: process.Host.UpdateKeyFile,
+			Loop:          process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
 			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor, IsReceiving: process.IsReceiving,
 			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
@@ -85,7 +82,7 @@ func RunWithMiddleware(
 	if err != nil {
 		return err
 	}
-	local := service{loop: process.Loop, node: node, checkLink: process.CheckLink}
+	local := service{loop: process.Loop, node: node, checkLink: process.CheckLink, host: process.Host}
 	t.SetReadinessCheck(local.checkReadiness)
 	t.Registry.MustRegister(newStatusCollector(local.readStatus))
 	served := make(chan error, 1)

@@ -15,6 +15,7 @@ import (
 
 const (
 	registrationRetryInterval = time.Second
+	keyFileRetryInterval      = 5 * time.Second
 	// rotationCheckInterval bounds the effect of a change of the wall clock on the rotation schedule.
 	rotationCheckInterval = time.Minute
 	// Scheduled rotations pause at maxScheduledEpochCount epochs that are not retired. The rest of the ledger's limit of
@@ -218,8 +219,9 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		isMissing := !stored.hasEpoch(registration.Epoch, registration.ExchangeKey)
 		if stored.findUnregistered(next.Epoch-1) == nil && (mustRotate || mustReplace && isMissing) {
 			keys.Epochs = append(keys.Epochs, next)
-			isCreated, isReplacement = true, isMissing && registration.Epoch > 0
 		}
+		isCreated = slices.Contains(keys.Epochs, next) // A write that reported a failure may have stored it.
+		isReplacement = isCreated && isMissing && registration.Epoch > 0
 		keys.Epochs = slices.DeleteFunc(keys.Epochs, func(e identity.EpochSecret) bool {
 			return slices.Contains(erasable, e.Epoch)
 		})
@@ -228,7 +230,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 	var err error
 	rotationCount := m.lost.rotationCount
 	m.isUpdating, m.erasing = true, erasable
-	m.node.loop.Offload(func() {
+	write := func() {
 		if len(erasable) > 0 {
 			if err = options.Database.Sync(); err != nil {
 				return
@@ -238,7 +240,14 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		if keys, err = options.UpdateKeyFile(update); err == nil {
 			set = newEpochSet(options.Genesis.ClusterID, keys, set)
 		}
-	}, func() {
+	}
+	var finishWrite func()
+	finishWrite = func() {
+		// The operator keeps signing with its stored shares. It uses no new secret and reports no erasure meanwhile.
+		if errors.Is(err, identity.ErrKeyFileNotReplaced) {
+			m.timer = m.node.loop.Schedule(keyFileRetryInterval, func() { m.node.loop.Offload(write, finishWrite) })
+			return
+		}
 		if err != nil {
 			m.node.stopOnError(fmt.Errorf("update the key file: %w", err))
 			return
@@ -261,7 +270,8 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		}
 		m.node.stream.rewindForRestoredEpochs()
 		m.reconcileEpochs()
-	})
+	}
+	m.node.loop.Offload(write, finishWrite)
 }
 
 // listMissingEpochs returns the registered epochs that are not retired and not in the key file.

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/host"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -25,6 +26,7 @@ type service struct {
 	loop      *eventloop.Real
 	node      *Node
 	checkLink func(signature.PublicKey) error
+	host      *host.Monitor
 }
 
 // ConvertToExport returns the share as `share export` prints it, including its secret.
@@ -48,7 +50,12 @@ func (s service) checkReadiness() error {
 
 // readStatus returns nil if the loop is closed.
 func (s service) readStatus() (status *control.Status) {
-	s.loop.Do(func() { status = s.node.GetStatus() })
+	s.loop.Do(func() {
+		status = s.node.GetStatus()
+		for _, shortage := range s.host.GetShortages() {
+			status.Warnings = append(status.Warnings, shortage.Description)
+		}
+	})
 	return status
 }
 

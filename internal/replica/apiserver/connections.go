@@ -14,10 +14,12 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/host"
 )
 
 const (
-	maxConnectionCount = 4096
+	maxConnectionCount = host.MaxAPIConnectionCount
 	// handshakeRate limits the TLS handshakes per second, and their burst, of one source address.
 	handshakeRate     = 500
 	maxHandshakeDelay = 4 * time.Second
@@ -28,6 +30,7 @@ const (
 type connectionTable struct {
 	refusals          *refusalLog
 	handshakeLimiters *lru.Cache[string, *rate.Limiter] // By source.
+	getLimit          func() int
 
 	mutex   sync.Mutex
 	entries map[net.Conn]*connectionEntry
@@ -51,7 +54,8 @@ type connectionKey struct{}
 func newConnectionTable(refusals *refusalLog) *connectionTable {
 	limiters, _ := lru.New[string, *rate.Limiter](maxConnectionCount) // Fails only for a size below 1.
 	return &connectionTable{refusals: refusals, handshakeLimiters: limiters,
-		entries: make(map[net.Conn]*connectionEntry), entriesByOwner: make(map[string]*list.List)}
+		getLimit: func() int { return maxConnectionCount },
+		entries:  make(map[net.Conn]*connectionEntry), entriesByOwner: make(map[string]*list.List)}
 }
 
 // getSource returns the peer's IPv4 address or its IPv6 /64 network.
@@ -68,7 +72,7 @@ func getSource(connection net.Conn) string {
 func (t *connectionTable) addConnection(ctx context.Context, connection net.Conn) context.Context {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.entries) >= maxConnectionCount {
+	for limit := t.getLimit(); len(t.entries) >= limit; {
 		largest := list.New()
 		for _, entries := range t.entriesByOwner {
 			if entries.Len() > largest.Len() {

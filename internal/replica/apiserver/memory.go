@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -14,14 +15,16 @@ import (
 
 // The limits of memoryBudget, in bytes. See journal/memory-bounds.md.
 const (
-	sharedMemoryLimit = 400 << 20
+	// The shared limit is maxSharedMemory, or less on a host that has under hostMemoryFactor times as much.
+	maxSharedMemory  = 400 << 20
+	hostMemoryFactor = 4
 	// A class of an account may hold classShareFactor times the free shared memory, and the account
-	// accountShareFactor times. So one class gets at most 2/3 of sharedMemoryLimit, and one account 4/5.
+	// accountShareFactor times. So one class gets at most 2/3 of the shared limit, and one account 4/5.
 	classShareFactor   = 2
 	accountShareFactor = 4
-	// A class that stays within guaranteedMemory is admitted up to totalMemoryLimit, whatever the others hold.
+	// A class that stays within guaranteedMemory may exceed the shared limit by guaranteeReserve in total.
 	guaranteedMemory = 1 << 20
-	totalMemoryLimit = sharedMemoryLimit + 64<<20
+	guaranteeReserve = 64 << 20
 )
 
 const (
@@ -48,7 +51,8 @@ var workingSizeByProcedure = map[string]int{
 
 // memoryBudget bounds the memory of the calls and streams of all callers together.
 type memoryBudget struct {
-	refusals *refusalLog
+	refusals    *refusalLog
+	sharedLimit int
 
 	mutex         sync.Mutex
 	totalSize     int
@@ -56,8 +60,11 @@ type memoryBudget struct {
 	sizeByClass   map[quotaKey]int
 }
 
-func newMemoryBudget(refusals *refusalLog) *memoryBudget {
-	return &memoryBudget{refusals: refusals, sizeByAccount: make(map[string]int), sizeByClass: make(map[quotaKey]int)}
+// newMemoryBudget returns the budget for Options.HostMemory.
+func newMemoryBudget(refusals *refusalLog, hostMemory int64) *memoryBudget {
+	sharedLimit := min(cmp.Or(hostMemory/hostMemoryFactor, maxSharedMemory), maxSharedMemory)
+	return &memoryBudget{refusals: refusals, sharedLimit: int(sharedLimit),
+		sizeByAccount: make(map[string]int), sizeByClass: make(map[quotaKey]int)}
 }
 
 // reservation is the part of a memoryBudget that one call or stream holds. The budget's mutex guards size.
@@ -79,8 +86,8 @@ func (r *reservation) growTo(size int) error {
 	b.mutex.Lock()
 	increase := max(size-r.size, 0)
 	classSize, totalSize := b.sizeByClass[r.key]+increase, b.totalSize+increase
-	freeSize := sharedMemoryLimit - totalSize
-	isAdmitted := increase == 0 || classSize <= guaranteedMemory && totalSize <= totalMemoryLimit ||
+	freeSize := b.sharedLimit - totalSize
+	isAdmitted := increase == 0 || classSize <= guaranteedMemory && freeSize >= -guaranteeReserve ||
 		classSize <= classShareFactor*freeSize && b.sizeByAccount[r.key.account]+increase <= accountShareFactor*freeSize
 	if isAdmitted {
 		r.addSize(increase)

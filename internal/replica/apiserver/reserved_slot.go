@@ -22,7 +22,7 @@ func (s *server) acquireReservedSlot(request *http.Request, key quotaKey) (call 
 		return nil, nil
 	}
 	request.Body = http.MaxBytesReader(nil, request.Body, maxReservedRequestSize)
-	budget := newMemoryBudget(s.refusals)
-	budget.totalSize = totalMemoryLimit - minCallMemory
+	budget := newMemoryBudget(s.refusals, 0)
+	budget.totalSize = budget.sharedLimit + guaranteeReserve - minCallMemory
 	return &callMemory{reservation: &reservation{budget: budget, key: key}}, func() { isInUse.Store(false) }
 }

@@ -49,6 +49,10 @@ type Options struct {
 	Logger    *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+	// GetConnectionLimit, if set, returns the number of connections for which the host has file descriptors.
+	GetConnectionLimit func() int
+	// HostMemory, if set, is the memory in bytes that the host allows the replica.
+	HostMemory int64
 	// IsImpaired, if set, reports without blocking whether clients should prefer other replicas.
 	IsImpaired func() bool
 	// Tunnels, if set, accepts the connections that other replicas open with their DialTunnel.
@@ -103,7 +107,11 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
 	s.refusals = newRefusalLog(options.Logger, options.Metrics)
-	s.connections, s.memory = newConnectionTable(s.refusals), newMemoryBudget(s.refusals)
+	s.connections, s.memory = newConnectionTable(s.refusals), newMemoryBudget(s.refusals, options.HostMemory)
+	if options.GetConnectionLimit != nil {
+		s.connections.getLimit = options.GetConnectionLimit
+	}
+	s.streams.finishedMemoryLimit = s.memory.sharedLimit / finishedStreamShareDivisor
 	defer s.peers.closeLinks()
 	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey,
 		time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {

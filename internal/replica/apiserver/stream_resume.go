@@ -27,8 +27,8 @@ const (
 	streamBlockSize = 64 << 10
 	// retainedBlockCount covers the caller's flow control window and the blocks that are being written.
 	retainedBlockCount = apilink.StreamWindowSize/streamBlockSize + 4
-	// finishedStreamMemoryLimit bounds the memory of all streams that were written completely.
-	finishedStreamMemoryLimit = sharedMemoryLimit / 4
+	// finishedStreamShareDivisor derives streamTable.finishedMemoryLimit from the shared limit of the memoryBudget.
+	finishedStreamShareDivisor = 4
 )
 
 var errOffsetNotRetained = errors.New("the offset is outside the retained part of the stream")
@@ -83,6 +83,9 @@ func (s *resumableStream) readBlock(offset uint64) ([]byte, error) {
 
 // streamTable holds each caller's resumable streams, oldest first. The zero value is empty.
 type streamTable struct {
+	// finishedMemoryLimit bounds the memory of all streams that were written completely.
+	finishedMemoryLimit int
+
 	mutex           sync.Mutex
 	streamsByCaller map[signature.PublicKey][]*resumableStream
 }
@@ -161,7 +164,7 @@ func (t *streamTable) detachReader(key signature.PublicKey, stream *resumableStr
 	t.limitFinishedStreams()
 }
 
-// limitFinishedStreams enforces finishedStreamMemoryLimit. It discards the oldest finished streams of the callers that
+// limitFinishedStreams enforces finishedMemoryLimit. It discards the oldest finished streams of the callers that
 // hold the most, so that one caller cannot displace another's only stream. It requires t.mutex.
 func (t *streamTable) limitFinishedStreams() {
 	for {
@@ -178,7 +181,7 @@ func (t *streamTable) limitFinishedStreams() {
 				largestKey, largestSize = key, size
 			}
 		}
-		if totalSize <= finishedStreamMemoryLimit {
+		if totalSize <= t.finishedMemoryLimit {
 			return
 		}
 		streams := t.streamsByCaller[largestKey]

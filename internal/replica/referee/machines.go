@@ -79,6 +79,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	pool.StartDirectoryRelay(c.pool)
 	pool.StartReporter(c.pool)
 	pool.StartReplicaLinkMonitor(c.pool)
+	pool.StartHostMonitor(c.pool)
 	pool.StartConfirmer(c.pool)
 	pool.StartObserver(c.pool)
 	possession.StartObserver(c.possession)

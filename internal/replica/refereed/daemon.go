@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
@@ -21,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/cpuload"
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
+	"github.com/fuller-keyforge/keyforge/internal/node/host"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -61,7 +61,8 @@ func RunWithMiddleware(
 	apiTunnels := tunnel.NewListener()
 	process, err := daemon.Open(daemon.Options{Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
 		Listen: settings.Listen, Middleware: middleware, ConnectAPI: apiTunnels.Connect,
-		Authorize: func(key signature.PublicKey) (transport.Role, error) { return authorizePeer(current.Load(), key) }})
+		DataDirectory: settings.DataDirectory,
+		Authorize:     func(key signature.PublicKey) (transport.Role, error) { return authorizePeer(current.Load(), key) }})
 	if err != nil {
 		return err
 	}
@@ -129,16 +130,19 @@ func RunWithMiddleware(
 	tasks.Go(func() error {
 		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
 			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
-			IsImpaired: node.GetReplica().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI,
+			GetConnectionLimit: func() int { return process.Host.PlanDescriptors().APIConnectionCount },
+			HostMemory:         process.Host.MemoryLimit,
+			IsImpaired:         node.GetReplica().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI,
 			UsesConfiguredAddress: process.UsesConfiguredAddress, PendingRecoveries: pendingRecoveries})
 	})
 	tasks.Go(func() error {
 		for ticks := time.Tick(diskCheckInterval); ; {
-			var usage unix.Statfs_t
-			if err := unix.Statfs(settings.DataDirectory, &usage); err != nil {
-				return fmt.Errorf("read the free space of %s: %w", settings.DataDirectory, err)
+			space, err := host.ReadDiskSpace(settings.DataDirectory)
+			if err != nil {
+				return err
 			}
-			process.Loop.Do(func() { node.SetFreeDiskSpace(usage.Bavail * uint64(usage.Bsize)) })
+			process.Loop.Do(func() { node.SetFreeDiskSpace(space.GetUsableBytes()) })
+			process.SetOperatorCount(len(api.GetView().Registry.Operators))
 			select {
 			case err := <-failures:
 				return err

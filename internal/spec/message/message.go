@@ -79,6 +79,7 @@ var prototypes = map[byte]Message{
 	46: (*ApprovalResponse)(nil),
 	47: (*ReplicaReport)(nil),
 	54: (*MissingPeers)(nil),
+	55: (*HostNotice)(nil),
 
 	64: (*InventoryRequest)(nil),
 	65: (*Inventory)(nil),

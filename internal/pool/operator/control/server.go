@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
@@ -55,6 +57,9 @@ func Listen(dataDirectory string) (net.Listener, error) {
 	return listener, nil
 }
 
+// maxConnectionCount keeps the socket's clients from taking the file descriptors of the operator's storage.
+const maxConnectionCount = 32
+
 // Serve answers requests until ctx ends, then closes listener and waits for the calls to service.
 func Serve(ctx context.Context, listener net.Listener, service Service) error {
 	var connections sync.WaitGroup
@@ -70,7 +75,8 @@ func Serve(ctx context.Context, listener net.Listener, service Service) error {
 		},
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	err := server.Serve(listener)
+	server.SetKeepAlivesEnabled(false)
+	err := server.Serve(netutil.LimitListener(listener, maxConnectionCount))
 	_ = server.Close() // Closing the connections cancels their requests.
 	connections.Wait()
 	if !errors.Is(err, http.ErrServerClosed) {
