@@ -22,7 +22,7 @@ func (c *Client) ResetCheckpoint() error {
 // the one that the client has read. Repeat the call if it fails.
 // It also drops the authority changes that three replicas lack, and makes the trusted chain pending again if the ledger
 // has lost its activation. Repeat EnrollCredentials in that case.
-// It also lets all clients of the tenant create keys again, which a recovery suspends.
+// The tenant stays suspended until AcceptLoss.
 // Call it while no request of this client runs, once you know which of your keys that ledger lacks.
 func (c *Client) ResetCheckpointWithContext(ctx context.Context) error {
 	file, accepted := c.pin.file, new(record.Checkpoint)
@@ -38,9 +38,6 @@ func (c *Client) ResetCheckpointWithContext(ctx context.Context) error {
 	accepted, err := c.fetchExtension(ctx, accepted)
 	if err == nil {
 		err = c.acceptRestoredChain(ctx)
-	}
-	if err == nil {
-		err = c.acceptLoss(ctx, accepted)
 	}
 	if err == nil {
 		err = c.replacePin(ctx, file, accepted)

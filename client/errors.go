@@ -33,9 +33,11 @@ var (
 	ErrInactiveChain = errors.New("the client's chain is not active in the ledger")
 	// ErrLedgerDiverged means that the ledger does not extend the pinned checkpoint.
 	ErrLedgerDiverged = errors.New("the ledger does not extend the pinned checkpoint")
-	// ErrCreatesSuspended means that the tenant has yet to accept a disaster recovery with ResetCheckpoint. It says
-	// nothing about the vault.
-	ErrCreatesSuspended = errors.New("creates are suspended")
+	// ErrTenantSuspended means that the tenant has yet to accept a disaster recovery with AcceptLoss. It says nothing
+	// about the vault.
+	ErrTenantSuspended = errors.New("the tenant is suspended")
+	// ErrCreatesSuspended is another name of ErrTenantSuspended.
+	ErrCreatesSuspended = ErrTenantSuspended
 )
 
 var classByReason = map[keyforgev1.Reason]error{
@@ -52,7 +54,7 @@ var classByReason = map[keyforgev1.Reason]error{
 	keyforgev1.Reason_REASON_TOO_FEW_OPERATORS: ErrIncomplete,
 	keyforgev1.Reason_REASON_IN_PROGRESS:       ErrIncomplete,
 	keyforgev1.Reason_REASON_LEDGER_BEHIND:     ErrLedgerDiverged,
-	keyforgev1.Reason_REASON_CREATES_SUSPENDED: ErrCreatesSuspended,
+	keyforgev1.Reason_REASON_CREATES_SUSPENDED: ErrTenantSuspended,
 }
 
 // Error is a refusal by the referee. It wraps the class that corresponds to its Reason.

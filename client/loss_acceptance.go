@@ -3,34 +3,48 @@ package client
 import (
 	"context"
 	"crypto"
-	"crypto/rand"
+	"errors"
 	"fmt"
-
-	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// acceptLoss lets the client's tenant create keys again, after a recovery that the ledger of accepted holds.
-func (c *Client) acceptLoss(ctx context.Context, accepted *record.Checkpoint) error {
-	signer, tenantKey, err := c.getTenantSigner()
+// AcceptLoss ends the suspension of the client's tenant after a recovery that has lost records. Call it after
+// ResetCheckpoint, once you know which keys the ledger lacks, and have repeated every later revocation.
+//
+// It does nothing unless the tenant is suspended. If recoveryKey is nil, it then returns ErrTenantSuspended, whose text
+// says who can end that: administrators do for a tenant that had no recovery key.
+func (c *Client) AcceptLoss(ctx context.Context, recoveryKey crypto.Signer) error {
+	sendRequest := func(request *keyforgev1.AcceptLossRequest) error {
+		_, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.AcceptLossResponse, error) {
+			return service.AcceptLoss(ctx, request)
+		})
+		return err
+	}
+	accepted, err := c.fetchExtension(ctx, c.pin.latest.Load())
 	if err != nil {
 		return err
 	}
-	acceptance := &record.AcceptLoss{Size: accepted.Size, Root: accepted.Root, TenantKey: tenantKey}
-	digest := acceptance.ComputeDigest(c.getClusterID())
-	signed, err := bindSigner(ctx, signer).Sign(rand.Reader, digest[:], crypto.Hash(0))
+	if err := sendRequest(new(keyforgev1.AcceptLossRequest)); recoveryKey == nil || !errors.Is(err, ErrTenantSuspended) {
+		return err
+	}
+	status, err := c.readSpendingKey(ctx)
+	if err != nil {
+		return err
+	}
+	signed, err := c.signStatement(ctx, recoveryKey, &resumptionStatement{record.ResumeTenant{Tenant: status.GetTenant(),
+		Size: accepted.Size, Root: accepted.Root}})
 	if err != nil {
 		return fmt.Errorf("sign the acceptance of the loss: %w", err)
 	}
-	request := &keyforgev1.AcceptLossRequest{LedgerSize: accepted.Size, LedgerRoot: accepted.Root[:], Signature: signed}
-	_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.AcceptLossResponse, error) {
-		response, err := service.AcceptLoss(ctx, request)
-		if connect.CodeOf(err) == connect.CodeUnimplemented { // A release without the method suspends no tenant.
-			return new(keyforgev1.AcceptLossResponse), nil
-		}
-		return response, err
-	})
-	return err
+	return sendRequest(&keyforgev1.AcceptLossRequest{LedgerSize: accepted.Size, LedgerRoot: accepted.Root[:],
+		Signature: signed.Value})
+}
+
+type resumptionStatement struct{ record.ResumeTenant }
+
+func (s *resumptionStatement) describeEffect() string {
+	return fmt.Sprintf("accept that the ledger of %d entries with root %s has lost records, and let the certificates and "+
+		"the spending key that it lists for tenant %q act again", s.Size, s.Root, s.Tenant)
 }

@@ -36,7 +36,8 @@ func (s *OfflineSigner) Public() crypto.PublicKey { return s.PublicKey }
 
 // Sign implements crypto.Signer. It fails, because the key's holder could not tell what a digest authorizes.
 func (*OfflineSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
-	return nil, errors.New("an offline signer signs only for ReplaceSpendingKey, GrantExport and CloseKeyWithSigner")
+	return nil, errors.New("an offline signer signs only for ReplaceSpendingKey, GrantExport, CloseKeyWithSigner and " +
+		"AcceptLoss")
 }
 
 // computeExpiry returns the time after lifetime, or after offlineLifetime for an offline signer.
@@ -68,6 +69,7 @@ var statementKinds = wire.NewUnion(map[uint8]statement{
 	1: (*linkStatement)(nil),
 	2: (*exportStatement)(nil),
 	3: (*closingStatement)(nil),
+	4: (*resumptionStatement)(nil),
 })
 
 func (s *linkStatement) Transcode(c *wire.Codec) {

@@ -2,16 +2,15 @@ package apiserver_test
 
 import (
 	"context"
-	"crypto"
 	"errors"
-	"io"
+	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
@@ -40,19 +39,6 @@ func TestCallThatOverlapsAResetIsSavedWithoutTheReferee(t *testing.T) {
 	requireError(t, s.runCreateCommand(t, "lost"), client.ErrLedgerDiverged, "does not extend")
 }
 
-// hookedSigner calls onDigest before it signs anything but a TLS handshake.
-type hookedSigner struct {
-	crypto.Signer
-	onDigest func()
-}
-
-func (s hookedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
-	if len(message) == len(protocol.Digest{}) {
-		s.onDigest()
-	}
-	return s.Signer.Sign(random, message, options)
-}
-
 // hookedConnection calls onRead before it returns received data.
 type hookedConnection struct {
 	net.Conn
@@ -67,11 +53,8 @@ func (c hookedConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (s *restorableService) openHookedProcess(
-	t *testing.T, ignoresCheckpoint bool, onDigest, onRead func(),
-) *client.Client {
+func (s *restorableService) openHookedProcess(t *testing.T, ignoresCheckpoint bool, onRead func()) *client.Client {
 	certificate := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice"))).Certificate
-	certificate.PrivateKey = hookedSigner{certificate.PrivateKey.(crypto.Signer), onDigest}
 	process := protocoltest.Require(client.New(client.Config{Endpoints: s.endpoints[:1], Certificate: certificate,
 		Genesis: protocoltest.EncodeGenesis(s.fixture.Genesis), CheckpointFile: s.checkpointPath,
 		IgnoreCheckpoint: ignoresCheckpoint,
@@ -83,19 +66,33 @@ func (s *restorableService) openHookedProcess(
 	return process
 }
 
+func (s *restorableService) isCheckpointLocked() bool {
+	lock, err := fileio.TryLockFile(s.checkpointPath + ".lock")
+	if err == nil {
+		_ = lock.Close()
+	}
+	return err != nil
+}
+
 func TestResetKeepsALargerCheckpointThatIsSavedMeanwhile(t *testing.T) {
 	for _, ignoresCheckpoint := range []bool{false, true} {
 		s := startRestorableService(t)
-		var concurrentSize uint64
-		resetting := s.openHookedProcess(t, ignoresCheckpoint, func() { // The signature accepts the loss.
-			if err := s.runCreateCommand(t, "concurrent"); err != nil {
+		var concurrentSize atomic.Uint64
+		var hasLocked atomic.Bool
+		// Each response before the reset locks the file is outdated by a create.
+		resetting := s.openHookedProcess(t, ignoresCheckpoint, func() {
+			if hasLocked.Load() || s.isCheckpointLocked() {
+				hasLocked.Store(true)
+				return
+			}
+			if err := s.runCreateCommand(t, fmt.Sprint("concurrent-", concurrentSize.Load())); err != nil {
 				t.Error(err)
 			}
-			concurrentSize = s.readSavedSize()
-		}, func() {})
+			concurrentSize.Store(s.readSavedSize())
+		})
 		requireSuccess(t, errors.Join(resetting.ResetCheckpoint(), resetting.Close()))
-		if actual := s.readSavedSize(); concurrentSize == 0 || actual != concurrentSize {
-			t.Fatalf("with IgnoreCheckpoint %t the saved size is %d, expected %d", ignoresCheckpoint, actual, concurrentSize)
+		if actual, expected := s.readSavedSize(), s.fixture.GetView().Size; concurrentSize.Load() == 0 || actual != expected {
+			t.Fatalf("with IgnoreCheckpoint %t the saved size is %d, expected %d", ignoresCheckpoint, actual, expected)
 		}
 	}
 }
@@ -105,9 +102,8 @@ func TestResetCoversACallThatReturnsJustBeforeItsWrite(t *testing.T) {
 		s := startRestorableService(t)
 		running := s.openProcess(t, client.Config{})
 		var createOnce sync.Once
-		resetting := s.openHookedProcess(t, ignoresCheckpoint, func() {}, func() {
-			if lock, err := fileio.TryLockFile(s.checkpointPath + ".lock"); err == nil {
-				_ = lock.Close()
+		resetting := s.openHookedProcess(t, ignoresCheckpoint, func() {
+			if !s.isCheckpointLocked() {
 				return
 			}
 			createOnce.Do(func() {

@@ -16,7 +16,7 @@ import (
 
 // recordRecovery returns the ledger index of a recovery from the whole ledger.
 func (s *service) recordRecovery(restartTerm uint64) uint64 {
-	return s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: restartTerm, Size: s.fixture.GetView().Size}).Index
+	return s.fixture.CommitAction(ledgertest.NewRecovery(s.fixture.GetView(), restartTerm, true)).Index
 }
 
 func TestVerdictCursorSkipsNothingAfterARecovery(t *testing.T) {
@@ -63,6 +63,7 @@ func TestAuditCursorSkipsNothingAfterARecovery(t *testing.T) {
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
 	s.requireResponse(t, "ListAuditEvents", `{"start_index": 1000}`, "start again from 0")
 	recoveryIndex := s.recordRecovery(5)
+	s.fixture.ResumeTenant("alice")
 	s.issueKey(log.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
 	c := s.openClient(t, "alice", client.Config{Endpoints: s.endpoints})
 	listEvents := func(startIndex uint64) (events []*client.AuditEvent) {

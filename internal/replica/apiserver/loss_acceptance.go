@@ -24,35 +24,45 @@ func (s *server) AcceptLoss(
 }
 
 func (s *server) commitLossAcceptance(ctx context.Context, request *keyforgev1.AcceptLossRequest) error {
-	acceptance := &record.AcceptLoss{Size: request.GetLedgerSize(), TenantKey: getCaller(ctx).key}
-	root, signed := request.GetLedgerRoot(), request.GetSignature()
-	if len(root) != len(acceptance.Root) || len(signed) != len(acceptance.Signature) {
-		return refusal.New(refusal.InvalidArgument, "ledger_root has %d bytes and signature %d, expected %d and %d",
-			len(root), len(signed), len(acceptance.Root), len(acceptance.Signature))
+	origin := getCaller(ctx)
+	resumption := record.ResumeTenant{Tenant: origin.tenant, Size: request.GetLedgerSize()}
+	signed := protocol.SpendingSignature{Value: request.GetSignature()}
+	if rootSize := len(request.GetLedgerRoot()); len(signed.Value) > 0 && rootSize != len(resumption.Root) {
+		return refusal.New(refusal.InvalidArgument, "ledger_root has %d bytes, expected %d", rootSize, len(resumption.Root))
 	}
-	copy(acceptance.Root[:], root)
-	copy(acceptance.Signature[:], signed)
-	if hasLoss, err := s.hasUnacceptedLoss(ctx); !hasLoss {
+	copy(resumption.Root[:], request.GetLedgerRoot())
+	suspension, err := s.readSuspension(ctx)
+	if suspension == nil {
 		return err
 	}
-	_, submitErr := s.Backend.SubmitTenantRecord(ctx, acceptance.TenantKey, acceptance)
+	switch signed.Key, err = s.Backend.GetView().FindResumptionKey(origin.tenant, suspension); {
+	case err != nil:
+		return err
+	case signed.Key == nil:
+		return refusal.New(refusal.CreatesSuspended, "tenant %[1]s had no recovery key at the recovery, so administrators "+
+			"end its suspension with `keyforge admin resume-tenant %[1]s`", origin.tenant)
+	case signed.VerifyDigest(resumption.ComputeDigest(s.Backend.GetView().Genesis.ClusterID)) != nil:
+		return refusal.New(refusal.CreatesSuspended, "only a signature by recovery key %x ends the suspension of tenant %s; "+
+			"pass that key in --recovery-key", signed.Key, origin.tenant)
+	}
+	_, submitErr := s.Backend.SubmitTenantRecord(ctx, origin.key,
+		&record.SignedResumption{Resumption: resumption, Approval: signed})
 	if submitErr == nil {
 		return nil
 	}
-	if hasLoss, err := s.hasUnacceptedLoss(ctx); !hasLoss && err == nil { // A concurrent request has accepted it.
+	if suspension, err := s.readSuspension(ctx); suspension == nil && err == nil { // A concurrent request has ended it.
 		return nil
 	}
 	return submitErr
 }
 
-// hasUnacceptedLoss is a linearizable read. Its result is false for a caller that is not a tenant.
-func (s *server) hasUnacceptedLoss(ctx context.Context) (bool, error) {
+// readSuspension is a linearizable read. Its result is nil for a caller that is not a tenant.
+func (s *server) readSuspension(ctx context.Context) (*state.Suspension, error) {
 	tenant := getCaller(ctx).tenant
 	if err := s.Backend.WaitForReadBarrier(ctx); err != nil || tenant == "" {
-		return false, err
+		return nil, err
 	}
-	suspension, err := s.Backend.GetView().FindSuspension(tenant)
-	return suspension != nil, err
+	return s.Backend.GetView().FindSuspension(tenant)
 }
 
 // isSuspended is false for a revoked key, and after a storage error, despite which the status must answer.
@@ -61,7 +71,7 @@ func isSuspended(view *ledger.View, tenant *state.Tenant) bool {
 	return suspension != nil && !tenant.IsRevoked
 }
 
-// addSuspensionProblem names the tenants whose creates are suspended. A tenant learns only of itself.
+// addSuspensionProblem names the suspended tenants. A tenant learns only of itself.
 func addSuspensionProblem(ctx context.Context, replica *status.Replica, view *ledger.View) {
 	origin, isAuditor := getCaller(ctx), requireAuditor(ctx) == nil
 	var names []string
@@ -83,7 +93,8 @@ func addSuspensionProblem(ctx context.Context, replica *status.Replica, view *le
 		startTime = recovery.Time.ToTime()
 	}
 	replica.AddRecordedProblem(startTime, severity,
-		"with the tenant's profile, find its lost keys with `keyforge key reconcile`, and repeat that with --accept-loss",
-		"a disaster recovery suspends the creates of %s: %s", protocol.FormatCount(len(names), "tenant", "tenants"),
+		"record a backup; then find each tenant's lost keys with `keyforge key reconcile`, and repeat that with "+
+			"--accept-loss --recovery-key FILE, or run `keyforge admin resume-tenant` for a tenant without a recovery key",
+		"a disaster recovery suspends %s: %s", protocol.FormatCount(len(names), "tenant", "tenants"),
 		protocol.FormatNames(names))
 }

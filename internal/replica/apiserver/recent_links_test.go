@@ -17,7 +17,7 @@ func TestOnlyTheFirstConfirmationAfterARecoverySignsALink(t *testing.T) {
 			s.fixture.CommitAction(&record.SetProtocolVersion{Version: version})
 			alice, key := s.connectClient(t, "alice", s.endpoints[0]), deriveSigner("kept")
 			commitRecovery := func(restartTerm uint64) {
-				s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: restartTerm, Size: s.fixture.GetView().Size})
+				s.fixture.CommitAction(ledgertest.NewRecovery(s.fixture.GetView(), restartTerm, true))
 			}
 			confirmKey := func(expectedRecordCount uint64) (sequence uint64) {
 				t.Helper()
@@ -50,7 +50,7 @@ func TestConfirmationOutranksALinkThatAnOperatorReturned(t *testing.T) {
 		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"),
 			deriveSigner("replaced"), nil))
-		s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: 5, Size: s.fixture.GetView().Size})
+		s.fixture.CommitAction(ledgertest.NewRecovery(s.fixture.GetView(), 5, true))
 		view, key := s.fixture.GetView(), deriveSigner("returned")
 		link := ledgertest.NewLink(view, "alice", key)
 		s.fixture.CommitCommand(state.NewReturnedLinkCommand(ledgertest.Now, link))

@@ -146,7 +146,7 @@ func TestRepeatedCloseKeySucceedsOnlyWhileItIsInEffect(t *testing.T) {
 		s.requireEffect(t, procedure, closing, 400, 0)
 		closing = submitTwice(false)
 		s.requireEffect(t, procedure, reopening, 400, 0)
-		s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: 5, Size: s.fixture.GetView().Size})
+		s.fixture.CommitAction(ledgertest.NewRecovery(s.fixture.GetView(), 5, false))
 		s.requireEffect(t, procedure, closing, 400, 0)
 	})
 }

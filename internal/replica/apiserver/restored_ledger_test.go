@@ -3,7 +3,6 @@ package apiserver_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 	"reflect"
@@ -11,10 +10,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -51,33 +47,13 @@ var methodsWithoutCheckpoint = map[string]string{
 }
 
 func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version4, protocol.Version5} {
-		t.Run(fmt.Sprint(version), func(t *testing.T) { checkEverySDKMethod(t, version) })
-	}
-}
-
-// liftCreateSuspension commits alice's acceptance of the loss, as another of her hosts would.
-func (s *restorableService) liftCreateSuspension(t *testing.T) {
-	view, owner := s.fixture.GetView(), log.Owner{Tenant: "alice", VaultID: "lost"}
-	open := protocoltest.Require(view.GetVault(protocoltest.Require(view.ComputeVaultHash(owner)))).PlanOpen(group.Ed25519)
-	open.ProveDraw(view.Genesis.ClusterID, s.fixture.VRFKey)
-	command := state.NewCommand(time.Now(), open)
-	command.Owner = &owner
-	if err := view.CheckCommand(command); !errors.Is(err, state.ErrLossNotAccepted) {
-		t.Fatalf("the check of a create returned %v, expected ErrLossNotAccepted", err)
-	}
-	s.fixture.CommitBody(ledgertest.NewLossAcceptance(view, protocoltest.NewKey("alice")))
-	requireSuccess(t, s.fixture.GetView().CheckCommand(command))
-}
-
-func checkEverySDKMethod(t *testing.T, version protocol.Version) {
 	s := startRestorableService(t)
 	c := s.openProcess(t, client.Config{})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	spendingKey, recoveryKey := protocoltest.NewKey("spending").GetSigner(), ledgertest.GetRecoveryKey("alice")
 	enrollChain := func() {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: version})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
 		s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", protocoltest.NewKey("alice").GetSigner(),
 			spendingKey, nil))
 	}
@@ -88,10 +64,8 @@ func checkEverySDKMethod(t *testing.T, version protocol.Version) {
 	requireSuccess(t, errors.Join(selectError(saving.GetKey(ctx, "lost")), saving.Close()))
 	s.restoreLedger(t)
 	enrollChain()
-	s.fixture.CommitAction(&record.RecoverReferee{RestartTerm: 5, Size: s.fixture.GetView().Size})
-	if version >= protocol.Version5 {
-		s.liftCreateSuspension(t)
-	}
+	s.fixture.CommitAction(ledgertest.NewRecovery(s.fixture.GetView(), 5, true))
+	s.fixture.ResumeTenant("alice") // As another of her hosts would.
 	s.issueKeys("kept", "other")
 	s.rejectsTenantRecords.Store(true)
 	s.isPoolUnreachable.Store(true)
@@ -101,6 +75,7 @@ func checkEverySDKMethod(t *testing.T, version protocol.Version) {
 	listCalls := func(vaultID string) map[string]func() error {
 		return map[string]func() error{
 			"CreateKey":             func() error { return selectError(c.CreateKey(ctx, vaultID, client.CreateOptions{})) },
+			"AcceptLoss":            func() error { return c.AcceptLoss(ctx, recoveryKey) },
 			"GetKey":                func() error { return selectError(c.GetKey(ctx, vaultID)) },
 			"FindKey":               func() error { return selectError(c.FindKey(ctx, lost.PublicKey)) },
 			"FindKeyByAddress":      func() error { return selectError(c.FindKeyByAddress(ctx, address)) },

@@ -65,7 +65,7 @@ func TestPagesOfAuthorizationsHoldEachOnceAndReportARestore(t *testing.T) {
 		m.CommitBody(&record.SpendingRequest{Tenant: ledgertest.Tenant,
 			Authorization: ledgertest.SignAuthorization(m.Genesis.ClusterID, credential, authorization)})
 	}
-	m.CommitAction(&record.RecoverReferee{RestartTerm: 5, Size: m.GetView().Size})
+	m.CommitAction(ledgertest.NewRecovery(m.GetView(), 5, true))
 	first := m.requirePage(t, formatTenantURL(ledgertest.Tenant), ">enrollment<")
 	second := m.requirePage(t, nextPagePattern.FindStringSubmatch(first)[1], "restored from a backup", "End of the list")
 	if count := strings.Count(first+second, ">sign<"); count != eventPageSize+1 {

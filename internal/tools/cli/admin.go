@@ -27,7 +27,7 @@ func newAdminCommand() *cobra.Command {
 		newSetAddressCommand(), newSetProtocolVersionCommand(), newRotatePoolCommand(),
 		newAddAuditorCommand(), newRevokeAuditorCommand(), newAddArchivistCommand(), newRevokeArchivistCommand(),
 		newChangeAdministratorsCommand(), newReplaceNodeKeyCommand(), newReplaceVRFKeyCommand(),
-		newExemptKeysCommand(), newShowProposalCommand(), newApproveProposalCommand(),
+		newExemptKeysCommand(), newResumeTenantCommand(), newShowProposalCommand(), newApproveProposalCommand(),
 		addOverrideFlag(newSubmitProposalCommand()), newAppendChangeCommand(),
 	)
 	cmd.Long = `Each change needs the signatures of a quorum of administrators.

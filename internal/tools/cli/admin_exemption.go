@@ -29,10 +29,9 @@ The command must reach a replica, also with --output, because the change names t
 				return nil, command.NewUsageError("LEDGER_INDEX is %q, expected a decimal number", argument)
 			}
 		}
-		var root protocol.Digest
-		if root.UnmarshalText([]byte(call.status.GetLedgerRoot())) != nil {
-			return nil, fmt.Errorf("%w: an exemption names the ledger's root, which no replica has reported",
-				client.ErrUnavailable)
+		root, err := call.getLedgerRoot()
+		if err != nil {
+			return nil, err
 		}
 		for batch := range slices.Chunk(indices, record.MaxBatchSize) {
 			actions = append(actions, &record.ExemptBranchKeys{ExemptKeys: record.ExemptKeys{IssueIndices: batch},
@@ -40,4 +39,12 @@ The command must reach a replica, also with --output, because the change names t
 		}
 		return actions, nil
 	})
+}
+
+// getLedgerRoot returns the root of the status, for a change that applies only to that ledger.
+func (c *adminInvocation) getLedgerRoot() (root protocol.Digest, err error) {
+	if root.UnmarshalText([]byte(c.status.GetLedgerRoot())) != nil {
+		err = fmt.Errorf("%w: the change names the ledger's root, which no replica has reported", client.ErrUnavailable)
+	}
+	return root, err
 }

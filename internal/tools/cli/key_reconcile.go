@@ -40,9 +40,9 @@ type keyDifference struct {
 
 func newKeyReconcileCommand() *cobra.Command {
 	var acceptsLoss bool
-	cmd := newClientCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "reconcile [FILE]",
-		Short: "Compare the tenant's keys with a ledger that was restored from a backup",
+		Short: "Compare the tenant's keys with a ledger that has lost records",
 		Long: `Read the ledger although it does not extend the profile's pinned checkpoint.
 
 FILE holds your own records, as "key create" and "key list" print them with --json or --csv. The command
@@ -51,9 +51,15 @@ again and, from JSON, each key that is no longer pinned. Its exit status is then
 the tenant's keys in the ledger, like "key list".
 
 With --accept-loss it then pins that ledger in place of the lost one, so that other commands accept it,
-and drops the profile's lost authority changes. Administrators and auditors run it too, without FILE.`,
+and drops the profile's lost authority changes. Administrators and auditors run it too, without FILE.
+It also ends the tenant's suspension, which needs --recovery-key once, and fails while that lasts. For a
+tenant that had no recovery key, administrators run "admin resume-tenant" instead.`,
 		Args: cobra.MaximumNArgs(1),
-	}, readTimeout, func(ctx context.Context, call *clientInvocation) (err error) {
+	}
+	newClientCommand(cmd, readTimeout, func(ctx context.Context, call *clientInvocation) (err error) {
+		if !acceptsLoss && cmd.Flags().Changed("recovery-key") {
+			return command.NewUsageError("--recovery-key needs --accept-loss")
+		}
 		settings := call.settings
 		settings.IgnoreCheckpoint = true
 		if call.client, err = client.New(settings); err != nil {
@@ -74,17 +80,12 @@ and drops the profile's lost authority changes. Administrators and auditors run 
 		switch {
 		// The enrollment that replaces an inactive chain needs the reset, so that error follows it.
 		case acceptsLoss && (err == nil || errors.Is(err, client.ErrInactiveChain)):
-			ctx, cancel := context.WithTimeout(ctx, call.timeout)
-			defer cancel()
-			resetErr := call.client.ResetCheckpointWithContext(ctx)
-			if resetErr == nil && err != nil {
-				return fmt.Errorf("the loss is accepted, but the keys are not compared: %w", err)
+			if resetErr := resetCheckpoint(ctx, call); resetErr != nil {
+				return resetErr
+			} else if err != nil {
+				return fmt.Errorf("the checkpoint is reset, but the keys are not compared: %w", err)
 			}
-			if chain := call.client.GetTrustedChain(); chain != nil && chain.WasActive {
-				fmt.Fprintf(call.stderr, "warning: the ledger has lost the activation of recovery key %s, so new keys have no "+
-					"pin; repeat `keyforge spending-key enroll`\n", chain.RecoveryKey)
-			}
-			return resetErr
+			return runWithTenantKeys(ctx, cmd, call, acceptLoss)
 		case err != nil:
 			return err
 		case differenceCount > 0:
@@ -92,8 +93,27 @@ and drops the profile's lost authority changes. Administrators and auditors run 
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "reset the pinned checkpoint afterwards")
+	cmd.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "reset the pinned checkpoint, and end the tenant's suspension")
+	addRecoveryKeyFlag(cmd)
 	return cmd
+}
+
+func resetCheckpoint(ctx context.Context, call *clientInvocation) error {
+	ctx, cancel := context.WithTimeout(ctx, call.timeout)
+	defer cancel()
+	err := call.client.ResetCheckpointWithContext(ctx)
+	if chain := call.client.GetTrustedChain(); chain != nil && chain.WasActive {
+		fmt.Fprintf(call.stderr, "warning: the ledger has lost the activation of recovery key %s, so new keys have no "+
+			"pin; repeat `keyforge spending-key enroll`\n", chain.RecoveryKey)
+	}
+	return err
+}
+
+func acceptLoss(ctx context.Context, call *clientInvocation, keys tenantKeys) error {
+	if err := call.client.AcceptLoss(ctx, keys.recovery); err != nil {
+		return fmt.Errorf("the checkpoint is reset, but the loss is not accepted: %w", err)
+	}
+	return nil
 }
 
 func visitUnpinnedKeys(ctx context.Context, call *clientInvocation, visit func(*client.Key) error) error {

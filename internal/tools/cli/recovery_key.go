@@ -33,43 +33,55 @@ type tenantKeys struct{ spending, recovery crypto.Signer }
 func newRecoveryCommand(
 	cmd *cobra.Command, hasSpendingKeyFlag bool, run func(context.Context, *clientInvocation, tenantKeys) error,
 ) *cobra.Command {
-	path := cmd.Flags().String("recovery-key", "",
-		"`FILE` with the tenant's recovery key, or with its public key to sign on an offline machine")
+	addRecoveryKeyFlag(cmd)
 	if hasSpendingKeyFlag {
 		addSpendingKeyFlag(cmd)
 	}
-	return newClientCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) (err error) {
-		var keys tenantKeys
-		if keys.spending, err = readSpendingKeyFlag(cmd); err != nil {
+	return newClientCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		return runWithTenantKeys(ctx, cmd, call, run)
+	})
+}
+
+func addRecoveryKeyFlag(cmd *cobra.Command) {
+	cmd.Flags().String("recovery-key", "",
+		"`FILE` with the tenant's recovery key, or with its public key to sign on an offline machine")
+}
+
+// runWithTenantKeys calls run within --timeout, with the keys that the flags of cmd name.
+func runWithTenantKeys(
+	ctx context.Context, cmd *cobra.Command, call *clientInvocation,
+	run func(context.Context, *clientInvocation, tenantKeys) error,
+) (err error) {
+	var keys tenantKeys
+	if keys.spending, err = readSpendingKeyFlag(cmd); err != nil {
+		return err
+	}
+	var publicKey crypto.PublicKey
+	if flag := cmd.Flags().Lookup("recovery-key"); flag.Changed {
+		if keys.recovery, publicKey, err = identity.ReadKeyOrPublicKey(flag.Value.String()); err != nil {
 			return err
 		}
-		var publicKey crypto.PublicKey
-		if cmd.Flags().Changed("recovery-key") {
-			if keys.recovery, publicKey, err = identity.ReadKeyOrPublicKey(*path); err != nil {
-				return err
-			}
-		}
-		if keys.recovery != nil || publicKey == nil {
-			ctx, cancel := context.WithTimeout(ctx, call.timeout)
-			defer cancel()
-			return run(ctx, call, keys)
-		}
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		timeoutErr := fmt.Errorf("%w: no result within --timeout %s", client.ErrUnavailable, call.timeout)
-		timer := time.AfterFunc(call.timeout, func() { cancel(timeoutErr) })
-		defer timer.Stop()
-		requestSignature := func(request string) (client.Hex, error) {
-			timer.Stop()
-			defer timer.Reset(call.timeout)
-			return requestOfflineSignature(ctx, cmd, request)
-		}
-		keys.recovery = &client.OfflineSigner{PublicKey: publicKey, RequestSignature: requestSignature}
-		if err = run(ctx, call, keys); errors.Is(err, context.Canceled) {
-			return context.Cause(ctx)
-		}
-		return err
-	})
+	}
+	if keys.recovery != nil || publicKey == nil {
+		ctx, cancel := context.WithTimeout(ctx, call.timeout)
+		defer cancel()
+		return run(ctx, call, keys)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeoutErr := fmt.Errorf("%w: no result within --timeout %s", client.ErrUnavailable, call.timeout)
+	timer := time.AfterFunc(call.timeout, func() { cancel(timeoutErr) })
+	defer timer.Stop()
+	requestSignature := func(request string) (client.Hex, error) {
+		timer.Stop()
+		defer timer.Reset(call.timeout)
+		return requestOfflineSignature(ctx, cmd, request)
+	}
+	keys.recovery = &client.OfflineSigner{PublicKey: publicKey, RequestSignature: requestSignature}
+	if err = run(ctx, call, keys); errors.Is(err, context.Canceled) {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // readInputLine returns the next line of the standard input, or the context's error.
