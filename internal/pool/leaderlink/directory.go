@@ -20,7 +20,7 @@ type certifiedAddress struct {
 	restartTerm uint64
 }
 
-// certifiedRecovery is a replica's latest lossy recovery. It is zero if none is known.
+// certifiedRecovery is a replica's latest recovery. It is zero if none is known.
 type certifiedRecovery struct {
 	restartTerm uint64
 	// entry has the checkpoint of the addresses that the replica sends next.
@@ -33,7 +33,6 @@ func (l *Link) handleAction(from signature.PublicKey, entry *record.CertifiedEnt
 	if err != nil {
 		return
 	}
-	_, isChoice := certified.GetBody().Action.(*record.ChooseBranch)
 	recovery := record.GetRecovery(certified.GetBody())
 	if recovery != nil && recovery.RestartTerm >= l.recoveries[from].restartTerm {
 		l.recoveries[from] = certifiedRecovery{recovery.RestartTerm, entry}
@@ -44,8 +43,8 @@ func (l *Link) handleAction(from signature.PublicKey, entry *record.CertifiedEnt
 			l.publishDirectory()
 		}
 	}
-	if (isChoice && !l.isIgnored(from) || recovery != nil) && l.options.OnBranch != nil {
-		l.options.OnBranch(certified)
+	if recovery != nil && l.options.OnRecovery != nil {
+		l.options.OnRecovery(entry, certified.GetBody())
 	}
 	moved, proposalTime := record.GetAddress(certified.GetBody().Action)
 	genesis := l.options.Authority.GetAuthority().Genesis

@@ -37,8 +37,8 @@ type Options struct {
 	// OnDirectory, if set, receives each directory of the leader and, while there is none, of any replica.
 	// Its addresses come only from certified actions.
 	OnDirectory func(*message.Directory)
-	// OnBranch, if set, receives each certified record.ChooseBranch and record.RecoverReferee, also repeatedly.
-	OnBranch func(*validity.Certified[*record.SignedAction])
+	// OnRecovery, if set, receives each verified entry of a recovery with its record, also repeatedly.
+	OnRecovery func(*record.CertifiedEntry, *record.SignedAction)
 }
 
 const proofRequestInterval = time.Second
@@ -72,6 +72,7 @@ type Link struct {
 
 	heartbeat      message.Heartbeat
 	heartbeatTimer eventloop.Timer
+	isSuspended    bool
 }
 
 // New returns a Link without a leader.
@@ -124,6 +125,9 @@ func (l *Link) RequireRecovery(restartTerm uint64) {
 		}
 	}
 }
+
+// SuspendHeartbeats makes the node look offline while isSuspended is set, so that draws skip it.
+func (l *Link) SuspendHeartbeats(isSuspended bool) { l.isSuspended = isSuspended }
 
 func (l *Link) isIgnored(peer signature.PublicKey) bool {
 	return l.recoveries[peer].restartTerm < l.requiredRestartTerm && l.FindReplica(peer) >= 0
@@ -228,7 +232,7 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 			l.handleAction(from, &m.CertifiedEntry, true)
 		}
 	case *message.HeartbeatRequest:
-		if l.FindReplica(from) >= 0 {
+		if l.FindReplica(from) >= 0 && !l.isSuspended {
 			l.options.Sender.Send(from, new(l.heartbeat))
 		}
 	case *message.ClockSample:
@@ -263,8 +267,9 @@ func (l *Link) shareAuthority(newIndex int) {
 }
 
 func (l *Link) sendHeartbeat(nextDelay time.Duration) {
-	heartbeat := l.heartbeat
-	l.SendToLeader(&heartbeat)
+	if !l.isSuspended {
+		l.SendToLeader(new(l.heartbeat))
+	}
 	eventloop.StopTimer(l.heartbeatTimer)
 	l.heartbeatTimer = l.options.Loop.Schedule(nextDelay, func() { l.sendHeartbeat(message.HeartbeatInterval) })
 }

@@ -106,7 +106,7 @@ func (a *outcomeAudit) sendRequestIfDue() {
 // sendRequest asks the next replica in turn, and abandons any earlier request unless its response is arriving.
 func (a *outcomeAudit) sendRequest() {
 	s := a.stream
-	if a.request != nil && a.transfer.extendWait(s.node, a.replica, a.requestTime, auditTimeout) {
+	if s.node.isLossPending() || a.request != nil && a.transfer.extendWait(s.node, a.replica, a.requestTime, auditTimeout) {
 		return
 	}
 	replica, found := s.findReplica(a.replica + 1)
@@ -138,7 +138,7 @@ func (a *outcomeAudit) sendRequest() {
 
 func (a *outcomeAudit) handleBatch(replica int, batch *message.CertifiedOutcomeBatch) {
 	s := a.stream
-	if a.request == nil || replica != a.replica || batch.Request != *a.request {
+	if a.request == nil || s.node.isLossPending() || replica != a.replica || batch.Request != *a.request {
 		return
 	}
 	a.request = nil

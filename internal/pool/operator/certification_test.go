@@ -1,16 +1,13 @@
 package operator
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
@@ -103,27 +100,6 @@ func TestForkStopsDealingOnEitherBranchAndSurvivesARestart(t *testing.T) {
 		f.requireDealings(session, 0)
 		if status := p.GetStatus(); status.Ready || len(status.Forks) != 1 || p.newSpendingPolicy().CheckBranch() == nil {
 			t.Fatalf("status is %+v", status)
-		}
-	}
-}
-
-func TestChoiceOfABranchResolvesOneFork(t *testing.T) {
-	f := newFixture(t)
-	chosen := ledgertest.NewFixture(f.cluster, kvtest.NewMemory())
-	checkpoint := chosen.GetView().ComputeCheckpoint()
-	foreign := state.NewCommand(ledgertest.Now, chosen.SignAction(&record.ChooseBranch{Size: checkpoint.Size}))
-	if chosen.SubmitCommand(foreign).Rejection == nil {
-		t.Fatal("the ledger accepts the choice of another branch")
-	}
-	index := chosen.CommitBody(chosen.SignAction(&record.ChooseBranch{Size: checkpoint.Size, Root: checkpoint.Root})).Index
-	entry := protocoltest.Require(ledgertest.CertifyView(chosen.GetView(), 3).ProveEntry(index))
-	p := f.startProcess(kvtest.NewMemory())
-	for _, isResolved := range []bool{true, false} {
-		p.forks.isUnresolved = true
-		p.stream.refusals[1] = refusal{cause: errors.New("forked"), until: time.Hour, retryAt: time.Hour}
-		p.HandleMessage(f.cluster.Genesis.Referees[1].Key, &message.CertifiedAction{CertifiedEntry: *entry})
-		if (p.checkBranch() == nil) != isResolved || p.shares.GetProgress().PinnedRoot != entry.Checkpoint.Root {
-			t.Fatalf("checkBranch returns %v with progress %+v", p.checkBranch(), p.shares.GetProgress())
 		}
 	}
 }

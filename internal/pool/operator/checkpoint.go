@@ -35,6 +35,13 @@ func (s *outcomeStream) storeCertification(t *sharestore.Transaction) {
 	t.PutCertification(certification)
 }
 
+// pinCheckpoint replaces the pinned checkpoint with one that was verified earlier, or with none if its size is 0.
+func (s *outcomeStream) pinCheckpoint(t *sharestore.Transaction, checkpoint *record.Checkpoint) {
+	t.Progress.PinnedSize, t.Progress.PinnedRoot = checkpoint.Size, checkpoint.Root
+	s.pinned, _ = s.node.verifyCheckpoint(checkpoint)
+	s.storeCertification(t)
+}
+
 func (n *Node) verifyCheckpoint(signed *record.Checkpoint) (*validity.CertifiedCheckpoint, error) {
 	if pinned := n.stream.pinned; pinned != nil && pinned.GetSize() == signed.Size &&
 		pinned.GetSigned().Root == signed.Root {

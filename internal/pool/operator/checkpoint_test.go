@@ -25,26 +25,38 @@ func encodeClosingRecord(outcome *protocol.Outcome) []byte {
 	return wire.Encode(&closing)
 }
 
-// certifyOutcomes proves outcomes in a Merkle log that has an empty genesis entry and each closing record.
-func (f *fixture) certifyOutcomes(pinnedSize uint64, outcomes ...*protocol.Outcome) (result message.CertifiedOutcomes) {
-	var stored []tlog.Hash
-	reader := tlog.HashReaderFunc(func(indices []int64) (hashes []tlog.Hash, err error) {
-		for _, index := range indices {
-			hashes = append(hashes, stored[index])
-		}
-		return hashes, nil
-	})
-	stored = protocoltest.Require(tlog.StoredHashes(0, nil, reader))
-	for _, outcome := range f.outcomes {
-		stored = append(stored,
-			protocoltest.Require(tlog.StoredHashes(int64(outcome.LedgerIndex), encodeClosingRecord(outcome), reader))...)
+// merkleTree holds the stored hashes of a log.
+type merkleTree []tlog.Hash
+
+func (t merkleTree) ReadHashes(indices []int64) (hashes []tlog.Hash, err error) {
+	for _, index := range indices {
+		hashes = append(hashes, t[index])
 	}
+	return hashes, nil
+}
+
+// buildTree returns a log that has an empty genesis entry, and each closing record or recovery.
+func (f *fixture) buildTree() merkleTree {
+	tree := merkleTree(protocoltest.Require(tlog.StoredHashes(0, nil, merkleTree(nil))))
+	for _, outcome := range f.outcomes {
+		entry, isRecovery := f.recoveries[outcome]
+		if !isRecovery {
+			entry = encodeClosingRecord(outcome)
+		}
+		tree = append(tree, protocoltest.Require(tlog.StoredHashes(int64(outcome.LedgerIndex), entry, tree))...)
+	}
+	return tree
+}
+
+// certifyOutcomes proves outcomes in the log of buildTree.
+func (f *fixture) certifyOutcomes(pinnedSize uint64, outcomes ...*protocol.Outcome) (result message.CertifiedOutcomes) {
+	tree := f.buildTree()
 	genesis, size, checkpoint := f.cluster.Genesis, int64(len(f.outcomes)+1), &result.Checkpoint
-	checkpoint.Size, checkpoint.Root = uint64(size), protocol.Digest(protocoltest.Require(tlog.TreeHash(size, reader)))
+	checkpoint.Size, checkpoint.Root = uint64(size), protocol.Digest(protocoltest.Require(tlog.TreeHash(size, tree)))
 	checkpoint.Approvals = ledgertest.SignAsReplicas(genesis, checkpoint.ComputeDigest(genesis.ClusterID), 3)
 	if pinnedSize := int64(pinnedSize); 0 < pinnedSize && pinnedSize <= size {
-		result.PinnedRoot = protocol.Digest(protocoltest.Require(tlog.TreeHash(pinnedSize, reader)))
-		result.ConsistencyProof = record.NewProof(protocoltest.Require(tlog.ProveTree(size, pinnedSize, reader)))
+		result.PinnedRoot = protocol.Digest(protocoltest.Require(tlog.TreeHash(pinnedSize, tree)))
+		result.ConsistencyProof = record.NewProof(protocoltest.Require(tlog.ProveTree(size, pinnedSize, tree)))
 	}
 	var indices []uint64
 	for _, outcome := range outcomes {
@@ -53,7 +65,7 @@ func (f *fixture) certifyOutcomes(pinnedSize uint64, outcomes ...*protocol.Outco
 	}
 	var hashRange func(start, end uint64) tlog.Hash
 	hashRange = func(start, end uint64) tlog.Hash {
-		getLeaf := func() tlog.Hash { return stored[tlog.StoredHashIndex(0, int64(start))] }
+		getLeaf := func() tlog.Hash { return tree[tlog.StoredHashIndex(0, int64(start))] }
 		return record.FoldTree(start, end, []uint64{start}, getLeaf, hashRange)
 	}
 	record.FoldTree(0, checkpoint.Size, indices, func() (unused tlog.Hash) { return }, func(start, end uint64) tlog.Hash {
@@ -68,7 +80,7 @@ func (f *fixture) newBatch(
 	request message.OutcomeRequest, through uint64, knownIndices []uint64,
 ) *message.CertifiedOutcomeBatch {
 	outcomes := slices.DeleteFunc(slices.Clone(f.outcomes[request.After:through]), func(outcome *protocol.Outcome) bool {
-		return slices.Contains(knownIndices, outcome.LedgerIndex)
+		return slices.Contains(knownIndices, outcome.LedgerIndex) || f.recoveries[outcome] != nil
 	})
 	return &message.CertifiedOutcomeBatch{Request: request, Through: through,
 		CertifiedOutcomes: f.certifyOutcomes(request.PinnedSize, outcomes...)}
@@ -96,7 +108,7 @@ func TestForkedLedgerIsRefusedUntilReset(t *testing.T) {
 		t.Fatalf("status is %+v", status)
 	}
 
-	p.ReplayOutcomes(true)
+	f.requireSuccess(p.ResetCheckpoint())
 	f.loop.Advance(2 * time.Second)
 	p.requireShares(append(forked, original[0])...)
 	f.requireValidShare(original[1], protocoltest.Require(p.exportShare(original[1])))

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
@@ -59,8 +58,7 @@ func (n *Node) queryClosedKeys(publicKeys [][]byte, erasableEpoch uint32) {
 	n.loop.Schedule(time.Second, func() { n.queryClosedKeys(publicKeys[queryCount:], erasableEpoch) })
 }
 
-// handleClosedKeyProof deletes the share of a closed vault if its epoch may be erased, and its certified closing if
-// the recorded backup holds that.
+// handleClosedKeyProof deletes the share of a closed vault if its epoch may be erased.
 func (n *Node) handleClosedKeyProof(proof *message.ClosedKeyProof) {
 	certified, err := validity.VerifyCertified[*record.AdvanceClosing](n.options.Authority, &proof.CertifiedEntry,
 		record.ErasureQuorum)
@@ -68,14 +66,6 @@ func (n *Node) handleClosedKeyProof(proof *message.ClosedKeyProof) {
 		return
 	}
 	publicKey := certified.GetBody().PublicKey
-	if err := n.storeErasedClosing(&proof.CertifiedEntry, publicKey); err != nil {
-		n.stopOnError(fmt.Errorf("store the closing of an erased key: %w", err))
-		return
-	}
-	if err := n.retention.deleteCoveredClosing(&proof.CertifiedEntry); err != nil {
-		n.stopOnError(fmt.Errorf("delete a certified closing: %w", err))
-		return
-	}
 	if n.checkBranch() == nil && n.updateShares(func(t *sharestore.Transaction) error {
 		return n.shares.DeleteClosed(t, publicKey, n.erasure.erasableEpoch)
 	}) {

@@ -102,7 +102,6 @@ type epochManager struct {
 	timer            eventloop.Timer
 	// hasNewSecret is set if this process has created a secret since the registered epoch last changed.
 	hasNewSecret bool
-	lost         lostRegistration
 }
 
 func (m *epochManager) handleRegistration(registration message.Registration) {
@@ -125,6 +124,14 @@ func (m *epochManager) hasRegisteredEpoch() bool {
 	return m.set.hasEpoch(m.registration.Epoch, m.registration.ExchangeKey)
 }
 
+// getLatestEpoch returns the number of the unregistered secret, or else of the registered one.
+func (m *epochManager) getLatestEpoch() uint32 {
+	if unregistered := m.set.findUnregistered(m.registration.Epoch); unregistered != nil {
+		return unregistered.getNumber()
+	}
+	return m.registration.Epoch
+}
+
 // requestRotation starts the registration of a new epoch and returns its number.
 func (m *epochManager) requestRotation() (uint32, error) {
 	if err := checkMembership(m.registration.Membership); err != nil {
@@ -139,7 +146,7 @@ func (m *epochManager) requestRotation() (uint32, error) {
 }
 
 func (m *epochManager) isRotationDue() bool {
-	if max(m.requestedEpoch, m.node.erasure.getRequiredEpoch()) > m.registration.Epoch || m.isLostRotationDue() {
+	if max(m.requestedEpoch, m.node.erasure.getRequiredEpoch()) > m.registration.Epoch {
 		return true
 	}
 	interval := m.node.options.RotationInterval
@@ -163,21 +170,14 @@ func (m *epochManager) reconcileEpochs() {
 	// Another copy of the operator may have added the missing epoch, or crashed before it synced the unregistered one.
 	mustReload := (isMissing || unregistered != nil) && m.reloadedFor != m.registration
 	erasable := m.listErasableEpochs()
-	if unregistered != nil && !m.hasNewSecret {
-		m.storeLostRegistration(unregistered.getNumber())
-	}
-	mustRotate := mayCreate && m.isRotationDue() || isActive && !isMissing && m.isLostRotationDue()
-	if mustRotate && m.isLostRotationDue() {
-		m.lost.restartTerm, m.lost.requiredEpoch = m.node.retention.restartTerm, m.node.erasure.getRequiredEpoch()
-	}
+	isStale := unregistered != nil && unregistered.getNumber() <= m.node.recoveries.staleEpoch
+	mustRotate := mayCreate && m.isRotationDue() || isActive && isStale
 	switch {
 	case mustReplace || mustRotate || mustReload || len(erasable) > 0:
 		m.updateKeyFile(erasable, mustReplace, mustRotate)
 	case !isActive:
 	case unregistered != nil:
-		if !m.isRegistrationDelayed(unregistered) {
-			m.sendRegistration(&message.EpochRegistration{Keys: unregistered.keyring.GetEpochKeys()})
-		}
+		m.sendRegistration(&message.EpochRegistration{Keys: unregistered.keyring.GetEpochKeys()})
 		m.timer = m.node.loop.Schedule(registrationRetryInterval, m.reconcileEpochs)
 	case isMissing:
 		m.timer = m.node.loop.Schedule(m.nextReplacement-m.node.loop.Now(), m.reconcileEpochs)
@@ -228,7 +228,6 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		return nil
 	}
 	var err error
-	rotationCount := m.lost.rotationCount
 	m.isUpdating, m.erasing = true, erasable
 	write := func() {
 		if len(erasable) > 0 {
@@ -253,9 +252,6 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 			return
 		}
 		m.set, m.reloadedFor, m.isUpdating, m.erasing = set, registration, false, nil
-		if isCreated && rotationCount == m.lost.rotationCount {
-			m.lost.freshEpoch = next.Epoch
-		}
 		m.hasNewSecret = m.hasNewSecret || isCreated && registration.Epoch == m.registration.Epoch
 		if len(erasable) > 0 {
 			m.node.logger.Info("erased the secrets of retired epochs", "epochs", erasable)

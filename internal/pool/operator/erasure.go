@@ -53,7 +53,7 @@ func (e *erasureState) getRequiredEpoch() uint32 {
 }
 
 // listErasableEpochs returns the epochs that a certified record allows to erase, and for which the outcome stream has
-// also shown that no share remains. The latest secret stays while unrecorded or pending shares need it.
+// also shown that no share remains. The latest secret stays while unrecorded shares need it.
 func (m *epochManager) listErasableEpochs() (erasable []uint32) {
 	n := m.node
 	if !n.isShareStoreCurrent() {
@@ -65,7 +65,7 @@ func (m *epochManager) listErasableEpochs() (erasable []uint32) {
 	}
 	for index, e := range m.set {
 		if number := e.getNumber(); number <= maxEpoch &&
-			!n.hasSharesOfEpoch(number) && (index < len(m.set)-1 || !n.shares.HasIrreplaceableShares()) {
+			!n.hasSharesOfEpoch(number) && (index < len(m.set)-1 || !n.shares.HasUnrecordedShares()) {
 			erasable = append(erasable, number)
 		}
 	}
@@ -74,7 +74,7 @@ func (m *epochManager) listErasableEpochs() (erasable []uint32) {
 
 // isShareStoreCurrent reports whether the share store reflects the referee's ledger.
 func (n *Node) isShareStoreCurrent() bool {
-	return n.stream.isCaughtUp && !n.shares.IsReconciling() && n.checkBranch() == nil
+	return n.stream.isCaughtUp && !n.shares.HasPendingShares() && n.checkBranch() == nil
 }
 
 // describeErasureDelay says what the erasure of the oldest secret waits for. It returns "" if that secret is current.
@@ -87,7 +87,7 @@ func (n *Node) describeErasureDelay() string {
 	if leader, hasLeader := n.link.GetLeader(); hasLeader {
 		status = n.erasure.statuses[n.link.FindReplica(leader)]
 	}
-	oldest, condition := n.epochs.set[0].getNumber(), "four replicas at protocol version 3 or later certify its erasure"
+	oldest, condition := n.epochs.set[0].getNumber(), "four replicas certify its erasure"
 	switch {
 	case oldest > registration.RetiredEpoch:
 		condition = "the referee has reshared its keys"
@@ -98,8 +98,6 @@ func (n *Node) describeErasureDelay() string {
 			protocol.FormatCount(status.UnconfirmedKeyCount, "key", "keys"))
 	case status.NeedsBackup:
 		condition = `a recorded backup covers its reshares ("keyforge referee backup --output")`
-	case n.hasLeftPool():
-		condition = "four replicas certify its erasure, which can need protocol version 5"
 	}
 	return fmt.Sprintf("the secret of epoch %d is kept until %s", oldest, condition)
 }
@@ -113,13 +111,13 @@ func (n *Node) hasLeftPool() bool {
 // epoch set proves nothing, because the file may have been restored from an old backup.
 func (n *Node) findKeyFileUse() string {
 	switch {
-	case n.shares.HasIrreplaceableShares():
+	case n.shares.HasUnrecordedShares():
 		return "the data directory holds shares that the ledger lacks, so keep that too"
 	case len(n.epochs.set) > 0:
 		return n.describeErasureDelay()
 	case !n.erasure.isFinal():
 		return "the referee has not certified that a recorded backup covers the reshares of all its epochs, which needs " +
-			"four replicas and protocol version 5"
+			"four replicas"
 	case len(n.epochs.erasing) > 0 || !n.isShareStoreCurrent():
 		return "the daemon is still checking its shares against the ledger"
 	}

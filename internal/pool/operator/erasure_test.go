@@ -14,33 +14,31 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
-func TestRetiredOperatorWithOnlyAPendingShareKeepsItsKeyFile(t *testing.T) {
+func TestRetiredOperatorWithOnlyAnUnrecordedShareKeepsItsKeyFile(t *testing.T) {
 	f := newFixture(t)
 	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
-	pending := &sharestore.Pending{Entry: sharestore.Entry{Epoch: 1}}
+	unrecorded := &sharestore.Entry{PublicKey: []byte("lost"), Epoch: 1, State: sharestore.StateLost}
 	p.updateShares(func(t *sharestore.Transaction) error {
-		t.PutPending(pending)
+		t.PutUnrecorded(unrecorded)
 		return nil
 	})
+	p.erasure.sweptEpoch = record.FinalEpoch
 	p.erasure.erasableEpoch = record.FinalEpoch // The tests of referee/erasure cover its certification.
 	f.registration = message.Registration{Membership: message.MembershipRetired, RetiredEpoch: math.MaxUint32}
 	f.loop.Advance(time.Minute)
 	f.requireEpochs(0, 1)
 	if status := p.GetStatus(); status.Membership != "retired" || !status.KeyFileNeeded ||
 		!strings.Contains(status.Reason, "shares that the ledger lacks") {
-		t.Fatalf("the status with a pending share is %+v", status)
+		t.Fatalf("the status with an unrecorded share is %+v", status)
 	}
 
-	p.updateShares(func(t *sharestore.Transaction) error {
-		t.DeletePending(pending)
-		return nil
-	})
+	p.updateShares(func(t *sharestore.Transaction) error { return p.shares.DeleteClosed(t, unrecorded.PublicKey, 1) })
 	f.sendFromReplica(f.leader, new(message.EpochStatus))
 	f.loop.Advance(time.Second)
 	f.requireEpochs(0)
 	if status := p.GetStatus(); status.KeyFileNeeded {
-		t.Fatalf("the status without a pending share is %+v", status)
+		t.Fatalf("the status without an unrecorded share is %+v", status)
 	}
 }
 

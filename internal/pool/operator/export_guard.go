@@ -42,8 +42,6 @@ type exportQuery struct {
 	deadline             time.Duration
 	timer                eventloop.Timer
 	allowedBy, refusedBy protocol.IndexSet
-	// missingAt holds the replicas that sent a MissingKeyNotice.
-	missingAt protocol.IndexSet
 }
 
 func loadExportGuard(n *Node) (*exportGuard, error) {
@@ -167,19 +165,6 @@ func (g *exportGuard) handleResponse(replica int, response *message.ExportRespon
 	if query.refusedBy.Count() >= exportQuorum {
 		g.finishQuery(query, fmt.Errorf("the tenant of key %x has a spending key, and must first run "+
 			"`keyforge spending-key authorize-export`: %w", query.PublicKey, err))
-	}
-}
-
-// handleMissingKey allows the export of an unpinned key that no ledger holds, as the referee will after its recovery.
-// It needs all replicas, because those with an empty disk lack every key.
-func (g *exportGuard) handleMissingKey(replica int, notice *message.MissingKeyNotice) {
-	query := g.queries[notice.QueryID]
-	if query == nil || len(query.pins) > 0 {
-		return
-	}
-	query.missingAt.Add(protocol.Index(replica + 1))
-	if query.missingAt.Count() == protocol.RefereeCount {
-		g.finishQuery(query, nil)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
@@ -16,6 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -38,6 +41,8 @@ type fixture struct {
 	registration message.Registration
 	// outcomes holds the ledger: the outcome at slice index i has ledger index i+1.
 	outcomes []*protocol.Outcome
+	// recoveries holds the encoded record of each element of outcomes that stands for a recovery.
+	recoveries map[*protocol.Outcome][]byte
 	// isSilent lists the replicas that keep their links and answer nothing.
 	isSilent [protocol.RefereeCount]bool
 	// omitsOutcomes lists the replicas whose batches and lookup responses contain no outcome.
@@ -81,7 +86,8 @@ func (k *keyFile) listEpochs() (epochs []uint32) {
 
 // newFixture returns a fixture whose operator has registered epoch 1.
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, cluster: protocoltest.NewCluster(6, 4, 3), term: 1}
+	f := &fixture{T: t, cluster: protocoltest.NewCluster(6, 4, 3), term: 1,
+		recoveries: make(map[*protocol.Outcome][]byte)}
 	self := f.cluster.Operators[0]
 	keys := identity.KeyFile{SigningKey: self.SigningKey, Epochs: []identity.EpochSecret{{Epoch: 1, Secret: self.Secret}}}
 	f.keyFile = &keyFile{content: protocoltest.Require(keys.Encode())}
@@ -158,6 +164,11 @@ func (f *fixture) handleMessage(to signature.PublicKey, received message.Message
 		}
 		f.sendFromReplica(replica,
 			&message.CertifiedOutcomeResponse{QueryID: received.QueryID, CertifiedOutcomes: f.certifyOutcomes(0, current...)})
+	case *message.ConsistencyRequest:
+		if received.NewSize <= uint64(len(f.outcomes)+1) {
+			hashes := protocoltest.Require(tlog.ProveTree(int64(received.NewSize), int64(received.OldSize), f.buildTree()))
+			f.sendFromReplica(replica, &message.ConsistencyProof{ConsistencyRequest: *received, Proof: record.NewProof(hashes)})
+		}
 	case *message.StatementQuery:
 		f.sendFromReplica(replica, &message.StatementConfirmation{QueryID: received.QueryID})
 	}
@@ -302,6 +313,13 @@ func (p *process) exportShare(key issuedKey) (share *Share, err error) {
 		}
 	}
 	return share, err
+}
+
+func (f *fixture) requireSuccess(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
 }
 
 func (f *fixture) requireValidShare(key issuedKey, share *Share) {

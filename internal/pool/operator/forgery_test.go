@@ -8,7 +8,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -195,18 +194,6 @@ func TestRegisteredOperatorTakesRegistrationsOnlyFromTheLeader(t *testing.T) {
 		f.loop.Advance(time.Second)
 		if queries := listReceived[*message.StatementQuery](f); (len(queries) > 0) != (replica == f.leader) {
 			t.Errorf("the registration from replica %d caused %d queries", replica, len(queries))
-		}
-	}
-}
-
-func TestOffsetsAreTakenOnlyFromTheRecoveringReplica(t *testing.T) {
-	f := newFixture(t)
-	p, replicas := f.startProcess(kvtest.NewMemory()), f.cluster.Genesis.Referees
-	p.inventory.replica, p.inventory.pending = replicas[1].Key, []*sharestore.Pending{{}}
-	for index, replica := range replicas[:2] {
-		p.inventory.handleOffsets(replica.Key, new(message.OffsetResponse))
-		if len(p.inventory.pending) != 1-index {
-			t.Fatalf("%d shares await an offset after the response of %s", len(p.inventory.pending), replica.Name)
 		}
 	}
 }

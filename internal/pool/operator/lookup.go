@@ -88,23 +88,6 @@ func (n *Node) readShare(publicKey []byte) *Share {
 	return n.epochs.set.openShare(entry)
 }
 
-// readRecordedShare is readShare, but returns nil for a reshare that a restored ledger may have lost. Only a lookup can
-// distinguish that from its repetition: see matchesOutcome.
-func (n *Node) readRecordedShare(publicKey []byte) *Share {
-	share := n.readShare(publicKey)
-	if share == nil || share.Generation == 0 {
-		return share
-	}
-	isUnmarked, err := n.shares.IsUnmarked(publicKey)
-	if err != nil {
-		n.stopOnError(err)
-	}
-	if isUnmarked || err != nil {
-		return nil
-	}
-	return share
-}
-
 // openShare returns the share in entry, or nil if there is none that the set decrypts.
 func (s epochSet) openShare(entry *sharestore.Entry) *Share {
 	keyring := s.findKeyring(entry.Epoch)

@@ -48,7 +48,7 @@ func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	}
 	publicKey := constant.AppendPublic(nil)
 	isPrevious := func(entry *sharestore.Entry) bool { return entry.Generation+1 == reshare.Generation }
-	if stored := h.node.readRecordedShare(publicKey); stored != nil && isPrevious(stored.Entry) {
+	if stored := h.node.readShare(publicKey); stored != nil && isPrevious(stored.Entry) {
 		return h.node.releaseToReshare(stored, reshare)
 	}
 	repeated := h.delivery
@@ -64,11 +64,6 @@ func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 // ReportEvidence implements member.Host.
 func (h *memberHost) ReportEvidence(submission *message.EvidenceSubmission) {
 	h.node.outbox.addEvidence(submission)
-}
-
-// SaveShare implements member.Host.
-func (h *memberHost) SaveShare(receiver *protocol.Receiver, transcript *protocol.Transcript, done func()) {
-	h.node.pending.saveShare(receiver, &receiver.Session.ListExcerpts(transcript)[receiver.Index-1], false, done)
 }
 
 // HasCurrentOutcomes implements member.Host.

@@ -58,6 +58,11 @@ func newStatusCollector(getStatus func() *control.Status) *statusCollector {
 	addGauge("pending_evidence", "Culprits whose verdict is not committed yet.", nil, func(s *control.Status) float64 {
 		return float64(s.PendingEvidenceCount)
 	})
+	addGauge("witness_store_bytes", "Size of the witness store.", nil, func(s *control.Status) float64 {
+		return float64(s.Witness.SizeBytes)
+	})
+	addGauge("witness_head_size", "Largest ledger size that the witness has stored in its term.", nil,
+		func(s *control.Status) float64 { return float64(s.Witness.HeadSize) })
 	addGauge("warnings", `Conditions that "keyforge operator status" explains.`, nil, func(s *control.Status) float64 {
 		return float64(len(s.Warnings))
 	})

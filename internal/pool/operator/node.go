@@ -89,12 +89,11 @@ type Node struct {
 
 	witness *witness.Witness
 
-	erasure   erasureState
-	pending   pendingShares
-	inventory inventory
-	retention retention
-	links     linkReporter
-	forks     forkState
+	erasure    erasureState
+	retention  retention
+	links      linkReporter
+	forks      forkState
+	recoveries recoveryState
 	// statements and statementLimiters are indexed by the replica that made the statements.
 	statements        [protocol.RefereeCount][]pendingStatement
 	statementLimiters [protocol.RefereeCount]*rate.Limiter
@@ -113,8 +112,6 @@ type Node struct {
 	coordinatorNotices coordinatorNotices
 	lookups            []*lookup
 	isRecovering       bool
-	// sweepTimer is set between the pages of a reconciliation.
-	sweepTimer eventloop.Timer
 }
 
 // NewNode loads the node's state from options.Database. It must be called inside the loop.
@@ -131,11 +128,12 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
-	n.inventory.node, n.retention.node, n.links.node, n.pending = n, n, n, newPendingShares(n)
+	n.retention.node, n.links.node = n, n
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees,
-		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory, OnBranch: n.followBranch,
+		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
+		OnRecovery:  n.handleRecovery,
 		MeasureLoad: options.MeasureLoad, HeartbeatOffset: message.ComputeOffset(n.signingKey, message.HeartbeatInterval),
 		WallClock: options.WallClock,
 	})
@@ -154,10 +152,10 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		return nil, err
 	}
 	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.retention.loadProgress(), n.loadDelays(),
-		n.stream.loadCertification(), headerStore{n}.restoreHeaders(), n.epochs.loadLostRegistration()); err != nil {
+		n.stream.loadCertification(), headerStore{n}.restoreHeaders(), n.startWitness()); err != nil {
 		return nil, err
 	}
-	if err := n.startWitness(); err != nil {
+	if err := n.loadRecoveries(); err != nil {
 		return nil, err
 	}
 	n.stream.rewindForRestoredEpochs()
@@ -182,6 +180,9 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 }
 
 func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, received message.Message) {
+	if proof, isProof := received.(*message.ConsistencyProof); isProof {
+		n.handleExtensionProof(proof)
+	}
 	if n.witness.HandleMessage(replica, received) { // Witnessing does not depend on the ledger that the operator follows.
 		return
 	}
@@ -203,9 +204,6 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	case *message.DelayNotice:
 		n.handleDelayNotice(replica, received)
 		return
-	case *message.MissingKeyNotice:
-		n.exports.handleMissingKey(replica, received)
-		return
 	case *message.ExportResponse:
 		n.exports.handleResponse(replica, received)
 		return
@@ -221,14 +219,11 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	case *message.StatementConfirmation:
 		n.handleStatementConfirmation(replica, received)
 		return
-	case *message.InventoryRequest:
-		n.inventory.handleRequest(from, received)
+	case *message.RetentionNotice:
+		n.retention.handleNotice(replica, received)
 		return
-	case *message.RetentionNotice, *message.RetainedRecords, *message.RetainedRecordRequest:
-		n.retention.handleMessage(replica, from, received)
-		return
-	case *message.OffsetResponse:
-		n.inventory.handleOffsets(from, received)
+	case *message.RetainedRecords:
+		n.retention.storePage(replica, received)
 		return
 	}
 	if n.stream.checkReplica(replica) != nil || n.link.HandleMessage(from, received) {
@@ -248,8 +243,6 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		}
 	case *message.CertifiedOutcomeResponse:
 		n.handleOutcomeResponse(replica, received)
-	case *message.TranscriptNotice:
-		n.pending.handleNotice(from, received)
 	case *message.ConfirmationRequest:
 		n.handleConfirmationRequest(from, received)
 	case *message.ClosedKeyProof:
@@ -277,7 +270,6 @@ func (n *Node) HandleConnect(peer signature.PublicKey) {
 func (n *Node) HandleDisconnect(peer signature.PublicKey) {
 	if replica := n.link.FindReplica(peer); replica >= 0 {
 		n.link.HandleDisconnect(peer)
-		n.pending.handleReplicaLoss()
 		n.stream.handleLinkChange(replica)
 	} else {
 		delete(n.otherLinks, peer)
@@ -289,6 +281,14 @@ func (n *Node) handleLeader() {
 	n.outbox.handleLeader()
 	n.links.sendReports()
 	n.epochs.reconcileEpochs()
+}
+
+func (n *Node) sendToReplicas(m message.Message) {
+	for index, replica := range n.options.Genesis.Referees {
+		if n.link.IsConnected(index) {
+			n.options.Sender.Send(replica.Key, m)
+		}
+	}
 }
 
 // RotateEpoch starts the registration of a new epoch and returns its number. GetStatus shows when it is current.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
-	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
@@ -36,36 +35,6 @@ func TestOldOutcomeInheritsTheFirstPinUnderAnyPublicKey(t *testing.T) {
 		PublicKey: key.record.PublicKey}}} {
 		if pin := protocoltest.Require(p.readPin(share)); pin != testPin {
 			t.Errorf("public key %x has pin %s, expected %s", share.PublicKey, pin, testPin)
-		}
-	}
-}
-
-func TestPendingShareHasThePinOfItsDescriptorOrItsVault(t *testing.T) {
-	for _, isInherited := range []bool{false, true} {
-		f := newFixture(t)
-		descriptor := *f.cluster.NewSession(group.Ed25519).Descriptor
-		if isInherited { // Replicas repeat a session of the vault from before its pin.
-			key := f.issueKeys(1)[0]
-			f.commitPinnedReshare(key, testPin)
-			descriptor.VaultHash = key.session.VaultHash
-		} else {
-			descriptor.Pin = testPin
-		}
-		session, p := f.cluster.LoadSession(&descriptor, nil), f.startProcess(kvtest.NewMemory())
-		transcript := protocoltest.Require(session.RemoveOffset(session.IssueUnanimous()))
-		f.loop.Advance(time.Second)
-		f.sendToOperator(f.cluster.Genesis.Coordinators[0].Key, &message.DealRequest{Signed: session.Signed})
-		f.sendFromReplica(f.leader,
-			&message.TranscriptNotice{SessionID: session.SessionID, Excerpt: session.ListExcerpts(&transcript)[0]})
-		f.loop.Advance(time.Second)
-		f.loop.Advance(time.Second)
-		var pins []protocol.Digest
-		protocoltest.Require(0, p.shares.ScanPending(func(pending *sharestore.Pending) error {
-			pins = append(pins, pending.Pin)
-			return nil
-		}))
-		if len(pins) != 1 || pins[0] != testPin {
-			t.Errorf("with isInherited %t, the pending shares have pins %v, expected %s", isInherited, pins, testPin)
 		}
 	}
 }

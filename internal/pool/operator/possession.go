@@ -28,7 +28,7 @@ func (n *Node) handlePossessionChallenge(replica signature.PublicKey, challenge 
 		n.options.Sender.Send(replica, proof)
 	}
 	// An operator whose stream is behind may not know of a recovery yet, and the proof of a lost share is a failure.
-	if stored := n.readRecordedShare(challenge.PublicKey); stored != nil && stored.SessionID == challenge.SessionID &&
+	if stored := n.readShare(challenge.PublicKey); stored != nil && stored.SessionID == challenge.SessionID &&
 		(stored.Generation == 0 || n.stream.isCaughtUp) {
 		respond(stored, nil)
 		return

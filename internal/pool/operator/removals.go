@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -36,8 +35,8 @@ func (r *removal) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.ledgerIndex)
 }
 
-// removalList holds the removals of the ledger that the operator follows. Unlike the retained records, it omits those
-// of abandoned branches, whose operators the referee may still draw.
+// removalList holds the removals of the ledger that the operator follows. It omits those of abandoned branches,
+// whose operators the referee may still draw.
 type removalList struct {
 	removals []removal
 	// restartTerm is that of the retentionProgress with which the list was stored.
@@ -52,14 +51,12 @@ func (l *removalList) Transcode(c *wire.Codec) {
 
 // loadRemovals restarts the copy if an earlier release, which keeps no such list, has made it.
 func (r *retention) loadRemovals() error {
-	encoded, err := r.node.options.Database.Get([]byte(removalsKey))
-	if err == nil {
-		err = wire.Decode(encoded, &r.removed)
+	exists, err := r.node.readRow(removalsKey, &r.removed)
+	if err != nil {
+		return err
 	}
-	if err != nil && !errors.Is(err, kv.ErrNotFound) {
-		return fmt.Errorf("read the removed operators: %w", err)
-	}
-	if r.removed.isStored = err == nil && r.removed.restartTerm == r.restartTerm; !r.removed.isStored {
+	r.removed.isStored = exists && r.removed.restartTerm == r.restartTerm
+	if !r.removed.isStored {
 		r.removed, r.nextIndex = removalList{}, 0
 	}
 	return nil

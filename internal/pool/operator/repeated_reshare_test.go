@@ -24,6 +24,11 @@ func repeatLostReshare(t *testing.T) (f *fixture, p *process, repeated issuedKey
 	return f, p, f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 0))
 }
 
+func (p *process) resetAfterFork() {
+	p.forks.isUnresolved = true
+	p.fixture.requireSuccess(p.ResetCheckpoint())
+}
+
 func (f *fixture) dropBatches() {
 	f.transmit = func(replica int, m message.Message) {
 		if _, isBatch := m.(*message.CertifiedOutcomeBatch); !isBatch {
@@ -32,9 +37,9 @@ func (f *fixture) dropBatches() {
 	}
 }
 
-func TestRepeatedReshareSignsDuringAReconciliation(t *testing.T) {
+func TestRepeatedReshareSignsAfterAReset(t *testing.T) {
 	f, p, repeated := repeatLostReshare(t)
-	p.ReplayOutcomes(true)
+	p.resetAfterFork()
 	var share *Share
 	p.findSigningShare(repeated.record.PublicKey, repeated.session.SessionID, func(found signing.Share) {
 		share = &Share{Entry: &sharestore.Entry{Index: found.Index}, Value: found.Value}
@@ -43,9 +48,9 @@ func TestRepeatedReshareSignsDuringAReconciliation(t *testing.T) {
 	f.requireValidShare(repeated, share)
 }
 
-func TestLostShareIsNotDealtDuringAReconciliation(t *testing.T) {
+func TestLostShareIsNotDealtAfterAReset(t *testing.T) {
 	f, p, repeated := repeatLostReshare(t)
-	p.ReplayOutcomes(true)
+	p.resetAfterFork()
 	next := f.cluster.NewReshare(repeated.session, repeated.record, 0)
 	if share := p.host.GetPreviousShare(next.Session); share != nil || len(p.lookups) != 1 {
 		t.Errorf("GetPreviousShare started %d lookups, expected 1 and no stored share", len(p.lookups))
@@ -54,8 +59,8 @@ func TestLostShareIsNotDealtDuringAReconciliation(t *testing.T) {
 
 func TestRepeatedReshareIsProvenBeforeItsReplay(t *testing.T) {
 	for name, interrupt := range map[string]func(*process){
-		"reconciliation": func(p *process) { p.ReplayOutcomes(true) },
-		"restart":        func(p *process) { p.fixture.startProcess(p.crashProcess(0)) },
+		"reset":   (*process).resetAfterFork,
+		"restart": func(p *process) { p.fixture.startProcess(p.crashProcess(0)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, p, repeated := repeatLostReshare(t)
@@ -81,12 +86,12 @@ func TestDecryptionOfALostReshareYieldsNoRecordedShare(t *testing.T) {
 			reshare, self := f.cluster.NewReshare(current.session, current.record, 0), protocol.NewIndexRange(1)
 			reshare.Dealings[1] = reshare.CorruptShares(2, self, 1)
 			record, recovery := reshare.IssueDisputed(reshare.GetAllIndices()&^self, self)
-			lost := f.commitRecord(reshare, record, recovery)
+			f.commitRecord(reshare, record, recovery)
 			p := f.startProcess(kvtest.NewMemory())
 			p.heldWork = new([]func())
 			f.loop.Advance(time.Second)
 			f.outcomes = f.outcomes[:1]
-			p.ReplayOutcomes(true)
+			p.resetAfterFork()
 			if isRepeated {
 				current = f.commitUnanimous(f.cluster.NewReshare(current.session, current.record, 0))
 				f.loop.Advance(time.Second)
@@ -94,9 +99,6 @@ func TestDecryptionOfALostReshareYieldsNoRecordedShare(t *testing.T) {
 			(*p.heldWork)[0]()
 			f.loop.Advance(time.Second)
 			p.requireShares(current)
-			if !isRepeated {
-				f.requireValidShare(lost, p.listUnrecorded(record.PublicKey)[0])
-			}
 		})
 	}
 }

@@ -13,7 +13,7 @@ func TestOperatorServesItsPinnedLedgerWithoutTheFollowedRecovery(t *testing.T) {
 	f.issueKeys(2)
 	p := f.startProcess(kvtest.NewMemory())
 	p.retention.restartTerm = 1000
-	p.retention.commitBatch(p.options.Database.NewBatch())
+	p.retention.storeProgress()
 	f.loop.Advance(2 * lazySyncDelay)
 	p = f.startProcess(p.crashProcess(0))
 	f.loop.Advance(time.Minute)

@@ -142,7 +142,17 @@ func (s service) RotateEpoch(ctx context.Context) (*control.Status, error) {
 }
 
 // ReplayOutcomes implements control.Service.
-func (s service) ReplayOutcomes(ctx context.Context, resetCheckpoint bool) (*control.Status, error) {
-	s.loop.Do(func() { s.node.ReplayOutcomes(resetCheckpoint) })
+func (s service) ReplayOutcomes(ctx context.Context) (*control.Status, error) {
+	s.loop.Do(s.node.ReplayOutcomes)
+	return s.GetStatus(ctx)
+}
+
+// ResetCheckpoint implements control.Service.
+func (s service) ResetCheckpoint(ctx context.Context) (*control.Status, error) {
+	err := errStopping
+	s.loop.Do(func() { err = s.node.ResetCheckpoint() })
+	if err != nil {
+		return nil, err
+	}
 	return s.GetStatus(ctx)
 }

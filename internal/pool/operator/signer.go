@@ -30,7 +30,7 @@ func (n *Node) findSigningShare(publicKey []byte, session protocol.SessionID, do
 			done(signing.Share{Index: share.Index, Value: share.Value, Pin: pin})
 		}
 	}
-	if stored := n.readRecordedShare(publicKey); stored != nil && stored.SessionID == session {
+	if stored := n.readShare(publicKey); stored != nil && stored.SessionID == session {
 		report(stored, nil)
 	} else {
 		n.fetchShare(publicKey, report)

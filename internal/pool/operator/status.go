@@ -105,7 +105,7 @@ func (n *Node) GetStatus() *control.Status {
 		ShareCount: counts.stored, RecoveringShareCount: counts.recovering, LostShareCount: counts.lost,
 		OpenSessionCount: n.member.GetSessionCount(), PendingEvidenceCount: len(n.outbox.culprits),
 		KeyFileNeeded: n.isKeyFileNeeded(), FinalErasureCertified: n.erasure.isFinal(), Forks: n.forks.proofs,
-		HasUnrecordedShares: n.shares.HasUnrecordedShares(),
+		HasUnrecordedShares: n.shares.HasUnrecordedShares(), NeedsReset: n.isLossPending(), Witness: n.getWitnessStatus(),
 	}
 	if err := n.CheckReadiness(); err != nil {
 		status.Ready, status.Reason = false, err.Error()
@@ -138,11 +138,15 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 			"%d, and this operator may follow the wrong one: tell them", number))
 	}
 	if err := n.options.AuthorityStore.GetWriteError(); err != nil {
-		warnings = append(warnings, fmt.Sprintf("this operator confirms no revocation, because it %v", err))
+		warnings = append(warnings, fmt.Sprintf("this operator may forget a change of keys at its next start, because it %v", err))
 	}
 	// After the operator has left the pool, the delay is part of the reason.
 	if delay := n.describeErasureDelay(); delay != "" && !n.hasLeftPool() {
 		warnings = append(warnings, delay)
+	}
+	if status.Witness.Error != "" {
+		warnings = append(warnings, "this operator acknowledges no ledger entries, because it cannot "+status.Witness.Error+
+			"; free disk space, or make witness_directory writable")
 	}
 	if len(status.MissingEpochs) > 0 {
 		warnings = append(warnings,
@@ -155,14 +159,13 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 				"%s cannot be derived from the key file: each such key has one holder fewer until it is reshared",
 				protocol.FormatCount(status.LostShareCount, "share", "shares")))
 	}
-	const resetHint = `; if the administrators confirm a restore from a backup, run ` +
-		`"keyforge operator replay --reset-checkpoint"`
+	const hint = "; tell the administrators"
 	if status.Leader != "" && n.stream.failureCount >= protocol.RefereeCount {
-		warnings = append(warnings, fmt.Sprintf("no replica serves the ledger after index %d", status.LedgerIndex)+resetHint)
+		warnings = append(warnings, fmt.Sprintf("no replica serves the ledger after index %d", status.LedgerIndex)+hint)
 	}
 	for replica := range protocol.RefereeCount {
 		if err := n.stream.checkReplica(replica); err != nil {
-			warnings = append(warnings, err.Error()+resetHint)
+			warnings = append(warnings, err.Error()+hint)
 		}
 	}
 	return warnings

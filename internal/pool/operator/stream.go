@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
@@ -50,7 +49,6 @@ type outcomeStream struct {
 	// pinned is the checkpoint of the stored progress, or nil if the operator lacks its signatures.
 	pinned *validity.CertifiedCheckpoint
 	audit  outcomeAudit
-	expiry supersededExpiry
 	// request is the one that is awaited or whose batch is being processed, or nil.
 	request *message.OutcomeRequest
 	// sentRequests holds each replica's last request since the last commit or rewind, unless its batch has arrived.
@@ -160,6 +158,9 @@ func (s *outcomeStream) sendRequest() {
 	n := s.node
 	eventloop.StopTimer(s.timer)
 	s.request, s.isProcessing = nil, false
+	if n.isLossPending() { // The pinned checkpoint must not advance on either branch.
+		return
+	}
 	if s.isStalled {
 		s.selectReplica(s.replica + 1)
 	}
@@ -304,7 +305,7 @@ func (s *outcomeStream) commitBatch(
 	progress := sharestore.Progress{Cursor: batch.Through, PinnedSize: checkpoint.GetSize(),
 		PinnedRoot: checkpoint.GetSigned().Root}
 	s.pinned, s.failureCount, s.refusals[s.replica] = checkpoint, 0, refusal{}
-	// After a reset of the checkpoint, the pinned ledger can lack the followed recovery.
+	// The pinned ledger lacks the followed recovery after a later one at protocol version 3, which left no record.
 	n.link.RequireRecovery(min(n.retention.restartTerm, n.link.GetRestartTerm(s.replica)))
 	s.audit.recordBatch(batch, derivations)
 	// Evidence is written before the cursor passes its outcome, so that a crash cannot lose only the evidence.
@@ -323,18 +324,13 @@ func (s *outcomeStream) commitBatch(
 		t.Progress = progress
 		s.storeCertification(t)
 		for _, d := range derivations {
-			if err := errors.Join(n.pending.handleOutcome(t, d.outcome), n.storeDerivation(t, d)); err != nil {
+			if err := n.storeDerivation(t, d); err != nil {
 				return err
 			}
 		}
 		return nil
 	}) {
 		return
-	}
-	// A member that missed a dispute has synced no pending share, and a recovery can lose the key's record.
-	isDisputedShare := func(d *derivation) bool { return d.share != nil && d.outcome.Record.Dispute != nil }
-	if slices.ContainsFunc(derivations, isDisputedShare) {
-		n.syncer.requestSync(func() {})
 	}
 	if len(confirmed) > 0 {
 		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})
@@ -351,11 +347,8 @@ func (s *outcomeStream) commitBatch(
 		s.sendRequest()
 	}
 	s.audit.sendRequestIfDue()
-	s.dropExpiredShares()
 	s.rewindForRestoredEpochs()
 	n.startRecovery()
-	n.sweepUnrecorded()
-	n.pending.scheduleSweep()
 	if len(n.epochs.listErasableEpochs()) > 0 {
 		n.epochs.reconcileEpochs()
 	}
@@ -378,9 +371,6 @@ func (s *outcomeStream) rewindForRestoredEpochs() {
 func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
 	if s.node.updateShares(func(t *sharestore.Transaction) error {
 		change(t)
-		if s.pinned != nil && s.pinned.GetSigned().Root != t.Progress.PinnedRoot {
-			s.pinned = nil
-		}
 		s.audit.forgetAfter(t.Progress.Cursor)
 		s.storeCertification(t)
 		return nil
@@ -391,25 +381,15 @@ func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
 	}
 }
 
+// pauseStream abandons the current request, and any batch that is being processed.
+func (s *outcomeStream) pauseStream() {
+	eventloop.StopTimer(s.timer)
+	s.request, s.isProcessing, s.isCaughtUp, s.failureCount = nil, false, false, 0
+	clear(s.sentRequests[:])
+}
+
 // ReplayOutcomes reads the whole outcome stream again, and keeps the stored shares meanwhile.
-// With resetCheckpoint it also forgets the pinned checkpoint, to accept a ledger that was restored from a backup.
-func (n *Node) ReplayOutcomes(resetCheckpoint bool) {
-	if resetCheckpoint {
-		if err := n.shares.RestoreSuperseded(); err != nil {
-			n.stopOnError(err)
-			return
-		}
-	}
+func (n *Node) ReplayOutcomes() {
 	clear(n.stream.refusals[:])
-	n.stream.rewindStream(func(t *sharestore.Transaction) {
-		t.Progress.Cursor = 0
-		if resetCheckpoint {
-			t.Progress = sharestore.Progress{}
-			t.StartReconciliation()
-		}
-	})
-	if resetCheckpoint {
-		n.resolveFork()
-		n.acceptRestoredLedger()
-	}
+	n.stream.rewindStream(func(t *sharestore.Transaction) { t.Progress.Cursor = 0 })
 }

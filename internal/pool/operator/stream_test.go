@@ -115,7 +115,7 @@ func TestShareIsErasedOnlyAfterReshareCommits(t *testing.T) {
 	if _, err := p.exportShare(moved); !errors.Is(err, control.ErrNotFound) {
 		t.Fatalf("export of a key that moved away returned %v", err)
 	}
-	p.ReplayOutcomes(false)
+	p.ReplayOutcomes()
 	f.loop.Advance(time.Second)
 	p.requireShares()
 }

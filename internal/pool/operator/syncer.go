@@ -18,8 +18,6 @@ type syncer struct {
 	isSyncing bool
 	// waiters holds the callbacks of the next sync.
 	waiters []func()
-	// mustConfirm is set if the next sync is to be confirmed to the referee.
-	mustConfirm bool
 }
 
 // scheduleSync starts a sync of all commits so far within lazySyncDelay.
@@ -32,11 +30,11 @@ func (s *syncer) scheduleSync() {
 // syncNow starts a sync of all commits so far, at once or after the one in progress.
 func (s *syncer) syncNow() {
 	eventloop.StopTimer(s.timer)
-	s.timer, s.mustConfirm = nil, true
+	s.timer = nil
 	s.requestSync(func() {})
 }
 
-// requestSync is syncNow without a confirmation to the referee. It calls done once the commits are durable.
+// requestSync starts a sync like syncNow, and calls done once the commits are durable.
 func (s *syncer) requestSync(done func()) {
 	s.waiters = append(s.waiters, done)
 	s.startSync()
@@ -47,11 +45,7 @@ func (s *syncer) startSync() {
 		return
 	}
 	waiters := s.waiters
-	if s.mustConfirm {
-		confirmation := s.node.retention.buildConfirmation()
-		waiters = append(waiters, func() { s.node.retention.confirmSync(confirmation) })
-	}
-	s.isSyncing, s.waiters, s.mustConfirm = true, nil, false
+	s.isSyncing, s.waiters = true, nil
 	var err error
 	s.node.loop.Offload(func() { err = s.node.options.Database.Sync() }, func() {
 		s.isSyncing = false

@@ -3,41 +3,8 @@ package operator
 import (
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 )
-
-// sweepUnrecorded ends a reconciliation with a restored ledger, once the outcome stream has replayed all of that.
-func (n *Node) sweepUnrecorded() {
-	if n.shares.IsReconciling() && n.stream.isCaughtUp && n.sweepTimer == nil &&
-		n.updateShares(n.pending.completeLostReshares) {
-		n.sweepPage(nil)
-	}
-}
-
-func (n *Node) sweepPage(start []byte) {
-	n.sweepTimer = nil
-	switch next, err := n.shares.SweepUnmarked(start); {
-	case err != nil:
-		n.stopOnError(err)
-	case next != nil:
-		n.sweepTimer = n.loop.Schedule(0, func() { n.sweepPage(next) })
-	default:
-		n.syncer.syncNow()
-		n.reviewUnrecorded()
-		n.epochs.reconcileEpochs()
-	}
-}
-
-// acceptRestoredLedger drops or repeats whatever rests on records that the ledger may have lost.
-func (n *Node) acceptRestoredLedger() {
-	eventloop.StopTimer(n.sweepTimer)
-	n.sweepTimer = nil
-	n.erasure = erasureState{}
-	n.outbox.resubmitSettled()
-	n.retention.rewindCopy()
-	n.links.reportAllLinks()
-}
 
 // reviewUnrecorded asks the referee about each key with an unrecorded reshare. The ledger may hold an earlier
 // generation whose committee, and therefore whose outcome stream, does not include the operator.

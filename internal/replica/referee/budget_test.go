@@ -42,7 +42,7 @@ func TestCostlyRequestsOfEveryRoleAreMetered(t *testing.T) {
 	}{
 		{operator, new(message.EvidenceSubmission)}, {operator, new(message.LateHeader)}, {operator, new(message.Refusal)},
 		{operator, &message.ShareConfirmation{Sessions: make([]protocol.SessionID, 32)}},
-		{operator, new(message.OffsetRequest)}, {coordinator, new(message.SigningEvidenceSubmission)},
+		{coordinator, new(message.SigningEvidenceSubmission)},
 		{follower, new(message.EvidenceSubmission)}, {follower, new(message.ApprovalRequest)},
 	} {
 		previousCount := c.GetMetric(c.Leader, droppedMessagesMetric)

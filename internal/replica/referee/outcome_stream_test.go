@@ -38,7 +38,7 @@ func TestFollowersSendAbbreviatedOutcomes(t *testing.T) {
 	c.RequireEqual("the leader's SentOutcomes", c.GetMetric(c.Leader, "referee_sent_outcomes_total"), 0)
 
 	// The member has forgotten the transcripts by now, as after a restart.
-	c.Operators[0].ReplayOutcomes(false)
+	c.Operators[0].ReplayOutcomes()
 	fullCount, _ = countOutcomes(c, 3)
 	c.RequireEqual("fullCount after a replay", fullCount, 3)
 	c.CreateKeys(c.Leader, 1)

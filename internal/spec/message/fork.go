@@ -9,7 +9,8 @@ import (
 // ForkNoticeInterval is the time between two ForkNotice messages.
 const ForkNoticeInterval = time.Second
 
-// ForkNotice is sent to every replica by an operator that has stopped at a fork. It affects only the status.
+// ForkNotice is sent to every replica by an operator that has halted at a fork or a recovery with a loss. It
+// affects only the status.
 type ForkNotice struct{}
 
 // Transcode implements wire.Value.

@@ -31,7 +31,7 @@ type Handler interface {
 var ErrUnknownType = errors.New("unknown message type")
 
 // prototypes assigns each message its type byte, which never changes.
-// Bytes 5, 29, 30, 37 to 40, 80 and 81 are reserved.
+// Bytes 5, 29, 30, 37 to 40, 64 to 68, 76, 77, 80, 81, 171 and 172 are reserved.
 var prototypes = map[byte]Message{
 	1:  (*Assignment)(nil),
 	2:  (*Release)(nil),
@@ -83,11 +83,6 @@ var prototypes = map[byte]Message{
 	54: (*MissingPeers)(nil),
 	55: (*HostNotice)(nil),
 
-	64: (*InventoryRequest)(nil),
-	65: (*Inventory)(nil),
-	66: (*TranscriptNotice)(nil),
-	67: (*OffsetRequest)(nil),
-	68: (*OffsetResponse)(nil),
 	69: (*ConfirmationRequest)(nil),
 	70: (*SignedConfirmation)(nil),
 	71: (*EpochStatus)(nil),
@@ -95,8 +90,6 @@ var prototypes = map[byte]Message{
 	73: (*RetainedRecordRequest)(nil),
 	74: (*RetainedRecords)(nil),
 	75: (*RecoveryNotice)(nil),
-	76: (*MissingKeyNotice)(nil),
-	77: (*RetentionConfirmation)(nil),
 
 	82: (*KeyRequest)(nil),
 	83: (*KeyCancellation)(nil),
@@ -148,8 +141,6 @@ var prototypes = map[byte]Message{
 	138: (*LoadRequest)(nil),
 	139: (*LoadReport)(nil),
 	143: (*TunnelFrame)(nil),
-	171: (*TranscriptReceipt)(nil),
-	172: (*TranscriptDraft)(nil),
 
 	112: (*ObservationRequest)(nil),
 	113: (*ObservationResponse)(nil),

@@ -34,7 +34,7 @@ type FenceResponse struct {
 	// FirstCheckpoint is the certified checkpoint from which the store took its first position. Its Size is 0 if there
 	// is none.
 	FirstCheckpoint record.Checkpoint
-	// LedgerTerm is the RestartTerm of the ledger that the operator follows, or 0.
+	// LedgerTerm is the RestartTerm of the latest recovery with a loss that the operator has followed, or 0.
 	LedgerTerm uint64
 	// Checkpoint is the largest certified checkpoint of that ledger that the operator has verified. Its Size is 0 if
 	// there is none. Its Approvals are empty if the operator lacks them. They can be those of replaced keys.

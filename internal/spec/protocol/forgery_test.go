@@ -226,17 +226,6 @@ func TestComplaintAboutAMalformedDealingConvictsNobody(t *testing.T) {
 	requireError(t, getError(evidence.Judge()), "must be submitted alone")
 }
 
-func TestExcerptNeedsThresholdDealersAndCommitments(t *testing.T) {
-	_, s := newSmallSession()
-	transcript := s.CombineDealings([]*protocol.ParsedDealing{protocoltest.Require(s.ParseDealing(s.Dealings[0]))})
-	truncated := s.ListExcerpts(&s.NewCertificate().Transcript)[0]
-	truncated.Commitments = truncated.Commitments[:64]
-	for _, excerpt := range []protocol.Excerpt{s.ListExcerpts(&transcript)[0], truncated} {
-		_, _, err := s.Receivers[0].DeriveJointShare(&excerpt)
-		requireError(t, err, "invalid for 3 of 4")
-	}
-}
-
 func TestCombinationCheckNeedsKnownDealers(t *testing.T) {
 	_, s := newSmallSession()
 	err := s.Receivers[0].VerifyCombination([]protocol.Header{{Dealer: 5}}, new(protocol.CombinationCheck))

@@ -66,8 +66,6 @@ func (p *port) ReserveRecipients(s *protocol.Session, recipients protocol.IndexS
 	return p.recipients.ReserveRecipients(p.key, s, recipients)
 }
 
-func (p *port) SaveShare(_ *protocol.Receiver, _ *protocol.Transcript, done func()) { done() }
-
 func (p *port) SyncRecipients(done func()) { done() }
 
 func (p *port) HasCurrentOutcomes() bool { return true }

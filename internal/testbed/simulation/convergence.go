@@ -125,9 +125,6 @@ func (s *simulation) visitHonestShares(key *query.Key, visit func(*node, *shares
 		}
 		store := protocoltest.Require(sharestore.Open(n.disk[0].Clone(), sharestore.Owner{ClusterID: s.genesis.ClusterID,
 			SigningKey: n.key}))
-		if store.IsReconciling() { // An entry of the lost branch can have the same session ID and ledger index.
-			return fmt.Errorf("%s has not finished its replay of the restored ledger", n.name)
-		}
 		entry := protocoltest.Require(store.GetEntry(key.Record.PublicKey))
 		// A restored ledger repeats the session ID of a lost generation.
 		if entry == nil || entry.SessionID != key.Session.ID || entry.LedgerIndex != key.Session.CloseIndex ||

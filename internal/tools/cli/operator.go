@@ -31,6 +31,7 @@ func newOperatorCommand() *cobra.Command {
 		newOperatorStatusCommand(),
 		newOperatorRotateCommand(),
 		newOperatorReplayCommand(),
+		newOperatorResetCommand(),
 		newOperatorBackupCommand(),
 		newOperatorRestoreCommand(),
 	)
@@ -169,22 +170,35 @@ The daemon erases each earlier secret once a referee backup covers those reshare
 }
 
 func newOperatorReplayCommand() *cobra.Command {
-	var resetCheckpoint bool
-	cmd := newControlCommand(&cobra.Command{
+	return newControlCommand(&cobra.Command{
 		Use: "replay --config FILE", Short: "Derive all shares from the ledger again, keeping the stored ones meanwhile",
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, call *controlInvocation) error {
-		status, err := call.client.ReplayOutcomes(ctx, resetCheckpoint)
-		if err != nil || call.json {
-			return call.printStatus(status, err)
-		}
-		_, err = fmt.Fprintf(call.stdout, "%s: the replay has started; follow it with `keyforge operator status`\n",
-			status.Name)
-		return err
+		return call.printReplayStart(call.client.ReplayOutcomes(ctx))
 	})
-	cmd.Flags().BoolVar(&resetCheckpoint, "reset-checkpoint", false,
-		"forget the pinned checkpoint, to accept a ledger that was restored from a backup")
-	return cmd
+}
+
+func newOperatorResetCommand() *cobra.Command {
+	return newControlCommand(&cobra.Command{
+		Use: "reset --config FILE", Short: "Follow a ledger that has lost entries which this operator has seen",
+		Long: `Make a halted operator follow the ledger of "keyforge referee recover --accept-loss".
+The daemon must be running.
+
+Run it only after the administrators have confirmed the loss to you. The operator replaces its pinned checkpoint,
+and derives all shares again. Shares that the ledger lacks stay in the data directory, and can still be exported.`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, call *controlInvocation) error {
+		return call.printReplayStart(call.client.ResetCheckpoint(ctx))
+	})
+}
+
+// printReplayStart reports that a replay has started, or returns err.
+func (c *controlInvocation) printReplayStart(status *control.Status, err error) error {
+	if err != nil || c.json {
+		return c.printStatus(status, err)
+	}
+	_, err = fmt.Fprintf(c.stdout, "%s: the replay has started; follow it with `keyforge operator status`\n", status.Name)
+	return err
 }
 
 // printStatus prints status, or returns err.
@@ -220,11 +234,12 @@ ledger index  %d, %s
 shares        %d stored, %d recovering, %d lost
 sessions      %d open
 evidence      %d pending
+witness       %s
 `, status.Name, status.SigningKey, status.Membership, readiness, cmp.Or(status.Leader, "none"),
 		formatLinks(status.Referees), formatLinks(status.Coordinators), status.MaxProtocolVersion,
 		status.CurrentEpoch, status.StoredEpochs, status.LedgerIndex, progress,
 		status.ShareCount, status.RecoveringShareCount, status.LostShareCount, status.OpenSessionCount,
-		status.PendingEvidenceCount)
+		status.PendingEvidenceCount, formatWitnessStore(&status.Witness))
 	if status.HasUnrecordedShares {
 		text += "warning: keep the data directory: it holds shares of keys or reshares that a recovery has lost, which the " +
 			"key file and the ledger cannot reproduce\n"
@@ -233,6 +248,15 @@ evidence      %d pending
 		text += "warning: " + warning + "\n"
 	}
 	return text
+}
+
+func formatWitnessStore(store *control.WitnessStatus) string {
+	coverage := "no coverage yet"
+	if first := store.FirstPosition; first != nil {
+		coverage = fmt.Sprintf("covers from index %d of term %d", first.Index, first.Term)
+	}
+	return fmt.Sprintf("%.1f MiB, head %d in term %d, %s", float64(store.SizeBytes)/(1<<20), store.HeadSize, store.Term,
+		coverage)
 }
 
 func formatLinks(links []control.Link) string {

@@ -49,8 +49,13 @@ func (c *Client) RotateEpoch(ctx context.Context) (*Status, error) {
 }
 
 // ReplayOutcomes implements Service.
-func (c *Client) ReplayOutcomes(ctx context.Context, resetCheckpoint bool) (*Status, error) {
-	return c.fetchStatus(ctx, http.MethodPost, fmt.Sprintf("%s?reset_checkpoint=%t", replayPath, resetCheckpoint))
+func (c *Client) ReplayOutcomes(ctx context.Context) (*Status, error) {
+	return c.fetchStatus(ctx, http.MethodPost, replayPath)
+}
+
+// ResetCheckpoint implements Service.
+func (c *Client) ResetCheckpoint(ctx context.Context) (*Status, error) {
+	return c.fetchStatus(ctx, http.MethodPost, resetPath)
 }
 
 // ExportShare implements Service.

@@ -30,7 +30,7 @@ func TestKeyFileIsNeededUnlessTheDaemonHasProof(t *testing.T) {
 		go func() { _ = server.Serve(listener) }()
 		client := NewClient(directory)
 		for _, call := range []func(context.Context) (*Status, error){client.GetStatus, client.RotateEpoch,
-			func(ctx context.Context) (*Status, error) { return client.ReplayOutcomes(ctx, false) }} {
+			client.ReplayOutcomes, client.ResetCheckpoint} {
 			status, err := call(t.Context())
 			if err != nil || status.KeyFileNeeded != c.isNeeded || !strings.Contains(status.Reason, c.expectedReason) ||
 				strings.Contains(status.Reason, "destroy") == c.isNeeded {

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -41,8 +42,10 @@ type Service interface {
 	ListShares(ctx context.Context, visit func(Share) error) error
 	// RotateEpoch registers a new epoch and returns the status once the referee has committed it.
 	RotateEpoch(ctx context.Context) (*Status, error)
-	// ReplayOutcomes starts reading the outcome stream from its beginning, optionally without the pinned checkpoint.
-	ReplayOutcomes(ctx context.Context, resetCheckpoint bool) (*Status, error)
+	// ReplayOutcomes starts reading the outcome stream from its beginning.
+	ReplayOutcomes(ctx context.Context) (*Status, error)
+	// ResetCheckpoint makes a halted operator follow a ledger that lacks its pinned checkpoint.
+	ResetCheckpoint(ctx context.Context) (*Status, error)
 }
 
 // Hex is a byte string that is hexadecimal in JSON.
@@ -96,6 +99,18 @@ type Link struct {
 	Error string `json:"error,omitempty"`
 }
 
+// WitnessStatus describes the witness store.
+type WitnessStatus struct {
+	// Term is that of the latest fence, recovery or segment. HeadSize is the largest ledger size stored in it, or 0.
+	Term     uint64 `json:"term"`
+	HeadSize uint64 `json:"head_size"`
+	// FirstPosition is where the store's coverage starts. It is nil until three replicas have responded.
+	FirstPosition *segment.Position `json:"first_position,omitempty"`
+	SizeBytes     int64             `json:"size_bytes"`
+	// Error is the cause while the store cannot be read or written.
+	Error string `json:"error,omitempty"`
+}
+
 // Status is a snapshot of an operator daemon.
 type Status struct {
 	Name       string `json:"name"`
@@ -116,6 +131,9 @@ type Status struct {
 	// Warnings describe conditions that need a person, each with the next step.
 	Warnings           []string `json:"warnings,omitempty"`
 	MaxProtocolVersion int      `json:"max_protocol_version"`
+	// NeedsReset is set while the operator has halted at a recovery with a loss.
+	NeedsReset bool          `json:"needs_reset,omitempty"`
+	Witness    WitnessStatus `json:"witness"`
 	// Forks holds the proofs of conflicting certified checkpoints, resolved or not.
 	Forks []record.Fork `json:"forks,omitempty"`
 

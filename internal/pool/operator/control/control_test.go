@@ -32,8 +32,12 @@ func (s fakeService) RotateEpoch(context.Context) (*Status, error) {
 	return &Status{Name: "rotate"}, s.err
 }
 
-func (s fakeService) ReplayOutcomes(_ context.Context, resetCheckpoint bool) (*Status, error) {
-	return &Status{Name: fmt.Sprint("replay ", resetCheckpoint)}, s.err
+func (s fakeService) ReplayOutcomes(context.Context) (*Status, error) {
+	return &Status{Name: "replay"}, s.err
+}
+
+func (s fakeService) ResetCheckpoint(context.Context) (*Status, error) {
+	return &Status{Name: "reset"}, s.err
 }
 
 func (s fakeService) ExportShare(_ context.Context, publicKey []byte, _ *protocol.Grant) (*Share, error) {
@@ -85,8 +89,7 @@ func TestCallsReachService(t *testing.T) {
 	}
 	for expected, call := range map[string]func(context.Context) (*Status, error){
 		"status": client.GetStatus, "rotate": client.RotateEpoch,
-		"replay true":  func(ctx context.Context) (*Status, error) { return client.ReplayOutcomes(ctx, true) },
-		"replay false": func(ctx context.Context) (*Status, error) { return client.ReplayOutcomes(ctx, false) },
+		"replay": client.ReplayOutcomes, "reset": client.ResetCheckpoint,
 	} {
 		if status, err := call(t.Context()); err != nil || status.Name != expected {
 			t.Errorf("%s returned %v, error %v", expected, status, err)

@@ -23,6 +23,7 @@ const (
 	sharesPath = "/v1/shares"
 	epochsPath = "/v1/epochs"
 	replayPath = "/v1/replay"
+	resetPath  = "/v1/reset"
 
 	requestHeaderTimeout = 5 * time.Second
 	maxHeaderSize        = 4 << 10
@@ -96,7 +97,11 @@ func newHandler(service Service) http.Handler {
 		writeResponse(w, status, err)
 	})
 	mux.HandleFunc("POST "+replayPath, func(w http.ResponseWriter, r *http.Request) {
-		status, err := service.ReplayOutcomes(r.Context(), r.URL.Query().Get("reset_checkpoint") == "true")
+		status, err := service.ReplayOutcomes(r.Context())
+		writeResponse(w, status, err)
+	})
+	mux.HandleFunc("POST "+resetPath, func(w http.ResponseWriter, r *http.Request) {
+		status, err := service.ResetCheckpoint(r.Context())
 		writeResponse(w, status, err)
 	})
 	mux.HandleFunc("GET "+sharesPath+"/{public_key}", func(w http.ResponseWriter, r *http.Request) {

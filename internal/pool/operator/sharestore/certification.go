@@ -11,7 +11,7 @@ import (
 
 var certificationKey = []byte("Certification")
 
-// Certification extends Progress. A build that does not know it may have advanced Progress alone.
+// Certification extends Progress. The data directory of an early release has only Progress.
 type Certification struct {
 	// Pinned holds the signatures of the pinned checkpoint.
 	Pinned record.Checkpoint

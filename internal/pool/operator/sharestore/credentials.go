@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
-// Links and pins only ever restrict what the operator signs, so no reconciliation, reshare or erasure deletes them.
+// Links and pins only ever restrict what the operator signs, so no reshare or erasure deletes them.
 
 func readOptional(reader kv.Reader, key []byte) ([]byte, error) {
 	value, err := reader.Get(key)

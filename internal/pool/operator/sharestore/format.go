@@ -16,18 +16,15 @@ import (
 // formatVersion covers the layout of every value in the store.
 const formatVersion = 1
 
-// The first byte of each key. The operator's evidence outbox uses 'e' and 'v' in the same kv.Store.
+// The first byte of each key, besides obsoletePrefixes. The operator's evidence outbox uses 'e' and 'v' in the same
+// kv.Store.
 const (
 	prefixMetadata   = 'm'
 	prefixEntry      = 's' // Followed by the public key.
 	prefixRecovery   = 'r' // Followed by the public key. The value is a protocol.Outcome.
-	prefixMark       = 'c' // Followed by the public key.
+	prefixMark       = 'c' // See switchKey.
 	prefixUnrecorded = 'd' // See buildUnrecordedKey.
-	prefixSuperseded = 'o' // See supersedeEntry.
 	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index. See replayEndKey.
-	prefixPending    = 'n' // Followed by the session's context.
-	prefixClosed     = 'q' // Followed by the session's context.
-	prefixCompleted  = 'u' // Followed by the session's context, and the key of an unrecorded share.
 	prefixPin        = 'p' // Followed by the public key.
 	prefixVaultPin   = 'h' // Followed by the vault's hash.
 	prefixRecipients = 'j' // See buildRecipientsKey.
@@ -35,10 +32,9 @@ const (
 )
 
 const (
-	nonceSize        = 12
-	sealedSize       = nonceSize + group.ScalarSize + 16
-	maxPublicKeySize = 33
-	maxEpochCount    = 1 << 16
+	nonceSize     = 12
+	sealedSize    = nonceSize + group.ScalarSize + 16
+	maxEpochCount = 1 << 16
 )
 
 // State says whether an entry holds a share.

@@ -1,12 +1,12 @@
 package sharestore
 
-// replayEndKey holds the highest cursor from which the stream was rewound since the latest reconciliation began.
+// replayEndKey holds the highest cursor from which the stream was rewound since the last SwitchBranch, or its index.
 // Outcomes up to it may precede a restore, so they prove nothing about the generation that the ledger returned to.
 var replayEndKey []byte // The empty public key of the table prefixRecorded.
 
 // recordRewind must precede the commit of t.
 func (t *Transaction) recordRewind() error {
-	if t.Progress.Cursor >= t.startCursor || t.restore.isReconciling {
+	if t.Progress.Cursor >= t.startCursor {
 		return nil
 	}
 	replayEnd, err := readRecordedIndex(t.batch, replayEndKey)

@@ -22,7 +22,18 @@ var metadataKey = []byte{prefixMetadata}
 type Store struct {
 	database kv.Store
 	metadata metadata
-	restore  restoreState
+	tables   tableState
+}
+
+// tableState caches which of the usually empty tables may have rows, so that other writes skip them.
+type tableState struct{ hasUnrecorded, hasPending bool }
+
+func hasRows(reader kv.Reader, prefix byte) (found bool, err error) {
+	err = reader.Scan([]byte{prefix}, []byte{prefix + 1}, func(_, _ []byte) (bool, error) {
+		found = true
+		return false, nil
+	})
+	return found, err
 }
 
 // Open reads or initializes the store in database. It refuses a store of another owner.
@@ -36,7 +47,10 @@ func Open(database kv.Store, owner Owner) (*Store, error) {
 		err = wire.Decode(encoded, &s.metadata)
 	}
 	if err == nil {
-		s.restore, err = readRestoreState(database)
+		s.tables.hasUnrecorded, err = hasRows(database, prefixUnrecorded)
+	}
+	if err == nil {
+		s.tables.hasPending, err = hasRows(database, prefixPending)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the share store: %w", err)
@@ -46,7 +60,7 @@ func Open(database kv.Store, owner Owner) (*Store, error) {
 			"data_directory, key_file and genesis",
 			stored.SigningKey, stored.ClusterID, owner.SigningKey, owner.ClusterID)
 	}
-	return s, nil
+	return s, s.finishSwitch()
 }
 
 // GetProgress returns the committed progress.
@@ -94,7 +108,7 @@ func (s *Store) HasRecovery(outcome *protocol.Outcome) (bool, error) {
 // Update commits the changes that update makes, atomically and without a sync, unless update fails.
 func (s *Store) Update(update func(*Transaction) error) error {
 	t := &Transaction{Progress: s.metadata.progress, batch: s.database.NewBatch(), epochs: slices.Clone(s.metadata.epochs),
-		restore: s.restore, startCursor: s.metadata.progress.Cursor}
+		tables: s.tables, startCursor: s.metadata.progress.Cursor}
 	defer t.batch.Close()
 	if err := update(t); err != nil {
 		return err
@@ -110,7 +124,7 @@ func (s *Store) Update(update func(*Transaction) error) error {
 	if err := t.batch.Commit(kv.NoSync); err != nil {
 		return fmt.Errorf("write the share store: %w", err)
 	}
-	s.metadata, s.restore = updated, t.restore
+	s.metadata, s.tables = updated, t.tables
 	return nil
 }
 
@@ -120,7 +134,7 @@ type Transaction struct {
 	Progress Progress
 	batch    kv.Batch
 	epochs   []EpochUsage
-	restore  restoreState
+	tables   tableState
 	// startCursor is the committed Progress.Cursor.
 	startCursor uint64
 }
@@ -139,7 +153,7 @@ func (t *Transaction) GetEpochUsage(epoch uint32) *EpochUsage {
 // PutEntry stores entry, unless the store has a later generation of its key or already holds its share.
 // outcome is kept for FindRecovery if entry is in StateRecovering.
 func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
-	existing, err := t.readCurrentEntry(entry.PublicKey)
+	existing, err := readEntry(t.batch, entry.PublicKey)
 	if err != nil {
 		return err
 	}
@@ -154,7 +168,9 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 			return err
 		}
 	}
-	t.markEntry(entry)
+	if t.tables.hasUnrecorded && entry.State == StateStored {
+		t.batch.Delete(buildUnrecordedKey(entry))
+	}
 	t.GetEpochUsage(entry.Epoch).EntryCounts[entry.State]++
 	t.batch.Set(buildKey(prefixEntry, entry.PublicKey), wire.Encode(entry))
 	if entry.State == StateRecovering {
@@ -165,11 +181,24 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 
 // DeleteSuperseded deletes the entry of publicKey if it is older than the committed generation.
 func (t *Transaction) DeleteSuperseded(publicKey []byte, generation uint32) error {
-	existing, err := t.readCurrentEntry(publicKey)
+	existing, err := readEntry(t.batch, publicKey)
 	if existing != nil && existing.Generation < generation {
 		return t.supersedeEntry(existing)
 	}
 	return err
+}
+
+// supersedeEntry deletes entry, which a later generation of the ledger replaces.
+func (t *Transaction) supersedeEntry(entry *Entry) error {
+	t.deleteEntry(entry)
+	if !t.tables.hasUnrecorded {
+		return nil
+	}
+	t.batch.Delete(buildUnrecordedKey(entry)) // The replay may not have derived a share that SwitchBranch has moved.
+	if isReplaying, err := t.isReplaying(); isReplaying || err != nil {
+		return err
+	}
+	return t.deleteUnrecorded(entry.PublicKey)
 }
 
 func (t *Transaction) deleteEntry(entry *Entry) {

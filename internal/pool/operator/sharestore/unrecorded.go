@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
-// An unrecorded share is one whose generation the ledger lacks, after a restore from a backup. Nothing can recompute
+// An unrecorded share is one whose generation the ledger lacks, after a recovery with a loss. Nothing can recompute
 // it, so it is kept apart from the entries: it counts toward no epoch, and is re-encrypted before its epoch is erased.
 
 func buildUnrecordedPrefix(publicKey []byte) []byte {
@@ -42,12 +42,12 @@ func (s *Store) ScanUnrecorded(publicKey []byte, visit func(*Entry) error) error
 // PutUnrecorded stores an unrecorded share.
 func (t *Transaction) PutUnrecorded(entry *Entry) {
 	t.batch.Set(buildUnrecordedKey(entry), wire.Encode(entry))
-	t.restore.hasUnrecorded = true
+	t.tables.hasUnrecorded = true
 }
 
 // deleteUnrecorded drops a key's unrecorded shares. Callers have seen the ledger's own generation deal a reshare.
 func (t *Transaction) deleteUnrecorded(publicKey []byte) error {
-	if !t.restore.hasUnrecorded || t.restore.isReconciling {
+	if !t.tables.hasUnrecorded {
 		return nil
 	}
 	var keys [][]byte
@@ -62,48 +62,37 @@ func (t *Transaction) deleteUnrecorded(publicKey []byte) error {
 	return err
 }
 
-// ResealUnrecorded replaces each unrecorded or pending share for which reseal reports a change. It does not sync.
+// ResealUnrecorded replaces each unrecorded share for which reseal reports a change. It does not sync.
 func (s *Store) ResealUnrecorded(reseal func(*Entry) (isChanged bool, err error)) error {
 	return s.Update(func(t *Transaction) error {
-		return errors.Join(s.ScanUnrecorded(nil, func(entry *Entry) error {
+		return s.ScanUnrecorded(nil, func(entry *Entry) error {
 			isChanged, err := reseal(entry)
 			if isChanged {
 				t.PutUnrecorded(entry)
 			}
 			return err
-		}), s.ScanPending(func(pending *Pending) error {
-			isChanged, err := reseal(&pending.Entry)
-			if isChanged {
-				t.PutPending(pending)
-			}
-			return err
-		}))
+		})
 	})
 }
 
-// HasIrreplaceableShares reports whether the store holds an unrecorded or a pending share, which the ledger cannot
-// reproduce. It also returns true after a read error.
-func (s *Store) HasIrreplaceableShares() bool {
-	if !s.restore.hasUnrecorded && !s.restore.hasPending {
-		return false
-	}
-	stored, err := readRestoreState(s.database) // The cached flags stay set after the last row is deleted.
-	return err != nil || stored.hasUnrecorded || stored.hasPending
-}
-
-// HasUnrecordedShares is HasIrreplaceableShares without the pending shares, which every session has for a moment.
+// HasUnrecordedShares reports whether the store holds a share that the ledger cannot reproduce. It also returns true
+// after a read error.
 func (s *Store) HasUnrecordedShares() bool {
-	if !s.restore.hasUnrecorded {
+	if !s.tables.hasUnrecorded {
 		return false
 	}
-	stored, err := readRestoreState(s.database)
-	return err != nil || stored.hasUnrecorded
+	found, err := hasRows(s.database, prefixUnrecorded) // The cached flag stays set after the last row is deleted.
+	return found || err != nil
 }
 
 // SetRecordedIndex notes a lower bound of the ledger index of the current generation of a key that also has unrecorded
 // shares. An increase shows that the ledger's sharing was usable, so it drops them.
 func (t *Transaction) SetRecordedIndex(publicKey []byte, ledgerIndex uint64) error {
-	switch previous, err := readRecordedIndex(t.batch, publicKey); {
+	previous, err := readRecordedIndex(t.batch, publicKey)
+	if previous == 0 && err == nil {
+		previous, err = readRecordedIndex(t.batch, branchIndexKey)
+	}
+	switch {
 	case err != nil || ledgerIndex <= previous:
 		return err
 	case previous == 0: // The pinned ledger holds the generation that the restore returned to.

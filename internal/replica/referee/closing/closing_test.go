@@ -126,7 +126,7 @@ func TestRotationErasesTheSharesOfAClosedVaultOnlyWithAProof(t *testing.T) {
 	c.RequireEqual("the share count", int(c.Operators[holder].GetStatus().ShareCount), 0)
 	c.RequireEqual("the reshare count", int(c.Leader.GetView().Counters.Reshares), 0)
 
-	c.Operators[holder].ReplayOutcomes(false)
+	c.Operators[holder].ReplayOutcomes()
 	c.Loop.Advance(70 * time.Second)
 	c.RequireEqual("the warning count after a replay", len(c.Operators[holder].GetStatus().Warnings), 0)
 	c.RequireEqual("the problem count", len(c.Leader.GetStatus().Problems), 0)

@@ -88,7 +88,19 @@ func (c *Cluster) AcceptLossAsAdministrators() {
 		return cmp.Compare(a.GetView().Size, b.GetView().Size)
 	}).GetView().ComputeCheckpoint())
 	c.WaitForLeader()
-	c.Loop.Advance(10 * time.Second)
+	c.ResetOperators()
+}
+
+// ResetOperators runs "operator reset" on each operator that a last resort has halted.
+func (c *Cluster) ResetOperators() {
+	c.Helper()
+	c.Loop.Advance(3 * time.Second)
+	for _, n := range c.Operators {
+		if n.GetStatus().NeedsReset {
+			c.RequireSuccess(n.ResetCheckpoint())
+		}
+	}
+	c.Loop.Advance(7 * time.Second)
 }
 
 // ExportShares returns the shares of publicKey that the operators export.

@@ -97,6 +97,28 @@ func (m *manager) issueKey(s *session, key *protocol.VerifiedKey) {
 	m.proposeClosing(s)
 }
 
+// proposeDisputedKey checks key, which a follower may have sent, and then waits for any evidence that has arrived.
+// A result or abort that has arrived during the check stays queued, for the case that the ledger rejects this key.
+func (m *manager) proposeDisputedKey(
+	s *session, key *protocol.VerifiedKey, propose func(done func(error)), done func(error),
+) {
+	view, command := m.GetView(), m.newIssue(s, key)
+	var err error
+	m.Offload(func() { err = view.CheckCommand(command) }, func() {
+		if err != nil || s.phase == phaseFinished {
+			done(err)
+			return
+		}
+		queued := s.closing
+		s.closing = func(done func(error)) {
+			s.closing = queued
+			propose(done)
+		}
+		s.isProposing = false
+		m.proposeClosing(s)
+	})
+}
+
 func (m *manager) newIssue(s *session, key *protocol.VerifiedKey) *state.Command {
 	command := m.NewCommand(&record.Issue{SessionID: s.SessionID, Key: *key.Record, Verifications: key.Verifications})
 	command.Recovery = key.Recovery

@@ -15,9 +15,6 @@ func (v keyVerifier) PrepareKey(session *protocol.Session, draft *protocol.KeyDr
 func (v keyVerifier) VerifyKey(session *protocol.Session, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs,
 	done func(*protocol.VerifiedKey, error),
 ) {
-	if session.AwaitsTranscriptReceipts() {
-		sendDraft(v.Context, session, draft, inputs)
-	}
 	drafted := machine.KeyDrafted{Session: session, Draft: draft, Inputs: inputs}
 	v.Publish(machine.VerificationRequested{KeyDrafted: drafted, Done: done})
 }

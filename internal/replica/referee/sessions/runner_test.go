@@ -115,7 +115,6 @@ func TestLeaderTakesOverFromAFaultyRunner(t *testing.T) {
 			}
 			requireLatency(c, 2, 0, 750*time.Millisecond)
 			c.RequireEqual("the leader's number of disputes", c.GetMetric(c.Leader, "referee_disputes_total"), 2)
-			c.RequireEqual("the number of notices", len(refereetest.ListSent[*message.TranscriptNotice](c)), 2*7)
 			c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 0)
 		})
 	}

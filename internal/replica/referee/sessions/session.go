@@ -73,9 +73,6 @@ type session struct {
 	// closing proposes a finished record. It is set while that waits for a verdict, or for an earlier proposal.
 	closing     func(done func(error))
 	isProposing bool
-	// announced is nil until a dispute has a transcript. draftCounts limits the transcripts per replica.
-	announced   *announcement
-	draftCounts [protocol.RefereeCount]int
 }
 
 func (s *session) isRunning() bool { return s.phase >= phaseCoordinated && s.phase < phaseFinished }

@@ -64,8 +64,6 @@ func Start(c *Context, limiter *scheduler.Limiter) {
 	machine.HandleMessage(c, machine.RoleCoordinator, m.handleDisputeRequest)
 	machine.HandleMessage(c, machine.RoleReplica, m.handleProgress)
 	machine.HandleMessage(c, machine.RoleReplica, m.handleResult)
-	machine.HandleMessage(c, machine.RoleOperator, m.handleReceipt)
-	machine.HandleMessage(c, machine.RoleReplica, m.handleDraft)
 	machine.HandleEvent(c, m.resumeSessions)
 	machine.HandleEvent(c, m.submitRequest)
 	machine.HandleEvent(c, m.cancelRequest)

@@ -20,7 +20,7 @@ func TestPoolThatBecomesSlowAbortsNoDispute(t *testing.T) {
 				dropAnswers(m)
 				switch m.Content.(type) {
 				case *message.DealResponse, *message.Endorsement, *message.AcknowledgementSubmission,
-					*message.JustificationSubmission, *message.TranscriptReceipt:
+					*message.JustificationSubmission:
 					m.Delay += delay
 				}
 			}
@@ -31,7 +31,7 @@ func TestPoolThatBecomesSlowAbortsNoDispute(t *testing.T) {
 	}
 }
 
-// One member is silent. The others acknowledge at once, but each justification and receipt waits for two syncs.
+// One member is silent. The others acknowledge at once, but each justification waits for two syncs.
 func TestSlowSyncsDelayDisputedKeys(t *testing.T) {
 	for syncDuration, maxAbortCount := range map[time.Duration]int{2 * time.Second: 0, 4 * time.Second: 0,
 		8 * time.Second: 1} {
@@ -40,17 +40,16 @@ func TestSlowSyncsDelayDisputedKeys(t *testing.T) {
 			dropAnswers := delayAnswers(c, silent)
 			c.Intercept = func(m *refereetest.Message) {
 				dropAnswers(m)
-				switch m.Content.(type) {
-				case *message.JustificationSubmission, *message.TranscriptReceipt:
+				if refereetest.HasType[*message.JustificationSubmission](m) {
 					m.Delay += 2 * syncDuration
 				}
 			}
 			for _, vaultID := range []string{"first", "second"} {
 				startTime := c.Loop.Now()
 				c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, vaultID), 3*time.Minute))
-				if elapsed := c.Loop.Now() - startTime; elapsed < 4*syncDuration ||
-					maxAbortCount == 0 && elapsed > 4*syncDuration+3*time.Second {
-					t.Fatalf("the create took %v, expected four syncs of %v", elapsed, syncDuration)
+				if elapsed := c.Loop.Now() - startTime; elapsed < 2*syncDuration ||
+					maxAbortCount == 0 && elapsed > 2*syncDuration+3*time.Second {
+					t.Fatalf("the create took %v, expected two syncs of %v", elapsed, syncDuration)
 				}
 			}
 			c.RequireEqual("the number of disputed keys", int(c.Leader.GetView().Counters.DisputedSessions), 2)

@@ -1,6 +1,9 @@
 package verdicts_test
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,19 +13,25 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-// A dealer is ejected while the first result waits for receipts, and the runner's second result arrives before them.
+// A dealer is ejected while the first result is in transit, and the runner's second result arrives during its check.
 func TestResultThatFollowsAnEjectionNeedsNoSecondDispute(t *testing.T) {
 	options := refereetest.Options{OperatorCount: 8, CommitteeSize: 7, Threshold: 5}
 	e := &equivocation{Cluster: refereetest.StartCluster(t, options)}
-	dropsReceipts := true
+	var arrivalTime time.Duration
 	e.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = protocol.ContainsParty(e.Genesis.Coordinators, m.To) ||
-			dropsReceipts && refereetest.HasType[*message.TranscriptReceipt](m)
+		m.IsDropped = protocol.ContainsParty(e.Genesis.Coordinators, m.To)
+		if refereetest.HasType[*message.DisputeResult](m) {
+			arrivalTime = cmp.Or(arrivalTime, e.Loop.Now()+2100*time.Millisecond)
+			m.Delay = arrivalTime - e.Loop.Now()
+		}
 		if update, isUpdate := m.Content.(*message.DisputeUpdate); isUpdate && e.session == nil {
 			e.session = protocoltest.Require(protocol.NewSession(&update.Signed.Descriptor))
 		}
 	}
-	listResults := func() []*message.DisputeResult { return refereetest.ListSent[*message.DisputeResult](e.Cluster) }
+	listResults := func() []*message.DisputeResult { // The runner repeats its latest result.
+		return slices.CompactFunc(refereetest.ListSent[*message.DisputeResult](e.Cluster),
+			func(a, b *message.DisputeResult) bool { return bytes.Equal(a.Record.PublicKey, b.Record.PublicKey) })
+	}
 	e.SaturateProcessors() // A follower then runs the dispute.
 	call := e.StartCreate(e.Leader, "vault")
 	e.WaitUntil("the runner sends a result", 10*time.Second, func() bool { return len(listResults()) == 1 })
@@ -35,7 +44,6 @@ func TestResultThatFollowsAnEjectionNeedsNoSecondDispute(t *testing.T) {
 	e.Loop.Advance(time.Second)
 	e.RequireEqual("the result count after the ejection", len(listResults()), 2)
 	acknowledgementCount := len(refereetest.ListSent[*message.AcknowledgementSubmission](e.Cluster))
-	dropsReceipts = false
 	e.RequireSuccess(e.WaitForCall(call, time.Minute))
 	e.RequireEqual("the acknowledgement count", len(refereetest.ListSent[*message.AcknowledgementSubmission](e.Cluster)),
 		acknowledgementCount)

@@ -31,8 +31,6 @@ type Host interface {
 	// ReserveRecipients adds recipients to those for which the operator has justified in session, if the union has at
 	// most f members. It returns recipients then, and otherwise the earlier ones, or 0 after a failure.
 	ReserveRecipients(session *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet
-	// SaveShare calls done once the receiver's share of transcript survives a power loss, and never after a failure.
-	SaveShare(receiver *protocol.Receiver, transcript *protocol.Transcript, done func())
 	// SyncRecipients calls done inside the loop, once all reservations so far are durable.
 	SyncRecipients(done func())
 	// HasCurrentOutcomes reports whether the operator has read its outcome stream to the end.
@@ -240,12 +238,10 @@ func (m *Member) sendEndorsement(s *session, coordinator signature.PublicKey, pr
 	s.endorsed = &proposal.Transcript
 	endorsement := &message.Endorsement{SessionID: s.SessionID, Signature: signed,
 		Basis: s.receiver.SignEndorsementBasis(&proposal.Transcript)}
-	m.config.Host.SaveShare(s.receiver, s.endorsed, func() {
-		m.config.Sender.Send(coordinator, endorsement)
-		if s.verifier != nil {
-			m.config.Sender.Send(m.config.Genesis.Referees[s.verifier.Replica].Key, endorsement)
-		}
-	})
+	m.config.Sender.Send(coordinator, endorsement)
+	if s.verifier != nil {
+		m.config.Sender.Send(m.config.Genesis.Referees[s.verifier.Replica].Key, endorsement)
+	}
 	return true
 }
 

@@ -42,10 +42,5 @@ func (n *Node) storeRecovery(transaction *sharestore.Transaction, d *derivation)
 	if !isAwaited {
 		return err
 	}
-	isUnmarked, err := n.shares.IsUnmarked(d.entry.PublicKey)
-	err = errors.Join(err, n.storeDerivation(transaction, d))
-	if isUnmarked {
-		transaction.UnmarkEntry(d.entry.PublicKey)
-	}
-	return err
+	return n.storeDerivation(transaction, d)
 }
