@@ -10,13 +10,10 @@ import (
 
 const authorityFileSuffix = ".authority"
 
-// openAuthorityStore returns the store of the file beside checkpointPath, or nil if that is empty.
+// openAuthorityStore returns the store of the file beside checkpointPath.
 func openAuthorityStore(
 	tracker *protocol.AuthorityTracker, checkpointPath string, closing <-chan struct{},
 ) (*authorityfile.Store, error) {
-	if checkpointPath == "" {
-		return nil, nil
-	}
 	path := checkpointPath + authorityFileSuffix
 	return authorityfile.OpenStore(tracker, path, closing, func(err error) {
 		slog.Warn("the Keyforge authority changes are not saved; retrying", "path", path, "error", err)

@@ -29,7 +29,7 @@ func TestRunningClientFollowsTheChainFile(t *testing.T) {
 	other.RecoveryKey = Hex(ledgertest.EncodeKey(foreignKey))
 	requireErrorText(t, command.saveChain(&other), "")
 	requireErrorText(t, getError(f.client.GetKey(t.Context(), "vault")), "is not that of the credential chain")
-	requireErrorText(t, os.Remove(command.path), "")
+	requireErrorText(t, os.Remove(command.file.getPath()), "")
 	requireErrorText(t, getError(f.client.GetKey(t.Context(), "vault")), "is not that of the credential chain")
 	requireErrorText(t, command.saveChain(own), "")
 	requireErrorText(t, getError(f.client.GetKey(t.Context(), "vault")), "")
@@ -52,8 +52,9 @@ func TestPendingChainRefusesAnUnpinnedKeyAfterTheDelay(t *testing.T) {
 	requireErrorText(t, getError(f.client.GetKey(t.Context(), "after")), "has no pin")
 }
 
-// writeProfile returns a directory with tenant.toml, which has no checkpoint_file.
+// writeProfile returns a directory with tenant.toml, which has no checkpoint_file. The user's state is empty.
 func (f *forgeryFixture) writeProfile(t *testing.T) string {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	directory := t.TempDir()
 	protocoltest.Require(identity.CreateClientCredentials("tenant", filepath.Join(directory, "tenant.crt"),
 		filepath.Join(directory, "tenant.key")))

@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -57,24 +56,12 @@ func TestReplacedChainGrantsExportsAfterARestart(t *testing.T) {
 				f.requireGrantedChains(t, expectedKeys...)
 			}
 
-			// An earlier release overwrites the chain file, and a second recovery loses the later chain too.
-			requireErrorText(t, os.WriteFile(f.client.chains.path, []byte("[]"), 0o600), "")
+			// A second recovery loses the later chain too.
 			status.RecoveryKey = ""
 			restartStore()
 			slices.Reverse(expectedKeys)
 			f.requireGrantedChains(t, expectedKeys...)
 		}
-	}
-}
-
-func TestChainIsNotReplacedUnlessTheHistoryHasIt(t *testing.T) {
-	settings := &Config{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint")}
-	store := protocoltest.Require(loadChainStore(settings, []byte{1}))
-	requireErrorText(t, store.writeChainFile(store.path, []*TrustedChain{{Tenant: "alice", RecoveryKey: Hex{1}}}), "")
-	requireErrorText(t, os.WriteFile(store.path+historyFileSuffix, []byte("["), 0o600), "")
-	requireErrorText(t, store.saveChain(&TrustedChain{Tenant: "alice", RecoveryKey: Hex{2}}), "if it is damaged")
-	if chain := protocoltest.Require(loadChainStore(settings, []byte{1})).findChain("alice"); chain.RecoveryKey[0] != 1 {
-		t.Errorf("the chain file has recovery key %s, expected 01", chain.RecoveryKey)
 	}
 }
 

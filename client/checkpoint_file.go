@@ -1,12 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"crypto/rand"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync/atomic"
 
@@ -14,17 +10,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
-	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
-const (
-	maxCheckpointFileSize = 4 << 10
-	// maxUnconfirmedCount limits savedCheckpoint.Unconfirmed. Each element costs the next process one request.
-	maxUnconfirmedCount = 8
-)
-
-// errLocalFile marks a failure to read one of the profile's files, which no other replica can remedy.
-var errLocalFile = errors.New("file")
+// maxUnconfirmedCount limits savedCheckpoint.Unconfirmed. Each element costs the next process one request.
+const maxUnconfirmedCount = 8
 
 // ledgerPrefix is a checkpoint without its signatures.
 type ledgerPrefix struct {
@@ -36,14 +25,13 @@ func getPrefix(checkpoint *record.Checkpoint) ledgerPrefix {
 	return ledgerPrefix{checkpoint.Size, checkpoint.Root}
 }
 
-// savedCheckpoint is the content of a checkpoint file. It is immutable. See journal/checkpoint-file.md.
+// savedCheckpoint is the checkpoint of a state file. It is immutable. See journal/checkpoint-file.md.
 type savedCheckpoint struct {
 	record.Checkpoint
 	// Unconfirmed holds smaller checkpoints of other processes, which the writer had not compared with its ledger.
 	Unconfirmed []ledgerPrefix `json:"unconfirmed,omitempty"`
 	// ResetID changes with each ResetCheckpoint.
 	ResetID string `json:"reset_id,omitempty"`
-	encoded []byte
 }
 
 // listPrefixes returns what a ledger must extend, in ascending order of size.
@@ -54,38 +42,47 @@ func (s *savedCheckpoint) listPrefixes() []ledgerPrefix {
 	return append(slices.Clone(s.Unconfirmed), getPrefix(&s.Checkpoint))
 }
 
-// checkpointFile is shared by the processes of a profile. It is safe for concurrent use.
+// checkpointFile is the checkpoint in a state file. It is safe for concurrent use.
 type checkpointFile struct {
 	authority      *protocol.AuthorityTracker
 	authorityStore *authorityfile.Store
-	// path is empty if the pin is not kept between runs.
-	path     string
-	lastRead atomic.Pointer[savedCheckpoint]
+	// state is nil if the pin is not kept between runs.
+	state        *stateFile
+	lastVerified atomic.Pointer[savedCheckpoint]
+}
+
+// getBasePath returns Config.CheckpointFile after its symbolic links, or "" if the pin is not kept between runs.
+func (f *checkpointFile) getBasePath() string {
+	if f.state == nil {
+		return ""
+	}
+	return f.state.basePath
 }
 
 // readCheckpoint returns an empty checkpoint if none is saved.
 func (f *checkpointFile) readCheckpoint() (*savedCheckpoint, error) {
-	if f.path == "" {
+	if f.state == nil {
 		return new(savedCheckpoint), nil
 	}
-	data, err := fileio.ReadFile(f.path, maxCheckpointFileSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return new(savedCheckpoint), nil
-	} else if err != nil {
-		return nil, fmt.Errorf("checkpoint %w: %w", errLocalFile, err)
-	}
-	if previous := f.lastRead.Load(); previous != nil && bytes.Equal(previous.encoded, data) {
-		return previous, nil
-	}
-	saved := &savedCheckpoint{encoded: data}
-	if err = json.Unmarshal(data, saved); err == nil {
-		err = f.verifySignatures(&saved.Checkpoint)
-	}
+	state, err := f.state.readState()
 	if err != nil {
-		return nil, fmt.Errorf("checkpoint %w %s: %w; if it is damaged or from another cluster, delete it, and the next "+
-			"response is pinned", errLocalFile, f.path, err)
+		return nil, err
 	}
-	f.lastRead.Store(saved)
+	return f.verifyCheckpoint(state.Checkpoint)
+}
+
+func (f *checkpointFile) verifyCheckpoint(saved *savedCheckpoint) (*savedCheckpoint, error) {
+	if saved == nil {
+		return new(savedCheckpoint), nil
+	}
+	if saved != f.lastVerified.Load() {
+		if err := f.verifySignatures(&saved.Checkpoint); err != nil {
+			return nil, fmt.Errorf("the checkpoint in %w %s: %w; if it is damaged or from another cluster, rename that file "+
+				"and delete any file %s, and repeat any `keyforge spending-key enroll` of this host", errLocalFile,
+				f.state.getPath(), err, f.state.basePath)
+		}
+		f.lastVerified.Store(saved)
+	}
 	return saved, nil
 }
 
@@ -98,7 +95,7 @@ func (f *checkpointFile) verifySignatures(checkpoint *record.Checkpoint) error {
 		return nil
 	}
 	// The process that saved checkpoint may have stored the replacement of a signer's key.
-	if err := authorityfile.LoadChanges(f.authority, f.path+authorityFileSuffix); err != nil {
+	if err := authorityfile.LoadChanges(f.authority, f.state.basePath+authorityFileSuffix); err != nil {
 		return err
 	}
 	return f.authority.GetAuthority().VerifyHistorical(verify)
@@ -115,50 +112,42 @@ func (f *checkpointFile) advanceCheckpoint(
 	if saved, err := f.readCheckpoint(); err != nil || isSuperseded(saved) {
 		return err
 	}
-	lock, err := fileio.LockFileWithTimeout(f.path + ".lock")
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	saved, err := f.readCheckpoint()
-	if err != nil || isSuperseded(saved) {
-		return err
-	}
-	unconfirmed := slices.DeleteFunc(saved.listPrefixes(), isConfirmed)
-	return f.writeCheckpoint(&savedCheckpoint{Checkpoint: *latest, ResetID: saved.ResetID,
-		Unconfirmed: unconfirmed[max(len(unconfirmed)-maxUnconfirmedCount, 0):]})
+	return f.state.updateState(func(state *savedState) (bool, error) {
+		saved, err := f.verifyCheckpoint(state.Checkpoint)
+		if err != nil || isSuperseded(saved) {
+			return false, err
+		}
+		unconfirmed := slices.DeleteFunc(saved.listPrefixes(), isConfirmed)
+		return true, f.setCheckpoint(state, &savedCheckpoint{Checkpoint: *latest, ResetID: saved.ResetID,
+			Unconfirmed: unconfirmed[max(len(unconfirmed)-maxUnconfirmedCount, 0):]})
+	})
 }
 
-// replaceCheckpoint saves the result of fetchCurrent with a new ResetID, whatever the file holds. It calls that under
-// the lock, so the result covers each saved checkpoint that its ledger extends.
+// replaceCheckpoint saves the result of fetchCurrent with a new ResetID, whichever checkpoint the file holds.
+// It calls that under the lock, so the result covers each saved checkpoint that its ledger extends.
 func (f *checkpointFile) replaceCheckpoint(fetchCurrent func() (*record.Checkpoint, error)) (*savedCheckpoint, error) {
-	if f.path != "" {
-		lock, err := fileio.LockFileWithTimeout(f.path + ".lock")
+	if f.state == nil {
+		current, err := fetchCurrent()
 		if err != nil {
 			return nil, err
 		}
-		defer lock.Close()
+		return &savedCheckpoint{Checkpoint: *current}, nil
 	}
-	current, err := fetchCurrent()
-	if err != nil {
-		return nil, err
-	}
-	saved := &savedCheckpoint{Checkpoint: *current}
-	if f.path == "" {
-		return saved, nil
-	}
-	saved.ResetID = rand.Text()
-	return saved, f.writeCheckpoint(saved)
+	var saved *savedCheckpoint
+	err := f.state.updateState(func(state *savedState) (bool, error) {
+		current, err := fetchCurrent()
+		if err != nil {
+			return false, err
+		}
+		saved = &savedCheckpoint{Checkpoint: *current, ResetID: rand.Text()}
+		return true, f.setCheckpoint(state, saved)
+	})
+	return saved, err
 }
 
-func (f *checkpointFile) writeCheckpoint(saved *savedCheckpoint) (err error) {
+func (f *checkpointFile) setCheckpoint(state *savedState, verified *savedCheckpoint) error {
+	state.Checkpoint = verified
+	f.lastVerified.Store(verified)
 	// No other process could verify a checkpoint whose signers' keys are not stored.
-	if err := f.authorityStore.SaveChanges(); err != nil {
-		return err
-	}
-	if saved.encoded, err = json.Marshal(saved); err != nil {
-		return err
-	}
-	f.lastRead.Store(saved)
-	return fileio.ReplaceFile(f.path, saved.encoded, 0o600)
+	return f.authorityStore.SaveChanges()
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -33,7 +32,8 @@ func TestProcessesShareTheAuthorityFile(t *testing.T) {
 		return tracker
 	}
 	idle, active := openTracker(), openTracker()
-	pin := protocoltest.Require(loadCheckpointPin(idle, nil, path))
+	pin := protocoltest.Require(loadCheckpointPin(idle, nil,
+		protocoltest.Require(openStateFile(&Config{CheckpointFile: path}))))
 	first := replaceReplicaKey(active.GetAuthority(), "first")
 	active.AdvanceTo(replaceReplicaKey(first, "second"))
 	idle.AdvanceTo(first)
@@ -44,7 +44,7 @@ func TestProcessesShareTheAuthorityFile(t *testing.T) {
 	saved := &record.Checkpoint{Size: 9}
 	saved.Approvals = []protocol.Approval{{Signature: protocoltest.NewKey("second").Sign(
 		saved.ComputeDigest(genesis.ClusterID))}}
-	requireErrorText(t, os.WriteFile(path, protocoltest.Require(json.Marshal(saved)), 0o600), "")
+	writeJSONFile(t, path+stateFileSuffix, savedState{Checkpoint: &savedCheckpoint{Checkpoint: *saved}})
 	pin.latest.Store(&record.Checkpoint{Size: 5})
 	requireErrorText(t, pin.closePin(), "")
 }
@@ -68,7 +68,7 @@ func TestResetCheckpointForgetsCachedCredentials(t *testing.T) {
 
 func TestDamagedCheckpointFileFailsARunningClient(t *testing.T) {
 	f := newForgeryFixture(t)
-	f.client.pin.file.path = filepath.Join(t.TempDir(), "checkpoint")
-	requireErrorText(t, os.WriteFile(f.client.pin.file.path, []byte("{"), 0o600), "")
+	f.client.pin.file.state = &stateFile{basePath: filepath.Join(t.TempDir(), "checkpoint")}
+	requireErrorText(t, os.WriteFile(f.client.pin.file.state.getPath(), []byte("{"), 0o600), "")
 	requireErrorText(t, getError(f.client.GetKey(t.Context(), "vault")), "if it is damaged")
 }

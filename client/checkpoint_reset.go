@@ -32,7 +32,7 @@ func (c *Client) ResetCheckpointWithContext(ctx context.Context) error {
 	for _, link := range c.replicas.links { // Every replica may have refused the lost checkpoint.
 		link.updateHealth(func(h *linkHealth) { h.distrustEnd = time.Time{} })
 	}
-	if err := c.dropLostAuthorityChanges(ctx, file.path); err != nil {
+	if err := c.dropLostAuthorityChanges(ctx, file.getBasePath()); err != nil {
 		return fmt.Errorf("reset the authority changes: %w", err)
 	}
 	accepted, err := c.fetchExtension(ctx, accepted)
@@ -78,7 +78,7 @@ func (c *Client) replacePin(ctx context.Context, file *checkpointFile, accepted 
 	if c.verifier != nil {
 		c.verifier.credentials.Purge()
 	}
-	if file.path == "" {
+	if file.state == nil {
 		return nil
 	}
 	// A process whose call has returned just before the write cannot save over the new ResetID.

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -43,16 +44,16 @@ type Config struct {
 	Genesis []byte
 	// Certificate identifies a tenant or an administrator.
 	Certificate tls.Certificate
-	// CheckpointFile keeps the pinned checkpoint between runs. Processes may share it. If empty, the pin lasts until
-	// Close. A failed save is logged to slog.Default and repeated.
-	// A second file, with the suffix .authority, keeps the signed replacements of keys, and a third, with the suffix
-	// .chain, the tenant's TrustedChain.
+	// CheckpointFile names the host's state, which processes may share. The path with the suffix .state keeps the pinned
+	// checkpoint and the TrustedChain, and the one with .authority the signed replacements of keys. New migrates what an
+	// earlier release stored there. A failed save of the checkpoint is logged to slog.Default and repeated.
+	// If it is empty, the pinned checkpoint lasts until Close.
 	CheckpointFile string
-	// ChainFile keeps the TrustedChain if CheckpointFile is empty, and a failed save is then only logged. Otherwise New
-	// reads from it the chains that the third file lacks. LoadProfile selects the profile's path, after its symbolic
-	// links, with the suffix .chain.
+	// ChainFile, with the suffix .state, keeps the TrustedChain if CheckpointFile is empty, and a failed save is then
+	// only logged. Otherwise New imports the tenants that the state lacks from it. LoadProfile selects the cluster's ID
+	// in $XDG_STATE_HOME/keyforge, which defaults to ~/.local/state/keyforge.
 	ChainFile string
-	// TrustedChain, if set, takes precedence over that file.
+	// TrustedChain, if set, takes precedence over the stored one.
 	TrustedChain *TrustedChain
 	// IgnoreCheckpoint does not read the checkpoint in CheckpointFile, and writes it only in ResetCheckpoint. Such a
 	// client can list the keys of a ledger that was restored from a backup, and then accept that ledger.
@@ -66,11 +67,9 @@ type Config struct {
 	// DialContext, if set, opens the network connections.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 
-	// privateKeyPath is set by LoadProfile.
-	privateKeyPath string
-	// linkChainFiles maps the ChainFile that LoadProfile selected to the chain files beside the profile's symbolic links.
-	// A caller that changes ChainFile thus uses none of them.
-	linkChainFiles map[string][]string
+	// profileChainFiles maps the ChainFile that LoadProfile selected to the result of listProfileChainFiles.
+	// A caller that changes ChainFile thus imports none of them.
+	profileChainFiles map[string][]string
 }
 
 // Format implements fmt.Formatter. It omits Certificate, which holds the private key.
@@ -96,16 +95,26 @@ func LoadProfile(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	var linkChainFiles []string
-	path, err = followLinks(path, func(link, _ string) { linkChainFiles = append(linkChainFiles, link+chainFileSuffix) })
+	var cluster struct { // New validates the whole genesis.
+		ID protocol.ClusterID `json:"cluster_id"`
+	}
+	if err := json.Unmarshal(genesis, &cluster); err != nil {
+		return Config{}, fmt.Errorf("invalid genesis: %w", err)
+	}
+	chainFile := selectUserChainFile(cluster.ID)
+	if chainFile == "" && profile.CheckpointFile == "" {
+		slog.Warn("this user has no state directory, so Keyforge saves no credential chain; set checkpoint_file",
+			"profile", path)
+	}
+	profileChainFiles, err := listProfileChainFiles(path)
 	if err != nil {
-		return Config{}, fmt.Errorf("resolve the profile's path: %w", err)
+		return Config{}, err
 	}
 	key := credentials.Certificate.PrivateKey.(crypto.Signer)
 	credentials.Certificate.PrivateKey = &closureSigner{key.Public, key.Sign}
 	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: credentials.Certificate,
-		CheckpointFile: profile.CheckpointFile, ChainFile: path + chainFileSuffix, privateKeyPath: profile.PrivateKey,
-		linkChainFiles: map[string][]string{path + chainFileSuffix: linkChainFiles}}, nil
+		CheckpointFile: profile.CheckpointFile, ChainFile: chainFile,
+		profileChainFiles: map[string][]string{chainFile: profileChainFiles}}, nil
 }
 
 // Client calls one cluster as one tenant or administrator. It is safe for concurrent use, and should
@@ -161,15 +170,8 @@ func New(settings Config) (*Client, error) {
 		fileio.CheckLocalPath("ChainFile", settings.ChainFile)); err != nil {
 		return nil, err
 	}
-	if settings.CheckpointFile, err = resolveCheckpointPath(settings.CheckpointFile); err != nil {
-		return nil, err
-	}
 	client := &Client{replicas: &replicaSet{endpointCount: len(settings.Endpoints), closing: make(chan struct{})}}
 	client.authority = protocol.NewAuthorityTracker(genesis)
-	client.authorityStore, err = openAuthorityStore(client.authority, settings.CheckpointFile, client.replicas.closing)
-	if err != nil {
-		return nil, err
-	}
 	signer, _ := settings.Certificate.PrivateKey.(crypto.Signer) // TLS refuses any other key.
 	client.getIdentity = func() crypto.Signer { return signer }
 	if client.keys, err = lru.New[string, *Key](settings.KeyCacheSize); err != nil {
@@ -180,15 +182,22 @@ func New(settings Config) (*Client, error) {
 		return nil, err
 	}
 	client.chains.clusterID = bytes.Clone(genesis.ClusterID[:])
-	client.chains.copyOwnChain()
 	client.keyChains.Store(client.chains.chains.Load())
+	var checkpointState *stateFile
+	if settings.CheckpointFile != "" {
+		checkpointState = client.chains.file
+		client.authorityStore, err = openAuthorityStore(client.authority, checkpointState.basePath, client.replicas.closing)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if settings.IgnoreCheckpoint {
 		client.authorityStore.KeepConflictingFile()
 		client.ignoredFile = &checkpointFile{authority: client.authority, authorityStore: client.authorityStore,
-			path: settings.CheckpointFile}
-		settings.CheckpointFile = ""
+			state: checkpointState}
+		checkpointState = nil
 	}
-	if client.pin, err = loadCheckpointPin(client.authority, tenant, settings.CheckpointFile); err != nil {
+	if client.pin, err = loadCheckpointPin(client.authority, tenant, checkpointState); err != nil {
 		return nil, err
 	}
 	client.pin.file.authorityStore = client.authorityStore

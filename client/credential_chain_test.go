@@ -188,8 +188,8 @@ func TestClientThatIgnoresItsCheckpointKeepsItsTrustedChain(t *testing.T) {
 	settings.IgnoreCheckpoint = true
 	client := protocoltest.Require(New(settings))
 	defer client.Close()
-	if chain := client.GetTrustedChain(); chain == nil || client.pin.file.path != "" {
-		t.Errorf("the trusted chain is %v and the checkpoint file %q, expected only a chain", chain, client.pin.file.path)
+	if chain := client.GetTrustedChain(); chain == nil || client.pin.file.state != nil {
+		t.Errorf("the trusted chain is %v and the pin's file %v, expected only a chain", chain, client.pin.file.state)
 	}
 }
 

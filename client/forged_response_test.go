@@ -247,7 +247,9 @@ func TestCheckpointFileNeedsAReplicaSignature(t *testing.T) {
 		if err := os.WriteFile(path, protocoltest.Require(json.Marshal(checkpoint)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := loadCheckpointPin(f.client.authority, nil, path); (err == nil) != (sizeOffset == 0) {
+		_ = os.Remove(path + stateFileSuffix) // Otherwise the file is not imported again.
+		state := protocoltest.Require(openStateFile(&Config{CheckpointFile: path}))
+		if _, err := loadCheckpointPin(f.client.authority, nil, state); (err == nil) != (sizeOffset == 0) {
 			t.Errorf("the error for size offset %d is %v", sizeOffset, err)
 		}
 	}

@@ -48,7 +48,7 @@ func TestPendingChainNeedsOnlyOneEndpoint(t *testing.T) {
 func TestStatusNeedsNoWritableChainFileAfterACertificateRotation(t *testing.T) {
 	f := newForgeryFixture(t)
 	rotateCertificate(t, f)
-	lockPath := f.client.chains.path + ".lock"
+	lockPath := f.client.chains.file.basePath + lockFileSuffix
 	requireErrorText(t, errors.Join(os.RemoveAll(lockPath), os.Symlink("missing/lock", lockPath)), "")
 	requireErrorText(t, getError(f.client.GetSpendingKey(t.Context())), "")
 	requireErrorText(t, f.client.chains.saveChain(f.client.GetTrustedChain()), "save the credential chain")

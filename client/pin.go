@@ -49,9 +49,9 @@ type checkpointPin struct {
 }
 
 func loadCheckpointPin(
-	authority *protocol.AuthorityTracker, tenant *tenantIdentity, path string,
+	authority *protocol.AuthorityTracker, tenant *tenantIdentity, state *stateFile,
 ) (*checkpointPin, error) {
-	pin := &checkpointPin{authority: authority, tenant: tenant, file: &checkpointFile{authority: authority, path: path},
+	pin := &checkpointPin{authority: authority, tenant: tenant, file: &checkpointFile{authority: authority, state: state},
 		confirmationSlot: make(chan struct{}, 1)}
 	// The sizes are positive.
 	pin.verified, _ = lru.New[protocol.Digest, *validity.CertifiedCheckpoint](checkpointCacheSize)
@@ -75,7 +75,7 @@ func (p *checkpointPin) restartFrom(saved *record.Checkpoint, resetID string) {
 
 // scheduleSave saves in the background, and repeats that until it succeeds.
 func (p *checkpointPin) scheduleSave() {
-	if p.file.path == "" || p.isSaveScheduled.Swap(true) {
+	if p.file.state == nil || p.isSaveScheduled.Swap(true) {
 		return
 	}
 	time.AfterFunc(checkpointSaveDelay, func() {
@@ -90,9 +90,9 @@ func (p *checkpointPin) scheduleSave() {
 			p.scheduleSave()
 		}
 		if err != nil && !p.isSaveFailing {
-			slog.Warn("the Keyforge checkpoint is not saved; retrying", "path", p.file.path, "error", err)
+			slog.Warn("the Keyforge checkpoint is not saved; retrying", "path", p.file.getBasePath(), "error", err)
 		} else if err == nil && p.isSaveFailing {
-			slog.Info("the Keyforge checkpoint is saved again", "path", p.file.path)
+			slog.Info("the Keyforge checkpoint is saved again", "path", p.file.getBasePath())
 		}
 		p.isSaveFailing = err != nil
 	})
@@ -114,7 +114,7 @@ func (p *checkpointPin) saveCheckpoint() error {
 	// confirmSaved stores resetID after latest, so latest extends the file with this ID.
 	resetID := *p.resetID.Load()
 	latest := p.latest.Load()
-	if p.file.path == "" || latest == p.lastSaved {
+	if p.file.state == nil || latest == p.lastSaved {
 		return nil
 	}
 	p.confirmed.Add(getPrefix(latest), struct{}{})
@@ -261,8 +261,8 @@ func (p *checkpointPin) verifyCheckpoint(
 // addResetAdvice appends the next step to an ErrLedgerDiverged.
 func (p *checkpointPin) addResetAdvice(err error) error {
 	reset := "open a new client"
-	if p.file.path != "" {
-		reset = "restart the programs that use " + p.file.path
+	if p.file.state != nil {
+		reset = "restart the programs that use " + p.file.getBasePath()
 	}
 	return fmt.Errorf("%w; if the administrators confirm the restore, find the keys that the ledger lacks with "+
 		"`keyforge key reconcile`, repeat that with --accept-loss, and %s", err, reset)

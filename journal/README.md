@@ -150,3 +150,4 @@ Each file records one design decision: the problem, the options with their figur
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |
 | [checkpoint-file](checkpoint-file.md) | One checkpoint file for several processes | |
 | [chain-history](chain-history.md) | Keeping replaced credential chains | |
+| [client-state](client-state.md) | One state file for a client | |

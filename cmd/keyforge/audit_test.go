@@ -18,7 +18,7 @@ id=0123456789abcdef0123456789abcdef
 first=$(sign_message --message 01 --request-id $id)
 for _ in 1 2 3; do expect_equal repeat "$(sign_message --message 01 --request-id $id)" "$first"; done
 keyforge referee transfer-leader >/dev/null
-rm cluster/*.chain cluster/*/*.chain 2>/dev/null || true
+rm cluster/clients/*.checkpoint.state
 index=$(echo "$first" | get_field ledger_index)
 expect_equal 'repeat on another leader' "$(sign_message --message 01 --request-id $id | get_field ledger_index)" $index
 expect_failure 'another message' sign_message --message 02 --request-id $id

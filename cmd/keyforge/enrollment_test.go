@@ -51,12 +51,27 @@ func TestReplacementNeedsNoWritableChainFile(t *testing.T) {
 	s.runScript(enrollmentPrelude + `export KEYFORGE_PROFILE=first.toml
 		keyforge spending-key enroll spending.pem --recovery-key recovery.pem
 		keyforge key create vault
-		rm -f first.toml.chain.lock; ln -s missing/lock first.toml.chain.lock
+		ln -sf missing/lock "$XDG_STATE_HOME"/keyforge/*.lock
 		for run in replacement repeat; do
 			keyforge spending-key enroll next.pem --recovery-key recovery.pem 2> warning
 			grep "not saved" warning
 		done
 		keyforge sign vault --message 00 --spending-key next.pem`)
+}
+
+func TestEnrollmentRefusesAStateThatTheOwnerOfTheKeyCannotFind(t *testing.T) {
+	s := newShell(t)
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
+	s.runScript(enrollmentPrelude + `export KEYFORGE_PROFILE=first.toml
+		# Only root can change the owner of the key.
+		if test "$(id -u)" = 0; then
+			chown 65534 first.key
+			expect_failure "set checkpoint_file" spending-key enroll spending.pem --recovery-key recovery.pem
+			require_event_count first.toml enrollment 0
+		fi
+		sed -i '1i checkpoint_file = "first.checkpoint"' first.toml
+		keyforge spending-key enroll spending.pem --recovery-key recovery.pem
+		grep recovery_key first.checkpoint.state`)
 }
 
 func TestReplacementWorksOnALedgerThatHasLostTheCheckpoint(t *testing.T) {
@@ -69,11 +84,11 @@ func TestReplacementWorksOnALedgerThatHasLostTheCheckpoint(t *testing.T) {
 	stop = s.startServers(startCommand)
 	s.runScript(shellFunctions + "keyforge key create lost")
 	stop()
-	s.runScript("cp cluster/clients/admin.checkpoint snapshot/clients; rm -r cluster; mv snapshot cluster")
+	s.runScript("cp cluster/clients/admin.checkpoint.state snapshot/clients; rm -r cluster; mv snapshot cluster")
 	defer s.startServers(startCommand)()
 	s.runScript(shellFunctions + `expect_failure "does not extend" spending-key status
 		keyforge spending-key enroll next.pem --recovery-key recovery.pem
 		expect_failure "does not extend" key create lost
-		rm clients/admin.checkpoint
+		rm clients/admin.checkpoint.state
 		require_event_count client.toml replacement 1`)
 }

@@ -80,7 +80,8 @@ func (s *shell) newCommand(script string) *exec.Cmd {
 	s.Cleanup(cancel)
 	command := exec.CommandContext(ctx, "sh", "-ec", script)
 	command.Dir, command.Stderr = s.directory, new(bytes.Buffer)
-	command.Env = append(os.Environ(), "PATH="+programDirectory+":"+os.Getenv("PATH"), "TMPDIR="+s.directory)
+	command.Env = append(os.Environ(), "PATH="+programDirectory+":"+os.Getenv("PATH"), "TMPDIR="+s.directory,
+		"XDG_STATE_HOME="+s.directory)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	return command
 }

@@ -52,7 +52,9 @@ func checkReplacementAfterLostChange(t *testing.T, lostCommand string) {
 	c.requireNoError(syscall.Kill(c.processIDs[lost.Name], syscall.SIGKILL))
 	c.waitForExit(lost)
 
-	output := c.runCommands(fmt.Sprintf(`checkpoint=$(find . -name admin.checkpoint); test -f "$checkpoint"
+	output := c.runCommands(fmt.Sprintf(`checkpoint=$(find . -name admin.checkpoint.state)
+		checkpoint=${checkpoint%%.state}
+		test -n "$checkpoint"
 		touch "$checkpoint.authority"
 		keyforge admin append-change change.json "$checkpoint.authority"
 		keyforge admin replace-node-key %s replacement.crt --timeout 10s 2>&1 || test $? = 3
@@ -79,7 +81,8 @@ func TestSecondSignerResubmitsALostAuthorityChange(t *testing.T) {
 	c.requireNoError(syscall.Kill(c.processIDs[lost.Name], syscall.SIGKILL))
 	c.waitForExit(lost)
 
-	output := c.runCommands(fmt.Sprintf(`checkpoint=$(find . -name admin.checkpoint)
+	output := c.runCommands(fmt.Sprintf(`checkpoint=$(find . -name admin.checkpoint.state)
+		checkpoint=${checkpoint%%.state}
 		keyforge admin append-change lost.json "$checkpoint.authority"
 		keyforge admin replace-node-key %s replacement.crt --output change.json
 		keyforge admin approve change.json --profile bob.toml

@@ -37,7 +37,7 @@ func openClients(
 		var settings client.Config
 		var opened *client.Client
 		if settings, err = client.LoadProfile(profile); err == nil {
-			settings.CheckpointFile, genesisFile = "", settings.Genesis
+			settings.CheckpointFile, settings.ChainFile, genesisFile = "", profile+".chain", settings.Genesis
 			adjust(&settings)
 			if opened, err = client.New(settings); err == nil {
 				set.opened = append(set.opened, opened)

@@ -93,7 +93,7 @@ type Profile struct {
 	Genesis     string `toml:"genesis" kind:"path"`
 	Certificate string `toml:"certificate" kind:"path"`
 	PrivateKey  string `toml:"private_key" kind:"path"`
-	// CheckpointFile stores the latest verified ledger checkpoint. Empty disables pinning.
+	// CheckpointFile is client.Config.CheckpointFile.
 	CheckpointFile string `toml:"checkpoint_file,omitempty" kind:"path"`
 	// AdministratorKeys lists PEM private keys that sign administrator records besides PrivateKey,
 	// for a user who holds several keys of the quorum.

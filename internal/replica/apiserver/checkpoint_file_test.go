@@ -71,10 +71,10 @@ func (s *restorableService) issueKeys(vaultIDs ...string) {
 }
 
 func (s *restorableService) readSavedSize() uint64 {
-	var saved record.Checkpoint
-	content, _ := os.ReadFile(s.checkpointPath) // The size of a missing file is 0.
+	var saved struct{ Checkpoint record.Checkpoint }
+	content, _ := os.ReadFile(s.checkpointPath + ".state") // The size of a missing file is 0.
 	_ = json.Unmarshal(content, &saved)
-	return saved.Size
+	return saved.Checkpoint.Size
 }
 
 func requireSuccess(t *testing.T, err error) {

@@ -35,7 +35,7 @@ func TestForkProcedureReinstatesARevocationIfAQuorumHoldsTheChosenBranch(t *test
 			requireNoError(t, c.ReplaceDisk(node, scenario.Old))
 		}
 		requireNoError(t, errors.Join(c.RestartNodes(referees), c.WaitUntilReady(ctx, referees), c.Administrator.Close(),
-			os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
+			os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile+".state")))
 		c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
 	}
 	var lost *client.Key

@@ -175,8 +175,8 @@ func TestTenantRecoversFromALeakWithTheRecoveryKeyAlone(t *testing.T) {
 	requireNoError(t, c.RestartNodes(referees))
 	waitForOutput(t, ctx, c, "31 of 31 operators responded", "referee", "recover", "--from-backup")
 	s.requireOutput("referee recover --from-backup --accept-loss", "")
-	requireNoError(t, errors.Join(c.WaitUntilReady(ctx, referees), os.Remove(s.getPath("next.checkpoint")),
-		os.Remove(s.getPath("leaked.checkpoint"))))
+	requireNoError(t, errors.Join(c.WaitUntilReady(ctx, referees), os.Remove(s.getPath("next.checkpoint.state")),
+		os.Remove(s.getPath("leaked.checkpoint.state"))))
 	s.requireOutput(signLeaked+" --profile leaked.toml", "error: revoked")
 	s.requireOutput(signLeaked+" --profile next.toml", "error: not the current spending key")
 	s.requireOutput(signNext, "signature")

@@ -93,7 +93,7 @@ func TestStaleResponsesHideNoClosingAndAForkEndsByTheManual(t *testing.T) {
 	requireNoError(t, c.RestartNodes(referees))
 	// The profile may have pinned the abandoned branch.
 	requireNoError(t, errors.Join(c.Administrator.Close(),
-		os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
+		os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile+".state")))
 	c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
 	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup")
 	// The two remaining disks hold one branch, and either can have been behind.

@@ -6,10 +6,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -61,6 +65,11 @@ func (c *clientInvocation) enrollSpendingKey(
 		return nil, err
 	}
 	isReplacement := status.GetRecoveryKey() != "" && status.GetActiveKey() != hex.EncodeToString(encodedKey)
+	if !isReplacement { // A leak cannot wait for a change of the profile.
+		if err := c.checkChainLocation(); err != nil {
+			return nil, err
+		}
+	}
 	_, isOffline := keys.recovery.(*client.OfflineSigner)
 	enrollment := client.Enrollment{SpendingKey: spendingKey, CurrentKey: keys.spending,
 		AbandonLostChain: abandonLostChain}
@@ -118,4 +127,33 @@ func (c *clientInvocation) selectDefaultRecoveryKey(
 	fmt.Fprintf(c.stderr, "Created the recovery key in %s. Move that file offline, and keep a copy: it outranks the "+
 		"spending key, and nothing replaces it. %s%s may stay here.\n", path, path, publicKeySuffix)
 	return key.Public(), nil
+}
+
+// checkChainLocation refuses to save a chain where the programs that use the profile's private key would not find it.
+// Without checkpoint_file, it is saved in the state directory of the user who runs the command.
+func (c *clientInvocation) checkChainLocation() error {
+	if c.settings.CheckpointFile != "" {
+		return nil
+	}
+	path, err := c.getProfilePath()
+	if err != nil {
+		return err
+	}
+	profile, err := config.LoadProfile(path)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(profile.PrivateKey)
+	if err != nil {
+		return err
+	}
+	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
+		return fmt.Errorf("%s belongs to user %d, whose programs would not find this user's credential chain, and so "+
+			"check no pin; set checkpoint_file in %s, or run the command as that user", profile.PrivateKey, owner, path)
+	}
+	if c.settings.ChainFile != "" {
+		fmt.Fprintf(c.stderr, "note: only programs that use %s find the credential chain; for other users or containers, "+
+			"set checkpoint_file in the profile\n", filepath.Dir(c.settings.ChainFile))
+	}
+	return nil
 }
