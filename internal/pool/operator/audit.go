@@ -106,7 +106,8 @@ func (a *outcomeAudit) sendRequestIfDue() {
 // sendRequest asks the next replica in turn, and abandons any earlier request unless its response is arriving.
 func (a *outcomeAudit) sendRequest() {
 	s := a.stream
-	if s.node.isLossPending() || a.request != nil && a.transfer.extendWait(s.node, a.replica, a.requestTime, auditTimeout) {
+	if s.node.isLossPending() ||
+		a.request != nil && a.transfer.extendWait(s.node, a.replica, a.requestTime, auditTimeout) {
 		return
 	}
 	replica, found := s.findReplica(a.replica + 1)

@@ -138,7 +138,8 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 			"%d, and this operator may follow the wrong one: tell them", number))
 	}
 	if err := n.options.AuthorityStore.GetWriteError(); err != nil {
-		warnings = append(warnings, fmt.Sprintf("this operator may forget a change of keys at its next start, because it %v", err))
+		warnings = append(warnings,
+			fmt.Sprintf("this operator may forget a change of keys at its next start, because it %v", err))
 	}
 	// After the operator has left the pool, the delay is part of the reason.
 	if delay := n.describeErasureDelay(); delay != "" && !n.hasLeftPool() {

@@ -17,9 +17,9 @@ var (
 	branchIndexKey = []byte{0}
 )
 
-// SwitchBranch prepares the replay of a ledger that lacks the pinned checkpoint. It rewinds the cursor, forgets the pins
-// of reshares, and makes every share an unrecorded one until the replay derives it again. Outcomes after branchIndex
-// follow the recovery, which is unknown if that is math.MaxUint64. pin sets the new checkpoint.
+// SwitchBranch prepares the replay of a ledger that lacks the pinned checkpoint. It rewinds the cursor, forgets the
+// pins of reshares, and makes every share an unrecorded one until the replay derives it again. Outcomes after
+// branchIndex follow the recovery, which is unknown if that is math.MaxUint64. pin sets the new checkpoint.
 //
 // Open finishes an interrupted call.
 func (s *Store) SwitchBranch(branchIndex uint64, pin func(*Transaction)) error {

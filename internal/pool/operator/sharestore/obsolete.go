@@ -3,7 +3,7 @@ package sharestore
 // prefixPending is that of the shares that members stored before their outcomes, until protocol version 6.
 const prefixPending = 'n'
 
-// obsoletePrefixes also has the two indices of the pending shares, and the copies of shares that a reshare had replaced.
+// obsoletePrefixes also has the two indices of the pending shares, and the copies of superseded shares.
 var obsoletePrefixes = []byte{prefixPending, 'q', 'u', 'o'}
 
 // HasPendingShares reports whether an earlier release has left shares that it would re-encrypt before an erasure.

@@ -92,7 +92,9 @@ func TestEvidenceThatIsLostWithTheLeaderDisqualifies(t *testing.T) {
 	second.Transcript.Headers[dealer-1] = signConflictingHeader(c, session, second.Transcript.Headers[dealer-1])
 	c.SendMessage(first.From, victim, &second)
 	c.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = m.From == oldLeader || m.To == oldLeader
+		// The victim's endorsement of the first header would complete a certificate, after which no dispute runs.
+		m.IsDropped = m.From == oldLeader || m.To == oldLeader ||
+			m.From == victim && refereetest.HasType[*message.Endorsement](m)
 		if m.To == victim &&
 			(refereetest.HasType[*message.LeaderAnnouncement](m) || refereetest.HasType[*message.LeaderReport](m)) {
 			m.Delay = 50 * refereetest.NetworkDelay
