@@ -63,7 +63,8 @@ func (e *Endpoint) acceptLinks(listener net.Listener) {
 			releaseSlot(nil)
 			if err == nil {
 				e.serveAcceptedLink(l)
-			} else if e.ctx.Err() == nil && !errors.Is(err, errClosedByPeer) { // waitForRestart may send no hello.
+			} else if e.ctx.Err() == nil && !errors.Is(err, errProbeAnswered) &&
+				!errors.Is(err, errClosedByPeer) { // waitForRestart may send no hello.
 				e.metrics.failedHandshakes.Inc()
 				e.logWarning("refused a connection", "address", tcpConn.RemoteAddr(), "error", err)
 			}
@@ -93,6 +94,9 @@ func (e *Endpoint) acceptLink(ctx context.Context, tcpConn net.Conn, config *tls
 		peer, refusal := e.authorizePeer(conn, remote)
 		if refusal != nil {
 			return nil, errors.Join(refusal, e.writeHello(conn, RoleOperator, refusal))
+		}
+		if remote.IsProbe {
+			return nil, e.answerProbe(conn, peer)
 		}
 		if err := e.writeHello(conn, peer.role, nil); err != nil {
 			return nil, err

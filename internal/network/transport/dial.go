@@ -111,7 +111,7 @@ func (e *Endpoint) secureDialedLink(
 	ctx context.Context, conn net.Conn, target Peer, peer *peerState, excludedLeaf *x509.Certificate,
 	onFirstRead func() error,
 ) (*link, error) {
-	config := configureLinkTLS(e.options.Identity.NewDialConfig(target.Key))
+	config := configureLinkTLS(e.options.Identity.NewDialConfig(target.Key), previousLinkProtocol)
 	wrap := func(socket *socket) *tls.Conn {
 		socket.onFirstRead = onFirstRead
 		return tls.Client(socket, config)

@@ -12,12 +12,19 @@ import (
 )
 
 const (
-	// linkProtocol is the ALPN name, and the version of the hello and frame formats.
-	linkProtocol     = "keyforge-link/1"
+	// linkProtocol is the ALPN name. It states the protocol version and the formats of all frames, so each release that
+	// changes one has a new name.
+	linkProtocol = "keyforge-link/2"
+	// previousLinkProtocol is that of protocol versions 1 to 5. A dialer offers it only to identify such a peer.
+	previousLinkProtocol = "keyforge-link/1"
+
 	handshakeTimeout = 5 * time.Second
 	maxRefusalSize   = 512
 	maxHelloSize     = 1024
 )
+
+// ErrPreviousRelease is the error of a link to an authenticated peer that speaks previousLinkProtocol.
+var ErrPreviousRelease = fmt.Errorf("%w: it runs an earlier release, so this node waits for its upgrade", ErrRefused)
 
 // hello is the first frame in each direction. The dialer sends first.
 type hello struct {
@@ -26,6 +33,10 @@ type hello struct {
 	MaxFrameSize uint32
 	// Refusal is empty, or the reason why the accepting side closes the connection.
 	Refusal string
+	// IsProbe is set by a dialer that requests only the peer's hello, and no link.
+	IsProbe bool
+	// LedgerVersion is the protocol version of the replica's ledger in the response to a probe, and otherwise 0.
+	LedgerVersion protocol.Version
 }
 
 // Transcode implements wire.Value.
@@ -33,6 +44,8 @@ func (h *hello) Transcode(c *wire.Codec) {
 	c.Fixed(h.ClusterID[:])
 	wire.Uint(c, &h.MaxFrameSize)
 	c.String(&h.Refusal, maxRefusalSize)
+	c.Bool(&h.IsProbe)
+	wire.Uint(c, &h.LedgerVersion)
 }
 
 func (e *Endpoint) writeHello(conn *tls.Conn, peerRole Role, refusal error) error {
@@ -40,7 +53,11 @@ func (e *Endpoint) writeHello(conn *tls.Conn, peerRole Role, refusal error) erro
 	if refusal != nil {
 		local.Refusal = refusal.Error()[:min(len(refusal.Error()), maxRefusalSize)]
 	}
-	_, err := conn.Write(appendFrame(nil, func(destination []byte) []byte { return wire.Append(destination, local) }))
+	return local.writeFrame(conn)
+}
+
+func (h *hello) writeFrame(conn *tls.Conn) error {
+	_, err := conn.Write(appendFrame(nil, func(destination []byte) []byte { return wire.Append(destination, h) }))
 	return err
 }
 
@@ -61,18 +78,18 @@ func (e *Endpoint) checkClusterID(remote *hello) error {
 	return nil
 }
 
-func configureLinkTLS(config *tls.Config) *tls.Config {
-	config.NextProtos = []string{linkProtocol}
+func configureLinkTLS(config *tls.Config, otherProtocols ...string) *tls.Config {
+	config.NextProtos = append([]string{linkProtocol}, otherProtocols...)
 	config.DynamicRecordSizingDisabled = true // small records help only readers of partial responses
 	return config
 }
 
 // establishLink runs the TLS handshake on tcpConn, then exchangeHellos. It closes tcpConn if either
 // fails, if handshakeTimeout passes, or if ctx is done first.
-func establishLink(
-	ctx context.Context, tcpConn net.Conn, wrap func(*socket) *tls.Conn, exchangeHellos func(*tls.Conn, *socket) (*link,
-		error),
-) (l *link, err error) {
+func establishLink[T any](
+	ctx context.Context, tcpConn net.Conn, wrap func(*socket) *tls.Conn,
+	exchangeHellos func(*tls.Conn, *socket) (*T, error),
+) (l *T, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, fmt.Errorf("the handshake took more than %s",
 		handshakeTimeout))
 	defer cancel()
@@ -92,7 +109,9 @@ func establishLink(
 	if err := conn.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
-	if negotiated := conn.ConnectionState().NegotiatedProtocol; negotiated != linkProtocol {
+	if negotiated := conn.ConnectionState().NegotiatedProtocol; negotiated == previousLinkProtocol {
+		return nil, ErrPreviousRelease
+	} else if negotiated != linkProtocol {
 		return nil,
 			fmt.Errorf("the peer's application protocol is %q, expected %q; check that the address is that of a link listener",
 				negotiated, linkProtocol)

@@ -78,6 +78,9 @@ type Options struct {
 	// Authorize returns the role of an inbound peer, or an error that is sent to that peer as the
 	// reason for the refusal. It is called concurrently, and is required if Listen is set.
 	Authorize func(signature.PublicKey) (Role, error)
+	// HandleProbe, if set, receives the key of an authorized peer that has called ProbeReplica, and returns the protocol
+	// version of the local ledger. It is called concurrently.
+	HandleProbe func(signature.PublicKey) protocol.Version
 	// IsOperator limits the rate of links from replicas, which then carry no replication, and halves the keepalives.
 	IsOperator bool
 	// IsReplica dials a peer again once it has been silent for restartCheckInterval, to detect its restart.

@@ -71,14 +71,18 @@ type Referee struct {
 // Coordinator configures one coordinator.
 type Coordinator struct {
 	Node
-	Listen   string `toml:"listen" usage:"HOST:PORT for links from operators"`
-	Referees []Peer `toml:"referees"`
+	Listen string `toml:"listen" usage:"HOST:PORT for links from operators"`
+	// PreviousProgram runs instead of this program while the referee is not upgraded. See package upgrade.
+	PreviousProgram string `toml:"previous_program,omitempty" kind:"path" usage:"keyforge program of the previous release, which runs until the referee is upgraded (default: none)"`
+	Referees        []Peer `toml:"referees"`
 }
 
 // Operator configures one operator. An operator only dials out.
 type Operator struct {
 	Node
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the encrypted shares and unsent evidence"`
+	// PreviousProgram runs instead of this program while the referee is not upgraded. See package upgrade.
+	PreviousProgram string `toml:"previous_program,omitempty" kind:"path" usage:"keyforge program of the previous release, which runs until the referee is upgraded (default: none)"`
 	// EnrollmentDelay is counted on the operator's own clock, besides the replicas'.
 	EnrollmentDelay Duration `toml:"enrollment_delay,omitempty" range:"1s..8760h" usage:"time for which a tenant can cancel a new spending key (default 168h)"`
 	// EpochRotationInterval bounds what a stolen key file reveals. It is off by default because each rotation

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -102,6 +103,17 @@ func decodeStrictly(content []byte, target any) error {
 		return fmt.Errorf("line %d, column %d: %w", line, column, err)
 	}
 	return err
+}
+
+// EncodeResolved returns the TOML form of the loaded file that target points to. It first makes the relative paths of
+// flags and environment variables absolute in target, so the result is valid in any directory.
+func EncodeResolved(target any) ([]byte, error) {
+	directory, err := os.Getwd()
+	if err != nil {
+		return nil, err
+	}
+	resolvePaths(target, directory)
+	return toml.Marshal(target)
 }
 
 // WriteFile writes value, one of this package's file types, to path as TOML. After a nil return the

@@ -61,6 +61,8 @@ type Options struct {
 	// Listen and Authorize are those of transport.Options.
 	Listen    string
 	Authorize Authorizer
+	// HandleProbe is that of transport.Options, for node IDs.
+	HandleProbe func(id signature.PublicKey) protocol.Version
 	// ConnectAPI is set at a replica, and connects another replica's tunnel to the local API.
 	ConnectAPI func(context.Context) (net.Conn, error)
 	// UsesRelays lets a coordinator reach a replica through another one.
@@ -146,6 +148,7 @@ func Open(options Options) (*Process, error) {
 		KeepaliveInterval: time.Second, IsOperator: options.Listen == "", DialRelay: dialRelay,
 		MaxHandshakeCount: s.Host.PlanDescriptors().HandshakeCount,
 		RelayListener:     s.relayListener, OnDialed: s.handleDialedLink, IsReplica: options.ConnectAPI != nil,
+		HandleProbe: s.translateProbes(options.HandleProbe),
 	})
 	if err != nil {
 		return nil, err

@@ -79,6 +79,19 @@ func (s *Process) translateAuthorization(authorize Authorizer) Authorizer {
 	}
 }
 
+// translateProbes passes the node ID of a probing peer to handleProbe. It returns nil if handleProbe is nil.
+func (s *Process) translateProbes(
+	handleProbe func(signature.PublicKey) protocol.Version,
+) func(signature.PublicKey) protocol.Version {
+	if handleProbe == nil {
+		return nil
+	}
+	return func(key signature.PublicKey) protocol.Version {
+		id, _ := s.getNodeKeys().getID(key)
+		return handleProbe(id)
+	}
+}
+
 // translatingSender implements message.Sender for node IDs.
 type translatingSender struct{ *Process }
 

@@ -48,9 +48,8 @@ func New(logger *slog.Logger) *Telemetry {
 	return &Telemetry{Logger: logger, Registry: prometheus.NewRegistry()}
 }
 
-// Start returns a Telemetry that logs to logOutput, with the listener and the profiler that node
-// configures. The caller must call Close.
-func Start(node *config.Node, logOutput io.Writer) (*Telemetry, error) {
+// NewLogger returns the logger that node configures.
+func NewLogger(node *config.Node, logOutput io.Writer) (*slog.Logger, error) {
 	IgnoreBrokenPipes()
 	level, err := node.Log.ParseLevel()
 	if err != nil {
@@ -61,7 +60,17 @@ func Start(node *config.Node, logOutput io.Writer) (*Telemetry, error) {
 	if node.Log.Format == "json" {
 		handler = slog.NewJSONHandler(logOutput, options)
 	}
-	t := New(slog.New(handler).With("node", node.Name))
+	return slog.New(handler).With("node", node.Name), nil
+}
+
+// Start returns a Telemetry that logs to logOutput, with the listener and the profiler that node
+// configures. The caller must call Close.
+func Start(node *config.Node, logOutput io.Writer) (*Telemetry, error) {
+	logger, err := NewLogger(node, logOutput)
+	if err != nil {
+		return nil, err
+	}
+	t := New(logger)
 	if node.Telemetry.Listen != "" {
 		if err := t.startServer(node.Telemetry); err != nil {
 			return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+	"github.com/fuller-keyforge/keyforge/internal/tools/upgrade"
 )
 
 // daemonConfig is a pointer to the configuration of one role.
@@ -50,12 +51,14 @@ Each flag except --config overrides a key of the file and has an environment var
 			if node.MaxProcs > 0 {
 				runtime.GOMAXPROCS(int(node.MaxProcs))
 			}
-			observability, err := telemetry.Start(node, cmd.ErrOrStderr())
-			if err != nil {
-				return err
-			}
-			err = ignoreInterrupt(cmd.Context(), run(cmd.Context(), settings, observability))
-			return errors.Join(err, observability.Close())
+			return upgrade.RunNode(cmd.Context(), settings, cmd.ErrOrStderr(), func(ctx context.Context) error {
+				observability, err := telemetry.Start(node, cmd.ErrOrStderr())
+				if err != nil {
+					return err
+				}
+				err = ignoreInterrupt(ctx, run(ctx, settings, observability))
+				return errors.Join(err, observability.Close())
+			})
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "configuration file (required)")

@@ -108,10 +108,22 @@ func (s *Supervisor) Start(node *Node) (*Process, error) {
 	arguments := node.GetCommand(s.executable)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.Env = log, log, os.Environ()
-	command.SysProcAttr = newProcessAttributes()
 	if s.PrepareCommand != nil {
 		s.PrepareCommand(node, command)
 	}
+	process, err := StartProcess(node, command)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.processes[node] = process
+	return process, nil
+}
+
+// StartProcess starts command as a run of node. On Linux it is killed if this process dies.
+func StartProcess(node *Node, command *exec.Cmd) (*Process, error) {
+	command.SysProcAttr = newProcessAttributes()
 	exited := make(chan struct{})
 	process := &Process{Node: node, Exited: exited}
 	started := make(chan error)
@@ -131,9 +143,6 @@ func (s *Supervisor) Start(node *Node) (*Process, error) {
 		return nil, fmt.Errorf("start %s: %w", node.Name, err)
 	}
 	process.PID, process.handle = command.Process.Pid, command.Process
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.processes[node] = process
 	return process, nil
 }
 
