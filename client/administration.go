@@ -23,10 +23,10 @@ func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, 
 	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
 }
 
-// SubmitAdminActionWithOverride is like SubmitAdminAction, but selects a higher protocol version although a replica is
-// unreachable. If that replica lacks the version, it stops until it is upgraded.
+// SubmitAdminActionWithOverride is like SubmitAdminAction, but selects the latest protocol version without waiting for
+// an archive, a coordinator and 95% of the operators.
 func (c *Client) SubmitAdminActionWithOverride(ctx context.Context, action []byte) (uint64, error) {
-	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action, AllowUnreachableReplicas: true})
+	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action, Force: true})
 }
 
 func (c *Client) submitAction(ctx context.Context, request *keyforgev1.SubmitAdminActionRequest) (uint64, error) {

@@ -2111,11 +2111,10 @@ type SubmitAdminActionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Canonical encoding of the action and its signatures.
 	Action []byte `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
-	// Selects a higher protocol version although a replica is unreachable. If that replica lacks the version, it stops
-	// until it is upgraded.
-	AllowUnreachableReplicas bool `protobuf:"varint,2,opt,name=allow_unreachable_replicas,json=allowUnreachableReplicas,proto3" json:"allow_unreachable_replicas,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Selects the latest protocol version without waiting for an archive, a coordinator and 95% of the operators.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitAdminActionRequest) Reset() {
@@ -2155,9 +2154,9 @@ func (x *SubmitAdminActionRequest) GetAction() []byte {
 	return nil
 }
 
-func (x *SubmitAdminActionRequest) GetAllowUnreachableReplicas() bool {
+func (x *SubmitAdminActionRequest) GetForce() bool {
 	if x != nil {
-		return x.AllowUnreachableReplicas
+		return x.Force
 	}
 	return false
 }
@@ -3393,10 +3392,10 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x15include_recovery_data\x18\x02 \x01(\bR\x13includeRecoveryData\"^\n" +
 	"\x14ExportLedgerResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
-	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"p\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"H\n" +
 	"\x18SubmitAdminActionRequest\x12\x16\n" +
-	"\x06action\x18\x01 \x01(\fR\x06action\x12<\n" +
-	"\x1aallow_unreachable_replicas\x18\x02 \x01(\bR\x18allowUnreachableReplicas\">\n" +
+	"\x06action\x18\x01 \x01(\fR\x06action\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\">\n" +
 	"\x19SubmitAdminActionResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\":\n" +
 	"\x14BackUpRefereeRequest\x12\"\n" +

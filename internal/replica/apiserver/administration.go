@@ -68,9 +68,8 @@ func (s *server) SubmitAdminAction(
 				if err := s.Backend.GetView().CheckSubmissionBinding(&decoded); err != nil {
 					return nil, machine.ConvertRejection(err)
 				}
-				selection := ledger.GetVersionSelection(decoded.Body)
-				if selection != nil && !request.GetAllowUnreachableReplicas() {
-					if err := s.Backend.CheckReplicaVersions(selection); err != nil {
+				if ledger.GetVersionSelection(decoded.Body) != nil && !request.GetForce() {
+					if err := s.Backend.CheckSelectionConditions(); err != nil {
 						return nil, err
 					}
 				}

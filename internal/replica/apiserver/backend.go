@@ -82,8 +82,8 @@ type LeaderBackend interface {
 	// SubmitAdminAction commits an administrator action and returns its ledger index. If the
 	// ledger rejects it, the error is a refusal.Error with the reason Rejected.
 	SubmitAdminAction(ctx context.Context, action record.Body) (uint64, error)
-	// CheckReplicaVersions refuses the selection of a higher version unless every replica has reported that it has it.
-	CheckReplicaVersions(selection *record.SetProtocolVersion) error
+	// CheckSelectionConditions refuses the selection of the latest protocol version until the cluster is ready for it.
+	CheckSelectionConditions() error
 	// DescribeVault returns the vault's queued request or open session, with the reason why it waits, or
 	// nil if there is none. The server reads closed sessions from the ledger.
 	DescribeVault(vault ledger.Owner) (*status.Request, error)

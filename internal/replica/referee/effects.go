@@ -58,7 +58,9 @@ func (n *Node) proposeCommand(proposal machine.Propose) {
 			proposal.Done(result.Index, result.Rejection)
 		})
 	}
-	if err := n.replica.Propose(wire.Encode(proposal.Command), finishProposal); err != nil {
+	if err := n.checkUpgrade(proposal.Command.Body); err != nil {
+		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })
+	} else if err := n.replica.Propose(wire.Encode(proposal.Command), finishProposal); err != nil {
 		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })
 	}
 }

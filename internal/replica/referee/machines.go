@@ -144,9 +144,15 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 	}
 	n.publishAddresses() // A restored replica may have rejoined.
 	n.router.DeliverEvent(machine.LeadershipChanged{})
-	if n.process.IsLeader(n.config.ReplicaIndex) && !n.isStopped && !n.restoration.isPending {
+	n.startTerm()
+}
+
+// startTerm starts the leader's machines, if the replica leads and neither a recovery nor an upgrade is pending.
+func (n *Node) startTerm() {
+	if n.term == nil && n.process.IsLeader(n.config.ReplicaIndex) && !n.isStopped && !n.restoration.isPending &&
+		!n.isUpgradePending() {
 		n.term = n.router.StartMachines(n.config, host{n}, n.startLeaderMachines)
-		n.router.DeliverEvent(machine.TermStarted{Term: leadership.Term})
+		n.router.DeliverEvent(machine.TermStarted{Term: n.leadership.Term})
 	}
 }
 

@@ -95,6 +95,7 @@ type Node struct {
 	restoration    restoration
 
 	connected          map[signature.PublicKey]bool
+	probeTimes         map[signature.PublicKey]time.Duration
 	budgets            peerBudgets
 	connectedOperators map[signature.PublicKey]bool
 	problems           status.History
@@ -123,8 +124,8 @@ func NewNode(options Options) (*Node, error) {
 		options.MeasureLoad = func() int { return 0 }
 	}
 	n := &Node{options: options, config: config, metrics: make(machine.MetricValues),
-		connectedOperators: make(map[signature.PublicKey]bool),
-		connected:          make(map[signature.PublicKey]bool), budgets: newPeerBudgets()}
+		connectedOperators: make(map[signature.PublicKey]bool), probeTimes: make(map[signature.PublicKey]time.Duration),
+		connected: make(map[signature.PublicKey]bool), budgets: newPeerBudgets()}
 	n.sender = newCoalescingSender(options.Sender, options.Loop, n.IsBusy)
 	n.router = machine.NewRouter(n.executeEffect, n.GetView)
 	n.vrfKeys = identity.NewVRFKeyring(options.Keys, config.ReplicaIndex)
@@ -202,6 +203,7 @@ func (n *Node) Start() error {
 	if err := n.startReopeningStore(); err != nil {
 		return err
 	}
+	n.startUpgrade()
 	machine.HandleEvent(n.process, n.chargeResponse)
 	machine.HandleMessage(n.process, machine.RoleReplica, n.recordClockSample)
 	machine.HandleMessage(n.process, machine.RoleReplica, n.handleLoadRequest)
@@ -244,7 +246,10 @@ func (n *Node) GetIdentityKey() signature.PublicKey {
 }
 
 // IsLeading reports whether the replica leads.
-func (n *Node) IsLeading() bool { return n.term != nil }
+func (n *Node) IsLeading() bool {
+	return n.term != nil ||
+		n.isUpgradePending() && !n.isStopped && !n.restoration.isPending && n.process.IsLeader(n.config.ReplicaIndex)
+}
 
 // GetReplica returns the replication layer.
 func (n *Node) GetReplica() *replication.Node { return n.replica }

@@ -37,7 +37,7 @@ func (n *Node) ReshareKey(
 func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
 	request.VaultHash = n.computeVaultHash(request.Owner)
 	switch {
-	case n.isStopped:
+	case n.isStopped || n.isUpgradePending():
 		request.Done(refusal.ErrNotLeader)
 	case n.term == nil:
 		n.router.DeliverEvent(relay.KeyRequested{KeyRequest: request})
@@ -96,19 +96,11 @@ func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err e
 	})
 }
 
-// CheckReplicaVersions refuses a selection while a replica is unreachable, which SubmitAdminAction tolerates.
-func (n *Node) CheckReplicaVersions(selection *record.SetProtocolVersion) error {
-	if n.term == nil {
-		return refusal.ErrNotLeader
-	}
-	query := &machine.ActionQuery{Action: selection, RequiresAllReplicas: true}
-	n.router.DeliverEvent(query)
-	return query.Refusal
-}
-
 func (n *Node) checkAdminAction(body record.Body) error {
-	if n.term == nil {
+	if !n.IsLeading() {
 		return refusal.ErrNotLeader
+	} else if err := n.checkUpgrade(body); err != nil {
+		return err
 	}
 	switch body := body.(type) {
 	case *record.Backup, *record.Admit:

@@ -201,9 +201,9 @@ func (b *backend) SubmitAdminAction(ctx context.Context, action record.Body) (ui
 	})
 }
 
-func (b *backend) CheckReplicaVersions(selection *record.SetProtocolVersion) (err error) {
+func (b *backend) CheckSelectionConditions() (err error) {
 	err = errStopping
-	b.loop.Do(func() { err = b.node.CheckReplicaVersions(selection) })
+	b.loop.Do(func() { err = b.node.CheckSelectionConditions() })
 	return err
 }
 

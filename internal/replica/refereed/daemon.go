@@ -59,10 +59,15 @@ func RunWithMiddleware(
 	defer func() { err = errors.Join(err, storage.Close()) }()
 	var current atomic.Pointer[referee.Node]
 	apiTunnels := tunnel.NewListener()
-	process, err := daemon.Open(daemon.Options{Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
+	var process *daemon.Process
+	process, err = daemon.Open(daemon.Options{Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
 		Listen: settings.Listen, Middleware: middleware, ConnectAPI: apiTunnels.Connect,
 		DataDirectory: settings.DataDirectory,
-		Authorize:     func(key signature.PublicKey) (transport.Role, error) { return authorizePeer(current.Load(), key) }})
+		HandleProbe: func(id signature.PublicKey) protocol.Version {
+			process.Loop.Do(func() { current.Load().RecordProbe(id) })
+			return current.Load().GetView().GetProtocolVersion()
+		},
+		Authorize: func(key signature.PublicKey) (transport.Role, error) { return authorizePeer(current.Load(), key) }})
 	if err != nil {
 		return err
 	}

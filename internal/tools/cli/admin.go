@@ -166,26 +166,28 @@ func newSetAddressCommand() *cobra.Command {
 
 func newSetProtocolVersionCommand() *cobra.Command {
 	return newQueryingActionCommand(addOverrideFlag(&cobra.Command{
-		Use: "set-protocol-version VERSION", Short: "Select the protocol version of new sessions", Args: cobra.ExactArgs(1),
+		Use: "set-protocol-version VERSION", Short: "Complete an upgrade, irreversibly", Args: cobra.ExactArgs(1),
+		Long: `Select the protocol version of this release, after which the previous release no longer runs the cluster.
+
+Sign it in advance with --output. The submission waits until the replicas run this release, a following archive
+holds the whole ledger, and a coordinator and 95% of the operators are connected.`,
 	}), func(_ context.Context, call *adminInvocation) ([]record.Action, error) {
-		arguments := call.arguments
-		version, err := strconv.ParseUint(arguments[0], 10, 8)
 		// A faulty leader could halt every replica with the signatures of a version that no build has.
-		if err != nil || version == 0 || version > uint64(protocol.LatestVersion) {
-			return nil, command.NewUsageError("VERSION is %q, expected 1 to %d", arguments[0], protocol.LatestVersion)
+		if version := call.arguments[0]; version != strconv.Itoa(int(protocol.LatestVersion)) {
+			return nil, command.NewUsageError("VERSION is %q, expected %d", version, protocol.LatestVersion)
 		}
-		actions := []record.Action{&record.SetProtocolVersion{Version: protocol.Version(version)}}
-		if authority := call.getAuthority(); version >= uint64(protocol.Version3) && !authority.IsGenesisSigned() {
+		actions := []record.Action{&record.SetProtocolVersion{Version: protocol.LatestVersion}}
+		if authority := call.getAuthority(); !authority.IsGenesisSigned() {
 			actions = append(actions, record.NewChangeAuthority(authority))
 		}
 		return actions, nil
 	})
 }
 
-const overrideFlag = "allow-unreachable-replicas"
+const overrideFlag = "force"
 
 func addOverrideFlag(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().Bool(overrideFlag, false,
-		"select a protocol version although a replica is unreachable; one that lacks it stops until it is upgraded")
+		"select the protocol version without waiting for an archive, a coordinator and 95% of the operators")
 	return cmd
 }

@@ -45,7 +45,7 @@ func runDemo(cmd *cobra.Command, directory string) error {
 	}
 	defer c.Close()
 	fmt.Fprintf(output, "Starting a temporary cluster of %d processes (%s).\n", len(c.Nodes), describeNodes(c))
-	return runLocalCluster(cmd.Context(), c, func(*cluster.Supervisor) error {
+	return runLocalCluster(cmd, c, func(*cluster.Supervisor) error {
 		fmt.Fprintf(output, "Ready after %s. Requesting a key.\n\n", time.Since(start).Round(time.Millisecond))
 		start = time.Now()
 		key, err := createDemoKey(cmd.Context(), c.GetProfilePath())

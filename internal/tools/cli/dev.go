@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,8 +26,8 @@ func newDevCommand() *cobra.Command {
 		Long: `Run every node as its own process on free loopback ports, until SIGINT or SIGTERM.
 A node that exits is not restarted; DIR/cluster.json has the command that restarts it.
 
-The first run creates the cluster in DIR, and later runs resume it. DIR holds the secrets of
-every party, so its keys must never protect anything of value.`,
+The first run creates the cluster in DIR, and later runs resume it, and upgrade one of an earlier
+release. DIR holds the secrets of every party, so its keys must never protect anything of value.`,
 		Example: "  keyforge dev --dir /tmp/cluster --operators 40\n  keyforge key create vault-1 --profile " +
 			"/tmp/cluster/client.toml\n" +
 			"  keyforge referee backup --output /tmp/archive --follow --profile /tmp/cluster/client.toml",
@@ -40,7 +41,7 @@ every party, so its keys must never protect anything of value.`,
 				return err
 			}
 			defer c.Close()
-			err = runLocalCluster(cmd.Context(), c, func(supervisor *cluster.Supervisor) error {
+			err = runLocalCluster(cmd, c, func(supervisor *cluster.Supervisor) error {
 				fmt.Fprintf(cmd.OutOrStdout(), "ready: %s; profile %s\n", describeNodes(c), c.GetProfilePath())
 				cmd.PrintErrf("to keep a backup, run: keyforge referee backup --output %s --follow --profile %s\n",
 					filepath.Join(c.Directory, "archive"), c.GetProfilePath())
@@ -113,10 +114,13 @@ func superviseNodes(ctx context.Context, c *cluster.Cluster, use func(*cluster.S
 }
 
 // runLocalCluster is superviseNodes, except that it calls use only once every node is ready.
-func runLocalCluster(ctx context.Context, c *cluster.Cluster, use func(*cluster.Supervisor) error) error {
-	return superviseNodes(ctx, c, func(supervisor *cluster.Supervisor) error {
-		readinessContext, cancel := context.WithTimeout(ctx, localReadinessTimeout)
+func runLocalCluster(cmd *cobra.Command, c *cluster.Cluster, use func(*cluster.Supervisor) error) error {
+	return superviseNodes(cmd.Context(), c, func(supervisor *cluster.Supervisor) error {
+		readinessContext, cancel := context.WithTimeout(cmd.Context(), localReadinessTimeout)
 		defer cancel()
+		if err := upgradeLocalCluster(readinessContext, c, supervisor, cmd.ErrOrStderr()); err != nil {
+			return fmt.Errorf("upgrade the cluster: %w", cmp.Or(cmd.Context().Err(), err))
+		}
 		if err := supervisor.WaitUntilReady(readinessContext, c.Nodes); err != nil {
 			return fmt.Errorf("the cluster did not become ready: %w", err)
 		}

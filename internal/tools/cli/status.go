@@ -15,17 +15,21 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 func newStatusCommand() *cobra.Command {
-	return newRequestCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show who is missing or slow, and what to do",
 		Long: "Show who is missing or slow, and what to do.\nThe exit status is 0 if the cluster can issue keys, 3 if " +
 			"the referee has no leader, and 1 otherwise.",
 		Args: cobra.NoArgs,
-	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
-		status, err := call.client.GetStatus(ctx)
+	}
+	endpoint := cmd.Flags().String("endpoint", "",
+		"show the own view of the replica at this `HOST:PORT` of the profile (default: the leader's view)")
+	return newRequestCommand(cmd, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		status, err := call.readStatus(ctx, *endpoint)
 		if err != nil {
 			return err
 		}
@@ -38,6 +42,19 @@ func newStatusCommand() *cobra.Command {
 			return errors.New("the cluster cannot issue keys now")
 		}
 	})
+}
+
+// readStatus returns the leader's status if endpoint is empty.
+func (c *clientInvocation) readStatus(ctx context.Context, endpoint string) (*keyforgev1.GetStatusResponse, error) {
+	if endpoint == "" {
+		return c.client.GetStatus(ctx)
+	}
+	index := slices.Index(c.settings.Endpoints, endpoint)
+	if index < 0 {
+		return nil, command.NewUsageError("--endpoint is %q, expected one of %s", endpoint,
+			strings.Join(c.settings.Endpoints, ", "))
+	}
+	return c.client.GetReplicaStatus(ctx, index)
 }
 
 func formatStatus(status *keyforgev1.GetStatusResponse) string {

@@ -20,7 +20,6 @@ type Ledger interface {
 	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
 	GetEnrollment(tenant string) (*ledger.Enrollment, error)
 	GetLatestRecovery() ledger.LossyRecovery
-	GetProtocolVersion() protocol.Version
 	GetRegistry() *ledger.Registry
 	GetSession(openIndex uint64) (*ledger.Session, error)
 	GetSize() uint64

@@ -15,10 +15,6 @@ const diskRetryDelay = 5 * time.Second
 
 // checkAdmission returns the reason why no session can open now, or nil.
 func (m *manager) checkAdmission() *refusal.Error {
-	if err := m.GetView().GetProtocolVersion().CheckSessionSupport(); err != nil {
-		return refusal.New(refusal.Rejected, "%v; administrators must select one with `keyforge admin set-protocol-version`",
-			err)
-	}
 	// One follower with a full disk stops by itself and costs only redundancy.
 	if names := m.listLowDiskReplicas(); m.IsDiskLow() || len(names) > 1 {
 		return refusal.NewWithDelay(refusal.DiskFull, diskRetryDelay,

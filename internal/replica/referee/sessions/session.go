@@ -141,6 +141,10 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	s := &session{opened: opened, request: r, startTime: m.Now(), isResumed: isResumed, allowRedraw: r.attemptCount == 1}
 	r.session, m.sessions[opened.ID] = s, s
 	m.RecordMetric(peakOpenSessionsMetric, len(m.sessions))
+	if opened.Version < protocol.LatestVersion {
+		m.abortSession(s, "the protocol version has changed")
+		return
+	}
 	if m.isInterrupted(s) {
 		m.abortSession(s, "the ledger was restored from a backup")
 		return
