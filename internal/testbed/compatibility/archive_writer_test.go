@@ -6,7 +6,6 @@ import (
 	"archive/zip"
 	"bytes"
 	"compress/flate"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -26,71 +26,156 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
-var archiveOutputPath = flag.String("write-archive", "", "write a new cluster archive to this `FILE`")
+var archiveOutputDirectory = flag.String("write-archives", "", "write new archives to this `DIRECTORY`")
 
-// TestWriteArchive runs only the programs of `scripts/build-previous-release bc3c82c`.
-// Never replace an archive to make a test pass.
-func TestWriteArchive(t *testing.T) {
-	if *archiveOutputPath == "" {
-		t.Skip("needs -write-archive")
+// TestWriteArchives runs only the previous release's programs. Never replace an archive to make a test pass.
+func TestWriteArchives(t *testing.T) {
+	if *archiveOutputDirectory == "" {
+		t.Skip("needs -write-archives")
 	}
-	released := getReleasedBuild(t)
-	f := openFixture(t, released, func(path string) error { return createSmallCluster(released, t.TempDir(), path, 1) })
+	released := getPreviousBuild(t)
+	f := openFixture(t, released, func(path string) error { return createSmallCluster(released, t.TempDir(), path) })
+	f.writeHistory()
+	f.finishArchive("cluster")
+
+	interrupted := f.startClone()
+	interrupted.interruptSessions()
+	interrupted.writeArchive("interrupted")
+
+	for number, name := range []string{"one-recovery", "two-recoveries"} {
+		f = f.startClone()
+		f.loseAndRecoverLedger(number + 1)
+		f.finishArchive(name)
+	}
+}
+
+func (f *fixture) writeHistory() {
 	f.assignBehavior(invalidShareDealer, cheat.InvalidShare)
-	f.assignBehavior(falseAccuser, cheat.FalseAccusation)
-	f.assignBehavior(poisoningDealer, cheat.PoisonAbsent)
-	servers, operators := f.listNames(cluster.RoleReferee, cluster.RoleCoordinator), f.listNames(cluster.RoleOperator)
-	// After one ejection and one retirement, the initial operators are exactly one committee.
-	initial, spares := operators[:f.Genesis.CommitteeSize+2], operators[f.Genesis.CommitteeSize+2:]
-	f.startReadyNodes(released, slices.Concat(servers, initial)...)
-
-	f.createKeysUntilEjection(invalidShareDealer)
-	f.writeAdministratorActions()
-	f.rotateEpochs(initial[2:])
-	f.abortSession(initial[len(initial)-3:])
-	for _, prefix := range []string{"v1-unanimous", "v1-disputed-reshare", "v2-disputed-reshare", "v2-reshare"} {
-		f.createKeys(prefix, false)
+	servers, operators := f.listNames(cluster.RoleReferee, cluster.RoleCoordinator), listOperators(2, 8)
+	f.startReadyNodes(f.clientBuild, slices.Concat(servers, operators, []string{invalidShareDealer})...)
+	for _, name := range f.listNames(cluster.RoleOperator)[len(operators)+1:] {
+		f.requireOutput("admin", "retire", "--immediate", name)
 	}
+	for _, name := range []string{spendingKeyName, replacedSpendingKeyName} {
+		f.requireOutput("spending-key", "create", name)
+	}
+	f.requireOutput("spending-key", "create", tenantSpendingKeyName, "--algorithm", "p256")
+	f.requireOutput("spending-key", "enroll", spendingKeyName)
+	f.requireOutput("spending-key", "enroll", replacedSpendingKeyName, "--profile", tenantProfileName)
+	f.createKeysUntilEjection(invalidShareDealer)
+	f.stopNodes(invalidShareDealer)
+	f.requireOutput("key", "create", "rotated", "--curve", "secp256k1", "--profile", tenantProfileName)
+	f.requireOutput("spending-key", "enroll", tenantSpendingKeyName, "--recovery-key",
+		replacedSpendingKeyName+".recovery", "--profile", tenantProfileName)
+	f.closeVault(closedVault)
+	f.requireOutput("credentials", "create", revokedTenant, "--dir", "clients")
+	f.requireOutput("admin", "add-tenant", revokedTenant, "clients/"+revokedTenant+".crt")
+	f.requireOutput("admin", "revoke-tenant", revokedTenant)
+	f.requireOutput("admin", "replace-vrf-key")
+	f.requireOutput("admin", "rotate-pool")
+	for _, name := range operators {
+		f.waitUntil(name+" erases epoch 1", func() bool {
+			f.requireOutput("referee", "backup", "--output", refereeArchiveName)
+			return slices.Equal(f.getOperatorStatus(name).StoredEpochs, []int{2})
+		})
+	}
+	f.requireOutput("key", "create", "unanimous")
+	f.requireOutput("key", "reshare", "unanimous", "--spending-key", spendingKeyName)
+	f.requireOutput("spending-key", "authorize-export", "unanimous", "--recovery-key", recoveryKeyName)
+	// These keys' shares of absentOperator exist only in recovery data.
 	f.stopNodes(absentOperator)
-	f.createKeys("v1-absent", true)
-	f.plan.OfflineOperators = []string{absentOperator}
-	f.requireNoError(cheat.WritePlan(f.planDirectory, &f.plan))
-	f.stopNodes(poisoningDealer)
-	f.startReadyNodes(released, poisoningDealer)
-	f.createKeys("v1-poisoned", true)
-	f.reshareKeys("v1-disputed-reshare", true)
+	f.createKeys("absent", true)
+	f.signWithAllKeys()
+}
 
-	f.selectProtocolVersion(2)
-	f.createKeys("v2-poisoned", true)
-	f.reshareKeys("v2-disputed-reshare", true)
-	f.startReadyNodes(released, spares...)
-	f.createKeysUntilEjection(falseAccuser)
-	f.createKeys("v2-unanimous", false)
-	f.reshareKeys("v2-reshare", false)
-	f.requireOutput("key", "create", "v2-unanimous-ed25519", "--profile", tenantProfileName)
+func (f *fixture) closeVault(vaultID string) {
+	f.requireOutput("key", "close", vaultID, "--recovery-key", recoveryKeyName,
+		"--confirm", f.runKeyCommand("create", vaultID).PublicKey.String())
+	f.waitUntil("the vault closes", func() bool { return f.runKeyCommand("get", vaultID).State == "closed" })
+}
 
-	shares := make(sharesByOperator)
-	f.collectShares(shares, slices.DeleteFunc(f.listActiveOperators(), isAbsentOperator)...)
-	f.stopNodes(slices.DeleteFunc(operators, isAbsentOperator)...)
+// finishArchive writes the exports and backups, stops the cluster, and archives it.
+func (f *fixture) finishArchive(name string) {
+	f.stopNodes(slices.DeleteFunc(listOperators(2, 8), func(name string) bool {
+		process := f.supervisor.GetProcess(f.getNode(name))
+		return !process.IsRunning()
+	})...)
+	f.requireNoError(removeFiles(f.Directory, "exports", "reports", operatorBackupName))
+	f.requireOutput("referee", "backup", "--output", refereeArchiveName)
 	f.writeExportsAndBackups()
-	f.writeProposal()
-	f.stopNodes(servers...)
-	// Sockets cannot be archived, and the logs and the manifest hold absolute paths.
-	f.requireNoError(removeFiles(f.Directory, "*/*/data/control/*", "*/*/node.log", cluster.ManifestFileName))
+	f.writeFile(auditEventsName, f.listAuditEvents())
+	f.requireOutput("referee", "backup", "--output", refereeArchiveName)
+	f.stopNodes(f.listNames(cluster.RoleReferee, cluster.RoleCoordinator)...)
+	f.writeArchive(name)
+}
 
-	// The absent operator returns only in a copy, so that the archive keeps the recovery data.
-	clone := openFixture(t, released, func(path string) error { return copyPrivateFiles(path, os.DirFS(f.Directory)) })
-	clone.startReadyNodes(released, append(servers, absentOperator)...)
-	clone.collectShares(shares, absentOperator)
-	clone.requireEjectedCheaters()
-	encodedShares, err := json.Marshal(shares)
-	f.requireNoError(err)
-	f.writeFile(sharesName, encodedShares)
-	f.writeArchive(*archiveOutputPath)
+func (f *fixture) startClone() *fixture {
+	clone := openFixture(f.T, f.clientBuild,
+		func(path string) error { return copyPrivateFiles(path, os.DirFS(f.Directory)) })
+	clone.startReadyNodes(f.clientBuild,
+		append(f.listNames(cluster.RoleReferee, cluster.RoleCoordinator), listOperators(2, 8)...)...)
+	return clone
+}
+
+// interruptSessions kills every node after the members have endorsed a key generation and a reshare, and before the
+// referee has received the endorsements.
+func (f *fixture) interruptSessions() {
+	referees, coordinators := f.listNames(cluster.RoleReferee), f.listNames(cluster.RoleCoordinator)
+	time.Sleep(3 * time.Second) // The operators catch up.
+	f.signalNodes(syscall.SIGSTOP, coordinators...)
+	var requests errgroup.Group
+	for _, arguments := range [][]string{{"create", "interrupted"},
+		{"reshare", "unanimous", "--spending-key", spendingKeyName}} {
+		requests.Go(func() error {
+			if _, err := f.runKeyforge(slices.Concat([]string{"key"}, arguments, []string{"--timeout", "3s"})...); err == nil {
+				return fmt.Errorf("key %v succeeded, expected a timeout", arguments)
+			}
+			return nil
+		})
+	}
+	time.Sleep(300 * time.Millisecond)
+	f.signalNodes(syscall.SIGSTOP, referees...)
+	f.signalNodes(syscall.SIGCONT, coordinators...)
+	time.Sleep(time.Second)
+	f.killNodes(slices.Concat(referees, coordinators, listOperators(2, 8))...)
+	f.requireNoError(requests.Wait())
+}
+
+// loseAndRecoverLedger restores a backup that lacks a key, a reshare, a closing and a revocation. The recovery
+// reinstates the last two. After the second recovery, tenant-1 does not accept the loss.
+func (f *fixture) loseAndRecoverLedger(number int) {
+	auditor, closed := fmt.Sprint("auditor-", number), fmt.Sprint("closed-", number)
+	f.requireOutput("credentials", "create", auditor, "--dir", "clients")
+	f.requireOutput("admin", "add-auditor", auditor, "clients/"+auditor+".crt")
+	f.requireOutput("key", "create", closed)
+	f.requireOutput("referee", "backup", "--output", refereeArchiveName)
+	f.writeFile(fmt.Sprintf("lost-key-%d.json", number),
+		f.requireOutput("key", "create", fmt.Sprint("lost-", number), "--json"))
+	f.requireOutput("key", "reshare", "unanimous", "--spending-key", spendingKeyName)
+	f.closeVault(closed)
+	f.requireOutput("admin", "revoke-auditor", auditor)
+	time.Sleep(2 * time.Second) // The operators receive the outcomes.
+
+	referees := f.listNames(cluster.RoleReferee)
+	f.killNodes(referees...)
+	f.requireNoError(removeFiles(f.Directory, "referees/*/data/*"))
+	f.requireOutput("referee", "restore", refereeArchiveName, "--config", f.getNode(referees[0]).Config)
+	f.startNodes(f.clientBuild, referees...)
+	time.Sleep(8 * time.Second) // The operators reconnect.
+	f.Logf("%s", f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss"))
+	f.waitForOutput("key", "reconcile", "--accept-loss")
+	if number == 1 {
+		f.requireOutput("key", "reconcile", "--accept-loss", "--profile", tenantProfileName)
+	}
+	f.requireOutput("key", "create", fmt.Sprint("after-recovery-", number), "--curve", curves[number%2])
+	f.signWithAllKeys()
 }
 
 // writeArchive compresses all files together, because the replicas hold the same incompressible records.
-func (f *fixture) writeArchive(path string) {
+func (f *fixture) writeArchive(name string) {
+	// Sockets cannot be archived, and the logs and the manifest hold absolute paths.
+	f.requireNoError(removeFiles(f.Directory, "*/*/data/control/*", "*/*/node.log", cluster.ManifestFileName))
+	path := filepath.Join(*archiveOutputDirectory, name+".zip.zst")
 	var content bytes.Buffer
 	archive := zip.NewWriter(&content)
 	archive.RegisterCompressor(zip.Deflate, func(output io.Writer) (io.WriteCloser, error) {
@@ -98,30 +183,17 @@ func (f *fixture) writeArchive(path string) {
 	})
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
 	f.requireNoError(errors.Join(err, archive.AddFS(os.DirFS(f.Directory)), archive.Close()))
-	f.requireNoError(os.WriteFile(path, encoder.EncodeAll(content.Bytes(), nil), 0o600))
+	f.requireNoError(os.WriteFile(path, encoder.EncodeAll(content.Bytes(), nil), 0o644))
 }
 
-func createSmallCluster(released build, scratchDirectory, directory string, protocolVersion int) error {
+func createSmallCluster(released build, scratchDirectory, directory string) error {
 	script, err := filepath.Abs("testdata/create-cluster")
 	if err != nil {
 		return err
 	}
-	process := exec.Command(script, released.getPath("keyforge"), directory, fmt.Sprint(protocolVersion))
+	process := exec.Command(script, released.getPath("keyforge"), directory)
 	process.Dir, process.Stderr = scratchDirectory, os.Stderr
 	return process.Run()
-}
-
-func removeFiles(directory string, patterns ...string) error {
-	for _, pattern := range patterns {
-		paths, err := filepath.Glob(filepath.Join(directory, pattern))
-		for _, path := range paths {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (f *fixture) requireSession(isDisputed bool, arguments ...string) {
@@ -137,12 +209,6 @@ func (f *fixture) createKeys(prefix string, isDisputed bool) {
 	}
 }
 
-func (f *fixture) reshareKeys(prefix string, isDisputed bool) {
-	for _, curve := range curves {
-		f.requireSession(isDisputed, "key", "reshare", prefix+"-"+curve)
-	}
-}
-
 func (f *fixture) createKeysUntilEjection(name string) {
 	count := 0
 	f.waitUntil(name+" is ejected", func() bool {
@@ -150,64 +216,6 @@ func (f *fixture) createKeysUntilEjection(name string) {
 		f.requireOutput("key", "create", fmt.Sprint("ejection-", name, "-", count), "--curve", curves[count%2])
 		return count >= len(curves) && slices.Contains(f.listEjectedOperators(), name)
 	})
-}
-
-// writeAdministratorActions omits set-address, because each copy of the cluster runs on other ports.
-func (f *fixture) writeAdministratorActions() {
-	directory := f.TempDir()
-	f.requireOutput("operator", "init", "--name", "joiner", "--failure-domain", "joiner", "--dir", directory)
-	f.requireOutput("admin", "admit", filepath.Join(directory, "joiner.join.json"))
-	f.requireOutput("admin", "retire", "--immediate", "joiner")
-	f.requireOutput("credentials", "create", revokedTenant, "--dir", "clients")
-	f.requireOutput("admin", "add-tenant", revokedTenant, "clients/"+revokedTenant+".crt")
-	f.requireOutput("admin", "revoke-tenant", revokedTenant)
-	f.requireOutput("admin", "retire", retiredOperator)
-	f.waitUntil("the retirement completes", func() bool {
-		return f.getOperatorStatus(retiredOperator).Membership == "retired"
-	})
-}
-
-func (f *fixture) rotateEpochs(names []string) {
-	for _, name := range names {
-		f.requireOutput("operator", "rotate", "--config", f.getNode(name).Config)
-	}
-	for _, name := range names {
-		f.waitUntil(name+" erases epoch 1", func() bool {
-			return slices.Equal(f.getOperatorStatus(name).StoredEpochs, []int{2})
-		})
-	}
-}
-
-// abortSession pauses more members than a session tolerates.
-func (f *fixture) abortSession(names []string) {
-	sendSignal := func(signal syscall.Signal) {
-		for _, name := range names {
-			f.requireNoError(f.supervisor.GetProcess(f.getNode(name)).Signal(signal))
-		}
-	}
-	sendSignal(syscall.SIGSTOP)
-	var request errgroup.Group
-	request.Go(func() error {
-		_, err := f.runKeyforge("key", "create", "v1-aborted")
-		return err
-	})
-	f.waitUntil("a session aborts", func() bool { return f.verifyLedger().AbortedSessionCount > 0 })
-	sendSignal(syscall.SIGCONT)
-	f.requireNoError(request.Wait())
-}
-
-func (f *fixture) collectShares(shares sharesByOperator, names ...string) {
-	keys := decodeLines[client.Key](f, f.listKeys())
-	for _, name := range names {
-		shares[name] = make(map[string]json.RawMessage)
-		for _, key := range keys {
-			if slices.Contains(key.Committee, name) {
-				share, err := f.exportShare(name, key.PublicKey.String())
-				f.requireNoError(err)
-				shares[name][key.PublicKey.String()] = share
-			}
-		}
-	}
 }
 
 func (f *fixture) writeExportsAndBackups() {
@@ -229,10 +237,4 @@ func (f *fixture) writeExportsAndBackups() {
 	f.writeFile(passphraseName, []byte("passphrase of this test"))
 	f.requireOutput("operator", "backup", operatorBackupName,
 		"--key-file", f.getNode(absentOperator).KeyFile, "--passphrase-file", passphraseName)
-}
-
-func (f *fixture) writeProposal() {
-	f.requireOutput("credentials", "create", proposedTenant, "--dir", "clients")
-	f.requireOutput("admin", "add-tenant", proposedTenant, "clients/"+proposedTenant+".crt",
-		"--output", proposalName, "--valid-for", "876000h")
 }

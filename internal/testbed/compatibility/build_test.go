@@ -16,18 +16,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
-// release is a commit, and the variable that names the directory that scripts/build-previous-release prints for it.
-type release struct {
-	commit, variable string
-	latestVersion    int
-}
-
-var (
-	version3Release = release{"cb8afe3", "PREVIOUS_RELEASE_DIRECTORY", 3}
-	version4Release = release{"36c4681", "VERSION4_RELEASE_DIRECTORY", 4}
-	version5Release = release{"c5569bf2", "VERSION5_RELEASE_DIRECTORY", 5}
-)
-
 // build is a directory with keyforge, keyforge-testbed and keyforge-verify.
 type build string
 
@@ -64,15 +52,15 @@ var installCurrentBuild = sync.OnceValue(func() error {
 		os.Symlink(executable, currentBuild.getPath("keyforge-testbed")))
 })
 
-func getReleasedBuild(t *testing.T) build { return version3Release.getBuild(t) }
-
-func (r release) getBuild(t *testing.T) build {
-	directory := os.Getenv(r.variable)
+// getPreviousBuild returns the programs of the previous release.
+func getPreviousBuild(t *testing.T) build {
+	const variable = "PREVIOUS_RELEASE_DIRECTORY"
+	directory := os.Getenv(variable)
 	if directory == "" {
-		t.Skipf("set %s=$(scripts/build-previous-release %s)", r.variable, r.commit)
+		t.Skipf("set %s=$(scripts/build-previous-release)", variable)
 	}
 	if !filepath.IsAbs(directory) {
-		t.Fatalf("%s is %q, expected an absolute path", r.variable, directory)
+		t.Fatalf("%s is %q, expected an absolute path", variable, directory)
 	}
 	return build(directory)
 }

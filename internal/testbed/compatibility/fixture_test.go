@@ -13,10 +13,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/slottest"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
@@ -32,6 +34,8 @@ type fixture struct {
 	*testing.T
 	*cluster.Cluster
 	supervisor *cluster.Supervisor
+	// stored is zero for a new cluster.
+	stored storedCluster
 	// clientBuild runs the commands of runKeyforge and requireOutput.
 	clientBuild build
 	// plan names the operators that start as adversaries.
@@ -44,6 +48,7 @@ func openFixture(t *testing.T, clientBuild build, populate func(directory string
 	if testing.Short() {
 		t.Skip("starts about 20 processes")
 	}
+	slottest.Acquire(t)
 	f, directory := &fixture{T: t, clientBuild: clientBuild, planDirectory: t.TempDir()}, t.TempDir()
 	f.plan = cheat.Plan{StartTime: time.Now(), ConfigPaths: make(map[string]string)}
 	err := errors.Join(installCurrentBuild(), populate(directory))
@@ -101,6 +106,11 @@ func (f *fixture) readFile(name string) []byte {
 	content, err := os.ReadFile(filepath.Join(f.Directory, name))
 	f.requireNoError(err)
 	return content
+}
+
+func (f *fixture) hasFile(name string) bool {
+	_, err := os.Stat(filepath.Join(f.Directory, name))
+	return err == nil
 }
 
 func (f *fixture) writeFile(name string, content []byte) {
@@ -194,6 +204,7 @@ func (f *fixture) startNodes(b build, names ...string) {
 				"--config", node.Config, "--plan", f.planDirectory}
 		}
 		process.Path = process.Args[0]
+		process.Env = append(process.Env, "KEYFORGE_ENROLLMENT_DELAY=1s", "KEYFORGE_CLOSING_DELAY=1s")
 	}
 	for _, name := range names {
 		_, err := f.supervisor.Start(f.getNode(name))
@@ -216,9 +227,57 @@ func (f *fixture) stopNodes(names ...string) {
 func (f *fixture) startReadyNodes(b build, names ...string) {
 	f.Helper()
 	f.startNodes(b, names...)
+	f.waitUntilReady(names...)
+}
+
+func (f *fixture) waitUntilReady(names ...string) {
+	f.Helper()
 	ctx, cancel := context.WithTimeout(f.Context(), waitTimeout)
 	defer cancel()
 	for _, name := range names {
 		f.requireNoError(f.supervisor.WaitUntilReady(ctx, []*cluster.Node{f.getNode(name)}))
+	}
+}
+
+func (f *fixture) signalNodes(signal syscall.Signal, names ...string) {
+	for _, name := range names {
+		f.requireNoError(f.supervisor.GetProcess(f.getNode(name)).Signal(signal))
+	}
+}
+
+func (f *fixture) killNodes(names ...string) {
+	f.signalNodes(syscall.SIGSTOP, names...) // No node reacts to the exit of another.
+	for _, name := range names {
+		f.requireNoError(f.supervisor.GetProcess(f.getNode(name)).Kill())
+	}
+}
+
+func removeFiles(directory string, patterns ...string) error {
+	for _, pattern := range patterns {
+		paths, err := filepath.Glob(filepath.Join(directory, pattern))
+		for _, path := range paths {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startArchivist follows the ledger into the directory name until stop is called.
+func (f *fixture) startArchivist(b build, name string) (stop func()) {
+	f.Helper()
+	command, output := exec.Command(b.getPath("keyforge"), "referee", "backup", "--output", name, "--follow",
+		"--profile", f.GetProfilePath()), new(bytes.Buffer)
+	command.Dir, command.Stderr = f.Directory, output
+	process, err := cluster.StartProcess(&cluster.Node{Name: name}, command)
+	f.requireNoError(err)
+	f.Cleanup(func() { f.requireNoError(process.Stop()) })
+	return func() {
+		f.Helper()
+		if isRunning := process.IsRunning(); process.Stop() != nil || !isRunning || !process.State.Success() {
+			f.Fatalf("the archivist has exited with %s, expected that it runs until SIGTERM:\n%s", process.State, output)
+		}
 	}
 }

@@ -18,6 +18,8 @@ import (
 const (
 	latestVersion = int(protocol.LatestVersion)
 
+	upgradeArchiveName = "upgrade-archive"
+
 	maxConcurrentExports = 32
 )
 
@@ -65,15 +67,15 @@ func (f *fixture) listEjectedOperators() (names []string) {
 	return names
 }
 
-// listActiveOperators returns the archive's operators that are neither retired nor cheaters.
-func (f *fixture) listActiveOperators() []string {
-	return slices.DeleteFunc(f.listNames(cluster.RoleOperator), func(name string) bool {
-		return name == retiredOperator || slices.Contains(cheaters, name)
-	})
+func (f *fixture) listServers() []string {
+	return f.listNames(cluster.RoleReferee, cluster.RoleCoordinator)
 }
 
-func (f *fixture) listActiveNodes() []string {
-	return append(f.listNames(cluster.RoleReferee, cluster.RoleCoordinator), f.listActiveOperators()...)
+func (f *fixture) listActiveNodes() []string { return append(f.listServers(), f.stored.operators...) }
+
+func (f *fixture) listAuditEvents() []byte {
+	f.Helper()
+	return f.requireOutput("signature", "list", "--enrollments", "--json")
 }
 
 // requireEjectedCheaters waits for the verdict that follows from the return of absentOperator.
@@ -121,16 +123,19 @@ func (f *fixture) requireArchivedShares(names ...string) {
 func (f *fixture) auditCluster(newKeyCount int) {
 	f.Helper()
 	arguments := []string{"audit-shares", "--profile", f.GetProfilePath(), "--profile", tenantProfileName}
-	for _, name := range f.listActiveOperators() {
+	for _, name := range f.stored.operators {
 		arguments = append(arguments, f.getNode(name).Config)
 	}
-	output, err := f.runProgram(f.clientBuild.getPath("keyforge-testbed"), arguments...)
+	_, err := f.runProgram(f.clientBuild.getPath("keyforge-testbed"), arguments...)
 	f.requireNoError(err)
-	f.Logf("%s", output)
-	f.requireEjectedCheaters()
-	expectedKeyCount := len(decodeLines[client.Key](f, f.readFile(keysName))) + newKeyCount
-	if report := f.verifyLedger(); report.KeyCount != expectedKeyCount || len(report.Verdicts) != len(cheaters) {
-		f.Fatalf("the checker reports %+v, expected %d keys and %d verdicts", report, expectedKeyCount, len(cheaters))
+	keyCount := len(decodeLines[client.Key](f, f.readFile(keysName))) + newKeyCount
+	verdictCount := len(decodeLines[client.Verdict](f, f.readFile(verdictsName)))
+	if f.stored.name == version2Cluster.name {
+		f.requireEjectedCheaters()
+		verdictCount = len(cheaters)
+	}
+	if report := f.verifyLedger(); report.KeyCount != keyCount || len(report.Verdicts) != verdictCount {
+		f.Fatalf("the checker reports %+v, expected %d keys and %d verdicts", report, keyCount, verdictCount)
 	}
 	f.stopNodes(f.listActiveNodes()...)
 }
@@ -144,9 +149,25 @@ func checkSuccessor(actual, earlier client.Key, minGeneration uint32) error {
 	return nil
 }
 
-func (f *fixture) selectProtocolVersion(version int) {
+// selectLatestVersion completes the upgrade of replicas that run this build.
+func (f *fixture) selectLatestVersion(flags ...string) {
 	f.Helper()
-	f.waitForOutput("admin", "set-protocol-version", fmt.Sprint(version))
-	expected := fmt.Appendf(nil, `{"protocol_version": %d}`, version)
+	stopArchivist := f.startArchivist(currentBuild, upgradeArchiveName)
+	f.requireOutput(append([]string{"admin", "set-protocol-version", fmt.Sprint(latestVersion)}, flags...)...)
+	stopArchivist()
+	f.requireLatestVersion()
+}
+
+func (f *fixture) requireLatestVersion() {
+	f.Helper()
+	expected := fmt.Appendf(nil, `{"protocol_version": %d}`, latestVersion)
 	f.requireNoError(compareOutput("status", f.waitForOutput("status", "--json"), expected))
+}
+
+// upgradeCluster starts the nodes on this build, and returns once they are ready under the latest version.
+func (f *fixture) upgradeCluster() {
+	f.Helper()
+	f.startNodes(currentBuild, f.listActiveNodes()...)
+	f.selectLatestVersion()
+	f.waitUntilReady(f.listActiveNodes()...)
 }

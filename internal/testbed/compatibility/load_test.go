@@ -19,14 +19,8 @@ import (
 const (
 	workerCount   = 4
 	cycleInterval = 100 * time.Millisecond
-)
-
-type sessionState int
-
-const (
-	sessionPending sessionState = iota
-	sessionUnanimous
-	sessionDisputed
+	// requestTimeout is also the limit on the pause of an upgrade.
+	requestTimeout = 30 * time.Second
 )
 
 // workload creates, reshares and reads keys on both curves. It repeats no command, and the first
@@ -42,17 +36,17 @@ type workload struct {
 	// step is a string that names the test's current step in errors.
 	step atomic.Value
 
-	sessionMutex sync.Mutex
-	// sessions holds the state of each create and reshare, in the order in which they started.
-	sessions []sessionState
+	// spendingKey, if not empty, authorizes the reshares and a signature in each cycle.
+	spendingKey string
 
-	// Each request holds buildMutex for reading.
-	buildMutex   sync.RWMutex
-	requestBuild build
+	mutex sync.Mutex
+	// startedCount counts the requests. latestSession is the highest number among the completed creates and reshares.
+	startedCount, latestSession int
+	maxDuration                 time.Duration
 }
 
-func (f *fixture) startLoad(b build) *workload {
-	w := &workload{fixture: f, requestBuild: b}
+func (f *fixture) startLoad(spendingKey string) *workload {
+	w := &workload{fixture: f, spendingKey: spendingKey}
 	w.step.Store("start")
 	w.ctx, w.cancel = context.WithCancel(f.Context())
 	for worker := range workerCount {
@@ -68,16 +62,20 @@ func (f *fixture) startLoad(b build) *workload {
 	return w
 }
 
-// runCycle reshares and reads a key from the middle of the worker's history, which other builds issued.
+// runCycle creates a key, and reshares, reads and signs with one from the middle of the worker's history.
 func (w *workload) runCycle(worker int) error {
 	count := len(w.keys[worker])
-	created, err := w.runSession("create", fmt.Sprintf("load-%d-%d", worker, count), "--curve", curves[worker%2])
+	created, err := w.requestKey("create", fmt.Sprintf("load-%d-%d", worker, count), "--curve", curves[worker%2])
 	if err != nil {
 		return err
 	}
 	w.keys[worker] = append(w.keys[worker], created)
 	earlier := &w.keys[worker][count/2]
-	reshared, err := w.runSession("reshare", earlier.VaultID)
+	arguments := []string{"reshare", earlier.VaultID}
+	if w.spendingKey != "" {
+		arguments = append(arguments, "--spending-key", w.spendingKey)
+	}
+	reshared, err := w.requestKey(arguments...)
 	if err != nil {
 		return err
 	}
@@ -87,78 +85,54 @@ func (w *workload) runCycle(worker int) error {
 	if *earlier, err = w.requestKey("get", earlier.VaultID); err != nil {
 		return err
 	}
-	return checkSuccessor(*earlier, reshared, reshared.Generation)
-}
-
-func (w *workload) runSession(arguments ...string) (client.Key, error) {
-	w.sessionMutex.Lock()
-	index := len(w.sessions)
-	w.sessions = append(w.sessions, sessionPending)
-	w.sessionMutex.Unlock()
-	key, err := w.requestKey(arguments...)
-	if err != nil {
-		return key, err
+	if err := checkSuccessor(*earlier, reshared, reshared.Generation); err != nil || w.spendingKey == "" {
+		return err
 	}
-	w.sessionMutex.Lock()
-	defer w.sessionMutex.Unlock()
-	w.sessions[index] = sessionUnanimous
-	if key.Disputed {
-		w.sessions[index] = sessionDisputed
-	}
-	return key, nil
-}
-
-func (w *workload) listSessions() []sessionState {
-	w.sessionMutex.Lock()
-	defer w.sessionMutex.Unlock()
-	return slices.Clone(w.sessions)
+	_, err = w.runRequest(listSignArguments(*earlier, w.spendingKey)...) // The command verifies the signature.
+	return err
 }
 
 func (w *workload) requestKey(arguments ...string) (key client.Key, err error) {
-	w.buildMutex.RLock()
-	defer w.buildMutex.RUnlock()
-	arguments = slices.Concat([]string{"key"}, arguments, []string{"--json"})
-	output, err := w.runProgram(w.requestBuild.getPath("keyforge"), arguments...)
-	if err != nil {
-		return key, fmt.Errorf("a request failed during the %s: %w", w.step.Load(), err)
+	output, err := w.runRequest(slices.Concat([]string{"key"}, arguments, []string{"--json"})...)
+	if err == nil {
+		err = json.Unmarshal(output, &key)
 	}
-	err = json.Unmarshal(output, &key)
 	return key, err
 }
 
-// replaceClients returns once no request of the previous build is in progress.
-func (w *workload) replaceClients(b build) {
-	w.buildMutex.Lock()
-	defer w.buildMutex.Unlock()
-	w.requestBuild, w.clientBuild = b, b
+func (w *workload) runRequest(arguments ...string) ([]byte, error) {
+	w.mutex.Lock()
+	w.startedCount++
+	number, startTime := w.startedCount, time.Now()
+	w.mutex.Unlock()
+	output, err := w.runKeyforge(append(arguments, "--timeout", requestTimeout.String())...)
+	if err != nil {
+		return nil, fmt.Errorf("a request failed during the %s: %w", w.step.Load(), err)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.maxDuration = max(w.maxDuration, time.Since(startTime))
+	if arguments[1] == "create" || arguments[1] == "reshare" {
+		w.latestSession = max(w.latestSession, number)
+	}
+	return output, nil
 }
 
-// waitForNewSessions waits until the sessions that start after the call satisfy isSufficient. It ends
-// the test as soon as a request has failed.
-func (w *workload) waitForNewSessions(description string, isSufficient func(hasUnanimous, hasDisputed bool) bool) {
+// waitForAnySession waits for a create or a reshare that starts after the call. It ends the test as soon as a request
+// has failed.
+func (w *workload) waitForAnySession() {
 	w.Helper()
-	firstIndex := len(w.listSessions())
-	w.waitUntil(fmt.Sprint(description, " after the ", w.step.Load()), func() bool {
+	w.mutex.Lock()
+	startedCount := w.startedCount
+	w.mutex.Unlock()
+	w.waitUntil(fmt.Sprint("a session completes after the ", w.step.Load()), func() bool {
 		if w.ctx.Err() != nil {
 			w.stopRequests()
 		}
-		states := w.listSessions()[firstIndex:]
-		return isSufficient(slices.Contains(states, sessionUnanimous), slices.Contains(states, sessionDisputed))
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		return w.latestSession > startedCount
 	})
-}
-
-func (w *workload) waitForAnySession() {
-	w.Helper()
-	w.waitForNewSessions("a session completes",
-		func(hasUnanimous, hasDisputed bool) bool { return hasUnanimous || hasDisputed })
-}
-
-// waitForBothSessionKinds detects an incompatible message that fails no request: a dispute replaces a
-// failed unanimous attempt, and a new draw replaces a failed dispute.
-func (w *workload) waitForBothSessionKinds() {
-	w.Helper()
-	w.waitForNewSessions("a unanimous and a disputed session complete",
-		func(hasUnanimous, hasDisputed bool) bool { return hasUnanimous && hasDisputed })
 }
 
 // stopRequests returns the latest acknowledged generation of every key.

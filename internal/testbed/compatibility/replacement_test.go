@@ -62,14 +62,12 @@ func (s clusterStatus) isConnected(name string) bool {
 
 // In the end, no key of the genesis's nodes or administrators is valid.
 func TestReplacingEveryKeyFailsNoRequest(t *testing.T) {
-	t.Parallel()
-	f := openFixture(t, currentBuild, extractArchive)
-	f.startReadyNodes(currentBuild, f.listActiveNodes()...)
+	f := version2Cluster.openCopy(t)
+	f.upgradeCluster()
 	f.requireEjectedCheaters()
-	f.selectProtocolVersion(latestVersion)
 	f.writeFile("earlier.jsonl", f.requireOutput("ledger", "export"))
 	f.writeFile("earlier.backup", f.requireOutput("referee", "backup"))
-	load := f.startLoad(currentBuild)
+	load := f.startLoad("")
 	f.requireOutput("admin", "replace-vrf-key")
 	for _, name := range f.listNames(cluster.RoleReferee, cluster.RoleCoordinator) {
 		load.replaceNodeKey(name, name == "referee-5")
@@ -112,7 +110,7 @@ func TestReplacingEveryKeyFailsNoRequest(t *testing.T) {
 			os.Remove(filepath.Join(filepath.Dir(f.getNode(name).Config), name+".authority"))))
 		f.requireOutput("referee", "restore", "earlier.backup", "--config", f.getNode(name).Config)
 	}
-	f.startNodes(currentBuild, slices.Concat(referees, f.listActiveOperators())...)
+	f.startNodes(currentBuild, slices.Concat(referees, f.stored.operators)...)
 	f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss", "--timeout", "2s", "--profile", "dana.toml")
 	f.writeFile("restored.jsonl", f.waitForOutput("ledger", "export", "--profile", "dana.toml"))
 	f.verifyExport("ledger", "restored.jsonl")

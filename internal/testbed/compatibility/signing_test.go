@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 func (f *fixture) requireRefusal(expectedText string, arguments ...string) {
@@ -34,14 +35,87 @@ func (f *fixture) requireSignature(key client.Key, spendingKeyFile string, flags
 	}
 }
 
+// tenant is one of the two tenants of a stored cluster.
+type tenant struct{ profile, spendingKey string }
+
+var tenants = []tenant{{cluster.ProfileFileName, spendingKeyName}, {tenantProfileName, tenantSpendingKeyName}}
+
+// forEachKey calls visit with every key of both tenants that is not closed. It requires that closed ones do not sign.
+func (f *fixture) forEachKey(visit func(tenant, client.Key)) {
+	f.Helper()
+	for _, owner := range tenants {
+		for _, key := range decodeLines[client.Key](f, f.requireOutput("key", "list", "--json", "--profile", owner.profile)) {
+			if strings.HasPrefix(key.VaultID, closedVault) {
+				f.requireRefusal("closed", listSignArguments(key, owner.spendingKey)...)
+			} else {
+				visit(owner, key)
+			}
+		}
+	}
+}
+
+func (f *fixture) signWithAllKeys() {
+	f.Helper()
+	f.forEachKey(func(owner tenant, key client.Key) {
+		f.requireSignature(key, owner.spendingKey, "--profile", owner.profile)
+		if owner.profile == tenantProfileName && f.hasFile(replacedSpendingKeyName) {
+			f.requireRefusal("is not the current",
+				append(listSignArguments(key, replacedSpendingKeyName), "--profile", owner.profile)...)
+		}
+	})
+}
+
+// enrollCredentials gives each tenant a spending key and a credential chain, unless it has both.
+func (f *fixture) enrollCredentials() {
+	f.Helper()
+	if f.hasFile(recoveryKeyName) {
+		return
+	}
+	for _, owner := range tenants {
+		if !f.hasFile(owner.spendingKey) {
+			f.requireOutput("spending-key", "create", owner.spendingKey)
+		}
+		f.requireOutput("spending-key", "enroll", owner.spendingKey, "--profile", owner.profile)
+	}
+	for _, owner := range tenants {
+		f.waitUntil("the credential chain starts", func() bool {
+			return strings.Contains(string(f.requireOutput("spending-key", "status", "--profile", owner.profile)), "\nrecovery ")
+		})
+	}
+}
+
+func TestUnpinnedKeysArePinnedByARotationAfterTheUpgrade(t *testing.T) {
+	f := version3Cluster.openCopy(t)
+	f.upgradeCluster()
+	if status := string(f.requireOutput("status")); !strings.Contains(status, "of the keys are unpinned") {
+		t.Errorf("the status does not count unpinned keys:\n%s", status)
+	}
+	f.enrollCredentials()
+	f.requireOutput("admin", "rotate-pool")
+	f.waitUntil("every open key is pinned", func() bool {
+		return !slices.ContainsFunc(decodeLines[client.Key](f, f.listKeys()), func(key client.Key) bool {
+			return !key.Pinned && key.VaultID != closedVault
+		})
+	})
+	f.signWithAllKeys()
+	f.writeFile("pinned.json", f.requireOutput("key", "export", "absent-ed25519"))
+	if report := string(f.verifyExport("key", "pinned.json")); !strings.Contains(report, `"recovery_key"`) {
+		t.Errorf("the checker reports no pin: %s", report)
+	}
+	// The previous release recorded the first enrollment and the first signatures.
+	events := decodeLines[client.AuditEvent](f, f.listAuditEvents())
+	if events[0].Kind != client.EventEnrollment || events[1].Kind != client.EventSign {
+		t.Errorf("the listing starts with kinds %s and %s, expected an enrollment and a signature", events[0].Kind,
+			events[1].Kind)
+	}
+}
+
 func TestReleasedKeysSignAfterTheEnrollmentDelay(t *testing.T) {
-	t.Setenv("KEYFORGE_ENROLLMENT_DELAY", "1s")
-	f := openFixture(t, currentBuild, extractArchive)
+	f := version2Cluster.openCopy(t)
 	// The return of absentOperator would eject a dealer, and so reshare the keys.
-	f.startReadyNodes(currentBuild, slices.DeleteFunc(f.listActiveNodes(), isAbsentOperator)...)
+	f.startNodes(currentBuild, slices.DeleteFunc(f.listActiveNodes(), isAbsentOperator)...)
 	f.requireOutput("spending-key", "create", "first.pem")
-	f.requireRefusal("needs protocol version 3", "spending-key", "enroll", "first.pem")
-	f.selectProtocolVersion(latestVersion)
+	f.selectLatestVersion("--force")
 	f.requireOutput("spending-key", "enroll", "first.pem")
 	keys := decodeLines[client.Key](f, f.requireOutput("key", "list", "--json"))
 	f.waitForOutput(listSignArguments(keys[0], "first.pem")...)

@@ -3,9 +3,11 @@
 package compatibility
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,16 +17,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
-func openArchive(t *testing.T) *fixture {
-	t.Parallel()
-	return openFixture(t, currentBuild, extractArchive)
-}
-
-func TestReleasedExportsYieldTheSameReports(t *testing.T) {
-	f := openArchive(t)
-	for _, kind := range []string{"key", "evidence", "ledger"} {
-		f.requireArchivedReports(kind, "--allow-uncertified")
-	}
+func TestStoredExportsYieldTheSameReports(t *testing.T) {
+	runWithEachCluster(t, slices.Concat(releasedClusters, recoveredClusters), func(f *fixture) {
+		var flags []string
+		if f.stored.name == version2Cluster.name {
+			flags = []string{"--allow-uncertified"}
+		}
+		f.requireArchivedReports("key", flags...)
+		f.requireArchivedReports("ledger", flags...)
+		if len(f.readFile(verdictsName)) > 0 {
+			f.requireArchivedReports("evidence", flags...)
+		}
+	})
 }
 
 func (f *fixture) requireArchivedReports(kind string, flags ...string) {
@@ -40,82 +44,152 @@ func (f *fixture) requireArchivedReports(kind string, flags ...string) {
 }
 
 // While no replica runs, shares can come only from the operators' own stores.
-func TestReleasedShareStoresOpenWithoutReferee(t *testing.T) {
-	f := openArchive(t)
-	operators := slices.DeleteFunc(f.listActiveOperators(), isAbsentOperator)
+func TestStoredShareStoresOpenWithoutReferee(t *testing.T) {
+	f := version2Cluster.openCopy(t)
+	operators := slices.DeleteFunc(slices.Clone(f.stored.operators), isAbsentOperator)
 	f.startNodes(currentBuild, operators...)
 	f.requireArchivedShares(operators...)
 }
 
-func TestReleasedClusterOpensWholeAndSelectsLatestVersion(t *testing.T) {
-	f := openArchive(t)
-	f.startReadyNodes(currentBuild, f.listNames(cluster.RoleReferee, cluster.RoleCoordinator)...)
-	f.requireArchivedLedger()
-	// Fewer operators than the threshold run at a time, so that no repair replaces the shares.
-	operators := f.listActiveOperators()
-	for batch := range slices.Chunk(operators, int(f.Genesis.Threshold)-1) {
-		f.startReadyNodes(currentBuild, batch...)
-		f.requireArchivedShares(batch...)
-		if slices.Contains(batch, absentOperator) {
-			f.requireEjectedCheaters()
+func TestStoredClusterUpgradesAndSignsAndResharesEveryKey(t *testing.T) {
+	clusters := slices.Concat(releasedClusters, recoveredClusters, []storedCluster{interruptedCluster})
+	runWithEachCluster(t, clusters, func(f *fixture) {
+		f.startReadyNodes(currentBuild, f.listNames(cluster.RoleReferee)...)
+		f.requireArchivedLedger()
+		abortedSessionCount := f.verifyLedger().AbortedSessionCount + f.stored.abortedSessionCount
+		f.startNodes(currentBuild, append(f.listNames(cluster.RoleCoordinator), f.stored.operators...)...)
+		if f.stored.name == version2Cluster.name {
+			// No repair replaces a share before the selection.
+			f.requireArchivedShares(f.stored.operators...)
 		}
-		f.stopNodes(batch...)
-	}
-	f.submitArchivedProposal()
+		f.selectLatestVersion()
+		f.waitUntilReady(f.listActiveNodes()...)
+		f.waitUntil("the open sessions are aborted", func() bool {
+			return f.verifyLedger().AbortedSessionCount >= abortedSessionCount
+		})
+		if f.stored.name == version2Cluster.name {
+			f.requireEjectedCheaters()
+			f.submitArchivedProposal()
+			f.requireRemovedOperators()
+		}
+		f.enrollCredentials()
+		f.signWithStoredShares()
+		f.reshareAndSignWithAllKeys()
+		// The ledger of interruptedCluster has an aborted session for this vault.
+		if key := f.runKeyCommand("create", "interrupted"); !key.Pinned {
+			f.Errorf("the new key is not pinned")
+		}
+		f.requireOutput("referee", "backup", "--output", refereeArchiveName+"-latest")
+		f.requireOutput("referee", "verify-backup", refereeArchiveName+"-latest", "--genesis", f.GetGenesisPath())
+		f.auditCluster(1)
+	})
+}
 
-	f.startReadyNodes(currentBuild, f.listNames(cluster.RoleOperator)...)
+func (f *fixture) requireRemovedOperators() {
+	f.Helper()
 	for name, expected := range map[string]string{retiredOperator: "retired", invalidShareDealer: "ejected"} {
+		f.startNodes(currentBuild, name)
 		f.waitUntil(name+" is "+expected, func() bool { return f.getOperatorStatus(name).Membership == expected })
 	}
-	f.selectProtocolVersion(latestVersion)
-	for _, key := range decodeLines[client.Key](f, f.requireOutput("key", "list", "--json")) {
-		reshared := decodeJSON[client.Key](f, f.requireOutput("key", "reshare", key.VaultID, "--json"))
+}
+
+// signWithStoredShares leaves exactly a threshold of the holders running, so that each signature needs the share of
+// absentOperator.
+func (f *fixture) signWithStoredShares() {
+	f.Helper()
+	stopped := f.stored.holders[min(len(f.stored.holders), int(f.Genesis.Threshold)):]
+	f.stopNodes(stopped...)
+	f.signWithAllKeys()
+	f.startReadyNodes(currentBuild, stopped...)
+}
+
+func (f *fixture) reshareAndSignWithAllKeys() {
+	f.Helper()
+	f.forEachKey(func(owner tenant, key client.Key) {
+		flags := []string{"--json", "--profile", owner.profile}
+		reshared := decodeJSON[client.Key](f, f.requireOutput(
+			append([]string{"key", "reshare", key.VaultID, "--spending-key", owner.spendingKey}, flags...)...))
 		f.requireNoError(checkSuccessor(reshared, key, key.Generation+1))
-	}
-	for _, curve := range curves {
-		f.requireOutput("key", "create", "latest-"+curve, "--curve", curve)
-		// This key has a generation of every protocol version.
-		f.writeFile("key.json", f.requireOutput("key", "export", "v2-disputed-reshare-"+curve))
+		f.requireSignature(key, owner.spendingKey, "--profile", owner.profile)
+		// The export holds generations of the stored protocol versions and of the latest.
+		f.writeFile("key.json", f.requireOutput("key", "export", key.VaultID, "--profile", owner.profile))
 		f.verifyExport("key", "key.json")
+	})
+}
+
+func TestBackupOfEachReleaseRestoresAndSignsAfterLossOfAllDisks(t *testing.T) {
+	runWithEachCluster(t, releasedClusters, func(f *fixture) {
+		referee, keyFile := f.ListNodes(cluster.RoleReferee)[0], f.getNode(absentOperator).KeyFile
+		f.requireNoError(removeFiles(f.Directory, "*/*/data/*"))
+		f.requireNoError(os.Remove(keyFile))
+		backup := refereeBackupName
+		f.requireOutput("referee", "verify-backup", backup, "--genesis", f.GetGenesisPath())
+		if f.hasFile(refereeArchiveName) {
+			backup = refereeArchiveName
+			f.requireOutput("referee", "verify-backup", backup, "--genesis", f.GetGenesisPath())
+		}
+		f.requireOutput("referee", "restore", backup, "--config", referee.Config)
+		f.requireOutput("operator", "restore", operatorBackupName, "--key-file", keyFile, "--passphrase-file", passphraseName)
+		f.startNodes(currentBuild, f.listActiveNodes()...)
+		f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss")
+		f.waitForOutput("verdict", "list")
+		f.requireArchivedLedger()
+		f.selectLatestVersion()
+		f.waitUntilReady(f.listActiveNodes()...)
+		for _, owner := range tenants {
+			f.requireOutput("key", "reconcile", "--accept-loss", "--profile", owner.profile)
+		}
+		f.enrollCredentials()
+		f.signWithStoredShares()
+		f.reshareAndSignWithAllKeys()
+		f.auditCluster(0)
+	})
+}
+
+func TestDevCommandUpgradesAStoredCluster(t *testing.T) {
+	f := version5Cluster.openCopy(t)
+	f.Close() // The command takes the directory's lock, and reserves the ports.
+	command := exec.Command(currentBuild.getPath("keyforge"), "dev", "--dir", f.Directory)
+	log, err := os.Create(filepath.Join(f.Directory, "dev.log"))
+	f.requireNoError(err)
+	defer log.Close()
+	command.Stdout, command.Stderr = log, log
+	process, err := cluster.StartProcess(&cluster.Node{Name: "dev", LogFile: log.Name()}, command)
+	f.requireNoError(err)
+	defer func() { f.requireNoError(process.Stop()) }()
+	f.waitUntil("the command prints that it is ready", func() bool {
+		if !process.IsRunning() {
+			t.Fatal(process.DescribeExit())
+		}
+		return strings.Contains(string(f.readFile("dev.log")), "\nready: ")
+	})
+	f.requireLatestVersion()
+	f.runKeyCommand("create", "latest")
+	f.signWithAllKeys()
+}
+
+// requireArchivedAuditEvents ignores the kinds of events that the stored release did not list.
+func (f *fixture) requireArchivedAuditEvents() {
+	f.Helper()
+	expected, actual := f.readFile(auditEventsName), []byte(nil)
+	for line := range bytes.Lines(f.listAuditEvents()) {
+		kind := decodeJSON[client.AuditEvent](f, line).Kind
+		if slices.ContainsFunc(decodeLines[client.AuditEvent](f, expected),
+			func(event client.AuditEvent) bool { return event.Kind == kind }) {
+			actual = append(actual, line...)
+		}
 	}
-	f.auditCluster(len(curves))
-}
-
-func TestReleasedProposalCommitsUnderLatestVersion(t *testing.T) {
-	f := openArchive(t)
-	f.startReadyNodes(currentBuild, f.listActiveNodes()...)
-	f.selectProtocolVersion(latestVersion)
-	f.submitArchivedProposal()
-}
-
-func TestReleasedBackupsRestoreAfterLossOfAllDisks(t *testing.T) {
-	f := openArchive(t)
-	referees, keyFile := f.listNames(cluster.RoleReferee), f.getNode(absentOperator).KeyFile
-	f.requireNoError(removeFiles(f.Directory, "*/*/data/*"))
-	f.requireNoError(os.Remove(keyFile))
-
-	f.requireOutput("referee", "verify-backup", refereeBackupName, "--genesis", f.GetGenesisPath())
-	f.requireOutput("referee", "restore", refereeBackupName, "--config", f.getNode(referees[0]).Config)
-	f.requireOutput("operator", "restore", operatorBackupName,
-		"--key-file", keyFile, "--passphrase-file", passphraseName)
-	// These operators, absentOperator among them, are too few for a repair that would replace their shares.
-	operators := f.listActiveOperators()[:f.Genesis.Threshold-1]
-	f.startNodes(currentBuild, slices.Concat(referees, operators)...)
-	f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss")
-	f.waitForOutput("verdict", "list")
-	f.requireNoError(compareOutput("keys", f.listKeys(), f.readFile(keysName)))
-	f.requireArchivedShares(operators...)
-	f.requireEjectedCheaters()
+	f.requireNoError(compareOutput("audit events", actual, expected))
 }
 
 // requireArchivedLedger reads through the archived checkpoint file, which the ledger must extend.
 func (f *fixture) requireArchivedLedger() {
 	f.Helper()
-	if len(f.readFile(checkpointName)) == 0 {
-		f.Fatalf("%s is empty", checkpointName)
-	}
 	f.requireNoError(compareOutput("keys", f.listKeys(), f.readFile(keysName)))
 	f.requireNoError(compareOutput("verdicts", f.requireOutput("verdict", "list", "--json"), f.readFile(verdictsName)))
+	if f.hasFile(auditEventsName) {
+		f.requireArchivedAuditEvents()
+	}
 	for _, verdict := range decodeLines[client.Verdict](f, f.readFile(verdictsName)) {
 		f.writeFile("evidence.json", f.requireOutput("evidence", "export", fmt.Sprint(verdict.LedgerIndex)))
 		expected := f.readFile(fmt.Sprintf("reports/evidence/%d.json", verdict.LedgerIndex))

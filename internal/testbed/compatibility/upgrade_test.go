@@ -1,0 +1,151 @@
+//go:build linux
+
+package compatibility
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
+)
+
+const selectionName = "selection.json"
+
+// The steps are those of the changelog. No request is repeated, and each has requestTimeout.
+func TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest(t *testing.T) {
+	previous := getPreviousBuild(t)
+	f := version5Cluster.openCopy(t)
+	referees := f.listNames(cluster.RoleReferee)
+	nodes := append(f.listNames(cluster.RoleCoordinator), f.stored.operators...)
+	f.startReadyNodes(previous, f.listActiveNodes()...)
+	stopArchivist := f.startArchivist(currentBuild, refereeArchiveName)
+	load := f.startLoad(spendingKeyName)
+
+	load.step.Store("installation")
+	for _, name := range nodes {
+		f.stopNodes(name)
+		f.setPreviousProgram(name, previous)
+		f.startReadyNodes(currentBuild, name)
+		f.requireProgramStarts(name, true)
+	}
+	load.waitForAnySession()
+	f.requireOutput("admin", "set-protocol-version", fmt.Sprint(latestVersion), "--output", selectionName)
+
+	load.step.Store("upgrade of one follower")
+	leader := f.getClusterStatus().Leader
+	follower := referees[slices.IndexFunc(referees, func(name string) bool { return name != leader })]
+	f.stopNodes(follower, nodes[0])
+	f.startNodes(currentBuild, follower)
+	f.waitForReplicaStatus(follower, "8 of 9 operators and coordinators have installed it; missing: "+nodes[0]+"\n")
+	f.startReadyNodes(currentBuild, nodes[0])
+	f.waitForReplicaStatus(follower, "9 of 9 operators and coordinators have installed it\n")
+	load.waitForAnySession()
+
+	load.step.Store("rollback")
+	f.stopNodes(referees...)
+	f.startReadyNodes(currentBuild, referees...)
+	for _, name := range f.stored.operators {
+		f.requireProgramStarts(name, true, false)
+	}
+	f.requireProgramStarts(nodes[0], true, true, false)
+	f.requireRefusal("set-protocol-version", "admin", "rotate-pool", "--timeout", "1s")
+	f.killNodes(referees...) // The previous release also opens the files that a crash of this one leaves.
+	f.startReadyNodes(previous, referees...)
+	load.waitForAnySession()
+	for _, name := range f.stored.operators {
+		f.requireProgramStarts(name, true, false, true)
+	}
+
+	load.step.Store("upgrade")
+	f.stopNodes(referees...)
+	f.startNodes(currentBuild, referees...)
+	f.requireOutput("admin", "submit", selectionName)
+	load.waitForAnySession()
+	f.requireLatestVersion()
+	for _, name := range nodes {
+		path := filepath.Join(filepath.Dir(f.getNode(name).KeyFile), fmt.Sprint(name, ".version-", latestVersion))
+		f.waitUntil(name+" stores the selection", func() bool {
+			_, err := os.Stat(path)
+			return err == nil
+		})
+	}
+
+	load.step.Store("return of the previous release")
+	f.requireRefusedState(previous, follower)
+	load.waitForAnySession()
+	stopArchivist()
+	f.requireOutput("referee", "verify-backup", refereeArchiveName, "--genesis", f.GetGenesisPath())
+	load.stopAndAudit()
+}
+
+func (f *fixture) setPreviousProgram(name string, previous build) {
+	f.Helper()
+	path := f.getNode(name).Config
+	content, err := os.ReadFile(path)
+	f.requireNoError(err)
+	setting := fmt.Appendf(nil, "previous_program = %q\n", previous.getPath("keyforge"))
+	f.requireNoError(os.WriteFile(path, append(setting, content...), 0o600))
+}
+
+// requireProgramStarts waits until the node has logged exactly these starts, each true for the previous program.
+func (f *fixture) requireProgramStarts(name string, expected ...bool) {
+	f.Helper()
+	f.requireNoError(pollUntil(func() error {
+		content, err := os.ReadFile(f.getNode(name).LogFile)
+		var starts []bool
+		for _, suffix := range strings.Split(string(content), "is_previous_program=")[1:] {
+			starts = append(starts, strings.HasPrefix(suffix, "true"))
+		}
+		if err == nil && !slices.Equal(starts, expected) {
+			err = fmt.Errorf("is_previous_program of the starts of %s is %v, expected %v", name, starts, expected)
+		}
+		return err
+	}))
+}
+
+// waitForReplicaStatus waits until the status of a replica that is not ready contains expectedText.
+func (f *fixture) waitForReplicaStatus(name, expectedText string) {
+	f.Helper()
+	f.requireNoError(pollUntil(func() error {
+		_, err := f.runKeyforge("status", "--endpoint", f.getNode(name).APIAddress)
+		if !strings.Contains(fmt.Sprint(err), expectedText) {
+			return fmt.Errorf("the status of %s lacks %q: %w", name, expectedText, err)
+		}
+		return nil
+	}))
+}
+
+// requireRefusedState requires that the previous release exits on the data directory of an upgraded replica.
+func (f *fixture) requireRefusedState(previous build, name string) {
+	f.Helper()
+	f.waitForOutput("referee", "transfer-leader", name) // A leader has applied the selection.
+	f.stopNodes(name)
+	f.startNodes(previous, name)
+	process := f.supervisor.GetProcess(f.getNode(name))
+	f.waitUntil(name+" exits", func() bool { return !process.IsRunning() })
+	if cause := process.DescribeExit().Error(); !strings.Contains(cause, "newer build") &&
+		!strings.Contains(cause, "this build supports 1 to 5") {
+		f.Fatalf("%s, expected a refusal of the protocol version", cause)
+	}
+	f.startReadyNodes(currentBuild, name)
+}
+
+// stopAndAudit requires every archived or acknowledged key.
+func (w *workload) stopAndAudit() {
+	w.Helper()
+	f, acknowledged := w.fixture, w.stopRequests()
+	w.Logf("%d keys in %d requests, of which the longest took %s", len(acknowledged), w.startedCount, w.maxDuration)
+	current := make(map[string]client.Key)
+	for _, key := range decodeLines[client.Key](f, f.listKeys()) {
+		current[key.PublicKey.String()] = key
+	}
+	for _, key := range append(decodeLines[client.Key](f, f.readFile(keysName)), acknowledged...) {
+		f.requireNoError(checkSuccessor(current[key.PublicKey.String()], key, key.Generation))
+	}
+	f.auditCluster(len(acknowledged))
+}
