@@ -23,8 +23,8 @@ func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, 
 	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
 }
 
-// SubmitAdminActionWithOverride is like SubmitAdminAction, but selects the latest protocol version without waiting for
-// an archive, a coordinator and 95% of the operators.
+// SubmitAdminActionWithOverride is like SubmitAdminAction, but selects the latest protocol version as soon as a quorum
+// of the witnesses is connected, without waiting for an archive, a coordinator or more operators.
 func (c *Client) SubmitAdminActionWithOverride(ctx context.Context, action []byte) (uint64, error) {
 	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action, Force: true})
 }

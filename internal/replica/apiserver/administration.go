@@ -68,8 +68,8 @@ func (s *server) SubmitAdminAction(
 				if err := s.Backend.GetView().CheckSubmissionBinding(&decoded); err != nil {
 					return nil, machine.ConvertRejection(err)
 				}
-				if ledger.GetVersionSelection(decoded.Body) != nil && !request.GetForce() {
-					if err := s.Backend.CheckSelectionConditions(); err != nil {
+				if ledger.GetVersionSelection(decoded.Body) != nil {
+					if err := s.Backend.CheckSelectionConditions(request.GetForce()); err != nil {
 						return nil, err
 					}
 				}

@@ -83,7 +83,7 @@ type LeaderBackend interface {
 	// ledger rejects it, the error is a refusal.Error with the reason Rejected.
 	SubmitAdminAction(ctx context.Context, action record.Body) (uint64, error)
 	// CheckSelectionConditions refuses the selection of the latest protocol version until the cluster is ready for it.
-	CheckSelectionConditions() error
+	CheckSelectionConditions(isForced bool) error
 	// DescribeVault returns the vault's queued request or open session, with the reason why it waits, or
 	// nil if there is none. The server reads closed sessions from the ledger.
 	DescribeVault(vault ledger.Owner) (*status.Request, error)

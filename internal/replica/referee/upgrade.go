@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
 // While the ledger is below protocol.LatestVersion, a replica serves reads, and a leader starts none of its machines
@@ -24,7 +25,7 @@ const (
 	probeLifetime = 15 * time.Second
 )
 
-var errUpgradePending = refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
+var errUpgradePending = refusal.NewWithDelay(refusal.NoQuorum, refusal.UnavailableRetryDelay,
 	"the referee commits nothing else until `keyforge admin set-protocol-version %d` completes its upgrade",
 	protocol.LatestVersion)
 
@@ -65,14 +66,54 @@ func (n *Node) checkUpgrade(body record.Body) error {
 }
 
 // CheckSelectionConditions refuses the selection of protocol.LatestVersion until the cluster can continue under it, and
-// an archive holds the entries that precede it. SubmitAdminAction does not check this.
-func (n *Node) CheckSelectionConditions() error {
+// an archive holds the entries that precede it. If isForced, it requires only the witnesses without which the selection
+// could be neither certified nor rolled back.
+func (n *Node) CheckSelectionConditions(isForced bool) error {
 	if !n.IsLeading() {
 		return refusal.ErrNotLeader
 	} else if !n.isUpgradePending() {
 		return nil
 	}
-	var unmet []string
+	unmet := n.checkWitnessConnections(isForced)
+	if !isForced {
+		unmet = append(unmet, n.checkOptionalConditions()...)
+	}
+	if len(unmet) == 0 {
+		return nil
+	}
+	return refusal.NewWithDelay(refusal.NoQuorum, refusal.UnavailableRetryDelay,
+		"protocol version %d is not selected yet: %s", protocol.LatestVersion, strings.Join(unmet, "; "))
+}
+
+// checkWitnessConnections returns the unmet condition on the first witness set, if any. Unless isForced, the connected
+// witnesses must suffice even if the tolerated number of them is faulty.
+func (n *Node) checkWitnessConnections(isForced bool) (unmet []string) {
+	view, genesis := n.GetView(), n.config.Genesis
+	members := view.GetWitnessSet().Members
+	if len(members) == 0 {
+		return []string{"no operator can be a witness"}
+	}
+	var missing []string
+	for _, id := range members {
+		if operator := view.Registry.Operators[id]; !n.connected[operator.SigningKey] {
+			missing = append(missing, operator.Name)
+		}
+	}
+	quorum := segment.NewQuorum(len(members), int(genesis.CommitteeSize-genesis.Threshold))
+	requiredCount := quorum.AcknowledgementCount
+	if !isForced {
+		requiredCount += quorum.FaultCount
+	}
+	if connectedCount := len(members) - len(missing); connectedCount < requiredCount {
+		unmet = append(unmet, fmt.Sprintf("%d of %d witnesses are connected, expected %d, or %d with --force, missing: %s",
+			connectedCount, len(members), quorum.AcknowledgementCount+quorum.FaultCount, quorum.AcknowledgementCount,
+			protocol.FormatNames(missing)))
+	}
+	return unmet
+}
+
+// checkOptionalConditions returns the unmet conditions that the administrators can override.
+func (n *Node) checkOptionalConditions() (unmet []string) {
 	if archiveSize, size := n.GetStatus().ArchiveSize, n.GetView().Size; archiveSize < size {
 		unmet = append(unmet, fmt.Sprintf("an archive has reported %d of the %d ledger entries, so start `keyforge "+
 			"referee backup --output DIRECTORY --follow`", archiveSize, size))
@@ -85,12 +126,7 @@ func (n *Node) CheckSelectionConditions() error {
 		unmet = append(unmet, fmt.Sprintf("%d of %d operators are connected, expected %d%%, missing: %s", connectedCount,
 			liveCount, minUpgradedPercent, protocol.FormatNames(missing)))
 	}
-	if len(unmet) == 0 {
-		return nil
-	}
-	return refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
-		"protocol version %d is not selected yet: %s; --force overrides this", protocol.LatestVersion,
-		strings.Join(unmet, "; "))
+	return unmet
 }
 
 // listMissingOperators returns the names of the live holders for whose key isPresent is false, and the number of all.

@@ -201,9 +201,9 @@ func (b *backend) SubmitAdminAction(ctx context.Context, action record.Body) (ui
 	})
 }
 
-func (b *backend) CheckSelectionConditions() (err error) {
+func (b *backend) CheckSelectionConditions(isForced bool) (err error) {
 	err = errStopping
-	b.loop.Do(func() { err = b.node.CheckSelectionConditions() })
+	b.loop.Do(func() { err = b.node.CheckSelectionConditions(isForced) })
 	return err
 }
 

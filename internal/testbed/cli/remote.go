@@ -126,7 +126,9 @@ func listKeys(ctx context.Context, profile string) (keys []*client.Key, err erro
 		if err != nil {
 			return nil, err
 		}
-		keys = append(keys, key)
+		if key.State != client.StateClosed { // The holders erase the shares of a closed vault.
+			keys = append(keys, key)
+		}
 	}
 	return keys, nil
 }

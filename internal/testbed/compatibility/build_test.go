@@ -47,9 +47,14 @@ var installCurrentBuild = sync.OnceValue(func() error {
 	if output, err := compiler.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w\n%s", compiler, err, output)
 	}
+	// A symbolic link would not do, because "keyforge dev" starts its nodes by the resolved name of its executable.
 	executable, err := os.Executable()
-	return errors.Join(err, os.Symlink(executable, currentBuild.getPath("keyforge")),
-		os.Symlink(executable, currentBuild.getPath("keyforge-testbed")))
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(executable)
+	return errors.Join(err, os.WriteFile(currentBuild.getPath("keyforge"), content, 0o700),
+		os.Link(currentBuild.getPath("keyforge"), currentBuild.getPath("keyforge-testbed")))
 })
 
 // getPreviousBuild returns the programs of the previous release.

@@ -150,9 +150,13 @@ func checkSuccessor(actual, earlier client.Key, minGeneration uint32) error {
 }
 
 // selectLatestVersion completes the upgrade of replicas that run this build.
-func (f *fixture) selectLatestVersion(flags ...string) {
+func (f *fixture) selectLatestVersion() {
 	f.Helper()
 	stopArchivist := f.startArchivist(currentBuild, upgradeArchiveName)
+	var flags []string
+	if f.stored.name == version2Cluster.name { // poisoningDealer is a live operator that does not run.
+		flags = append(flags, "--force")
+	}
 	f.requireOutput(append([]string{"admin", "set-protocol-version", fmt.Sprint(latestVersion)}, flags...)...)
 	stopArchivist()
 	f.requireLatestVersion()

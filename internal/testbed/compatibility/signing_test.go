@@ -115,7 +115,7 @@ func TestReleasedKeysSignAfterTheEnrollmentDelay(t *testing.T) {
 	// The return of absentOperator would eject a dealer, and so reshare the keys.
 	f.startNodes(currentBuild, slices.DeleteFunc(f.listActiveNodes(), isAbsentOperator)...)
 	f.requireOutput("spending-key", "create", "first.pem")
-	f.selectLatestVersion("--force")
+	f.selectLatestVersion()
 	f.requireOutput("spending-key", "enroll", "first.pem")
 	keys := decodeLines[client.Key](f, f.requireOutput("key", "list", "--json"))
 	f.waitForOutput(listSignArguments(keys[0], "first.pem")...)

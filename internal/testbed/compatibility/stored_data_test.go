@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -55,7 +56,7 @@ func TestStoredClusterUpgradesAndSignsAndResharesEveryKey(t *testing.T) {
 	clusters := slices.Concat(releasedClusters, recoveredClusters, []storedCluster{interruptedCluster})
 	runWithEachCluster(t, clusters, func(f *fixture) {
 		f.startReadyNodes(currentBuild, f.listNames(cluster.RoleReferee)...)
-		f.requireArchivedLedger()
+		f.requireArchivedLedger(false)
 		abortedSessionCount := f.verifyLedger().AbortedSessionCount + f.stored.abortedSessionCount
 		f.startNodes(currentBuild, append(f.listNames(cluster.RoleCoordinator), f.stored.operators...)...)
 		if f.stored.name == version2Cluster.name {
@@ -130,10 +131,12 @@ func TestBackupOfEachReleaseRestoresAndSignsAfterLossOfAllDisks(t *testing.T) {
 		}
 		f.requireOutput("referee", "restore", backup, "--config", referee.Config)
 		f.requireOutput("operator", "restore", operatorBackupName, "--key-file", keyFile, "--passphrase-file", passphraseName)
-		f.startNodes(currentBuild, f.listActiveNodes()...)
+		// The return of absentOperator adds a verdict to version2Cluster.
+		f.startNodes(currentBuild, slices.DeleteFunc(f.listActiveNodes(), isAbsentOperator)...)
 		f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss")
 		f.waitForOutput("verdict", "list")
-		f.requireArchivedLedger()
+		f.requireArchivedLedger(true)
+		f.startNodes(currentBuild, absentOperator)
 		f.selectLatestVersion()
 		f.waitUntilReady(f.listActiveNodes()...)
 		for _, owner := range tenants {
@@ -182,11 +185,17 @@ func (f *fixture) requireArchivedAuditEvents() {
 	f.requireNoError(compareOutput("audit events", actual, expected))
 }
 
+var cursorPattern = regexp.MustCompile(`,"cursor":"?[0-9]+"?`)
+
 // requireArchivedLedger reads through the archived checkpoint file, which the ledger must extend.
-func (f *fixture) requireArchivedLedger() {
+func (f *fixture) requireArchivedLedger(isRecovered bool) {
 	f.Helper()
 	f.requireNoError(compareOutput("keys", f.listKeys(), f.readFile(keysName)))
-	f.requireNoError(compareOutput("verdicts", f.requireOutput("verdict", "list", "--json"), f.readFile(verdictsName)))
+	verdicts := f.readFile(verdictsName)
+	if isRecovered { // A cursor also identifies the latest recovery.
+		verdicts = cursorPattern.ReplaceAll(verdicts, nil)
+	}
+	f.requireNoError(compareOutput("verdicts", f.requireOutput("verdict", "list", "--json"), verdicts))
 	if f.hasFile(auditEventsName) {
 		f.requireArchivedAuditEvents()
 	}

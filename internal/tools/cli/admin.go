@@ -170,7 +170,7 @@ func newSetProtocolVersionCommand() *cobra.Command {
 		Long: `Select the protocol version of this release, after which the previous release no longer runs the cluster.
 
 Sign it in advance with --output. The submission waits until the replicas run this release, a following archive
-holds the whole ledger, and a coordinator and 95% of the operators are connected.`,
+holds the whole ledger, and a coordinator, 95% of the operators and spare witnesses are connected.`,
 	}), func(_ context.Context, call *adminInvocation) ([]record.Action, error) {
 		// A faulty leader could halt every replica with the signatures of a version that no build has.
 		if version := call.arguments[0]; version != strconv.Itoa(int(protocol.LatestVersion)) {
@@ -188,6 +188,6 @@ const overrideFlag = "force"
 
 func addOverrideFlag(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().Bool(overrideFlag, false,
-		"select the protocol version without waiting for an archive, a coordinator and 95% of the operators")
+		"select the protocol version once a quorum of the witnesses is connected, whatever else is missing")
 	return cmd
 }

@@ -56,7 +56,8 @@ func TestSupervisorFollowsThreeReplicasUntilTheSelection(t *testing.T) {
 	}{
 		"no response":           {nil, "start current, stop current"},
 		"two replicas":          {[]probeCounts{{previousCount: 2}, {previousCount: 2}}, "start current, stop current"},
-		"two upgraded replicas": {[]probeCounts{previous, {currentCount: 2, selectedCount: 2}}, "start previous, stop previous"},
+		"two upgraded replicas": {[]probeCounts{previous, {currentCount: 2, selectedCount: 2}},
+			"start previous, stop previous"},
 		"upgrade and rollback": {[]probeCounts{previous, {}, current, {}, previous},
 			"start previous, stop previous, start current, stop current, start previous, stop previous"},
 		"two selections": {[]probeCounts{current, {currentCount: 5, selectedCount: 2}, previous},

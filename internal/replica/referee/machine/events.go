@@ -98,8 +98,6 @@ type SessionHold struct {
 
 // ActionQuery asks the leader's machines for a reason, beyond the ledger's rules, not to propose Action.
 type ActionQuery struct {
-	Action record.Action
-	// RequiresAllReplicas refuses a higher protocol version while a replica has not reported its own.
-	RequiresAllReplicas bool
-	Refusal             error
+	Action  record.Action
+	Refusal error
 }
