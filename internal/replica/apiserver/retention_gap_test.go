@@ -78,6 +78,9 @@ func TestKnownIssueRepeatedAdmissionOfVersion3IsConfirmedWithoutABackup(t *testi
 	})
 }
 
+// CheckSelectionConditions is that of a cluster whose nodes are all connected.
+func (*virtualReplica) CheckSelectionConditions(bool) error { return nil }
+
 // CheckRetention is that of a pool which has stored every retained record.
 func (*virtualReplica) CheckRetention(uint64) error { return nil }
 

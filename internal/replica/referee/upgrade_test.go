@@ -56,6 +56,7 @@ func TestLedgerOfAnEarlierVersionGetsNoRecordBeforeTheSelection(t *testing.T) {
 
 func TestSelectionAbortsAnOpenSessionAndItsVaultKeepsItsHash(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
+	c.RegisterFirstEpochs()
 	owner := c.GetOwner("vault")
 	open := &record.Open{VaultHash: protocoltest.Require(c.Leader.GetView().ComputeVaultHash(owner)), Curve: group.Ed25519}
 	command := ledger.NewCommand(c.ReadWallClock(), open)

@@ -9,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // loseEarlyRetirement restores a backup from before the first key, which lacks the epoch on which a retirement depends.
@@ -38,10 +37,4 @@ func TestRetirementIsReinstatedIntoABackupFromBeforeTheFirstKey(t *testing.T) {
 	f.RequireEqual("the count of records that were not reinstated", len(f.ListMissingKeys(f.Leader).Records), 0)
 	f.requireRejection(f.signAction(&record.Retire{Operator: f.Genesis.Operators[1].Name}), ledger.ErrNoCommittee)
 	f.createKey("vault")
-}
-
-func TestRetirementIsReinstatedIntoABackupFromBeforeTheFirstKeyAtVersion4(t *testing.T) {
-	f := loseEarlyRetirement(t, protocol.Version4)
-	knownissue.Bug{Name: "known-9-records-not-reinstated"}.ExpectFailure(t, f.checkFirstOperatorRetired)
-	f.RequireEqual("the count of records that were not reinstated", len(f.ListMissingKeys(f.Leader).Records), 1)
 }

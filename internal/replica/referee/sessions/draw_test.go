@@ -79,6 +79,7 @@ func TestVaultGetsItsKeyAfterALeaderAbortedFortySessions(t *testing.T) {
 
 func TestAbortsOfAnEarlierVersionCauseNoDelay(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
+	c.RegisterFirstEpochs()
 	owner := c.GetOwner("vault")
 	open := &record.Open{VaultHash: protocoltest.Require(c.Leader.GetView().ComputeVaultHash(owner)), Curve: group.Ed25519}
 	for ; open.Attempt < 30; open.Attempt++ {
