@@ -25,7 +25,7 @@ const (
 	probeLifetime = 15 * time.Second
 )
 
-var errUpgradePending = refusal.NewWithDelay(refusal.NoQuorum, refusal.UnavailableRetryDelay,
+var errUpgradePending = refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
 	"the referee commits nothing else until `keyforge admin set-protocol-version %d` completes its upgrade",
 	protocol.LatestVersion)
 
@@ -81,7 +81,7 @@ func (n *Node) CheckSelectionConditions(isForced bool) error {
 	if len(unmet) == 0 {
 		return nil
 	}
-	return refusal.NewWithDelay(refusal.NoQuorum, refusal.UnavailableRetryDelay,
+	return refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
 		"protocol version %d is not selected yet: %s", protocol.LatestVersion, strings.Join(unmet, "; "))
 }
 

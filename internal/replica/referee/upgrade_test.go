@@ -41,7 +41,7 @@ func TestLedgerOfAnEarlierVersionGetsNoRecordBeforeTheSelection(t *testing.T) {
 			requireText(t, c.Leader.GetStatus().Problems[0].Remedy, "set-protocol-version")
 			for _, action := range []record.Action{new(record.RotatePool),
 				&record.SetProtocolVersion{Version: protocol.Version5}} {
-				requireText(t, c.RequireRefusal(c.SubmitAction(action), refusal.NoQuorum).Message, "set-protocol-version")
+				requireText(t, c.RequireRefusal(c.SubmitAction(action), refusal.InProgress).Message, "set-protocol-version")
 			}
 			c.Loop.Advance(time.Minute)
 			c.RequireEqual("the ledger's size", int(c.Leader.GetView().Size), 1)
@@ -78,7 +78,7 @@ func TestSelectionWaitsForItsConditionsAndForceOnlyForAQuorumOfWitnesses(t *test
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version5, CommitteeSize: 7,
 		Threshold: 5, StoppedOperatorCount: 3})
 	describeRefusal := func(isForced bool) string {
-		return c.RequireRefusal(c.Leader.CheckSelectionConditions(isForced), refusal.NoQuorum).Message
+		return c.RequireRefusal(c.Leader.CheckSelectionConditions(isForced), refusal.InProgress).Message
 	}
 	stopped := c.Genesis.Operators[4:]
 	requireText(t, describeRefusal(true), "4 of 7 witnesses are connected", stopped[0].Name)

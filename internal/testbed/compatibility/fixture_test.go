@@ -128,7 +128,7 @@ func (f *fixture) runProgram(path string, arguments ...string) ([]byte, error) {
 	process.Env = append(process.Environ(), "KEYFORGE_PROFILE="+f.GetProfilePath())
 	output, err := process.Output()
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w: %s%s", process, err, process.Stderr, output)
+		return output, fmt.Errorf("%s: %w: %s%s", process, err, process.Stderr, output)
 	}
 	return output, nil
 }

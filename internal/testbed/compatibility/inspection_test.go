@@ -165,7 +165,10 @@ func (f *fixture) selectLatestVersion() {
 func (f *fixture) requireLatestVersion() {
 	f.Helper()
 	expected := fmt.Appendf(nil, `{"protocol_version": %d}`, latestVersion)
-	f.requireNoError(compareOutput("status", f.waitForOutput("status", "--json"), expected))
+	f.requireNoError(pollUntil(func() error {
+		status, _ := f.runKeyforge("status", "--json") // It fails while the cluster cannot issue keys.
+		return compareOutput("status", status, expected)
+	}))
 }
 
 // upgradeCluster starts the nodes on this build, and returns once they are ready under the latest version.

@@ -58,7 +58,7 @@ func TestDataDirectoriesOfFormat1StayUsable(t *testing.T) {
 	}
 	// Sessions of the archived protocol version no longer run.
 	protocoltest.Require(runProgram(ctx, programs.Keyforge, "admin", "set-protocol-version",
-		strconv.Itoa(int(protocol.LatestVersion)), "--profile", l.GetProfilePath()))
+		strconv.Itoa(int(protocol.LatestVersion)), "--force", "--profile", l.GetProfilePath()))
 	for _, key := range keys {
 		l.requireUsableKey(key, 4)
 		protocoltest.Require(l.Administrator.ReshareKey(ctx, key.VaultID))

@@ -54,8 +54,8 @@ func TestSupervisorFollowsThreeReplicasUntilTheSelection(t *testing.T) {
 		counts   []probeCounts
 		expected string
 	}{
-		"no response":           {nil, "start current, stop current"},
-		"two replicas":          {[]probeCounts{{previousCount: 2}, {previousCount: 2}}, "start current, stop current"},
+		"no response":  {nil, "start current, stop current"},
+		"two replicas": {[]probeCounts{{previousCount: 2}, {previousCount: 2}}, "start current, stop current"},
 		"two upgraded replicas": {[]probeCounts{previous, {currentCount: 2, selectedCount: 2}},
 			"start previous, stop previous"},
 		"upgrade and rollback": {[]probeCounts{previous, {}, current, {}, previous},
