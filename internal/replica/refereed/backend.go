@@ -194,9 +194,9 @@ func (b *backend) SubmitAdminAction(ctx context.Context, action record.Body) (ui
 	})
 }
 
-func (b *backend) CheckReplicaVersions(selection *record.SetProtocolVersion) (err error) {
+func (b *backend) CheckSelectionConditions(isForced bool) (err error) {
 	err = errStopping
-	b.loop.Do(func() { err = b.node.CheckReplicaVersions(selection) })
+	b.loop.Do(func() { err = b.node.CheckSelectionConditions(isForced) })
 	return err
 }
 
