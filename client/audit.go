@@ -15,8 +15,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-// AuditEvent describes an authorization, a change of a spending key, or a restore. docs/signing.md lists its fields.
-// MatchesMessage(salt, message) reports whether it authorized a signature of message.
+// AuditEvent describes an authorization, a change of a spending key or a vault, or a restore. docs/signing.md lists its
+// fields. MatchesMessage(salt, message) reports whether it authorized a signature of message.
 type AuditEvent = auditlog.Event
 
 // The values of AuditEvent.Kind.
@@ -29,6 +29,11 @@ const (
 	EventActivation   = auditlog.KindActivation
 	EventCancellation = auditlog.KindCancellation
 	EventReplacement  = auditlog.KindReplacement
+	// These need AuditOptions.IncludeVaultChanges.
+	EventClosing   = auditlog.KindClosing
+	EventReopening = auditlog.KindReopening
+	EventClosed    = auditlog.KindClosed
+	EventRedraw    = auditlog.KindRedraw
 	// EventRecovery is a restore from a backup, which may have lost the events just before it. Every listing has those.
 	EventRecovery = auditlog.KindRecovery
 )
@@ -46,6 +51,9 @@ type AuditOptions struct {
 	StartIndex uint64
 	// IncludeEnrollments adds the changes of the tenant's spending keys.
 	IncludeEnrollments bool
+	// IncludeVaultChanges adds closings, reopenings and redraws. Their records name a key but no tenant, so a faulty
+	// replica can add those of another tenant's keys to a tenant's listing.
+	IncludeVaultChanges bool
 	// OnProgress, if set, is called after each page. A page of a ledger that is not indexed yet may hold no event.
 	OnProgress func()
 }
@@ -102,7 +110,7 @@ func (o auditQuery) requestPage(
 ) (*keyforgev1.ListAuditEventsResponse, error) {
 	request := &keyforgev1.ListAuditEventsRequest{VaultId: o.VaultID, PublicKey: hex.EncodeToString(o.PublicKey),
 		Tenant: o.Tenant, IncludeEnrollments: o.IncludeEnrollments, StartIndex: o.StartIndex, PageSize: o.pageSize,
-		Pin: pin}
+		IncludeVaultChanges: o.IncludeVaultChanges, Pin: pin}
 	if !o.Since.IsZero() {
 		request.Since = o.Since.UTC().Format(time.RFC3339Nano)
 	}
@@ -127,7 +135,7 @@ func (o auditQuery) verifyPage(
 	}
 	minIndex := o.StartIndex
 	filter := auditlog.Filter{PublicKey: publicKey, Tenant: page.tenant, IncludesEnrollments: o.IncludeEnrollments,
-		Since: o.Since}
+		IncludesVaultChanges: o.IncludeVaultChanges, Since: o.Since}
 	for _, listed := range response.GetEvents() {
 		index := listed.GetLedgerIndex()
 		entry, err := verifyProvedEntry[record.Body](checkpoint, index, listed.GetProof())
@@ -135,6 +143,9 @@ func (o auditQuery) verifyPage(
 			return nil, newVerificationError("the event at ledger index %d: %w", index, err)
 		}
 		event := auditlog.NewEvent(index, entry.GetTime(), entry.GetBody())
+		if event != nil && event.IsVaultChange() {
+			event.Tenant = page.tenant
+		}
 		if index < minIndex || index >= page.endIndex || !filter.MatchesEvent(event) {
 			return nil, newVerificationError("the record at ledger index %d does not belong to the listing", index)
 		}

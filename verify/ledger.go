@@ -161,7 +161,11 @@ func (r *replay) replayEntry(entry []byte) error {
 	if check != nil {
 		r.startCheck(result.Index, check)
 	}
-	if event := auditlog.NewEvent(result.Index, decoded.Time, decoded.Body); event != nil {
+	event, err := view.DescribeEntry(result.Index, &result.Command.Record)
+	if err != nil {
+		return err
+	}
+	if event != nil {
 		r.addEvent(event)
 	}
 	switch body := decoded.Body.(type) {
@@ -185,6 +189,10 @@ func (c *Checker) WithSignatures(publicKey []byte) *Checker {
 }
 
 func (r *replay) addEvent(event *AuditEvent) {
+	if event.IsVaultChange() {
+		r.report.VaultChanges = append(r.report.VaultChanges, event)
+		return
+	}
 	switch event.Kind {
 	case auditlog.KindExport:
 		r.report.ExportCount++

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
@@ -69,6 +70,8 @@ type LedgerReport struct {
 	// Events lists the export authorizations, the changes of spending keys and the restores from backups, in ledger order.
 	// Checker.WithSignatures adds signing authorizations.
 	Events []*AuditEvent `json:"events"`
+	// VaultChanges lists the closings, reopenings and redraws, in ledger order.
+	VaultChanges []*AuditEvent `json:"vault_changes,omitempty"`
 	// Changes lists what administrators did, and Verdicts the ejections, both in ledger order.
 	Changes  []Change  `json:"changes"`
 	Verdicts []Verdict `json:"verdicts"`
@@ -105,7 +108,7 @@ func (r *LedgerReport) String() string {
 	for _, change := range r.Changes {
 		lines = append(lines, fmt.Sprintf("Index %d (%s): %s.", change.LedgerIndex, change.Time, change.Description))
 	}
-	for _, event := range r.Events {
+	for _, event := range slices.Concat(r.Events, r.VaultChanges) {
 		lines = append(lines, fmt.Sprintf("Index %d (%s): %s.", event.LedgerIndex, record.NewTimestamp(event.Time),
 			event.Describe()))
 	}

@@ -37,10 +37,12 @@ type ListAuditEventsRequest struct {
 	// events since that recovery.
 	StartIndex uint64 `protobuf:"varint,6,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	// 1 to 500. The default is 100.
-	PageSize      uint32 `protobuf:"varint,7,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	Pin           *Pin   `protobuf:"bytes,8,opt,name=pin,proto3" json:"pin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageSize uint32 `protobuf:"varint,7,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	Pin      *Pin   `protobuf:"bytes,8,opt,name=pin,proto3" json:"pin,omitempty"`
+	// Adds the closings and redraws of the subject's keys.
+	IncludeVaultChanges bool `protobuf:"varint,9,opt,name=include_vault_changes,json=includeVaultChanges,proto3" json:"include_vault_changes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListAuditEventsRequest) Reset() {
@@ -127,6 +129,13 @@ func (x *ListAuditEventsRequest) GetPin() *Pin {
 		return x.Pin
 	}
 	return nil
+}
+
+func (x *ListAuditEventsRequest) GetIncludeVaultChanges() bool {
+	if x != nil {
+		return x.IncludeVaultChanges
+	}
+	return false
 }
 
 type ListAuditEventsResponse struct {
@@ -222,6 +231,7 @@ type AuditEvent struct {
 	LedgerIndex uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
 	Time        string                 `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	// "sign" or "export"; with include_enrollments also "enrollment", "activation", "cancellation" or "replacement".
+	// With include_vault_changes also "closing", "reopening", "closed" or "redraw".
 	// Every listing includes "recovery": a restore from a backup, which may have lost the events just before it.
 	Kind   string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Tenant string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -392,7 +402,7 @@ var File_keyforge_v1_audit_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x17keyforge/v1/audit.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\"\x93\x02\n" +
+	"\x17keyforge/v1/audit.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\"\xc7\x02\n" +
 	"\x16ListAuditEventsRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x1d\n" +
 	"\n" +
@@ -403,7 +413,8 @@ const file_keyforge_v1_audit_proto_rawDesc = "" +
 	"\vstart_index\x18\x06 \x01(\x04R\n" +
 	"startIndex\x12\x1b\n" +
 	"\tpage_size\x18\a \x01(\rR\bpageSize\x12\"\n" +
-	"\x03pin\x18\b \x01(\v2\x10.keyforge.v1.PinR\x03pin\"\xed\x01\n" +
+	"\x03pin\x18\b \x01(\v2\x10.keyforge.v1.PinR\x03pin\x122\n" +
+	"\x15include_vault_changes\x18\t \x01(\bR\x13includeVaultChanges\"\xed\x01\n" +
 	"\x17ListAuditEventsResponse\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.keyforge.v1.AuditEventR\x06events\x12\x1d\n" +
 	"\n" +

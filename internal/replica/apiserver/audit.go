@@ -71,7 +71,8 @@ func (s *server) ListAuditEvents(
 func (s *server) parseAuditFilter(
 	ctx context.Context, request *keyforgev1.ListAuditEventsRequest,
 ) (filter *auditlog.Filter, err error) {
-	filter = &auditlog.Filter{Tenant: getCaller(ctx).tenant, IncludesEnrollments: request.GetIncludeEnrollments()}
+	filter = &auditlog.Filter{Tenant: getCaller(ctx).tenant, IncludesEnrollments: request.GetIncludeEnrollments(),
+		IncludesVaultChanges: request.GetIncludeVaultChanges()}
 	if since := request.GetSince(); since != "" {
 		if filter.Since, err = time.Parse(time.RFC3339, since); err != nil {
 			return nil, refusal.New(refusal.InvalidArgument, "since is %.80q, expected an RFC 3339 time", since)

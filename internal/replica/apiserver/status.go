@@ -36,6 +36,7 @@ func (s *server) GetStatus(
 			"%s cannot confirm that it still leads", s.getReplicaName(s.ownIndex))
 	}
 	addSuspensionProblem(ctx, replica, view)
+	addClosingProblem(ctx, replica, view)
 	response := &keyforgev1.GetStatusResponse{
 		Term: replica.Term, Ready: replica.IsReady(),
 		Referees: convertNodes(replica, s.Genesis.Referees), Coordinators: convertNodes(replica, s.Genesis.Coordinators),

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -33,6 +34,13 @@ const (
 	KindCancellation Kind = "cancellation"
 	// KindReplacement is a later link of the tenant's credential chain.
 	KindReplacement Kind = "replacement"
+	// KindClosing starts the delay after which a vault closes, and KindClosed ends it.
+	KindClosing Kind = "closing"
+	KindClosed  Kind = "closed"
+	// KindReopening cancels a closing. It has no AuthorizedBy if the request expired or its certificate was revoked.
+	KindReopening Kind = "reopening"
+	// KindRedraw requests a whole new committee.
+	KindRedraw Kind = "redraw"
 	// KindRecovery is a restore from a backup, which may have lost events that preceded it.
 	KindRecovery Kind = "recovery"
 )
@@ -66,12 +74,14 @@ type Event struct {
 	Sequence    uint64   `json:"sequence,omitempty"`
 	SpendingKey wire.Hex `json:"spending_key,omitempty"`
 	RecoveryKey wire.Hex `json:"recovery_key,omitempty"`
-	// EndorsedBy is the earlier spending key, if it signed the enrollment too.
+	// EndorsedBy is the key that signed beside a certificate: the earlier spending key of an enrollment, the recovery
+	// key of a closing, or the spending key of a redraw.
 	EndorsedBy wire.Hex `json:"endorsed_by,omitempty"`
 	IsDelayed  bool     `json:"delayed,omitempty"`
 }
 
 // NewEvent describes the record at index, or returns nil for a record of another kind. The result aliases body.
+// The record of a vault change names no tenant, so the caller sets that.
 func NewEvent(index uint64, recordTime record.Timestamp, body record.Body) *Event {
 	var event *Event
 	switch body := body.(type) {
@@ -95,6 +105,19 @@ func NewEvent(index uint64, recordTime record.Timestamp, body record.Body) *Even
 		link := body.Chain.GetHighestLink()
 		event = &Event{Kind: KindReplacement, Tenant: body.Chain.Root.Tenant, Sequence: link.Sequence,
 			AuthorizedBy: wire.Hex(body.Chain.Root.RecoveryKey), SpendingKey: wire.Hex(link.SpendingKey)}
+	case *record.RequestClosing:
+		event = describeVaultRequest(KindClosing, body.PublicKey, body.TenantKey, body.Approval)
+		if body.IsReopening {
+			event.Kind = KindReopening
+		}
+	case *record.AdvanceClosing:
+		if body.ClosesVault() {
+			event = &Event{Kind: KindClosed, PublicKey: body.PublicKey}
+		} else if body.ReopensVault() {
+			event = &Event{Kind: KindReopening, PublicKey: body.PublicKey}
+		}
+	case *record.RequestRedraw:
+		event = describeVaultRequest(KindRedraw, body.PublicKey, body.TenantKey, body.Approval)
 	case *record.SignedAction:
 		if record.GetRecovery(body) != nil {
 			event = &Event{Kind: KindRecovery}
@@ -119,6 +142,21 @@ func describeRequest(request *record.SpendingRequest) *Event {
 		event.Tweaks = append(event.Tweaks, Tweak{tweak.Value[:], tweak.IsXOnly})
 	}
 	return event
+}
+
+func describeVaultRequest(
+	kind Kind, publicKey []byte, tenantKey signature.PublicKey, approval *protocol.SpendingSignature,
+) *Event {
+	event := &Event{Kind: kind, PublicKey: publicKey, AuthorizedBy: tenantKey[:]}
+	if approval != nil {
+		event.EndorsedBy = wire.Hex(approval.Key)
+	}
+	return event
+}
+
+// IsVaultChange reports whether the event belongs to a closing or a redraw.
+func (e *Event) IsVaultChange() bool {
+	return e.Kind == KindClosing || e.Kind == KindClosed || e.Kind == KindReopening || e.Kind == KindRedraw
 }
 
 // IsAuthorization reports whether the event has KindSign or KindExport.
@@ -150,10 +188,30 @@ func (e *Event) Describe() string {
 		return fmt.Sprintf("key %s canceled enrollment %d of tenant %s", e.AuthorizedBy, e.Sequence, e.Tenant)
 	case KindReplacement:
 		return fmt.Sprintf("recovery key %s of tenant %s named spending key %s", e.AuthorizedBy, e.Tenant, e.SpendingKey)
+	case KindClosing:
+		return e.describeVaultRequest("the closing")
+	case KindClosed:
+		return fmt.Sprintf("the vault of key %s closed permanently", e.PublicKey)
+	case KindReopening:
+		if len(e.AuthorizedBy) == 0 {
+			return fmt.Sprintf("the closing of key %s ended, because its request expired or its certificate was revoked",
+				e.PublicKey)
+		}
+		return e.describeVaultRequest("the reopening")
+	case KindRedraw:
+		return e.describeVaultRequest("a new committee")
 	default:
 		return "the referee was restored from a backup, so authorizations from just before may be missing; the " +
 			"holders' logs have them"
 	}
+}
+
+func (e *Event) describeVaultRequest(subject string) string {
+	text := fmt.Sprintf("certificate key %s requested %s of key %s", e.AuthorizedBy, subject, e.PublicKey)
+	if len(e.EndorsedBy) > 0 {
+		text += fmt.Sprintf(", with a signature by key %s", e.EndorsedBy)
+	}
+	return text
 }
 
 func (e *Event) describeEnrollment() string {
@@ -178,6 +236,8 @@ type Filter struct {
 	Tenant    string
 	// IncludesEnrollments adds the changes of Tenant's spending keys.
 	IncludesEnrollments bool
+	// IncludesVaultChanges adds the closings and redraws of the selected keys.
+	IncludesVaultChanges bool
 	// Since excludes events with an earlier time.
 	Since time.Time
 }
@@ -189,7 +249,9 @@ func (f *Filter) MatchesEvent(event *Event) bool {
 		return false
 	case event.Kind == KindRecovery:
 		return true
-	case !event.IsAuthorization():
+	case event.IsVaultChange() && !f.IncludesVaultChanges:
+		return false
+	case !event.IsAuthorization() && !event.IsVaultChange():
 		return f.IncludesEnrollments && event.Tenant == f.Tenant
 	case len(f.PublicKey) > 0:
 		return bytes.Equal(event.PublicKey, f.PublicKey)

@@ -64,14 +64,16 @@ func (s *snapshot) parseAuditFilter(query url.Values) (filter *auditlog.Filter, 
 		if !s.Registry.HasTenant(tenant) {
 			return nil, "", fmt.Errorf("tenant %.80q: %w", tenant, ledger.ErrNotFound)
 		}
-		return &auditlog.Filter{Tenant: tenant, IncludesEnrollments: true}, "Authorizations of tenant " + tenant, nil
+		return &auditlog.Filter{Tenant: tenant, IncludesEnrollments: true, IncludesVaultChanges: true},
+			"Authorizations of tenant " + tenant, nil
 	}
 	issueIndex, err := parseLedgerIndex(query.Get("key"))
 	if err != nil {
 		return nil, "", err
 	}
 	_, publicKey, err := s.findVault(issueIndex)
-	return &auditlog.Filter{PublicKey: publicKey}, fmt.Sprintf("Authorizations of key %.6x", publicKey), err
+	return &auditlog.Filter{PublicKey: publicKey, IncludesVaultChanges: true}, fmt.Sprintf("Authorizations of key %.6x",
+		publicKey), err
 }
 
 // buildAuditPage lists events in ledger order. Its other parameters are period and start.
@@ -121,6 +123,9 @@ func buildEventDetails(event *auditlog.Event) g.Node {
 	case event.IsAuthorization():
 		return g.Group{g.Text("Key "), h.A(h.Href("search?query="+event.PublicKey.String()), buildShortID(event.PublicKey)),
 			g.Text(", request "), h.Code(g.Text(event.RequestID.String()))}
+	case event.IsVaultChange():
+		return g.Group{g.Text("Key "), h.A(h.Href("search?query="+event.PublicKey.String()), buildShortID(event.PublicKey)),
+			g.If(len(event.EndorsedBy) > 0, g.Group{g.Text(", also signed by "), buildShortID(event.EndorsedBy)})}
 	case event.Kind == auditlog.KindRecovery:
 		return buildEmphasis("caution", event.Describe())
 	case len(event.SpendingKey) == 0:

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -140,4 +141,55 @@ func TestRefusalOfAWrongClockSaysWhichWayItIsWrong(t *testing.T) {
 	f.createVault()
 	f.requireRejected(f.newRequest(deriveSigner("credential"), time.Hour), "clock of the host that signed it may be fast")
 	f.requireRejected(f.newRequest(deriveSigner("credential"), -time.Hour), "clock of the host that signed it may be slow")
+}
+
+func TestAuditListingHasVaultChangesBeforeDuringAndAfterTheirBackfill(t *testing.T) {
+	f := newSpendingFixture(t, protocol.Version5)
+	f.CommitBody(f.newEnroll("identity", "credential", ""))
+	f.createVault()
+	var expected []string
+	commitEvent := func(kind auditlog.Kind, body record.Body) {
+		expected = append(expected, fmt.Sprint(f.CommitBody(body).Index, kind, " ", ledgertest.Tenant))
+	}
+	commitClosing := func() {
+		closing := f.newClosing("identity", false)
+		closing.Approval = ledgertest.SignDigest(ledgertest.GetRecoveryKey(ledgertest.Tenant),
+			closing.ComputeDigest(f.Genesis.ClusterID))
+		commitEvent(auditlog.KindClosing, closing)
+	}
+	checkListings := func() {
+		t.Helper()
+		for _, filter := range []auditlog.Filter{{Tenant: ledgertest.Tenant}, {PublicKey: f.publicKey}, {Tenant: "other"}} {
+			for _, filter.IncludesVaultChanges = range []bool{false, true} {
+				var actual []string
+				for _, index := range listEventIndices(t, f.GetView(), &filter, 7) {
+					event := protocoltest.Require(f.GetView().DescribeEntry(index, protocoltest.Require(f.GetView().GetRecord(index))))
+					actual = append(actual, fmt.Sprint(index, event.Kind, " ", event.Tenant))
+				}
+				isSelected := filter.IncludesVaultChanges && filter.Tenant != "other"
+				if isSelected && !slices.Equal(actual, expected) || !isSelected && len(actual) > 0 {
+					t.Fatalf("%+v lists %v; all events are %v", filter, actual, expected)
+				}
+			}
+		}
+	}
+	for range 150 {
+		commitClosing()
+		commitEvent(auditlog.KindReopening, f.newClosing("identity", true))
+	}
+	checkListings()
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	requireEqual(t, "the reload error", f.Reload(), nil)
+	requireEqual(t, "indexed entries after the selection", f.GetView().VaultChangeIndexSize, 128)
+	checkListings()
+
+	redraw := &record.RequestRedraw{PublicKey: f.publicKey, TenantKey: newIdentityParty("identity").Key}
+	digest := redraw.ComputeDigest(f.Genesis.ClusterID)
+	redraw.Signature = protocoltest.NewKey("identity").Sign(digest)
+	redraw.Approval = ledgertest.SignDigest(deriveSigner("credential"), digest)
+	commitEvent(auditlog.KindRedraw, redraw)
+	commitClosing()
+	commitEvent(auditlog.KindClosed, f.advanceToLastStep())
+	requireEqual(t, "indexed entries at the end", f.GetView().VaultChangeIndexSize, f.GetView().Size)
+	checkListings()
 }

@@ -71,6 +71,7 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	requireState(client.StateOpen)
 	requireOutput("vault v is closing", closing...)
 	requireState(client.StateClosing)
+	requireOutput(`your closing vaults: "v"`, "status")
 	requireOutput("signature", sign...)
 	requireOutput("vault v is open", "key", "reopen", "v")
 	requireState(client.StateOpen)
@@ -80,6 +81,10 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	requireOutput("vault v is clos", closing...)
 	waitForOutput(t, ctx, c, `"state":"closed"`, "key", "get", "v", "--json")
 	requireState(client.StateClosed)
+	for _, expected := range []string{"requested the closing", "requested the reopening", "closed permanently"} {
+		requireOutput(expected, "signature", "list", "--vault-changes")
+		requireOutput(expected, "signature", "list", "v", "--vault-changes")
+	}
 	for _, arguments := range [][]string{sign, {"key", "reopen", "v"},
 		{"key", "reshare", "v", "--spending-key", spendingKey},
 		{"key", "create", "v", "--curve", "secp256k1"}, {"key", "address", "v", "--chain", "bitcoin-taproot"}} {

@@ -40,6 +40,8 @@ only the matching record is printed, and the exit status is 4 if there is none.`
 		"omit records before `TIME`: RFC 3339, a date in UTC, or a duration such as 24h before now")
 	list.Flags().BoolVar(&f.options.IncludeEnrollments, "enrollments", false,
 		"also print the changes of the tenant's spending keys")
+	list.Flags().BoolVar(&f.options.IncludeVaultChanges, "vault-changes", false,
+		"also print closings, reopenings and requests for a new committee")
 	list.Flags().StringVar(&f.message, "message", "", "print only the record of this message in `HEX`")
 	list.Flags().StringVar(&f.salt, "salt", "", "the salt of that message in `HEX`")
 	list.MarkFlagsRequiredTogether("message", "salt")

@@ -17,7 +17,7 @@ func (v *View) ListAuditEvents(
 	filter *auditlog.Filter, startIndex uint64, limit int,
 ) (events []*auditlog.Event, nextIndex uint64, err error) {
 	nextIndex = max(startIndex, 1)
-	if nextIndex < v.AuditIndexSize {
+	if nextIndex < v.getIndexedSize(filter) {
 		var indices []uint64
 		if indices, nextIndex, err = v.searchAuditIndex(filter, nextIndex, limit); err != nil {
 			return nil, 0, err
@@ -27,25 +27,39 @@ func (v *View) ListAuditEvents(
 			if err != nil {
 				return nil, 0, err
 			}
-			events = append(events, auditlog.NewEvent(index, entry.Time, entry.Body))
+			event, err := v.DescribeEntry(index, entry)
+			if err != nil {
+				return nil, 0, err
+			}
+			events = append(events, event)
 		}
 	}
-	if nextIndex < v.AuditIndexSize || nextIndex >= v.Size || len(events) == limit {
+	if nextIndex < v.getIndexedSize(filter) || nextIndex >= v.Size || len(events) == limit {
 		return events, nextIndex, nil
 	}
 	endIndex := min(nextIndex+auditlog.PageSpan, v.Size)
+	var eventErr error
 	err = table.ScanRows(v.Rows, table.Entries.NewIndexKey(nextIndex), table.Entries.NewIndexKey(endIndex),
 		func(entry *record.Record) bool {
-			if event := auditlog.NewEvent(nextIndex, entry.Time, entry.Body); filter.MatchesEvent(event) {
+			var event *auditlog.Event
+			if event, eventErr = v.DescribeEntry(nextIndex, entry); filter.MatchesEvent(event) {
 				events = append(events, event)
 			}
 			nextIndex++
-			return len(events) < limit
+			return len(events) < limit && eventErr == nil
 		})
-	if err == nil && nextIndex < endIndex && len(events) < limit {
+	if err = cmp.Or(err, eventErr); err == nil && nextIndex < endIndex && len(events) < limit {
 		err = table.NewMissingRowError(table.Entries.NewIndexKey(nextIndex))
 	}
 	return events, nextIndex, err
+}
+
+// getIndexedSize returns the number of entries for which table.AuditIndex has all events of filter.
+func (v *View) getIndexedSize(filter *auditlog.Filter) uint64 {
+	if filter.IncludesVaultChanges {
+		return min(v.AuditIndexSize, v.VaultChangeIndexSize)
+	}
+	return v.AuditIndexSize
 }
 
 // searchAuditIndex is ListAuditEvents for the indexed entries, and returns ledger indices.
@@ -60,7 +74,12 @@ func (v *View) searchAuditIndex(
 	if filter.IncludesEnrollments {
 		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeEnrollments, filter.Tenant))
 	}
-	nextIndex = v.AuditIndexSize
+	if filter.IncludesVaultChanges && len(filter.PublicKey) > 0 {
+		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeKeyChanges, string(filter.PublicKey)))
+	} else if filter.IncludesVaultChanges {
+		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeTenantChanges, filter.Tenant))
+	}
+	nextIndex = v.getIndexedSize(filter)
 	for _, prefix := range prefixes {
 		rowCount, maxLength := 0, len(indices)+limit
 		err = cmp.Or(err, v.Rows.Scan(binary.BigEndian.AppendUint64(prefix, startIndex),

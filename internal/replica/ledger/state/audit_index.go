@@ -4,53 +4,98 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// From protocol version 4, table.AuditIndex lists the events of the first head.AuditIndexSize entries by scope. Each
-// record indexes a few earlier ones until none is left, and a query reads the entries that the index lacks.
+// From protocol version 4, table.AuditIndex lists the events of a prefix of the entries by scope. Each record indexes
+// a few earlier ones until none is left, and a query reads the entries that the index lacks. Version 6 adds vault
+// changes in the same way, with their own prefix.
 
 // maxBackfillCount bounds the entries that one record indexes.
 const maxBackfillCount = 128
 
-func (t *transaction) indexEvent(index uint64, entry *record.Record) {
-	var prefixes [][]byte
-	switch event := auditlog.NewEvent(index, entry.Time, entry.Body); {
-	case event == nil:
-	case event.IsAuthorization():
-		prefixes = [][]byte{table.NewAuditPrefix(table.ScopeKeyRequests, string(event.PublicKey)),
-			table.NewAuditPrefix(table.ScopeTenantRequests, event.Tenant)}
-	case event.Kind == auditlog.KindRecovery:
-		prefixes = [][]byte{table.NewAuditPrefix(table.ScopeRecoveries, "")}
-	default:
-		prefixes = [][]byte{table.NewAuditPrefix(table.ScopeEnrollments, event.Tenant)}
+// DescribeEntry is auditlog.NewEvent, and sets the tenant of a vault change.
+func (v *View) DescribeEntry(index uint64, entry *record.Record) (*auditlog.Event, error) {
+	event := auditlog.NewEvent(index, entry.Time, entry.Body)
+	if event == nil || !event.IsVaultChange() {
+		return event, nil
 	}
-	for _, prefix := range prefixes {
-		t.insertIndexRow(binary.BigEndian.AppendUint64(prefix, index), uint64(entry.Time))
+	if len(event.AuthorizedBy) > 0 {
+		event.Tenant = v.Registry.FindTenantByKey(signature.PublicKey(event.AuthorizedBy)).Name
+		return event, nil
+	}
+	vault, err := v.FindVaultByPublicKey(event.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	event.Tenant = vault.Owner.Tenant // A replayed ledger has no owner, and a reinstated closing no request.
+	if tenant := v.Registry.FindTenantByKey(vault.Closing.Request.TenantKey); tenant != nil {
+		event.Tenant = tenant.Name
+	}
+	return event, nil
+}
+
+func listAuditPrefixes(entry *record.Record) ([][]byte, error) {
+	switch event := auditlog.NewEvent(0, entry.Time, entry.Body); {
+	case event == nil || event.IsVaultChange():
+		return nil, nil
+	case event.IsAuthorization():
+		return [][]byte{table.NewAuditPrefix(table.ScopeKeyRequests, string(event.PublicKey)),
+			table.NewAuditPrefix(table.ScopeTenantRequests, event.Tenant)}, nil
+	case event.Kind == auditlog.KindRecovery:
+		return [][]byte{table.NewAuditPrefix(table.ScopeRecoveries, "")}, nil
+	default:
+		return [][]byte{table.NewAuditPrefix(table.ScopeEnrollments, event.Tenant)}, nil
 	}
 }
 
-// extendAuditIndex follows the mutation of entry, which is the record at t.index.
-func (t *transaction) extendAuditIndex(entry *record.Record) error {
-	view := t.view
-	if !view.Rules.IndexesAuditEvents {
-		return nil
+func (v *View) listVaultChangePrefixes(entry *record.Record) ([][]byte, error) {
+	event, err := v.DescribeEntry(0, entry)
+	if event == nil || !event.IsVaultChange() {
+		return nil, err
 	}
-	for end := min(view.AuditIndexSize+maxBackfillCount, t.index); view.AuditIndexSize < end; view.AuditIndexSize++ {
-		earlier, err := view.GetRecord(view.AuditIndexSize)
+	return [][]byte{table.NewAuditPrefix(table.ScopeKeyChanges, string(event.PublicKey)),
+		table.NewAuditPrefix(table.ScopeTenantChanges, event.Tenant)}, nil
+}
+
+// extendAuditIndex follows the mutation of entry, which is the record at t.index.
+func (t *transaction) extendAuditIndex(entry *record.Record) (err error) {
+	view := t.view
+	if view.Rules.IndexesAuditEvents {
+		err = t.extendIndexedPrefix(&view.AuditIndexSize, entry, listAuditPrefixes)
+	}
+	if view.Rules.IndexesVaultChanges && err == nil {
+		err = t.extendIndexedPrefix(&view.VaultChangeIndexSize, entry, view.listVaultChangePrefixes)
+	}
+	return err
+}
+
+// extendIndexedPrefix writes a row under each of listPrefixes for the entries from *indexedSize on, and advances that.
+func (t *transaction) extendIndexedPrefix(
+	indexedSize *uint64, latest *record.Record, listPrefixes func(*record.Record) ([][]byte, error),
+) error {
+	for end := min(*indexedSize+maxBackfillCount, t.index); *indexedSize < end || *indexedSize == t.index; *indexedSize++ {
+		var prefixes [][]byte
+		var err error
+		entry := latest
+		if *indexedSize < t.index {
+			entry, err = t.view.GetRecord(*indexedSize)
+		}
+		if err == nil {
+			prefixes, err = listPrefixes(entry)
+		}
 		if errors.Is(err, table.ErrRow) { // No rule depends on the index. The queries that read this entry report the error.
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		t.indexEvent(view.AuditIndexSize, earlier)
-	}
-	if view.AuditIndexSize == t.index {
-		t.indexEvent(t.index, entry)
-		view.AuditIndexSize++
+		for _, prefix := range prefixes {
+			t.insertIndexRow(binary.BigEndian.AppendUint64(prefix, *indexedSize), uint64(entry.Time))
+		}
 	}
 	return nil
 }

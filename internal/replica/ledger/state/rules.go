@@ -54,6 +54,8 @@ type Rules struct {
 	HasArchivists bool
 	// IndexesAuditEvents writes table.AuditIndex.
 	IndexesAuditEvents bool
+	// IndexesVaultChanges adds closings and redraws to that index.
+	IndexesVaultChanges bool
 	// RetainsRecords writes table.Retained.
 	RetainsRecords bool
 	// RecordsLossyRecoveries accepts record.RecoverReferee.
@@ -126,6 +128,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			ProvesOwners:                 since(protocol.Version4),
 			HasArchivists:                since(protocol.Version4),
 			IndexesAuditEvents:           since(protocol.Version4),
+			IndexesVaultChanges:          since(protocol.Version6),
 			RetainsRecords:               since(protocol.Version4),
 			RecordsLossyRecoveries:       since(protocol.Version4),
 			BindsExemptionsToRoot:        since(protocol.Version4),

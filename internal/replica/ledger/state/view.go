@@ -34,6 +34,8 @@ type head struct {
 	highestVersion protocol.Version
 	// AuditIndexSize is the number of entries that table.AuditIndex covers.
 	AuditIndexSize uint64
+	// VaultChangeIndexSize is the number of entries whose closings and redraws it covers.
+	VaultChangeIndexSize uint64
 	// missingVersion is the lowest selected version that the stored head's writer lacked, or 0. It is not stored.
 	missingVersion protocol.Version
 }
@@ -62,6 +64,9 @@ func (h *headRow) Transcode(c *wire.Codec) {
 	// Earlier builds cannot decode this field, so they neither open nor copy the state.
 	if h.hasVersionFields(c, protocol.Version5) {
 		c.Version(uint8(protocol.Version5))
+	}
+	if h.hasVersionFields(c, protocol.Version6) {
+		wire.Uint(c, &h.VaultChangeIndexSize)
 	}
 }
 

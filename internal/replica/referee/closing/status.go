@@ -42,19 +42,21 @@ func (m *monitor) addMetrics(query *machine.MetricsQuery) {
 
 func (m *monitor) addProblem(replica *status.Replica) {
 	var startTime, closeTime time.Time
-	names, registry := make(map[string]bool), m.GetView().GetRegistry()
-	for _, closing := range m.pending {
+	registry := m.GetView().GetRegistry()
+	replica.ClosingKeys = make(map[string][]string)
+	for publicKey, closing := range m.pending {
 		if tenant := registry.FindTenantByKey(closing.Request.TenantKey); tenant != nil {
 			start, end := closing.EstimateDelay(m.Settings.ClosingDelay)
 			startTime, closeTime = status.GetEarlierTime(startTime, start), status.GetEarlierTime(closeTime, end)
-			names[tenant.Name] = true
+			replica.ClosingKeys[tenant.Name] = append(replica.ClosingKeys[tenant.Name], publicKey)
 		}
 	}
-	if len(names) > 0 {
+	if len(replica.ClosingKeys) > 0 {
 		replica.AddRecordedProblem(startTime, status.Notice,
 			"if a tenant did not ask for that, it runs `keyforge key reopen`, or administrators revoke its certificate",
 			"%s of %s %s closing; the earliest deadline is %s", protocol.FormatCount(len(m.pending), "vault", "vaults"),
-			protocol.FormatNames(slices.Sorted(maps.Keys(names))), protocol.SelectForm(len(m.pending), "is", "are"),
+			protocol.FormatNames(slices.Sorted(maps.Keys(replica.ClosingKeys))),
+			protocol.SelectForm(len(m.pending), "is", "are"),
 			closeTime.UTC().Format(time.RFC3339))
 	}
 }

@@ -49,6 +49,8 @@ type Replica struct {
 	Problems []Problem
 	// IsConnected covers the replicas and coordinators.
 	IsConnected map[signature.PublicKey]bool
+	// ClosingKeys holds, by tenant, the public keys of the vaults whose closing delay is running, in no order.
+	ClosingKeys map[string][]string
 	// ArchiveSize is the number of entries that a following archive has reported, or 0.
 	ArchiveSize uint64
 	// The remaining fields are set only on the leader.

@@ -10,6 +10,8 @@ const (
 	ScopeTenantRequests
 	ScopeEnrollments
 	ScopeRecoveries
+	ScopeKeyChanges
+	ScopeTenantChanges
 )
 
 // NewAuditPrefix returns the common prefix of the rows of a scope. name has fewer than 256 bytes.
