@@ -54,6 +54,8 @@ type Rules struct {
 	HasArchivists bool
 	// IndexesAuditEvents writes table.AuditIndex.
 	IndexesAuditEvents bool
+	// IndexesVaultChanges adds closings and redraws to that index.
+	IndexesVaultChanges bool
 	// RetainsRecords writes table.Retained.
 	RetainsRecords bool
 	// RecordsLossyRecoveries accepts record.RecoverReferee.
@@ -132,6 +134,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			ProvesOwners:                 since(protocol.Version4),
 			HasArchivists:                since(protocol.Version4),
 			IndexesAuditEvents:           since(protocol.Version4),
+			IndexesVaultChanges:          since(protocol.Version6),
 			RetainsRecords:               since(protocol.Version4),
 			RecordsLossyRecoveries:       between(protocol.Version4, protocol.Version5),
 			BindsExemptionsToRoot:        since(protocol.Version4),
