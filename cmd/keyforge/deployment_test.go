@@ -102,7 +102,7 @@ func checkRestoreOfDeployment(s *shell, commandLines []string, issued string) {
 		// The replicas are not ready before the recovery, so the script waits for their APIs instead.
 		startReplicas = `for machine in referee?; do keyforge up $machine >/dev/null & pids="$pids $!"; done
 			trap 'kill $pids; wait' EXIT; trap exit TERM
-			until keyforge status --timeout 2s --profile cluster/clients/alice.toml | grep -q 'referees  *5 of 5'; do
+			until grep -q 'referees  *5 of 5' < <(keyforge status --timeout 2s --profile cluster/clients/alice.toml); do
 				sleep 0.1
 			done
 			`
@@ -116,7 +116,8 @@ func checkRestoreOfDeployment(s *shell, commandLines []string, issued string) {
 	for _, commandLine := range commandLines[protocol.RefereeCount:] {
 		startOthers += commandLine + ` >/dev/null & pids="$pids $!"` + "\n"
 	}
-	if read := s.runScript(startOthers + startReplicas + fmt.Sprintf(`! %[1]s >&2
+	if read := s.runScript(startOthers + startReplicas + fmt.Sprintf(`if %[1]s >refusal 2>&1; then exit 1; fi
+		grep "lacks 1 signature" refusal >&2
 		keyforge admin approve recovery.json --profile cluster/clients/bob.toml >&2
 		%[1]s >&2
 		keyforge key get vault-1 --timeout 2m --profile cluster/clients/custody.toml`, recovery)); read != issued {

@@ -26,6 +26,8 @@ const (
 	repositoryRoot = "../.."
 	// testTimeout only ends a test that hangs.
 	testTimeout = 5 * time.Minute
+	// strictShellOptions precedes each shell script. These options ignore the failure of "! COMMAND".
+	strictShellOptions = "set -eo pipefail\n"
 )
 
 // programDirectory receives the programs of buildPrograms.
@@ -48,7 +50,8 @@ var buildPrograms = sync.OnceValue(func() error {
 	return nil
 })
 
-// shell runs command lines in a temporary directory, with the built programs on PATH.
+// shell runs command lines in a temporary directory, with the built programs on PATH. It is for the manual's shell
+// examples. Other tests use a scriptRunner.
 type shell struct {
 	*testing.T
 	directory string
@@ -78,7 +81,7 @@ func (s *shell) requireNoError(err error) {
 func (s *shell) newCommand(script string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(s.Context(), testTimeout)
 	s.Cleanup(cancel)
-	command := exec.CommandContext(ctx, "sh", "-ec", script)
+	command := exec.CommandContext(ctx, "bash", "-c", strictShellOptions+script)
 	command.Dir, command.Stderr = s.directory, new(bytes.Buffer)
 	command.Env = append(os.Environ(), "PATH="+programDirectory+":"+os.Getenv("PATH"), "TMPDIR="+s.directory,
 		"XDG_STATE_HOME="+s.directory)

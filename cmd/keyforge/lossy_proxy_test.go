@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -16,7 +17,11 @@ import (
 	"regexp"
 	"strings"
 	"sync/atomic"
+	"testing/iotest"
 
+	"google.golang.org/protobuf/proto"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
@@ -108,4 +113,23 @@ func (p *lossyProxy) newHandler(directory, endpoint string, replicaKey signature
 		}
 		forwarder.ServeHTTP(response, request)
 	}
+}
+
+// keyFilePrefixSize exceeds one chunk of the stream, and is less than the file of one generation.
+const keyFilePrefixSize = 40 << 10
+
+func truncateBody(body io.ReadCloser) io.ReadCloser {
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(io.LimitReader(body, keyFilePrefixSize), iotest.ErrReader(io.ErrUnexpectedEOF)), body}
+}
+
+func isLocalStatusRequest(request *http.Request) bool {
+	if request.URL.Path != keyforgev1.KeyforgeServiceGetStatusProcedure {
+		return false
+	}
+	body, _ := io.ReadAll(request.Body) // The caller may have canceled the request.
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	return bytes.HasSuffix(body, protocoltest.Require(proto.Marshal(&keyforgev1.GetStatusRequest{Local: true})))
 }

@@ -14,44 +14,23 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
 )
 
-func TestChangeOfAdministratorsVoidsUnsubmittedProposals(t *testing.T) {
-	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
-	s.writeJoinRequest("joiner")
-	s.runScript(enrollmentPrelude + `keyforge admin revoke-tenant custody --output revocation.json
-		keyforge admin admit joiner.json --output admission.json
-		keyforge admin add-auditor auditor second.crt --output submitted.json
-		keyforge admin submit submitted.json
-		keyforge credentials create dana
-		keyforge admin change-administrators --add dana=dana.crt
-		for command in submit approve; do for file in revocation.json admission.json; do
-			expect_failure "administrators have changed" admin $command $file
-		done; done
-		keyforge admin submit submitted.json
-		keyforge key create vault --profile first.toml
-		keyforge admin admit joiner.json --output renewed.json
-		keyforge admin submit renewed.json | grep "ledger index"
-		keyforge admin change-administrators --remove dana
-		keyforge admin submit renewed.json | grep "already in effect"`)
-}
-
 func TestAPIRefusesSignaturesFromBeforeAChangeOfAdministrators(t *testing.T) {
-	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
-	directory := filepath.Join(s.directory, "cluster")
+	r := newScriptRunner(t)
+	defer r.stopCluster()
+	r.runText(t, "start-cluster --coordinators 1")
+	directory := filepath.Join(r.directory, "cluster")
 	settings := protocoltest.Require(client.LoadProfile(filepath.Join(directory, "client.toml")))
 	administrator := protocoltest.Require(client.New(settings))
 	defer administrator.Close()
 	requireResult := func(name, expectedError string) {
 		t.Helper()
 		var proposal administration.Proposal
-		s.requireNoError(json.Unmarshal(protocoltest.Require(os.ReadFile(filepath.Join(directory, name))), &proposal))
+		r.requireNoError(json.Unmarshal(protocoltest.Require(os.ReadFile(filepath.Join(directory, name))), &proposal))
 		_, err := administrator.SubmitAdminAction(t.Context(), proposal.Changes[0].Encode())
 		if (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("the submission of %s returned %v, expected error %q", name, err, expectedError)
@@ -64,15 +43,15 @@ func TestAPIRefusesSignaturesFromBeforeAChangeOfAdministrators(t *testing.T) {
 			Expiry: record.NewTimestamp(time.Now().Add(time.Hour))}
 		proposal := administration.NewProposal(protocoltest.Require(config.LoadGenesis(profile.Genesis)),
 			[]*administration.Change{administration.NewAction(action)})
-		s.requireNoError(proposal.Approve(protocoltest.Require(identity.ReadPrivateKey(profile.PrivateKey))))
-		s.requireNoError(os.WriteFile(filepath.Join(directory, name), protocoltest.Require(proposal.Encode()), 0o600))
+		r.requireNoError(proposal.Approve(protocoltest.Require(identity.ReadPrivateKey(profile.PrivateKey))))
+		r.requireNoError(os.WriteFile(filepath.Join(directory, name), protocoltest.Require(proposal.Encode()), 0o600))
 	}
 	writeUnboundProposal("submitted")
 	writeUnboundProposal("unbound")
 	requireResult("submitted", "")
-	s.writeJoinRequest("joiner")
-	s.runScript(shellFunctions + `keyforge admin admit joiner.json --output genesis-admission
-		create_profile dana
+	r.runText(t, `create-join-request joiner
+		keyforge admin admit joiner.json --output genesis-admission
+		create-profile dana
 		keyforge admin change-administrators --add dana=dana.crt
 		keyforge admin admit joiner.json --output earlier-admission
 		keyforge credentials create erin
@@ -83,29 +62,8 @@ func TestAPIRefusesSignaturesFromBeforeAChangeOfAdministrators(t *testing.T) {
 		requireResult(name, "administrators have changed")
 	}
 	requireResult("submitted", "")
-	s.runScript(shellFunctions + `keyforge admin submit current-admission | grep "ledger index"
+	r.runText(t, `keyforge admin submit current-admission
+		stdout 'ledger index'
 		keyforge admin change-administrators --remove dana`)
 	requireResult("current-admission", "")
-}
-
-func TestRevokedKeyGetsNoOtherRole(t *testing.T) {
-	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 1")()
-	s.runScript(enrollmentPrelude + `keyforge admin revoke-tenant custody
-		keyforge admin add-auditor auditor second.crt
-		keyforge admin revoke-auditor auditor
-		for name in first second; do expect_failure "is revoked" admin change-administrators --add $name=$name.crt; done
-		keyforge admin revoke-tenant admin
-		keyforge credentials create former
-		keyforge admin change-administrators --add former=former.crt
-		keyforge admin change-administrators --remove former
-		for role in auditor archivist tenant; do
-			expect_failure "removed administrator" admin add-$role former former.crt
-		done`)
-}
-
-// writeJoinRequest writes cluster/NAME.json.
-func (s *shell) writeJoinRequest(name string) {
-	content := protocoltest.Require(json.Marshal(protocol.NewJoinRequest(name, name, protocoltest.NewKey(name))))
-	s.requireNoError(os.WriteFile(filepath.Join(s.directory, "cluster", name+".json"), content, 0o600))
 }
