@@ -45,6 +45,12 @@ var digestsByArchive = map[string]storedLedgerDigests{
 	"v4/cluster.zip.zst": {87, "40822f087c5203d9a7adb1fe53d8552207a0132799b63905d9e1870272954232",
 		"a68a3e4aab27f1d13e4000385a2670831d6c1eb351489e6b6a9ca0ab1f14f091",
 		"33dcda2398d7e958aa321b5f3787a2d66b9f1323c802f1e1f76e1e5c29956713"},
+	"v5/cluster.zip.zst":      {},
+	"v5/interrupted.zip.zst":  {},
+	"v5/one-recovery.zip.zst": {},
+	"v5/two-recoveries.zip.zst": {144, "4fdf929225e4718522fa038c869ac3cf223cb95c81a8ad0f401fda79ad5160c4",
+		"6befb18b89968a640edabe741f5176fb26b890ae6e042b023d523b7a0fe5ea0b",
+		"214d4d54fa79349e5e108920056a7f8964c69ce83ddde3d850f5eacbaa978e7e"},
 }
 
 // extractReplica returns a directory with the files of referee-1, and the genesis.
