@@ -97,7 +97,7 @@ func (c *Checker) verifyEntries(
 		}
 	}
 	counters, report := view.Counters, r.report
-	report.requiresCertification = view.HasVersion3Rules()
+	report.requiresCertification = view.Rules.RequiresVerifications
 	report.authority = view.GetAuthority()
 	report.KeyCount, report.ReshareCount = counters.Keys, counters.Reshares
 	report.UnanimousSessionCount, report.DisputedSessionCount = counters.UnanimousSessions, counters.DisputedSessions

@@ -191,7 +191,8 @@ type KeyforgeServiceClient interface {
 	ValidateRecovery(context.Context, *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
-	// Lets the caller's tenant create keys again after a restore from a backup. Otherwise it has no effect.
+	// Ends the suspension of the caller's tenant after a recovery with a loss. Otherwise it has no effect.
+	// Without a valid signature, it fails with REASON_CREATES_SUSPENDED and says whose is needed.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 }
 
@@ -764,7 +765,8 @@ type KeyforgeServiceHandler interface {
 	ValidateRecovery(context.Context, *ValidateRecoveryRequest) (*ValidateRecoveryResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
-	// Lets the caller's tenant create keys again after a restore from a backup. Otherwise it has no effect.
+	// Ends the suspension of the caller's tenant after a recovery with a loss. Otherwise it has no effect.
+	// Without a valid signature, it fails with REASON_CREATES_SUSPENDED and says whose is needed.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 }
 

@@ -2470,7 +2470,7 @@ type AcceptLossRequest struct {
 	// The restored ledger that the tenant has compared with its records.
 	LedgerSize uint64 `protobuf:"varint,1,opt,name=ledger_size,json=ledgerSize,proto3" json:"ledger_size,omitempty"`
 	LedgerRoot []byte `protobuf:"bytes,2,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
-	// By the key of the caller's certificate, as in record 60 (docs/formats.md).
+	// By the tenant's recovery key, as in record 62 (docs/formats.md).
 	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -49,7 +49,7 @@ const (
 	Reason_REASON_DISK_FULL Reason = 13
 	// The ledger is shorter than the caller's pinned checkpoint.
 	Reason_REASON_LEDGER_BEHIND Reason = 14
-	// A disaster recovery suspends the tenant's creates until it calls AcceptLoss.
+	// A disaster recovery suspends the tenant's creates, signatures, exports and closings until AcceptLoss.
 	Reason_REASON_CREATES_SUSPENDED Reason = 15
 )
 
@@ -446,7 +446,7 @@ type GetStatusResponse struct {
 	// Name of the leader. Empty if there is none.
 	Leader string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	// The cluster can issue keys now. For a tenant that is not an administrator, its creates are not suspended either.
+	// The cluster can issue keys now. For a tenant that is not an administrator, it is not suspended either.
 	Ready bool `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Conditions that need attention, most severe first.
 	Problems        []*Problem `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`

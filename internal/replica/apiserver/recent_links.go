@@ -28,7 +28,8 @@ func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bo
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.recovery != recovery {
-		x.recovery, x.nextIndex, x.hasLink = recovery, recovery.Index, make(map[string]bool)
+		// A link from before protocol version 6 does not say whether an operator returned it.
+		x.recovery, x.nextIndex, x.hasLink = recovery, view.GetWitnessBaseSize(), make(map[string]bool)
 	}
 	var readErr error
 	scanErr := view.ScanRetainedEntries(x.nextIndex, func(retained *state.RetainedEntry) bool {
@@ -37,7 +38,7 @@ func (x *recentLinkIndex) precedesRecovery(view *ledger.View, tenant string) (bo
 			return false
 		}
 		// A returned link does not count, because another operator may still return a higher one.
-		if body, isLink := entry.Body.(*record.ExtendChain); isLink && !state.IsReturnedLinkTime(entry.Time) {
+		if body, isLink := entry.Body.(*record.ExtendChain); isLink && !body.IsReturned {
 			x.hasLink[body.Chain.Root.Tenant] = true
 		}
 		x.nextIndex = retained.Index + 1

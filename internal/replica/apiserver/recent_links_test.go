@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -53,7 +52,8 @@ func TestConfirmationOutranksALinkThatAnOperatorReturned(t *testing.T) {
 		s.fixture.CommitAction(ledgertest.NewRecovery(s.fixture.GetView(), 5, true))
 		view, key := s.fixture.GetView(), deriveSigner("returned")
 		link := ledgertest.NewLink(view, "alice", key)
-		s.fixture.CommitCommand(state.NewReturnedLinkCommand(ledgertest.Now, link))
+		link.IsReturned = true
+		s.fixture.CommitBody(link)
 		status := protocoltest.Require(s.connectClient(t, "alice", s.endpoints[0]).ReplaceSpendingKey(t.Context(),
 			key.Public(), ledgertest.GetRecoveryKey("alice")))
 		if sequence := link.Chain.Latest.Sequence; status.GetLinkSequence() <= sequence {

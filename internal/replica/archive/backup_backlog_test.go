@@ -1,7 +1,6 @@
 package archive_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
@@ -10,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // requireNeedsBackup asks a new archive, because an archiver decides on its own copy of the ledger.
@@ -27,34 +25,19 @@ func (l disputedLedger) requireNeedsBackup(t *testing.T, expected bool) {
 	}
 }
 
-func TestDataThatWaitsForABackupCausesOneWithoutARotation(t *testing.T) {
-	for name, test := range map[string]struct {
-		limit        int
-		commitRecord func(l disputedLedger, number int)
-	}{
-		"releases": {256, func(l disputedLedger, _ int) {
-			session := l.OpenSession("vault", group.Ed25519)
-			keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-			l.CommitIssue(session, keyRecord, recovery)
-		}},
-		"retained records": {1024, func(l disputedLedger, number int) {
-			l.CommitAction(&record.AddAuditor{Party: ledgertest.NewParty(fmt.Sprint("auditor-", number))})
-		}},
-		"verdict": {1, func(l disputedLedger, _ int) {
-			l.CommitBody(ledgertest.NewEquivocation(l.OpenSession("other", group.Ed25519), 1))
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			l := newDisputedLedger(protocol.Version5)
-			for number := range test.limit - 1 {
-				test.commitRecord(l, number)
-			}
-			l.requireNeedsBackup(t, false)
-			test.commitRecord(l, test.limit)
-			l.requireNeedsBackup(t, true)
-			l.CommitBody(ledgertest.NewBackup(l.GetView()))
-			l.requireNeedsBackup(t, false)
-		})
+func TestReleasedRecoveryDataCausesABackupWithoutARotation(t *testing.T) {
+	l := newDisputedLedger(protocol.Version6)
+	commitRelease := func() {
+		session := l.OpenSession("vault", group.Ed25519)
+		keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
+		l.CommitIssue(session, keyRecord, recovery)
 	}
+	for range 255 {
+		commitRelease()
+	}
+	l.requireNeedsBackup(t, false)
+	commitRelease()
+	l.requireNeedsBackup(t, true)
+	l.CommitBody(ledgertest.NewBackup(l.GetView()))
+	l.requireNeedsBackup(t, false)
 }

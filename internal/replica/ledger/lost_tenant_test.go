@@ -22,7 +22,7 @@ func TestTenantThatARecoveryMayHaveLostIsSuspendedWhenItIsAdded(t *testing.T) {
 				recovery.Size = f.GetView().Size
 			}
 			if test.hasOverride {
-				recovery.SetAcceptedResponseCount(2)
+				recovery.Overrides = []string{"erased-secrets=accepted", "responses=2"}
 			}
 			f.CommitBody(f.SignAction(recovery))
 			requireEqual(t, "the reload error", f.Reload(), nil)

@@ -11,8 +11,8 @@ import (
 func TestSelectionOfVersion4IsPermanent(t *testing.T) {
 	f := newFixture(4, 4, 3)
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
-	requireEqual(t, "version 4 rules at version 3", f.GetView().HasVersion4Rules(), false)
+	requireEqual(t, "version 4 rules at version 3", f.GetView().Rules.PinsKeys, false)
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version4}))
-	requireEqual(t, "version 4 rules at version 4", f.GetView().HasVersion4Rules(), true)
+	requireEqual(t, "version 4 rules at version 4", f.GetView().Rules.PinsKeys, true)
 	f.requireRejection(t, f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}), state.ErrInvalid)
 }

@@ -18,7 +18,7 @@ func (f *spendingFixture) commitRecovery(restartTerm uint64) {
 
 func TestOnlyALaterLossyRecoveryIsARecord(t *testing.T) {
 	f := newSpendingFixture(t, protocol.Version4)
-	f.requireRejected(f.SignAction(&record.RecoverReferee{Intact: []string{"a", "b", "c"}}), "accepts a loss")
+	f.requireRejected(f.SignAction(&record.RecoverReferee{Overrides: []string{"a", "b", "c"}}), "accepts a loss")
 	size := f.GetView().Size
 	f.commitRecovery(5)
 	requireEqual(t, "the restored size", f.GetView().GetLatestRecovery().Size, size)

@@ -3,7 +3,6 @@ package record
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -86,56 +85,6 @@ func (r *RevokeAuditor) Transcode(c *wire.Codec) { c.String(&r.Name, protocol.Ma
 
 // Describe implements Action.
 func (r *RevokeAuditor) Describe() string { return "revoked auditor " + r.Name }
-
-// RecoverReferee is the lossy recovery of protocol versions 4 and 5. RecoverLedger replaces it.
-type RecoverReferee struct {
-	// Intact names the replicas whose disks have lost no write. If RestartTerm is set, it names none. It also
-	// holds the arguments of AddOverride.
-	Intact []string
-	// RestartTerm is the Raft term from which replicas continue after a restore from a backup.
-	RestartTerm uint64
-	// Nonces holds the current recovery nonce of each addressed replica, so that the authorization cannot be replayed.
-	Nonces []uint64
-	// Size and Root name the ledger from which the replicas continue. They are encoded only if RestartTerm is set.
-	Size uint64
-	Root protocol.Digest
-}
-
-// Transcode implements wire.Value.
-func (r *RecoverReferee) Transcode(c *wire.Codec) {
-	wire.ListFunc(c, &r.Intact, protocol.RefereeCount, func(name *string, c *wire.Codec) {
-		c.String(name, protocol.MaxNameSize)
-	})
-	wire.Uint(c, &r.RestartTerm)
-	wire.UintList(c, &r.Nonces, protocol.RefereeCount)
-	if r.RestartTerm != 0 {
-		wire.Uint(c, &r.Size)
-		c.Fixed(r.Root[:])
-	}
-}
-
-// Describe implements Action.
-func (r *RecoverReferee) Describe() string {
-	if r.RestartTerm != 0 {
-		description := fmt.Sprintf("let the referee continue from the %d ledger entries with root %s, and accepted the "+
-			"loss of all later records", r.Size, r.Root)
-		if count, hasOverride := r.GetAcceptedResponseCount(); hasOverride {
-			description += fmt.Sprintf("; with the responses of only %s, they also accepted that revoked certificates, "+
-				"replaced spending, node and VRF keys, and removed administrators and operators may return, although their "+
-				"removal was confirmed", protocol.FormatCount(count, "operator", "operators"))
-		}
-		if slices.Contains(r.Intact, ErasedSecretsOverride) {
-			description += "; they also accepted that this ledger may lack the latest recorded backup, and that its keys " +
-				"may never sign, because operators have erased their secrets"
-		}
-		return description
-	}
-	description := "let the referee continue from the intact disks of " + strings.Join(r.ListIntactReplicas(), ", ")
-	if slices.Contains(r.Intact, LostEntriesOverride) {
-		description += ", and accepted the loss of any keys and records that operators have seen and those disks lack"
-	}
-	return description
-}
 
 // CanExpire reports whether Expiry applies.
 func (s *SignedAction) CanExpire() bool {

@@ -43,6 +43,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	51: (*AdvanceClosing)(nil),
 	52: (*approvedClosing)(nil),
 
+	53: (*returnedLink)(nil),
 	60: (*AcceptLoss)(nil),
 	61: (*limitedBackup)(nil),
 	62: (*SignedResumption)(nil),

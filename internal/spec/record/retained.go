@@ -5,9 +5,9 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 )
 
-// IsReinstated reports whether the ledger lists body among the rare records that operators copy, from protocol version
+// IsRetained reports whether the ledger lists body among the rare records that operators copy, from protocol version
 // 4. The result for a kind never changes, because the rows of stored ledgers depend on it.
-func IsReinstated(body Body) bool {
+func IsRetained(body Body) bool {
 	switch body := body.(type) {
 	case *SignedAction, *Admit, *Convict, *ConvictSigner, *Enroll, *ExtendChain, *CancelEnrollment, *AdvanceEnrollment:
 		return true
@@ -17,14 +17,6 @@ func IsReinstated(body Body) bool {
 		return body.ClosesVault()
 	}
 	return false
-}
-
-// GetClosedKey returns the public key of the vault that body closes permanently, or nil.
-func GetClosedKey(body Body) []byte {
-	if advance, isAdvance := body.(*AdvanceClosing); isAdvance && advance.ClosesVault() {
-		return advance.PublicKey
-	}
-	return nil
 }
 
 // ComputeEntryDigest identifies an encoded Record independently of its ledger index.

@@ -72,9 +72,12 @@ func (e *Enroll) Transcode(c *wire.Codec) {
 // ExtendChain replaces the spending key of a tenant with a credential chain. It verifies without a ledger.
 type ExtendChain struct {
 	Chain protocol.CredentialChain
+	// IsReturned is set if an operator has returned the link after a lossy recovery, from protocol version 6. Nobody
+	// signs it.
+	IsReturned bool
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits IsReturned.
 func (e *ExtendChain) Transcode(c *wire.Codec) { e.Chain.Transcode(c) }
 
 // CancelEnrollment discards a pending credential.

@@ -29,6 +29,8 @@ func selectVariant(body Body) Body {
 		return chooseBody(body.Approval != nil, (*approvedClosing)(body), body)
 	case *RequestRedraw:
 		return chooseBody(body.Approval != nil, (*approvedRedraw)(body), body)
+	case *ExtendChain:
+		return chooseBody(body.IsReturned, (*returnedLink)(body), body)
 	case *Backup:
 		return chooseBody(body.Counted != nil, (*limitedBackup)(body), body)
 	}
@@ -57,6 +59,7 @@ type (
 	approvedClosing RequestClosing
 	approvedRedraw  RequestRedraw
 	limitedBackup   Backup
+	returnedLink    ExtendChain
 )
 
 func (i *verifiedIssue) getBase() Body   { return (*Issue)(i) }
@@ -67,6 +70,7 @@ func (r *openedRequest) getBase() Body   { return (*SpendingRequest)(r) }
 func (r *approvedClosing) getBase() Body { return (*RequestClosing)(r) }
 func (r *approvedRedraw) getBase() Body  { return (*RequestRedraw)(r) }
 func (b *limitedBackup) getBase() Body   { return (*Backup)(b) }
+func (e *returnedLink) getBase() Body    { return (*ExtendChain)(e) }
 
 // Transcode implements wire.Value.
 func (o *pinnedOpen) Transcode(c *wire.Codec) {
@@ -108,4 +112,12 @@ func (r *approvedRedraw) Transcode(c *wire.Codec) {
 func (b *limitedBackup) Transcode(c *wire.Codec) {
 	b.getBase().Transcode(c)
 	transcodeRequired(c, &b.Counted)
+}
+
+// Transcode implements wire.Value.
+func (e *returnedLink) Transcode(c *wire.Codec) {
+	e.getBase().Transcode(c)
+	if c.IsDecoding() {
+		e.IsReturned = true
+	}
 }

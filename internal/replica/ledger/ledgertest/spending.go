@@ -28,7 +28,7 @@ func SignDigest(signer crypto.Signer, digest protocol.Digest) *protocol.Spending
 // From protocol version 4 it starts a credential chain, which only NewLink changes.
 func NewEnroll(view *ledger.View, tenant string, identity, credential, predecessor crypto.Signer) *record.Enroll {
 	var recoveryKey protocol.SpendingKey
-	if view.HasVersion4Rules() {
+	if view.Rules.PinsKeys {
 		recoveryKey = EncodeKey(GetRecoveryKey(tenant))
 	}
 	return NewEnrollWithRecoveryKey(view, tenant, identity, credential, predecessor, recoveryKey)

@@ -19,7 +19,7 @@ func IsIdempotentAction(body record.Body) bool {
 }
 
 // IsRedundantAction reports whether command is a valid action whose permanent effect the ledger has from other actions.
-// CheckCommand accepts it, because a recovery reinstates such records.
+// CheckCommand accepts it, because stored ledgers hold such records.
 func (v *View) IsRedundantAction(command *state.Command) (isRedundant bool, err error) {
 	signed, isAction := command.Body.(*record.SignedAction)
 	if !isAction || !v.Rules.ForbidsDowngrades {

@@ -29,11 +29,7 @@ type Command struct {
 
 // NewCommand returns a command for body, with the proposer's current time.
 func NewCommand(now time.Time, body record.Body) *Command {
-	recordTime := record.NewTimestamp(now)
-	if _, isLink := body.(*record.ExtendChain); isLink && IsReturnedLinkTime(recordTime) {
-		recordTime++
-	}
-	return &Command{Record: record.Record{Time: recordTime, Body: body}}
+	return &Command{Record: record.Record{Time: record.NewTimestamp(now), Body: body}}
 }
 
 // Transcode implements wire.Value.

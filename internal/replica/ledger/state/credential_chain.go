@@ -36,6 +36,9 @@ func checkTenantSigningKey(view *View, tenant string, key protocol.SpendingKey) 
 
 // prepareExtendChain needs no certificate: the recovery key outranks all of them.
 func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
+	if e.IsReturned && !view.Rules.MarksReturnedLinks {
+		return nil, newRejection(ErrInvalid, "a returned link needs protocol version 6")
+	}
 	root := &e.Chain.Root
 	enrollment, err := view.loadEnrollment(root.Tenant)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 // responses, or from before protocol version 4.
 func prepareCreateSuspension(view *View, r *record.RecoverReferee) (mutation, error) {
 	_, hasOverride := r.GetAcceptedResponseCount()
-	hasGap, err := view.HasRetentionGapAt(r.Size)
+	hasGap, err := view.hasRetentionGapAt(r.Size)
 	return func(t *transaction) {
 		if !view.Rules.SuspendsCreates {
 			return
@@ -47,4 +47,15 @@ func prepareAcceptLoss(view *View, a *record.AcceptLoss) (mutation, error) {
 		err = view.requirePrefix(a.Size, a.Root, "repeat `keyforge key reconcile`")
 	}
 	return func(t *transaction) { t.writer.Delete(newSuspensionKey(tenant.Name)) }, err
+}
+
+// hasRetentionGapAt reports whether a backup of backupSize entries predates the selection of protocol version 4.
+func (v *View) hasRetentionGapAt(backupSize uint64) (hasGap bool, err error) {
+	if !GetRules(v.Genesis.ProtocolVersion).RetainsRecords {
+		err = v.ScanRetainedEntries(0, func(selection *RetainedEntry) bool {
+			hasGap = backupSize <= selection.Index
+			return false
+		})
+	}
+	return hasGap, err
 }

@@ -44,54 +44,10 @@ func (v *View) ScanRetainedEntries(startIndex uint64, visit func(*RetainedEntry)
 		visit)
 }
 
-// IsQuorumMember reports whether the operator belongs to the pool of protocol.Genesis.ComputePoolQuorum. An admitted
-// operator joins it with its first epoch, because it may start long after its admission.
+// IsQuorumMember reports whether the operator counts toward a majority of the pool. An admitted operator does from its
+// first epoch, because it may start long after its admission.
 func (o *Operator) IsQuorumMember(genesis *protocol.Genesis) bool {
 	return o.IsDrawable() || o.Status == StatusActive && int(o.ID) < len(genesis.Operators)
-}
-
-// FindJoinIndex returns the ledger index at which operator became a quorum member. It returns 0 if operator is none,
-// or has been one since before the first retained record.
-func (v *View) FindJoinIndex(operator *Operator) (uint64, error) {
-	if !operator.IsDrawable() || int(operator.ID) < len(v.Genesis.Operators) {
-		return 0, nil
-	}
-	var first protocol.EpochKeys
-	err := table.ScanRows(v.Rows, newEpochKey(record.EpochID{Operator: operator.ID}),
-		newEpochKey(record.EpochID{Operator: operator.ID + 1}), func(row *epochRow) bool {
-			first = cloneEpochKeys(row.Keys)
-			return false
-		})
-	if err != nil {
-		return 0, err
-	}
-	canonicalKeys, err := first.ListCanonicalKeys()
-	if err != nil {
-		return 0, err
-	}
-	var registrationIndex table.IndexRow
-	if _, err := v.Rows.FindRow(table.EpochKeys.NewKey(canonicalKeys[0]), &registrationIndex); err != nil {
-		return 0, err
-	}
-	var joinIndex uint64
-	err = v.ScanRetainedEntries(0, func(earliest *RetainedEntry) bool {
-		if earliest.Index <= uint64(registrationIndex) {
-			joinIndex = uint64(registrationIndex)
-		}
-		return false
-	})
-	return joinIndex, err
-}
-
-// HasRetentionGapAt is HasRetentionGap for a backup of backupSize entries.
-func (v *View) HasRetentionGapAt(backupSize uint64) (hasGap bool, err error) {
-	if !GetRules(v.Genesis.ProtocolVersion).RetainsRecords {
-		err = v.ScanRetainedEntries(0, func(selection *RetainedEntry) bool {
-			hasGap = backupSize <= selection.Index
-			return false
-		})
-	}
-	return hasGap, err
 }
 
 func (v *View) isRetained(body record.Body) bool {
@@ -101,7 +57,7 @@ func (v *View) isRetained(body record.Body) bool {
 		return false
 	}
 	_, isBackup := body.(*record.Backup)
-	return v.Rules.RetainsRecords && (isBackup || record.IsReinstated(body))
+	return v.Rules.RetainsRecords && (isBackup || record.IsRetained(body))
 }
 
 // indexRetainedEntry follows the record's mutation, so that the selection of version 4 is retained too.

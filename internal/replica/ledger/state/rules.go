@@ -103,6 +103,8 @@ type Rules struct {
 	ReplacesFutureTimes bool
 	// SuspendsTenants replaces record.AcceptLoss with record.ResumeTenant.
 	SuspendsTenants bool
+	// MarksReturnedLinks accepts record.ExtendChain.IsReturned.
+	MarksReturnedLinks bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
@@ -160,6 +162,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 
 			ReplacesFutureTimes: since(protocol.Version6),
 			SuspendsTenants:     since(protocol.Version6),
+			MarksReturnedLinks:  since(protocol.Version6),
 		}
 	}
 	return rules

@@ -39,7 +39,7 @@ func checkActionBinding(view *View, signed *record.SignedAction) error {
 }
 
 // CheckSubmissionBinding refuses a new admission or action whose signatures may precede the latest change of the
-// administrators, if no authority's number shows that. CheckCommand does not, because a recovery reinstates such
+// administrators, if no authority's number shows that. CheckCommand does not, because stored ledgers hold such
 // records.
 func (v *View) CheckSubmissionBinding(submission *record.Submission) error {
 	const advice = "write a new proposal with the current `keyforge admin`"

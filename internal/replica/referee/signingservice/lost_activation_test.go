@@ -115,14 +115,3 @@ func TestRepairDoesNotWaitForTheRetentionOfTheActivation(t *testing.T) {
 		return f.GetKey(f.Leader, "vault").Session.Generation > 0
 	})
 }
-
-func TestActivationNeedsARecordedBackup(t *testing.T) {
-	f, _ := startWithUnretainedActivation(t)
-	for _, expected := range []bool{true, false} {
-		actual := protocoltest.Require(f.Leader.GetView().NeedsBackup(f.Genesis.Administrators[0].Key))
-		if actual != expected {
-			t.Fatalf("NeedsBackup returned %t, expected %t", actual, expected)
-		}
-		f.TakeBackup()
-	}
-}

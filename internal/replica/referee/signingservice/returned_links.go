@@ -74,8 +74,8 @@ func (c *linkCollector) handleReport(from machine.Peer, report *message.LinkRepo
 }
 
 func (c *linkCollector) proposeLink(from machine.Peer, root protocol.ChainRoot, reported message.ReportedLink) {
-	command := state.NewReturnedLinkCommand(c.WallClock(),
-		&record.ExtendChain{Chain: protocol.CredentialChain{Root: root, Latest: &reported.Link}})
+	command := c.NewCommand(&record.ExtendChain{Chain: protocol.CredentialChain{Root: root, Latest: &reported.Link},
+		IsReturned: true})
 	c.CheckAndPropose(command, func(index uint64, err error) {
 		if err == nil {
 			c.Logger.Warn("reinstated a lost replacement of a spending key", "tenant", root.Tenant, "ledger_index", index)
