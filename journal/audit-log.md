@@ -53,3 +53,9 @@ tenant's 1.0 s. Of the other new commands, the first archive (25 s, of which the
 `key list --chain` (20 s) were the slowest. The listing fetched and verified a page, and only then derived its addresses.
 Reading the next page meanwhile took 3,000 keys from 2.15, 2.02 and 2.20 s to 1.76, 1.80 and 1.90 s on an idle machine,
 and showed no gain on a busy one. Verification, at 6 ms of CPU time per key, remains. The archive was left as it is.
+
+## Closings and redraws
+
+The first index omitted them, and its rows must not change for stored ledgers. Indexing everything again at version 6 would have slowed every listing until the end of that pass, and scanning the earlier entries would have stayed slow for good. So they have their own indexed prefix, which grows by 128 entries with each record.
+
+They need a flag in the request, because an SDK refuses an event that it did not ask for. Their records name a certificate or only a key, so the SDK cannot verify their tenant. The checker reports them in a field of their own, which leaves `events` unchanged.

@@ -1,5 +1,7 @@
 # Replicas that lack a selected version
 
+The marker was [removed](ledger-split.md) once only one version ran.
+
 ## Problem
 
 The builds for versions 3 and 4 apply the selection of a version that they lack, and then apply later commands under their own rules. A replica that was down during an upgrade therefore [forked its ledger](bugs/old-replica-forks-at-version-4.md). Version 5 changes ledger rules again, and the released programs cannot be changed.

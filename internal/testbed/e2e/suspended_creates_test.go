@@ -16,7 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
-func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
+func TestSuspendedTenantNeitherCreatesNorSignsUntilItAcceptsTheLoss(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l := newLifecycle(ctx, t, c)
@@ -27,6 +27,11 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 	l.runClient("admin", "revoke-tenant", "revoked")
 	certificate, administratorProfile := l.createAdministrator("bob")
 	l.runClient("admin", "change-administrators", "--add", "bob="+certificate)
+	spendingKey := filepath.Join(t.TempDir(), "spending.key")
+	l.requireExitStatus(command.ExitSuccess, "", "spending-key", "create", spendingKey)
+	l.requireExitStatus(command.ExitSuccess, "", "spending-key", "enroll", spendingKey, "--profile", profile)
+	l.requireExitStatus(command.ExitSuccess, "", "key", "create", "kept", "--profile", profile)
+	sign := []string{"sign", "kept", "--message", "00", "--spending-key", spendingKey, "--profile", profile}
 	directory, vaultPath := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "vaults")
 	requireNoError(t, os.WriteFile(vaultPath, []byte("new-1\nnew-2\nnew-3\n"), 0o600))
 	l.runClient("referee", "backup", "--output", directory)
@@ -37,7 +42,7 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 		return err
 	})
 
-	const suspension = "creates of 3 tenants: acme, admin, tenant-1\n"
+	const suspension = "suspends 3 tenants: acme, admin, tenant-1\n"
 	l.requireExitStatus(command.ExitSuccess, suspension, "status", "--profile", administratorProfile)
 	requireClientOutput(t, ctx, c, command.ExitFailure, suspension, "status") // This administrator is the tenant admin.
 	for _, entry := range protocoltest.Require(c.Administrator.GetStatus(ctx)).GetTenants() {
@@ -45,18 +50,25 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 			t.Errorf("the tenant's status is %v, expected either revoked or suspended", entry)
 		}
 	}
-	l.requireExitStatus(command.ExitFailure, "suspends the creates of 1 tenant: acme\n", "status", "--profile", profile)
+	l.requireExitStatus(command.ExitFailure, "suspends 1 tenant: acme\n", "status", "--profile", profile)
 	bulkCreate := []string{"key", "create", "--file", vaultPath, "--profile", profile}
-	l.requireExitStatus(command.ExitFailure, "stopped after 0 of 3 vaults, at line 1: creates are suspended",
+	l.requireExitStatus(command.ExitFailure, "stopped after 0 of 3 vaults, at line 1: the tenant is suspended",
 		bulkCreate...)
 	tenant := protocoltest.Require(client.Open(profile))
 	defer tenant.Close()
-	if _, err := tenant.CreateKey(ctx, "vault", client.CreateOptions{}); !errors.Is(err, client.ErrCreatesSuspended) ||
+	if _, err := tenant.CreateKey(ctx, "vault", client.CreateOptions{}); !errors.Is(err, client.ErrTenantSuspended) ||
 		errors.Is(err, client.ErrConflict) {
-		t.Fatalf("CreateKey returned %v, expected only ErrCreatesSuspended", err)
+		t.Fatalf("CreateKey returned %v, expected only ErrTenantSuspended", err)
 	}
 
+	l.requireExitStatus(command.ExitFailure, "the tenant is suspended", sign...)
+
 	acceptance, twinErrors := []string{"key", "reconcile", "--accept-loss", "--profile", profile}, make(chan error, 1)
+	l.requireExitStatus(command.ExitFailure, "pass that key in --recovery-key", acceptance...)
+	acceptance = append(acceptance, "--recovery-key", spendingKey+".recovery")
+	l.requireExitStatus(command.ExitFailure, "no recorded backup", acceptance...)
+	l.runClient("referee", "backup", "--output", filepath.Join(t.TempDir(), "archive"))
+	requireClientOutput(t, ctx, c, command.ExitFailure, "only recovery key", "admin", "resume-tenant", "acme")
 	go func() {
 		_, err := runProgram(ctx, programs.Keyforge, acceptance...)
 		twinErrors <- err
@@ -68,10 +80,13 @@ func TestStatusAndCreatesNameTheSuspension(t *testing.T) {
 		t.Fatalf("concurrent twins and a repeat have recorded %d acceptances, expected 1", count)
 	}
 	l.requireExitStatus(command.ExitSuccess, "new-3", bulkCreate...)
+	l.requireExitStatus(command.ExitSuccess, "", sign...)
 	l.requireExitStatus(command.ExitSuccess, "ready", "status", "--profile", profile)
-	requireClientOutput(t, ctx, c, command.ExitFailure, "suspends the creates of 2 tenants: admin, tenant-1\n", "status")
+	requireClientOutput(t, ctx, c, command.ExitFailure, "suspends 2 tenants: admin, tenant-1\n", "status")
+	requireClientOutput(t, ctx, c, command.ExitFailure, "admin resume-tenant admin", "key", "reconcile", "--accept-loss")
+	l.runClient("admin", "resume-tenant", "admin")
 	l.runClient("key", "reconcile", "--accept-loss")
-	requireClientOutput(t, ctx, c, command.ExitSuccess, "suspends the creates of 1 tenant: tenant-1\n", "status")
+	requireClientOutput(t, ctx, c, command.ExitSuccess, "suspends 1 tenant: tenant-1\n", "status")
 	if output := protocoltest.Require(tenant.GetStatus(ctx)).String(); strings.Contains(output, "suspends") {
 		t.Fatalf("the tenant's status is %s, expected no suspension", output)
 	}
@@ -82,7 +97,7 @@ func (l *lifecycle) countLossAcceptances() (count int) {
 	for range reader.Checkpoint.Size {
 		var decoded record.Record
 		requireNoError(l.T, wire.Decode(protocoltest.Require(reader.ReadEntry()), &decoded))
-		if _, isAcceptance := decoded.Body.(*record.AcceptLoss); isAcceptance {
+		if _, isAcceptance := decoded.Body.(*record.SignedResumption); isAcceptance {
 			count++
 		}
 	}

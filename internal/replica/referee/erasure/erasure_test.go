@@ -46,7 +46,7 @@ func TestBackupFromBeforeARotationStaysUsable(t *testing.T) {
 	c, backup := startRotatedCluster(t, nil)
 	requireDelay(c, "until a backup covers", "referee backup")
 	c.RestoreBackup(backup)
-	c.AcceptLoss()
+	c.AcceptLossAsAdministrators()
 	c.Loop.Advance(30 * time.Second)
 	requireDelay(c, "until a backup covers", "referee backup")
 	backup = c.TakeBackup()
