@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -8,13 +9,25 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-func (b fixtureBackend) WaitForCertification(context.Context, uint64) (*ledger.CertifiedLog, error) {
-	return ledgertest.CertifyView(b.GetView(), record.CertificationQuorum), nil
+var errTooFewWitnesses = refusal.New(refusal.TooFewOperators, "too few witnesses")
+
+func (b fixtureBackend) WaitForCertification(_ context.Context, size uint64) (*ledger.CertifiedLog, error) {
+	view := b.witnessedView.Load()
+	if view != nil && view.Size < size {
+		return nil, errTooFewWitnesses
+	}
+	return ledgertest.CertifyView(cmp.Or(view, b.GetView()), record.CertificationQuorum), nil
 }
 
-func (fixtureBackend) WaitForLedgerCertification(context.Context) error { return nil }
+func (b fixtureBackend) WaitForLedgerCertification(context.Context) error {
+	if view := b.witnessedView.Load(); view != nil && view.Size < b.GetView().Size {
+		return errTooFewWitnesses
+	}
+	return nil
+}
 
 func (b fixtureBackend) ApproveOwners(
 	_ context.Context, tenantKey signature.PublicKey, vaultIDs []string,

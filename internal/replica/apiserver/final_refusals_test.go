@@ -143,7 +143,7 @@ func TestStatusNamesItsReplicaAsLeaderOnlyAfterAReadBarrier(t *testing.T) {
 	s := startService(t)
 	alice := s.openClient(t, "alice", client.Config{Endpoints: s.endpoints[:1]})
 	for barrierErr, expectedLeader := range map[error]string{
-		nil: "referee-1", refusal.ErrRecoveryPending: "referee-1", errCutOff: "",
+		nil: "referee-1", refusal.AfterQuorum{Refusal: refusal.ErrRecoveryPending}: "referee-1", errCutOff: "",
 	} {
 		s.lagBehind(barrierErr)
 		status, err := alice.GetStatus(t.Context())

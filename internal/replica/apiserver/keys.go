@@ -355,6 +355,9 @@ func (s *server) checkKey(
 	if err != nil {
 		return nil, err
 	}
+	if _, err := s.provePrefix(ctx, view, vault.Generations[generation].IssueIndex+1, nil); err != nil {
+		return nil, err
+	}
 	session, err := view.GetSession(vault.Generations[generation].OpenIndex)
 	if err != nil {
 		return nil, err

@@ -33,7 +33,6 @@ var outputClasses = map[string]outputClass{
 	keyforgev1.KeyforgeServiceAuthorizeExportProcedure:    wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceBackUpRefereeProcedure:      wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceCancelEnrollmentProcedure:   wholeLedgerOutput,
-	keyforgev1.KeyforgeServiceCheckKeyProcedure:           wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceCloseKeyProcedure:           wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure:  wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceExportLedgerProcedure:       wholeLedgerOutput,
@@ -43,6 +42,7 @@ var outputClasses = map[string]outputClass{
 	keyforgev1.KeyforgeServiceReplaceSpendingKeyProcedure: wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceSubmitAdminActionProcedure:  wholeLedgerOutput,
 
+	keyforgev1.KeyforgeServiceCheckKeyProcedure:        recordOutput,
 	keyforgev1.KeyforgeServiceCreateKeyProcedure:       recordOutput,
 	keyforgev1.KeyforgeServiceExportEvidenceProcedure:  recordOutput,
 	keyforgev1.KeyforgeServiceExportKeyProcedure:       recordOutput,

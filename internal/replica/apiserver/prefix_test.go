@@ -46,7 +46,7 @@ func TestReadWaitsOnlyForTheCertificationOfItsKeysAndItsPin(t *testing.T) {
 	}{
 		{"certified", 0, certified.Size},
 		{"committed", 0, latest.Size},
-		{"absent", 0, certified.Size},
+		{"absent", 0, latest.Size},
 		{"certified", latest.Size, latest.Size},
 	} {
 		s.certifiedView.Store(nil)

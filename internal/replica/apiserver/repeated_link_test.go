@@ -12,7 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-func TestRepeatedLinkIsConfirmedOnlyWhileItIsTheHighestAndRetained(t *testing.T) {
+func TestRepeatedLinkIsConfirmedOnlyWhileItIsTheHighestAndCertified(t *testing.T) {
 	s, firstKey := startService(t), protocoltest.NewKey("first").GetSigner()
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
 	s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", protocoltest.NewKey("alice").GetSigner(),
@@ -28,11 +28,12 @@ func TestRepeatedLinkIsConfirmedOnlyWhileItIsTheHighestAndRetained(t *testing.T)
 	firstLink := protocol.ChainLink{SpendingKey: ledgertest.EncodeKey(firstKey)}
 	submitLink(firstLink, `"0"`)
 	extension := ledgertest.NewLink(s.fixture.GetView(), "alice", protocoltest.NewKey("second").GetSigner())
+	unextended := s.fixture.GetView()
 	s.fixture.CommitBody(extension)
 	link := *extension.Chain.Latest
 	submitLink(link, `"0"`)
 	submitLink(firstLink, "REASON_REJECTED")
 	submitLink(protocol.ChainLink{Sequence: link.Sequence, SpendingKey: link.SpendingKey}, "REASON_REJECTED")
-	s.isPoolUnreachable.Store(true)
-	submitLink(link, "not stored")
+	s.witnessedView.Store(unextended)
+	submitLink(link, "not certified yet")
 }

@@ -21,10 +21,10 @@ func TestRemovedAdministratorLearnsOnlyWhetherItsRemovalIsConfirmed(t *testing.T
 	}
 	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
 	removal := f.SignAction(ledgertest.NewAdministratorChange(f.GetView().GetAuthority(), "dana"))
+	s.witnessedView.Store(f.GetView())
 	f.CommitBody(removal)
-	s.isPoolUnreachable.Store(true)
-	submit(removedName, removal, "not stored")
-	s.isPoolUnreachable.Store(false)
+	submit(removedName, removal, "not certified yet")
+	s.witnessedView.Store(nil)
 	submit(removedName, removal, `"ledger_index":"0"`)
 
 	current := f.GetView().GetAuthority()

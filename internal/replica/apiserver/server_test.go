@@ -44,7 +44,9 @@ type service struct {
 	leadership atomic.Pointer[context.Context]
 	// isStalled keeps sessions open.
 	isStalled atomic.Bool
-	// isPoolUnreachable keeps operators from confirming retained records.
+	// witnessedView, if set, holds the only entries that become certified.
+	witnessedView atomic.Pointer[ledger.View]
+	// isPoolUnreachable keeps holders from proving their shares.
 	isPoolUnreachable    atomic.Bool
 	rejectsTenantRecords atomic.Bool
 	rowErrorCount        atomic.Int32

@@ -42,6 +42,7 @@ func TestCostlyRequestsOfEveryRoleAreMetered(t *testing.T) {
 	}{
 		{operator, new(message.EvidenceSubmission)}, {operator, new(message.LateHeader)}, {operator, new(message.Refusal)},
 		{operator, &message.ShareConfirmation{Sessions: make([]protocol.SessionID, 32)}},
+		{operator, new(message.ConsistencyRequest)}, {operator, new(message.LedgerSizeRequest)},
 		{coordinator, new(message.SigningEvidenceSubmission)},
 		{follower, new(message.EvidenceSubmission)}, {follower, new(message.ApprovalRequest)},
 	} {

@@ -30,6 +30,8 @@ type WitnessedPrefix struct {
 	End  segment.Boundary
 	// IsCurrent is set once the sender has passed the check after its start.
 	IsCurrent bool
+	// AwaitsWitnesses is set while the sender has sent a segment that is not witnessed. It affects only diagnoses.
+	AwaitsWitnesses bool
 	// RequiredSize asks the leader to have that many entries witnessed without delay.
 	RequiredSize uint64
 }
@@ -39,5 +41,6 @@ func (m *WitnessedPrefix) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Term)
 	m.End.Transcode(c)
 	c.Bool(&m.IsCurrent)
+	c.Bool(&m.AwaitsWitnesses)
 	wire.Uint(c, &m.RequiredSize)
 }

@@ -111,6 +111,7 @@ func Start(context *Context) {
 	machine.HandleEvent(context, func(machine.LeadershipChanged) {
 		c.signDueSizes()
 		c.signSize(c.getSignableSize())
+		c.sendUnsignedRoot()
 	})
 	machine.HandleEvent(context, c.handleConnect)
 	machine.HandleEvent(context, c.handleCommit)

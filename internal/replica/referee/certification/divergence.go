@@ -80,14 +80,17 @@ func (c *collector) compareRoot(signer int, claimed *claimedRoot) {
 	}
 }
 
-// repeatRoots asks the peers for their signatures of the largest signed size. It also sends the root of the entries
-// beyond it, which nobody signs if the witnesses are divided between two branches.
+// repeatRoots asks the peers for their signatures of the largest signed size, and for a comparison of the rest.
 func (c *collector) repeatRoots() {
-	own := c.signatures[c.ReplicaIndex]
-	if len(own) > 0 {
+	if own := c.signatures[c.ReplicaIndex]; len(own) > 0 {
 		sendToPeers(c.Context, own.repeatLargest())
 	}
-	if !c.hasSynced(c.syncedSize) || own.findSignature(c.syncedSize) != nil {
+	c.sendUnsignedRoot()
+}
+
+// sendUnsignedRoot has the peers compare the synced entries, which no replica signs on a branch without witnesses.
+func (c *collector) sendUnsignedRoot() {
+	if !c.hasSynced(c.syncedSize) || c.signatures[c.ReplicaIndex].findSignature(c.syncedSize) != nil {
 		return
 	}
 	checkpoint, err := c.GetView().ComputePrefixCheckpoint(c.syncedSize)

@@ -29,26 +29,34 @@ func (o *server) handleQuery(from machine.Peer, query *message.CertifiedOutcomeQ
 			return
 		}
 		view := o.GetView()
-		o.RequestCertification(view.GetSize(), record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+		size := view.GetSize()
+		if o.GetWitnessCondition().Shortage != nil { // Later entries must not withhold a certified outcome.
+			size = 1
+		}
+		o.RequestCertification(size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
 			if err != nil {
 				return
 			}
 			o.ServeQuery(from.Key, func() (message.Message, error) {
-				response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
-				return response, readCurrentClaim(&response.CertifiedOutcomes, view, log, query.PublicKey)
+				return answerQuery(view, log, query)
 			})
 		})
 	})
 }
 
-func readCurrentClaim(
-	result *message.CertifiedOutcomes, view Ledger, log *ledger.CertifiedLog, publicKey []byte,
-) error {
-	outcome, err := findCurrentOutcome(view, publicKey)
-	if outcome == nil {
-		return cmp.Or(err, proveClaims(result, log, nil))
+// answerQuery returns nil unless log covers the key's current outcome or, for an unknown key, all of view.
+func answerQuery(view Ledger, log *ledger.CertifiedLog, query *message.CertifiedOutcomeQuery) (message.Message, error) {
+	response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
+	outcome, err := findCurrentOutcome(view, query.PublicKey)
+	switch {
+	case err != nil:
+		return nil, err
+	case outcome == nil && log.GetSize() >= view.GetSize():
+		return response, proveClaims(&response.CertifiedOutcomes, log, nil)
+	case outcome == nil || outcome.LedgerIndex >= log.GetSize():
+		return nil, nil
 	}
 	claim, err := encodeClaim(view, outcome)
-	result.Claims = [][]byte{claim}
-	return cmp.Or(err, proveClaims(result, log, []uint64{outcome.LedgerIndex}))
+	response.Claims = [][]byte{claim}
+	return response, cmp.Or(err, proveClaims(&response.CertifiedOutcomes, log, []uint64{outcome.LedgerIndex}))
 }

@@ -268,6 +268,9 @@ func (o *server) startRead(sub *subscriber, s *stream, request *message.Certifie
 	if sub.hasClosedSessionAfter(request.After) {
 		size = min(size, max(sub.recent[len(sub.recent)-1].closeIndex+1, request.PinnedSize))
 	}
+	if o.GetWitnessCondition().Shortage != nil { // Later outcomes must not withhold the certified ones.
+		size = min(size, max(request.PinnedSize, request.After+1))
+	}
 	o.RequestCertification(size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
 		if err != nil || !slices.Contains(sub.streams, s) {
 			o.finishRead(sub, 0)

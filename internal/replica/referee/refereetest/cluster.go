@@ -151,6 +151,11 @@ func (c *Cluster) RestartReplica(n *referee.Node) *referee.Node {
 	n.Stop()
 	c.Loop.Advance(0) // Completes its offloaded writes.
 	c.startReplica(index)
+	var operators []protocol.Party
+	for _, admitted := range c.Replicas[index].GetView().Registry.Operators {
+		operators = append(operators, protocol.Party{Key: admitted.SigningKey})
+	}
+	c.connectNode(c.Genesis.Referees[index].Key, operators, c.Replicas[index])
 	return c.Replicas[index]
 }
 

@@ -22,9 +22,11 @@ func TestResumedSessionOfARevokedCertificateHasNoSuccessor(t *testing.T) {
 	c.WaitUntil("the session is open", time.Second, func() bool { return c.Leader.GetView().Counters.OpenSessions == 1 })
 	c.RequireSuccess(c.SubmitAction(&record.RevokeTenantKey{Party: c.Genesis.Tenants[0]}))
 
-	c.RestartAllReplicas() // A leader aborts the creates that opened before its start.
-	c.Intercept = nil
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.DealResponse](m) }
+	c.RestartAllReplicas()
 	c.WaitForLeader()
+	c.WaitUntil("the session aborts", 2*time.Minute, func() bool { return c.Leader.GetView().Counters.OpenSessions == 0 })
+	c.Intercept = nil
 	c.Loop.Advance(15 * time.Second)
 	c.RequireEqual("the open session count", int(c.Leader.GetView().Counters.OpenSessions), 0)
 	c.RequireEqual("the key count", int(c.Leader.GetView().Counters.Keys), 0)

@@ -5,33 +5,38 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// startWithUnretainedActivation returns a backup that holds an unpinned key. No operator stores the later enrollment.
-func startWithUnretainedActivation(t *testing.T) (f *fixture, backup []byte) {
+// startWithUnwitnessedActivation returns a backup that holds an unpinned key. No witness stores the later activation
+// until the caller clears Intercept.
+func startWithUnwitnessedActivation(t *testing.T) (f *fixture, backup []byte) {
 	f = &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{})}
 	f.createVault()
 	backup = f.TakeBackup()
 	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "lost"), time.Second))
-	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.RetainedRecords](m) }
-	f.enrollAndEndDelay()
+	f.enrollCredential()
+	f.Loop.Advance(time.Second)
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.SegmentPiece](m) }
+	f.WallClockOffset = protocol.DefaultEnrollmentDelay + time.Minute
+	f.WaitUntil("the enrollment is active", time.Second, func() bool {
+		return protocoltest.Require(f.Leader.GetView().GetEnrollment(f.Genesis.Tenants[0].Name)).Active != nil
+	})
 	return f, backup
 }
 
 func TestKeySignsForOtherKeysAfterALostActivation(t *testing.T) {
 	for _, vaultID := range []string{"vault", "lost"} { // The new key of a lost vault inherits the pin of a reshare.
 		t.Run(vaultID, func(t *testing.T) {
-			f, backup := startWithUnretainedActivation(t)
-			t.Log("the reshare's error:", f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), time.Minute))
+			f, backup := startWithUnwitnessedActivation(t)
+			f.RequireRefusal(f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), time.Minute), refusal.TooFewOperators)
 			f.Loop.Advance(time.Second)
 			f.RestoreBackup(backup)
 			f.Intercept = nil
@@ -50,13 +55,12 @@ func TestKeySignsForOtherKeysAfterALostActivation(t *testing.T) {
 	}
 }
 
-// No operator returns the activation, as with --accept-responses.
+// Only the last resort loses a certified activation.
 func TestKnownIssueLostPinStopsSignaturesAndThePoolRotation(t *testing.T) {
-	f, backup := startWithUnretainedActivation(t)
-	f.TakeBackup()
+	f, backup := startWithUnwitnessedActivation(t)
+	f.Intercept = nil
 	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute))
 	f.RestoreBackup(backup)
-	f.Intercept = nil
 	f.AcceptLoss()
 	tenant := f.Genesis.Tenants[0].Name
 	f.submitRecord(ledgertest.NewEnroll(f.Leader.GetView(), tenant, protocoltest.NewKey(tenant).GetSigner(), successor,
@@ -76,42 +80,13 @@ func TestKnownIssueLostPinStopsSignaturesAndThePoolRotation(t *testing.T) {
 	})
 }
 
-func TestRecordedBackupOfTheActivationAllowsTheFirstPin(t *testing.T) {
-	f, _ := startWithUnretainedActivation(t)
-	f.TakeBackup()
-	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute))
-	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 1)
-}
-
-// Such a session was proposed before the activation was applied, or by a leader of an earlier release.
-func TestOpenReshareWaitsForTheRetentionOfTheActivation(t *testing.T) {
-	f, _ := startWithUnretainedActivation(t)
-	vault := protocoltest.Require(f.Leader.GetView().FindVaultByPublicKey(f.publicKey))
-	open := vault.PlanOpen(vault.Curve)
-	open.ProveDraw(f.Genesis.ClusterID, f.KeyFiles[f.Genesis.Referees[0].Name].DeriveVRFKey())
-	f.submitRecord(open)
+func TestReshareWaitsForTheCertificationOfTheActivation(t *testing.T) {
+	f, _ := startWithUnwitnessedActivation(t)
+	f.Sent = nil
+	f.StartReshare(f.Leader, "vault", 0)
 	f.Loop.Advance(3 * time.Second)
-	f.RestartReplica(f.Leader)
-	f.Loop.Advance(3 * time.Second)
-	f.WaitForLeader()
-	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 0)
+	f.RequireEqual("the open session count", int(f.Leader.GetView().Counters.OpenSessions), 1)
+	f.RequireEqual("the approval count", len(refereetest.ListSent[*message.ApprovalResponse](f.Cluster)), 0)
 	f.Intercept = nil
 	f.WaitUntil("the key is pinned", 5*time.Second, func() bool { return f.Leader.GetView().Counters.PinnedKeys == 1 })
-}
-
-func TestRepairDoesNotWaitForTheRetentionOfTheActivation(t *testing.T) {
-	f := &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{
-		OperatorCount: 9, CommitteeSize: 7, Threshold: 5, Settings: machine.Settings{LostAfter: 20 * time.Second}})}
-	f.createVault()
-	isOffline := map[signature.PublicKey]bool{}
-	f.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = refereetest.HasType[*message.RetainedRecords](m) || isOffline[m.From] || isOffline[m.To]
-	}
-	f.enrollAndEndDelay()
-	for _, member := range f.GetKey(f.Leader, "vault").Session.Members[:2] {
-		isOffline[f.Genesis.Operators[member.Operator].SigningKey] = true
-	}
-	f.WaitUntil("the key is repaired", 2*time.Minute, func() bool {
-		return f.GetKey(f.Leader, "vault").Session.Generation > 0
-	})
 }

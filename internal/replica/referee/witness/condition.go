@@ -68,23 +68,21 @@ func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 	return condition
 }
 
-// checkQuorum returns a refusal if too few members of set are healthy, or acknowledge a segment that has reached them.
+// checkQuorum returns a refusal if too few members of set are healthy, or acknowledge what a follower has sent them.
 func (w *writer) checkQuorum(set *witnessSet) *refusal.Error {
-	description := w.describeWitnesses(set)
-	count, segments := description.CountHealthy(), w.listRecomputedSegments()
-	if index := slices.IndexFunc(segments, func(s *pendingSegment) bool {
-		return s.header.Start.Size <= w.witnessed.Size && w.witnessed.Size < s.header.End.Size &&
-			(len(w.sent) > 0 || s.acknowledgements != 0)
-	}); index >= 0 && w.getStallDuration() >= acknowledgementTimeout {
-		count = min(count, segments[index].acknowledgements.Count())
+	description, requiredCount := w.describeWitnesses(set), set.quorum.AcknowledgementCount
+	if count := description.CountHealthy(); count < requiredCount {
+		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
+			"%d of the %d witnesses are healthy, and the referee needs %d; start or reconnect those that `keyforge status` "+
+				"lists", count, len(set.members), requiredCount)
 	}
-	if count >= set.quorum.AcknowledgementCount {
-		return nil
+	if w.getStallDuration() >= acknowledgementTimeout && (w.awaitsWitnesses() ||
+		slices.ContainsFunc(w.peers[:], func(peer peerPrefix) bool { return peer.verified.AwaitsWitnesses })) {
+		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
+			"fewer than %d of the %d witnesses have stored ledger index %d; check their disks and their logs", requiredCount,
+			len(set.members), w.witnessed.Size)
 	}
-	return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
-		"%d of the %d witnesses store the ledger, and the referee needs %d; start or reconnect those that "+
-			"`keyforge status` lists", count, set.quorum.WitnessCount,
-		set.quorum.AcknowledgementCount)
+	return nil
 }
 
 func (w *writer) describeFirstSet() status.Witnessing {

@@ -31,7 +31,8 @@ type peerPrefix struct {
 func (w *writer) sendPrefix(replicaIndex int) {
 	if w.isReadable() {
 		w.Send(w.Genesis.Referees[replicaIndex].Key, &message.WitnessedPrefix{Term: w.witnessed.Term,
-			End: w.witnessed.Boundary, IsCurrent: w.isCurrent, RequiredSize: w.requiredSize})
+			End: w.witnessed.Boundary, IsCurrent: w.isCurrent, AwaitsWitnesses: w.awaitsWitnesses(),
+			RequiredSize: w.requiredSize})
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 	idleProposalDelay = time.Second
 	// realignmentTimeout is how long the followers may stay at a size at which no proposal starts.
 	realignmentTimeout = 750 * time.Millisecond
-	// reencodingTimeout is how long they may stay at any size. Private data that a follower lacks can be deleted since.
+	// reencodingTimeout is how long they may stay at any size. A release of recovery data changes the encoding.
 	reencodingTimeout = 5 * time.Second
 )
 

@@ -21,8 +21,8 @@ const (
 	// maxWindowLength and maxWindowSize bound the count and the plaintext bytes of a replica's pending segments.
 	maxWindowLength = 64
 	maxWindowSize   = 4 << 20
-	// maxEntrySizeExcess bounds by how many bytes View.ReadSegment overestimates an encoded entry.
-	maxEntrySizeExcess = 16
+	// readSizeMargin lets one View.ReadSegment, which overestimates entries, return a small segment.
+	readSizeMargin = 512
 )
 
 // witnessSet is a set of the ledger, with what follows from it. It is immutable.
@@ -118,26 +118,50 @@ func (w *writer) resolveSet(s *pendingSegment) (isResolved bool) {
 	return s.set != nil
 }
 
-// encodeSegment encodes the entries from startIndex on that precede endIndex, belong to set and fit in maxBytes, but at
-// least one. It runs outside the loop.
+// readEntries returns the entries from startIndex on that precede endIndex and fit in maxBytes, but at least one. It
+// omits released recovery data, which nobody needs, and which only some replicas keep.
+func readEntries(view Ledger, startIndex, endIndex uint64, maxBytes int) (*log.Segment, error) {
+	result, size := &log.Segment{Start: startIndex}, 0
+	var encoded []byte
+	for endIndex = min(endIndex, startIndex+log.MaxSegmentLength); result.GetEnd() < endIndex; {
+		page, err := view.ReadSegment(result.GetEnd(), maxBytes-size+readSizeMargin)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range page.Entries[:min(page.GetEnd(), endIndex)-page.Start] {
+			if len(entry.Recovery) > 0 {
+				if entry.Recovery, err = view.FindEncodedRecovery(result.GetEnd()); err != nil {
+					return nil, err
+				}
+			}
+			encoded = wire.Append(encoded[:0], &entry)
+			if size += len(encoded); size > maxBytes && len(result.Entries) > 0 {
+				return result, nil
+			}
+			result.Entries = append(result.Entries, entry)
+		}
+	}
+	return result, nil
+}
+
+// encodeSegment encodes the result of readEntries, up to the last entry of set. It runs outside the loop.
 func (c *Context) encodeSegment(
 	view Ledger, set *witnessSet, startIndex, endIndex uint64, maxBytes int,
 ) (*segment.Encoded, error) {
-	entries, err := view.ReadSegment(startIndex, maxBytes)
+	entries, err := readEntries(view, startIndex, min(endIndex, set.endIndex), maxBytes)
 	if err != nil {
 		return nil, err
 	}
-	entryCount := min(entries.GetEnd(), endIndex, set.endIndex) - startIndex
-	plaintext := wire.Encode(&log.Segment{Start: startIndex, Entries: entries.Entries[:entryCount]})
+	plaintext := wire.Encode(entries)
 	if len(plaintext) > segment.MaxPlaintextSize {
-		return nil, fmt.Errorf("the %d entries from ledger index %d have %d bytes, expected at most %d", entryCount,
-			startIndex, len(plaintext), segment.MaxPlaintextSize)
+		return nil, fmt.Errorf("the %d entries from ledger index %d have %d bytes, expected at most %d",
+			len(entries.Entries), startIndex, len(plaintext), segment.MaxPlaintextSize)
 	}
 	start, err := view.ComputePrefixCheckpoint(startIndex)
 	if err != nil {
 		return nil, err
 	}
-	end, err := view.ComputePrefixCheckpoint(startIndex + entryCount)
+	end, err := view.ComputePrefixCheckpoint(entries.GetEnd())
 	if err != nil {
 		return nil, err
 	}

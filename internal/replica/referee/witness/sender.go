@@ -61,6 +61,10 @@ func (w *writer) getNextIndex() uint64 {
 	return max(w.witnessed.Size, w.sent[len(w.sent)-1].header.End.Size)
 }
 
+func (w *writer) awaitsWitnesses() bool {
+	return slices.ContainsFunc(w.sent, func(s *pendingSegment) bool { return !s.isAcknowledged() })
+}
+
 func (w *writer) handleProposal(from machine.Peer, proposal *message.SegmentProposal) {
 	header := proposal.Header
 	if !w.IsLeader(from.Index) || from.Index == w.ReplicaIndex || !w.isReadable() || header.Validate() != nil ||
@@ -109,8 +113,7 @@ func (c *Context) verifyAndSign(view Ledger, leader int, s *pendingSegment) (err
 		return fmt.Errorf("%w: the ledger's key of %s has not signed the header from size %d to %d", errInvalidProposal,
 			c.Genesis.Referees[leader].Name, start, end)
 	}
-	maxBytes := int(s.header.PlaintextSize) + int(end-start)*maxEntrySizeExcess
-	if s.encoded, err = c.encodeSegment(view, s.set, start, end, maxBytes); err != nil {
+	if s.encoded, err = c.encodeSegment(view, s.set, start, end, int(s.header.PlaintextSize)); err != nil {
 		return err
 	}
 	if s.encoded.Header != s.header {

@@ -1,0 +1,103 @@
+package apiserver_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"testing"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const uncertifiedText = "REASON_TOO_FEW_OPERATORS"
+
+// startServiceWithoutWitnesses has alice's vaults "a" and "b", of which only the first is certified.
+func startServiceWithoutWitnesses(t *testing.T) *service {
+	s := startService(t)
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "a"}, "a", group.Ed25519)
+	s.witnessedView.Store(s.fixture.GetView())
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "b"}, "b", group.Ed25519)
+	return s
+}
+
+func TestVaultReadsWaitOnlyForTheRecordsThatTheyShow(t *testing.T) {
+	s := startServiceWithoutWitnesses(t)
+	s.isPoolUnreachable.Store(true)
+	// No request has a pin, so no response carries a checkpoint.
+	requestVault := func(vaultID string, isCertified bool) {
+		view := s.fixture.GetView()
+		vault := protocoltest.Require(view.FindVault(log.Owner{Tenant: "alice", VaultID: vaultID}))
+		key := protocoltest.Require(view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex))
+		publicKey, body := hex.EncodeToString(key.PublicKey), fmt.Sprintf(`{"vault_id":%q}`, vaultID)
+		for _, call := range [][3]string{
+			{"GetKey", body, publicKey}, {"CreateKey", body, publicKey}, {"GetVault", body, publicKey},
+			{"ExportKey", body, publicKey}, {"CheckKey", body, `"holders"`},
+			{"GetKeys", `{"lookups":[` + body + `]}`, publicKey},
+			{"GetVault", fmt.Sprintf(`{"public_key":%q}`, publicKey), publicKey},
+			{"GetAddress", fmt.Sprintf(`{"vault_id":%q,"chain":"solana"}`, vaultID), `"address"`},
+			{"ListKeys", fmt.Sprintf(`{"page_size":%d}`, vaultID[0]-'a'+1), publicKey},
+		} {
+			if !isCertified {
+				call[2] = uncertifiedText
+			}
+			s.requireResponse(t, call[0], call[1], call[2])
+		}
+	}
+	requestVault("a", true)
+	requestVault("b", false)
+	s.requireResponse(t, "CreateKey", `{"vault_id":"c"}`, uncertifiedText)
+	s.witnessedView.Store(nil)
+	requestVault("b", true)
+}
+
+func TestOtherResponsesAndRefusalsWaitForTheWholeLedger(t *testing.T) {
+	s := startServiceWithoutWitnesses(t)
+	administrator := s.fixture.Genesis.Administrators[0].Name
+	s.fixture.CommitAction(&record.RevokeTenant{Name: "bob"})
+	action := formatAction(s.fixture.SignAction(&record.AddTenant{Party: ledgertest.NewParty("carol")}))
+	calls := [][4]string{
+		{"alice", "GetSpendingKey", `{}`, `"tenant":"alice"`},
+		{"alice", "GetSession", `{"vault_id":"a"}`, `"session"`},
+		{"alice", "ListAuditEvents", `{}`, `"events"`},
+		{"alice", "GetKey", `{"vault_id":"absent"}`, "REASON_NOT_FOUND"},
+		{"alice", "GetKeys", `{"lookups":[{"vault_id":"absent"}]}`, `"not_found":true`},
+		{"alice", "CreateKey", `{"vault_id":"a","curve":"secp256k1"}`, "REASON_CURVE_CONFLICT"},
+		{"bob", "GetKey", `{"vault_id":"a"}`, "is revoked"},
+		{"stranger", "GetKey", `{"vault_id":"a"}`, "REASON_UNAUTHENTICATED"},
+		{administrator, "SubmitAdminAction", action, `"ledger_index"`},
+	}
+	for _, call := range calls {
+		s.requireResponseAs(t, call[0], call[1], call[2], uncertifiedText)
+	}
+	s.requireResponse(t, "GetKey", `{}`, "REASON_INVALID_ARGUMENT")
+	s.requireResponse(t, "GetStatus", `{}`, `"ledger_size"`)
+	s.witnessedView.Store(nil)
+	for _, call := range calls {
+		s.requireResponseAs(t, call[0], call[1], call[2], call[3])
+	}
+}
+
+func TestStreamsWaitForTheirContentAndTheirRefusals(t *testing.T) {
+	s := startServiceWithoutWitnesses(t)
+	alice := s.connectAs(t, "alice")
+	for vaultID, expectedText := range map[string]string{"a": "<nil>", "b": "too few", "absent": "too few"} {
+		stream := protocoltest.Require(alice.StreamKeyFile(t.Context(), &keyforgev1.StreamKeyFileRequest{VaultId: vaultID}))
+		if stream.Receive() != (vaultID == "a") || !strings.Contains(fmt.Sprint(stream.Err()), expectedText) {
+			t.Errorf("the stream of vault %s has the error %v, expected %q", vaultID, stream.Err(), expectedText)
+		}
+	}
+	stream := protocoltest.Require(alice.ExportLedger(t.Context(), new(keyforgev1.ExportLedgerRequest)))
+	if stream.Receive() || !strings.Contains(stream.Err().Error(), "too few") {
+		t.Errorf("the export of an uncertified ledger has the error %v", stream.Err())
+	}
+}
+
+func TestCertifiedEntriesCanBeArchivedWithoutWitnesses(t *testing.T) {
+	s := startServiceWithoutWitnesses(t)
+	s.requireResponseAs(t, s.fixture.Genesis.Administrators[0].Name, "ReadArchivePage", `{}`, `"approval"`)
+}

@@ -1,0 +1,73 @@
+package machine
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+const vouchingClass = "waits in Scope.Send for the certification of the whole ledger"
+
+// messageClasses says why no recovery can contradict what the receiver of each message type concludes.
+var messageClasses = map[string]string{
+	vouchingClass: `StatementConfirmation EvidenceSettled LinkReceipt ClockReport ClosingReport`,
+
+	"waits for the certification of the record that it proves or depends on": `ApprovalResponse CertifiedAction
+		CertifiedOutcomeBatch CertifiedOutcomeResponse ClosedKeyProof EpochStatus ExportResponse LedgerSizeResponse
+		RelayedCheckpoint RetainedRecords SigningAssignment`,
+
+	"waits for the witnesses": `CheckpointSignature WitnessedPrefix`,
+
+	"is acted on only after a StatementConfirmation": `LateHeaderSettled Registration`,
+
+	"belongs to a session, whose only result is a record": `Assignment Release DealRequest EarlyDealRequest
+		DisputeUpdate VerifierAssignment SignedDealings SessionConfirmation`,
+
+	"carries what the administrators have signed": `AuthorityChanges Directory FenceRequest RestoredAddress`,
+
+	"asks for something, or makes its receiver more cautious": `ClockSample ConfirmationRequest ConsistencyProof
+		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice
+		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece`,
+
+	"stays among the replicas, whose own outputs wait": `AnswerNotice ApprovalRequest CheckpointRequest
+		DisputeAssignment DisputeProgress DisputeResult KeyCancellation KeyRequest KeyResponse KeyVerification
+		KeyVerificationRequest MissingPeers ObservationRequest ObservationResponse OwnerRequest OwnerResponse
+		RecoveryNotice RelayedChallenge RelayedProof ReopeningNotice ReplicaReport Replication ReturnReport
+		RootComparison RunnerApprovalRequest RunnerApprovalResponse SegmentProposal TunnelFrame`,
+
+	"originates at an operator or a coordinator": `AcknowledgementSubmission ActionRequest CertificateSubmission
+		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice
+		DealingRejection DealProbeResponse DealResponse DelayReport DisputeRequest Endorsement EpochRegistration
+		EvidenceSubmission ExportQuery FenceResponse ForkNotice HeaderList HeadReport Heartbeat
+		HostNotice JointProposal
+		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
+		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof ProposedCertificate Refusal
+		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation
+		SigningEvidenceSubmission SigningResult StatementQuery`,
+}
+
+func TestEveryMessageTypeIsClassified(t *testing.T) {
+	classByName := make(map[string]string)
+	for class, names := range messageClasses {
+		for name := range strings.FieldsSeq(names) {
+			if _, isRepeated := classByName[name]; isRepeated {
+				t.Errorf("%s has two classes", name)
+			}
+			classByName[name] = class
+		}
+	}
+	for _, prototype := range message.ListPrototypes() {
+		name := reflect.TypeOf(prototype).Elem().Name()
+		if class, found := classByName[name]; !found {
+			t.Errorf("messageClasses lacks %s; decide what it waits for, with Outputs in docs/witnesses.md", name)
+		} else if vouchesForLedger(prototype) != (class == vouchingClass) {
+			t.Errorf("vouchesForLedger returns %t for %s, which %s", vouchesForLedger(prototype), name, class)
+		}
+		delete(classByName, name)
+	}
+	for name := range classByName {
+		t.Errorf("messageClasses lists %s, which is no message type", name)
+	}
+}
