@@ -153,7 +153,7 @@ func TestFollowersSignOnlyTheNextSegmentOfTheirOwnEntries(t *testing.T) {
 	f.requireCertification(f.Replicas...)
 }
 
-// listHostileMessages returns a message of each type that this package handles, for every combination of extreme values.
+// listHostileMessages returns a message of each type that this package handles, for all pairs of extreme values.
 func (f *fixture) listHostileMessages() (messages []message.Message) {
 	local := segment.NewBoundary(f.Leader.GetView().ComputeCheckpoint())
 	values := []uint64{0, 1, local.Size, local.Size + 1, math.MaxInt64, math.MaxUint64}

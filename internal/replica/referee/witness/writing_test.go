@@ -70,7 +70,8 @@ func TestSentPiecesDecodeToTheLedger(t *testing.T) {
 }
 
 func TestOpenIsWitnessedOnlyOnDemandOrAfterADelay(t *testing.T) {
-	for name, timeout := range map[string]time.Duration{"demanded": 10 * refereetest.NetworkDelay, "idle": 2 * time.Second} {
+	timeouts := map[string]time.Duration{"demanded": 10 * refereetest.NetworkDelay, "idle": 2 * time.Second}
+	for name, timeout := range timeouts {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			f.Intercept = func(m *refereetest.Message) {
@@ -194,7 +195,9 @@ func TestPreviousSetWitnessesItsChangeWhichIsStoredBeforeItIsSigned(t *testing.T
 	f := startFixtureWith(t, refereetest.Options{OperatorCount: 8, CommitteeSize: 7, Threshold: 5})
 	f.dropAcknowledgements(len(f.witnesses))
 	f.RequireSuccess(f.SubmitAction(&record.Retire{Operator: f.Genesis.Operators[0].Name}))
-	f.WaitUntil("the set changes", 10*time.Second, func() bool { return len(f.Leader.GetView().GetWitnessSet().Members) == 7 })
+	f.WaitUntil("the set changes", 10*time.Second, func() bool {
+		return len(f.Leader.GetView().GetWitnessSet().Members) == 7
+	})
 	changedSize := f.Leader.GetView().GetWitnessSet().StartIndex
 	f.commitEntry()
 	signatureCount := 0
