@@ -29,34 +29,41 @@ func (o *server) handleQuery(from machine.Peer, query *message.CertifiedOutcomeQ
 			return
 		}
 		view := o.GetView()
-		size := view.GetSize()
-		if o.GetWitnessCondition().Shortage != nil { // Later entries must not withhold a certified outcome.
-			size = 1
-		}
-		o.RequestCertification(size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+		var outcome *protocol.Outcome
+		o.OffloadQuery(from.Key, func() (_ message.Message, err error) {
+			outcome, err = findCurrentOutcome(view, query.PublicKey)
+			return nil, err
+		}, func(_ message.Message, err error) {
 			if err != nil {
-				return
+				o.ReportFailure(err)
+			} else {
+				o.answerQuery(from, query, view, outcome)
 			}
-			o.ServeQuery(from.Key, func() (message.Message, error) {
-				return answerQuery(view, log, query)
-			})
 		})
 	})
 }
 
-// answerQuery returns nil unless log covers the key's current outcome or, for an unknown key, all of view.
-func answerQuery(view Ledger, log *ledger.CertifiedLog, query *message.CertifiedOutcomeQuery) (message.Message, error) {
-	response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
-	outcome, err := findCurrentOutcome(view, query.PublicKey)
-	switch {
-	case err != nil:
-		return nil, err
-	case outcome == nil && log.GetSize() >= view.GetSize():
-		return response, proveClaims(&response.CertifiedOutcomes, log, nil)
-	case outcome == nil || outcome.LedgerIndex >= log.GetSize():
-		return nil, nil
+// answerQuery waits only for the certification of outcome, so that an uncertified later entry keeps no holder from its
+// share. Without an outcome, it waits for all of view.
+func (o *server) answerQuery(
+	from machine.Peer, query *message.CertifiedOutcomeQuery, view Ledger, outcome *protocol.Outcome,
+) {
+	size := view.GetSize()
+	if outcome != nil {
+		size = outcome.LedgerIndex + 1
 	}
-	claim, err := encodeClaim(view, outcome)
-	response.Claims = [][]byte{claim}
-	return response, cmp.Or(err, proveClaims(&response.CertifiedOutcomes, log, []uint64{outcome.LedgerIndex}))
+	o.RequestCertification(size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+		if err != nil {
+			return
+		}
+		o.ServeQuery(from.Key, func() (message.Message, error) {
+			response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
+			if outcome == nil {
+				return response, proveClaims(&response.CertifiedOutcomes, log, nil)
+			}
+			claim, err := encodeClaim(view, outcome)
+			response.Claims = [][]byte{claim}
+			return response, cmp.Or(err, proveClaims(&response.CertifiedOutcomes, log, []uint64{outcome.LedgerIndex}))
+		})
+	})
 }
