@@ -40,8 +40,11 @@ func (s *server) certifyPrefix(ctx context.Context, view *ledger.View, size uint
 	if signed := s.certifiedView.Load(); signed != nil && signed.view == view && signed.checkpoint.Size >= size {
 		return signed, nil
 	}
-	log, err := s.Backend.WaitForCertification(ctx, size)
-	if err != nil {
+	var log *ledger.CertifiedLog
+	if err := s.limitCertification(ctx, func(ctx context.Context) (err error) {
+		log, err = s.Backend.WaitForCertification(ctx, size)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	signed := &signedView{view: view, checkpoint: log.GetSigned(), prover: log, encoded: wire.Encode(log.GetSigned())}

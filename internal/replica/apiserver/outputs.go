@@ -95,13 +95,21 @@ func reflectsLedger(err error) bool {
 
 // certifyLedger returns once every entry that the caller can have read is certified.
 func (s *server) certifyLedger(ctx context.Context) error {
+	return s.limitCertification(ctx, s.Backend.WaitForLedgerCertification)
+}
+
+// limitCertification ends wait early enough to tell the caller of ctx why the ledger is not certified.
+func (s *server) limitCertification(ctx context.Context, wait func(context.Context) error) error {
 	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, certificationTimeout))
 	defer cancel()
-	err := s.Backend.WaitForLedgerCertification(limited)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return s.newQuorumRefusal(errors.New("the latest ledger entries are not certified"))
+	err := wait(limited)
+	if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+		return err
 	}
-	return err
+	if shortage := s.Backend.GetStatus().WitnessShortage; shortage != nil {
+		return shortage
+	}
+	return s.newQuorumRefusal(errors.New("the latest ledger entries are not certified"))
 }
 
 func (g outputGate) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {

@@ -51,6 +51,7 @@ func TestKeyCheckChallengesHoldersThatConnectDuringIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := refereetest.StartCluster(t, refereetest.Options{})
 			createGenerations(c, 1, 1)
+			c.WaitUntil("the key is certified", time.Second, func() bool { return c.Leader.GetStatus().UncertifiedCount == 0 })
 			c.Intercept = func(m *refereetest.Message) {
 				for _, operator := range c.Genesis.Operators[:2] {
 					m.IsDropped = m.IsDropped || m.From == operator.SigningKey || m.To == operator.SigningKey

@@ -25,45 +25,51 @@ func findCurrentOutcome(view Ledger, publicKey []byte) (*protocol.Outcome, error
 // handleQuery sends nothing without a quorum: the operator retries.
 func (o *server) handleQuery(from machine.Peer, query *message.CertifiedOutcomeQuery) {
 	o.RequestReadBarrier(func(err error) {
+		if err == nil {
+			o.answerQuery(from, query, o.GetView(), 1)
+		}
+	})
+}
+
+// answerQuery uses a checkpoint of at least minSize entries. It waits for a larger one only if that lacks the key's
+// outcome or, for an unknown key, any entry of view. A later entry therefore keeps no holder from its share.
+func (o *server) answerQuery(from machine.Peer, query *message.CertifiedOutcomeQuery, view Ledger, minSize uint64) {
+	o.RequestCertification(minSize, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
 		if err != nil {
 			return
 		}
-		view := o.GetView()
-		var outcome *protocol.Outcome
-		o.OffloadQuery(from.Key, func() (_ message.Message, err error) {
-			outcome, err = findCurrentOutcome(view, query.PublicKey)
-			return nil, err
-		}, func(_ message.Message, err error) {
-			if err != nil {
+		requiredSize := view.GetSize()
+		o.OffloadQuery(from.Key, func() (message.Message, error) {
+			outcome, err := findCurrentOutcome(view, query.PublicKey)
+			if outcome != nil {
+				requiredSize = outcome.LedgerIndex + 1
+			}
+			if err != nil || log.GetSize() < requiredSize {
+				return nil, err
+			}
+			response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
+			return response, readClaim(&response.CertifiedOutcomes, view, log, outcome)
+		}, func(response message.Message, err error) {
+			switch {
+			case err != nil:
 				o.ReportFailure(err)
-			} else {
-				o.answerQuery(from, query, view, outcome)
+			case response == nil:
+				o.answerQuery(from, query, view, requiredSize)
+			default:
+				o.Send(from.Key, response)
 			}
 		})
 	})
 }
 
-// answerQuery waits only for the certification of outcome, so that an uncertified later entry keeps no holder from its
-// share. Without an outcome, it waits for all of view.
-func (o *server) answerQuery(
-	from machine.Peer, query *message.CertifiedOutcomeQuery, view Ledger, outcome *protocol.Outcome,
-) {
-	size := view.GetSize()
-	if outcome != nil {
-		size = outcome.LedgerIndex + 1
+// readClaim sets only the checkpoint of result if outcome is nil.
+func readClaim(
+	result *message.CertifiedOutcomes, view Ledger, log *ledger.CertifiedLog, outcome *protocol.Outcome,
+) error {
+	if outcome == nil {
+		return proveClaims(result, log, nil)
 	}
-	o.RequestCertification(size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
-		if err != nil {
-			return
-		}
-		o.ServeQuery(from.Key, func() (message.Message, error) {
-			response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
-			if outcome == nil {
-				return response, proveClaims(&response.CertifiedOutcomes, log, nil)
-			}
-			claim, err := encodeClaim(view, outcome)
-			response.Claims = [][]byte{claim}
-			return response, cmp.Or(err, proveClaims(&response.CertifiedOutcomes, log, []uint64{outcome.LedgerIndex}))
-		})
-	})
+	claim, err := encodeClaim(view, outcome)
+	result.Claims = [][]byte{claim}
+	return cmp.Or(err, proveClaims(result, log, []uint64{outcome.LedgerIndex}))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
 // Severity orders problems.
@@ -54,6 +55,8 @@ type Replica struct {
 	// ArchiveSize is the number of entries that a following archive has reported, or 0.
 	ArchiveSize uint64
 	Witnessing  Witnessing
+	// WitnessShortage is set while too few witnesses store the ledger.
+	WitnessShortage *refusal.Error
 	// UncertifiedCount is the number of local entries beyond the largest checkpoint that three replicas have signed.
 	UncertifiedCount uint64
 	// The remaining fields are set only on the leader.
