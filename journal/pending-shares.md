@@ -1,5 +1,7 @@
 # Shares that exist before the client has the key
 
+Protocol version 6 has replaced this mechanism with [witnessing](witness-store.md).
+
 ## Problem
 
 [disaster-recovery](disaster-recovery.md) kept transcripts in memory, and wrote shares only when the referee was lost. Operators that died with the replicas lost an acknowledged key. Any outcome of a session also deleted its pending share, although a restored ledger can give a session a second outcome.

@@ -25,6 +25,20 @@ groups:
         annotations:
           summary: The leader refuses to open sessions
           runbook: docs/runbooks.md#keyforgecannotissue
+      - alert: KeyforgeTooFewWitnesses
+        expr: max(keyforge_referee_required_witnesses - keyforge_referee_healthy_witnesses and keyforge_referee_leader == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The quorum of witnesses lacks {{ $value }}, so the referee acknowledges nothing"
+          runbook: docs/runbooks.md#keyforgetoofewwitnesses
+      - alert: KeyforgeBackupNotCovered
+        expr: max(keyforge_referee_witnesses_beyond_backup) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} witnesses no longer hold the entries after the latest recorded backup"
+          runbook: docs/runbooks.md#keyforgebackupnotcovered
       - alert: KeyforgeKeysBelowThreshold
         expr: max(keyforge_referee_keys_below_threshold) > 0
         for: 1m
@@ -70,9 +84,9 @@ groups:
         # The second smallest lag, so that one replica cannot silence the alert.
         expr: max(bottomk(2, keyforge_archive_lag_seconds)) > 10
         for: 2m
-        labels: {severity: critical}
+        labels: {severity: warning}
         annotations:
-          summary: "A disaster would lose at least {{ $value | humanizeDuration }} of records, which no archive holds"
+          summary: "No archive holds the records of the last {{ $value | humanizeDuration }}"
           runbook: docs/runbooks.md#keyforgearchivebehind
       - alert: KeyforgeNodeDown
         expr: up{job="keyforge"} == 0
@@ -104,6 +118,16 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the pool is offline"
           runbook: docs/runbooks.md#keyforgeoperatorsoffline
+      - alert: KeyforgeWitnessMarginLow
+        # Less than half of the witnesses beyond the quorum remain.
+        expr: >
+          min(keyforge_referee_healthy_witnesses
+          < (keyforge_referee_witnesses + keyforge_referee_required_witnesses) / 2 and keyforge_referee_leader == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} witnesses store the ledger"
+          runbook: docs/runbooks.md#keyforgewitnessmarginlow
       - alert: KeyforgeOperatorEjected
         expr: >
           (keyforge:ledger_verdicts:max - min_over_time(keyforge:ledger_verdicts:max[1h]) > 0)

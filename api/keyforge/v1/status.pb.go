@@ -118,6 +118,72 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{0}
 }
 
+// WitnessHealth is the responding replica's assessment of a witness.
+type WitnessHealth int32
+
+const (
+	WitnessHealth_WITNESS_HEALTH_UNSPECIFIED  WitnessHealth = 0
+	WitnessHealth_WITNESS_HEALTH_HEALTHY      WitnessHealth = 1
+	WitnessHealth_WITNESS_HEALTH_DISCONNECTED WitnessHealth = 2
+	// It has not reported its head within 3 s.
+	WitnessHealth_WITNESS_HEALTH_UNRESPONSIVE WitnessHealth = 3
+	// It cannot write to its store.
+	WitnessHealth_WITNESS_HEALTH_FAILING WitnessHealth = 4
+	// It has accepted the fence of a later term.
+	WitnessHealth_WITNESS_HEALTH_FENCED WitnessHealth = 5
+	// It reports a head that the ledger contradicts.
+	WitnessHealth_WITNESS_HEALTH_CONFLICTING WitnessHealth = 6
+)
+
+// Enum value maps for WitnessHealth.
+var (
+	WitnessHealth_name = map[int32]string{
+		0: "WITNESS_HEALTH_UNSPECIFIED",
+		1: "WITNESS_HEALTH_HEALTHY",
+		2: "WITNESS_HEALTH_DISCONNECTED",
+		3: "WITNESS_HEALTH_UNRESPONSIVE",
+		4: "WITNESS_HEALTH_FAILING",
+		5: "WITNESS_HEALTH_FENCED",
+		6: "WITNESS_HEALTH_CONFLICTING",
+	}
+	WitnessHealth_value = map[string]int32{
+		"WITNESS_HEALTH_UNSPECIFIED":  0,
+		"WITNESS_HEALTH_HEALTHY":      1,
+		"WITNESS_HEALTH_DISCONNECTED": 2,
+		"WITNESS_HEALTH_UNRESPONSIVE": 3,
+		"WITNESS_HEALTH_FAILING":      4,
+		"WITNESS_HEALTH_FENCED":       5,
+		"WITNESS_HEALTH_CONFLICTING":  6,
+	}
+)
+
+func (x WitnessHealth) Enum() *WitnessHealth {
+	p := new(WitnessHealth)
+	*p = x
+	return p
+}
+
+func (x WitnessHealth) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WitnessHealth) Descriptor() protoreflect.EnumDescriptor {
+	return file_keyforge_v1_status_proto_enumTypes[1].Descriptor()
+}
+
+func (WitnessHealth) Type() protoreflect.EnumType {
+	return &file_keyforge_v1_status_proto_enumTypes[1]
+}
+
+func (x WitnessHealth) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WitnessHealth.Descriptor instead.
+func (WitnessHealth) EnumDescriptor() ([]byte, []int) {
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
 type OperatorState int32
 
 const (
@@ -172,11 +238,11 @@ func (x OperatorState) String() string {
 }
 
 func (OperatorState) Descriptor() protoreflect.EnumDescriptor {
-	return file_keyforge_v1_status_proto_enumTypes[1].Descriptor()
+	return file_keyforge_v1_status_proto_enumTypes[2].Descriptor()
 }
 
 func (OperatorState) Type() protoreflect.EnumType {
-	return &file_keyforge_v1_status_proto_enumTypes[1]
+	return &file_keyforge_v1_status_proto_enumTypes[2]
 }
 
 func (x OperatorState) Number() protoreflect.EnumNumber {
@@ -185,7 +251,7 @@ func (x OperatorState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OperatorState.Descriptor instead.
 func (OperatorState) EnumDescriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 type SessionState int32
@@ -232,11 +298,11 @@ func (x SessionState) String() string {
 }
 
 func (SessionState) Descriptor() protoreflect.EnumDescriptor {
-	return file_keyforge_v1_status_proto_enumTypes[2].Descriptor()
+	return file_keyforge_v1_status_proto_enumTypes[3].Descriptor()
 }
 
 func (SessionState) Type() protoreflect.EnumType {
-	return &file_keyforge_v1_status_proto_enumTypes[2]
+	return &file_keyforge_v1_status_proto_enumTypes[3]
 }
 
 func (x SessionState) Number() protoreflect.EnumNumber {
@@ -245,7 +311,7 @@ func (x SessionState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionState.Descriptor instead.
 func (SessionState) EnumDescriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 type MemberState int32
@@ -303,11 +369,11 @@ func (x MemberState) String() string {
 }
 
 func (MemberState) Descriptor() protoreflect.EnumDescriptor {
-	return file_keyforge_v1_status_proto_enumTypes[3].Descriptor()
+	return file_keyforge_v1_status_proto_enumTypes[4].Descriptor()
 }
 
 func (MemberState) Type() protoreflect.EnumType {
-	return &file_keyforge_v1_status_proto_enumTypes[3]
+	return &file_keyforge_v1_status_proto_enumTypes[4]
 }
 
 func (x MemberState) Number() protoreflect.EnumNumber {
@@ -316,7 +382,7 @@ func (x MemberState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberState.Descriptor instead.
 func (MemberState) EnumDescriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 // ErrorDetail accompanies every error of the service.
@@ -473,6 +539,10 @@ type GetStatusResponse struct {
 	ArchiveSize uint64 `protobuf:"varint,40,opt,name=archive_size,json=archiveSize,proto3" json:"archive_size,omitempty"`
 	// Entries that the latest recorded backup holds. An archive or a file with fewer may need erased secrets.
 	RecordedBackupSize uint64 `protobuf:"varint,41,opt,name=recorded_backup_size,json=recordedBackupSize,proto3" json:"recorded_backup_size,omitempty"`
+	// Witnesses that must store an entry before the referee acknowledges it. 0 before version 6.
+	RequiredWitnessCount uint32 `protobuf:"varint,60,opt,name=required_witness_count,json=requiredWitnessCount,proto3" json:"required_witness_count,omitempty"`
+	// Entries of this replica that three replicas have not certified yet, so that no client has seen them.
+	UncertifiedEntryCount uint64 `protobuf:"varint,61,opt,name=uncertified_entry_count,json=uncertifiedEntryCount,proto3" json:"uncertified_entry_count,omitempty"`
 	// Set for a local request. The authorization of this replica's next recovery must list it.
 	RecoveryNonce uint64 `protobuf:"varint,30,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	// Set for a local request: the Merkle root of the replica's ledger_size entries, in hex. It is not signed.
@@ -680,6 +750,20 @@ func (x *GetStatusResponse) GetArchiveSize() uint64 {
 func (x *GetStatusResponse) GetRecordedBackupSize() uint64 {
 	if x != nil {
 		return x.RecordedBackupSize
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRequiredWitnessCount() uint32 {
+	if x != nil {
+		return x.RequiredWitnessCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetUncertifiedEntryCount() uint64 {
+	if x != nil {
+		return x.UncertifiedEntryCount
 	}
 	return 0
 }
@@ -955,8 +1039,10 @@ type OperatorStatus struct {
 	ExclusionCount uint64 `protobuf:"varint,5,opt,name=exclusion_count,json=exclusionCount,proto3" json:"exclusion_count,omitempty"`
 	// Key generations that became disputes while their coordinator lacked this operator's dealing, since the leader's election.
 	LateDealingCount uint64 `protobuf:"varint,6,opt,name=late_dealing_count,json=lateDealingCount,proto3" json:"late_dealing_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unspecified unless the operator is a member of the witness set.
+	WitnessHealth WitnessHealth `protobuf:"varint,7,opt,name=witness_health,json=witnessHealth,proto3,enum=keyforge.v1.WitnessHealth" json:"witness_health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperatorStatus) Reset() {
@@ -1029,6 +1115,13 @@ func (x *OperatorStatus) GetLateDealingCount() uint64 {
 		return x.LateDealingCount
 	}
 	return 0
+}
+
+func (x *OperatorStatus) GetWitnessHealth() WitnessHealth {
+	if x != nil {
+		return x.WitnessHealth
+	}
+	return WitnessHealth_WITNESS_HEALTH_UNSPECIFIED
 }
 
 type TenantStatus struct {
@@ -1400,7 +1493,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\x89\v\n" +
+	"prefixSize\"\xf7\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1427,7 +1520,9 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\atenants\x18\x13 \x03(\v2\x19.keyforge.v1.TenantStatusR\atenants\x12X\n" +
 	"\x0efailed_holders\x18\x19 \x03(\v21.keyforge.v1.GetStatusResponse.FailedHoldersEntryR\rfailedHolders\x12!\n" +
 	"\farchive_size\x18( \x01(\x04R\varchiveSize\x120\n" +
-	"\x14recorded_backup_size\x18) \x01(\x04R\x12recordedBackupSize\x12%\n" +
+	"\x14recorded_backup_size\x18) \x01(\x04R\x12recordedBackupSize\x124\n" +
+	"\x16required_witness_count\x18< \x01(\rR\x14requiredWitnessCount\x126\n" +
+	"\x17uncertified_entry_count\x18= \x01(\x04R\x15uncertifiedEntryCount\x12%\n" +
 	"\x0erecovery_nonce\x18\x1e \x01(\x04R\rrecoveryNonce\x12\x1f\n" +
 	"\vledger_root\x18\x1f \x01(\tR\n" +
 	"ledgerRoot\x12+\n" +
@@ -1457,14 +1552,15 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tconnected\x18\x03 \x01(\bR\tconnected\"\xea\x01\n" +
+	"\tconnected\x18\x03 \x01(\bR\tconnected\"\xad\x02\n" +
 	"\x0eOperatorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x120\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.keyforge.v1.OperatorStateR\x05state\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12'\n" +
 	"\x0fexclusion_count\x18\x05 \x01(\x04R\x0eexclusionCount\x12,\n" +
-	"\x12late_dealing_count\x18\x06 \x01(\x04R\x10lateDealingCount\"\x88\x01\n" +
+	"\x12late_dealing_count\x18\x06 \x01(\x04R\x10lateDealingCount\x12A\n" +
+	"\x0ewitness_health\x18\a \x01(\x0e2\x1a.keyforge.v1.WitnessHealthR\rwitnessHealth\"\x88\x01\n" +
 	"\fTenantStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1514,7 +1610,15 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x12REASON_IN_PROGRESS\x10\f\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\r\x12\x18\n" +
 	"\x14REASON_LEDGER_BEHIND\x10\x0e\x12\x1c\n" +
-	"\x18REASON_CREATES_SUSPENDED\x10\x0f*\xf5\x01\n" +
+	"\x18REASON_CREATES_SUSPENDED\x10\x0f*\xe4\x01\n" +
+	"\rWitnessHealth\x12\x1e\n" +
+	"\x1aWITNESS_HEALTH_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16WITNESS_HEALTH_HEALTHY\x10\x01\x12\x1f\n" +
+	"\x1bWITNESS_HEALTH_DISCONNECTED\x10\x02\x12\x1f\n" +
+	"\x1bWITNESS_HEALTH_UNRESPONSIVE\x10\x03\x12\x1a\n" +
+	"\x16WITNESS_HEALTH_FAILING\x10\x04\x12\x19\n" +
+	"\x15WITNESS_HEALTH_FENCED\x10\x05\x12\x1e\n" +
+	"\x1aWITNESS_HEALTH_CONFLICTING\x10\x06*\xf5\x01\n" +
 	"\rOperatorState\x12\x1e\n" +
 	"\x1aOPERATOR_STATE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bOPERATOR_STATE_UNREGISTERED\x10\x01\x12\x19\n" +
@@ -1553,48 +1657,50 @@ func file_keyforge_v1_status_proto_rawDescGZIP() []byte {
 	return file_keyforge_v1_status_proto_rawDescData
 }
 
-var file_keyforge_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_keyforge_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_keyforge_v1_status_proto_goTypes = []any{
 	(Reason)(0),                // 0: keyforge.v1.Reason
-	(OperatorState)(0),         // 1: keyforge.v1.OperatorState
-	(SessionState)(0),          // 2: keyforge.v1.SessionState
-	(MemberState)(0),           // 3: keyforge.v1.MemberState
-	(*ErrorDetail)(nil),        // 4: keyforge.v1.ErrorDetail
-	(*GetStatusRequest)(nil),   // 5: keyforge.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),  // 6: keyforge.v1.GetStatusResponse
-	(*RecoveryMarker)(nil),     // 7: keyforge.v1.RecoveryMarker
-	(*Problem)(nil),            // 8: keyforge.v1.Problem
-	(*NodeStatus)(nil),         // 9: keyforge.v1.NodeStatus
-	(*OperatorStatus)(nil),     // 10: keyforge.v1.OperatorStatus
-	(*TenantStatus)(nil),       // 11: keyforge.v1.TenantStatus
-	(*GetSessionRequest)(nil),  // 12: keyforge.v1.GetSessionRequest
-	(*GetSessionResponse)(nil), // 13: keyforge.v1.GetSessionResponse
-	(*Session)(nil),            // 14: keyforge.v1.Session
-	(*SessionMember)(nil),      // 15: keyforge.v1.SessionMember
-	nil,                        // 16: keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	(WitnessHealth)(0),         // 1: keyforge.v1.WitnessHealth
+	(OperatorState)(0),         // 2: keyforge.v1.OperatorState
+	(SessionState)(0),          // 3: keyforge.v1.SessionState
+	(MemberState)(0),           // 4: keyforge.v1.MemberState
+	(*ErrorDetail)(nil),        // 5: keyforge.v1.ErrorDetail
+	(*GetStatusRequest)(nil),   // 6: keyforge.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),  // 7: keyforge.v1.GetStatusResponse
+	(*RecoveryMarker)(nil),     // 8: keyforge.v1.RecoveryMarker
+	(*Problem)(nil),            // 9: keyforge.v1.Problem
+	(*NodeStatus)(nil),         // 10: keyforge.v1.NodeStatus
+	(*OperatorStatus)(nil),     // 11: keyforge.v1.OperatorStatus
+	(*TenantStatus)(nil),       // 12: keyforge.v1.TenantStatus
+	(*GetSessionRequest)(nil),  // 13: keyforge.v1.GetSessionRequest
+	(*GetSessionResponse)(nil), // 14: keyforge.v1.GetSessionResponse
+	(*Session)(nil),            // 15: keyforge.v1.Session
+	(*SessionMember)(nil),      // 16: keyforge.v1.SessionMember
+	nil,                        // 17: keyforge.v1.GetStatusResponse.FailedHoldersEntry
 }
 var file_keyforge_v1_status_proto_depIdxs = []int32{
 	0,  // 0: keyforge.v1.ErrorDetail.reason:type_name -> keyforge.v1.Reason
-	8,  // 1: keyforge.v1.GetStatusResponse.problems:type_name -> keyforge.v1.Problem
-	9,  // 2: keyforge.v1.GetStatusResponse.referees:type_name -> keyforge.v1.NodeStatus
-	9,  // 3: keyforge.v1.GetStatusResponse.coordinators:type_name -> keyforge.v1.NodeStatus
-	10, // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
-	11, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
-	16, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
-	7,  // 7: keyforge.v1.GetStatusResponse.recovery_marker:type_name -> keyforge.v1.RecoveryMarker
-	1,  // 8: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
-	14, // 9: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
-	2,  // 10: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
-	15, // 11: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
-	0,  // 12: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
-	8,  // 13: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
-	3,  // 14: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 1: keyforge.v1.GetStatusResponse.problems:type_name -> keyforge.v1.Problem
+	10, // 2: keyforge.v1.GetStatusResponse.referees:type_name -> keyforge.v1.NodeStatus
+	10, // 3: keyforge.v1.GetStatusResponse.coordinators:type_name -> keyforge.v1.NodeStatus
+	11, // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
+	12, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
+	17, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	8,  // 7: keyforge.v1.GetStatusResponse.recovery_marker:type_name -> keyforge.v1.RecoveryMarker
+	2,  // 8: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
+	1,  // 9: keyforge.v1.OperatorStatus.witness_health:type_name -> keyforge.v1.WitnessHealth
+	15, // 10: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
+	3,  // 11: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
+	16, // 12: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
+	0,  // 13: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
+	9,  // 14: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
+	4,  // 15: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_status_proto_init() }
@@ -1607,7 +1713,7 @@ func file_keyforge_v1_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_status_proto_rawDesc), len(file_keyforge_v1_status_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -50,6 +50,13 @@ func RunWithMiddleware(
 		process.Close()
 		return err
 	}
+	witnessDirectory := witness.OSDirectory(settings.GetWitnessDirectory())
+	unlock, err := witnessDirectory.Lock()
+	if err != nil {
+		process.Close()
+		return errors.Join(err, database.Close())
+	}
+	defer unlock()
 	ctx, stop := context.WithCancel(ctx)
 	var failure error
 	defer func() {
@@ -63,7 +70,7 @@ func RunWithMiddleware(
 		node, err = NewNode(ctx, Options{
 			Name: settings.Name, Genesis: process.Genesis, Authority: process.Authority, Keys: process.Keys,
 			AuthorityStore: process.AuthorityStore, Database: database,
-			WitnessDirectory: witness.OSDirectory(settings.GetWitnessDirectory()),
+			WitnessDirectory: witnessDirectory,
 			UpdateKeyFile:    process.Host.UpdateKeyFile,
 			Loop:             process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
 			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor, IsReceiving: process.IsReceiving,

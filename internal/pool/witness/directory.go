@@ -33,6 +33,20 @@ type OSDirectory string
 
 func (d OSDirectory) getPath(name string) string { return filepath.Join(string(d), name) }
 
+// Lock keeps other processes out of the directory until unlock is called. It fails only if one holds the lock, because
+// the store reports a directory that it cannot write.
+func (d OSDirectory) Lock() (unlock func(), err error) {
+	_ = fileio.CreateDirectory(string(d), 0o700)
+	lock, err := fileio.TryLockFile(d.getPath("lock"))
+	switch {
+	case errors.Is(err, fileio.ErrLocked):
+		return nil, fmt.Errorf("witness_directory %s is %w; give each process its own", string(d), err)
+	case err != nil:
+		return func() {}, nil //nolint:nilerr // See above.
+	}
+	return func() { _ = lock.Close() }, nil
+}
+
 // ListFiles implements Directory.
 func (d OSDirectory) ListFiles() (map[string]int64, error) {
 	entries, err := os.ReadDir(string(d))

@@ -99,7 +99,7 @@ func buildFence(term uint64) *message.FenceRequest {
 
 // fixture runs one witness, and records what it sends to each replica.
 type fixture struct {
-	*testing.T
+	testing.TB
 	*witness.Witness
 	loop       *eventloop.Virtual
 	disk       *kvtest.Memory
@@ -110,7 +110,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, limits witness.Limits) *fixture {
-	f := &fixture{T: t, limits: limits}
+	f := &fixture{TB: t, limits: limits}
 	f.startOnDisk(kvtest.NewMemory())
 	return f
 }

@@ -37,6 +37,8 @@ type store struct {
 	state storeState
 	// deletedPosition is an upper bound of the positions of the deleted pieces.
 	deletedPosition segment.Position
+	// oldestPosition is the earliest start of a piece, including deleted ones, or nil.
+	oldestPosition *segment.Position
 
 	// The remaining fields describe what loadStore has found.
 	hasWatermark bool
@@ -58,6 +60,22 @@ func (s *store) getFirstPosition() *segment.Position {
 	}
 	anchored := segment.Position{Term: s.state.anchor.term, Index: s.state.anchor.checkpoint.Size}
 	return new(getLaterPosition(anchored, s.deletedPosition))
+}
+
+// getRetainedPosition returns the value for message.HeadReport.
+func (s *store) getRetainedPosition() *segment.Position {
+	first := s.getFirstPosition()
+	if s.oldestPosition == nil || first != nil && first.Compare(*s.oldestPosition) < 0 {
+		return first
+	}
+	return new(getLaterPosition(*s.oldestPosition, s.deletedPosition))
+}
+
+func (s *store) updateOldestPosition(header *segment.Header) {
+	start := segment.Position{Term: header.Term, Index: header.Start.Size}
+	if s.oldestPosition == nil || start.Compare(*s.oldestPosition) < 0 {
+		s.oldestPosition = &start
+	}
 }
 
 func (s *store) computeSize() (size int64) {
@@ -103,6 +121,7 @@ func (s *store) appendBatch(pieces []*storedPiece, state storeState) error {
 		buffer = appendFrame(buffer, start, piece)
 		replayed.mergeProgress(getSegmentProgress(&piece.header.Header))
 		maxEnd = max(maxEnd, piece.header.End.Size)
+		s.updateOldestPosition(&piece.header.Header)
 	}
 	if replayed != state || len(pieces) == 0 {
 		buffer = appendFrame(buffer, start, &state)

@@ -13,7 +13,8 @@ import (
 // errForeignStore is wrapped by the error for the store of another operator or cluster.
 var errForeignStore = errors.New("move that directory away, or set witness_directory")
 
-// loadStore reads the watermark and the last log file. It writes nothing, so it succeeds on a full disk.
+// loadStore reads the watermark, and the first and the last log file. It writes nothing, so it succeeds on a
+// full disk.
 //
 // Invalid frames after the last one that is known to be synced are a torn tail, and were never acknowledged. Any other
 // loss is damage, which may include the latest pieces, so the store drops its anchor and denies nothing.
@@ -44,6 +45,7 @@ func loadStore(directory Directory, expectedOwner owner, limits Limits) (*store,
 		s.state.mergeProgress(s.recoveredProgress)
 	}
 	s.deletedPosition = s.findPositionBefore(0)
+	s.loadOldestPosition()
 	return s, nil
 }
 
@@ -130,6 +132,19 @@ func (s *store) replayFile(file logFile) (validSize, syncedSize int64, err error
 		}
 	}
 	return validSize, syncedSize, nil
+}
+
+// loadOldestPosition ignores a read error, because the position affects only the status.
+func (s *store) loadOldestPosition() {
+	if len(s.files) == 0 {
+		return
+	}
+	data, _ := s.directory.ReadFile(getLogFileName(s.files[0].sequence), 0, s.files[0].size)
+	for parsed := range iterateFrames(data, newLocation(s.files[0].sequence, 0)) {
+		if stored, isPiece := parsed.value.(*storedPiece); isPiece {
+			s.updateOldestPosition(&stored.header.Header)
+		}
+	}
 }
 
 // readFileHeader returns nil if the header is unreadable.

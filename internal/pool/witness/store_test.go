@@ -69,7 +69,27 @@ func TestDeletionRaisesTheFirstPositionAcrossTerms(t *testing.T) {
 		if *status.FirstPosition != expected || expected.Index <= 10 {
 			t.Errorf("the first position is %+v, expected %+v", *status.FirstPosition, expected)
 		}
+		f.requireRetainedPosition(expected)
 		f.startOnDisk(f.disk.Crash(0))
+	}
+}
+
+func (f *fixture) requireRetainedPosition(expected segment.Position) {
+	f.Helper()
+	f.deliverMessage(0, &message.HeadRequest{Nonce: 1})
+	if actual := takeOnlyMessage[*message.HeadReport](f, 0).RetainedPosition; actual == nil || *actual != expected {
+		f.Errorf("the retained position is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestAYoungStoreRetainsThePiecesBeforeItsFirstPosition(t *testing.T) {
+	f := newFixture(t, witness.DefaultLimits)
+	f.respondWithLedgerSize(0, 5)
+	f.requireRetainedPosition(segment.Position{Index: 5})
+	f.storePieces(0, 2, 6)
+	for range 2 {
+		f.requireRetainedPosition(segment.Position{Index: 2})
+		f.restartWitness()
 	}
 }
 
@@ -180,7 +200,7 @@ func (d *fullDirectory) WriteFile(name string, offset int64, data []byte, durabi
 
 func TestAFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	directory := &fullDirectory{Directory: witness.OSDirectory(t.TempDir())}
-	f := &fixture{T: t, directory: directory}
+	f := &fixture{TB: t, directory: directory}
 	f.restartWitness()
 	f.respondWithLedgerSize(0, 1)
 	headers := f.storePieces(0, 1, 3)
@@ -208,7 +228,7 @@ func TestAFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 
 func TestDeletingTheDirectoryOfARunningWitnessEndsItsCoverage(t *testing.T) {
 	path := t.TempDir() + "/witness"
-	f := &fixture{T: t, directory: witness.OSDirectory(path)}
+	f := &fixture{TB: t, directory: witness.OSDirectory(path)}
 	f.restartWitness()
 	f.respondWithLedgerSize(0, 1)
 	headers := f.storePieces(0, 1, 3)
@@ -265,4 +285,14 @@ func TestRandomFaultsNeverCauseAFalseDenial(t *testing.T) {
 			f.requireNoDenial(f.GetStatus().Term, headers)
 		}
 	}
+}
+
+func TestTwoProcessesCannotShareADirectory(t *testing.T) {
+	directory := witness.OSDirectory(t.TempDir() + "/witness")
+	unlock := protocoltest.Require(directory.Lock())
+	if _, err := directory.Lock(); err == nil || !strings.Contains(err.Error(), "witness_directory") {
+		t.Errorf("the error of the second lock is %v, expected one that names witness_directory", err)
+	}
+	unlock()
+	protocoltest.Require(directory.Lock())()
 }

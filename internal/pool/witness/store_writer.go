@@ -27,12 +27,13 @@ type storeWriter struct {
 	queued     []*storedPiece
 	queuedSize int
 
-	firstPosition *segment.Position
-	size          int64
+	firstPosition, retainedPosition *segment.Position
+	size                            int64
 }
 
 func (w *storeWriter) copySummary() {
-	w.firstPosition, w.size = w.store.getFirstPosition(), w.store.computeSize()
+	w.firstPosition, w.retainedPosition = w.store.getFirstPosition(), w.store.getRetainedPosition()
+	w.size = w.store.computeSize()
 }
 
 // startOperation offloads a write or else a read, unless an operation is running or none is needed.

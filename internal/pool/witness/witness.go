@@ -128,7 +128,7 @@ func (w *Witness) acceptTerm(term uint64) {
 func (w *Witness) reportHead(replica int, nonce uint64) {
 	if w.writer.hasLoaded {
 		w.sendMessage(replica, &message.HeadReport{Nonce: nonce, WitnessState: w.getState(),
-			IsFailing: w.writer.failure != nil})
+			RetainedPosition: w.writer.retainedPosition, IsFailing: w.writer.failure != nil})
 	}
 }
 

@@ -186,7 +186,7 @@ func TestAnEmptyStoreTakesItsFirstPositionFromThreeFreshResponses(t *testing.T) 
 }
 
 func TestListingsArePagedAndPiecesArriveInChunks(t *testing.T) {
-	f := &fixture{T: t, directory: witness.OSDirectory(t.TempDir() + "/witness")}
+	f := &fixture{TB: t, directory: witness.OSDirectory(t.TempDir() + "/witness")}
 	f.restartWitness()
 	f.respondWithLedgerSize(0, 1)
 	const smallCount = message.MaxListedHeaderCount + 10

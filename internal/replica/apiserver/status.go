@@ -81,6 +81,7 @@ func (s *server) GetStatus(
 		}
 		response.Operators = append(response.Operators, entry)
 	}
+	addWitnesses(response, replica)
 	if requireAuditor(ctx) == nil {
 		if request.GetIncludeFailedHolders() {
 			response.FailedHolders = make(map[uint64]uint64, len(replica.FailedHolders))
@@ -94,6 +95,26 @@ func (s *server) GetStatus(
 		}
 	}
 	return response, nil
+}
+
+var witnessHealths = map[status.WitnessHealth]keyforgev1.WitnessHealth{
+	status.WitnessHealthy:      keyforgev1.WitnessHealth_WITNESS_HEALTH_HEALTHY,
+	status.WitnessDisconnected: keyforgev1.WitnessHealth_WITNESS_HEALTH_DISCONNECTED,
+	status.WitnessUnresponsive: keyforgev1.WitnessHealth_WITNESS_HEALTH_UNRESPONSIVE,
+	status.WitnessFailing:      keyforgev1.WitnessHealth_WITNESS_HEALTH_FAILING,
+	status.WitnessFenced:       keyforgev1.WitnessHealth_WITNESS_HEALTH_FENCED,
+	status.WitnessConflicting:  keyforgev1.WitnessHealth_WITNESS_HEALTH_CONFLICTING,
+}
+
+// addWitnesses requires response.Operators, which is indexed by operator ID.
+func addWitnesses(response *keyforgev1.GetStatusResponse, replica *status.Replica) {
+	response.RequiredWitnessCount = uint32(replica.Witnessing.Quorum.AcknowledgementCount)
+	response.UncertifiedEntryCount = replica.UncertifiedCount
+	for _, member := range replica.Witnessing.Members {
+		if int(member.Operator) < len(response.GetOperators()) { // A state transfer can replace the view meanwhile.
+			response.Operators[member.Operator].WitnessHealth = witnessHealths[member.Health]
+		}
+	}
 }
 
 func getOperatorState(operator *state.Operator) keyforgev1.OperatorState {

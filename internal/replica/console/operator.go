@@ -138,6 +138,9 @@ func buildOperatorPage(s *snapshot, query url.Values) (page, error) {
 			formatCount(o.reported.GetLateDealingCount(), "late dealing"),
 			formatCount(o.reported.GetExclusionCount(), "exclusion")))),
 	}
+	if health := o.reported.GetWitnessHealth(); health != keyforgev1.WitnessHealth_WITNESS_HEALTH_UNSPECIFIED {
+		fields = append(fields, buildField("Witness", g.Text(statustext.FormatEnum(health))))
+	}
 	if scan := s.Margins.Scan; scan != nil && scan.FailureCounts[o.ID] > 0 {
 		fields = append(fields, buildField("Shares", buildEmphasis("critical",
 			"Cannot prove its share of "+formatCount(scan.FailureCounts[o.ID], "checked key"))))

@@ -12,18 +12,20 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
 )
 
 func buildOverviewPage(s *snapshot, query url.Values) (page, error) {
 	const title = "Overview"
 	if !s.IsCurrent {
-		return newPage(title, s.buildProblems(), s.buildTotals(), g.If(len(s.Registry.Verdicts) > 0, s.buildVerdicts())), nil
+		return newPage(title, s.buildProblems(), s.buildTotals(), s.buildUnhealthyWitnesses(),
+			g.If(len(s.Registry.Verdicts) > 0, s.buildVerdicts())), nil
 	}
 	activity, activityErr := s.buildActivity(cmp.Or(query.Get("window"), defaultWindowName))
 	margins, err := s.buildMargins()
 	domains := s.listDomains()
-	return newPage(title, s.buildProblems(), s.buildTotals(), buildOutages(domains), margins, activity,
-		buildPool(domains), s.buildVerdicts()), cmp.Or(activityErr, err)
+	return newPage(title, s.buildProblems(), s.buildTotals(), buildOutages(domains), s.buildUnhealthyWitnesses(),
+		margins, activity, buildPool(domains), s.buildVerdicts()), cmp.Or(activityErr, err)
 }
 
 func buildConnectedCount(nodes []*keyforgev1.NodeStatus) g.Node {
@@ -39,7 +41,7 @@ func (s *snapshot) buildTotals() g.Node {
 	buildTotal := func(name string, value g.Node, format string, arguments ...any) g.Node {
 		return h.Div(buildField(name, h.B(value), h.Small(g.Textf(format, arguments...))))
 	}
-	counters, status := s.Counters, s.Status
+	counters, status, witnesses := s.Counters, s.Status, statustext.SummarizeWitnesses(s.Status)
 	return buildSection("Totals", h.Dl(h.Class("totals"),
 		g.If(s.IsCurrent, g.Group{
 			buildTotal("Issued keys", buildNumber(counters.Keys), "%s", formatCount(counters.Reshares, "reshare")),
@@ -50,7 +52,9 @@ func (s *snapshot) buildTotals() g.Node {
 			buildTotal("Verdicts", buildNumber(len(s.Registry.Verdicts)), "in a ledger of size %s", formatNumber(s.Size))}),
 		buildTotal("Connected replicas", buildConnectedCount(status.GetReferees()), "Leader: %s",
 			cmp.Or(status.GetLeader(), "none")),
-		buildTotal("Connected coordinators", buildConnectedCount(status.GetCoordinators()), "")))
+		buildTotal("Connected coordinators", buildConnectedCount(status.GetCoordinators()), ""),
+		g.If(witnesses.MemberCount > 0, buildTotal("Healthy witnesses", s.buildHealthyWitnessCount(witnesses),
+			"%d needed; %s uncertified", status.GetRequiredWitnessCount(), formatNumber(status.GetUncertifiedEntryCount())))))
 }
 
 func (s *snapshot) buildActivity(windowName string) (g.Node, error) {

@@ -109,3 +109,21 @@ func TestPagesOfTheKeyListHoldEveryAffectedKeyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesShowTheHealthOfTheWitnesses(t *testing.T) {
+	m := newMockSource()
+	operators := m.GetView().Registry.Operators
+	for _, operator := range operators {
+		m.status.Operators = append(m.status.Operators, &keyforgev1.OperatorStatus{Name: operator.Name,
+			WitnessHealth: keyforgev1.WitnessHealth_WITNESS_HEALTH_HEALTHY})
+	}
+	m.status.RequiredWitnessCount, m.status.UncertifiedEntryCount = 7, 3
+	if body := m.requirePage(t, "", ">8 of 8<", "7 needed; 3 uncertified"); strings.Contains(body, "Unhealthy") {
+		t.Error("the overview lists unhealthy witnesses, expected none")
+	}
+	m.status.Operators[1].WitnessHealth = keyforgev1.WitnessHealth_WITNESS_HEALTH_FAILING
+	m.requirePage(t, "", `"caution">7 of 8<`, "Unhealthy witnesses", ">failing<", ">"+operators[1].Name+"<")
+	m.requirePage(t, formatOperatorURL(operators[1].Name), "<dt>Witness</dt><dd>failing<")
+	m.status.Operators[2].WitnessHealth, m.hasQuorum = keyforgev1.WitnessHealth_WITNESS_HEALTH_FENCED, false
+	m.requirePage(t, "", `"critical">6 of 8<`, ">fenced<")
+}

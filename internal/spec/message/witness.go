@@ -83,6 +83,9 @@ func (m *HeadRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.Nonce) }
 type HeadReport struct {
 	Nonce uint64
 	WitnessState
+	// RetainedPosition is the earlier of FirstPosition and the start of the oldest stored piece, or nil. It shows how old
+	// a backup the witness can complete, and affects only the status.
+	RetainedPosition *segment.Position
 	// IsFailing is set while the witness cannot write to its store.
 	IsFailing bool
 }
@@ -91,6 +94,7 @@ type HeadReport struct {
 func (m *HeadReport) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	m.WitnessState.Transcode(c)
+	wire.Optional(c, &m.RetainedPosition)
 	c.Bool(&m.IsFailing)
 }
 

@@ -75,8 +75,10 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	removeDelay()
 	p.waitUntilClear()
 	// The pool has no spare operator, so repair cannot restore the margin.
-	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysBelowMargin")
-	checkOutage(operators[:11], nil, "KeyforgeKeysBelowThreshold", "KeyforgeKeysCannotSign", "KeyforgeCannotIssue")
+	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysBelowMargin",
+		"KeyforgeWitnessMarginLow")
+	checkOutage(operators[:11], nil, "KeyforgeKeysBelowThreshold", "KeyforgeKeysCannotSign", "KeyforgeCannotIssue",
+		"KeyforgeTooFewWitnesses")
 
 	// Sessions open before the leader notices that these members are paused.
 	var resumeFunctions []func() error
@@ -135,6 +137,13 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	requireNoError(t, c.RestartNodes(operators[1:12]))
 	p.waitForQuery(`ALERTS{alertstate="firing", remedy=~".*referee backup.*"}`, nil)
 	p.waitUntilFiring(nil, "KeyforgeProblemPersists")
+	// The archive has recorded no backup, so a restore would need the entries that these witnesses lose.
+	requireNoError(t, c.KillNodes(operators[1:12]))
+	for _, node := range operators[1:12] {
+		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
+	}
+	requireNoError(t, c.RestartNodes(operators[1:12]))
+	p.waitUntilFiring(nil, "KeyforgeBackupNotCovered")
 	killArchive()
 	p.waitUntilFiring(requestKeys, "KeyforgeArchiveBehind")
 	startFollowingArchive(ctx, t, archiveDirectory, c.GetProfilePath())

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/usage"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
@@ -19,7 +20,19 @@ const (
 	stopPollInterval = 200 * time.Microsecond
 )
 
-// SaveOldDisk copies the node's data directory for ReplaceDisk. It pauses the node meanwhile, so
+// listDirectories returns the node's data directory and, for an operator, its witness store.
+func listDirectories(node *cluster.Node) []string {
+	if node.Role == cluster.RoleOperator {
+		return []string{node.DataDirectory, config.GetDefaultWitnessDirectory(node.DataDirectory)}
+	}
+	return []string{node.DataDirectory}
+}
+
+func (c *Cluster) getOldDiskPath(node *cluster.Node, directory string) string {
+	return c.getWorkPath(oldDisksName, node.Name, filepath.Base(directory))
+}
+
+// SaveOldDisk copies the node's directories for ReplaceDisk. It pauses the node meanwhile, so
 // that the copy is a state that a crash could have left.
 func (c *Cluster) SaveOldDisk(node *cluster.Node) error {
 	resume, err := c.PauseNode(node)
@@ -29,8 +42,10 @@ func (c *Cluster) SaveOldDisk(node *cluster.Node) error {
 				break
 			}
 		}
-		destination := c.getWorkPath(oldDisksName, node.Name)
-		err = errors.Join(os.RemoveAll(destination), copyDirectory(node.DataDirectory, destination))
+		for _, directory := range listDirectories(node) {
+			destination := c.getOldDiskPath(node, directory)
+			err = errors.Join(err, os.RemoveAll(destination), copyDirectory(directory, destination))
+		}
 	}
 	if err = errors.Join(err, resume()); err != nil {
 		return fmt.Errorf("copy the data directory of %s: %w", node.Name, err)
@@ -38,17 +53,19 @@ func (c *Cluster) SaveOldDisk(node *cluster.Node) error {
 	return nil
 }
 
-// ReplaceDisk gives a killed node an empty data directory, or the copy from SaveOldDisk.
+// ReplaceDisk gives a killed node empty directories, or the copies from SaveOldDisk.
 func (c *Cluster) ReplaceDisk(node *cluster.Node, disk scenario.Disk) error {
 	if !disk.IsDamaged() {
 		return nil
 	}
-	err := errors.Join(os.RemoveAll(node.DataDirectory), os.Mkdir(node.DataDirectory, 0o700))
-	if err == nil && disk == scenario.Old {
-		err = copyDirectory(c.getWorkPath(oldDisksName, node.Name), node.DataDirectory)
-	}
-	if err != nil {
-		return fmt.Errorf("give %s an %s disk: %w", node.Name, disk, err)
+	for _, directory := range listDirectories(node) {
+		err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700))
+		if err == nil && disk == scenario.Old {
+			err = copyDirectory(c.getOldDiskPath(node, directory), directory)
+		}
+		if err != nil {
+			return fmt.Errorf("give %s an %s disk: %w", node.Name, disk, err)
+		}
 	}
 	return nil
 }

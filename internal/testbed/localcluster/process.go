@@ -95,7 +95,7 @@ func (c *Cluster) StartDuplicate(original *cluster.Node) (kill func() error, err
 	directory := c.getWorkPath(duplicatesName, strconv.Itoa(c.duplicates))
 	c.mutex.Unlock()
 	duplicate := *original
-	duplicate.DataDirectory, duplicate.TelemetryAddress = directory, "127.0.0.1:0"
+	duplicate.DataDirectory, duplicate.TelemetryAddress = filepath.Join(directory, "data"), "127.0.0.1:0"
 	duplicate.LogFile = filepath.Join(filepath.Dir(original.LogFile), "duplicate.log")
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err

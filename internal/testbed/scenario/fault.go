@@ -45,7 +45,7 @@ const (
 	All           Target = "all"
 )
 
-// Disk is the data directory with which a killed node restarts.
+// Disk is the data directory, and an operator's witness store, with which a killed node restarts.
 type Disk string
 
 // The disk states. The empty string means Intact.

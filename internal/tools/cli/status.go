@@ -79,6 +79,9 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	if count := status.GetUnpinnedKeyCount(); count > 0 {
 		writeRow("", "%s unpinned", protocol.FormatCount(count, "of the keys is", "of the keys are"))
 	}
+	if count := status.GetUncertifiedEntryCount(); count > 0 {
+		writeRow("", "%s not certified yet", protocol.FormatCount(count, "of the entries is", "of the entries are"))
+	}
 	writeRow("archive", "%s", formatArchive(status))
 	writeRow("sessions", "%d open, %d of them disputed; %s queued", status.GetOpenSessionCount(),
 		status.GetDisputedSessionCount(), protocol.FormatCount(status.GetQueuedRequestCount(), "request", "requests"))
@@ -96,6 +99,14 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	}
 	if slowOperators := listSlowOperators(status.GetOperators()); len(slowOperators) > 0 {
 		writeRow("", "slow in this term: %s", protocol.FormatNames(slowOperators))
+	}
+	if witnesses := statustext.SummarizeWitnesses(status); witnesses.MemberCount > 0 {
+		writeRow("witnesses", "%d of %d healthy, %d needed", witnesses.HealthyCount, witnesses.MemberCount,
+			status.GetRequiredWitnessCount())
+		for _, health := range slices.Sorted(maps.Keys(witnesses.UnhealthyNames)) {
+			names := witnesses.UnhealthyNames[health]
+			writeRow("", "%d %s: %s", len(names), statustext.FormatEnum(health), protocol.FormatNames(names))
+		}
 	}
 	for _, problem := range status.GetProblems() {
 		text.WriteString(formatProblem(problem))

@@ -21,7 +21,7 @@ type ArchiveReport struct {
 	Size uint64
 }
 
-// archiveMonitor reports what a disaster would lose now. Its state is in memory, because an archive repeats its report.
+// archiveMonitor reports the entries that no archive holds. Its state is in memory, because an archive repeats its report.
 type archiveMonitor struct {
 	*Context
 	startTime time.Duration
@@ -102,7 +102,7 @@ func (m *archiveMonitor) addStatus(report *status.Replica) {
 	}
 	if lag := m.computeLag(); lag >= maxArchiveLag && (m.size > 0 || view.GetRegistry().HasArchivist()) {
 		report.AddProblem(status.Degraded, remedy,
-			"the archive is %s behind: it has reported %d of %d ledger entries, and a disaster would lose the rest",
+			"the archive is %s behind: it has reported %d of %d ledger entries",
 			lag.Truncate(time.Second), m.size, view.GetSize())
 	}
 }

@@ -21,9 +21,9 @@ func (p *monitor) addForkProblem(replica *status.Replica) {
 		}
 	}
 	if len(names) > 0 {
-		replica.AddProblem(p.classifyRefusals(len(names)), "ask their owners for `forks` from `keyforge operator status "+
-			"--json`, and see Forks in security.md; they resume after `keyforge admin choose-branch`",
-			"%s at a fork of the ledger: %s", protocol.FormatCount(len(names), "operator has stopped",
-				"operators have stopped"), protocol.FormatNames(names))
+		replica.AddProblem(p.classifyRefusals(len(names)), "after `keyforge referee recover --accept-loss`, their owners "+
+			"run `keyforge operator reset`; otherwise ask them for `forks` from `keyforge operator status --json`, and see "+
+			"Forks in security.md", "%s at a fork of the ledger or at lost entries: %s",
+			protocol.FormatCount(len(names), "operator has stopped", "operators have stopped"), protocol.FormatNames(names))
 	}
 }

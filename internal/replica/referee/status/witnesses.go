@@ -30,8 +30,6 @@ func (h WitnessHealth) String() string {
 type Witness struct {
 	Operator protocol.OperatorID
 	Health   WitnessHealth
-	// FirstPosition is where the witness last said that its coverage starts, or nil.
-	FirstPosition *segment.Position
 }
 
 // Witnessing describes the set that witnesses the first unwitnessed entry. It is zero before protocol version 6.

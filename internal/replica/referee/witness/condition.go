@@ -105,6 +105,10 @@ func (w *writer) addStatus(report *status.Replica) {
 	case condition.Shortage != nil:
 		report.AddProblem(status.Degraded, "", "%v", condition.Shortage)
 	}
+	if hasLeader {
+		w.addMemberProblems(report)
+		w.addCoverageProblem(report)
+	}
 	if w.proposalError != nil && w.witnessed.Size <= w.invalidIndex {
 		report.AddProblem(status.Degraded, "if this persists, run `keyforge referee transfer-leader`; see witnesses.md",
 			"%v", w.proposalError)
@@ -118,6 +122,10 @@ func (w *writer) addMetrics(query *machine.MetricsQuery) {
 		uint64(description.CountHealthy()))
 	query.AddSample("referee_required_witnesses", "Witnesses that must acknowledge a segment.",
 		uint64(description.Quorum.AcknowledgementCount))
+	_, lackingCount := w.countMembersWithoutBackupEnd()
+	query.AddSample("referee_witnesses_beyond_backup",
+		"Witnesses that lack the entries after the latest recorded backup, if they are too many for a restore, or else 0.",
+		uint64(lackingCount))
 	query.AddSample("referee_unwitnessed_entries", "Ledger entries that are not known to be witnessed.",
 		size-min(w.witnessed.Size, size))
 }

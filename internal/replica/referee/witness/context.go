@@ -17,6 +17,8 @@ type Ledger interface {
 	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
 	FindEncodedRecovery(issueIndex uint64) ([]byte, error)
 	GetAuthority() *protocol.Authority
+	GetBackupSize() (uint64, error)
+	GetLatestLoss() state.Recovery
 	GetLatestRecovery() state.Recovery
 	GetRegistry() *state.Registry
 	GetSize() uint64

@@ -136,9 +136,6 @@ func (w *writer) describeWitnesses(set *witnessSet) status.Witnessing {
 	for index, operator := range set.members {
 		member, h := &description.Members[index], w.heads[operator]
 		member.Operator, member.Health = operator, w.assessWitness(set.keys[index], h)
-		if h != nil && h.report != nil {
-			member.FirstPosition = h.report.FirstPosition
-		}
 	}
 	return description
 }
