@@ -38,6 +38,8 @@ type fixture struct {
 	stored storedCluster
 	// clientBuild runs the commands of runKeyforge and requireOutput.
 	clientBuild build
+	// delay is the enrollment_delay and the closing_delay of the nodes.
+	delay time.Duration
 	// plan names the operators that start as adversaries.
 	plan          cheat.Plan
 	planDirectory string
@@ -49,7 +51,8 @@ func openFixture(t *testing.T, clientBuild build, populate func(directory string
 		t.Skip("starts about 20 processes")
 	}
 	slottest.Acquire(t)
-	f, directory := &fixture{T: t, clientBuild: clientBuild, planDirectory: t.TempDir()}, t.TempDir()
+	directory := t.TempDir()
+	f := &fixture{T: t, clientBuild: clientBuild, planDirectory: t.TempDir(), delay: time.Second}
 	f.plan = cheat.Plan{StartTime: time.Now(), ConfigPaths: make(map[string]string)}
 	err := errors.Join(installCurrentBuild(), populate(directory))
 	f.requireNoError(err)
@@ -204,7 +207,8 @@ func (f *fixture) startNodes(b build, names ...string) {
 				"--config", node.Config, "--plan", f.planDirectory}
 		}
 		process.Path = process.Args[0]
-		process.Env = append(process.Env, "KEYFORGE_ENROLLMENT_DELAY=1s", "KEYFORGE_CLOSING_DELAY=1s")
+		process.Env = append(process.Env, "KEYFORGE_ENROLLMENT_DELAY="+f.delay.String(),
+			"KEYFORGE_CLOSING_DELAY="+f.delay.String())
 	}
 	for _, name := range names {
 		_, err := f.supervisor.Start(f.getNode(name))

@@ -206,12 +206,18 @@ func (f *fixture) requireArchivedLedger(isRecovered bool) {
 	}
 }
 
+// writeTenantProfile returns the path of a new profile for the certificate clients/NAME.crt.
+func (f *fixture) writeTenantProfile(name string) string {
+	profile := "clients/" + name + ".toml"
+	f.writeFile(profile, []byte(strings.ReplaceAll(string(f.readFile(tenantProfileName)), "tenant-1", name)))
+	return profile
+}
+
 func (f *fixture) submitArchivedProposal() {
 	f.Helper()
 	f.requireOutput("admin", "submit", proposalName)
 	for tenant, hasAccess := range map[string]bool{proposedTenant: true, revokedTenant: false} {
-		profile := "clients/" + tenant + ".toml"
-		f.writeFile(profile, []byte(strings.ReplaceAll(string(f.readFile(tenantProfileName)), "tenant-1", tenant)))
+		profile := f.writeTenantProfile(tenant)
 		if _, err := f.runKeyforge("key", "list", "--profile", profile); (err == nil) != hasAccess {
 			f.Fatalf("listing the keys of tenant %s returned error %v, expected access %t", tenant, err, hasAccess)
 		}

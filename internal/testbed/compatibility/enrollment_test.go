@@ -1,0 +1,78 @@
+//go:build linux
+
+package compatibility
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/client"
+)
+
+// startWithLongDelays upgrades version3Cluster, whose tenants have no recovery key, and creates recovery.pem.
+func startWithLongDelays(t *testing.T) *fixture {
+	f := version3Cluster.openCopy(t)
+	f.delay = time.Hour
+	f.upgradeCluster()
+	f.requireOutput("spending-key", "create", "recovery.pem")
+	return f
+}
+
+func (f *fixture) requireText(expectedText string, arguments ...string) {
+	f.Helper()
+	if output := string(f.requireOutput(arguments...)); !strings.Contains(output, expectedText) {
+		f.Fatalf("keyforge %v printed %q, expected %q", arguments, output, expectedText)
+	}
+}
+
+func TestNewCertificateResumesSigningDuringTheEnrollmentDelay(t *testing.T) {
+	f := startWithLongDelays(t)
+	countEnrollments := func() int {
+		events := decodeLines[client.AuditEvent](f,
+			f.requireOutput("signature", "list", "--enrollments", "--json", "--profile", tenantProfileName))
+		isOther := func(event client.AuditEvent) bool { return event.Kind != client.EventEnrollment }
+		return len(slices.DeleteFunc(events, isOther))
+	}
+	storedCount := countEnrollments()
+	requireNewEnrollments := func(expected int) {
+		t.Helper()
+		if count := countEnrollments() - storedCount; count != expected {
+			t.Fatalf("the audit log has %d new enrollments, expected %d", count, expected)
+		}
+	}
+	listEnrollArguments := func(profile string) []string {
+		return []string{"spending-key", "enroll", tenantSpendingKeyName, "--recovery-key", "recovery.pem.pub",
+			"--profile", profile}
+	}
+	f.requireOutput("credentials", "create", "second", "--dir", "clients")
+	second := f.writeTenantProfile("second")
+	f.requireText("pending", listEnrollArguments(tenantProfileName)...)
+	f.requireOutput("admin", "add-tenant", "tenant-1", "clients/second.crt", "--rotate")
+	f.requireOutput(listEnrollArguments(tenantProfileName)...)
+	requireNewEnrollments(1)
+
+	signArguments := append(listSignArguments(client.Key{VaultID: "rotated"}, tenantSpendingKeyName), "--profile", second)
+	f.requireRefusal("new certificate", signArguments...)
+	f.requireText("pending", listEnrollArguments(second)...)
+	f.requireOutput(signArguments...)
+	f.requireOutput(listEnrollArguments(second)...)
+	requireNewEnrollments(3)
+
+	f.requireOutput("spending-key", "create", tenantSpendingKeyName+".recovery")
+	f.requireRefusal("was not enrolled", "spending-key", "enroll", tenantSpendingKeyName, "--profile", second)
+}
+
+func TestCommandsWorkWhileTheFirstRecoveryKeyIsPending(t *testing.T) {
+	f := startWithLongDelays(t)
+	key := f.runKeyCommand("get", "rotated-ed25519")
+	f.requireText("pending", "spending-key", "enroll", spendingKeyName, "--recovery-key", "recovery.pem.pub")
+	f.requireOutput("key", "reshare", key.VaultID, "--spending-key", spendingKeyName)
+	exportArguments := []string{"spending-key", "authorize-export", key.VaultID, "--recovery-key", "recovery.pem"}
+	f.requireRefusal("not the current spending key", exportArguments...)
+	f.requireOutput(append(exportArguments, "--spending-key", spendingKeyName)...)
+	closeArguments := []string{"key", "close", key.VaultID, "--confirm", key.PublicKey.String(), "--recovery-key"}
+	f.requireRefusal("no recovery key yet", append(closeArguments, replacedSpendingKeyName)...)
+	f.requireText("closing", append(closeArguments, "recovery.pem")...)
+}
