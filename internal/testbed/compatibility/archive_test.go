@@ -72,6 +72,9 @@ const (
 	refereeArchiveName = "archive"
 	recoveryKeyName    = spendingKeyName + ".recovery"
 	auditEventsName    = "events.jsonl"
+
+	// lostKeyName is in recoveredClusters. It is the output of the create of a key that the first recovery has lost.
+	lostKeyName = "lost-key-1.json"
 )
 
 // Operators with a role in the history of version2Cluster. invalidShareDealer and absentOperator have theirs in others.

@@ -33,6 +33,8 @@ type ledgerReport struct {
 // operatorStatus is the output of "keyforge operator status".
 type operatorStatus struct {
 	Membership   string
+	NeedsReset   bool `json:"needs_reset"`
+	Ready        bool
 	StoredEpochs []int `json:"stored_epochs"`
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
@@ -82,11 +83,11 @@ func TestReplacingEveryKeyFailsNoRequest(t *testing.T) {
 	if _, err := f.runKeyforge("admin", "replace-vrf-key"); err == nil {
 		t.Fatal("the removed administrators replaced the VRF key")
 	}
-	// This profile knows only the genesis.
+	// This profile starts from the genesis. It stores the changes that it learns, with which it later signs a fence.
 	profile, err := config.LoadProfile(f.GetProfilePath())
 	f.requireNoError(err)
 	f.requireNoError(config.WriteFile(filepath.Join(f.Directory, "dana.toml"), &config.Profile{Genesis: profile.Genesis,
-		Endpoints: profile.Endpoints, Certificate: "dana.crt", PrivateKey: "dana.key"}))
+		Endpoints: profile.Endpoints, Certificate: "dana.crt", PrivateKey: "dana.key", CheckpointFile: "dana.checkpoint"}))
 	f.requireOutput("admin", "replace-vrf-key", "--profile", "dana.toml")
 	load.waitForAnySession()
 	acknowledged := load.stopRequests()
@@ -104,14 +105,12 @@ func TestReplacingEveryKeyFailsNoRequest(t *testing.T) {
 	f.auditCluster(len(acknowledged))
 
 	// A ledger from before the changes must learn them from the operators, or no replica could sign its checkpoints.
-	referees := f.listNames(cluster.RoleReferee)
-	for _, name := range referees {
-		f.requireNoError(errors.Join(os.RemoveAll(f.getNode(name).DataDirectory),
-			os.Remove(filepath.Join(filepath.Dir(f.getNode(name).Config), name+".authority"))))
-		f.requireOutput("referee", "restore", "earlier.backup", "--config", f.getNode(name).Config)
-	}
-	f.startNodes(currentBuild, slices.Concat(referees, f.stored.operators)...)
-	f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss", "--timeout", "2s", "--profile", "dana.toml")
+	f.requireNoError(removeFiles(f.Directory, "referees/*/data/*", "referees/*/*.authority"))
+	f.startNodes(currentBuild, f.stored.operators...)
+	f.recoverWithoutLoss("earlier.backup", "--profile", "dana.toml")
 	f.writeFile("restored.jsonl", f.waitForOutput("ledger", "export", "--profile", "dana.toml"))
-	f.verifyExport("ledger", "restored.jsonl")
+	report := decodeJSON[ledgerReport](f, f.verifyExport("ledger", "restored.jsonl"))
+	if expected := len(decodeLines[client.Key](f, f.readFile(keysName))) + len(acknowledged); report.KeyCount != expected {
+		t.Errorf("the restored ledger has %d keys, expected %d", report.KeyCount, expected)
+	}
 }

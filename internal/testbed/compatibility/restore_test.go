@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
@@ -27,7 +26,8 @@ func startNewCluster(t *testing.T) *fixture {
 		}
 		return err
 	})
-	f.startReadyNodes(currentBuild, f.listNames(cluster.RoleReferee, cluster.RoleCoordinator, cluster.RoleOperator)...)
+	f.stored.operators = f.listNames(cluster.RoleOperator)
+	f.startReadyNodes(currentBuild, f.listActiveNodes()...)
 	return f
 }
 
@@ -66,41 +66,20 @@ func (f *fixture) requireErasureAfterBackup() {
 	f.waitForRotation()
 	f.requireOutput("referee", "backup", "--output", "archive")
 	f.waitForOperators("erases epoch 1", func(status control.Status) bool {
-		return slices.Equal(status.StoredEpochs, []uint32{2})
+		// After the last resort, an operator does not register a lost epoch again.
+		return len(status.StoredEpochs) == 1 && status.StoredEpochs[0] > 1
 	})
 }
 
-// restoreReferee destroys every replica, follows the documented recovery, and returns the output of "referee recover".
-func (f *fixture) restoreReferee(backup []byte) string {
-	f.Helper()
-	referees := f.listNames(cluster.RoleReferee)
-	// Without the pause, the first kill would make operators fetch their outcomes from the other replicas.
-	for _, name := range referees {
-		f.requireNoError(f.supervisor.GetProcess(f.getNode(name)).Signal(syscall.SIGSTOP))
-	}
-	for _, name := range referees {
-		f.requireNoError(f.supervisor.GetProcess(f.getNode(name)).Kill())
-	}
-	f.requireNoError(removeFiles(f.Directory, "referees/*/data/*", "*.checkpoint", "clients/*.checkpoint"))
-	f.writeFile(refereeBackupName, backup)
-	f.requireOutput("referee", "restore", refereeBackupName, "--config", f.getNode(referees[0]).Config)
-	f.startNodes(f.clientBuild, referees...)
-	f.waitForOperators("reconnects", func(status control.Status) bool { return status.Referees[0].Connected })
-	output := f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss")
-	f.waitForOutput("verdict", "list")
-	f.runOnOperators("operator", "replay", "--reset-checkpoint")
-	f.waitForOperators("catches up", func(status control.Status) bool { return status.CaughtUp })
-	return string(output)
-}
-
 // requireHolders requires that at least minCount operators export a share of exactly the generation of key.
-func (f *fixture) requireHolders(key client.Key, minCount int) {
+func (f *fixture) requireHolders(key client.Key, minCount int, flags ...string) {
 	f.Helper()
 	var count atomic.Int64
 	var exports sync.WaitGroup
 	for _, node := range f.ListNodes(cluster.RoleOperator) {
 		exports.Go(func() {
-			share, err := f.runKeyforge("share", "export", key.PublicKey.String(), "--json", "--config", node.Config)
+			share, err := f.runKeyforge(slices.Concat(
+				[]string{"share", "export", key.PublicKey.String(), "--json", "--config", node.Config}, flags)...)
 			if err == nil && compareOutput("share", share, fmt.Appendf(nil, `{"generation": %d}`, key.Generation)) == nil {
 				count.Add(1)
 			}
@@ -112,10 +91,10 @@ func (f *fixture) requireHolders(key client.Key, minCount int) {
 	}
 }
 
-func TestRestoreFromBeforeARotationKeepsKeysUsable(t *testing.T) {
+func TestLastResortFromBeforeARotationKeepsKeysUsable(t *testing.T) {
 	f := startNewCluster(t)
 	key := f.runKeyCommand("create", "vault")
-	backup := f.requireOutput("referee", "backup")
+	f.writeFile(refereeBackupName, f.requireOutput("referee", "backup"))
 	f.runOnOperators("operator", "rotate")
 	f.waitForRotation()
 	for _, name := range key.Committee {
@@ -124,41 +103,36 @@ func TestRestoreFromBeforeARotationKeepsKeysUsable(t *testing.T) {
 		}
 	}
 
-	f.restoreReferee(backup)
+	f.destroyReplicas()
+	f.recoverWithLoss(refereeBackupName)
+	f.resetOperators()
 	f.requireErasureAfterBackup()
 	f.requireNoError(checkSuccessor(f.runKeyCommand("reshare", "vault"), key, 1))
-	f.requireOutput("key", "reconcile", "--accept-loss")
+	f.resumeTenants(tenants[0])
 	f.runKeyCommand("create", "after-restore")
 }
 
-func TestRestoreKeepsTheSharesOfLostRecords(t *testing.T) {
+func TestLastResortKeepsTheSharesOfLostRecords(t *testing.T) {
 	f := startNewCluster(t)
 	recorded := f.runKeyCommand("create", "reshared")
-	backup := f.requireOutput("referee", "backup")
-	var reshared client.Key
+	f.writeFile(refereeBackupName, f.requireOutput("referee", "backup"))
 	for range 6 {
-		reshared = f.runKeyCommand("reshare", "reshared")
+		f.runKeyCommand("reshare", "reshared")
 	}
-	f.waitForOperators("stores the last reshare", func(status control.Status) bool {
-		return status.LedgerIndex >= reshared.LedgerIndex
-	})
 	var lateKeys []client.Key
 	for number := range 3 {
 		lateKeys = append(lateKeys, f.runKeyCommand("create", fmt.Sprint("late-", number)))
 	}
+	f.waitForOperators("stores the last key", func(status control.Status) bool {
+		return status.LedgerIndex >= lateKeys[len(lateKeys)-1].LedgerIndex
+	})
 
-	listed := f.restoreReferee(backup)
-	for _, key := range append(lateKeys, reshared) {
-		if !strings.Contains(listed, fmt.Sprintf("%s  generation %d", key.PublicKey, key.Generation)) {
-			t.Errorf("recover does not list generation %d of %s: %s", key.Generation, key.VaultID, listed)
-		}
-	}
+	f.destroyReplicas()
+	f.recoverWithLoss(refereeBackupName)
+	f.resetOperators()
 	for _, key := range lateKeys {
-		if key.Disputed { // An absent member has no transcript.
-			f.requireHolders(key, int(f.Genesis.Threshold))
-		} else {
-			f.requireHolders(key, len(key.Committee))
-		}
+		f.requireRefusal("has no key", "key", "get", key.VaultID)
+		f.requireHolders(key, len(key.Committee))
 	}
 	referees := f.listNames(cluster.RoleReferee)
 	f.requireHolders(recorded, len(recorded.Committee))

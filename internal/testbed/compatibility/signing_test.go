@@ -17,7 +17,7 @@ import (
 func (f *fixture) requireRefusal(expectedText string, arguments ...string) {
 	f.Helper()
 	if _, err := f.runKeyforge(arguments...); err == nil || !strings.Contains(err.Error(), expectedText) {
-		f.Fatalf("the error of keyforge %s is %.300v, expected %q", arguments[0], err, expectedText)
+		f.Fatalf("the error of keyforge %s is %.1000v, expected %q", arguments[0], err, expectedText)
 	}
 }
 
@@ -36,9 +36,12 @@ func (f *fixture) requireSignature(key client.Key, spendingKeyFile string, flags
 }
 
 // tenant is one of the two tenants of a stored cluster.
-type tenant struct{ profile, spendingKey string }
+type tenant struct{ name, profile, spendingKey, recoveryKey string }
 
-var tenants = []tenant{{cluster.ProfileFileName, spendingKeyName}, {tenantProfileName, tenantSpendingKeyName}}
+var tenants = []tenant{
+	{"admin", cluster.ProfileFileName, spendingKeyName, recoveryKeyName},
+	{"tenant-1", tenantProfileName, tenantSpendingKeyName, replacedSpendingKeyName + ".recovery"},
+}
 
 // forEachKey calls visit with every key of both tenants that is not closed. It requires that closed ones do not sign.
 func (f *fixture) forEachKey(visit func(tenant, client.Key)) {

@@ -82,8 +82,36 @@ func TestStoredClusterUpgradesAndSignsAndResharesEveryKey(t *testing.T) {
 		}
 		f.requireOutput("referee", "backup", "--output", refereeArchiveName+"-latest")
 		f.requireOutput("referee", "verify-backup", refereeArchiveName+"-latest", "--genesis", f.GetGenesisPath())
+		if f.stored.abortedSessionCount > 0 || f.hasFile(lostKeyName) {
+			f.requireErasureAfterRotation()
+		}
+		if f.hasFile(lostKeyName) {
+			f.requireExportOfLostKey()
+		}
 		f.auditCluster(1)
 	})
+}
+
+// requireErasureAfterRotation shows that no stored pending or unrecorded share keeps the secret of its epoch.
+func (f *fixture) requireErasureAfterRotation() {
+	f.Helper()
+	f.requireOutput("admin", "rotate-pool")
+	for _, name := range f.stored.operators {
+		f.waitUntil(name+" erases epoch 2", func() bool {
+			f.requireOutput("referee", "backup", "--output", upgradeArchiveName)
+			return slices.Equal(f.getOperatorStatus(name).StoredEpochs, []int{3})
+		})
+	}
+}
+
+// requireExportOfLostKey requires a share from every holder of a key that a recovery of the stored release has lost.
+func (f *fixture) requireExportOfLostKey() {
+	f.Helper()
+	key := decodeJSON[client.Key](f, f.readFile(lostKeyName))
+	output := f.requireOutput("spending-key", "authorize-export", key.VaultID, "--recovery-key", recoveryKeyName,
+		"--public-key", key.PublicKey.String())
+	_, grant, _ := strings.Cut(string(output), "--grant ")
+	f.requireHolders(key, len(key.Committee), "--grant", strings.TrimSpace(grant))
 }
 
 func (f *fixture) requireRemovedOperators() {
@@ -115,37 +143,6 @@ func (f *fixture) reshareAndSignWithAllKeys() {
 		// The export holds generations of the stored protocol versions and of the latest.
 		f.writeFile("key.json", f.requireOutput("key", "export", key.VaultID, "--profile", owner.profile))
 		f.verifyExport("key", "key.json")
-	})
-}
-
-func TestBackupOfEachReleaseRestoresAndSignsAfterLossOfAllDisks(t *testing.T) {
-	runWithEachCluster(t, releasedClusters, func(f *fixture) {
-		referee, keyFile := f.ListNodes(cluster.RoleReferee)[0], f.getNode(absentOperator).KeyFile
-		f.requireNoError(removeFiles(f.Directory, "*/*/data/*"))
-		f.requireNoError(os.Remove(keyFile))
-		backup := refereeBackupName
-		f.requireOutput("referee", "verify-backup", backup, "--genesis", f.GetGenesisPath())
-		if f.hasFile(refereeArchiveName) {
-			backup = refereeArchiveName
-			f.requireOutput("referee", "verify-backup", backup, "--genesis", f.GetGenesisPath())
-		}
-		f.requireOutput("referee", "restore", backup, "--config", referee.Config)
-		f.requireOutput("operator", "restore", operatorBackupName, "--key-file", keyFile, "--passphrase-file", passphraseName)
-		// The return of absentOperator adds a verdict to version2Cluster.
-		f.startNodes(currentBuild, slices.DeleteFunc(f.listActiveNodes(), isAbsentOperator)...)
-		f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss")
-		f.waitForOutput("verdict", "list")
-		f.requireArchivedLedger(true)
-		f.startNodes(currentBuild, absentOperator)
-		f.selectLatestVersion()
-		f.waitUntilReady(f.listActiveNodes()...)
-		for _, owner := range tenants {
-			f.requireOutput("key", "reconcile", "--accept-loss", "--profile", owner.profile)
-		}
-		f.enrollCredentials()
-		f.signWithStoredShares()
-		f.reshareAndSignWithAllKeys()
-		f.auditCluster(0)
 	})
 }
 

@@ -89,6 +89,9 @@ func (f *fixture) setPreviousProgram(name string, previous build) {
 	content, err := os.ReadFile(path)
 	f.requireNoError(err)
 	setting := fmt.Appendf(nil, "previous_program = %q\n", previous.getPath("keyforge"))
+	if f.getNode(name).Role == cluster.RoleOperator { // The previous program would refuse this key too.
+		setting = append(setting, "witness_directory = 'witness'\n"...)
+	}
 	f.requireNoError(os.WriteFile(path, append(setting, content...), 0o600))
 }
 

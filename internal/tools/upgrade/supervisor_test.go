@@ -83,7 +83,8 @@ func TestSupervisorReturnsTheErrorOfAProgramThatExits(t *testing.T) {
 func newOperatorSettings(t *testing.T, script string) *config.Operator {
 	directory := t.TempDir()
 	settings := &config.Operator{Node: config.Node{Name: "operator-1", KeyFile: filepath.Join(directory, "key.json")},
-		DataDirectory: "relative", PreviousProgram: filepath.Join(directory, "keyforge")}
+		DataDirectory: "relative", WitnessDirectory: filepath.Join(directory, "witness"),
+		PreviousProgram: filepath.Join(directory, "keyforge")}
 	if err := os.WriteFile(settings.PreviousProgram, []byte("#!/bin/sh\n"+script), 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -104,7 +105,8 @@ func TestPreviousProgramReceivesOnlyResolvedSettingsThatItKnows(t *testing.T) {
 	dataDirectory, err := filepath.Abs("relative")
 	lines := strings.Split(output.String(), "\n")
 	if err != nil || lines[0] != "operator run --config /dev/stdin unset" ||
-		!slices.Contains(lines, "data_directory = '"+dataDirectory+"'") || strings.Contains(output.String(), "previous_") {
+		!slices.Contains(lines, "data_directory = '"+dataDirectory+"'") ||
+		strings.Contains(output.String(), "previous_program") || strings.Contains(output.String(), "witness_directory") {
 		t.Errorf("the program printed %q, with error %v", output, err)
 	}
 }
@@ -122,5 +124,13 @@ func TestMissingPreviousProgramIsRefusedOnlyBeforeTheSelection(t *testing.T) {
 	if err := errors.Join(storeSelection(&settings.Node),
 		RunNode(t.Context(), settings, io.Discard, runCurrent)); err != nil || runCount != 1 {
 		t.Errorf("after the selection, the error is %v after %d runs, expected one run", err, runCount)
+	}
+}
+
+func TestUnusableWitnessDirectoryIsRefusedBeforeTheSwitch(t *testing.T) {
+	settings := newOperatorSettings(t, "")
+	settings.WitnessDirectory = filepath.Join(settings.PreviousProgram, "below-a-file")
+	if _, err := newPreviousProgram(settings, io.Discard); !strings.HasPrefix(fmt.Sprint(err), "witness_directory: ") {
+		t.Errorf("the error is %v, expected it to name witness_directory", err)
 	}
 }
