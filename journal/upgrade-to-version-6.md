@@ -10,9 +10,9 @@ Releases up to c5569bf2 ran several protocol versions, so that nodes could resta
 |---|---|---|
 | Keep mixed versions | None | The cause of the version branches. Witnessing would also need a mode in which it is optional |
 | Everybody restarts at an agreed time | As long as the 21st holder of each key takes: hours | Still possible, by omitting `previous_program` |
-| The new program supervises the previous one | The longest request took 7.7 to 8.0 s in two runs | Chosen |
+| The new program supervises the previous one | The longest request took 7.7 to 8.3 s in three runs without witnessing, and 8.3 and 9.5 s with it | Chosen |
 
-The figures are from `TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest`, with 7 operators on a 32-core machine at a load average of 50 to 100. They include a switch that is rolled back: two restarts of all replicas, and two switches of every node.
+The figures are from `TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest`, with 7 operators on a 32-core machine that other tests were loading, at load averages of 50 to 350. They include a switch that is rolled back: two restarts of all replicas, and two switches of every node.
 
 ## Departures from the reviewed design
 
@@ -24,7 +24,8 @@ The figures are from `TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest
 
 ## Details that were not obvious
 
-- Every release refuses unknown keys, flags and `KEYFORGE_` variables, so the previous program cannot read a configuration that has `previous_program`. The supervisor encodes the loaded settings without it, and passes them on standard input. A temporary file would need a writable directory. A new setting must therefore be `omitempty`, and must get its default where it is used.
+- Every release refuses unknown keys, flags and `KEYFORGE_` variables, so the previous program cannot read a configuration that has `previous_program`. The supervisor encodes the loaded settings without it, and passes them on standard input. A temporary file would need a writable directory. A new setting must therefore be `omitempty`, get its default where it is used, and be cleared in `newPreviousProgram`.
+- The supervisor creates the witness directory when it starts. Otherwise an operator whose directory is not writable would count as ready, and fail in the middle of the outage.
 - A dialer offers both ALPN names. If it offered only the new one, an old replica would answer with an alert before it has proved its key, and anybody on the path could downgrade the node.
 - Without three responses, a node starts on the new program. That is harmless before the selection, whereas the previous program after it is not.
 - The replicas switch back and forth only by restarts. A Raft entry that a new leader writes before the selection is empty, which both releases accept.
