@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,7 +42,7 @@ type Config struct {
 	// Genesis is the content of the cluster's genesis file, which is the root of trust.
 	Genesis []byte
 	// Certificate identifies a tenant or an administrator.
-	Certificate tls.Certificate
+	Certificate Certificate
 	// CheckpointFile names the host's state, which processes may share. The path with the suffix .state keeps the pinned
 	// checkpoint and the TrustedChain, and the one with .authority the signed replacements of keys. New migrates what an
 	// earlier release stored there. A failed save of the checkpoint is logged to slog.Default and repeated.
@@ -72,10 +71,10 @@ type Config struct {
 	profileChainFiles map[string][]string
 }
 
-// Format implements fmt.Formatter. It omits Certificate, which holds the private key.
+// Format implements fmt.Formatter. It prints a summary.
 func (c Config) Format(state fmt.State, _ rune) { fmt.Fprint(state, c.LogValue()) }
 
-// LogValue implements slog.LogValuer. It omits Certificate, which holds the private key.
+// LogValue implements slog.LogValuer. It returns a summary.
 func (c Config) LogValue() slog.Value {
 	return slog.GroupValue(slog.Any("endpoints", c.Endpoints), slog.String("checkpoint_file", c.CheckpointFile),
 		slog.Int("key_cache_size", c.KeyCacheSize), slog.Bool("skip_key_verification", c.SkipKeyVerification))
@@ -110,9 +109,7 @@ func LoadProfile(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	key := credentials.Certificate.PrivateKey.(crypto.Signer)
-	credentials.Certificate.PrivateKey = &closureSigner{key.Public, key.Sign}
-	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: credentials.Certificate,
+	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: NewCertificate(credentials.Certificate),
 		CheckpointFile: profile.CheckpointFile, ChainFile: chainFile,
 		profileChainFiles: map[string][]string{chainFile: profileChainFiles}}, nil
 }
@@ -172,12 +169,13 @@ func New(settings Config) (*Client, error) {
 	}
 	client := &Client{replicas: &replicaSet{endpointCount: len(settings.Endpoints), closing: make(chan struct{})}}
 	client.authority = protocol.NewAuthorityTracker(genesis)
-	signer, _ := settings.Certificate.PrivateKey.(crypto.Signer) // TLS refuses any other key.
+	certificate := settings.Certificate.GetTLSCertificate()
+	signer, _ := certificate.PrivateKey.(crypto.Signer) // TLS refuses any other key.
 	client.getIdentity = func() crypto.Signer { return signer }
 	if client.keys, err = lru.New[string, *Key](settings.KeyCacheSize); err != nil {
 		return nil, fmt.Errorf("KeyCacheSize is %d: %w", settings.KeyCacheSize, err)
 	}
-	tenant := newTenantIdentity(client.authority, settings.Certificate)
+	tenant := newTenantIdentity(client.authority, certificate)
 	if client.chains, err = loadChainStore(&settings, tenant.key[:]); err != nil {
 		return nil, err
 	}
@@ -216,7 +214,7 @@ func New(settings Config) (*Client, error) {
 		}
 		client.replicas.addLink(apilink.Options{
 			Address:   endpoint,
-			TLS:       identity.NewReplicaClientConfig(settings.Certificate, client.authority),
+			TLS:       identity.NewReplicaClientConfig(certificate, client.authority),
 			Authority: client.authority,
 			Dial:      settings.DialContext,
 		})

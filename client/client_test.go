@@ -15,7 +15,7 @@ import (
 
 func TestConfigAndCredentialsPrintNoPrivateKey(t *testing.T) {
 	credentials := protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey("tenant")))
-	settings := Config{Endpoints: []string{"127.0.0.1:1"}, Certificate: credentials.Certificate}
+	settings := Config{Endpoints: []string{"127.0.0.1:1"}, Certificate: NewCertificate(credentials.Certificate)}
 	var output strings.Builder
 	for _, value := range []any{settings, &settings, credentials, *credentials} {
 		fmt.Fprintf(&output, "%v %+v %#v %s %x", value, value, value, value, value)

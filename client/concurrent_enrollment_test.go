@@ -45,7 +45,7 @@ func TestKeepPendingDoesNotSupersedeAConcurrentEnrollment(t *testing.T) {
 			link.Service, link.hedgedService = service, service
 		}
 		_, err := f.client.EnrollCredentials(t.Context(),
-			Enrollment{SpendingKey: ownSpendingKey, RecoveryKey: ownRecoveryKey.Public(), KeepPending: true})
+			Enrollment{SpendingKey: NewPrivateKey(ownSpendingKey), RecoveryKey: ownRecoveryKey.Public(), KeepPending: true})
 		if !errors.Is(err, ErrConflict) || service.submitCount > 0 || f.client.GetTrustedChain() != nil {
 			t.Errorf("after %d idle reads the error is %v with %d submissions, expected a conflict without one",
 				idleReadCount, err, service.submitCount)

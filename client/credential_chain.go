@@ -111,12 +111,12 @@ func (c *Client) selectChain(status *SpendingKeyStatus, recoveryKey protocol.Spe
 // Enrollment names the keys that start a tenant's credential chain. Each is Ed25519 or P-256.
 type Enrollment struct {
 	// SpendingKey authorizes signatures.
-	SpendingKey crypto.Signer
+	SpendingKey PrivateKey
 	// RecoveryKey alone replaces the spending key, and authorizes exports and closings. Nothing replaces it.
 	RecoveryKey crypto.PublicKey
 	// CurrentKey is the spending key that the tenant enrolled without a recovery key, if that is not SpendingKey.
 	// Without either, a signature by that key cancels the enrollment.
-	CurrentKey crypto.Signer
+	CurrentKey PrivateKey
 	// KeepPending makes the call fail with ErrConflict if another recovery key is pending, instead of superseding it.
 	// Set it if each host generates its own RecoveryKey.
 	KeepPending bool
@@ -144,7 +144,11 @@ func (Enrollment) LogValue() slog.Value { return slog.StringValue("[redacted enr
 // tenant has a vault, the result shows the keys as pending until the enrollment delay ends. Repeating the call changes
 // nothing in the ledger, so each of the tenant's hosts can make it.
 func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (*SpendingKeyStatus, error) {
-	spendingKey, spendingErr := protocol.NewSpendingKey(enrollment.SpendingKey.Public())
+	spendingSigner, currentSigner := enrollment.SpendingKey.GetSigner(), enrollment.CurrentKey.GetSigner()
+	if spendingSigner == nil {
+		return nil, newArgumentError(errors.New("Enrollment.SpendingKey is not set"))
+	}
+	spendingKey, spendingErr := protocol.NewSpendingKey(spendingSigner.Public())
 	recoveryKey, recoveryErr := protocol.NewSpendingKey(enrollment.RecoveryKey)
 	if err := cmp.Or(spendingErr, recoveryErr); err != nil {
 		return nil, newArgumentError(err)
@@ -161,15 +165,15 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 			return status, err
 		}
 		// The status is stale.
-		return c.EnrollSpendingKey(ctx, enrollment.SpendingKey, nil)
+		return c.EnrollSpendingKey(ctx, spendingSigner, nil)
 	case status.GetActiveKey() == hex.EncodeToString(spendingKey):
-		enrollment.CurrentKey = enrollment.SpendingKey
+		currentSigner = spendingSigner
 	}
 	if err := enrollment.checkPending(status, recoveryKey); err != nil {
 		return nil, err
 	}
 	if status.GetSuspended() && status.GetActiveKey() == hex.EncodeToString(spendingKey) {
-		if _, err := c.EnrollSpendingKey(ctx, enrollment.SpendingKey, nil); err != nil { // Resumes signing at once.
+		if _, err := c.EnrollSpendingKey(ctx, spendingSigner, nil); err != nil { // Resumes signing at once.
 			return nil, err
 		}
 	}
@@ -184,11 +188,11 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 	isEnrolled := func(status *SpendingKeyStatus) bool {
 		claimed, _ = convertChain(status) // nil after an error.
 		return claimed != nil && claimed.hasSameRoot(expected) &&
-			(!claimed.IsPending || enrollment.CurrentKey == nil || status.GetPendingEndorsed())
+			(!claimed.IsPending || currentSigner == nil || status.GetPendingEndorsed())
 	}
-	signers := []crypto.Signer{c.getIdentity(), enrollment.SpendingKey}
-	if enrollment.CurrentKey != nil {
-		signers = append(signers, enrollment.CurrentKey)
+	signers := []crypto.Signer{c.getIdentity(), spendingSigner}
+	if currentSigner != nil {
+		signers = append(signers, currentSigner)
 	}
 	status, err = c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, sequence uint64) error {
 		if err := enrollment.checkPending(status, recoveryKey); err != nil {

@@ -75,7 +75,7 @@ func (f *forgeryFixture) reportOwnChain() *SpendingKeyStatus {
 func (f *forgeryFixture) enrollOwnKeys(ctx context.Context) error {
 	defer f.client.pin.latest.Store(new(record.Checkpoint)) // The responses of addResponse have no consistency proof.
 	return getError(f.client.EnrollCredentials(ctx,
-		Enrollment{SpendingKey: ownSpendingKey, RecoveryKey: ownRecoveryKey.Public()}))
+		Enrollment{SpendingKey: NewPrivateKey(ownSpendingKey), RecoveryKey: ownRecoveryKey.Public()}))
 }
 
 func requireErrorText(t *testing.T, err error, expectedText string) {
@@ -179,7 +179,7 @@ func TestChainFileKeepsEachTenantsChain(t *testing.T) {
 func TestClientThatIgnoresItsCheckpointKeepsItsTrustedChain(t *testing.T) {
 	f := newForgeryFixture(t)
 	credentials := protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey(ledgertest.Tenant)))
-	settings := Config{Endpoints: []string{"replica.test:1"}, Certificate: credentials.Certificate,
+	settings := Config{Endpoints: []string{"replica.test:1"}, Certificate: NewCertificate(credentials.Certificate),
 		Genesis: protocoltest.EncodeGenesis(f.Genesis), CheckpointFile: filepath.Join(t.TempDir(), "checkpoint"),
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}
 	store := protocoltest.Require(loadChainStore(&settings, f.client.chains.certificateKey))

@@ -84,7 +84,8 @@ func newForgeryFixture(t *testing.T) *forgeryFixture {
 	f := &forgeryFixture{Fixture: ledgertest.NewFixture(protocoltest.NewCluster(5, 4, 3), kvtest.NewMemory())}
 	f.fixture = f.Fixture
 	credentials := protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey(ledgertest.Tenant)))
-	f.client = protocoltest.Require(New(Config{Endpoints: []string{"replica.test:1"}, Certificate: credentials.Certificate,
+	f.client = protocoltest.Require(New(Config{Endpoints: []string{"replica.test:1"},
+		Certificate: NewCertificate(credentials.Certificate),
 		Genesis:     protocoltest.EncodeGenesis(f.Genesis),
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}))
 	t.Cleanup(func() { _ = f.client.Close() })

@@ -31,7 +31,7 @@ func TestEnrollmentDoesNotReplaceALostChainImplicitly(t *testing.T) {
 			service := chainService{&f.scriptedService, reported}
 			link.Service, link.hedgedService = service, service
 		}
-		_, err := f.client.EnrollCredentials(t.Context(), Enrollment{SpendingKey: c.spendingKey,
+		_, err := f.client.EnrollCredentials(t.Context(), Enrollment{SpendingKey: NewPrivateKey(c.spendingKey),
 			RecoveryKey: c.recoveryKey.Public(), AbandonLostChain: c.isAbandoned})
 		if err == nil || !strings.Contains(err.Error(), c.expected) {
 			t.Errorf("case %d returned error %v, expected %q", index, err, c.expected)
@@ -53,6 +53,6 @@ func TestRepeatedEnrollmentKeepsTheCheckOfALostChain(t *testing.T) {
 	for range 2 {
 		requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
 		requireErrorText(t, getError(f.client.EnrollCredentials(t.Context(),
-			Enrollment{SpendingKey: foreignKey, RecoveryKey: ownRecoveryKey.Public()})), "--abandon-lost-chain")
+			Enrollment{SpendingKey: NewPrivateKey(foreignKey), RecoveryKey: ownRecoveryKey.Public()})), "--abandon-lost-chain")
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // isPrintedWithoutMethods reports whether fmt prints key in any of the cases in which it calls no method of value.
@@ -32,11 +32,17 @@ func TestLoadedProfileNeverPrintsItsPrivateKey(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAssignedPrivateKeyIsPrinted(t *testing.T) {
-	knownissue.Bug{Name: "assigned-private-key-is-printed"}.ExpectFailure(t, func() error {
-		if isPrintedWithoutMethods(Enrollment{SpendingKey: stubVaultKey}, stubVaultKey) {
-			return errors.New("fmt prints the private key that the caller has assigned to Enrollment.SpendingKey")
+func TestAssignedPrivateKeysAreNeverPrinted(t *testing.T) {
+	if !isPrintedWithoutMethods(tls.Certificate{PrivateKey: stubVaultKey}, stubVaultKey) {
+		t.Fatal("isPrintedWithoutMethods misses a raw key")
+	}
+	for name, value := range map[string]any{
+		"SpendingKey": Enrollment{SpendingKey: NewPrivateKey(stubVaultKey)},
+		"CurrentKey":  &Enrollment{CurrentKey: NewPrivateKey(stubVaultKey)},
+		"Certificate": Config{Certificate: NewCertificate(tls.Certificate{PrivateKey: stubVaultKey})},
+	} {
+		if isPrintedWithoutMethods(value, stubVaultKey) {
+			t.Errorf("fmt prints the private key in %s", name)
 		}
-		return nil
-	})
+	}
 }

@@ -29,16 +29,17 @@ func formatWithVerbs(value any, verbs string) string {
 func TestNoExportedTypePrintsAPrivateKey(t *testing.T) {
 	key := protocoltest.NewKey("tenant")
 	credentials := protocoltest.Require(identity.NewClientCredentials("tenant", key))
-	client := protocoltest.Require(New(Config{Endpoints: []string{"127.0.0.1:1"}, Certificate: credentials.Certificate,
-		Genesis: protocoltest.EncodeGenesis(protocoltest.NewCluster(31, 31, 21).Genesis)}))
+	client := protocoltest.Require(New(Config{Endpoints: []string{"127.0.0.1:1"},
+		Certificate: NewCertificate(credentials.Certificate),
+		Genesis:     protocoltest.EncodeGenesis(protocoltest.NewCluster(31, 31, 21).Genesis)}))
 	defer client.Close()
-	enrollment := Enrollment{SpendingKey: key.GetSigner(), CurrentKey: key.GetSigner()}
+	enrollment := Enrollment{SpendingKey: NewPrivateKey(key.GetSigner()), CurrentKey: NewPrivateKey(key.GetSigner())}
 	// A common mistake, which the type crypto.PublicKey does not prevent.
 	enrollment.RecoveryKey = key.GetSigner()
 	// fmt calls no method of an unexported field, or for %p and %w.
 	type holder struct{ value any }
 	const validVerbs, allVerbs = "vsdxXqbcoOUeEfFgGtT", "vsdxXqbcoOUeEfFgGtTpw"
-	settings := Config{Certificate: tls.Certificate{PrivateKey: key.GetSigner()}}
+	settings := Config{Certificate: NewCertificate(tls.Certificate{PrivateKey: key.GetSigner()})}
 	outputs := map[string]string{
 		"*Client":            formatWithVerbs(client, allVerbs),
 		"*Client in a field": formatWithVerbs(holder{client}, allVerbs),

@@ -83,7 +83,7 @@ func TestReconciliationAllowsTheEnrollmentOfALaterChain(t *testing.T) {
 	status.ChainStartIndex = f.GetView().Size
 	enrollLaterKeys := func() error {
 		return getError(f.client.EnrollCredentials(t.Context(),
-			Enrollment{SpendingKey: foreignKey, RecoveryKey: ownRecoveryKey.Public()}))
+			Enrollment{SpendingKey: NewPrivateKey(foreignKey), RecoveryKey: ownRecoveryKey.Public()}))
 	}
 	requireErrorText(t, enrollLaterKeys(), "which this client enrolled")
 
@@ -169,6 +169,6 @@ func TestLostChainGrantsNoExportOfAKeyThatPinsItsSuccessor(t *testing.T) {
 func TestLostKeyIsGrantedAfterTheEnrollmentOfALaterChain(t *testing.T) {
 	f, _ := startWithSupersededChain(t)
 	requireErrorText(t, getError(f.client.EnrollCredentials(t.Context(),
-		Enrollment{SpendingKey: foreignKey, RecoveryKey: ownRecoveryKey.Public()})), "")
+		Enrollment{SpendingKey: NewPrivateKey(foreignKey), RecoveryKey: ownRecoveryKey.Public()})), "")
 	requireErrorText(t, f.checkGrantedChain(t, lostPublicKey, ownSpendingKey), "")
 }

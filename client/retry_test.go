@@ -102,8 +102,9 @@ func serveStubReplicas(t *testing.T, keyPrefix string) (Config, []*stubReplica) 
 	fixture := ledgertest.NewFixture(protocoltest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	genesis, certified := fixture.Genesis, ledgertest.CertifyView(fixture.GetView(), 3)
 	settings := Config{
-		Genesis:     protocoltest.EncodeGenesis(genesis),
-		Certificate: protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey("tenant"))).Certificate,
+		Genesis: protocoltest.EncodeGenesis(genesis),
+		Certificate: NewCertificate(
+			protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey("tenant"))).Certificate),
 	}
 	leader := new(atomic.Int32)
 	leader.Store(-1)

@@ -35,7 +35,7 @@ func enrollTenant(tenant *load.Tenant, profile string) error {
 	defer cancel()
 	recoveryKey := signature.NewPrivateKey(protocol.ComputeDigest("testbed-recovery-key", seed[:])).GetSigner()
 	status, err := connection.EnrollCredentials(ctx,
-		client.Enrollment{SpendingKey: credential, RecoveryKey: recoveryKey.Public()})
+		client.Enrollment{SpendingKey: client.NewPrivateKey(credential), RecoveryKey: recoveryKey.Public()})
 	if err != nil {
 		return err
 	}

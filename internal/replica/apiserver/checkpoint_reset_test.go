@@ -72,8 +72,9 @@ func (s *restorableService) openHookedProcess(
 ) *client.Client {
 	certificate := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice"))).Certificate
 	certificate.PrivateKey = hookedSigner{certificate.PrivateKey.(crypto.Signer), onDigest}
-	process := protocoltest.Require(client.New(client.Config{Endpoints: s.endpoints[:1], Certificate: certificate,
-		Genesis: protocoltest.EncodeGenesis(s.fixture.Genesis), CheckpointFile: s.checkpointPath,
+	process := protocoltest.Require(client.New(client.Config{Endpoints: s.endpoints[:1],
+		Certificate: client.NewCertificate(certificate),
+		Genesis:     protocoltest.EncodeGenesis(s.fixture.Genesis), CheckpointFile: s.checkpointPath,
 		IgnoreCheckpoint: ignoresCheckpoint,
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
 			socket, err := net.Dial(network, address)

@@ -36,7 +36,8 @@ func TestCancellationFailsDuringAnImmediateEnrollment(t *testing.T) {
 		defer time.Sleep(time.Second) // The server cannot stop in virtual time while a handler sleeps.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
-		if _, err := alice.EnrollCredentials(ctx, client.Enrollment{SpendingKey: deriveSigner("spending"),
+		if _, err := alice.EnrollCredentials(ctx, client.Enrollment{
+			SpendingKey: client.NewPrivateKey(deriveSigner("spending")),
 			RecoveryKey: ledgertest.GetRecoveryKey("alice").Public()}); ctx.Err() == nil {
 			t.Fatalf("the enrollment returned %v, expected a timeout", err)
 		}

@@ -74,7 +74,8 @@ func TestCancellationWaitsForAProposedEnrollment(t *testing.T) {
 		s.enrollmentCommitDelay.Store(int64(time.Second))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
-		if _, err := alice.EnrollCredentials(ctx, client.Enrollment{SpendingKey: deriveSigner("spending"),
+		if _, err := alice.EnrollCredentials(ctx, client.Enrollment{
+			SpendingKey: client.NewPrivateKey(deriveSigner("spending")),
 			RecoveryKey: ledgertest.GetRecoveryKey("alice").Public()}); ctx.Err() == nil {
 			t.Fatalf("the enrollment returned %v, expected a timeout", err)
 		}

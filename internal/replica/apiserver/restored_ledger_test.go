@@ -137,7 +137,7 @@ func checkEverySDKMethod(t *testing.T, version protocol.Version) {
 			},
 			"EnrollCredentials": func() error {
 				return selectError(c.EnrollCredentials(ctx,
-					client.Enrollment{SpendingKey: spendingKey, RecoveryKey: recoveryKey.Public()}))
+					client.Enrollment{SpendingKey: client.NewPrivateKey(spendingKey), RecoveryKey: recoveryKey.Public()}))
 			},
 			"ListAuditEvents": func() error {
 				return findFirstError(c.ListAuditEvents(ctx, client.AuditOptions{VaultID: vaultID}))

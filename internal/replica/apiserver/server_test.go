@@ -171,7 +171,8 @@ func (s *service) openClient(t *testing.T, name string, settings client.Config) 
 		settings.Endpoints = s.endpoints[1:2]
 	}
 	settings.Genesis = protocoltest.EncodeGenesis(s.fixture.Genesis)
-	settings.Certificate = protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
+	settings.Certificate = client.NewCertificate(
+		protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate)
 	opened := protocoltest.Require(client.New(settings))
 	t.Cleanup(func() { _ = opened.Close() })
 	return opened

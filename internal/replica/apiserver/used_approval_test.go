@@ -36,7 +36,8 @@ func TestApprovalIsRepeatedAfterACertificateIsAdded(t *testing.T) {
 				}
 				size := s.fixture.GetView().Size
 				requireSuccess(t, approveCertificate())
-				protocoltest.Require(alice.EnrollCredentials(t.Context(), client.Enrollment{SpendingKey: spendingKey,
+				protocoltest.Require(alice.EnrollCredentials(t.Context(), client.Enrollment{
+					SpendingKey: client.NewPrivateKey(spendingKey),
 					RecoveryKey: ledgertest.GetRecoveryKey("alice").Public()}))
 				requireSuccess(t, approveCertificate())
 				if recordCount := s.fixture.GetView().Size - size; recordCount != 1 {

@@ -57,7 +57,7 @@ func TestEachAlertOfAnEventNotifiesAgainWhileItFires(t *testing.T) {
 		waitForNotifications("KeyforgeVaultsClosing", index+1, func() {})
 
 		protocoltest.Require(c.Administrator.EnrollCredentials(ctx, client.Enrollment{
-			SpendingKey: protocoltest.NewKey(fmt.Sprint("credential-", index)).GetSigner(),
+			SpendingKey: client.NewPrivateKey(protocoltest.NewKey(fmt.Sprint("credential-", index)).GetSigner()),
 			RecoveryKey: protocoltest.NewKey("recovery").GetSigner().Public()}))
 		waitForNotifications("KeyforgeSpendingKeyPending", index+1, func() {})
 	}

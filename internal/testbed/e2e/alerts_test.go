@@ -99,7 +99,7 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	p.waitUntilClear()
 
 	_, err = c.Administrator.EnrollCredentials(ctx, client.Enrollment{
-		SpendingKey: protocoltest.NewKey("credential").GetSigner(),
+		SpendingKey: client.NewPrivateKey(protocoltest.NewKey("credential").GetSigner()),
 		RecoveryKey: protocoltest.NewKey("recovery").GetSigner().Public()})
 	requireNoError(t, err)
 	key := protocoltest.Require(c.Administrator.CreateKey(ctx, "closing", client.CreateOptions{}))
@@ -109,7 +109,8 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	protocoltest.Require(c.Administrator.ReopenKey(ctx, key.VaultID))
 
 	profile := protocoltest.Require(client.LoadProfile(c.GetProfilePath()))
-	profile.Certificate = protocoltest.Require(identity.NewClientCredentials("x", protocoltest.NewKey("x"))).Certificate
+	profile.Certificate = client.NewCertificate(
+		protocoltest.Require(identity.NewClientCredentials("x", protocoltest.NewKey("x"))).Certificate)
 	unknownCaller := protocoltest.Require(client.New(profile))
 	defer unknownCaller.Close()
 	p.waitUntilFiring(func() { _, _ = unknownCaller.GetKey(ctx, "refused") }, "KeyforgeCallersRefused")

@@ -36,7 +36,8 @@ func TestBlockedPathsToTheLeaderStopNoSignature(t *testing.T) {
 	ctx, c := startCluster(t)
 	l := newLifecycle(ctx, t, c)
 	credential := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	protocoltest.Require(l.Administrator.EnrollCredentials(ctx, client.Enrollment{SpendingKey: credential,
+	protocoltest.Require(l.Administrator.EnrollCredentials(ctx, client.Enrollment{
+		SpendingKey: client.NewPrivateKey(credential),
 		RecoveryKey: protocoltest.NewKey("recovery").GetSigner().Public()}))
 	key := protocoltest.Require(l.createKey(0))
 	replicas, coordinators := c.ListNodes(cluster.RoleReferee), c.ListNodes(cluster.RoleCoordinator)

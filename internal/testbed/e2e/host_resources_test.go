@@ -46,7 +46,8 @@ func TestIdleConnectionsLeaveAReplicaTheDescriptorsOfItsStorage(t *testing.T) {
 	waitUntilSuccess(t, ctx, func() error { return node.CheckReadiness(ctx) })
 	waitForOutput(t, ctx, c, "the limit on open files is too low on "+node.Name, "status")
 
-	settings := identity.NewClientConfig(protocoltest.Require(client.LoadProfile(c.GetProfilePath())).Certificate,
+	settings := identity.NewClientConfig(
+		protocoltest.Require(client.LoadProfile(c.GetProfilePath())).Certificate.GetTLSCertificate(),
 		[]signature.PublicKey{c.Genesis.Referees[0].Key})
 	settings.NextProtos = nil
 	var connections []net.Conn
@@ -86,7 +87,8 @@ func TestOperatorsWithIrreplaceableKeyFilesWarnAndKeepSigning(t *testing.T) {
 	ctx, c := startCluster(t)
 	l, operators := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)
 	affected, spendingKey := operators[:11], ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	protocoltest.Require(c.Administrator.EnrollCredentials(ctx, client.Enrollment{SpendingKey: spendingKey,
+	protocoltest.Require(c.Administrator.EnrollCredentials(ctx, client.Enrollment{
+		SpendingKey: client.NewPrivateKey(spendingKey),
 		RecoveryKey: ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)).Public()}))
 	key := protocoltest.Require(l.createKey(0))
 	requireValidShares(t, ctx, c, key)

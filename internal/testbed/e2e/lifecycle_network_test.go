@@ -25,7 +25,8 @@ func (l *lifecycle) readCertificateKey(node *cluster.Node, address string) strin
 	l.Helper()
 	certificate := protocoltest.Require(client.LoadProfile(l.GetProfilePath())).Certificate
 	serverKey := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).SigningKey.GetPublicKey()
-	dialer := tls.Dialer{Config: identity.NewClientConfig(certificate, []signature.PublicKey{serverKey})}
+	dialer := tls.Dialer{Config: identity.NewClientConfig(
+		certificate.GetTLSCertificate(), []signature.PublicKey{serverKey})}
 	connection, err := dialer.DialContext(l.ctx, "tcp", address)
 	requireNoError(l.T, err)
 	defer connection.Close()

@@ -30,7 +30,7 @@ func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
 	l := newLifecycle(ctx, t, c)
 	credential, recoveryKey := protocoltest.NewKey("spending").GetSigner(), protocoltest.NewKey("recovery").GetSigner()
 	protocoltest.Require(l.Administrator.EnrollCredentials(ctx,
-		client.Enrollment{SpendingKey: credential, RecoveryKey: recoveryKey.Public()}))
+		client.Enrollment{SpendingKey: client.NewPrivateKey(credential), RecoveryKey: recoveryKey.Public()}))
 	keys := []*client.Key{protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))}
 	protocoltest.Require(l.Administrator.AuthorizeExport(ctx, keys[0].VaultID, recoveryKey))
 	_, oldShares := l.requireUsableKey(keys[0], 31)

@@ -51,7 +51,8 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	requireOutput(`"address":""`, "key", "list", "--json", "--chain", "solana")
 	profile := protocoltest.Require(client.LoadProfile(c.GetProfilePath()))
 	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: identity.NewReplicaClientConfig(
-		profile.Certificate, protocol.NewAuthorityTracker(protocoltest.Require(protocol.ParseGenesis(profile.Genesis))))}
+		profile.Certificate.GetTLSCertificate(),
+		protocol.NewAuthorityTracker(protocoltest.Require(protocol.ParseGenesis(profile.Genesis))))}
 	api := keyforgev1.NewKeyforgeServiceClient(&http.Client{Transport: transport}, "https://"+profile.Endpoints[0])
 	addressRequest := &keyforgev1.GetAddressRequest{VaultId: "v", Chain: client.BitcoinTaproot}
 	if served := protocoltest.Require(api.GetAddress(ctx, addressRequest)).GetAddress(); served != address {

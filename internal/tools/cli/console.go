@@ -85,13 +85,14 @@ func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
 	}
 	tracker := protocol.NewAuthorityTracker(genesis)
 	validity.LearnAuthority(tracker, call.client.ListAuthorityChanges())
-	key := signature.PublicKey(profile.Certificate.PrivateKey.(crypto.Signer).Public().(ed25519.PublicKey))
+	certificate := profile.Certificate.GetTLSCertificate()
+	key := signature.PublicKey(certificate.PrivateKey.(crypto.Signer).Public().(ed25519.PublicKey))
 	// Only a replica knows the roles of keys that the genesis lacks.
 	if protocol.ContainsParty(genesis.Tenants, key) && !tracker.GetAuthority().HasListedAdministratorKey(key) {
 		return nil, fmt.Errorf("%w: the console needs an administrator's profile, or an auditor's", client.ErrAccessDenied)
 	}
 	return &consoleRelay{client: call.client, endpoints: profile.Endpoints, token: rand.Text(), transport: &http.Transport{
-		TLSClientConfig: identity.NewReplicaClientConfig(profile.Certificate, tracker), TLSHandshakeTimeout: call.timeout,
+		TLSClientConfig: identity.NewReplicaClientConfig(certificate, tracker), TLSHandshakeTimeout: call.timeout,
 		ResponseHeaderTimeout: call.timeout}}, nil
 }
 

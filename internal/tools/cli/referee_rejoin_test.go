@@ -77,7 +77,8 @@ func startReplicaServers(
 	genesis, directory := protocoltest.NewCluster(4, 4, 3).Genesis, t.TempDir()
 	key := protocoltest.NewKey(genesis.Administrators[0].Name)
 	settings := client.Config{Genesis: protocoltest.EncodeGenesis(genesis),
-		Certificate: protocoltest.Require(identity.NewClientCredentials("administrator", key)).Certificate}
+		Certificate: client.NewCertificate(
+			protocoltest.Require(identity.NewClientCredentials("administrator", key)).Certificate)}
 	for name, content := range map[string][]byte{
 		"genesis.json": settings.Genesis,
 		"key.pem": pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY",

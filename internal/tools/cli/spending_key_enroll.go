@@ -71,8 +71,9 @@ func (c *clientInvocation) enrollSpendingKey(
 		}
 	}
 	_, isOffline := keys.recovery.(*client.OfflineSigner)
-	enrollment := client.Enrollment{SpendingKey: spendingKey, CurrentKey: keys.spending,
-		AbandonLostChain: abandonLostChain}
+	enrollment := client.Enrollment{
+		SpendingKey: client.NewPrivateKey(spendingKey),
+		CurrentKey:  client.NewPrivateKey(keys.spending), AbandonLostChain: abandonLostChain}
 	switch {
 	case keys.recovery == nil && isReplacement:
 		return nil, fmt.Errorf("tenant %s has recovery key %s, which alone replaces its spending key; pass it in "+
