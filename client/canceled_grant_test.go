@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestGrantRefusesTheRecoveryKeyOfACanceledEnrollment(t *testing.T) {
@@ -18,11 +17,15 @@ func TestGrantRefusesTheRecoveryKeyOfACanceledEnrollment(t *testing.T) {
 	for _, chain := range []*TrustedChain{canceled, protocoltest.Require(convertChain(status))} {
 		requireErrorText(t, f.client.chains.saveChain(chain), "")
 	}
-	knownissue.Bug{Name: "superseded-enrollment-takes-first-grant"}.ExpectFailure(t, func() error {
-		_, err := f.client.GrantExport(t.Context(), "lost", ownRecoveryKey, GrantOptions{PublicKey: lostPublicKey})
-		if err == nil {
-			return errors.New("GrantExport returned a grant for a chain that was never active")
-		}
-		return nil
-	})
+	options := GrantOptions{PublicKey: lostPublicKey}
+	_, err := f.client.GrantExport(t.Context(), "lost", ownRecoveryKey, options)
+	requireErrorText(t, err, "never saw that take effect")
+	if !errors.Is(err, ErrConflict) {
+		t.Errorf("the error is %v, expected ErrConflict", err)
+	}
+	requireErrorText(t, getError(f.client.GrantExport(t.Context(), "lost", ownSpendingKey, options)), "")
+
+	// The ledger's chain gets the only grant, also if it has the recovery key of the canceled one.
+	status.RecoveryKey = formatPublicKey(ownRecoveryKey)
+	f.requireGrantedChains(t, options, foreignKey)
 }

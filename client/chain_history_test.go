@@ -14,9 +14,9 @@ import (
 )
 
 // requireGrantedChains checks the first spending keys of the chains that the grants for a lost key open.
-func (f *forgeryFixture) requireGrantedChains(t *testing.T, expectedKeys ...crypto.Signer) {
+func (f *forgeryFixture) requireGrantedChains(t *testing.T, options GrantOptions, expectedKeys ...crypto.Signer) {
 	t.Helper()
-	granted, err := f.client.GrantExport(t.Context(), "lost", ownRecoveryKey, GrantOptions{PublicKey: lostPublicKey})
+	granted, err := f.client.GrantExport(t.Context(), "lost", ownRecoveryKey, options)
 	requireErrorText(t, err, "")
 	var actual, expected []string
 	for _, encoded := range append([]Hex{granted.Grant}, granted.AlternativeGrants...) {
@@ -35,6 +35,7 @@ func (f *forgeryFixture) requireGrantedChains(t *testing.T, expectedKeys ...cryp
 func TestReplacedChainGrantsExportsAfterARestart(t *testing.T) {
 	for _, isPending := range []bool{false, true} {
 		for _, hasSameRecoveryKey := range []bool{false, true} {
+			options := GrantOptions{PublicKey: lostPublicKey, IncludeUnconfirmedChains: isPending}
 			f, status := startWithSupersededChain(t)
 			settings := &Config{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint")}
 			restartStore := func() {
@@ -51,16 +52,16 @@ func TestReplacedChainGrantsExportsAfterARestart(t *testing.T) {
 			}
 			restartStore()
 			if isPending && hasSameRecoveryKey { // The first enrollment may have been canceled.
-				f.requireGrantedChains(t, foreignKey, ownSpendingKey)
+				f.requireGrantedChains(t, options, foreignKey, ownSpendingKey)
 			} else {
-				f.requireGrantedChains(t, expectedKeys...)
+				f.requireGrantedChains(t, options, expectedKeys...)
 			}
 
 			// A second recovery loses the later chain too.
 			status.RecoveryKey = ""
 			restartStore()
 			slices.Reverse(expectedKeys)
-			f.requireGrantedChains(t, expectedKeys...)
+			f.requireGrantedChains(t, options, expectedKeys...)
 		}
 	}
 }

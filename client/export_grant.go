@@ -32,6 +32,9 @@ type GrantOptions struct {
 	// that has only one chain with the recovery key, and has seen it active, makes no request at all.
 	// It must equal Key.PublicKey, and so cannot be x-only.
 	PublicKey []byte
+	// IncludeUnconfirmedChains adds, with PublicKey, the chains that this host enrolled but never saw active. Holders
+	// refuse their grants, unless the enrollment took effect and the referee is down or has lost it.
+	IncludeUnconfirmedChains bool
 }
 
 // GrantExport is AuthorizeExport for a tenant with a credential chain. recoveryKey signs once, and may be an
@@ -47,7 +50,7 @@ func (c *Client) GrantExport(
 			return nil, newArgumentError(err)
 		}
 	}
-	chains, err := c.loadChains(ctx, recoveryKey, vaultID, options.PublicKey)
+	chains, err := c.loadChains(ctx, recoveryKey, vaultID, options)
 	if err != nil {
 		return nil, err
 	}
@@ -96,26 +99,39 @@ func validatePublicKey(publicKey []byte) error {
 }
 
 // loadChains returns at least one chain with recoveryKey. It asks the referee unless the only one is the client's
-// trusted chain. If publicKey is set, it also takes chains that were replaced, or stored under an earlier certificate.
+// trusted chain. With options.PublicKey, it also takes chains that were replaced, or stored under an earlier
+// certificate.
 func (c *Client) loadChains(
-	ctx context.Context, recoveryKey crypto.Signer, vaultID string, publicKey []byte,
-) ([]*TrustedChain, error) {
+	ctx context.Context, recoveryKey crypto.Signer, vaultID string, options GrantOptions,
+) (_ []*TrustedChain, err error) {
 	key, err := protocol.NewSpendingKey(recoveryKey.Public())
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
 	var stored []*TrustedChain
-	if trusted := c.GetTrustedChain(); len(publicKey) > 0 {
+	if trusted := c.GetTrustedChain(); len(options.PublicKey) > 0 {
 		if stored, err = c.chains.listOwnChains(key); err != nil {
 			slog.Warn("the Keyforge export grant omits the replaced credential chains", "error", err)
 		}
 	} else if trusted != nil && bytes.Equal(trusted.RecoveryKey, key) {
 		return []*TrustedChain{trusted}, nil
 	}
+	storedCount := len(stored)
+	if !options.IncludeUnconfirmedChains {
+		stored = slices.DeleteFunc(stored, func(chain *TrustedChain) bool { return !chain.wasSeenActive() })
+	}
+	if len(stored) < storedCount {
+		defer func() {
+			if err != nil {
+				err = fmt.Errorf("%w; this host enrolled recovery key %x, but never saw that take effect; if it did, and "+
+					"the referee is down or has lost it, pass --unconfirmed-chains (SDK: IncludeUnconfirmedChains)", err, key)
+			}
+		}()
+	}
 	if len(stored) == 1 && !stored[0].IsPending && slices.Contains(*c.chains.chains.Load(), stored[0]) {
 		return stored, nil
 	}
-	if len(stored) > 0 {
+	if storedCount > 0 {
 		timeout := confirmationTimeout
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			timeout = min(timeout, time.Until(deadline)/2)
@@ -134,7 +150,7 @@ func (c *Client) loadChains(
 	if err == nil {
 		stored = slices.DeleteFunc(stored, active.hasSameOpenings)
 	}
-	if len(stored) > 0 && !c.canPinLostChain(ctx, vaultID, publicKey, stored) {
+	if len(stored) > 0 && !c.canPinLostChain(ctx, vaultID, options.PublicKey, stored) {
 		stored = nil
 	}
 	if err == nil {

@@ -64,10 +64,11 @@ func TestSupersededChainGrantsNoExport(t *testing.T) {
 	status.PendingKey, status.PendingRecoveryKey = status.GetActiveKey(), status.GetRecoveryKey()
 	status.ActiveKey, status.RecoveryKey = "", ""
 	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
-	grantExport := func() error {
-		return getError(f.client.GrantExport(t.Context(), "vault", ownRecoveryKey, GrantOptions{PublicKey: lostPublicKey}))
-	}
+	options := GrantOptions{PublicKey: lostPublicKey}
+	grantExport := func() error { return getError(f.client.GrantExport(t.Context(), "vault", ownRecoveryKey, options)) }
 	status.PendingKey, status.PendingRecoveryKey = "", "" // A recovery may have lost the activation.
+	requireErrorText(t, grantExport(), "--unconfirmed-chains")
+	options.IncludeUnconfirmedChains = true
 	requireErrorText(t, grantExport(), "")
 	f.reportOwnChain().RecoveryKey = formatPublicKey(foreignKey)
 	requireErrorText(t, grantExport(), "is not the recovery key")

@@ -28,3 +28,7 @@ If a host missed an activation that a recovery then lost, that chain's grant is 
 - The audit log shows a cancellation, but not whether lost records enrolled the same keys again.
 
 `TestGrantRefusesTheRecoveryKeyOfACanceledEnrollment` is the expected failure for that grant.
+
+## Later fix
+
+The host still cannot distinguish the two cases, so the tenant does: a chain that was never seen active gets no grant, and the refusal names `--unconfirmed-chains`, which restores the earlier behavior. No rescue is blocked. The expected failure is now a test of the refusal.

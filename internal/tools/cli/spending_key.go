@@ -107,6 +107,7 @@ func newSpendingKeyCancelCommand() *cobra.Command {
 
 func newAuthorizeExportCommand() *cobra.Command {
 	var publicKeyText string
+	var options client.GrantOptions
 	cmd := newRecoveryCommand(&cobra.Command{
 		Use:   "authorize-export VAULT_ID --recovery-key FILE",
 		Short: "Let a key's holders export their shares for five minutes; a threshold of shares is the private key",
@@ -114,10 +115,9 @@ func newAuthorizeExportCommand() *cobra.Command {
 A threshold of shares is the private key. A tenant without a recovery key passes --spending-key instead.
 
 The holders of a pinned key verify the printed grant themselves, so "keyforge share export --grant" needs no referee.
-With --public-key, this command needs none either, on a host that has enrolled.`,
+With --public-key, this command needs none either, on a host that has seen its enrollment take effect.`,
 		Args: cobra.ExactArgs(1),
 	}, true, func(ctx context.Context, call *clientInvocation, keys tenantKeys) (err error) {
-		var options client.GrantOptions
 		if publicKeyText != "" {
 			if options.PublicKey, err = control.ParsePublicKey(publicKeyText); err != nil {
 				return command.WithExitStatus(command.ExitUsage, err)
@@ -159,6 +159,8 @@ With --public-key, this command needs none either, on a host that has enrolled.`
 		return err
 	})
 	cmd.Flags().StringVar(&publicKeyText, "public-key", "", "the vault's key in `HEX`, if the referee is down or lacks it")
+	cmd.Flags().BoolVar(&options.IncludeUnconfirmedChains, "unconfirmed-chains", false,
+		"with --public-key, also use the enrollments that this host never saw take effect")
 	cmd.MarkFlagsOneRequired("recovery-key", "spending-key")
 	cmd.MarkFlagsMutuallyExclusive("spending-key", "public-key")
 	return cmd
