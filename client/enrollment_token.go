@@ -12,7 +12,7 @@ import (
 // maxEnrollmentTokenCount bounds the attempts of one enrollment while cancellations or elections void its tokens.
 const maxEnrollmentTokenCount = 4
 
-// fetchEnrollmentToken returns the leader's token. A replica of an earlier release has none.
+// fetchEnrollmentToken returns the leader's token.
 func (c *Client) fetchEnrollmentToken(ctx context.Context) (string, error) {
 	issued, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*SpendingKeyStatus, error) {
 		return service.GetSpendingKey(ctx, &keyforgev1.GetSpendingKeyRequest{OnlyEnrollmentToken: true})
@@ -36,7 +36,7 @@ func (c *Client) sendEnrollment(ctx context.Context, request *keyforgev1.EnrollS
 			func(service serviceClient) (*keyforgev1.EnrollSpendingKeyResponse, error) {
 				return service.EnrollSpendingKey(ctx, attempt)
 			})
-		if !errors.Is(submitErr, ErrConflict) || attempt.GetEnrollmentToken() == "" {
+		if !errors.Is(submitErr, ErrConflict) {
 			break
 		}
 	}

@@ -31,3 +31,7 @@ Only an unrevoked certificate voids the token, which at first [only delayed enro
 ## Cost
 
 One more round trip for each enrollment, and three API fields. An enrollment has no token if an earlier release sends it, or answers the request for the token. Such an enrollment can still follow a cancellation: `TestCancellationVoidsAnEnrollmentWithoutAToken` is an expected failure.
+
+## Later fix
+
+The leader now refuses a new enrollment without a token, so SDKs before the token cannot enroll. `TestEnrollmentWithoutATokenCannotFollowACancellation` replaces the expected failure.

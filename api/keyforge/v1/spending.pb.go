@@ -701,7 +701,7 @@ type EnrollSpendingKeyRequest struct {
 	// Starts the tenant's credential chain. From protocol version 4, only an enrollment that keeps the current
 	// credential may omit it.
 	RecoveryKey []byte `protobuf:"bytes,5,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
-	// Optional GetSpendingKeyResponse.enrollment_token. Once that is invalid, a new enrollment is
+	// Required: GetSpendingKeyResponse.enrollment_token. Once that is invalid, a new enrollment is
 	// rejected, so this request cannot take effect after a later cancellation.
 	EnrollmentToken string `protobuf:"bytes,6,opt,name=enrollment_token,json=enrollmentToken,proto3" json:"enrollment_token,omitempty"`
 	unknownFields   protoimpl.UnknownFields

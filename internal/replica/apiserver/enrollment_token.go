@@ -87,14 +87,18 @@ func (s *server) invalidateEnrollmentToken(ctx context.Context, tenant string) e
 	return nil
 }
 
-// commitEnrollment commits body, unless tokenValue is set and invalid.
+// commitEnrollment commits body, unless tokenValue is invalid.
 func (s *server) commitEnrollment(ctx context.Context, body *record.Enroll, tokenValue string) (uint64, error) {
+	if tokenValue == "" {
+		return 0, refusal.New(refusal.InvalidArgument, "enrollment_token is required; request it from GetSpendingKey "+
+			"with only_enrollment_token, or upgrade the SDK")
+	}
 	token, err := s.lockEnrollmentToken(ctx, body.ID.Tenant)
 	if err != nil {
 		return 0, err
 	}
 	defer token.releaseLock()
-	if tokenValue != "" && (!token.isValid() || tokenValue != token.value) {
+	if !token.isValid() || tokenValue != token.value {
 		command := &state.Command{Record: record.Record{Time: record.NewTimestamp(time.Now()), Body: body}}
 		if !body.IsDelayed && s.Backend.GetView().CheckCommand(command) == nil {
 			token.retryDeadline = time.Now().Add(enrollmentRetryPeriod)

@@ -48,11 +48,15 @@ func TestCancellationFailsDuringAnImmediateEnrollment(t *testing.T) {
 // formatEnrollment returns the JSON request of alice's next enrollment, with the current token.
 func (s *virtualService) formatEnrollment(t *testing.T) string {
 	e := ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), deriveSigner("spending"), nil)
+	return formatEnrollmentRequest(e, s.fetchEnrollmentToken(t))
+}
+
+func (s *virtualService) fetchEnrollmentToken(t *testing.T) string {
 	_, body := s.postJSON(s.newHTTPClient("alice", true), keyforgev1.KeyforgeServiceGetSpendingKeyProcedure,
 		`{"only_enrollment_token": true}`)
 	issued := new(keyforgev1.GetSpendingKeyResponse)
 	requireSuccess(t, protojson.Unmarshal([]byte(body), issued))
-	return formatEnrollmentRequest(e, issued.GetEnrollmentToken())
+	return issued.GetEnrollmentToken()
 }
 
 func TestCurrentKeyIsReplacedDuringRepeatedCancellations(t *testing.T) {

@@ -2,7 +2,7 @@ package apiserver_test
 
 import (
 	"context"
-	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +14,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // connectTenantWithVault returns a client of alice, whose enrollments are delayed.
@@ -51,20 +50,18 @@ func TestCancellationVoidsAnEnrollmentInTransit(t *testing.T) {
 	})
 }
 
-func TestCancellationVoidsAnEnrollmentWithoutAToken(t *testing.T) {
+func TestEnrollmentWithoutATokenCannotFollowACancellation(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		alice := s.connectTenantWithVault(t)
 		e := ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), deriveSigner("spending"), nil)
 		protocoltest.Require(alice.CancelEnrollment(t.Context(), nil))
-		s.postJSON(s.newHTTPClient("alice", true), keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure,
-			formatEnrollmentRequest(e, ""))
+		const procedure = keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure
+		code, body := s.postJSON(s.newHTTPClient("alice", true), procedure, formatEnrollmentRequest(e, ""))
 		status := protocoltest.Require(alice.GetSpendingKey(t.Context()))
-		knownissue.Bug{Name: "late-enrollment-follows-cancel"}.ExpectFailure(t, func() error {
-			if status.GetPendingKey() != "" {
-				return errors.New("an enrollment that was signed before the cancellation is pending")
-			}
-			return nil
-		})
+		if code != 400 || !strings.Contains(body, "enrollment_token is required") || status.GetPendingKey() != "" {
+			t.Errorf("the response is %d %s and the status %v, expected a refusal and no pending key", code, body, status)
+		}
+		s.requireEffect(t, procedure, s.formatEnrollment(t), 200, 1)
 	})
 }
 

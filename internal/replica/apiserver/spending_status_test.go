@@ -27,7 +27,8 @@ func TestApprovalRepeatsOnlyAnApprovalOfTheSameCertificate(t *testing.T) {
 				deriveSigner("spending"), deriveSigner("spending"), nil)
 			credential := &keyforgev1.SpendingSignature{Key: e.Credential.Key, Value: e.Credential.Value}
 			return protojson.Format(&keyforgev1.EnrollSpendingKeyRequest{Sequence: e.ID.Sequence, Credential: credential,
-				Predecessor: credential, Identity: &keyforgev1.SpendingSignature{Key: e.Identity.Key, Value: e.Identity.Value}})
+				Predecessor: credential, Identity: &keyforgev1.SpendingSignature{Key: e.Identity.Key, Value: e.Identity.Value},
+				EnrollmentToken: s.fetchEnrollmentToken(t)})
 		}
 		approval := formatApproval("next")
 		s.commitDelayedEnrollment("thief")
