@@ -27,6 +27,9 @@ type KeyReport struct {
 	Generations []Generation     `json:"generations"`
 	// Pin is nil for a key that is not pinned.
 	Pin *PinReport `json:"pin,omitempty"`
+	// Unchecked names the fields of ExpectedKey that were zero: vault_id, recovery_key and spending_key. A valid key may
+	// belong to anybody unless it is empty.
+	Unchecked []string `json:"unchecked,omitempty"`
 }
 
 // Generation describes one verified sharing of a key.
@@ -60,7 +63,12 @@ func (r *KeyReport) String() string {
 			generation.LedgerIndex, generation.Time, len(generation.Qualified), dealing, ending, generation.SessionID,
 			strings.Join(generation.Committee, ", ")))
 	}
-	return strings.Join(append(lines, r.Pin.String(), r.Checkpoint.String()), "\n")
+	lines = append(lines, r.Pin.String(), r.Checkpoint.String())
+	for _, name := range r.Unchecked {
+		lines = append(lines, "Not checked: "+uncheckedDescriptions[name]+".")
+	}
+	return strings.Join(append(lines, "Not checked: the draws of the committees, ejections, and records after the "+
+		"checkpoint. `keyforge-verify ledger` checks the first two."), "\n")
 }
 
 // VerifyKey checks the output of `keyforge key export`: every generation's certificate, its members'
@@ -81,6 +89,9 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 		return nil, err
 	}
 	if err := chain.checkCertification(report.Checkpoint, chain.highestVersion.RequiresCertification()); err != nil {
+		return nil, err
+	}
+	if err := c.expectedKey.checkReport(report); err != nil {
 		return nil, err
 	}
 	return report, nil

@@ -15,6 +15,7 @@ type Checker struct {
 	listsSignatures   bool
 	listedKey         []byte
 	allowsUncertified bool
+	expectedKey       ExpectedKey
 }
 
 // NewChecker returns a checker for the cluster with this genesis file content.

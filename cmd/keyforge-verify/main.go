@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 	"github.com/fuller-keyforge/keyforge/verify"
@@ -46,14 +48,44 @@ func runProgram(ctx context.Context, arguments []string, stdout, stderr io.Write
 			func(_ context.Context, checker *verify.Checker, input io.Reader) (fmt.Stringer, error) {
 				return checker.VerifyEvidence(input)
 			}),
-		newCheckCommand("key", "Verify every generation in the output of `keyforge key export`",
-			func(_ context.Context, checker *verify.Checker, input io.Reader) (fmt.Stringer, error) {
-				return checker.VerifyKey(input)
-			}),
+		newKeyCommand(),
 		ledgerCommand,
 		command.NewVersionCommand(),
 	)
 	return command.Execute(ctx, root, arguments, stdout, stderr)
+}
+
+func newKeyCommand() *cobra.Command {
+	var expected verify.ExpectedKey
+	var recoveryKeyPath, spendingKeyPath string
+	cmd := newCheckCommand("key", "Verify every generation in the output of `keyforge key export`",
+		func(_ context.Context, checker *verify.Checker, input io.Reader) (_ fmt.Stringer, err error) {
+			if expected.RecoveryKey, err = readPublicKey(recoveryKeyPath); err != nil {
+				return nil, fmt.Errorf("--recovery-key: %w", err)
+			}
+			if expected.SpendingKey, err = readPublicKey(spendingKeyPath); err != nil {
+				return nil, fmt.Errorf("--spending-key: %w", err)
+			}
+			return checker.WithExpectedKey(expected).VerifyKey(input)
+		})
+	cmd.Flags().StringVar(&expected.VaultID, "vault", "", "require the key of this `VAULT_ID`")
+	cmd.Flags().StringVar(&recoveryKeyPath, "recovery-key", "",
+		"require a pin to the recovery key in `FILE`; its public key suffices")
+	cmd.Flags().StringVar(&spendingKeyPath, "spending-key", "",
+		"require a pin that names the spending key in `FILE`; its public key suffices")
+	return cmd
+}
+
+// readPublicKey returns nil if path is empty.
+func readPublicKey(path string) ([]byte, error) {
+	if path == "" {
+		return nil, nil
+	}
+	_, publicKey, err := identity.ReadKeyOrPublicKey(path)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.NewSpendingKey(publicKey)
 }
 
 type checkFunc func(ctx context.Context, checker *verify.Checker, input io.Reader) (report fmt.Stringer, err error)

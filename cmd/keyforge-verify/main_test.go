@@ -2,11 +2,17 @@ package main
 
 import (
 	"bytes"
+	"crypto"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -37,6 +43,41 @@ func TestExitStatusAndOutput(t *testing.T) {
 			!strings.Contains(output.String(), c.expectedOutput) {
 			t.Errorf("%s: status is %d with output %q, expected %d with %q", c.arguments, status, output.String(),
 				c.expectedStatus, c.expectedOutput)
+		}
+	}
+}
+
+func TestKeyMustMatchTheNamedVaultAndKeys(t *testing.T) {
+	vectors := protocoltest.Require(filepath.Abs("../../vectors"))
+	t.Chdir(t.TempDir())
+	protocoltest.Require(0, os.Symlink(vectors, "vectors"))
+	for path, key := range map[string]crypto.Signer{"recovery": ledgertest.GetRecoveryKey(ledgertest.Tenant),
+		"first": protocoltest.NewKey("first").GetSigner(), "second": protocoltest.NewKey("second").GetSigner()} {
+		protocoltest.Require(0, identity.WritePublicKey(path, key.Public()))
+	}
+	const pinned = "key vectors/pins/accepted-ed25519.json --genesis vectors/pins/genesis.json "
+	const unpinned = "key vectors/v1/key.json --genesis vectors/v1/genesis.json --allow-uncertified "
+	for _, c := range []struct {
+		arguments, expectedOutput      string
+		expectedStatus, uncheckedCount int
+	}{
+		{pinned, "Not checked: that the key is pinned to your recovery key", command.ExitSuccess, 3},
+		{pinned + "--json --vault vault", `"unchecked":["recovery_key","spending_key"]`, command.ExitSuccess, 0},
+		{pinned + "--vault vault --recovery-key recovery", "(--spending-key)", command.ExitSuccess, 1},
+		{pinned + "--vault vault --recovery-key recovery --spending-key second", "is valid", command.ExitSuccess, 0},
+		{pinned + "--vault other", `belongs to vault "vault", expected "other"`, command.ExitFailure, 0},
+		{pinned + "--recovery-key second", "is pinned to recovery key", command.ExitFailure, 0},
+		{pinned + "--spending-key first", "pin names spending key", command.ExitFailure, 0},
+		{pinned + "--recovery-key absent", "--recovery-key: open absent", command.ExitFailure, 0},
+		{unpinned + "--recovery-key recovery", "the key is not pinned", command.ExitFailure, 0},
+		{unpinned + "--spending-key first", "the key is not pinned", command.ExitFailure, 0},
+	} {
+		var output strings.Builder
+		status := runProgram(t.Context(), strings.Fields(c.arguments), &output, &output)
+		if status != c.expectedStatus || !strings.Contains(output.String(), c.expectedOutput) ||
+			strings.Count(output.String(), "Not checked: that") != c.uncheckedCount {
+			t.Errorf("%s: status is %d with output %q, expected %d with %q and %d unchecked fields", c.arguments, status,
+				output.String(), c.expectedStatus, c.expectedOutput, c.uncheckedCount)
 		}
 	}
 }
