@@ -47,6 +47,8 @@ type Signature struct {
 	Signature Hex `json:"signature"`
 	// PublicKey has the 32 bytes that verify it. On secp256k1 it is x-only, and includes the Taproot tweak.
 	PublicKey Hex `json:"public_key"`
+	// Curve is that of the vault's key.
+	Curve string `json:"curve"`
 	// RequestID and LedgerIndex identify the record of the authorization.
 	RequestID   Hex    `json:"request_id"`
 	LedgerIndex uint64 `json:"ledger_index"`
@@ -77,6 +79,7 @@ func (c *Client) Sign(
 	if key.Curve == Secp256k1 {
 		g = group.Secp256k1Group
 	}
+	signed.Curve = key.Curve
 	if signed.PublicKey, authorization.Tweaks, err = options.tweakKey(g, key.PublicKey); err != nil {
 		return nil, newArgumentError(fmt.Errorf("vault %q: %w", vaultID, err))
 	}

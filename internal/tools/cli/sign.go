@@ -89,6 +89,10 @@ after a failure without a second record, pass the same --request-id and message 
 		if err != nil {
 			return err
 		}
+		if signed.Curve == client.Secp256k1 && !options.Taproot {
+			fmt.Fprintln(call.stderr, "note: this signature is under the internal key, which no address of `keyforge key "+
+				"address` uses; to spend from such an address, pass --taproot")
+		}
 		if call.json {
 			return printJSONLine(call.stdout, signed)
 		}
