@@ -27,5 +27,6 @@ func TestGrantRefusesTheRecoveryKeyOfACanceledEnrollment(t *testing.T) {
 
 	// The ledger's chain gets the only grant, also if it has the recovery key of the canceled one.
 	status.RecoveryKey = formatPublicKey(ownRecoveryKey)
+	requireErrorText(t, f.client.chains.saveChain(protocoltest.Require(convertChain(status))), "")
 	f.requireGrantedChains(t, options, foreignKey)
 }

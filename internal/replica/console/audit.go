@@ -3,7 +3,9 @@ package console
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/url"
+	"slices"
 	"time"
 
 	g "maragu.dev/gomponents"
@@ -30,11 +32,31 @@ func formatTenantURL(name string) string { return "audit?tenant=" + url.QueryEsc
 
 func buildTenantLink(name string) g.Node { return buildName(buildLink(formatTenantURL(name), name)) }
 
-// buildTenantListPage lists the tenants that have enrolled a spending key.
+// listTenantAccess maps each tenant's name to whether it has a certificate that is not revoked.
+func (s *snapshot) listTenantAccess() map[string]bool {
+	hasAccess := make(map[string]bool)
+	for _, certificate := range s.Registry.ListTenants() {
+		hasAccess[certificate.Name] = hasAccess[certificate.Name] || !certificate.IsRevoked
+	}
+	return hasAccess
+}
+
+func buildCertificateState(hasAccess bool) g.Node {
+	if hasAccess {
+		return g.Text("valid")
+	}
+	return buildEmphasis("critical", "revoked")
+}
+
 func buildTenantListPage(s *snapshot, _ url.Values) (page, error) {
-	enrollments, err := s.ListEnrollments()
-	t := newTable(6, "Tenant", "Spending key", "Recovery key", "Pending key", "Pending since", "Takes effect")
-	for _, enrollment := range enrollments {
+	hasAccess := s.listTenantAccess()
+	t := newTable(7, "Tenant", "Certificate", "Spending key", "Recovery key", "Pending key", "Pending since",
+		"Takes effect")
+	for _, tenant := range slices.Sorted(maps.Keys(hasAccess)) {
+		enrollment, err := s.GetEnrollment(tenant)
+		if err != nil {
+			return page{}, err
+		}
 		var active, recovery, pending []byte
 		var start, end g.Node
 		if enrollment.Active != nil {
@@ -50,12 +72,12 @@ func buildTenantListPage(s *snapshot, _ url.Values) (page, error) {
 					formatTime(startTime.Add(cmp.Or(s.delays.Enrollment, protocol.DefaultEnrollmentDelay))))
 			}
 		}
-		t.addRow(enrollment.ID.Tenant, buildTenantLink(enrollment.ID.Tenant), buildShortID(active), buildShortID(recovery),
-			buildShortID(pending), start, end)
+		t.addRow(tenant, buildTenantLink(tenant), buildCertificateState(hasAccess[tenant]), buildShortID(active),
+			buildShortID(recovery), buildShortID(pending), start, end)
 	}
 	return newPage("Tenants", buildSection("Tenants", t.buildNode(), h.P(g.Textf(
-		"%s with an enrollment. Each name leads to the tenant's authorizations.",
-		formatCount(len(enrollments), "tenant"))))), err
+		"%s. Each name leads to the tenant's authorizations.",
+		formatCount(len(hasAccess), "tenant"))))), nil
 }
 
 // parseAuditFilter reads the parameter tenant, or key, which is the ledger index of a generation.
@@ -99,7 +121,7 @@ func buildAuditPage(s *snapshot, query url.Values) (page, error) {
 		}
 		for _, event := range events {
 			t.addRow(event.LedgerIndex, g.Textf("%d", event.LedgerIndex), g.Text(formatTime(event.Time)),
-				g.Text(string(event.Kind)), g.If(event.Tenant != "", buildTenantLink(event.Tenant)),
+				g.Text(formatEventKind(event.Kind)), g.If(event.Tenant != "", buildTenantLink(event.Tenant)),
 				buildShortID(event.AuthorizedBy), h.Div(h.Class("wide"), buildEventDetails(event)))
 		}
 	}
@@ -113,16 +135,32 @@ func buildAuditPage(s *snapshot, query url.Values) (page, error) {
 		query.Set("period", name)
 		return "audit?" + query.Encode()
 	})
-	return newPage(title, buildSection("Authorizations", tabs, t.buildNode(), h.P(footer), h.P(h.Small(g.Text(
-		"A record holds only a salted digest of its message. With the tenant's salt, `keyforge signature list --message` "+
-			"finds the record of a message."))))), nil
+	var certificate g.Node
+	if filter.Tenant != "" {
+		certificate = h.P(g.Text("Certificate: "), buildCertificateState(s.listTenantAccess()[filter.Tenant]))
+	}
+	return newPage(title, buildSection("Authorizations", certificate, tabs, t.buildNode(), h.P(footer), h.P(h.Small(g.Text(
+		"A request is recorded before the holders act, so it may have failed; only their logs show that. A record holds "+
+			"only a salted digest of its message. With the tenant's salt, `keyforge signature list --message` finds the "+
+			"record of a message."))))), nil
+}
+
+// formatEventKind keeps an authorization from being read as its result, which the ledger does not record.
+func formatEventKind(kind auditlog.Kind) string {
+	switch kind {
+	case auditlog.KindSign:
+		return "signing request"
+	case auditlog.KindExport:
+		return "export request"
+	}
+	return string(kind)
 }
 
 func buildEventDetails(event *auditlog.Event) g.Node {
 	switch {
 	case event.IsAuthorization():
 		return g.Group{g.Text("Key "), h.A(h.Href("search?query="+event.PublicKey.String()), buildShortID(event.PublicKey)),
-			g.Text(", request "), h.Code(g.Text(event.RequestID.String()))}
+			g.Text(", request "), h.Code(g.Text(event.RequestID.String())), g.Text(", outcome not recorded")}
 	case event.IsVaultChange():
 		return g.Group{g.Text("Key "), h.A(h.Href("search?query="+event.PublicKey.String()), buildShortID(event.PublicKey)),
 			g.If(len(event.EndorsedBy) > 0, g.Group{g.Text(", also signed by "), buildShortID(event.EndorsedBy)})}

@@ -68,7 +68,7 @@ func TestPagesOfAuthorizationsHoldEachOnceAndReportARestore(t *testing.T) {
 	m.CommitAction(&record.RecoverReferee{RestartTerm: 5, Size: m.GetView().Size})
 	first := m.requirePage(t, formatTenantURL(ledgertest.Tenant), ">enrollment<")
 	second := m.requirePage(t, nextPagePattern.FindStringSubmatch(first)[1], "restored from a backup", "End of the list")
-	if count := strings.Count(first+second, ">sign<"); count != eventPageSize+1 {
+	if count := strings.Count(first+second, ">signing request<"); count != eventPageSize+1 {
 		t.Errorf("%d signatures are listed, expected %d", count, eventPageSize+1)
 	}
 }

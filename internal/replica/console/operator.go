@@ -104,7 +104,9 @@ func (s *snapshot) buildOperatorTable(operators []*state.Operator) g.Node {
 
 func buildOperatorTerms() g.Node {
 	return h.P(h.Small(g.Text("An operator is "), h.Dfn(g.Text("lost")), g.Text(" once it has been offline for so long "+
-		"that repair replaces it. A "), h.Dfn(g.Text("late dealing")), g.Text(" made a session wait, and an "),
+		"that repair replaces it. A "), h.Dfn(g.Text("retiring")),
+		g.Text(" operator still holds keys, and must keep running until it is retired. A "),
+		h.Dfn(g.Text("late dealing")), g.Text(" made a session wait, and an "),
 		h.Dfn(g.Text("exclusion")), g.Text(" is a key that was issued without the operator's dealing. Both count from "+
 			"the leader's election, and neither ejects.")))
 }

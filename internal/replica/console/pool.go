@@ -15,9 +15,9 @@ import (
 type domain struct {
 	name      string
 	operators []operatorDescription
-	// unavailableCount counts the operators that need attention, and retiredCount includes retiring ones.
-	onlineCount, unavailableCount, retiredCount, ejectedCount int
-	lateDealingCount, exclusionCount                          uint64
+	// unavailableCount counts the operators that need attention, which no other count includes.
+	onlineCount, unavailableCount, retiringCount, retiredCount, ejectedCount int
+	lateDealingCount, exclusionCount                                         uint64
 }
 
 // listDomains returns the domains with the most unavailable operators first.
@@ -34,6 +34,8 @@ func (s *snapshot) listDomains() []*domain {
 			d.unavailableCount++
 		case operator.Status == state.StatusActive:
 			d.onlineCount++
+		case operator.Status == state.StatusRetiring:
+			d.retiringCount++
 		case operator.Status == state.StatusEjected:
 			d.ejectedCount++
 		default:
@@ -47,10 +49,12 @@ func (s *snapshot) listDomains() []*domain {
 
 func buildPool(domains []*domain) g.Node {
 	var states []series
-	for _, state := range []string{"online", "offline", "lost", unprovenState, "unregistered", "retired", "ejected"} {
+	for _, state := range []string{"online", "offline", "lost", unprovenState, "unregistered", "retiring", "retired",
+		"ejected"} {
 		states = append(states, series{state, state})
 	}
-	t := newTable(2, "Domain", "Operators", "Online", "Unavailable", "Retired", "Ejected", "Late dealings", "Exclusions")
+	t := newTable(2, "Domain", "Operators", "Online", "Unavailable", "Retiring", "Retired", "Ejected",
+		"Late dealings", "Exclusions")
 	for _, d := range domains {
 		unavailable := buildNumber(d.unavailableCount)
 		if d.unavailableCount > 0 {
@@ -60,8 +64,8 @@ func buildPool(domains []*domain) g.Node {
 			return buildMarker(o.state, h.Title(o.Name+": "+o.state))
 		})
 		t.addRow(d.name, buildDomainLink(d.name), h.Div(h.Class("wide"), markers), buildNumber(d.onlineCount), unavailable,
-			buildNumber(d.retiredCount), buildNumber(d.ejectedCount), buildNumber(d.lateDealingCount),
-			buildNumber(d.exclusionCount))
+			buildNumber(d.retiringCount), buildNumber(d.retiredCount), buildNumber(d.ejectedCount),
+			buildNumber(d.lateDealingCount), buildNumber(d.exclusionCount))
 	}
 	return buildSection("Pool", buildHeading("Pool by failure domain", buildLegend(states)), t.buildNode(),
 		buildOperatorTerms())
