@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -22,6 +25,14 @@ func (b fixtureBackend) CheckRetention(uint64) error {
 	return nil
 }
 
+// addEnrollmentToken adds alice's current token to a JSON request.
+func (s *service) addEnrollmentToken(t *testing.T, request string) string {
+	body := s.requireResponseAs(t, "alice", "GetSpendingKey", `{"only_enrollment_token": true}`, "enrollment_token")
+	issued := new(keyforgev1.GetSpendingKeyResponse)
+	requireSuccess(t, protojson.Unmarshal([]byte(body), issued))
+	return `{"enrollment_token":"` + issued.GetEnrollmentToken() + `",` + request[1:]
+}
+
 func TestRepeatedEnrollmentIsConfirmedOnlyWhileItIsInForceAndRetained(t *testing.T) {
 	s, spendingKey := startService(t), protocoltest.NewKey("spending").GetSigner()
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
@@ -35,7 +46,7 @@ func TestRepeatedEnrollmentIsConfirmedOnlyWhileItIsInForceAndRetained(t *testing
 		`{"sequence":1,"credential":{"key":` + formatZeroBytes(32) + `}}`,
 		`{"sequence":1,"credential":{"key":` + encodedKey + `},"recovery_key":` + encodedKey + `}`,
 	} {
-		s.requireResponse(t, "EnrollSpendingKey", other, "4242")
+		s.requireResponse(t, "EnrollSpendingKey", s.addEnrollmentToken(t, other), "4242")
 	}
 	s.isPoolUnreachable.Store(true)
 	s.requireResponse(t, "EnrollSpendingKey", repetition, "not stored")
@@ -47,7 +58,8 @@ func TestRejectionIsReportedWhileThePoolIsUnreachable(t *testing.T) {
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
 	s.rejectsTenantRecords.Store(true)
 	s.isPoolUnreachable.Store(true)
-	s.requireResponse(t, "EnrollSpendingKey", `{"sequence":1,"credential":{"key":`+formatZeroBytes(32)+`}}`,
+	s.requireResponse(t, "EnrollSpendingKey",
+		s.addEnrollmentToken(t, `{"sequence":1,"credential":{"key":`+formatZeroBytes(32)+`}}`),
 		"this attempt was rejected (the signature is invalid)")
 }
 

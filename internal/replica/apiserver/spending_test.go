@@ -29,7 +29,8 @@ func (s *service) requireResponse(t *testing.T, method, requestBody, expectedTex
 	s.requireResponseAs(t, "alice", method, requestBody, expectedText)
 }
 
-func (s *service) requireResponseAs(t *testing.T, keyName, method, requestBody, expectedText string) {
+// requireResponseAs returns the body of the response.
+func (s *service) requireResponseAs(t *testing.T, keyName, method, requestBody, expectedText string) string {
 	t.Helper()
 	credentials := protocoltest.Require(identity.NewClientCredentials(keyName, protocoltest.NewKey(keyName)))
 	transport := &http.Transport{TLSClientConfig: identity.NewClientConfig(credentials.Certificate,
@@ -43,9 +44,11 @@ func (s *service) requireResponseAs(t *testing.T, keyName, method, requestBody, 
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if body := string(protocoltest.Require(io.ReadAll(response.Body))); !strings.Contains(body, expectedText) {
+	body := string(protocoltest.Require(io.ReadAll(response.Body)))
+	if !strings.Contains(body, expectedText) {
 		t.Errorf("%s returned %.200q, expected %q", method, body, expectedText)
 	}
+	return body
 }
 
 func formatZeroBytes(count int) string {
