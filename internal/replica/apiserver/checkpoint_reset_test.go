@@ -55,8 +55,9 @@ func (c hookedConnection) Read(buffer []byte) (int, error) {
 
 func (s *restorableService) openHookedProcess(t *testing.T, ignoresCheckpoint bool, onRead func()) *client.Client {
 	certificate := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice"))).Certificate
-	process := protocoltest.Require(client.New(client.Config{Endpoints: s.endpoints[:1], Certificate: certificate,
-		Genesis: protocoltest.EncodeGenesis(s.fixture.Genesis), CheckpointFile: s.checkpointPath,
+	process := protocoltest.Require(client.New(client.Config{Endpoints: s.endpoints[:1],
+		Certificate: client.NewCertificate(certificate),
+		Genesis:     protocoltest.EncodeGenesis(s.fixture.Genesis), CheckpointFile: s.checkpointPath,
 		IgnoreCheckpoint: ignoresCheckpoint,
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
 			socket, err := net.Dial(network, address)

@@ -36,7 +36,8 @@ func TestCancellationFailsDuringAnImmediateEnrollment(t *testing.T) {
 		defer time.Sleep(time.Second) // The server cannot stop in virtual time while a handler sleeps.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
-		if _, err := alice.EnrollCredentials(ctx, client.Enrollment{SpendingKey: deriveSigner("spending"),
+		if _, err := alice.EnrollCredentials(ctx, client.Enrollment{
+			SpendingKey: client.NewPrivateKey(deriveSigner("spending")),
 			RecoveryKey: ledgertest.GetRecoveryKey("alice").Public()}); ctx.Err() == nil {
 			t.Fatalf("the enrollment returned %v, expected a timeout", err)
 		}
@@ -47,11 +48,15 @@ func TestCancellationFailsDuringAnImmediateEnrollment(t *testing.T) {
 // formatEnrollment returns the JSON request of alice's next enrollment, with the current token.
 func (s *virtualService) formatEnrollment(t *testing.T) string {
 	e := ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), deriveSigner("spending"), nil)
+	return formatEnrollmentRequest(e, s.fetchEnrollmentToken(t))
+}
+
+func (s *virtualService) fetchEnrollmentToken(t *testing.T) string {
 	_, body := s.postJSON(s.newHTTPClient("alice", true), keyforgev1.KeyforgeServiceGetSpendingKeyProcedure,
 		`{"only_enrollment_token": true}`)
 	issued := new(keyforgev1.GetSpendingKeyResponse)
 	requireSuccess(t, protojson.Unmarshal([]byte(body), issued))
-	return formatEnrollmentRequest(e, issued.GetEnrollmentToken())
+	return issued.GetEnrollmentToken()
 }
 
 func TestCurrentKeyIsReplacedDuringRepeatedCancellations(t *testing.T) {
