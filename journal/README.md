@@ -57,6 +57,8 @@ Each file records one design decision: the problem, the options with their figur
 |---|---|---|
 | [state-machines](state-machines.md) | The referee's structure | |
 | [version-selection](version-selection.md) | Replicas that lack a selected version | |
+| [ledger-split](ledger-split.md) | The ledger's packages, and its table of rules | |
+| [recovery-records](recovery-records.md) | The witness set, the two kinds of recovery, and suspended tenants | |
 | [rejoin](rejoin.md) | Old and empty disks | |
 | [one-process-per-replica](one-process-per-replica.md) | A replaced machine that returns | |
 | [machine-generations](machine-generations.md) | A replaced machine that starts a new process | |

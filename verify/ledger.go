@@ -13,6 +13,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -205,7 +206,7 @@ func (r *replay) addEvent(event *AuditEvent) {
 	r.report.Events = append(r.report.Events, event)
 }
 
-func (r *replay) addVerdict(view *ledger.View, result ledger.Result, evidence protocol.OffenseProof) error {
+func (r *replay) addVerdict(view *ledger.View, result state.Result, evidence protocol.OffenseProof) error {
 	verdict, err := evidence.Judge()
 	if err != nil {
 		return err
@@ -216,7 +217,7 @@ func (r *replay) addVerdict(view *ledger.View, result ledger.Result, evidence pr
 	return nil
 }
 
-func (r *replay) addChange(result ledger.Result, approvals []protocol.Approval, description string) {
+func (r *replay) addChange(result state.Result, approvals []protocol.Approval, description string) {
 	administrators := r.ledger.GetView().GetAuthorityAt(result.Index).Administrators
 	signers := strings.Join(listSigners(administrators, approvals), ", ")
 	r.report.Changes = append(r.report.Changes, Change{result.Index, result.Command.Time.String(),

@@ -8,7 +8,8 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -68,7 +69,7 @@ func (s *server) SubmitAdminAction(
 				if err := s.Backend.GetView().CheckSubmissionBinding(&decoded); err != nil {
 					return nil, machine.ConvertRejection(err)
 				}
-				if ledger.GetVersionSelection(decoded.Body) != nil {
+				if state.GetVersionSelection(decoded.Body) != nil {
 					if err := s.Backend.CheckSelectionConditions(request.GetForce()); err != nil {
 						return nil, err
 					}
@@ -91,10 +92,10 @@ func (s *server) SubmitAdminAction(
 
 // commitAction returns the ledger index of body, or 0 if other records have its effect.
 func (s *server) commitAction(ctx context.Context, body record.Body) (uint64, error) {
-	if ledger.IsIdempotentAction(body) {
+	if query.IsIdempotentAction(body) {
 		s.idempotentActionMutex.Lock()
 		defer s.idempotentActionMutex.Unlock()
-		isRedundant, err := s.Backend.GetView().IsRedundantAction(ledger.NewCommand(time.Now(), body))
+		isRedundant, err := s.Backend.GetView().IsRedundantAction(state.NewCommand(time.Now(), body))
 		if isRedundant || err != nil {
 			return 0, err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -57,15 +58,15 @@ type LeaderBackend interface {
 	SpendingBackend
 	// CreateKey returns nil once the local ledger holds a key for the vault, on any curve. It opens
 	// sessions as needed and joins one that is already open. Sessions continue after ctx ends.
-	CreateKey(ctx context.Context, tenantKey signature.PublicKey, vault ledger.Owner, curve group.ID,
+	CreateKey(ctx context.Context, tenantKey signature.PublicKey, vault log.Owner, curve group.ID,
 		lowPriority bool) error
 	// ReshareKey returns nil once the local ledger holds a generation of the vault's key above generation.
-	ReshareKey(ctx context.Context, tenantKey signature.PublicKey, vault ledger.Owner, generation uint32) error
+	ReshareKey(ctx context.Context, tenantKey signature.PublicKey, vault log.Owner, generation uint32) error
 	// RedrawKey returns nil once the committee that the request draws holds the key.
 	RedrawKey(ctx context.Context, request *record.RequestRedraw) error
 	// CheckKey challenges the committee of the vault's current generation. It returns that generation, the
 	// members that proved possession, and those that responded without a valid proof.
-	CheckKey(ctx context.Context, vault ledger.Owner) (generation uint32, proved, failed protocol.IndexSet, err error)
+	CheckKey(ctx context.Context, vault log.Owner) (generation uint32, proved, failed protocol.IndexSet, err error)
 	// SubmitAdminAction commits an administrator action and returns its ledger index. If the
 	// ledger rejects it, the error is a refusal.Error with the reason Rejected.
 	SubmitAdminAction(ctx context.Context, action record.Body) (uint64, error)
@@ -73,7 +74,7 @@ type LeaderBackend interface {
 	CheckSelectionConditions(isForced bool) error
 	// DescribeVault returns the vault's queued request or open session, with the reason why it waits, or
 	// nil if there is none. The server reads closed sessions from the ledger.
-	DescribeVault(vault ledger.Owner) (*status.Request, error)
+	DescribeVault(vault log.Owner) (*status.Request, error)
 	// DescribeSession is like DescribeVault, for the open session with this ID.
 	DescribeSession(id protocol.SessionID) (*status.Request, error)
 }

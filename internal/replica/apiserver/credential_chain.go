@@ -8,12 +8,13 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-func describeChain(response *keyforgev1.GetSpendingKeyResponse, view *ledger.View, enrollment *ledger.Enrollment) {
+func describeChain(response *keyforgev1.GetSpendingKeyResponse, view *ledger.View, enrollment *state.Enrollment) {
 	response.SupportsRecoveryKey, response.TenantSalt = true, view.DeriveTenantSalt(enrollment.ID.Tenant).String()
 	response.PendingRecoveryKey = hex.EncodeToString(enrollment.PendingRecoveryKey)
 	response.PendingEndorsed = enrollment.IsPendingEndorsed

@@ -14,7 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -108,7 +108,7 @@ func TestClientLeavesAnImpairedReplicaUntilItRecovers(t *testing.T) {
 
 func TestForwardedCallEndsAtALeaderChange(t *testing.T) {
 	s := startService(t)
-	s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
 	leadership, endLeadership := context.WithCancel(t.Context())
 	s.leadership.Store(&leadership)
 	// The leader holds the first forwarded call until it is canceled.
@@ -129,7 +129,7 @@ func TestForwardedCallEndsAtALeaderChange(t *testing.T) {
 	requireError(t, err, client.ErrConflict, "second attempt")
 }
 
-func (b fixtureBackend) CheckKey(context.Context, ledger.Owner) (_ uint32, proved, failed protocol.IndexSet, _ error) {
+func (b fixtureBackend) CheckKey(context.Context, log.Owner) (_ uint32, proved, failed protocol.IndexSet, _ error) {
 	if b.isPoolUnreachable.Load() {
 		return 0, proved, failed, nil
 	}

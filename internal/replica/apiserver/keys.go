@@ -11,6 +11,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/vaultid"
@@ -20,13 +23,13 @@ import (
 // sessionWaitTimeout is how long one call waits for a session before it says why, and asks for a retry.
 const sessionWaitTimeout = 25 * time.Second
 
-func (s *server) deriveSalt(owner ledger.Owner) protocol.Digest {
+func (s *server) deriveSalt(owner log.Owner) protocol.Digest {
 	return protocol.DeriveVaultSalt(s.vaultHashKey, owner.Tenant, owner.VaultID)
 }
 
 // issuedVault is a vault with a key, in a view.
 type issuedVault struct {
-	*ledger.Vault
+	*state.Vault
 	view  *ledger.View
 	proof *keyforgev1.LedgerProof
 }
@@ -50,7 +53,7 @@ func (s *server) readVault(ctx context.Context, vaultID string, pin *keyforgev1.
 // waitForSession calls wait, and then returns the vault as the local ledger holds it.
 // If the caller's time runs out first, the error says why the request still waits.
 func (s *server) waitForSession(
-	ctx context.Context, owner ledger.Owner, pin *keyforgev1.Pin, wait func(context.Context) error,
+	ctx context.Context, owner log.Owner, pin *keyforgev1.Pin, wait func(context.Context) error,
 ) (issuedVault, error) {
 	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, sessionWaitTimeout))
 	defer cancel()
@@ -69,7 +72,7 @@ func (s *server) waitForSession(
 }
 
 // explainWait returns a refusal that says why the vault's request has not finished.
-func (s *server) explainWait(ctx context.Context, owner ledger.Owner) error {
+func (s *server) explainWait(ctx context.Context, owner log.Owner) error {
 	session, err := s.convertRequest(s.Backend.DescribeVault(owner))
 	if errors.Is(err, refusal.ErrNotLeader) {
 		var response *keyforgev1.GetSessionResponse
@@ -132,7 +135,7 @@ func (s *server) createKey(
 	if err != nil {
 		return nil, err
 	}
-	if vault.Closing.State == ledger.VaultClosed {
+	if vault.Closing.State == state.VaultClosed {
 		return nil, refusal.New(refusal.Rejected, "vault %q is closed, and never gets another key", owner.VaultID)
 	}
 	if vault.Curve != curve {
@@ -162,7 +165,7 @@ func (s *server) GetKeys(
 		return nil, refusal.New(refusal.InvalidArgument, "lookups has %d elements, expected at most %d", len(lookups),
 			apilink.MaxLookupCount)
 	}
-	owners := make([]ledger.Owner, len(lookups))
+	owners := make([]log.Owner, len(lookups))
 	for index, lookup := range lookups {
 		if owners[index], err = getOwner(ctx, lookup.GetVaultId()); err != nil {
 			return nil, err
@@ -267,10 +270,10 @@ func (s *server) presentCertifiedKey(
 
 // presentKey returns the current generation in the form that query selects, or nothing if the caller has it.
 func (s *server) presentKey(
-	ctx context.Context, view *ledger.View, vault *ledger.Vault, query *keyforgev1.KeyQuery,
+	ctx context.Context, view *ledger.View, vault *state.Vault, query *keyforgev1.KeyQuery,
 ) (*keyforgev1.Key, *keyforgev1.KeyCertificate, error) {
 	// Both caches describe only open vaults.
-	generation, isOpen := vault.GetCurrentGeneration(), view.GetVaultState(vault) == ledger.VaultOpen
+	generation, isOpen := vault.GetCurrentGeneration(), view.GetVaultState(vault) == state.VaultOpen
 	if isOpen && query.GetCachedLedgerIndex() == generation.IssueIndex {
 		return nil, nil, nil
 	}
@@ -306,7 +309,7 @@ func (s *server) presentKey(
 	return rendered, nil, err
 }
 
-func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyforgev1.Key, error) {
+func renderKey(view *ledger.View, vault *state.Vault, key *query.Key) (*keyforgev1.Key, error) {
 	session, err := protocol.NewSession(key.Descriptor)
 	if err != nil {
 		return nil, err
@@ -369,9 +372,9 @@ func (s *server) checkKey(
 		holder := &keyforgev1.Holder{Index: uint32(index), Operator: operator.Name,
 			Result: keyforgev1.HolderResult_HOLDER_RESULT_NO_RESPONSE}
 		switch {
-		case operator.Status == ledger.StatusEjected:
+		case operator.Status == state.StatusEjected:
 			holder.Result = keyforgev1.HolderResult_HOLDER_RESULT_EJECTED
-		case operator.Status == ledger.StatusRetired:
+		case operator.Status == state.StatusRetired:
 			holder.Result = keyforgev1.HolderResult_HOLDER_RESULT_RETIRED
 		case proved.Contains(index):
 			holder.Result = keyforgev1.HolderResult_HOLDER_RESULT_PROVED

@@ -12,21 +12,22 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 // issueGenerations gives the tenant's vault "v" a key with generationCount generations.
 func (s *service) issueGenerations(tenant string, generationCount int) {
-	owner := ledger.Owner{Tenant: tenant, VaultID: "v"}
+	owner := log.Owner{Tenant: tenant, VaultID: "v"}
 	f := s.fixture
 	var shares []group.Scalar
 	for range generationCount {
 		open := protocoltest.Require(f.GetView().GetOwnedVault(owner)).PlanOpen(group.Ed25519)
 		open.ProveDraw(f.Genesis.ClusterID, f.VRFKey)
-		command := ledger.NewCommand(time.Now(), open)
+		command := state.NewCommand(time.Now(), open)
 		command.Owner = &owner
 		opened := f.CommitCommand(command).Session
 		session := f.LoadSession(protocoltest.Require(f.GetView().GetDescriptor(opened)), shares)

@@ -26,6 +26,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -96,7 +97,7 @@ func (r *virtualReplica) WaitForReadBarrier(ctx context.Context) error {
 }
 
 func (r *virtualReplica) CreateKey(
-	ctx context.Context, _ signature.PublicKey, owner ledger.Owner, curve group.ID, _ bool,
+	ctx context.Context, _ signature.PublicKey, owner log.Owner, curve group.ID, _ bool,
 ) error {
 	r.cluster.createCount.Add(1)
 	if err := r.WaitForReadBarrier(ctx); err != nil {

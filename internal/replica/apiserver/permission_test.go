@@ -14,8 +14,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/console"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -63,7 +63,7 @@ func TestAdministrativeMethodsRefuseTenantsAndAuditors(t *testing.T) {
 
 func TestCallerHeaderOfANonReplicaIsIgnored(t *testing.T) {
 	s := startService(t)
-	s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
 	for name, expected := range map[string]connect.Code{
 		"bob":             connect.CodeNotFound,
 		"administrator-1": connect.CodePermissionDenied,

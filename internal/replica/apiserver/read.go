@@ -73,7 +73,7 @@ type vaultRead struct {
 }
 
 // readVaults is a linearizable read of the caller's vaults, issued or not.
-func (s *server) readVaults(ctx context.Context, pin *keyforgev1.Pin, owners ...ledger.Owner) (vaultRead, error) {
+func (s *server) readVaults(ctx context.Context, pin *keyforgev1.Pin, owners ...log.Owner) (vaultRead, error) {
 	if err := s.waitForReadBarrier(ctx); err != nil {
 		return vaultRead{}, err
 	}
@@ -83,7 +83,7 @@ func (s *server) readVaults(ctx context.Context, pin *keyforgev1.Pin, owners ...
 // readLocalVaults is readVaults for a replica that is known to be current. The proof covers the pin and the records
 // that the vaults show. Under load, a checkpoint of the whole view would cost a sync and a round of signatures.
 func (s *server) readLocalVaults(
-	ctx context.Context, pin *keyforgev1.Pin, owners ...ledger.Owner,
+	ctx context.Context, pin *keyforgev1.Pin, owners ...log.Owner,
 ) (read vaultRead, err error) {
 	if read.view, err = s.getAuthorizedView(ctx); err != nil {
 		return read, err

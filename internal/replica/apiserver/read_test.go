@@ -19,7 +19,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -52,7 +52,7 @@ func TestConcurrentReadsAreBatchedAndFailOverBetweenFollowers(t *testing.T) {
 		expected[vaultID] = protocoltest.Require(s.openClient(t, "alice", client.Config{}).CreateKey(t.Context(), vaultID,
 			client.CreateOptions{}))
 	}
-	s.issueKey(ledger.Owner{Tenant: "bob", VaultID: "3"}, "3", group.Ed25519)
+	s.issueKey(log.Owner{Tenant: "bob", VaultID: "3"}, "3", group.Ed25519)
 
 	// The leader holds the direct reads until a follower serves a batch, and the first batch is refused.
 	var batchCount atomic.Int32
@@ -154,7 +154,7 @@ func TestRevocationBehindTheBarrierRefusesAnAdministratorsVaults(t *testing.T) {
 	s := startService(t)
 	name := s.fixture.Genesis.Administrators[0].Name
 	s.addTenant(name)
-	s.issueKey(ledger.Owner{Tenant: name, VaultID: "v"}, "v", group.Ed25519)
+	s.issueKey(log.Owner{Tenant: name, VaultID: "v"}, "v", group.Ed25519)
 	revokeTenant := sync.OnceFunc(func() { s.fixture.CommitBody(s.fixture.SignAction(&record.RevokeTenant{Name: name})) })
 	s.onReadBarrier.Store(new(func(context.Context, int) error { revokeTenant(); return nil }))
 	_, err := s.openClient(t, name, client.Config{}).GetKey(t.Context(), "v")
@@ -163,7 +163,7 @@ func TestRevocationBehindTheBarrierRefusesAnAdministratorsVaults(t *testing.T) {
 
 func TestColdClientVerifiesAKeyWithOneReadBarrier(t *testing.T) {
 	s := startService(t)
-	session := s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
+	session := s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
 	service := s.openService(t, "alice")
 	query := &keyforgev1.KeyQuery{Certificate: true, Credentials: true}
 	attached := protocoltest.Require(service.GetKey(t.Context(), &keyforgev1.GetKeyRequest{VaultId: "v",

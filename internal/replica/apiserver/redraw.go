@@ -5,6 +5,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -12,7 +13,7 @@ import (
 
 // runReshare requests a new committee if the tenant has signed for one.
 func (s *server) runReshare(
-	ctx context.Context, view *ledger.View, vault *ledger.Vault, request *keyforgev1.ReshareKeyRequest,
+	ctx context.Context, view *ledger.View, vault *state.Vault, request *keyforgev1.ReshareKeyRequest,
 ) error {
 	authorization, tenantKey := request.GetRedraw(), getCaller(ctx).key
 	if authorization == nil {

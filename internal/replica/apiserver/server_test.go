@@ -19,6 +19,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -80,12 +82,12 @@ func (fixtureBackend) WaitForVerdict(ctx context.Context, _ uint64) error {
 	return ctx.Err()
 }
 
-func (fixtureBackend) DescribeVault(ledger.Owner) (*status.Request, error) {
+func (fixtureBackend) DescribeVault(log.Owner) (*status.Request, error) {
 	return &status.Request{LastFailure: "2 of 3 dealers"}, nil
 }
 
 func (b fixtureBackend) CreateKey(
-	ctx context.Context, _ signature.PublicKey, owner ledger.Owner, curve group.ID, _ bool,
+	ctx context.Context, _ signature.PublicKey, owner log.Owner, curve group.ID, _ bool,
 ) error {
 	if b.index != 0 {
 		return refusal.ErrNotLeader
@@ -99,14 +101,14 @@ func (b fixtureBackend) CreateKey(
 }
 
 // issueKey stores, as the key of owner, one whose session is bound to boundVaultID.
-func (s *service) issueKey(owner ledger.Owner, boundVaultID string, curve group.ID) *protocoltest.Session {
+func (s *service) issueKey(owner log.Owner, boundVaultID string, curve group.ID) *protocoltest.Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	view := s.fixture.GetView()
-	hash := protocoltest.Require(view.ComputeVaultHash(ledger.Owner{Tenant: owner.Tenant, VaultID: boundVaultID}))
+	hash := protocoltest.Require(view.ComputeVaultHash(log.Owner{Tenant: owner.Tenant, VaultID: boundVaultID}))
 	open := protocoltest.Require(view.GetVault(hash)).PlanOpen(curve)
 	open.ProveDraw(s.fixture.Genesis.ClusterID, s.fixture.VRFKey)
-	command := ledger.NewCommand(time.Now(), open)
+	command := state.NewCommand(time.Now(), open)
 	command.Owner = &owner
 	opened := s.fixture.CommitCommand(command).Session
 	session := s.fixture.LoadSession(protocoltest.Require(s.fixture.GetView().GetDescriptor(opened)), nil)

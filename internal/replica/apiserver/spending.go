@@ -11,7 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -129,7 +129,7 @@ func (s *server) AuthorizeExport(
 		index, err := s.Backend.SubmitTenantRecord(ctx, getCaller(ctx).key, body)
 		if isRejection(err) {
 			// A retry finds its own record, and so needs no second signature.
-			recorded, findErr := s.Backend.GetView().FindRepeatedRequest(ledger.NewCommand(time.Now(), body))
+			recorded, findErr := s.Backend.GetView().FindRepeatedRequest(state.NewCommand(time.Now(), body))
 			if findErr == nil {
 				index, err = recorded, nil
 			}

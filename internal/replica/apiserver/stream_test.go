@@ -15,7 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -188,7 +188,7 @@ func TestListingMakesSteadyProgressOnAThinLink(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		const keyCount = 150
 		for number := range keyCount {
-			s.issueKey(ledger.Owner{Tenant: "alice", VaultID: fmt.Sprint(number)}, fmt.Sprint(number), group.Ed25519)
+			s.issueKey(log.Owner{Tenant: "alice", VaultID: fmt.Sprint(number)}, fmt.Sprint(number), group.Ed25519)
 		}
 		s.setConditions(nettest.Conditions{Delay: 75 * time.Millisecond, BytesPerSecond: 10_000})
 		listedCount, progressTime := 0, time.Now()

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -49,7 +50,7 @@ func (c *unpinnedKeyCounter) countKeys(view *ledger.View) (count uint64, err err
 }
 
 func (s *closingScan) readPage(view *ledger.View) error {
-	closings, err := view.ListClosings(ledger.VaultClosed, s.nextVaultHash, closingPageSize+1)
+	closings, err := view.ListClosings(state.VaultClosed, s.nextVaultHash, closingPageSize+1)
 	if err != nil {
 		return err
 	}

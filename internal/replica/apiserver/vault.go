@@ -11,6 +11,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -62,7 +63,7 @@ func (v issuedVault) hasClosingRequestInEffect(request *record.RequestClosing) b
 		repeated.Approval = nil
 	}
 	return bytes.Equal(wire.Encode(&repeated), wire.Encode(&v.Closing.Request)) &&
-		request.IsReopening == (v.view.GetVaultState(v.Vault) == ledger.VaultOpen)
+		request.IsReopening == (v.view.GetVaultState(v.Vault) == state.VaultOpen)
 }
 
 // GetVault implements keyforgev1.KeyforgeServiceHandler.
@@ -82,10 +83,10 @@ func (s *server) GetVault(
 		return nil, err
 	}
 	publicKey, err := vault.readPublicKey()
-	state := vault.view.GetVaultState(vault.Vault)
+	vaultState := vault.view.GetVaultState(vault.Vault)
 	response := &keyforgev1.GetVaultResponse{VaultId: vault.Owner.VaultID, PublicKey: hex.EncodeToString(publicKey),
-		State: state.String(), Sequence: vault.view.GetClosingSequence(vault.Vault)}
-	if closing := vault.Closing; state == ledger.VaultClosing && closing.NextStep > 0 {
+		State: vaultState.String(), Sequence: vault.view.GetClosingSequence(vault.Vault)}
+	if closing := vault.Closing; vaultState == state.VaultClosing && closing.NextStep > 0 {
 		_, closeTime := closing.EstimateDelay(time.Duration(s.Settings.ClosingDelay))
 		response.CloseTime = closeTime.UTC().Format(time.RFC3339)
 	}
@@ -100,8 +101,9 @@ func (s *server) GetAddress(
 	if err != nil {
 		return nil, err
 	}
-	if state := vault.view.GetVaultState(vault.Vault); state != ledger.VaultOpen {
-		return nil, refusal.New(refusal.Rejected, "vault %q is %s: %v", vault.Owner.VaultID, state, address.ErrVaultNotOpen)
+	if vaultState := vault.view.GetVaultState(vault.Vault); vaultState != state.VaultOpen {
+		return nil, refusal.New(refusal.Rejected, "vault %q is %s: %v", vault.Owner.VaultID, vaultState,
+			address.ErrVaultNotOpen)
 	}
 	publicKey, err := vault.readPublicKey()
 	if err != nil {

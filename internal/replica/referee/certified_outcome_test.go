@@ -9,7 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -92,7 +92,7 @@ func TestVaultKeepsItsKeyAndGetsOwnerApprovalsAfterTheUpgrade(t *testing.T) {
 	// The ledger does not verify a key record of protocol version 2.
 	for _, body := range []record.Body{open, &record.Issue{SessionID: open.DeriveSessionID(),
 		Key: *protocoltest.NewCluster(4, 4, 3).NewSession(group.Ed25519).IssueUnanimous()}} {
-		command := ledger.NewCommand(c.ReadWallClock(), body)
+		command := state.NewCommand(c.ReadWallClock(), body)
 		command.Owner = &owner
 		c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 	}

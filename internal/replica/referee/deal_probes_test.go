@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -31,7 +31,7 @@ func startWithSilentMember(
 	return c
 }
 
-func getFirstOperator(c *refereetest.Cluster) *ledger.Operator {
+func getFirstOperator(c *refereetest.Cluster) *state.Operator {
 	return c.Leader.GetView().Registry.Operators[0]
 }
 

@@ -13,8 +13,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/pve"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -28,7 +28,7 @@ type faultyFollower struct {
 	*refereetest.Cluster
 	identityKey signature.PublicKey
 	// issued is a key whose unanimous session closed long ago.
-	issued *ledger.Key
+	issued *query.Key
 	// omitsPossession makes forgeOutcome act as for a key that its dealers did not create.
 	omitsPossession bool
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -160,14 +160,14 @@ func TestMutatedRecordsStopNoNode(t *testing.T) {
 			default:
 				mutateValue(random, key)
 			}
-			command := ledger.NewCommand(c.ReadWallClock(), &record.Issue{SessionID: descriptor.SessionID, Key: *key})
+			command := state.NewCommand(c.ReadWallClock(), &record.Issue{SessionID: descriptor.SessionID, Key: *key})
 			command.Recovery = recovery
 			proposeCommand(wire.Encode(command))
 		}
 		c.Intercept = nil
 		proposeCommand([]byte{record.FormatVersion + 1})
 		for index := range c.Leader.GetView().Size {
-			command := new(ledger.Command)
+			command := new(state.Command)
 			entry := protocoltest.Require(c.Leader.GetView().GetEntry(index))
 			c.RequireSuccess(wire.Decode(slices.Clone(entry), &command.Record))
 			mutateValue(random, command.Body)

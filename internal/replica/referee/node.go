@@ -15,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
@@ -66,7 +67,7 @@ type Options struct {
 	// OnPendingRecovery, if set, receives each lossy recovery that becomes pending, also by the notice of a peer.
 	OnPendingRecovery func(authorization *record.SignedAction)
 	// OnSessionClosed, if set, receives the duration of each session that closes while this replica leads.
-	OnSessionClosed func(ledger.SessionState, time.Duration)
+	OnSessionClosed func(state.SessionState, time.Duration)
 }
 
 // Node is one replica. It implements message.Handler. Unless stated otherwise, its methods must be
@@ -92,7 +93,7 @@ type Node struct {
 	store      ledgerStore
 	ledger     *ledger.Ledger
 	// applied holds the accepted commands of the batch that is not committed yet.
-	applied   []ledger.Result
+	applied   []state.Result
 	addresses recordedAddresses
 	// storedPrefix is the witnessed prefix on the disk at the start.
 	storedPrefix     witness.Prefix

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -38,7 +38,7 @@ func (c redrawCluster) redrawKey() (result error) {
 	return result
 }
 
-func (c redrawCluster) requireRedrawState(expected ledger.RedrawState) {
+func (c redrawCluster) requireRedrawState(expected state.RedrawState) {
 	c.Helper()
 	view := c.Leader.GetView()
 	vault := protocoltest.Require(view.FindVaultByPublicKey(c.request.PublicKey))
@@ -52,7 +52,7 @@ func (c redrawCluster) startRetirement() {
 
 func (c redrawCluster) waitForRetirement() {
 	c.WaitUntil("the member is retired", 2*time.Minute, func() bool {
-		return c.Leader.GetView().Registry.Operators[c.members[2].Operator].Status == ledger.StatusRetired
+		return c.Leader.GetView().Registry.Operators[c.members[2].Operator].Status == state.StatusRetired
 	})
 }
 
@@ -60,7 +60,7 @@ func TestRedrawWithoutACommitteeIsRefusedAndChangesNothing(t *testing.T) {
 	c := startRedrawCluster(t)
 	loseOperators(c.Cluster, c.members[0].Operator, c.members[1].Operator)
 	c.RequireRefusal(c.redrawKey(), refusal.TooFewOperators)
-	c.requireRedrawState(ledger.RedrawNone)
+	c.requireRedrawState(state.RedrawNone)
 	c.startRetirement()
 	c.waitForRetirement()
 }
@@ -72,7 +72,7 @@ func TestPendingRedrawWithoutACommitteeEnds(t *testing.T) {
 	loseOperators(c.Cluster, c.members[0].Operator, c.members[1].Operator)
 	c.startRetirement()
 	c.waitForRetirement()
-	c.requireRedrawState(ledger.RedrawFailed)
+	c.requireRedrawState(state.RedrawFailed)
 	if members := c.GetKey(c.Leader, "0").Session.Members; !slices.Equal(members[3:], c.members[3:]) {
 		t.Fatalf("the members are %v, expected the live holders of %v", members, c.members)
 	}

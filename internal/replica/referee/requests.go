@@ -5,7 +5,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/relay"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -17,7 +18,7 @@ import (
 // results are refusal.ErrNotLeader and *refusal.Error. After cancel, an open session continues.
 // A follower relays the request to the leader, which refuses it if tenantKey, the caller's key, is revoked.
 func (n *Node) CreateKey(
-	tenantKey signature.PublicKey, owner ledger.Owner, curve group.ID, priority scheduler.Priority, done func(error),
+	tenantKey signature.PublicKey, owner log.Owner, curve group.ID, priority scheduler.Priority, done func(error),
 ) (cancel func()) {
 	return n.submitRequest(&machine.KeyRequest{TenantKey: tenantKey, Owner: owner, Curve: curve, Priority: priority,
 		Done: done})
@@ -25,7 +26,7 @@ func (n *Node) CreateKey(
 
 // ReshareKey is like CreateKey, for a generation of the vault's key above generation.
 func (n *Node) ReshareKey(
-	tenantKey signature.PublicKey, owner ledger.Owner, generation uint32, done func(error),
+	tenantKey signature.PublicKey, owner log.Owner, generation uint32, done func(error),
 ) (cancel func()) {
 	return n.submitRequest(&machine.KeyRequest{TenantKey: tenantKey, Owner: owner,
 		Generation: max(generation+1, generation), Done: done})
@@ -45,7 +46,7 @@ func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
 }
 
 // CheckKey has the reachable members of the vault's current committee prove possession against a fresh challenge.
-func (n *Node) CheckKey(owner ledger.Owner, done func(machine.CheckResult, error)) {
+func (n *Node) CheckKey(owner log.Owner, done func(machine.CheckResult, error)) {
 	if n.term == nil {
 		done(machine.CheckResult{}, refusal.ErrNotLeader)
 		return
@@ -81,7 +82,7 @@ func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err e
 	}
 	n.router.RunStep(func() {
 		n.process.CheckAndPropose(n.config.NewCommand(body), func(index uint64, err error) {
-			if errors.Is(err, ledger.ErrAlreadyApplied) {
+			if errors.Is(err, state.ErrAlreadyApplied) {
 				err = nil
 				if signed, isAction := body.(*record.SignedAction); isAction {
 					// The effect may stem from another action, which leaves the index at 0.

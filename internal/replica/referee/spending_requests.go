@@ -48,7 +48,7 @@ func (n *Node) SubmitTenantRecord(body record.Body, done func(index uint64, err 
 	n.SubmitTenantRecordAs(signature.PublicKey{}, body, done)
 }
 
-// SubmitTenantRecordAs is SubmitTenantRecord with a ledger.Command.CallerKey.
+// SubmitTenantRecordAs is SubmitTenantRecord with a state.Command.CallerKey.
 func (n *Node) SubmitTenantRecordAs(
 	callerKey signature.PublicKey, body record.Body, done func(index uint64, err error),
 ) {

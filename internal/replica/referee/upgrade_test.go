@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -59,7 +59,7 @@ func TestSelectionAbortsAnOpenSessionAndItsVaultKeepsItsHash(t *testing.T) {
 	c.RegisterFirstEpochs()
 	owner := c.GetOwner("vault")
 	open := &record.Open{VaultHash: protocoltest.Require(c.Leader.GetView().ComputeVaultHash(owner)), Curve: group.Ed25519}
-	command := ledger.NewCommand(c.ReadWallClock(), open)
+	command := state.NewCommand(c.ReadWallClock(), open)
 	command.Owner = &owner
 	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 	c.Loop.Advance(10 * time.Second)

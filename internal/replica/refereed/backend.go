@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
@@ -158,7 +159,7 @@ func (b *backend) TransferLeadership(target int) (int, error) {
 }
 
 func (b *backend) CreateKey(
-	ctx context.Context, tenantKey signature.PublicKey, owner ledger.Owner, curve group.ID, lowPriority bool,
+	ctx context.Context, tenantKey signature.PublicKey, owner log.Owner, curve group.ID, lowPriority bool,
 ) error {
 	var priority scheduler.Priority
 	if lowPriority {
@@ -170,7 +171,7 @@ func (b *backend) CreateKey(
 }
 
 func (b *backend) ReshareKey(
-	ctx context.Context, tenantKey signature.PublicKey, owner ledger.Owner, generation uint32,
+	ctx context.Context, tenantKey signature.PublicKey, owner log.Owner, generation uint32,
 ) error {
 	return b.waitForCompletion(ctx, func(done func(error)) func() {
 		return b.node.ReshareKey(tenantKey, owner, generation, done)
@@ -178,7 +179,7 @@ func (b *backend) ReshareKey(
 }
 
 func (b *backend) CheckKey(
-	ctx context.Context, owner ledger.Owner,
+	ctx context.Context, owner log.Owner,
 ) (generation uint32, proved, failed protocol.IndexSet, err error) {
 	result, err := waitForResult(ctx, b.loop, func(done func(machine.CheckResult, error)) func() {
 		b.node.CheckKey(owner, done)
@@ -200,7 +201,7 @@ func (b *backend) CheckSelectionConditions(isForced bool) (err error) {
 	return err
 }
 
-func (b *backend) DescribeVault(owner ledger.Owner) (session *status.Request, err error) {
+func (b *backend) DescribeVault(owner log.Owner) (session *status.Request, err error) {
 	err = errStopping
 	b.loop.Do(func() { session, err = b.node.DescribeVault(owner) })
 	return session, err

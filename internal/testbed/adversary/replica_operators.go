@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/pve"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -103,7 +104,7 @@ func (r *Replica) sendForgedOutcomes(victim signature.PublicKey, request message
 		return false
 	}
 	members := held[0].Descriptor.Members
-	descriptor, err := view.GetDescriptor(&ledger.Session{Curve: group.Ed25519, Version: protocol.LatestVersion,
+	descriptor, err := view.GetDescriptor(&state.Session{Curve: group.Ed25519, Version: protocol.LatestVersion,
 		Members: []record.EpochID{{Operator: operator.ID, Epoch: members[protocol.FindIndex(members, victim)-1].Epoch}}})
 	if r.logFailure(err) {
 		return false
@@ -147,7 +148,7 @@ func (r *Replica) listHeldKeys(view *ledger.View, operator protocol.OperatorID) 
 	page, err := view.ListOperatorClosedSessions(operator, 0, message.MaxOutcomeBatchCount)
 	r.logFailure(err)
 	for _, closed := range page.ClosedSessions {
-		if !closed.IsCurrent() || ledger.FindMember(closed.Members, operator) == 0 {
+		if !closed.IsCurrent() || state.FindMember(closed.Members, operator) == 0 {
 			continue
 		}
 		if outcome, err := view.GetOutcome(closed.OpenIndex); !r.logFailure(err) {
@@ -238,7 +239,7 @@ func (r *Replica) withholdEvidence(accuser, culprit signature.PublicKey) bool {
 // forgeOracleQuery. It also tells them that every cheater is ejected.
 func (r *Replica) replaySession(t *target) bool {
 	update := &message.DisputeUpdate{Signed: r.signDescriptor(t.Descriptor), Recipients: protocol.NewIndexRange(1)}
-	cheaters := slices.DeleteFunc(slices.Clone(t.view.Registry.Operators), func(o *ledger.Operator) bool {
+	cheaters := slices.DeleteFunc(slices.Clone(t.view.Registry.Operators), func(o *state.Operator) bool {
 		return !r.isListed(o)
 	})
 	for _, dealer := range t.Descriptor.GetDealers() {
@@ -251,7 +252,7 @@ func (r *Replica) replaySession(t *target) bool {
 }
 
 // isListed reports whether a group of the plan names the operator.
-func (r *Replica) isListed(operator *ledger.Operator) bool {
+func (r *Replica) isListed(operator *state.Operator) bool {
 	return slices.ContainsFunc(r.Coalition.GetPlan().Groups, func(g cheat.Group) bool {
 		return slices.Contains(g.Nodes, operator.Name)
 	})

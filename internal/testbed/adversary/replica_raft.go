@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -19,7 +19,7 @@ import (
 const (
 	// envelopeSize is that of the version and the two boot nonces that start a replication message.
 	envelopeSize = 17
-	// raftKind follows the envelope of a Raft message, and commandKind starts a Raft entry with a ledger.Command.
+	// raftKind follows the envelope of a Raft message, and commandKind starts a Raft entry with a state.Command.
 	raftKind, commandKind = 1, 1
 	// starvationDuration is how long two followers receive no entry.
 	starvationDuration = 6 * time.Second
@@ -163,7 +163,7 @@ func (r *Replica) rewriteForFollower(follower signature.PublicKey, sent message.
 }
 
 func changeCommandTime(entry []byte) []byte {
-	var command ledger.Command
+	var command state.Command
 	if len(entry) == 0 || entry[0] != commandKind || wire.Decode(entry[1:], &command) != nil {
 		return entry
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -106,7 +108,7 @@ func (s *simulation) finishRecovery(lost *ledger.View) {
 func (s *simulation) startUnfinishedCreates() {
 	t, p := drawElement(s, s.tenants), s.findLeader().process
 	for count := s.random.IntN(3); p != nil && count > 0; count-- {
-		p.referee.CreateKey(t.getCertificate().GetPublicKey(), ledger.Owner{Tenant: t.name, VaultID: s.allocateName("vault")},
+		p.referee.CreateKey(t.getCertificate().GetPublicKey(), log.Owner{Tenant: t.name, VaultID: s.allocateName("vault")},
 			drawElement(s, protocoltest.Curves), scheduler.PriorityLive, func(error) {})
 	}
 	s.clock.Advance(s.drawDuration(60 * time.Millisecond))
@@ -179,14 +181,14 @@ func (s *simulation) useEveryKey(lost *ledger.View) {
 				return ledgertest.NewResumption(view, t.name)
 			}, func() {
 				for _, vault := range listVaults(s.history.view, t.name) {
-					if getVaultState(lost, vault.Owner) != ledger.VaultClosed {
+					if getVaultState(lost, vault.Owner) != state.VaultClosed {
 						s.startSignature(vault.Owner)
 					}
 				}
 			})
 		}
 	})
-	s.startRequest(request{owner: ledger.Owner{Tenant: drawElement(s, s.tenants).name, VaultID: s.allocateName("vault")},
+	s.startRequest(request{owner: log.Owner{Tenant: drawElement(s, s.tenants).name, VaultID: s.allocateName("vault")},
 		curve: drawElement(s, protocoltest.Curves)})
 }
 
@@ -194,7 +196,7 @@ func (s *simulation) useEveryKey(lost *ledger.View) {
 func (s *simulation) checkReopenedVaults(lost *ledger.View) error {
 	for _, t := range s.tenants {
 		for _, vault := range listVaults(s.history.view, t.name) {
-			if vault.Closing.State != ledger.VaultOpen && getVaultState(lost, vault.Owner) == ledger.VaultOpen &&
+			if vault.Closing.State != state.VaultOpen && getVaultState(lost, vault.Owner) == state.VaultOpen &&
 				!slices.Contains(s.restoredClosings, vault.Owner) {
 				return fmt.Errorf("vault %v was open before the restore, and is %v", vault.Owner, vault.Closing.State)
 			}
@@ -203,10 +205,10 @@ func (s *simulation) checkReopenedVaults(lost *ledger.View) error {
 	return nil
 }
 
-func listClosedVaults(view *ledger.View, tenants []*tenant) (owners []ledger.Owner) {
+func listClosedVaults(view *ledger.View, tenants []*tenant) (owners []log.Owner) {
 	for _, t := range tenants {
 		for _, vault := range listVaults(view, t.name) {
-			if vault.Closing.State == ledger.VaultClosed {
+			if vault.Closing.State == state.VaultClosed {
 				owners = append(owners, vault.Owner)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -77,8 +78,8 @@ func (s *simulation) forgeDisk(n *node) {
 	for _, t := range s.tenants {
 		forged := s.generateSpendingKey(t)
 		forged.isRevoked = true
-		batch.Set(append([]byte{ledger.KeyPrefix, enrollmentTable}, t.name...), wire.Encode(&ledger.Enrollment{
-			ID: getEnrollment(s.history.view, t).ID, Active: &ledger.SpendingCredential{Key: forged.public,
+		batch.Set(append([]byte{ledger.KeyPrefix, enrollmentTable}, t.name...), wire.Encode(&state.Enrollment{
+			ID: getEnrollment(s.history.view, t).ID, Active: &state.SpendingCredential{Key: forged.public,
 				Identities: listIdentities(s.history.view, t)}}))
 	}
 	batch.Set([]byte{replication.ReservedKeyPrefix, stateMarker},
@@ -86,7 +87,7 @@ func (s *simulation) forgeDisk(n *node) {
 	protocoltest.Require(n, batch.Commit(kv.Sync))
 }
 
-func listIdentities(view *ledger.View, t *tenant) (identities []ledger.Tenant) {
+func listIdentities(view *ledger.View, t *tenant) (identities []state.Tenant) {
 	for _, identity := range view.Registry.ListTenants() {
 		if identity.Name == t.name {
 			identities = append(identities, *identity)

@@ -8,6 +8,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/tools/rescue"
@@ -27,7 +29,7 @@ type keyHistory struct {
 }
 
 type issuedKey struct {
-	owner      ledger.Owner
+	owner      log.Owner
 	curve      group.ID
 	publicKey  []byte
 	generation uint32
@@ -43,7 +45,7 @@ func (k *issuedKey) String() string {
 }
 
 // addIssuedKey adds the current generation of vault.
-func (s *simulation) addIssuedKey(view *ledger.View, vault *ledger.Vault, isSettled bool) {
+func (s *simulation) addIssuedKey(view *ledger.View, vault *state.Vault, isSettled bool) {
 	key := protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))
 	issued := issuedKey{owner: vault.Owner, curve: vault.Curve, publicKey: key.Record.PublicKey,
 		generation: key.Session.Generation, isDisputed: key.Record.Dispute != nil, isSettled: isSettled,
@@ -59,7 +61,7 @@ func (s *simulation) addSettledKeys(view *ledger.View) {
 	for _, t := range s.tenants {
 		for _, vault := range listVaults(view, t.name) {
 			s.addIssuedKey(view, vault, true)
-			s.closedKeys[string(s.issuedKeys[len(s.issuedKeys)-1].publicKey)] = vault.Closing.State == ledger.VaultClosed
+			s.closedKeys[string(s.issuedKeys[len(s.issuedKeys)-1].publicKey)] = vault.Closing.State == state.VaultClosed
 		}
 	}
 }
@@ -152,7 +154,7 @@ func (s *simulation) requestLostVaults(view *ledger.View) {
 }
 
 // checkNewKey requires that the tenant has accepted the latest loss, and that no dealing of key predates that loss.
-func (s *simulation) checkNewKey(owner ledger.Owner, key *protocol.KeyRecord) error {
+func (s *simulation) checkNewKey(owner log.Owner, key *protocol.KeyRecord) error {
 	if s.findTenant(owner.Tenant).hasUnacceptedLoss {
 		return fmt.Errorf("vault %v got a key before its tenant accepted the loss", owner)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
@@ -30,7 +30,7 @@ func newLyingSimulationOfSeed(seed uint64) *simulation {
 func (s *simulation) scheduleCreate(start time.Duration) {
 	s.pendingRequestCount++
 	s.clock.Schedule(start, func() {
-		s.attemptRequest(request{owner: ledger.Owner{Tenant: s.genesis.Tenants[0].Name,
+		s.attemptRequest(request{owner: log.Owner{Tenant: s.genesis.Tenants[0].Name,
 			VaultID: fmt.Sprint("at-", int64(start))}, curve: group.Ed25519})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -90,7 +91,7 @@ func isShownOffline(view *ledger.View, n *node) bool {
 }
 
 // readAvailabilityAt returns what the draw at index saw of operator. One batch can hold a draw and later transitions.
-func readAvailabilityAt(view *ledger.View, operator *ledger.Operator, index uint64) record.Availability {
+func readAvailabilityAt(view *ledger.View, operator *state.Operator, index uint64) record.Availability {
 	if operator.AvailabilityIndex < index {
 		return operator.Availability
 	}
@@ -153,7 +154,7 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 	}
 	for _, operator := range view.Registry.Operators {
 		n := s.findOperator(operator.SigningKey)
-		if !n.isCheater && (operator.Status != ledger.StatusActive && !n.isRetiring ||
+		if !n.isCheater && (operator.Status != state.StatusActive && !n.isRetiring ||
 			operator.Availability == record.AvailabilityLost) {
 			return fmt.Errorf("honest operator %s is %v and %v", operator.Name, operator.Status, operator.Availability)
 		}

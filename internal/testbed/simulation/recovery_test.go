@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
@@ -40,7 +40,7 @@ func TestRestoreUndoesNoActionOfAnyKind(t *testing.T) {
 // The exempt generation is superseded when the administrators sign, and current again after the restore.
 func TestRestoreRevivesNoExemptionOfAKeyThatHadMoved(t *testing.T) {
 	s := newDisasterSimulation(t)
-	owner := ledger.Owner{Tenant: s.tenants[0].name, VaultID: "exempt"}
+	owner := log.Owner{Tenant: s.tenants[0].name, VaultID: "exempt"}
 	s.clock.Schedule(3*time.Second, func() { s.startRequest(request{owner: owner, curve: group.Ed25519}) })
 	s.clock.Schedule(16*time.Second, func() {
 		generation := protocoltest.Require(s.history.view.FindVault(owner)).GetCurrentGeneration()
@@ -79,10 +79,10 @@ func TestChecksDetectPlantedFaultsOfARecovery(t *testing.T) {
 			for _, t := range s.tenants {
 				t.hasUnacceptedLoss = true
 			}
-			s.startRequest(request{owner: ledger.Owner{Tenant: s.tenants[0].name, VaultID: "early"}, curve: group.Ed25519})
+			s.startRequest(request{owner: log.Owner{Tenant: s.tenants[0].name, VaultID: "early"}, curve: group.Ed25519})
 		},
 		"repeats a constant term": func(s *simulation) {
-			s.startRequest(request{owner: ledger.Owner{Tenant: s.tenants[0].name, VaultID: "related"}, curve: group.Ed25519})
+			s.startRequest(request{owner: log.Owner{Tenant: s.tenants[0].name, VaultID: "related"}, curve: group.Ed25519})
 			for delay := time.Duration(0); delay < time.Second; delay += minMessageDelay {
 				s.clock.Schedule(delay, func() {
 					for constant := range s.dealtConstants {

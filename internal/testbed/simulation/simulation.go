@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -121,7 +121,7 @@ type simulation struct {
 	// losesAllDisks prevents surviving disks in a disaster, and hasSingleDisaster a second disaster.
 	losesAllDisks, hasSingleDisaster bool
 	// restoredClosings holds the closed vaults of the latest restored ledger.
-	restoredClosings []ledger.Owner
+	restoredClosings []log.Owner
 	// earliestConvergence is the time before which the run does not end.
 	earliestConvergence time.Duration
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -96,7 +96,7 @@ func joinAddress(host string, port int) string { return net.JoinHostPort(host, s
 // checkFailureDomains returns an error unless a committee exists in which no failure domain has
 // more members than may fail.
 func checkFailureDomains(genesis *protocol.Genesis) error {
-	maxPerDomain := ledger.GetDomainLimit(genesis)
+	maxPerDomain := state.GetDomainLimit(genesis)
 	counts := make(map[string]int)
 	eligibleCount := 0
 	for _, admission := range genesis.Operators {

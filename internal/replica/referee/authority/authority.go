@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -136,7 +136,7 @@ func StartProposer(c *Context) {
 		signed := new(record.SignedAction)
 		_ = wire.Decode(missing[0], signed) // The tracker holds only changes that were decoded and verified.
 		c.ProposeCommand(c.NewCommand(signed), func(_ uint64, err error) {
-			if err != nil && !errors.Is(err, ledger.ErrAlreadyApplied) {
+			if err != nil && !errors.Is(err, state.ErrAlreadyApplied) {
 				c.Logger.Warn("cannot commit a signed authority change", "number", number+1, "error", err)
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -11,7 +12,7 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	GetAuthority() *protocol.Authority
-	GetRegistry() *ledger.Registry
+	GetRegistry() *state.Registry
 }
 
 // Context holds the dependencies of this package's machines.

@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -10,9 +11,9 @@ import (
 type Ledger interface {
 	GetBackupSize() (uint64, error)
 	GetRecord(index uint64) (*record.Record, error)
-	GetRegistry() *ledger.Registry
+	GetRegistry() *state.Registry
 	GetSize() uint64
-	ListEpochStates(operators ...*ledger.Operator) ([]ledger.EpochState, error)
+	ListEpochStates(operators ...*state.Operator) ([]state.EpochState, error)
 }
 
 // Context holds the dependencies of this package's machines.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -22,10 +22,10 @@ const (
 type notifier struct {
 	*Context
 	// operators and states are the result of the latest refresh, by operator ID.
-	operators []*ledger.Operator
-	states    []ledger.EpochState
+	operators []*state.Operator
+	states    []state.EpochState
 	// sent holds the state that each operator was last told.
-	sent           map[signature.PublicKey]ledger.EpochState
+	sent           map[signature.PublicKey]state.EpochState
 	nextResendTime time.Duration
 	proposalCount  int
 	// proposedIndex is the ledger index of the latest erasure that this replica has proposed, and certifiedIndex that of
@@ -35,7 +35,7 @@ type notifier struct {
 
 // Start starts the machine of every replica.
 func Start(c *Context) {
-	n := &notifier{Context: c, sent: make(map[signature.PublicKey]ledger.EpochState)}
+	n := &notifier{Context: c, sent: make(map[signature.PublicKey]state.EpochState)}
 	machine.HandleEvent(c, func(peer machine.Connected) { delete(n.sent, peer.Key) })
 	machine.HandleEvent(c, func(machine.LeadershipChanged) { clear(n.sent) })
 	machine.HandleEvent(c, n.addProblems)
@@ -54,7 +54,7 @@ func (n *notifier) refreshStates() {
 		clear(n.sent)
 	}
 	view := n.GetView()
-	var states []ledger.EpochState
+	var states []state.EpochState
 	var err error
 	n.Offload(func() {
 		states, err = view.ListEpochStates(view.GetRegistry().Operators...)
@@ -75,7 +75,7 @@ func (n *notifier) refreshStates() {
 	})
 }
 
-func (n *notifier) sendStatus(operator signature.PublicKey, state ledger.EpochState) {
+func (n *notifier) sendStatus(operator signature.PublicKey, state state.EpochState) {
 	n.sent[operator] = state
 	status := &message.EpochStatus{RequiredEpoch: state.RequiredEpoch, NeedsBackup: state.NeedsBackup,
 		UnconfirmedKeyCount: state.UnconfirmedKeyCount}

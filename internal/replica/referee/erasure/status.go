@@ -1,7 +1,7 @@
 package erasure
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -11,28 +11,28 @@ import (
 func (n *notifier) addProblems(report *status.Replica) {
 	var unrotated, unconfirmed, withoutBackup, neededKeyFiles []string
 	var outdatedShareCount, shareCount int64
-	for id, state := range n.states {
+	for id, epochs := range n.states {
 		operator := n.operators[id]
-		if operator.Status == ledger.StatusRetired && (len(operator.Epochs) > 0 || state.NextErasedEpoch > 0) {
+		if operator.Status == state.StatusRetired && (len(operator.Epochs) > 0 || epochs.NextErasedEpoch > 0) {
 			neededKeyFiles = append(neededKeyFiles, operator.Name)
 		}
 		if !operator.IsDrawable() {
 			continue
 		}
 		current := operator.GetCurrentEpoch()
-		if current.Keys.Epoch < state.RequiredEpoch {
+		if current.Keys.Epoch < epochs.RequiredEpoch {
 			unrotated = append(unrotated, operator.Name)
 		}
 		for _, epoch := range operator.Epochs {
 			shareCount += epoch.GetKeyCount()
-			if epoch.Keys.Epoch < state.RequiredEpoch {
+			if epoch.Keys.Epoch < epochs.RequiredEpoch {
 				outdatedShareCount += epoch.GetKeyCount()
 			}
 		}
-		if state.UnconfirmedKeyCount > 0 {
+		if epochs.UnconfirmedKeyCount > 0 {
 			unconfirmed = append(unconfirmed, operator.Name)
 		}
-		if state.NeedsBackup {
+		if epochs.NeedsBackup {
 			withoutBackup = append(withoutBackup, operator.Name)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -12,7 +13,7 @@ const (
 	// After k aborted sessions of a new key, the next one waits 2^k ms, unless k is below freeAttemptCount.
 	freeAttemptCount = 8
 	// maxAttemptExponent caps that delay, because later attempts only repeat earlier draws.
-	maxAttemptExponent = ledger.MaxDrawCount - 1
+	maxAttemptExponent = state.MaxDrawCount - 1
 )
 
 // AttemptClock enforces the delay between the sessions of a new key, on this replica's monotonic clock. Every replica
@@ -34,7 +35,7 @@ func TrackAttempts(owner Scoped) *AttemptClock {
 	HandleEvent(c, func(LedgerReplaced) { a.loadTime = c.Now() })
 	HandleEvent(c, func(event Committed) {
 		for _, result := range event.Results {
-			if s := result.Session; s != nil && s.State == ledger.SessionAborted && s.Generation == 0 &&
+			if s := result.Session; s != nil && s.State == state.SessionAborted && s.Generation == 0 &&
 				s.Attempt+1 >= freeAttemptCount {
 				next := protocol.DeriveSessionID(s.VaultHash, 0, s.Attempt+1)
 				a.abortTimes[next] = c.Now()
@@ -80,7 +81,7 @@ func (a *AttemptClock) IsDue(descriptor *protocol.Descriptor) bool {
 	return session != nil && a.ComputeWait(session.VaultHash, session.Attempt) == 0
 }
 
-func (a *AttemptClock) findSession(id protocol.SessionID) *ledger.Session {
+func (a *AttemptClock) findSession(id protocol.SessionID) *state.Session {
 	session, err := a.scope.router.getView().FindSession(id)
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		a.scope.ReportFailure(err)

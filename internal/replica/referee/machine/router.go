@@ -11,6 +11,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
@@ -32,7 +33,7 @@ type Peer struct {
 	// Index is that of a replica or coordinator in the genesis.
 	Index int
 	// Operator is set with RoleOperator.
-	Operator *ledger.Operator
+	Operator *state.Operator
 }
 
 type topic struct {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -36,8 +36,8 @@ func (c *Config) ReadRandom(buffer []byte) error {
 }
 
 // NewCommand returns a command for body, with the current time.
-func (c *Config) NewCommand(body record.Body) *ledger.Command {
-	return ledger.NewCommand(c.WallClock(), body)
+func (c *Config) NewCommand(body record.Body) *state.Command {
+	return state.NewCommand(c.WallClock(), body)
 }
 
 // Host is the read-only state of the replica.
@@ -122,7 +122,7 @@ func (c *Scope) RecordMetric(metric *Metric, value int) {
 func (c *Scope) ReportFailure(err error) { c.Emit(Fail{err}) }
 
 // ProposeCommand emits Propose, unless command.CallerKey is revoked before the command would apply.
-func (c *Scope) ProposeCommand(command *ledger.Command, done func(index uint64, err error)) {
+func (c *Scope) ProposeCommand(command *state.Command, done func(index uint64, err error)) {
 	if err := CheckCertificate(c.router.getView().Registry, command.CallerKey); err != nil {
 		c.Defer(c.bindToLifetime(func() { done(0, err) }))
 		return
@@ -148,7 +148,7 @@ func (c *Scope) ProposeRecord(body record.Body, done func(error)) {
 
 // CheckAndPropose is ProposeCommand for input from outside the referee. The ledger's checks, which
 // include signatures, run first and outside the loop.
-func (c *Scope) CheckAndPropose(command *ledger.Command, done func(index uint64, err error)) {
+func (c *Scope) CheckAndPropose(command *state.Command, done func(index uint64, err error)) {
 	view := c.router.getView()
 	var err error
 	c.Offload(func() { err = view.CheckCommand(command) }, func() {
@@ -160,15 +160,15 @@ func (c *Scope) CheckAndPropose(command *ledger.Command, done func(index uint64,
 	})
 }
 
-// ConvertRejection turns a *ledger.Rejection into a refusal, and returns any other err unchanged.
+// ConvertRejection turns a *state.Rejection into a refusal, and returns any other err unchanged.
 func ConvertRejection(err error) error {
-	rejection, isRejection := errors.AsType[*ledger.Rejection](err)
+	rejection, isRejection := errors.AsType[*state.Rejection](err)
 	switch {
 	case !isRejection:
 		return err
-	case errors.Is(err, ledger.ErrInvalid): // Users would read "invalid command" as an error in their command line.
+	case errors.Is(err, state.ErrInvalid): // Users would read "invalid command" as an error in their command line.
 		return refusal.New(refusal.Rejected, "%s", rejection.Detail)
-	case errors.Is(err, ledger.ErrLossNotAccepted):
+	case errors.Is(err, state.ErrLossNotAccepted):
 		return refusal.New(refusal.CreatesSuspended, "%v", err)
 	default:
 		return refusal.New(refusal.Rejected, "%v", err)

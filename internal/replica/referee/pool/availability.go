@@ -3,7 +3,7 @@ package pool
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -139,7 +139,7 @@ func (p *monitor) proposeTransitions(transitions []record.Transition, observatio
 	})
 }
 
-func (p *monitor) computeAvailability(operator *ledger.Operator) record.Availability {
+func (p *monitor) computeAvailability(operator *state.Operator) record.Availability {
 	state, link := p.operators[operator.ID], p.detector.GetState(operator.ID)
 	hasReturned := p.isReturnReported(operator.ID)
 	isUsable := link == liveness.Online || hasReturned

@@ -3,7 +3,7 @@ package pool
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -24,7 +24,7 @@ type operatorClock struct {
 	offset time.Duration
 }
 
-func (p *monitor) requestClockSample(operator *ledger.Operator) {
+func (p *monitor) requestClockSample(operator *state.Operator) {
 	state := p.operators[operator.ID]
 	if p.Now() >= state.clock.nextRequestTime {
 		state.clock.nextRequestTime = p.Now() + clockSampleInterval

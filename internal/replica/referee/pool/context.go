@@ -3,6 +3,7 @@ package pool
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -10,18 +11,18 @@ import (
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	CheckCommand(command *ledger.Command) error
-	FindHeader(session *ledger.Session, dealer protocol.Index) (*protocol.Header, error)
-	FindSession(id protocol.SessionID) (*ledger.Session, error)
+	CheckCommand(command *state.Command) error
+	FindHeader(session *state.Session, dealer protocol.Index) (*protocol.Header, error)
+	FindSession(id protocol.SessionID) (*state.Session, error)
 	GetAuthority() *protocol.Authority
-	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
+	GetDescriptor(session *state.Session) (*protocol.Descriptor, error)
 	GetProtocolVersion() protocol.Version
-	GetRegistry() *ledger.Registry
-	GetSession(openIndex uint64) (*ledger.Session, error)
+	GetRegistry() *state.Registry
+	GetSession(openIndex uint64) (*state.Session, error)
 	GetSize() uint64
 	HasEpochKey(canonicalKeys ...[]byte) (bool, error)
-	ListOpenSessions() (sessions []*ledger.Session, err error)
-	TallyObservations(observations []record.Observation) ledger.ObservationTally
+	ListOpenSessions() (sessions []*state.Session, err error)
+	TallyObservations(observations []record.Observation) state.ObservationTally
 }
 
 // Context holds the dependencies of this package's machines.

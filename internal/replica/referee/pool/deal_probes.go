@@ -3,7 +3,7 @@ package pool
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -35,7 +35,7 @@ type dealerChanged struct {
 // reads them from its own ledger. A leader can falsify the list, which only causes probes.
 func (o *observer) probeAbsentMembers(event machine.Committed) {
 	for _, result := range event.Results {
-		if result.ClosedSession != nil && result.ClosedSession.State != ledger.SessionUnanimous {
+		if result.ClosedSession != nil && result.ClosedSession.State != state.SessionUnanimous {
 			members := result.ClosedSession.Members
 			for member := range (protocol.NewIndexRange(len(members)) &^ selectAnsweringMembers(&result)).All() {
 				o.startDealProbes(members[member-1].Operator)
@@ -44,7 +44,7 @@ func (o *observer) probeAbsentMembers(event machine.Committed) {
 	}
 }
 
-func selectAnsweringMembers(result *ledger.Result) (members protocol.IndexSet) {
+func selectAnsweringMembers(result *state.Result) (members protocol.IndexSet) {
 	switch body := result.Command.Body.(type) {
 	case *record.Issue:
 		for _, acknowledgement := range body.Key.Dispute.Acknowledgements {
@@ -67,7 +67,7 @@ func (o *observer) startDealProbes(id protocol.OperatorID) {
 }
 
 // hasAnswered reports whether the operator has answered every kind of probe that it is sent.
-func (o *observer) hasAnswered(operator *ledger.Operator, s *subject) bool {
+func (o *observer) hasAnswered(operator *state.Operator, s *subject) bool {
 	if operator.GetCurrentEpoch() == nil {
 		return s.hasAnswered
 	}
@@ -82,7 +82,7 @@ func (o *observer) isDealerSilent(id protocol.OperatorID, timeout time.Duration)
 }
 
 // probeDealer runs one round for an operator. Probes continue until an answer, and for as long as draws may skip it.
-func (o *observer) probeDealer(operator *ledger.Operator) {
+func (o *observer) probeDealer(operator *state.Operator) {
 	s := o.subjects[operator.ID]
 	isSkipped := operator.Availability != record.AvailabilityOnline ||
 		s != nil && !s.findUnjudgedRange(o.GetView(), operator).IsEmpty()
@@ -110,7 +110,7 @@ func (o *observer) probeDealer(operator *ledger.Operator) {
 	o.updateDealer(operator, probe)
 }
 
-func (o *observer) sendDealProbe(operator *ledger.Operator) {
+func (o *observer) sendDealProbe(operator *state.Operator) {
 	registration := newRegistration(operator)
 	o.Send(operator.SigningKey, &message.DealProbe{Epoch: registration.Epoch, ExchangeKey: registration.ExchangeKey})
 }
@@ -123,7 +123,7 @@ func (o *observer) handleDealProbeResponse(from machine.Peer, _ *message.DealPro
 }
 
 // updateDealer blocks an offline operator until its first answer, so that a new leader does not return a broken one.
-func (o *observer) updateDealer(operator *ledger.Operator, probe *dealProbe) {
+func (o *observer) updateDealer(operator *state.Operator, probe *dealProbe) {
 	o.publishDealer(operator.ID, probe, o.isDealerSilent(operator.ID, dealProbeTimeout) ||
 		operator.Availability == record.AvailabilityOffline && !probe.hasAnswered)
 }

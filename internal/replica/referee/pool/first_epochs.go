@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -23,14 +23,14 @@ type firstEpoch struct {
 	record.RegisterEpoch
 	canonicalKeys [][]byte
 	// operator is the registry entry against which the registration was verified.
-	operator          *ledger.Operator
+	operator          *state.Operator
 	startTime, expiry time.Duration
 	// judgedSize is the ledger size up to which draws are accepted or refused.
 	judgedSize uint64
 }
 
-func needsFirstEpoch(operator *ledger.Operator) bool {
-	return operator != nil && operator.Status == ledger.StatusActive && !operator.IsDrawable()
+func needsFirstEpoch(operator *state.Operator) bool {
+	return operator != nil && operator.Status == state.StatusActive && !operator.IsDrawable()
 }
 
 // requestFirstEpochs makes operators register even if the leader tells them nothing.

@@ -3,7 +3,7 @@ package pool
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
@@ -42,7 +42,7 @@ type observer struct {
 	isVerifyingEpoch map[protocol.OperatorID]bool
 
 	// registry and trackedSize describe the last view that judgeDraws has seen.
-	registry      *ledger.Registry
+	registry      *state.Registry
 	trackedSize   uint64
 	refusedRanges []refusedRange
 	// omissions is the last value that was published.
@@ -67,7 +67,7 @@ type subject struct {
 	proofWait time.Duration
 }
 
-func (s *subject) isAwaitingProof(operator *ledger.Operator) bool {
+func (s *subject) isAwaitingProof(operator *state.Operator) bool {
 	return operator.Availability == record.AvailabilityLost && s.possession == machine.PossessionUnknown &&
 		s.proofWait < proofTimeout
 }
@@ -121,7 +121,7 @@ func (o *observer) getAnswerStart(id protocol.OperatorID) time.Duration {
 // isStarting reports whether operators are still connecting to this process, so that silence means nothing.
 func (o *observer) isStarting() bool { return o.clock < liveness.ElectionGrace }
 
-func (o *observer) isSilent(operator *ledger.Operator, s *subject) bool {
+func (o *observer) isSilent(operator *state.Operator, s *subject) bool {
 	return !o.isStarting() && (!o.IsConnected(operator.SigningKey) || o.clock-s.silenceStart >= probeTimeout)
 }
 
@@ -150,7 +150,7 @@ func (o *observer) probeSubjects() {
 	o.judgeDraws()
 }
 
-func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
+func (o *observer) probeSubject(operator *state.Operator, s *subject) {
 	// A leader that is briefly late suspects the whole pool, so an online operator gets one probe per probeTimeout.
 	isOnline := operator.Availability == record.AvailabilityOnline
 	if !isOnline {
@@ -285,7 +285,7 @@ func (o *observer) observeAbsences(request *message.ObservationRequest) (absence
 	return absences
 }
 
-func (o *observer) observeAvailability(operator *ledger.Operator, s *subject) record.Availability {
+func (o *observer) observeAvailability(operator *state.Operator, s *subject) record.Availability {
 	switch {
 	case o.isStarting():
 		return record.AvailabilityOnline

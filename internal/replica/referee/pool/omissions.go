@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -36,7 +36,7 @@ func (o *observer) trackTransitions(view Ledger) {
 }
 
 // findUnjudgedRange returns the indices at which draws may have skipped the operator, and that s has not judged.
-func (s *subject) findUnjudgedRange(view Ledger, operator *ledger.Operator) machine.IndexRange {
+func (s *subject) findUnjudgedRange(view Ledger, operator *state.Operator) machine.IndexRange {
 	if operator.Availability == record.AvailabilityOnline {
 		return machine.IndexRange{Start: s.judgedSize, End: operator.AvailabilityIndex}
 	}
@@ -74,7 +74,7 @@ func (o *observer) judgeDraws() {
 }
 
 // isPoolMember reports whether registry, which may be nil, has admitted the operator and has not removed it.
-func isPoolMember(registry *ledger.Registry, id protocol.OperatorID) bool {
+func isPoolMember(registry *state.Registry, id protocol.OperatorID) bool {
 	return registry != nil && registry.FindOperator(id) != nil && !registry.FindOperator(id).IsRemoved()
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -21,7 +21,7 @@ type monitor struct {
 	detector *liveness.Detector
 
 	// registry is the one that the next four fields describe.
-	registry                                *ledger.Registry
+	registry                                *state.Registry
 	operatorDirectory, coordinatorDirectory *message.Directory
 	// onlineCount counts the drawable operators that are online, and reachableCount those of them that reach this leader.
 	onlineCount, reachableCount int
@@ -163,7 +163,7 @@ func (p *monitor) addOperators(operatorCount int) {
 }
 
 // handleRegistry updates the derived state, and sends peers the changes that concern them.
-func (p *monitor) handleRegistry(registry *ledger.Registry) {
+func (p *monitor) handleRegistry(registry *state.Registry) {
 	previous, previousDirectory := p.registry, p.coordinatorDirectory
 	if registry == previous {
 		return

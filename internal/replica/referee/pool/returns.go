@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -66,7 +66,7 @@ func (p *monitor) handleReturnReport(replica int, report *message.ReturnReport) 
 		}
 		if session, err := p.GetView().GetSession(openIndex); err != nil {
 			p.ReportFailure(err)
-		} else if session.State == ledger.SessionOpen {
+		} else if session.State == state.SessionOpen {
 			p.abortingSessions[openIndex] = true
 			p.ProposeRecord(&record.Abort{SessionID: session.ID, Reason: "the draw skipped an operator that had returned"},
 				func(error) { delete(p.abortingSessions, openIndex) })

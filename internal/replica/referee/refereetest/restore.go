@@ -13,8 +13,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
@@ -139,8 +139,8 @@ func (c *Cluster) RequireSharing(shares []*operator.Share, publicKey []byte, gen
 
 // HasEpochs reports whether the key file of every active operator holds exactly the expected epochs.
 func (c *Cluster) HasEpochs(expected ...uint32) bool {
-	return !slices.ContainsFunc(c.Leader.GetView().Registry.Operators, func(admitted *ledger.Operator) bool {
-		return admitted.Status == ledger.StatusActive && !slices.EqualFunc(c.KeyFiles[admitted.Name].Epochs, expected,
+	return !slices.ContainsFunc(c.Leader.GetView().Registry.Operators, func(admitted *state.Operator) bool {
+		return admitted.Status == state.StatusActive && !slices.EqualFunc(c.KeyFiles[admitted.Name].Epochs, expected,
 			func(stored identity.EpochSecret, epoch uint32) bool { return stored.Epoch == epoch })
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -21,10 +22,10 @@ type server struct {
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	GetLatestRecovery() ledger.LossyRecovery
-	GetRegistry() *ledger.Registry
+	GetLatestRecovery() state.Recovery
+	GetRegistry() *state.Registry
 	GetRetentionEndIndex() uint64
-	ScanRetainedEntries(startIndex uint64, visit func(*ledger.RetainedEntry) bool) error
+	ScanRetainedEntries(startIndex uint64, visit func(*state.RetainedEntry) bool) error
 }
 
 // Start starts the machine of every replica.
@@ -89,7 +90,7 @@ func fillPage(page *message.RetainedRecords, view Ledger, log *ledger.CertifiedL
 		page.AddEntry(recovery)
 	}
 	var proofErr error
-	scanErr := view.ScanRetainedEntries(page.StartIndex, func(retained *ledger.RetainedEntry) bool {
+	scanErr := view.ScanRetainedEntries(page.StartIndex, func(retained *state.RetainedEntry) bool {
 		if retained.Index >= log.GetSize() {
 			return false
 		}

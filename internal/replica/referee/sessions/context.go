@@ -3,6 +3,7 @@ package sessions
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -10,21 +11,21 @@ import (
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	CheckCommand(command *ledger.Command) error
-	FindSession(id protocol.SessionID) (*ledger.Session, error)
+	CheckCommand(command *state.Command) error
+	FindSession(id protocol.SessionID) (*state.Session, error)
 	GetAuthority() *protocol.Authority
 	GetAuthorityAt(index uint64) *protocol.Authority
 	GetBackupSize() (uint64, error)
-	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
-	GetEnrollment(tenant string) (*ledger.Enrollment, error)
-	GetLatestRecovery() ledger.LossyRecovery
-	GetRegistry() *ledger.Registry
-	GetSession(openIndex uint64) (*ledger.Session, error)
+	GetDescriptor(session *state.Session) (*protocol.Descriptor, error)
+	GetEnrollment(tenant string) (*state.Enrollment, error)
+	GetLatestRecovery() state.Recovery
+	GetRegistry() *state.Registry
+	GetSession(openIndex uint64) (*state.Session, error)
 	GetSize() uint64
-	GetVault(hash protocol.Digest) (*ledger.Vault, error)
+	GetVault(hash protocol.Digest) (*state.Vault, error)
 	ListCredentials(committee []record.EpochID) (credentials []protocol.Credential, err error)
 	ListExchangeProofs(descriptor *protocol.Descriptor) (proofs protocol.ExchangeProofs, err error)
-	ListOpenSessions() (sessions []*ledger.Session, err error)
+	ListOpenSessions() (sessions []*state.Session, err error)
 }
 
 // Context holds the dependencies of this package's machines.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -38,7 +38,7 @@ func skipToAttempt(c *refereetest.Cluster, vaultID string, attempt uint32) {
 		open.Attempt++
 		open.ProveDraw(c.Genesis.ClusterID, c.KeyFiles["referee-1"].DeriveVRFKey())
 		for _, body := range []record.Body{abort, open} {
-			encoded := wire.Encode(ledger.NewCommand(c.ReadWallClock(), body))
+			encoded := wire.Encode(state.NewCommand(c.ReadWallClock(), body))
 			c.RequireSuccess(c.Leader.GetReplica().Propose(encoded, func(any, error) {}))
 		}
 	}
@@ -84,7 +84,7 @@ func TestAbortsOfAnEarlierVersionCauseNoDelay(t *testing.T) {
 	open := &record.Open{VaultHash: protocoltest.Require(c.Leader.GetView().ComputeVaultHash(owner)), Curve: group.Ed25519}
 	for ; open.Attempt < 30; open.Attempt++ {
 		for _, body := range []record.Body{open, &record.Abort{SessionID: open.DeriveSessionID()}} {
-			command := ledger.NewCommand(c.ReadWallClock(), body)
+			command := state.NewCommand(c.ReadWallClock(), body)
 			command.Owner = &owner
 			c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 		}

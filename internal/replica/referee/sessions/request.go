@@ -9,7 +9,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -34,7 +35,7 @@ const (
 // a session, or waits for its timer between two sessions.
 type request struct {
 	vaultHash  protocol.Digest
-	owner      ledger.Owner
+	owner      log.Owner
 	generation uint32
 	curve      group.ID
 	priority   scheduler.Priority
@@ -304,13 +305,13 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 				return
 			}
 		}
-		if errors.Is(err, ledger.ErrInvalid) && open.VerifyDraw(m.GetView()) != nil {
+		if errors.Is(err, state.ErrInvalid) && open.VerifyDraw(m.GetView()) != nil {
 			// A follower has lied, or the VRF key has been replaced.
 			r.firstDrawProof = nil
 			m.reopenRequest(r, err.Error())
 			return
 		}
-		if errors.Is(err, ledger.ErrNoCommittee) {
+		if errors.Is(err, state.ErrNoCommittee) {
 			err = refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay, "%v", err)
 		}
 		if err != nil {

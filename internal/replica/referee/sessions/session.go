@@ -9,7 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/quorum"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -40,7 +40,7 @@ const (
 type session struct {
 	// SignedSession is set from phaseApproving.
 	dkg.SignedSession
-	opened    *ledger.Session
+	opened    *state.Session
 	request   *request
 	phase     sessionPhase
 	startTime time.Duration
@@ -122,7 +122,7 @@ func (m *manager) resumeSessions(event machine.TermStarted) {
 }
 
 // startSession signs the descriptor of a session that this leader has proposed or resumed.
-func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
+func (m *manager) startSession(opened *state.Session, isResumed bool) {
 	r := m.requests[opened.VaultHash]
 	if r == nil {
 		vault, err := m.GetView().GetVault(opened.VaultHash)
@@ -175,7 +175,7 @@ func (m *manager) isInterrupted(s *session) bool {
 }
 
 // signDescriptor returns the descriptor with the leader's approval, and with the proofs that members check.
-func (m *manager) signDescriptor(opened *ledger.Session) (*protocol.SignedDescriptor, error) {
+func (m *manager) signDescriptor(opened *state.Session) (*protocol.SignedDescriptor, error) {
 	view := m.GetView()
 	descriptor, err := view.GetDescriptor(opened)
 	if err != nil {
@@ -209,13 +209,13 @@ func (m *manager) runSession(s *session) {
 }
 
 // finishSession handles an applied Issue or Abort.
-func (m *manager) finishSession(result *ledger.Result) {
+func (m *manager) finishSession(result *state.Result) {
 	s := m.sessions[result.Session.ID]
 	if s == nil { // A storage failure is stopping the replica.
 		return
 	}
 	r := s.request
-	if result.ClosedSession.State != ledger.SessionAborted {
+	if result.ClosedSession.State != state.SessionAborted {
 		m.countLateDealings(s)
 	}
 	delete(m.sessions, s.opened.ID)
@@ -242,7 +242,7 @@ func (m *manager) finishSession(result *ledger.Result) {
 		m.reopenRequest(r, body.Reason)
 	case *record.Issue:
 		m.countExclusions(result.ClosedSession, &body.Key)
-		if result.ClosedSession.State == ledger.SessionUnanimous {
+		if result.ClosedSession.State == state.SessionUnanimous {
 			m.updateDisputeProbability(0)
 		}
 		r.permit.Release()

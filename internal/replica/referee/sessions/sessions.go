@@ -2,7 +2,7 @@
 package sessions
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -13,7 +13,7 @@ type manager struct {
 	*Context
 	limiter *scheduler.Limiter
 	// registry is the one whose availabilities the open sessions were checked against.
-	registry *ledger.Registry
+	registry *state.Registry
 	// requests holds, by vault hash, every request that is queued, in a session or between two.
 	requests     map[protocol.Digest]*request
 	requestCount uint64

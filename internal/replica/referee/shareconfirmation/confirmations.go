@@ -9,7 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -112,7 +112,7 @@ func (s *collector) collectConfirmations(openIndices []uint64, done func()) {
 }
 
 func newCollection(
-	registry *ledger.Registry, session *ledger.Session, keyRecord *protocol.KeyRecord, releasesRecovery bool,
+	registry *state.Registry, session *state.Session, keyRecord *protocol.KeyRecord, releasesRecovery bool,
 ) *collection {
 	c := &collection{
 		confirmation: record.Confirmation{OpenIndex: session.OpenIndex, ReleasesRecovery: releasesRecovery},
@@ -144,7 +144,7 @@ func (s *collector) handleSignature(from machine.Peer, signed *message.SignedCon
 	if !found || c.isComplete {
 		return
 	}
-	member := ledger.FindMember(c.members, from.Operator.ID)
+	member := state.FindMember(c.members, from.Operator.ID)
 	if member == 0 || !(c.unsigned &^ c.responded).Contains(member) {
 		return
 	}

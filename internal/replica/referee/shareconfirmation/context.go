@@ -2,6 +2,7 @@ package shareconfirmation
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -9,11 +10,11 @@ import (
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	FindSession(id protocol.SessionID) (*ledger.Session, error)
+	FindSession(id protocol.SessionID) (*state.Session, error)
 	GetKeyRecord(index uint64) (*protocol.KeyRecord, error)
 	GetRecord(index uint64) (*record.Record, error)
-	GetRegistry() *ledger.Registry
-	GetSession(openIndex uint64) (*ledger.Session, error)
+	GetRegistry() *state.Registry
+	GetSession(openIndex uint64) (*state.Session, error)
 	ListRecoveryIndices(startIndex uint64, limit int) (indices []uint64, err error)
 	ListUnconfirmedIndices(startIndex uint64, limit int) (indices []uint64, err error)
 }

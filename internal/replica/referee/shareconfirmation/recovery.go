@@ -11,6 +11,8 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -40,7 +42,7 @@ type recoveryTracker struct {
 
 type trackedRecovery struct {
 	sessionID  protocol.SessionID
-	generation ledger.Generation
+	generation state.Generation
 	// unconfirmed lists the recipients that have not confirmed.
 	unconfirmed []protocol.OperatorID
 }
@@ -73,11 +75,11 @@ func (t *recoveryTracker) handleCommit(event machine.Committed) {
 }
 
 // trackRecovery starts to collect the confirmations of an issued key, if it has recovery data.
-func (t *recoveryTracker) trackRecovery(session *ledger.Session, record *protocol.KeyRecord) *trackedRecovery {
+func (t *recoveryTracker) trackRecovery(session *state.Session, record *protocol.KeyRecord) *trackedRecovery {
 	if tracked, found := t.tracked.Get(session.ID); found || record.Dispute == nil || len(record.Dispute.Receipts) == 0 {
 		return tracked
 	}
-	tracked := &trackedRecovery{sessionID: session.ID, generation: ledger.Generation{OpenIndex: session.OpenIndex,
+	tracked := &trackedRecovery{sessionID: session.ID, generation: state.Generation{OpenIndex: session.OpenIndex,
 		IssueIndex: session.CloseIndex}}
 	// Before protocol version 3, the ledger accepts a record with any recipients.
 	for recipient := range (record.Dispute.GetRecipients() & protocol.NewIndexRange(len(session.Members))).All() {
@@ -99,7 +101,7 @@ func (t *recoveryTracker) handleConfirmation(from machine.Peer, confirmation *me
 	if len(untracked) == 0 {
 		return
 	}
-	var keys []*ledger.Key
+	var keys []*query.Key
 	view := t.GetView()
 	t.OffloadQuery(from.Key, func() (message.Message, error) {
 		for _, id := range untracked {
@@ -124,7 +126,7 @@ func (t *recoveryTracker) handleConfirmation(from machine.Peer, confirmation *me
 }
 
 // findKeyWithRecovery returns the key of a session, without its descriptor, or nil unless it has recovery data.
-func findKeyWithRecovery(view Ledger, id protocol.SessionID) (*ledger.Key, error) {
+func findKeyWithRecovery(view Ledger, id protocol.SessionID) (*query.Key, error) {
 	session, err := view.FindSession(id)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, nil
@@ -138,7 +140,7 @@ func findKeyWithRecovery(view Ledger, id protocol.SessionID) (*ledger.Key, error
 	return loadIssuedKey(view, session.CloseIndex)
 }
 
-func loadIssuedKey(view Ledger, issueIndex uint64) (*ledger.Key, error) {
+func loadIssuedKey(view Ledger, issueIndex uint64) (*query.Key, error) {
 	decoded, err := view.GetRecord(issueIndex)
 	if err != nil {
 		return nil, err
@@ -148,12 +150,12 @@ func loadIssuedKey(view Ledger, issueIndex uint64) (*ledger.Key, error) {
 		return nil, errors.New("recovery data belongs to a record that is not an issued key")
 	}
 	session, err := view.FindSession(issue.SessionID)
-	return &ledger.Key{Session: session, Record: &issue.Key}, err
+	return &query.Key{Session: session, Record: &issue.Key}, err
 }
 
 // resumeTracking challenges the key's other recipients, whose confirmations may be lost. They confirm with their
 // proofs.
-func (t *recoveryTracker) resumeTracking(key *ledger.Key, hasConfirmed func(protocol.OperatorID) bool) {
+func (t *recoveryTracker) resumeTracking(key *query.Key, hasConfirmed func(protocol.OperatorID) bool) {
 	tracked := t.trackRecovery(key.Session, key.Record)
 	t.removeRecipients(key.Session.ID, hasConfirmed)
 	if len(tracked.unconfirmed) > 0 {
@@ -198,7 +200,7 @@ func (t *recoveryTracker) sweepUnconfirmed(machine.MaintenanceDue) {
 	if t.Now() < t.nextSweepTime {
 		return
 	}
-	var key *ledger.Key
+	var key *query.Key
 	cursor := t.sweepCursor
 	t.OffloadRead(func(view Ledger) error {
 		indices, err := view.ListRecoveryIndices(cursor, 1)
