@@ -86,7 +86,8 @@ func TestPowerLossAndLossOfAllDisksUnderLoadLosesNothing(t *testing.T) {
 		keys = append(keys, protocoltest.Require(f.createKey(1+len(keys))))
 	}
 	f.requireEjectedCheaters(1)
-	reshared := protocoltest.Require(f.Administrator.ReshareKey(f.ctx, keys[0].VaultID))
+	reshared := keys[0]
+	f.runClient("key", "reshare", reshared.VaultID, "--spending-key", f.getPath("spending.pem"))
 	f.runClient("key", "close", closed.VaultID, "--confirm", closed.PublicKey.String(), "--recovery-key",
 		f.getPath("recovery.pem"))
 	checkClosed := func() error {
