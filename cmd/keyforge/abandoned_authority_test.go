@@ -30,8 +30,8 @@ func TestRestoredReplicasDropAnAbandonedReplacementOfAKey(t *testing.T) {
 			cp abandoned.authority "$(dirname %[2]q)/%[1]s.authority"`, node.Name, node.Config, node.DataDirectory))
 		c.startReplica(node)
 	}
-	c.runCommands(waitForRestoredReplicas + "\n" + recoverReferee + "\n" + resumeNodes + "; " + acceptLoss +
-		"; keyforge key get vault; keyforge key create later-vault")
+	c.runCommands(waitForRestoredReplicas + "\n" + recoverReferee + "\n" + prepareResumption + "; " + resumeTenant +
+		"; keyforge key get vault\n" + fmt.Sprintf(createAfterResets, "later-vault"))
 	for _, node := range replicas {
 		c.runCommands(fmt.Sprintf(`until cmp confirmed.authority "$(dirname %q)/%s.authority"; do sleep 0.1; done`,
 			node.Config, node.Name))

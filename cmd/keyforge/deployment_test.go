@@ -97,7 +97,7 @@ func checkOnboardingGuide(s *shell) {
 func checkRestoreOfDeployment(s *shell, commandLines []string, issued string) {
 	const (
 		eraseDisks = "rm -r referee?/referees/*/data"
-		recovery   = "keyforge referee recover --from-backup --accept-loss --timeout 2m --proposal recovery.json " +
+		recovery   = "keyforge referee recover --timeout 2m --proposal recovery.json " +
 			"--profile cluster/clients/alice.toml"
 		// The replicas are not ready before the recovery, so the script waits for their APIs instead.
 		startReplicas = `for machine in referee?; do keyforge up $machine >/dev/null & pids="$pids $!"; done
@@ -107,16 +107,23 @@ func checkRestoreOfDeployment(s *shell, commandLines []string, issued string) {
 			done
 			`
 	)
-	if output := s.runScript(eraseDisks + "\n" + startReplicas + "! " + recovery + " 2>&1"); !strings.Contains(output,
+	if output := s.runScript(eraseDisks + "\n" + startReplicas + "! " + recovery + " --accept-loss 2>&1"); !strings.Contains(output,
 		"holds no ledger") {
 		s.Errorf("a recovery of five empty disks printed %q, expected a request for a restore", output)
 	}
-	s.runScript(eraseDisks + "; keyforge referee restore archive --config referee1/referees/referee-1/config.toml")
 	var startOthers string
 	for _, commandLine := range commandLines[protocol.RefereeCount:] {
 		startOthers += commandLine + ` >/dev/null & pids="$pids $!"` + "\n"
 	}
-	if read := s.runScript(startOthers + startReplicas + fmt.Sprintf(`if %[1]s >refusal 2>&1; then exit 1; fi
+	const restoreReplicas = `trap 'kill $pids; wait' EXIT
+		keyforge referee fence --output fence.json --profile cluster/clients/alice.toml >&2
+		keyforge admin approve fence.json --profile cluster/clients/bob.toml >&2
+		for config in referee[12]/referees/*/config.toml; do
+			keyforge referee restore archive --fence fence.json --config "$config" >&2
+		done
+		`
+	script := eraseDisks + "\n" + startOthers + restoreReplicas + startReplicas
+	if read := s.runScript(script + fmt.Sprintf(`if %[1]s >refusal 2>&1; then exit 1; fi
 		grep "lacks 1 signature" refusal >&2
 		keyforge admin approve recovery.json --profile cluster/clients/bob.toml >&2
 		%[1]s >&2

@@ -27,12 +27,15 @@ const (
 				-e "this replica has used it"
 			sleep 0.01
 		done`
-	// resumeNodes follows the last resort.
-	resumeNodes = `for config in $(find . -path '*/operators/*' -name config.toml); do
-			until keyforge operator reset --config "$config"; do sleep 0.1; done
-		done
-		` + backUpReferee
-	acceptLoss    = "keyforge key reconcile --accept-loss"
+	// prepareResumption follows the last resort. The reconciliation resets the checkpoint, and fails for the suspension.
+	prepareResumption = "keyforge key reconcile --accept-loss || test $? = 1\n" + backUpReferee
+	resumeTenant      = "keyforge admin resume-tenant admin"
+	// createAfterResets takes a vault ID. An operator halts only once it learns of the last resort.
+	createAfterResets = `until keyforge key create %s --timeout 3s; do
+			for config in $(find . -path '*/operators/*' -name config.toml); do
+				keyforge operator reset --config "$config" 2>/dev/null || test $? = 1
+			done
+		done`
 	backUpReferee = "rm -rf archive*; keyforge referee backup --output archive"
 
 	waitForRestoredReplicas = `until { keyforge status --timeout 1s || true; } | grep 'referees  *5 of 5'; do
@@ -155,7 +158,11 @@ func TestExitStatusOfARecoveryMatchesTheLedger(t *testing.T) {
 	c := startRestorableCluster(t)
 	isRecovery := func(body record.Body) bool { return record.GetRecovery(body) != nil }
 	isAcceptance := func(body record.Body) bool {
-		_, isMatch := body.(*record.AcceptLoss)
+		signed, isAction := body.(*record.SignedAction)
+		if !isAction {
+			return false
+		}
+		_, isMatch := signed.Action.(*record.ResumeTenant)
 		return isMatch
 	}
 	c.runCommands(backUpReferee + "; keyforge key create lost-1")
@@ -163,23 +170,23 @@ func TestExitStatusOfARecoveryMatchesTheLedger(t *testing.T) {
 	c.proxy.dropsResponse.Store(true)
 	c.runCommands(recoverReferee)
 	c.requireRecordCount("a lost response of the recovery", isRecovery, 1)
-	c.runCommands(resumeNodes)
+	c.runCommands(prepareResumption)
 	c.proxy.dropsResponse.Store(true)
-	c.runCommands(acceptLoss)
+	c.runCommands(resumeTenant)
 	c.requireRecordCount("a lost response of the acceptance", isAcceptance, 1)
-	c.runCommands(recoverReferee + "; " + acceptLoss)
+	c.runCommands(recoverReferee + "; " + resumeTenant)
 	c.requireRecordCount("a repeated recovery", isRecovery, 1)
 	c.requireRecordCount("a repeated acceptance", isAcceptance, 1)
 
 	// Another disaster is the reversal of both commands.
-	c.runCommands(backUpReferee + "; keyforge key create lost-2")
+	c.runCommands(backUpReferee + "\n" + fmt.Sprintf(createAfterResets, "lost-2"))
 	c.restoreArchive()
 	c.runTwins(recoverReferee)
 	c.requireRecordCount("concurrent recoveries", isRecovery, 2)
-	c.runCommands(resumeNodes)
-	c.runTwins(acceptLoss)
+	c.runCommands(prepareResumption)
+	c.runTwins(resumeTenant)
 	c.requireRecordCount("concurrent acceptances", isAcceptance, 2)
-	c.runCommands("keyforge key create vault")
+	c.runCommands(fmt.Sprintf(createAfterResets, "vault"))
 }
 
 func TestExitStatusOfAnOperatorRotationMatchesTheLedger(t *testing.T) {
@@ -226,6 +233,7 @@ func TestExitStatusOfAnOperatorRotationMatchesTheLedger(t *testing.T) {
 
 	// The recovery reverses the twins.
 	c.restoreArchive()
-	c.runCommands(recoverReferee + "\n" + resumeNodes)
+	c.runCommands(recoverReferee + "\n" + prepareResumption + "; " + resumeTenant + "\n" +
+		fmt.Sprintf(createAfterResets, "vault"))
 	requireEpochs("a run after the reversal", c.runCommands(rotate), epoch)
 }

@@ -16,6 +16,8 @@ import (
 
 const (
 	anchorRetryInterval = time.Second
+	// minAnchorRequestInterval limits the requests that pieces cause.
+	minAnchorRequestInterval = 20 * time.Millisecond
 	// anchorResponseCount responses include two of correct replicas, which bound the median.
 	anchorResponseCount = 3
 )
@@ -24,9 +26,11 @@ const (
 // for that, because it may be a retransmission.
 type anchorRequest struct {
 	// timer is nil unless the witness is asking.
-	timer     eventloop.Timer
-	nonce     uint64
-	responses [protocol.RefereeCount]*message.LedgerSizeResponse
+	timer eventloop.Timer
+	nonce uint64
+	// nextRequestTime is the earliest at which a piece repeats the request.
+	nextRequestTime time.Duration
+	responses       [protocol.RefereeCount]*message.LedgerSizeResponse
 }
 
 func (r *anchorRequest) stopRequests() {
@@ -47,6 +51,16 @@ func (w *Witness) repeatAnchorRequest() {
 	w.anchors.timer = w.options.Loop.Schedule(anchorRetryInterval, w.repeatAnchorRequest)
 	for replica := range w.replicas {
 		w.requestLedgerSize(replica)
+	}
+}
+
+// requestAnchorEarly repeats the request when a piece shows that the referee runs. Until the stores of a new cluster
+// have anchors, no restore can prove that it is complete.
+func (w *Witness) requestAnchorEarly() {
+	if now := w.options.Loop.Now(); w.anchors.timer != nil && now >= w.anchors.nextRequestTime {
+		w.anchors.nextRequestTime = now + minAnchorRequestInterval
+		w.anchors.timer.Stop()
+		w.repeatAnchorRequest()
 	}
 }
 

@@ -78,6 +78,7 @@ func (w *Witness) HandleMessage(replica int, received message.Message) bool {
 	switch received := received.(type) {
 	case *message.SegmentPiece:
 		w.handlePiece(replica, received)
+		w.requestAnchorEarly()
 	case *message.ConsistencyProof:
 		w.handleProof(replica, received)
 	case *message.HeadRequest:

@@ -152,7 +152,9 @@ func TestAFenceStopsEarlierTermsPermanently(t *testing.T) {
 func TestAnEmptyStoreTakesItsFirstPositionFromThreeFreshResponses(t *testing.T) {
 	f := newFixture(t, witness.DefaultLimits)
 	f.RaiseTerm(3)
-	f.deliverMessage(0, mainBranch.buildPiece(3, 1, 2))
+	f.deliverMessage(0, new(message.HeadRequest))
+	takeOnlyMessage[*message.LedgerSizeRequest](f, 0)
+	f.deliverMessage(0, mainBranch.buildPiece(3, 1, 2)) // It repeats the request at once.
 	nonce := takeOnlyMessage[*message.LedgerSizeRequest](f, 0).Nonce
 	respond := func(replica int, nonce, term, size uint64, signatureCount int) {
 		t.Helper()

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -75,6 +76,7 @@ func (r *Reader) checkCompleteLedger(certifiedSize uint64) error {
 		}
 	}
 	if len(names) > r.getMaxFaultCount() {
+		slices.Sort(names)
 		return fmt.Errorf("%w: it ends after %d entries, and lacks the checkpoints of %s", ErrUnprovable, r.view.Size,
 			protocol.FormatNames(names))
 	}

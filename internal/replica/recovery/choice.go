@@ -221,6 +221,7 @@ func (r *Reader) newWaitError(set *setState, format string, arguments ...any) *w
 		var text strings.Builder
 		fmt.Fprintf(&text, format, arguments...)
 		for _, problem := range problems {
+			slices.Sort(namesByProblem[problem])
 			fmt.Fprintf(&text, "\n  witnesses that %s: %s", problem, protocol.FormatNames(namesByProblem[problem]))
 		}
 		return text.String()

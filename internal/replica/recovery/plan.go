@@ -64,6 +64,10 @@ func ChooseLedger(replicas []Replica, request Request) (action *record.RecoverLe
 	source := &replicas[sourceIndex]
 	action = &record.RecoverLedger{Size: source.Ledger.Size, Root: source.Ledger.Root}
 	if request.AcceptsLoss {
+		if action.Size == 1 {
+			return nil, 0, fmt.Errorf("the disk of %s holds no ledger: stop that replica, run `keyforge referee restore`, and "+
+				"start it again", source.Name)
+		}
 		action.AcceptsLoss = true
 		action.RetiredOperators = slices.Compact(slices.Sorted(slices.Values(request.RetiredOperators)))
 		action.RestartTerm = record.ChooseRestartTerm(request.Now, max(source.Term, source.Marker.Term))

@@ -30,7 +30,8 @@ func TestProfileWithALostChangeOfAdministratorsProposesARecovery(t *testing.T) {
 	requireNoError(t, c.KillNodes(pool))
 	l.runClient("admin", "change-administrators", "--remove", "bob", "--output", changePath)
 	l.requireOutput(true, []string{"admin", "approve", changePath, "--profile", carolProfile})
-	waitForOutput(t, ctx, c, "of the required 21 operators", "admin", "submit", changePath, "--timeout", "5s")
+	l.requireExitStatus(command.ExitUnavailable, "not certified yet",
+		l.addProfile("admin", "submit", changePath, "--timeout", "10s")...)
 	requireNoError(t, c.KillNodes(referees))
 	for _, node := range referees {
 		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
@@ -48,5 +49,6 @@ func TestProfileWithALostChangeOfAdministratorsProposesARecovery(t *testing.T) {
 	l.requireOutput(false, recovery, "the replicas lack authority change 2")
 	l.requireOutput(true, []string{"admin", "approve", recoveryPath, "--profile", carolProfile})
 	l.requireOutput(true, recovery, "The referee serves again")
-	waitForOutput(t, ctx, c, "vault", "key", "reconcile", "--accept-loss")
+	waitForOutput(t, ctx, c, "the checkpoint is reset", "key", "reconcile", "--accept-loss")
+	l.requireOutput(true, l.addProfile("key", "list"), "vault")
 }

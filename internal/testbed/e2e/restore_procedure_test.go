@@ -64,10 +64,10 @@ func TestDocumentedRestoreOnRebuiltMachinesUndoesNoChange(t *testing.T) {
 	erinCertificate, erinProfile := l.createAdministrator("erin")
 	l.runClient("admin", "change-administrators", "--remove", c.Genesis.Administrators[0].Name, "--quorum", "2",
 		"--add", "dana="+danaCertificate, "--add", "erin="+erinCertificate)
-	l.requireOutput(true, []string{"status", "--profile", danaProfile}) // The profile learns the changes.
 	holder := l.operators[late.Committee[0]]
+	authorityPath := filepath.Join(filepath.Dir(holder.KeyFile), holder.Name+".authority")
 	l.waitUntil(func() error {
-		changes, err := os.ReadFile(filepath.Join(filepath.Dir(holder.KeyFile), holder.Name+".authority"))
+		changes, err := os.ReadFile(authorityPath)
 		if count := strings.Count(string(changes), "\n"); err == nil && count != 2 {
 			return fmt.Errorf("%s has stored %d authority changes, expected 2", holder.Name, count)
 		}
@@ -79,9 +79,11 @@ func TestDocumentedRestoreOnRebuiltMachinesUndoesNoChange(t *testing.T) {
 		requireNoError(t, errors.Join(c.ReplaceDisk(node, scenario.Empty),
 			os.RemoveAll(filepath.Join(filepath.Dir(node.KeyFile), node.Name+".authority"))))
 	}
-	// The removed administrator's profile knows of its removal, and a new profile learns the changes from the proposal.
+	// The removed administrator's profile knows of its removal, and the new profiles know only the genesis.
 	l.requireOutput(false, asTenant("referee", "fence", "--output", getPath("removed.json")), "not an administrator's key")
-	fencePath := l.signFence("--profile", danaProfile)
+	l.requireOutput(false, []string{"referee", "fence", "--output", getPath("new.json"), "--profile", danaProfile},
+		"--authority")
+	fencePath := l.signFence("--profile", danaProfile, "--authority", authorityPath)
 	_, err := l.restoreReplicas(fencePath, getPath("archive"))
 	if !strings.Contains(fmt.Sprint(err), "lacks 1 signature") {
 		t.Fatalf("a restore with half of a quorum ended with %v, expected a request for the other signature", err)

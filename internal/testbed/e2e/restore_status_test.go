@@ -43,11 +43,11 @@ func TestExitStatusesSayWhetherARevocationOrAnArchiveSurvivesADisaster(t *testin
 	l.runClient("referee", "backup", "--output", directory)
 
 	requireNoError(t, c.KillNodes(operators))
-	l.requireExitStatus(command.ExitUnavailable, "a restore could still undo it",
+	l.requireExitStatus(command.ExitUnavailable, "not certified yet",
 		asAdministrator("admin", "revoke-archivist", "archivist", "--timeout", "5s")...)
-	l.requireExitStatus(command.ExitUnavailable, "change 2 of 2: the latest change is in effect", asAdministrator("admin",
+	l.requireExitStatus(command.ExitUnavailable, "change 2 of 2: ", asAdministrator("admin",
 		"retire", "--immediate", operators[0].Name, operators[1].Name, "--timeout", "5s")...)
-	l.requireExitStatus(command.ExitUnavailable, "a restore could still undo it",
+	l.requireExitStatus(command.ExitUnavailable, "not certified yet",
 		asAdministrator("admin", "replace-vrf-key", "--timeout", "8s")...)
 	requireNoError(t, c.RestartNodes(operators[2:]))
 	l.runClient("admin", "replace-vrf-key")

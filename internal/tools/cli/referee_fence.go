@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -22,6 +23,8 @@ func newFenceCommand() *cobra.Command {
 The file has no effect until then, and never expires, so keep it private. Every attempt needs a new fence.
 docs/disaster-recovery.md has an example.`}
 	path := cmd.Flags().String("output", "", "write the fence to the new `FILE` (required)")
+	authorityPath := cmd.Flags().String("authority", "",
+		"an operator's .authority `FILE`, if the profile does not know the current administrators")
 	term := addTermFlag(cmd, "")
 	return newAdminSubcommand(cmd, func(_ context.Context, call *adminInvocation) error {
 		if *path == "" {
@@ -31,7 +34,17 @@ docs/disaster-recovery.md has an example.`}
 		if err := applyTermFlag(cmd, *term, &fence.Term); err != nil {
 			return err
 		}
-		proposal := administration.NewProposal(call.getAuthority(), []*administration.Change{newActionChange(fence, 0)})
+		authority := call.getAuthority()
+		if *authorityPath != "" {
+			var err error
+			if authority, err = authorityfile.ReadFile(call.genesis.GetAuthority(), *authorityPath); err != nil {
+				return err
+			}
+		}
+		proposal := administration.NewProposal(authority, []*administration.Change{newActionChange(fence, 0)})
+		if err := call.approveProposal(proposal); err != nil {
+			return fmt.Errorf("%w; if the administrators have changed, pass an operator's .authority file in --authority", err)
+		}
 		return call.approveAndWrite(proposal, func(content []byte) error { return fileio.CreateFile(*path, content, 0o600) })
 	})
 }
