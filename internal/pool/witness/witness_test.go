@@ -173,7 +173,7 @@ func TestAnEmptyStoreTakesItsFirstPositionFromThreeFreshResponses(t *testing.T) 
 	respond(4, nonce, 2, 10, 3)
 	f.loop.Advance(time.Second)
 	if len(takeMessages[*message.LedgerSizeRequest](f, 0)) != 0 ||
-		len(takeMessages[*message.LedgerSizeRequest](f, 4)) != 2 {
+		len(takeMessages[*message.LedgerSizeRequest](f, 4)) != 3 {
 		t.Error("the witness does not repeat its request to exactly the replicas without a valid response")
 	}
 	respond(2, nonce, 3, 30, 3)

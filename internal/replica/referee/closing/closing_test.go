@@ -141,7 +141,7 @@ func TestErasedShareOfAClosedVaultIsNotReportedLostAfterARestore(t *testing.T) {
 	backup := c.TakeBackup()
 	c.WaitUntil("epoch 1 is erased", 2*time.Minute, func() bool { return c.HasEpochs(2) })
 	c.RestoreBackup(backup)
-	c.AcceptLoss()
+	c.AcceptLossAsAdministrators()
 
 	holder := c.Operators[c.key.Session.Members[0].Operator]
 	if status := holder.GetStatus(); !status.CaughtUp || status.LostShareCount > 0 || len(status.Warnings) > 0 {

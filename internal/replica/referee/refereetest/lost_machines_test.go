@@ -1,8 +1,6 @@
 package refereetest
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // replaceMachines links all nodes to replicas on storages.
@@ -77,7 +74,7 @@ func TestLostMachinesDoNotStopAnOperatorThatDialsThem(t *testing.T) {
 }
 
 // The first operator streams from a recovered replica, but has no proof of the recovery when the lost machines return.
-func TestKnownIssueLostMachinesStopAnOperatorBeforeItFollowsTheRecovery(t *testing.T) {
+func TestLostMachinesDoNotStopAnOperatorBeforeItFollowsTheRecovery(t *testing.T) {
 	c := StartCluster(t, Options{})
 	lost, late := c.storages, c.Genesis.Operators[0].SigningKey
 	c.Intercept = func(m *Message) { m.IsDropped = m.To == late }
@@ -90,23 +87,17 @@ func TestKnownIssueLostMachinesStopAnOperatorBeforeItFollowsTheRecovery(t *testi
 	c.Loop.Advance(time.Minute)
 	c.RequireEqual("the fork count", len(c.Operators[0].GetStatus().Forks), 0)
 	c.switchMachines(lost, false)
-	knownissue.Bug{Name: "lost-machines-stop-operator"}.ExpectFailure(t, func() error {
-		if forkCount := len(c.Operators[0].GetStatus().Forks); forkCount > 0 {
-			return fmt.Errorf("the operator reports %d forks, expected none", forkCount)
-		}
-		return nil
-	})
+	c.RequireEqual("the fork count after their return", len(c.Operators[0].GetStatus().Forks), 0)
 }
 
-func TestOperatorThatDialedLostMachinesStoresWhatItConfirms(t *testing.T) {
+func TestOperatorThatDialedLostMachinesStoresWhatItAcknowledges(t *testing.T) {
 	c := dialLostMachines(t, false, false)
 	backup, tenant := c.TakeBackup(), c.Genesis.Tenants[0]
 	c.RequireSuccess(c.SubmitAction(&record.RevokeTenant{Name: tenant.Name}))
 	c.Loop.Advance(5 * time.Second)
-	c.RestoreBackup(backup)
-	c.AcceptLoss()
+	c.RecoverWithoutLoss(backup)
 	if !c.Leader.GetView().Registry.FindTenantByKey(tenant.Key).IsRevoked {
-		t.Fatal("the second recovery has lost the confirmed revocation")
+		t.Fatal("the second recovery has lost the acknowledged revocation")
 	}
 }
 
@@ -136,30 +127,36 @@ func TestOperatorsDoNotDealForLostMachines(t *testing.T) {
 }
 
 // The coordinators reach no recovered replica, and the lost machines have not yet recorded the operators as offline.
-func TestKnownIssueCoordinatorsRelayForLostMachines(t *testing.T) {
-	c := enrollTenant(StartCluster(t, Options{}))
-	backup, lost := c.TakeBackup(), c.storages
-	c.RestoreBackup(backup)
-	c.AcceptLoss()
-	c.RequireSuccess(c.SubmitAction(&record.RevokeTenant{Name: c.Genesis.Tenants[0].Name}))
-	c.Loop.Advance(5 * time.Second)
-	c.Intercept = func(m *Message) { m.IsDropped = HasType[*message.CertifiedOutcomeBatch](m) }
-	c.replaceMachines(lost)
-	c.WaitForLeader()
-	c.Loop.Advance(time.Second)
-	create, bug := c.StartCreate(c.Leader, "abandoned"), knownissue.Bug{Name: "coordinators-relay-for-lost-machines"}
-	bug.ExpectFailure(t, func() error {
-		if c.requestSignature(protocoltest.NewKey("enrolled").GetSigner()) != nil {
-			return nil
-		}
-		return errors.New("the lost machines have obtained a signature for a revoked tenant")
-	})
-	bug.ExpectFailure(t, func() error {
-		if c.WaitForCall(create, time.Minute) != nil {
-			return nil
-		}
-		return errors.New("the lost machines have issued a key")
-	})
+func TestLostMachinesObtainNoSignatureOrKey(t *testing.T) {
+	for name, recoverReferee := range map[string]func(*Cluster, []byte){
+		"without loss": (*Cluster).RecoverWithoutLoss,
+		"last resort": func(c *Cluster, backup []byte) {
+			c.RestoreBackup(backup)
+			c.AcceptLoss()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := enrollTenant(StartCluster(t, Options{}))
+			backup, lost := c.TakeBackup(), c.storages
+			recoverReferee(c.Cluster, backup)
+			credential, recovered := protocoltest.NewKey("enrolled").GetSigner(), c.storages
+			c.Intercept = func(m *Message) { m.IsDropped = HasType[*message.CertifiedOutcomeBatch](m) }
+			c.replaceMachines(lost)
+			c.WaitForLeader()
+			c.RequireEqual("the term of the lost machines", int(c.Leader.GetView().GetTerm()), 0)
+			c.Loop.Advance(time.Second)
+			create := c.StartCreate(c.Leader, "abandoned")
+			if c.requestSignature(credential) == nil {
+				t.Error("the lost machines have obtained a signature")
+			}
+			if c.Loop.Advance(time.Minute); create.IsFinished && create.Err == nil {
+				t.Error("the lost machines have issued a key")
+			}
+			c.Intercept = nil
+			c.switchMachines(recovered, false)
+			c.RequireSuccess(c.requestSignature(credential))
+		})
+	}
 }
 
 func TestOperatorRequestsALostProofOfTheRecovery(t *testing.T) {

@@ -36,8 +36,7 @@ func TestReplacedSpendingKeyDoesNotSignAfterARestore(t *testing.T) {
 	backup := f.TakeBackup()
 	f.submitRecord(ledgertest.NewLink(f.Leader.GetView(), f.Genesis.Tenants[0].Name, successor))
 	f.Loop.Advance(time.Second)
-	f.RestoreBackup(backup)
-	f.AcceptLoss()
+	f.RecoverWithoutLoss(backup)
 	f.RequireRefusal(f.signWith(credential), refusal.Rejected)
 	f.RequireSuccess(f.signWith(successor))
 }
@@ -52,6 +51,7 @@ func TestKeyStaysPinnedAfterARestoreOfItsUnpinnedGeneration(t *testing.T) {
 	f.Loop.Advance(time.Second)
 	f.RestoreBackup(backup)
 	f.AcceptLoss()
+	f.enrollAndEndDelay() // The last resort has lost the enrollment too.
 	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 0)
 	f.requireOnlyTenantSigns(f.GetKey(f.Leader, "vault"))
 	f.requireSignature(time.Second)
