@@ -48,9 +48,13 @@ func TestBackupFromBeforeARotationStaysUsable(t *testing.T) {
 	c.RestoreBackup(backup)
 	c.AcceptLossAsAdministrators()
 	c.Loop.Advance(30 * time.Second)
-	requireDelay(c, "until a backup covers", "referee backup")
+	// The registration of epoch 2 is lost, so each operator has replaced that secret too.
+	if problems := fmt.Sprint(c.Leader.GetStatus().Problems); !c.HasEpochs(1, 2, 3) ||
+		!strings.Contains(problems, "until a backup covers") {
+		t.Fatalf("the problems are %s, expected a request for a backup, and epochs 1 to 3", problems)
+	}
 	backup = c.TakeBackup()
-	requireErasure(c)
+	c.WaitUntil("epochs 1 and 2 are erased", 2*time.Minute, func() bool { return c.HasEpochs(3) })
 	c.RestoreBackup(backup)
 	c.AcceptLoss()
 	publicKey := c.GetKey(c.Leader, "vault").Record.PublicKey

@@ -49,12 +49,8 @@ func TestKeyStaysPinnedAfterARestoreOfItsUnpinnedGeneration(t *testing.T) {
 	f.enrollAndEndDelay()
 	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), 5*time.Second))
 	f.Loop.Advance(time.Second)
-	f.RestoreBackup(backup)
-	f.AcceptLoss()
-	f.enrollAndEndDelay() // The last resort has lost the enrollment too.
-	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 0)
+	f.RecoverWithoutLoss(backup)
+	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 1)
 	f.requireOnlyTenantSigns(f.GetKey(f.Leader, "vault"))
 	f.requireSignature(time.Second)
-	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), 5*time.Second))
-	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 1)
 }
