@@ -107,8 +107,8 @@ func checkRestoreOfDeployment(s *shell, commandLines []string, issued string) {
 			done
 			`
 	)
-	if output := s.runScript(eraseDisks + "\n" + startReplicas + "! " + recovery + " --accept-loss 2>&1"); !strings.Contains(output,
-		"holds no ledger") {
+	output := s.runScript(eraseDisks + "\n" + startReplicas + "! " + recovery + " --accept-loss 2>&1")
+	if !strings.Contains(output, "holds no ledger") {
 		s.Errorf("a recovery of five empty disks printed %q, expected a request for a restore", output)
 	}
 	var startOthers string

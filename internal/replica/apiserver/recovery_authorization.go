@@ -41,7 +41,9 @@ func (g *recoveryGuard) getNonce() uint64 {
 }
 
 // verifyRecovery checks that a quorum of authority has signed a recovery for this process.
-func (g *recoveryGuard) verifyRecovery(authority *protocol.Authority, signed *record.SignedAction, now time.Time) error {
+func (g *recoveryGuard) verifyRecovery(
+	authority *protocol.Authority, signed *record.SignedAction, now time.Time,
+) error {
 	action, isRecovery := signed.Action.(*record.RecoverLedger)
 	switch {
 	case !isRecovery:

@@ -116,7 +116,9 @@ func chooseSource(replicas []Replica, name string) (int, error) {
 func selectMarkers(replicas []Replica, source *Replica, isNamed bool) (markers []Marker, _ error) {
 	var term uint64
 	for _, replica := range replicas {
-		others := slices.DeleteFunc(slices.Clone(replicas), func(r Replica) bool { return r.Marker.Term != replica.Marker.Term })
+		others := slices.DeleteFunc(slices.Clone(replicas), func(other Replica) bool {
+			return other.Marker.Term != replica.Marker.Term
+		})
 		if len(others) >= requiredMarkerCount && replica.Marker.Term > source.Term {
 			term = max(term, replica.Marker.Term)
 		}

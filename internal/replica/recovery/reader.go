@@ -57,7 +57,7 @@ type Reader struct {
 	view    *ledger.View
 	// sourceSize is the size of the ledger at the start.
 	sourceSize uint64
-	// anchorSize exceeds every index that too few witnesses covered. A certified checkpoint must confirm that many entries.
+	// anchorSize exceeds every index that too few witnesses covered. A certified checkpoint must confirm that size.
 	anchorSize uint64
 
 	// witnesses holds every operator that has connected or belonged to a set, in that order.

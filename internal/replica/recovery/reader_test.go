@@ -95,7 +95,8 @@ func (c *cluster) requireRefusal(marker recovery.Marker, err error, expectedText
 func (c *cluster) requireService() {
 	c.Helper()
 	for _, n := range c.Replicas {
-		if prefix, err := n.GetView().ComputePrefixCheckpoint(c.certified.Size); err != nil || prefix.Root != c.certified.Root {
+		prefix, err := n.GetView().ComputePrefixCheckpoint(c.certified.Size)
+		if err != nil || prefix.Root != c.certified.Root {
 			c.Fatalf("the recovered ledger lacks the %d certified entries; error: %v", c.certified.Size, err)
 		}
 	}
@@ -351,8 +352,9 @@ func TestRestoreAfterTheLastResortTakesItsBranch(t *testing.T) {
 }
 
 func TestSecondDisasterAtEachStepOfARecoveryLosesNothing(t *testing.T) {
-	for _, delay := range []time.Duration{0, 5, 10, 20, 100, 200, 400, 700, 1000, 1500, 2500} {
-		t.Run(fmt.Sprint(delay*time.Millisecond), func(t *testing.T) {
+	for _, milliseconds := range []int{0, 5, 10, 20, 100, 200, 400, 700, 1000, 1500, 2500} {
+		delay := time.Duration(milliseconds) * time.Millisecond
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			c := startCluster(t)
 			c.DestroyReplicas()
 			fence := c.SignFence()
@@ -364,7 +366,7 @@ func TestSecondDisasterAtEachStepOfARecoveryLosesNothing(t *testing.T) {
 			for _, n := range c.Replicas {
 				c.RequireSuccess(n.Recover(ledgertest.SignCurrentAction(c.Genesis.GetAuthority(), action)))
 			}
-			c.Loop.Advance(delay * time.Millisecond)
+			c.Loop.Advance(delay)
 			c.RecoverWithoutLoss(c.backup)
 			c.requireService()
 		})
@@ -373,8 +375,9 @@ func TestSecondDisasterAtEachStepOfARecoveryLosesNothing(t *testing.T) {
 
 // A restart makes a replica forget the rebuild, and the repetition has the same term.
 func TestRepeatedRecoveryCompletesAfterARestart(t *testing.T) {
-	for _, delay := range []time.Duration{0, 2, 5, 8, 12, 20, 100} {
-		t.Run(fmt.Sprint(delay*time.Millisecond), func(t *testing.T) {
+	for _, milliseconds := range []int{0, 2, 5, 8, 12, 20, 100} {
+		delay := time.Duration(milliseconds) * time.Millisecond
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			c := startCluster(t)
 			c.DestroyReplicas()
 			fence := c.SignFence()
@@ -386,7 +389,7 @@ func TestRepeatedRecoveryCompletesAfterARestart(t *testing.T) {
 			for _, n := range c.Replicas {
 				c.RequireSuccess(n.Recover(ledgertest.SignCurrentAction(c.Genesis.GetAuthority(), action)))
 			}
-			c.Loop.Advance(delay * time.Millisecond)
+			c.Loop.Advance(delay)
 			c.RestartAllReplicas()
 			c.Loop.Advance(15 * time.Second)
 			if c.Replicas[0].GetView().GetTerm() == 0 {

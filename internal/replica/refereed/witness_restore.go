@@ -143,7 +143,9 @@ func (r *witnessRestore) addSource(ctx context.Context, staged *stagedStorage) (
 	return diskSize, err
 }
 
-func copyDataDirectory(ctx context.Context, directory string, rebuilder *ledger.Rebuilder) (diskSize uint64, err error) {
+func copyDataDirectory(
+	ctx context.Context, directory string, rebuilder *ledger.Rebuilder,
+) (diskSize uint64, err error) {
 	if _, err := os.Stat(filepath.Join(directory, replication.StateDirectoryName)); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// Recovery is the administrators' permission to replace the Raft log: once all replicas are reachable, each rebuilds the
-// state of Checkpoint, and starts a new log. It lasts until the replica has rejoined or restarts.
+// Recovery is the administrators' permission to replace the Raft log: once all replicas are reachable, each rebuilds
+// the state of Checkpoint, and starts a new log. It lasts until the replica has rejoined or restarts.
 type Recovery struct {
 	// RestartTerm is the term of the new log. It must exceed every term that the cluster has used.
 	RestartTerm uint64

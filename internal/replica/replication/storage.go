@@ -58,13 +58,13 @@ type Storage struct {
 
 // OpenStorage opens or creates the stores in dataDirectory/log and dataDirectory/state.
 func OpenStorage(dataDirectory string, logger *slog.Logger) (Storage, error) {
-	log, err := pebblekv.Open(filepath.Join(dataDirectory, LogDirectoryName), pebblekv.Options{Profile: pebblekv.ProfileLog,
-		Logger: logger})
+	log, err := pebblekv.Open(filepath.Join(dataDirectory, LogDirectoryName),
+		pebblekv.Options{Profile: pebblekv.ProfileLog, Logger: logger})
 	if err != nil {
 		return Storage{}, err
 	}
-	state, err := pebblekv.Open(filepath.Join(dataDirectory, StateDirectoryName), pebblekv.Options{Profile: pebblekv.ProfileLarge,
-		Logger: logger})
+	state, err := pebblekv.Open(filepath.Join(dataDirectory, StateDirectoryName),
+		pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger})
 	if err != nil {
 		return Storage{}, errors.Join(err, log.Close())
 	}

@@ -114,7 +114,8 @@ func (l *lifecycle) recoverWithoutLoss(arguments ...string) {
 // acceptLoss runs the last resort on stopped replicas, from only the backup at backupPath.
 func (l *lifecycle) acceptLoss(backupPath string) {
 	l.Helper()
-	l.requireOutput(true, []string{"referee", "restore", backupPath, "--config", l.ListNodes(cluster.RoleReferee)[0].Config})
+	l.requireOutput(true, []string{"referee", "restore", backupPath, "--config",
+		l.ListNodes(cluster.RoleReferee)[0].Config})
 	l.startRecovery("every tenant is suspended", "--accept-loss")
 }
 

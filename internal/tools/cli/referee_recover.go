@@ -130,8 +130,9 @@ func reportRunningReferee(
 	if status != nil && (!flags.AcceptsLoss || isRepetition) {
 		return true, call.printNote("The referee serves, and needs no recovery.\n")
 	}
-	return true, errors.New("the replicas run with a leader, so this command has changed nothing; `keyforge status` says " +
-		"what they wait for. To recover anyway, stop all five, and start at most two on disks that no restore has written")
+	return true, errors.New("the replicas run with a leader, so this command has changed nothing; `keyforge status` " +
+		"says what they wait for. To recover anyway, stop all five, and start at most two on disks that no restore has " +
+		"written")
 }
 
 func chooseRecovery(
@@ -151,7 +152,9 @@ func chooseRecovery(
 	action.Nonces = nonces
 	source := statuses[sourceIndex]
 	for _, name := range action.RetiredOperators {
-		if !slices.ContainsFunc(source.GetOperators(), func(o *keyforgev1.OperatorStatus) bool { return o.GetName() == name }) {
+		if !slices.ContainsFunc(source.GetOperators(), func(operator *keyforgev1.OperatorStatus) bool {
+			return operator.GetName() == name
+		}) {
 			return nil, command.NewUsageError("--retire names %q, which is no operator in the ledger of %s", name,
 				source.GetReplica())
 		}

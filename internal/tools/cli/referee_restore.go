@@ -165,5 +165,6 @@ func printRebuildWarnings(cmd *cobra.Command, report *refereed.BackupReport) {
 
 func describeLedger(report *refereed.BackupReport) string {
 	return fmt.Sprintf("%s, %s and %s", protocol.FormatCount(report.EntryCount, "ledger entry", "ledger entries"),
-		protocol.FormatCount(report.KeyCount, "key", "keys"), protocol.FormatCount(report.VerdictCount, "verdict", "verdicts"))
+		protocol.FormatCount(report.KeyCount, "key", "keys"),
+		protocol.FormatCount(report.VerdictCount, "verdict", "verdicts"))
 }

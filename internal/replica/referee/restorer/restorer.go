@@ -70,9 +70,10 @@ func Start(scope *machine.Scope, authority *protocol.AuthorityTracker) {
 	})
 	machine.HandleEvent(scope, func(machine.Committed) { r.finishRecovery() })
 	machine.HandleEvent(scope, func(peer machine.Connected) {
-		if peer.Role == machine.RoleReplica {
+		switch peer.Role {
+		case machine.RoleReplica:
 			r.sendNotice(peer.Key)
-		} else if peer.Role == machine.RoleOperator {
+		case machine.RoleOperator:
 			r.sendFence(peer.Key)
 		}
 	})
