@@ -152,7 +152,9 @@ func TestAFenceStopsEarlierTermsPermanently(t *testing.T) {
 func TestAnEmptyStoreTakesItsFirstPositionFromThreeFreshResponses(t *testing.T) {
 	f := newFixture(t, witness.DefaultLimits)
 	f.RaiseTerm(3)
-	f.deliverMessage(0, mainBranch.buildPiece(3, 1, 2))
+	f.deliverMessage(0, new(message.HeadRequest))
+	takeOnlyMessage[*message.LedgerSizeRequest](f, 0)
+	f.deliverMessage(0, mainBranch.buildPiece(3, 1, 2)) // It repeats the request at once.
 	nonce := takeOnlyMessage[*message.LedgerSizeRequest](f, 0).Nonce
 	respond := func(replica int, nonce, term, size uint64, signatureCount int) {
 		t.Helper()
@@ -171,7 +173,7 @@ func TestAnEmptyStoreTakesItsFirstPositionFromThreeFreshResponses(t *testing.T) 
 	respond(4, nonce, 2, 10, 3)
 	f.loop.Advance(time.Second)
 	if len(takeMessages[*message.LedgerSizeRequest](f, 0)) != 0 ||
-		len(takeMessages[*message.LedgerSizeRequest](f, 4)) != 2 {
+		len(takeMessages[*message.LedgerSizeRequest](f, 4)) != 3 {
 		t.Error("the witness does not repeat its request to exactly the replicas without a valid response")
 	}
 	respond(2, nonce, 3, 30, 3)
