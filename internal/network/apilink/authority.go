@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -29,6 +30,8 @@ const (
 // authorityFollower learns authority changes from responses, and closes the connections to replaced keys.
 type authorityFollower struct {
 	tracker *protocol.AuthorityTracker
+	// checked is an authority under which closeReplacedConnections has completed.
+	checked atomic.Pointer[protocol.Authority]
 
 	mutex      sync.Mutex
 	serverKeys map[*http.ClientConn]signature.PublicKey
@@ -69,6 +72,10 @@ func (f *authorityFollower) sendRequest(connection *http.ClientConn, request *ht
 		return connection.RoundTrip(request)
 	}
 	authority := f.tracker.GetAuthority()
+	if f.checked.Load() != authority { // An earlier subscriber, such as one that syncs a file, may delay that of f.
+		f.closeReplacedConnections()
+		f.checked.Store(authority)
+	}
 	if request.Context().Value(allChangesKey{}) != nil {
 		authority = authority.FindByNumber(0)
 	}

@@ -52,10 +52,34 @@ func TestClientDropsAReplacedReplicaAndRemembersIt(t *testing.T) {
 	_, _ = alice.GetKey(ctx, "absent")
 	_, err := alice.GetKey(ctx, "absent")
 	requireErrorText(t, err, "not a referee replica")
+	// If a probe's response has carried the change, that goroutine may still be saving it.
 	stored := protocol.NewAuthorityTracker(s.fixture.Genesis)
-	err = authorityfile.LoadChanges(stored, checkpointPath+".authority")
+	for err = nil; err == nil && stored.GetAuthority().Number == 0 && ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		err = authorityfile.LoadChanges(stored, checkpointPath+".authority")
+	}
 	if err != nil || stored.GetAuthority().Referees[1] != replaced {
 		t.Errorf("the client did not store the change; error: %v", err)
+	}
+}
+
+func TestConnectionToAReplacedKeyIsNotUsedWhileTheChangeIsSaved(t *testing.T) {
+	s := startVersion3Service(t)
+	tracker, isSaving := protocol.NewAuthorityTracker(s.fixture.Genesis), make(chan struct{})
+	tracker.AddSubscriber(func(*protocol.Authority) { // Like the client's file, it precedes the link.
+		close(isSaving)
+		<-t.Context().Done()
+	})
+	credentials := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice")))
+	link := apilink.New(apilink.Options{Address: s.endpoints[1], Authority: tracker,
+		TLS: identity.NewReplicaClientConfig(credentials.Certificate, tracker)})
+	defer link.Close()
+	protocoltest.Require(link.Service.GetCredentials(t.Context(), new(keyforgev1.GetCredentialsRequest)))
+	s.fixture.CommitAction(ledgertest.NewVRFKeyChange(s.fixture.GetView().GetAuthority(), "vrf-2",
+		protocol.Party{Name: "referee-2", Key: ledgertest.NewParty("new").Key}))
+	go tracker.AdvanceTo(s.fixture.GetView().GetAuthority())
+	<-isSaving
+	if _, err := link.Service.GetCredentials(t.Context(), new(keyforgev1.GetCredentialsRequest)); err == nil {
+		t.Error("the replaced replica has answered")
 	}
 }
 
