@@ -106,7 +106,7 @@ func TestOnlyCurrentAdministratorsReachTheRecoveryCheck(t *testing.T) {
 		"administrator-2": "is not that of a tenant or an administrator", "dana": "authorization: ",
 	} {
 		request := &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(&record.SignedAction{
-			Action: &record.RecoverReferee{RestartTerm: 1, Size: 1}, Expiry: 1 << 45})}
+			Action: &record.RecoverLedger{RestartTerm: 1, Size: 1}, Expiry: 1 << 45})}
 		requireErrorText(t, s.openClient(t, name, client.Config{}).RecoverReplica(t.Context(), 0, request), expected)
 	}
 }

@@ -18,13 +18,13 @@ func TestRecoveryNeedsAQuorumAndTheUnusedNonce(t *testing.T) {
 	}
 	guard := new(recoveryGuard)
 	nonces := []uint64{guard.getNonce()}
-	now, recovery := ledgertest.Now, &record.RecoverReferee{RestartTerm: 1, Nonces: nonces}
+	now, recovery := ledgertest.Now, &record.RecoverLedger{RestartTerm: 1, Nonces: nonces}
 	for name, request := range map[string]*record.SignedAction{
 		"valid":         signAction(recovery, now, 2),
 		"no signature":  signAction(recovery, now, 0),
 		"one signature": signAction(recovery, now, 1),
 		"expired":       signAction(recovery, now.Add(-time.Second), 2),
-		"other nonce":   signAction(&record.RecoverReferee{RestartTerm: 1, Nonces: []uint64{2}}, now, 2),
+		"other nonce":   signAction(&record.RecoverLedger{RestartTerm: 1, Nonces: []uint64{2}}, now, 2),
 		"other action":  signAction(&record.RevokeAuditor{Name: "a"}, now, 2),
 	} {
 		guard.nonce.Store(nonces[0])

@@ -30,7 +30,7 @@ func (b *recoveryBackend) RecoverReplica(*record.SignedAction) error {
 }
 
 func newRecoveryRequest(s *server, restartTerm, nonce uint64) *keyforgev1.RecoverReplicaRequest {
-	signed := &record.SignedAction{Action: &record.RecoverReferee{RestartTerm: restartTerm, Size: 1,
+	signed := &record.SignedAction{Action: &record.RecoverLedger{RestartTerm: restartTerm, Size: 1,
 		Nonces: []uint64{nonce}}, Expiry: 1 << 45}
 	signed.Approvals = ledgertest.SignAsCurrentQuorum(s.getAuthority(), signed.ComputeDigest(s.Genesis.ClusterID))
 	return &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(signed)}

@@ -175,7 +175,7 @@ func TestCallMayWaitLongerThanTheWriteTimeout(t *testing.T) {
 		defer cancel()
 		administrator := s.connectClient(t, s.getAdministratorName(), s.endpoints...)
 		nonce := protocoltest.Require(administrator.GetReplicaStatus(ctx, 0)).GetRecoveryNonce()
-		signed := s.fixture.SignAction(&record.RecoverReferee{RestartTerm: 1, Size: 1, Nonces: []uint64{nonce}})
+		signed := s.fixture.SignAction(&record.RecoverLedger{RestartTerm: 1, Size: 1, Nonces: []uint64{nonce}})
 		request, start := &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(signed)}, time.Now()
 		if err := administrator.ValidateRecovery(ctx, 0, request); err != nil || time.Since(start) < 4*time.Minute {
 			t.Errorf("the call ended after %v with error %v, expected success after 4m0s", time.Since(start), err)
