@@ -2,13 +2,16 @@ package signingservice_test
 
 import (
 	"crypto"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
@@ -53,4 +56,27 @@ func TestKeyStaysPinnedAfterARestoreOfItsUnpinnedGeneration(t *testing.T) {
 	f.RequireEqual("the number of pinned keys", int(f.Leader.GetView().Counters.PinnedKeys), 1)
 	f.requireOnlyTenantSigns(f.GetKey(f.Leader, "vault"))
 	f.requireSignature(time.Second)
+}
+
+// The link follows more than a page of records, and only the last replica returns valid pages.
+func TestHoldersCopyALinkFromAnotherReplicaIfTheirsForgesOrWithholds(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	key, opening, forgedCount := f.GetKey(f.Leader, "vault"), f.getOpening(), 0
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.RetainedRecords](m) }
+	for index := range 80 {
+		f.RequireSuccess(f.SubmitAction(&record.AddAuditor{Party: ledgertest.NewParty(fmt.Sprint("auditor-", index))}))
+	}
+	f.submitRecord(ledgertest.NewLink(f.Leader.GetView(), f.Genesis.Tenants[0].Name, successor))
+	f.Intercept = func(m *refereetest.Message) {
+		if page, isPage := m.Content.(*message.RetainedRecords); isPage && m.From != f.Genesis.Referees[4].Key {
+			m.IsDropped = m.From == f.Genesis.Referees[0].Key
+			page.Entries[0].Index += 1000
+			forgedCount++
+		}
+	}
+	f.Loop.Advance(30 * time.Second)
+	if f.signOutsideLedger(key, credential, opening) || forgedCount == 0 {
+		t.Errorf("the holders signed for the replaced key, or too few pages were forged: %d", forgedCount)
+	}
+	f.RequireSuccess(f.signWith(successor))
 }
