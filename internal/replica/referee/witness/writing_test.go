@@ -157,13 +157,22 @@ func TestLeaderChangeWithPendingSegmentsNeedsNoTimeout(t *testing.T) {
 		}
 	}
 	f.commitEntry()
+	f.Loop.Advance(10 * time.Millisecond)
+	// The next leader's first segment then extends beyond the one that the followers have signed.
+	previous, delayAcknowledgement := f.Leader, f.Intercept
+	f.Intercept = func(m *refereetest.Message) {
+		delayAcknowledgement(m)
+		m.IsDropped = m.From == previous.GetIdentityKey() &&
+			(refereetest.HasType[*message.SegmentProposal](m) || refereetest.HasType[*message.SegmentPiece](m))
+	}
 	f.commitEntry()
-	previous := f.Leader
 	protocoltest.Require(f.Leader.GetReplica().TransferLeadership(0))
 	f.WaitUntil("the leader steps down", time.Second, func() bool { return !previous.IsLeading() })
 	f.WaitForLeader()
 	f.commitEntry()
-	f.Intercept = nil
+	f.Intercept = func(m *refereetest.Message) { // The previous leader has signed no segment as a follower.
+		m.IsDropped = refereetest.HasType[*message.SegmentPiece](m) && m.From == previous.GetIdentityKey()
+	}
 	f.RequireEqual("the uncertified count", int(f.Leader.GetStatus().UncertifiedCount), 3)
 	f.WaitUntil("the ledger is certified", 400*time.Millisecond, func() bool {
 		return f.Leader.GetStatus().UncertifiedCount == 0
