@@ -76,25 +76,10 @@ func (c *Client) StreamKeyFile(ctx context.Context, vaultID string, output io.Wr
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return newArgumentError(err)
 	}
-	err := copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
+	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
 		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.StreamKeyFileResponse], error) {
 		return service.StreamKeyFile(ctx, &keyforgev1.StreamKeyFileRequest{VaultId: vaultID, Pin: pin})
 	})
-	if connect.CodeOf(err) != connect.CodeUnimplemented {
-		return err
-	}
-	// A replica of an earlier release has only the unary method.
-	response, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportKeyResponse,
-		error) {
-		return service.ExportKey(ctx, &keyforgev1.ExportKeyRequest{VaultId: vaultID, Pin: pin})
-	})
-	if connect.CodeOf(err) == connect.CodeResourceExhausted && !connect.IsWireError(err) {
-		return fmt.Errorf("the key file is too large for a replica of an earlier release; upgrade the replicas: %w", err)
-	}
-	if err == nil {
-		_, err = io.WriteString(output, response.GetFile())
-	}
-	return err
 }
 
 // ExportLedger streams the whole ledger to output. Package verify checks it. If its replica is lost, another one

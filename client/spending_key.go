@@ -35,7 +35,8 @@ func (c *Client) GetSpendingKey(ctx context.Context) (*SpendingKeyStatus, error)
 
 // readSpendingKey is GetSpendingKey on any ledger. A tenant must be able to stop a leaked key before it reconciles.
 func (c *Client) readSpendingKey(ctx context.Context) (*SpendingKeyStatus, error) {
-	status, err := readAgreed(ctx, c, "spending keys", requestSpendingKey, mergeEqualStatuses)
+	status, err := readAgreed(ctx, c, "spending keys", requestSpendingKey,
+		func(a, b *SpendingKeyStatus) bool { return proto.Equal(a, b) })
 	if err != nil {
 		return nil, err
 	}
@@ -44,24 +45,6 @@ func (c *Client) readSpendingKey(ctx context.Context) (*SpendingKeyStatus, error
 	}
 	logUnsavedChain(c.chains.bindCertificate(status.GetTenant()))
 	return status, c.followPendingChain(status)
-}
-
-// mergeEqualStatuses reports whether a and b agree, and then sets ActivatedAfterDelay in both if either has it.
-func mergeEqualStatuses(a, b *SpendingKeyStatus) bool {
-	if !isEqualStatus(a, b) {
-		return false
-	}
-	if a.GetActivatedAfterDelay() != b.GetActivatedAfterDelay() {
-		a.ActivatedAfterDelay, b.ActivatedAfterDelay = true, true
-	}
-	return true
-}
-
-// isEqualStatus disregards ActivatedAfterDelay, which a replica of an earlier release omits.
-func isEqualStatus(a, b *SpendingKeyStatus) bool {
-	a = proto.CloneOf(a)
-	a.ActivatedAfterDelay = b.GetActivatedAfterDelay()
-	return proto.Equal(a, b)
 }
 
 // EnrollSpendingKey enrolls an Ed25519 or P-256 credential. That takes effect at once if current is the tenant's
@@ -114,7 +97,8 @@ func (c *Client) ApproveCertificate(
 	// The status does not show a used approval. The leader confirms one under the current sequence, without a record.
 	if status.GetActiveKey() != "" && !status.GetSuspended() && !isApproved(status) &&
 		(status.GetPendingKey() == "" || status.GetPendingEndorsed()) {
-		if isConfirmed, err := c.confirmApproval(ctx, status, certificateKey, current); isConfirmed || err != nil {
+		err := c.submitEnrollment(ctx, status.GetTenant(), status.GetSequence(), nil, certificateKey, current, current)
+		if !errors.Is(err, ErrConflict) {
 			return status, err
 		}
 	}
@@ -125,25 +109,6 @@ func (c *Client) ApproveCertificate(
 		}
 		return err
 	})
-}
-
-// confirmApproval reports whether the leader confirms an approval under the sequence of status. A leader of 36c4681
-// confirms any certificateKey, and has no token. The response therefore counts only between two equal tokens.
-func (c *Client) confirmApproval(
-	ctx context.Context, status *SpendingKeyStatus, certificateKey, current crypto.Signer,
-) (bool, error) {
-	token, err := c.fetchEnrollmentToken(ctx)
-	if err != nil || token == "" {
-		return false, err
-	}
-	err = c.submitEnrollment(ctx, status.GetTenant(), status.GetSequence(), nil, certificateKey, current, current)
-	if errors.Is(err, ErrConflict) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	laterToken, err := c.fetchEnrollmentToken(ctx)
-	return laterToken == token, err
 }
 
 // submitEnrollment sends the enrollment with sequence. signers are the identity key, the credential and, optionally,
@@ -232,7 +197,7 @@ func (c *Client) changeEnrollment(
 		if !errors.Is(submitErr, ErrConflict) {
 			return status, submitErr
 		}
-		if status, err = c.GetSpendingKey(ctx); err != nil || !isEqualStatus(status, previous) {
+		if status, err = c.GetSpendingKey(ctx); err != nil || !proto.Equal(status, previous) {
 			continue
 		}
 		if status.GetSuspended() && status.GetActiveKey() == status.GetPendingKey() {

@@ -25,3 +25,16 @@ Without `checkpoint_file` the checkpoint still lasts only until `Close`, because
 A client reads the files of earlier releases at every start, and takes what its state lacks: the checkpoint, the chains of further tenants, and all other chains as replaced ones. It never writes them, so a rollback finds them unchanged, and a client that cannot write its state is as safe as before. Among several files, the later enrollment applies unless it was never seen active and the earlier one was.
 
 Replaced chains could not be deleted with their file: a key that a lossy recovery has lost may [pin one](chain-history.md).
+
+## What witnessing does not remove
+
+The plan was to delete the SDK's repairs after a rollback. Each is still needed, although only by the last resort:
+
+| repair | why it stays |
+|---|---|
+| Dropping lost authority changes | A change reaches clients before it is witnessed, and the last resort returns only those in the nodes' files |
+| Making a chain pending again, and refusing other keys in its place | The last resort can lose an activation, while holders keep the pin of a lost reshare |
+| Replaced chains | They open the pins of lost keys |
+| Asking whether a pending chain has become active | It concerns the enrollment delay, not a rollback |
+
+A lossless recovery needs no reset, so it reaches none of the first three.

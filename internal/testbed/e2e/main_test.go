@@ -64,7 +64,7 @@ func installPrograms(directory string) error {
 		return err
 	}
 	return errors.Join(os.WriteFile(programs.Keyforge, executable, 0o700), os.Link(programs.Keyforge, programs.Testbed),
-		os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"))
+		os.Setenv("XDG_STATE_HOME", directory), os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"))
 }
 
 // acquireClusterSlot marks t as parallel, and holds a slot of the machine until its cluster has stopped.
