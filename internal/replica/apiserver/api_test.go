@@ -1,7 +1,6 @@
 package apiserver_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
@@ -123,15 +121,6 @@ func TestSDKRefusesALedgerThatDoesNotExtendItsPin(t *testing.T) {
 				actual)
 		}
 	}
-}
-
-func TestForwardedCreateSaysWhyItWaits(t *testing.T) {
-	s := startService(t)
-	s.isStalled.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := s.openClient(t, "alice", client.Config{}).CreateKey(ctx, "v", client.CreateOptions{})
-	requireError(t, err, client.ErrIncomplete, "2 of 3 dealers")
 }
 
 func TestWatchYieldsEachVerdictOnce(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
@@ -102,6 +103,15 @@ func postToFollower(s *virtualService, caller, method, requestBody string) strin
 		"https://"+s.endpoints[0]+"/keyforge.v1.KeyforgeService/"+method, "application/json", strings.NewReader(requestBody)))
 	defer response.Body.Close()
 	return string(protocoltest.Require(io.ReadAll(response.Body)))
+}
+
+func TestForwardedCreateSaysWhyItWaits(t *testing.T) {
+	runElectingService(t, func(t *testing.T, s *virtualService, _ *atomic.Pointer[leaderTerm]) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := s.connectClient(t, "alice", s.endpoints[0]).CreateKey(ctx, "v", client.CreateOptions{})
+		requireError(t, err, client.ErrIncomplete, "2 of 3 dealers")
+	})
 }
 
 func TestForwardedTransferCausesOneElection(t *testing.T) {

@@ -42,8 +42,6 @@ type service struct {
 	endpoints []string
 	// leadership, if set, is the result of WatchLeader.
 	leadership atomic.Pointer[context.Context]
-	// isStalled keeps sessions open.
-	isStalled atomic.Bool
 	// isPoolUnreachable keeps operators from confirming retained records.
 	isPoolUnreachable    atomic.Bool
 	rejectsTenantRecords atomic.Bool
@@ -87,10 +85,6 @@ func (b fixtureBackend) CreateKey(
 ) error {
 	if b.index != 0 {
 		return refusal.ErrNotLeader
-	}
-	if b.isStalled.Load() {
-		<-ctx.Done()
-		return ctx.Err()
 	}
 	b.issueKey(owner, owner.VaultID, curve)
 	return nil
