@@ -116,6 +116,7 @@ Each file records one design decision: the problem, the options with their figur
 | [operator-memory](operator-memory.md) | An idle operator's resident memory | |
 | [memory-bounds](memory-bounds.md) | Limits in bytes for callers and peers | |
 | [replica-memory](replica-memory.md) | A replica's memory and file descriptors | |
+| [upgrade-to-version-6](upgrade-to-version-6.md) | The upgrade to one running version | |
 | [host-resources](host-resources.md) | Limits that follow the host | |
 | [dispute-cost](dispute-cost.md) | Cost of a dispute | [one-deadline](one-deadline.md), [two-verifiers](two-verifiers.md), [disputed-key-arithmetic](disputed-key-arithmetic.md) |
 | [disputed-key-counts](disputed-key-counts.md) | Operations per disputed key | |

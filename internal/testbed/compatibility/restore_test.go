@@ -81,7 +81,7 @@ func (f *fixture) restoreReferee(backup []byte) string {
 	for _, name := range referees {
 		f.requireNoError(f.supervisor.GetProcess(f.getNode(name)).Kill())
 	}
-	f.requireNoError(removeFiles(f.Directory, "referees/*/data/*", "*.checkpoint", "clients/*.checkpoint"))
+	f.requireNoError(removeFiles(f.Directory, "referees/*/data/*", "*.checkpoint*", "clients/*.checkpoint*"))
 	f.writeFile(refereeBackupName, backup)
 	f.requireOutput("referee", "restore", refereeBackupName, "--config", f.getNode(referees[0]).Config)
 	f.startNodes(f.clientBuild, referees...)
