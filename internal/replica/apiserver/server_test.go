@@ -44,8 +44,6 @@ type service struct {
 	endpoints []string
 	// leadership, if set, is the result of WatchLeader.
 	leadership atomic.Pointer[context.Context]
-	// isStalled keeps sessions open.
-	isStalled atomic.Bool
 	// witnessedView, if set, holds the only entries that become certified.
 	witnessedView atomic.Pointer[ledger.View]
 	// isPoolUnreachable keeps holders from proving their shares.
@@ -91,10 +89,6 @@ func (b fixtureBackend) CreateKey(
 ) error {
 	if b.index != 0 {
 		return refusal.ErrNotLeader
-	}
-	if b.isStalled.Load() {
-		<-ctx.Done()
-		return ctx.Err()
 	}
 	b.issueKey(owner, owner.VaultID, curve)
 	return nil
