@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
@@ -47,6 +48,7 @@ type Replica struct {
 	// envelopes holds the version and boot nonces of each peer's last replication message.
 	envelopes map[signature.PublicKey][envelopeSize]byte
 	raftAttacks
+	fork
 	// observation is a follower's latest one, or nil.
 	observation *record.Observation
 	// keepsObservations withholds observations from the node, which would record them at once.
@@ -307,6 +309,13 @@ func (r *Replica) forgeMessage(sent message.Message) (attackName string, forged 
 		checkpoint := record.Checkpoint{Size: m.Size, Root: r.drawDigest()}
 		return "false-checkpoint", &message.CheckpointSignature{Size: m.Size, Root: checkpoint.Root,
 			Signature: key.Sign(checkpoint.ComputeDigest(r.Genesis.ClusterID))}
+	case *message.WitnessedPrefix:
+		return "false-prefix", &message.WitnessedPrefix{Term: m.Term, IsCurrent: true, RequiredSize: m.RequiredSize,
+			End: segment.NewBoundary(r.node.GetView().ComputeCheckpoint())}
+	case *message.SegmentProposal:
+		header := m.Header
+		header.PieceRoot = r.drawDigest()
+		return "false-segment", &message.SegmentProposal{Header: header, Signature: key.Sign(header.ComputeDigest())}
 	case *message.CertifiedOutcomeBatch:
 		r.staleBatch = cmp.Or(r.staleBatch, m)
 		if r.staleBatch.Checkpoint.Size < m.Checkpoint.Size && r.random.IntN(4) == 0 {

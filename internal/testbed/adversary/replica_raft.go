@@ -8,10 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
@@ -73,8 +71,6 @@ type raftAttacks struct {
 	// starvationEnd is the time until which they receive no entry, and staleIndex a Raft index that they have applied.
 	starvationEnd time.Duration
 	staleIndex    uint64
-	// forkIndex is the Raft index from which they receive other commands, or 0.
-	forkIndex uint64
 }
 
 // changeRole hands over leadership, or takes it by telling the node that the leader hands over.
@@ -121,37 +117,17 @@ func (r *Replica) starveFollowers(t *target) bool {
 	return true
 }
 
-// forkLedger takes the lead, and then changes the time of every later command for two followers.
-func (r *Replica) forkLedger() {
-	if !r.node.IsLeading() {
-		r.changeRole(true)
-	} else if r.forkIndex == 0 {
-		r.forkIndex = r.node.GetReplica().GetStatus().LastIndex + 1
-		r.reportAttack(cheat.ForkAttack, cheat.StageInjected, r.drawFollowers()...)
-		// A follower that still holds a false signature would withdraw, and leave its branch with two signers.
-		for _, peer := range r.listPeers() {
-			r.sendCheckpointSignature(peer.Key, *r.node.GetView().ComputeCheckpoint())
-		}
-	}
-}
-
 // rewriteForFollower returns the message that a victim receives in place of sent, or nil.
 func (r *Replica) rewriteForFollower(follower signature.PublicKey, sent message.Message) message.Message {
-	if _, isSignature := sent.(*message.CheckpointSignature); isSignature && r.forkIndex > 0 {
-		return nil
+	if r.forkIndex > 0 {
+		return r.rewriteForOtherBranch(follower, sent)
 	}
 	var m raftMessage
 	replicationMessage, isReplication := sent.(*message.Replication)
-	if !isReplication || r.forkIndex == 0 && !r.isStarving() || wire.Decode(replicationMessage.Payload, &m) != nil {
+	if !isReplication || !r.isStarving() || wire.Decode(replicationMessage.Payload, &m) != nil {
 		return sent
 	}
 	switch {
-	case r.forkIndex > 0:
-		for offset := range m.entries {
-			if m.index+1+uint64(offset) >= r.forkIndex {
-				m.entries[offset].data = changeCommandTime(m.entries[offset].data)
-			}
-		}
 	case m.hasType(raftpb.MsgApp) && m.index+uint64(len(m.entries)) > r.staleIndex, m.hasType(raftpb.MsgSnap):
 		return nil
 	case m.hasType(raftpb.MsgReadIndexResp) && m.index > r.staleIndex:
@@ -160,25 +136,4 @@ func (r *Replica) rewriteForFollower(follower signature.PublicKey, sent message.
 			r.Genesis.Referees[protocol.FindParty(r.Genesis.Referees, follower)].Name)
 	}
 	return &message.Replication{Payload: wire.Encode(&m)}
-}
-
-func changeCommandTime(entry []byte) []byte {
-	var command state.Command
-	if len(entry) == 0 || entry[0] != commandKind || wire.Decode(entry[1:], &command) != nil {
-		return entry
-	}
-	command.Time++
-	return wire.Append([]byte{commandKind}, &command)
-}
-
-// certifyOtherBranch adds the third signature to a checkpoint of the two victims.
-func (r *Replica) certifyOtherBranch(follower signature.PublicKey, signed *message.CheckpointSignature) {
-	if r.forkIndex > 0 && slices.Contains(r.followers, follower) {
-		r.sendCheckpointSignature(follower, record.Checkpoint{Size: signed.Size, Root: signed.Root})
-	}
-}
-
-func (r *Replica) sendCheckpointSignature(follower signature.PublicKey, checkpoint record.Checkpoint) {
-	r.Network.Send(follower, &message.CheckpointSignature{Size: checkpoint.Size, Root: checkpoint.Root,
-		Signature: r.keys.SigningKey.Sign(checkpoint.ComputeDigest(r.Genesis.ClusterID))})
 }

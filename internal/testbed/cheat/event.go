@@ -36,6 +36,8 @@ const (
 	StaleReadAttack = "stale-read-index"
 	// ForkAttack gives the two followers in Event.Victims another ledger.
 	ForkAttack = "fork"
+	// EquivocateSegmentAttack proposes a segment of that ledger to them.
+	EquivocateSegmentAttack = "equivocate-segment"
 )
 
 // Event is one report of a cheating process.

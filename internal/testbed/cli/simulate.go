@@ -38,7 +38,7 @@ func newSimulateCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&firstSeed, "first-seed", 1, "start at seed `K`")
 	cmd.Flags().BoolVar(&isVerbose, "verbose", false, "print the faults and the logs of all nodes (needs --seeds 1)")
 	cmd.Flags().BoolVar(&options.HasLyingReplica, "lying-replica", false, "give every seed a lying replica")
-	cmd.Flags().BoolVar(&options.HasDisaster, "disaster", false, "end every seed with the loss of all replicas' disks")
+	cmd.Flags().BoolVar(&options.HasDisaster, "disaster", false, "give every seed a loss of the replicas' disks")
 	cmd.Flags().BoolVar(&options.HasFork, "fork", false, "end every seed with a fork by a lying replica")
 	cmd.MarkFlagsMutuallyExclusive("disaster", "fork")
 	return cmd
@@ -68,15 +68,17 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 	fmt.Fprintf(cmd.OutOrStdout(), "seeds=%d violations=%d faults=%d messages=%d reads=%d keys=%d reshares=%d "+
 		"disputed=%d aborted=%d ejected=%d shares_verified=%d signatures=%d partials=%d "+
 		"relayed=%d delegated=%d abbreviated=%d recoveries=%d erasures=%d authority_changes=%d attacks=%d "+
-		"actions=%d retirements=%d lying_replicas=%d disasters=%d restores=%d returns=%d rescued_keys=%d "+
-		"forks=%d max_convergence=%v\n",
+		"actions=%d retirements=%d outputs=%d lying_replicas=%d lying_witnesses=%d disasters=%d repeated_disasters=%d "+
+		"restores=%d refusals=%d forged_markers=%d returns=%d last_resorts=%d rescued_keys=%d forks=%d "+
+		"max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
 		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures, summary.Partials,
 		summary.Relayed, summary.Delegated,
 		summary.Abbreviated, summary.Recoveries, summary.Erasures, summary.AuthorityChanges, summary.Attacks,
-		summary.Actions, summary.Retirements, summary.LyingReplicas, summary.Disasters,
-		summary.Restores, summary.Returns, summary.RescuedKeys, summary.Forks,
+		summary.Actions, summary.Retirements, summary.Outputs, summary.LyingReplicas, summary.LyingWitnesses,
+		summary.Disasters, summary.RepeatedDisasters, summary.Restores, summary.Refusals, summary.ForgedMarkers,
+		summary.Returns, summary.LastResorts, summary.RescuedKeys, summary.Forks,
 		summary.MaxConvergenceTime.Round(time.Millisecond))
 	if err != nil {
 		return err

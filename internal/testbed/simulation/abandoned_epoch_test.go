@@ -11,8 +11,7 @@ import (
 
 // The lost branch registers epochs 2 and 3, and the recovered one only the latter.
 func TestAbandonedEpochIsErasableOnlyAfterARecordedBackup(t *testing.T) {
-	s := newDisasterSimulation(t)
-	s.hasSingleDisaster = true // A second one can return to the lost branch.
+	s := newLastResortSimulation(t)
 	n := s.operators[0]
 	for _, start := range []time.Duration{16 * time.Second, 18 * time.Second} {
 		s.clock.Schedule(start, func() { protocoltest.Require(n.process.operator.RotateEpoch()) })
@@ -38,8 +37,7 @@ func TestAbandonedEpochIsErasableOnlyAfterARecordedBackup(t *testing.T) {
 
 // The lost branch registers epoch 2, and the recovered one removes the operator at epoch 1.
 func TestAbandonedEpochOfARemovedOperatorIsErasableOnlyAfterARecordedBackup(t *testing.T) {
-	s := newDisasterSimulation(t)
-	s.hasSingleDisaster = true
+	s := newLastResortSimulation(t)
 	n := s.operators[0]
 	abandoned := operatorEpoch{n.key, 2}
 	s.clock.Schedule(16*time.Second, func() { protocoltest.Require(n.process.operator.RotateEpoch()) })

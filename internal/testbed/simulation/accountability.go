@@ -49,7 +49,7 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 		}
 	case *message.DealResponse:
 		if _, isKnown := s.dealtConstants[string(m.Dealing.Header.Constant)]; !isKnown && !sender.isCheater {
-			s.dealtConstants[string(m.Dealing.Header.Constant)] = s.restoreCount
+			s.dealtConstants[string(m.Dealing.Header.Constant)] = s.recoveryCount
 		}
 		if s.isNextDealingInvalid {
 			s.invalidBodies, s.isNextDealingInvalid = append(s.invalidBodies, m.Dealing.Header.BodyDigest), false

@@ -112,7 +112,7 @@ func (s *simulation) delayStep(maxDelay time.Duration, next func()) {
 }
 
 // callLeader runs call in the loop of a leader whose ledger holds every known entry, or passes an error to done.
-func (s *simulation) callLeader(done func(error), call func(*referee.Node)) {
+func (s *simulation) callLeader(done func(error), call func(*process)) {
 	p := s.findLeader().process
 	if p == nil {
 		done(errNoLeader)
@@ -124,7 +124,7 @@ func (s *simulation) callLeader(done func(error), call func(*referee.Node)) {
 			done(errNoLeader)
 			return
 		}
-		call(p.referee)
+		call(p)
 	})
 }
 
@@ -133,7 +133,13 @@ type submitFunction func(*referee.Node, record.Body, func(uint64, error))
 
 // submitOnce makes one attempt to commit an administrator's record.
 func (s *simulation) submitOnce(body record.Body) {
-	s.callLeader(func(error) {}, func(leader *referee.Node) { leader.SubmitAdminAction(body, func(uint64, error) {}) })
+	s.callLeader(func(error) {}, func(leader *process) {
+		leader.referee.SubmitAdminAction(body, func(_ uint64, err error) {
+			if err == nil {
+				leader.releaseOutput(outputRecord, func(*ledger.View, error) {})
+			}
+		})
+	})
 }
 
 // commitRecord submits the result of create until a leader acknowledges it, or until create returns nil.
@@ -141,19 +147,21 @@ func (s *simulation) commitRecord(
 	name string, submit submitFunction, create func(*ledger.View) record.Body, next func(),
 ) {
 	s.repeatAttempt(name, func(done func(error)) {
-		s.callLeader(done, func(leader *referee.Node) {
-			body := create(leader.GetView())
+		s.callLeader(done, func(leader *process) {
+			respond := func() { leader.releaseOutput(outputRecord, func(_ *ledger.View, err error) { done(err) }) }
+			body := create(leader.getView())
 			if body == nil {
-				done(nil)
+				respond()
 				return
 			}
-			submit(leader, body, func(_ uint64, err error) {
+			submit(leader.referee, body, func(_ uint64, err error) {
 				s.logger.Debug("record", "task", name, "error", err)
-				if err == nil {
-					s.result.Actions++
-					s.monitorReferees()
+				if err != nil {
+					done(err)
+					return
 				}
-				done(err)
+				s.result.Actions++
+				respond()
 			})
 		})
 	}, next)

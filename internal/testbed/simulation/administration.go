@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -52,16 +53,19 @@ func (s *simulation) replaceOperator(n *node) {
 	})
 }
 
+func (s *simulation) signAdmission(view *ledger.View, name string) record.Body {
+	admission := ledgertest.NewAdmission(s.genesis, name, name)
+	admission.Approvals = ledgertest.SignAsCurrentQuorum(view.GetAuthority(), admission.ComputeDigest(s.genesis.ClusterID))
+	return &record.Admit{Admission: admission}
+}
+
 // admitOperator starts a new operator, and calls next once it can be drawn.
 func (s *simulation) admitOperator(next func()) {
 	n := s.addOperator(s.allocateName("operator"))
 	n.oldDisks = append(n.oldDisks, n.disk.cloneStores())
 	s.startNode(n)
 	s.commitRecord("admit "+n.name, (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
-		admission := ledgertest.NewAdmission(s.genesis, n.name, n.name)
-		admission.Approvals = ledgertest.SignAsCurrentQuorum(view.GetAuthority(),
-			admission.ComputeDigest(s.genesis.ClusterID))
-		return &record.Admit{Admission: admission}
+		return s.signAdmission(view, n.name)
 	}, func() {
 		s.waitForCondition("register "+n.name, func() error {
 			if operator := s.history.view.Registry.FindOperatorByKey(n.key); operator == nil || !operator.IsDrawable() {
@@ -123,6 +127,9 @@ func (s *simulation) exemptKey() {
 		if vault, err := s.history.view.FindVault(key.owner); err == nil && len(vault.Generations) > 1 {
 			nonce, index := s.random.Uint64(), vault.Generations[0].IssueIndex
 			s.commitRecord("exempt a key", (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
+				if len(protocoltest.Require(view.FindVault(key.owner)).Generations) == 1 { // A disaster has lost the reshare.
+					return nil
+				}
 				return signAction(view.GetAuthority(), nonce, ledgertest.NewExemption(view, index))
 			}, nil)
 			return

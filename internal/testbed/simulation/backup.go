@@ -4,11 +4,11 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
-	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -19,14 +19,16 @@ const maxPageSize = 16 << 10
 
 // backup is a prefix of an archive, with the first size entries of the ledger.
 type backup struct {
-	archive   *archivetest.Memory
-	size      uint64
-	root      protocol.Digest
+	archive *archivetest.Memory
+	size    uint64
+	root    protocol.Digest
+	// term is that of the latest recovery among the entries.
+	term      uint64
 	pageCount int
 }
 
 type backups struct {
-	// archive is nil until the first backup, and after a restore.
+	// archive is nil until the first backup, and after the last resort.
 	archive *archivetest.Memory
 	taken   []*backup
 	// latestRecorded is the longest backup that the ledger has recorded, or nil.
@@ -79,6 +81,7 @@ func (s *simulation) copyCertifiedLedger(done func(*ledger.View, error)) {
 					done(nil, err)
 					return
 				}
+				s.recordOutput(outputBackup, p.node, p.getView(), log.GetSize())
 				done(s.copyLog(log))
 			})
 	})
@@ -93,17 +96,33 @@ func (s *simulation) extendArchive() {
 	})
 }
 
-// drawBackup returns the latest recorded backup, or a longer one that extends it. With allowsOtherBranch, that can be
-// of an abandoned branch.
-func (s *simulation) drawBackup(allowsOtherBranch bool) *backup {
-	latest := s.backups.latestRecorded
-	if s.disasterCount == 1 && (s.backups.areStopped || s.drawBool(0.4)) {
-		return latest
+// listCurrentBackups returns those that no last resort has abandoned.
+func (s *simulation) listCurrentBackups() []*backup {
+	return slices.DeleteFunc(slices.Clone(s.backups.taken), func(taken *backup) bool {
+		return !s.isOutputPrefix(taken.size, taken.root)
+	})
+}
+
+// drawBackup returns any backup, or nil. Without isCurrent, it can be of an abandoned branch.
+func (s *simulation) drawBackup(isCurrent bool) *backup {
+	candidates := s.backups.taken
+	if isCurrent {
+		candidates = s.listCurrentBackups()
 	}
-	return drawElement(s, slices.DeleteFunc(slices.Clone(s.backups.taken), func(taken *backup) bool {
-		return taken.size < latest.size || !hasPrefix(taken.archive.GetView(), latest.size, latest.root) ||
-			!allowsOtherBranch && !hasPrefix(s.history.view, taken.size, taken.root)
-	}))
+	if len(candidates) == 0 || s.drawBool(0.3) {
+		return nil
+	}
+	return drawElement(s, candidates)
+}
+
+// findLatestBackup returns the longest current backup, or nil.
+func (s *simulation) findLatestBackup() (latest *backup) {
+	for _, taken := range s.listCurrentBackups() {
+		if latest == nil || taken.size > latest.size {
+			latest = taken
+		}
+	}
+	return latest
 }
 
 func hasPrefix(view *ledger.View, size uint64, root protocol.Digest) bool {
@@ -125,11 +144,11 @@ func (s *simulation) copyLog(log *ledger.CertifiedLog) (*ledger.View, error) {
 		return nil, errors.New("the archive lacks recovery data that a later entry may have released")
 	}
 	b.taken = append(b.taken, &backup{b.archive, b.archive.GetSize(), b.archive.GetView().ComputeCheckpoint().Root,
-		len(b.archive.Pages)})
+		b.archive.GetView().GetTerm(), len(b.archive.Pages)})
 	return b.archive.GetView(), nil
 }
 
-// takeBackupBeforeChange sometimes takes the run's last backup before next, so that a restore undoes that change.
+// takeBackupBeforeChange sometimes takes the run's last backup before next, so that only witnesses hold that change.
 func (s *simulation) takeBackupBeforeChange(next func()) {
 	if s.ending == endingDisaster && s.drawBool(0.5) {
 		s.takeBackupBefore(next)
@@ -148,10 +167,9 @@ func (b *backups) markRecorded(size uint64, root protocol.Digest) bool {
 	return index >= 0
 }
 
-// restoreBackup fills the empty disk of a stopped replica.
-func (s *simulation) restoreBackup(source *backup, n *node) {
-	storage, vaultHashKey := n.disk.getStorage(), n.readKeyFile().DeriveVaultHashKey()
+// restoreBackup writes the ledger of source to an empty disk.
+func (s *simulation) restoreBackup(source *backup, empty disk, keys *identity.KeyFile) {
+	storage, vaultHashKey := empty.getStorage(), keys.DeriveVaultHashKey()
 	prefix := archivetest.Memory{Archive: source.archive.Archive, Pages: source.archive.Pages[:source.pageCount]}
 	s.reportViolation(archivetest.RestoreFile(prefix.EncodeFile(), storage.State, s.genesis, &vaultHashKey))
-	s.reportViolation(replication.MarkRestored(storage, s.genesis.ComputeDigest()))
 }

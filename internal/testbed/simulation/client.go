@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -75,7 +76,7 @@ func (s *simulation) attemptRequest(r request) {
 		p.Schedule(0, func() { cancel() })
 		retry()
 	})
-	done := func(err error) {
+	finish := func(view *ledger.View, err error) {
 		if isFinished {
 			return
 		}
@@ -85,7 +86,14 @@ func (s *simulation) attemptRequest(r request) {
 		if err != nil {
 			retry()
 		} else {
-			s.finishRequest(r, p)
+			s.finishRequest(r, p.node, view)
+		}
+	}
+	done := func(err error) {
+		if err != nil {
+			finish(nil, err)
+		} else {
+			p.releaseOutput(outputKey, finish)
 		}
 	}
 	p.Schedule(0, func() {
@@ -117,17 +125,13 @@ func (s *simulation) requestReshare(r request, p *process, done func(error)) (ca
 	return p.referee.ReshareKey(redraw.TenantKey, r.owner, redraw.Generation, done)
 }
 
-// finishRequest records the key that p has acknowledged, and sometimes continues with a reshare.
-func (s *simulation) finishRequest(r request, p *process) {
-	s.monitorReferee(p.node)
-	s.reportViolation(s.history.acknowledgeKey(p.getView(), r.owner, r.minGeneration))
-	if vault, err := p.getView().FindVault(r.owner); err == nil && vault.IsIssued() {
-		s.addIssuedKey(p.getView(), vault, false)
-	}
+// finishRequest records the key that replica has acknowledged from view, and sometimes continues with a reshare.
+func (s *simulation) finishRequest(r request, replica *node, view *ledger.View) {
+	s.reportViolation(s.history.acknowledgeKey(view, r.owner, r.minGeneration))
 	if keys := s.history.acknowledged.keys; len(keys) > 0 {
 		s.scheduleSignatures(keys[len(keys)-1])
 	}
-	s.onAcknowledgement.fireOnce(p.node)
+	s.onAcknowledgement.fireOnce(replica)
 	s.readLedger()
 	s.clock.Schedule(s.drawDuration(2*minMessageDelay), s.readLedger)
 	if !s.drawBool(0.2) {
@@ -138,10 +142,14 @@ func (s *simulation) finishRequest(r request, p *process) {
 	s.clock.Schedule(s.drawDuration(time.Second), func() { s.attemptRequest(r) })
 }
 
-// readLedger checks that a linearizable read shows all that any client saw before the read started. If a lying
-// leader has answered it, the read must show what two honest peers had signed.
 func (s *simulation) readLedger() {
-	p, expected := drawElement(s, s.referees).process, s.history.acknowledged
+	s.requestRead(drawElement(s, s.referees), func(*ledger.View, error) {})
+}
+
+// requestRead checks that a linearizable read shows all that any client saw before the read started. If a lying
+// leader has answered it, the read must show what two honest peers had signed. It does not call done if replica is down.
+func (s *simulation) requestRead(replica *node, done func(*ledger.View, error)) {
+	p, expected := replica.process, s.history.acknowledged
 	if p == nil {
 		return
 	}
@@ -149,20 +157,28 @@ func (s *simulation) readLedger() {
 		start, signedSizes := s.clock.Now(), slices.Sorted(maps.Values(p.signedSizes))
 		p.referee.RequestReadBarrier(func(err error) {
 			if err != nil {
+				done(nil, err)
 				return
 			}
-			if p.node.staleReadTime >= start {
+			if p.mayServeStaleReads {
+				expected = acknowledgedState{}
+			} else if replica.staleReadTime >= start {
 				expected = acknowledgedState{}
 				if len(signedSizes) >= 2 {
 					expected.ledgerSize = signedSizes[len(signedSizes)-2]
 				}
 			}
-			s.result.Reads++
-			s.monitorReferee(p.node)
-			if err := expected.checkView(p.getView()); err != nil {
-				s.reportViolation(fmt.Errorf("linearizable read from %s: %w", p.node.name, err))
-			}
-			s.history.acknowledgeView(p.getView())
+			staleErr := expected.checkView(p.getView())
+			p.releaseOutput(outputRead, func(view *ledger.View, err error) {
+				if err == nil {
+					s.result.Reads++
+					s.history.acknowledgeView(view)
+					if staleErr != nil {
+						s.reportViolation(fmt.Errorf("linearizable read from %s: %w", replica.name, staleErr))
+					}
+				}
+				done(view, err)
+			})
 		})
 	})
 }

@@ -1,19 +1,15 @@
 package simulation
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -21,183 +17,289 @@ import (
 // propagationDelay is the time that a record has to reach the operators before a disaster.
 const propagationDelay = 2 * time.Second
 
-// scheduleFirstBackup ensures that a disaster has a backup to restore.
-func (s *simulation) scheduleFirstBackup() {
-	s.clock.Schedule(s.drawDuration(faultDuration), s.takeBackup)
+// disasterPlan holds the choices that a test can fix. The seed decides the others.
+type disasterPlan struct {
+	// isEarly puts the first disaster among the faults and the procedures, and not after the cluster has converged.
+	isEarly bool
+	// allowsWitnessLoss lets faults empty more than f witness stores, and losesWitnesses has the first disaster empty all.
+	allowsWitnessLoss, losesWitnesses bool
+	// isSimple prevents surviving disks, load, faults and further disasters.
+	isSimple bool
 }
 
-// runDisaster destroys at least three disks of the replicas of a cluster under load, and usually all five. It recovers
-// as docs/disaster-recovery.md describes.
+func (s *simulation) planDisaster() {
+	s.ending = endingDisaster
+	if s.isEarly = s.drawBool(0.45); !s.isEarly {
+		s.allowsWitnessLoss, s.losesWitnesses = true, s.drawBool(0.4)
+	}
+	if !s.isEarly || s.drawBool(0.5) {
+		s.clock.Schedule(s.drawDuration(faultDuration), s.takeBackup)
+	}
+}
+
+// runDisaster destroys at least three disks of the replicas of a cluster under load, and recovers.
 func (s *simulation) runDisaster() {
-	s.disasterCount++
-	s.addSettledKeys(s.history.view)
-	s.advanceBy(propagationDelay)
-	lost := s.history.view // The operators may never receive the later records.
-	s.runLoadUntilDisaster()
-	s.isRecovering, s.onLeadership, s.result.Disasters = true, nil, 1
-	survivorCount := drawElement(s, []int{0, 0, 0, 0, 1, 2})
-	if s.losesAllDisks {
+	if s.isEarly {
+		s.waitUntil("the witnesses have their first positions", func() error {
+			if count := s.countDamagedWitnesses(nil); count > s.getFaultLimit() {
+				return fmt.Errorf("%d have none or are faulty", count)
+			}
+			return nil
+		})
+	} else {
+		s.addSettledKeys(s.history.view)
+		s.advanceBy(propagationDelay)
+	}
+	if !s.isSimple {
+		s.runLoadUntilDisaster()
+	}
+	s.result.Disasters++
+	s.recoverFromDisaster()
+	s.isEarly, s.losesWitnesses = false, false
+}
+
+// recoverFromDisaster stops the replicas at once, and follows docs/disaster-recovery.md until the cluster converges.
+// The first attempt meets faults and unsuitable sources. The next one has none, and must succeed.
+func (s *simulation) recoverFromDisaster() {
+	s.monitorReferees()
+	r := &recoveryRun{simulation: s}
+	survivorCount := drawElement(s, []int{0, 0, 0, 1, 2})
+	if s.isSimple {
 		survivorCount = 0
 	}
-	replicas := s.destroyReplicas(survivorCount)
+	r.machines = s.saveMachines()
+	s.destroyReplicas(survivorCount)
 	s.damagePool()
-	if survivorCount == 0 && s.drawBool(0.2) { // Administrators try any backup first, and do not accept its loss.
-		s.restoreReferee(drawElement(s, s.backups.taken), replicas, 0)
-		replicas = s.destroyReplicas(0)
-	}
-	s.recoverReferee(lost, replicas, survivorCount)
-	if s.drawBool(0.15) { // The disks are lost again during the recovery.
-		s.advanceBy(s.drawDuration(4 * time.Second))
-		s.clock.Advance(s.drawDuration(monitorInterval))
-		s.recoverReferee(lost, s.destroyReplicas(0), 0)
-	}
-	s.scheduleRecoveryFaults()
-	s.useRevokedCredentials()
-	s.waitForLeader(lost.GetAuthority())
-	s.finishRecovery(lost)
-	s.rescueLostKeys()
-}
-
-// restoreReferee runs step 1 on stopped replicas, of which the first survivorCount have kept their disks. It returns
-// the one with the longest ledger.
-func (s *simulation) restoreReferee(source *backup, replicas []*node, survivorCount int) *node {
-	s.logger.Info("disaster", "ledger_size", len(s.history.entries), "backup_size", source.size,
-		"survivor_count", survivorCount)
-	s.restoreCount++
-	s.result.Restores++
-	s.backups.archive = nil
-	for _, t := range s.tenants {
-		t.hasUnacceptedLoss = true
-	}
-	s.restoreBackup(source, replicas[survivorCount])
-	for _, n := range s.referees {
-		s.clock.Schedule(s.drawDuration(time.Second), func() { s.startNode(n) })
-	}
-	s.advanceBy(3 * time.Second)
-	// An empty disk is as long as a backup of the genesis, and the first of equal ledgers is chosen.
-	return findLongestLedger(append([]*node{replicas[survivorCount]}, replicas...))
-}
-
-// recoverReferee runs steps 1 to 3. It waits for all operators, or only for those that step 3 requires.
-func (s *simulation) recoverReferee(lost *ledger.View, replicas []*node, survivorCount int) {
-	longest := s.restoreReferee(s.drawBackup(survivorCount == 0), replicas, survivorCount)
-	view := longest.process.getView()
-	checkpoint := view.ComputeCheckpoint()
-	s.selectBranch(view)
-	s.truncateHistory(checkpoint.Size)
-	s.restoredClosings = listClosedVaults(view, s.tenants)
-	s.acceptLoss(lost.GetAuthority(), checkpoint)
-	s.acceptedRestoreCount = s.restoreCount
-	s.requestLostVaults(view)
-}
-
-// finishRecovery checks the recovered ledger against lost, the last one before the recovery.
-func (s *simulation) finishRecovery(lost *ledger.View) {
-	s.waitUntil("the restored ledger has every revocation", func() error { return s.checkRevocations(lost) })
-	s.advanceBy(s.drawDuration(2 * time.Second)) // Clients request keys before their tenants accept the loss.
-	s.isRecovering = false
-	for _, n := range s.nodes {
-		n.markImpaired(s.clock.Now())
-	}
-	s.useEveryKey(lost)
-	s.waitForConvergence()
-	s.reportViolation(s.checkReopenedVaults(lost))
-}
-
-// startUnfinishedCreates starts sessions that the disaster interrupts. No client waits for them.
-func (s *simulation) startUnfinishedCreates() {
-	t, p := drawElement(s, s.tenants), s.findLeader().process
-	for count := s.random.IntN(3); p != nil && count > 0; count-- {
-		p.referee.CreateKey(t.getCertificate().GetPublicKey(), log.Owner{Tenant: t.name, VaultID: s.allocateName("vault")},
-			drawElement(s, protocoltest.Curves), scheduler.PriorityLive, func(error) {})
-	}
-	s.clock.Advance(s.drawDuration(60 * time.Millisecond))
-}
-
-// acceptLoss has the administrators of authority sign the recovery.
-func (s *simulation) acceptLoss(authority *protocol.Authority, checkpoint *record.Checkpoint) {
-	term := record.ChooseRestartTerm(s.coalition.GetTime(), s.latestRestartTerm)
-	authorization := refereetest.SignRecovery(authority, checkpoint, time.Unix(int64(term), 0))
-	s.latestRestartTerm = term
-	s.logger.Info("accept the loss", "size", checkpoint.Size, "term", term)
-	for _, n := range s.referees {
-		err := n.process.referee.Recover(authorization)
-		if !n.hasOtherLedger { // A forged disk can contradict checkpoint.
-			s.reportViolation(err)
+	s.isRecovering = true
+	for attemptCount := 1; s.isSimple || !r.attemptUnderFaults(); attemptCount++ {
+		if s.isSimple || attemptCount == 3 || s.drawBool(0.5) {
+			r.recoverWithoutFaults()
+			break
 		}
 	}
+	r.finishRecovery()
 }
 
-// scheduleRecoveryFaults interrupts a recovery that has just been accepted, and lets a lying replica attack it.
-func (s *simulation) scheduleRecoveryFaults() {
-	for range s.random.IntN(4) {
-		s.clock.Schedule(s.drawDuration(drawElement(s, []time.Duration{50 * time.Millisecond, time.Second})), func() {
-			s.injectRecoveryFault(s.restartNode, s.pauseProcess, s.partitionNetwork, s.degradeNetwork, s.delayOffloads)
-		})
-	}
-	if group := s.findLyingGroup(); group != nil && s.drawBool(0.5) {
-		group.EndSeconds = (s.clock.Now() + misuseDuration/2).Seconds()
-	}
+// recoveryRun is the state of the administrators' procedure.
+type recoveryRun struct {
+	*simulation
+	// lost is the longest ledger before the latest recovery, or nil until the first one starts.
+	lost *ledger.View
+	// machines holds the replicas as they were before the disaster.
+	machines []machineState
+	// isLossy is set once the administrators have used the last resort.
+	isLossy bool
+	// restoredClosings holds the closed vaults of the ledger that they have chosen.
+	restoredClosings []log.Owner
 }
 
-// waitForLeader repeats the recovery from the longest ledger, because a replica that restarts can forget it.
-// Administrators sometimes repeat it without need.
-func (s *simulation) waitForLeader(authority *protocol.Authority) {
-	nextAttemptTime := s.clock.Now() + drawElement(s, []time.Duration{s.drawDuration(time.Second), attemptTimeout})
-	s.waitUntil("a replica leads", func() error {
-		err := s.checkLeader()
-		isDown := func(n *node) bool { return n.process == nil }
-		if err != nil && s.clock.Now() >= nextAttemptTime && !slices.ContainsFunc(s.referees, isDown) {
-			nextAttemptTime = s.clock.Now() + attemptTimeout
-			s.acceptLoss(authority, findLongestLedger(s.referees).process.getView().ComputeCheckpoint())
+func (s *simulation) signFence() (*record.SignedAction, uint64) {
+	term := s.chooseRestartTerm()
+	return signAction(s.findLatestAuthority(), 0, &record.Fence{Term: term}), term
+}
+
+// drawHonestReplicas returns count of them.
+func (s *simulation) drawHonestReplicas(count int) []*node {
+	honest := slices.DeleteFunc(slices.Clone(s.referees), func(n *node) bool { return n.isCheater })
+	s.random.Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
+	return honest[:count]
+}
+
+// attemptUnderFaults reports whether the referee serves. Otherwise it leaves the replicas stopped.
+func (r *recoveryRun) attemptUnderFaults() bool {
+	fence, term := r.signFence()
+	restorers, liar := r.drawHonestReplicas(drawElement(r.simulation, []int{2, 2, 3})), r.findLyingReplica()
+	if liar != nil && r.ending == endingDisaster && r.drawBool(0.7) {
+		r.forgeMarker(liar, r.drawBackup(true), term)
+		if r.drawBool(0.3) { // The administrators rely on the liar's restore, and on at most one other.
+			restorers = restorers[:r.random.IntN(2)]
 		}
-		return err
-	})
-}
-
-// findLongestLedger requires that replicas run.
-func findLongestLedger(replicas []*node) *node {
-	return slices.MaxFunc(replicas, func(a, b *node) int {
-		return cmp.Compare(a.process.getView().Size, b.process.getView().Size)
-	})
-}
-
-func (s *simulation) checkLeader() error {
-	if !slices.ContainsFunc(s.referees, func(n *node) bool { return n.process != nil && n.process.referee.IsLeading() }) {
-		return errors.Join(errNoLeader, s.referees[0].checkRunning())
 	}
-	return nil
+	r.scheduleRecoveryFaults(3 * time.Second)
+	disconnect := func() {}
+	if r.drawBool(0.3) { // The other machines still run, although the administrators believe them lost.
+		disconnect = r.connectLostMachines(slices.DeleteFunc(slices.Clone(r.referees), func(n *node) bool {
+			return slices.Contains(restorers, n)
+		}))
+		r.advanceBy(r.drawDuration(4 * time.Second))
+	}
+	err := r.runRestores(restorers, fence, func() *backup { return r.drawBackup(false) })
+	r.advanceBy(r.drawDuration(2 * time.Second))
+	disconnect()
+	if r.drawBool(0.1) {
+		r.returnLostMachines()
+	}
+	action, view, chooseErr := r.chooseLedger(recovery.Request{})
+	if chooseErr != nil {
+		r.logger.Info("no ledger is chosen", "restore_error", err, "error", chooseErr)
+		return false
+	}
+	authorization := r.startRecovery(action, view)
+	r.scheduleRecoveryFaults(2 * time.Second)
+	if r.drawBool(0.25) { // A second disaster interrupts the recovery.
+		r.advanceToOutput(r.drawDuration(5 * time.Second))
+		r.result.RepeatedDisasters++
+		r.destroyReplicas(r.random.IntN(2))
+		r.cutPoolPower(drawElement(r.simulation, []float64{0, 1}))
+		return false
+	}
+	if err := r.waitForService(authorization, 40*time.Second); err != nil {
+		r.logger.Info("the recovery has stalled", "error", err)
+		r.destroyReplicas(0)
+		return false
+	}
+	return true
 }
 
-// useEveryKey signs with each key of the ledger whose vault was not closed in lost, and creates another key.
-func (s *simulation) useEveryKey(lost *ledger.View) {
-	s.takeBackupBefore(func() {
-		for _, t := range s.tenants {
-			s.commitTenantRecord("resume "+t.name, func(view *ledger.View) record.Body {
-				t.hasUnacceptedLoss = false
-				if protocoltest.Require(view.FindSuspension(t.name)) == nil {
-					return nil
-				}
-				return ledgertest.NewResumption(view, t.name)
-			}, func() {
-				for _, vault := range listVaults(s.history.view, t.name) {
-					if getVaultState(lost, vault.Owner) != state.VaultClosed {
-						s.startSignature(vault.Owner)
-					}
+// recoverWithoutFaults needs the last resort only beyond the fault model, or after a fork.
+func (r *recoveryRun) recoverWithoutFaults() {
+	r.advanceBy(faultDuration - r.clock.Now())
+	r.waitUntil("the pool runs", func() error {
+		for _, n := range r.operators {
+			if err := n.checkRunning(); err != nil && !n.isDestroyed {
+				return err
+			}
+		}
+		return nil
+	})
+	r.advanceBy(2 * maxRecoveryFaultDuration)
+	latest := r.findLatestBackup()
+	fence, _ := r.signFence()
+	restorers := r.drawHonestReplicas(2)
+	if liar := r.findLyingReplica(); liar != nil {
+		liar.disk = newEmptyDisk(len(liar.disk))
+	}
+	err := r.runRestores(restorers, fence, func() *backup { return latest })
+	request := recovery.Request{AcceptsLoss: err != nil}
+	if err != nil && (r.isEarly || r.ending != endingFork && r.countDamagedWitnesses(latest) <= r.getFaultLimit()) {
+		r.abortRun(fmt.Errorf("at most f witnesses are faulty or empty: %w", err))
+	}
+	if request.AcceptsLoss {
+		request.RetiredOperators = r.drawRetiredOperators()
+	}
+	action, view, err := r.chooseLedger(request)
+	if err != nil { // A surviving disk, or the ledger of an earlier attempt, contradicts the restored one.
+		request.Source = restorers[0].name
+		if action, view, err = r.chooseLedger(request); err != nil {
+			r.abortRun(err)
+		}
+	}
+	if action.AcceptsLoss {
+		action.RestartTerm = r.chooseRestartTerm()
+	}
+	if err := r.waitForService(r.startRecovery(action, view), convergenceTimeout); err != nil {
+		r.abortRun(fmt.Errorf("expected within %v that the referee serves: %w", convergenceTimeout, err))
+	}
+}
+
+// startRecovery starts the replicas, and continues the history from view.
+func (r *recoveryRun) startRecovery(action *record.RecoverLedger, view *ledger.View) *record.SignedAction {
+	r.logger.Info("recover", "size", action.Size, "certified_size", action.CertifiedSize, "term", action.RestartTerm,
+		"accepts_loss", action.AcceptsLoss)
+	r.lost = r.history.view
+	if action.AcceptsLoss {
+		r.isLossy = true
+		r.acceptLoss(view)
+	} else if err := r.checkOutputs(view); err != nil {
+		r.abortRun(fmt.Errorf("recovery without loss: %w", err))
+	}
+	r.continueHistory(view)
+	r.restoredClosings = listClosedVaults(view, r.tenants)
+	if liar := r.findLyingReplica(); r.ending == endingFork && r.loadView(liar).Size < view.Size {
+		r.forgeDisk(liar)
+	}
+	for _, n := range r.referees {
+		n.isStopped = false
+		r.clock.Schedule(r.drawDuration(time.Second), func() { r.startNode(n) })
+	}
+	r.advanceBy(2 * time.Second)
+	r.useRevokedCredentials()
+	authorization := signAction(r.findLatestAuthority(), 0, action)
+	r.sendRecovery(authorization)
+	return authorization
+}
+
+func (s *simulation) sendRecovery(authorization *record.SignedAction) {
+	for _, n := range s.referees {
+		if p := n.process; p != nil {
+			p.Schedule(0, func() {
+				if err := p.referee.Recover(authorization); err != nil {
+					s.logger.Info("recovery refused", "node", n.name, "error", err)
 				}
 			})
 		}
-	})
+	}
+}
+
+// waitForService repeats authorization, because a replica that was down lacks it, until a recovered replica answers a
+// read.
+func (s *simulation) waitForService(authorization *record.SignedAction, timeout time.Duration) error {
+	term, err := record.GetRecovery(authorization).RestartTerm, errors.New("no replica has responded")
+	deadline, isServing := s.clock.Now()+timeout, false
+	for !isServing && s.clock.Now() < deadline {
+		s.requestRead(drawElement(s, s.referees), func(view *ledger.View, readErr error) {
+			err, isServing = readErr, isServing || readErr == nil && view.GetTerm() == term
+		})
+		if s.drawBool(0.1) {
+			s.sendRecovery(authorization)
+		}
+		s.advanceBy(pollInterval)
+	}
+	if isServing {
+		return nil
+	}
+	for _, n := range s.referees {
+		err = errors.Join(err, n.checkRunning())
+	}
+	return fmt.Errorf("the last read failed: %w", err)
+}
+
+// finishRecovery uses every key, and checks the recovered ledger against the lost one.
+func (r *recoveryRun) finishRecovery() {
+	liar := r.findLyingReplica()
+	if liar != nil && liar.hasOtherLedger { // The administrators replace the forged disk.
+		r.crashNode(liar)
+		liar.disk, liar.hasOtherLedger = newEmptyDisk(len(liar.disk)), false
+		r.startNode(liar)
+	}
+	if r.isLossy {
+		r.repairLoss(r.lost)
+	} else if !r.isSimple && r.drawBool(0.3) {
+		r.returnLostMachines()
+	}
+	r.isRecovering = false
+	for _, n := range r.nodes {
+		n.markImpaired(r.clock.Now())
+	}
+	r.useEveryKey()
+	r.waitForConvergence()
+	r.reportViolation(errors.Join(r.checkRevocations(), r.checkReopenedVaults()))
+	if r.isLossy {
+		r.reportViolation(r.checkRepeatedChanges(r.lost))
+		r.rescueLostKeys()
+	}
+}
+
+// useEveryKey signs with each key of the ledger, and creates another key.
+func (s *simulation) useEveryKey() {
+	for _, t := range s.tenants {
+		for _, vault := range listVaults(s.history.view, t.name) {
+			if !s.isKeyClosed(vault) {
+				s.startSignature(vault.Owner)
+			}
+		}
+	}
 	s.startRequest(request{owner: log.Owner{Tenant: drawElement(s, s.tenants).name, VaultID: s.allocateName("vault")},
 		curve: drawElement(s, protocoltest.Curves)})
 }
 
-// checkReopenedVaults requires that no vault is closed that was open in lost, unless the restored ledger had closed it.
-func (s *simulation) checkReopenedVaults(lost *ledger.View) error {
-	for _, t := range s.tenants {
-		for _, vault := range listVaults(s.history.view, t.name) {
-			if vault.Closing.State != state.VaultOpen && getVaultState(lost, vault.Owner) == state.VaultOpen &&
-				!slices.Contains(s.restoredClosings, vault.Owner) {
+// checkReopenedVaults requires that the last resort closes no vault that was open, unless its ledger had closed it.
+// Without a loss, a tenant's procedure can continue.
+func (r *recoveryRun) checkReopenedVaults() error {
+	for _, t := range r.tenants {
+		for _, vault := range listVaults(r.history.view, t.name) {
+			if !r.isEarly && vault.Closing.State != state.VaultOpen && getVaultState(r.lost, vault.Owner) == state.VaultOpen &&
+				!slices.Contains(r.restoredClosings, vault.Owner) {
 				return fmt.Errorf("vault %v was open before the restore, and is %v", vault.Owner, vault.Closing.State)
 			}
 		}

@@ -13,12 +13,13 @@ import (
 const (
 	// maxDisasterLoadCount bounds the creates and reshares that start during runLoadUntilDisaster.
 	maxDisasterLoadCount = 8
-	// maxLateness bounds the downtime of a late operator. It exceeds two sweeps of pending shares.
-	maxLateness = 40 * time.Second
+	// maxLateness bounds the downtime of a late operator. It exceeds the timeout of a restore.
+	maxLateness              = 40 * time.Second
+	maxRecoveryFaultDuration = 2 * time.Second
 )
 
 // runLoadUntilDisaster starts requests, actions, backups and faults. It returns at a random instant among them, or at
-// the instant at which a client receives a key.
+// the instant of an output.
 func (s *simulation) runLoadUntilDisaster() {
 	duration := drawElement(s, []time.Duration{0, 60 * time.Millisecond, time.Second, 4 * time.Second})
 	restoreCount, end := s.restoreCount, s.clock.Now()+duration
@@ -37,34 +38,40 @@ func (s *simulation) runLoadUntilDisaster() {
 			s.delayOffloads, s.slowDisk, s.rotateEpoch)
 	})
 	schedule(2, s.extendArchive)
-	if s.drawBool(0.5) {
+	if s.drawBool(0.5) && !s.isEarly { // The procedures of an early disaster are still running.
 		schedule(2, s.submitRandomAction)
 	}
 	s.advanceBy(duration - monitorInterval)
 	s.clock.Advance(max(end-s.clock.Now(), 0))
-	if s.drawBool(0.5) {
-		s.startUnfinishedCreates()
+	if s.drawBool(0.3) {
+		s.requestUnawaitedKey()
+		s.clock.Advance(s.drawDuration(60 * time.Millisecond))
 		return
 	}
-	if s.drawBool(0.5) { // The operators then sync later than the replicas.
+	if s.drawBool(0.7) { // The operators then sync later than the replicas.
 		for _, n := range drawSubset(s, s.operators) {
 			s.slowDisk(n, time.Second)
 		}
 	}
-	isAcknowledged := false
-	s.onAcknowledgement = func(*node) { isAcknowledged = true }
 	s.startRandomRequest()
-	for deadline := s.clock.Now() + attemptTimeout; !isAcknowledged && s.clock.Now() < deadline; {
+	s.advanceToOutput(attemptTimeout)
+}
+
+// advanceToOutput returns at the instant of one of the next outputs that rely on a new entry, or after timeout.
+func (s *simulation) advanceToOutput(timeout time.Duration) {
+	remainingCount := 1 + s.random.IntN(3)
+	s.onOutput = func() { remainingCount-- }
+	for deadline := s.clock.Now() + timeout; remainingCount > 0 && s.clock.Now() < deadline; {
 		s.advanceClockWith(func(duration time.Duration) {
 			end := s.clock.Now() + duration
-			for !isAcknowledged && s.clock.Step(end) {
+			for remainingCount > 0 && s.clock.Step(end) {
 			}
-			if !isAcknowledged {
+			if remainingCount > 0 {
 				s.clock.Advance(end - s.clock.Now())
 			}
 		})
 	}
-	s.onAcknowledgement = nil
+	s.onOutput = nil
 }
 
 // submitRandomAction makes one attempt to rotate the pool, replace the VRF key or retire an operator.
@@ -105,23 +112,38 @@ func (s *simulation) crashOperatorBriefly(_ *node, duration time.Duration) {
 	s.restartNode(drawElement(s, s.operators), duration)
 }
 
-// injectRecoveryFault injects one of faults, for up to two seconds.
+// injectRecoveryFault injects one of faults, for up to maxRecoveryFaultDuration.
 func (s *simulation) injectRecoveryFault(faults ...func(*node, time.Duration)) {
-	index, target, duration := s.random.IntN(len(faults)), s.drawTarget(), s.drawDuration(2*time.Second)
+	index, target, duration := s.random.IntN(len(faults)), s.drawTarget(), s.drawDuration(maxRecoveryFaultDuration)
 	s.logger.Info("fault around the disaster", "index", index, "node", target.name, "duration", duration)
 	s.result.Faults++
 	faults[index](target, duration)
 }
 
-// destroyReplicas stops all replicas, and empties all but survivorCount disks. It returns them, the survivors first.
-func (s *simulation) destroyReplicas(survivorCount int) []*node {
-	replicas, areMachinesRebuilt := slices.Clone(s.referees), s.drawBool(0.5)
-	s.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	for index, n := range replicas {
+// scheduleRecoveryFaults starts some within duration, and sometimes lets a lying replica attack the recovery.
+func (s *simulation) scheduleRecoveryFaults(duration time.Duration) {
+	for range s.random.IntN(4) {
+		s.clock.Schedule(s.drawDuration(drawElement(s, []time.Duration{50 * time.Millisecond, duration})), func() {
+			s.injectRecoveryFault(s.restartNode, s.crashOperatorBriefly, s.pauseProcess, s.partitionNetwork, s.degradeNetwork,
+				s.delayOffloads, s.slowDisk)
+		})
+	}
+	if group := s.findLyingGroup(); group != nil && s.drawBool(0.3) {
+		group.EndSeconds = max(group.EndSeconds, (s.clock.Now() + misuseDuration/2).Seconds())
+	}
+}
+
+// destroyReplicas stops all replicas, and empties all but survivorCount disks.
+func (s *simulation) destroyReplicas(survivorCount int) {
+	s.logger.Info("disaster", "ledger_size", len(s.history.entries), "output_size", len(s.outputs), "survivor_count",
+		survivorCount)
+	areMachinesRebuilt := s.drawBool(0.5)
+	for order, index := range s.random.Perm(len(s.referees)) {
+		n := s.referees[index]
 		s.crashNode(n)
-		if index < survivorCount {
-			// The copies predate the first recovery. A run without faults has none.
-			if s.restoreCount == 0 && s.drawBool(0.7) && len(n.oldDisks) > 0 {
+		n.isStopped, n.isDamaged, n.hasOtherLedger = true, true, false
+		if order < survivorCount && !n.isCheater {
+			if s.drawBool(0.5) && len(n.oldDisks) > 0 { // A run without faults has no copies.
 				n.disk = drawElement(s, n.oldDisks).cloneStores()
 			}
 			continue
@@ -131,25 +153,53 @@ func (s *simulation) destroyReplicas(survivorCount int) []*node {
 			n.authority = protocol.NewAuthorityTracker(s.genesis)
 		}
 	}
-	return replicas
+	s.restoreCount++
 }
 
-// damagePool cuts the power of some or all operators and coordinators, keeps some operators down, and wipes the disks
-// of at most f operators in a run.
-func (s *simulation) damagePool() {
-	powerLossFraction := drawElement(s, []float64{0, 0, 0.7, 1})
-	lateFraction := drawElement(s, []float64{0, 0, 0.2, 0.7})
+// cutPoolPower crashes that fraction of the operators and coordinators.
+func (s *simulation) cutPoolPower(fraction float64) {
 	for _, n := range slices.Concat(s.coordinators, s.operators) {
-		if n.role == roleOperator && s.drawBool(lateFraction) {
-			s.restartNode(n, s.drawDuration(maxLateness))
-		} else if s.drawBool(powerLossFraction) {
+		if s.drawBool(fraction) {
 			s.restartNode(n, s.drawDuration(2*time.Second))
 		}
 	}
-	if len(s.wipedOperators) < int(s.genesis.CommitteeSize-s.genesis.Threshold) && s.drawBool(0.25) {
+}
+
+// damagePool cuts the power of some or all operators and coordinators, keeps some operators down, and wipes the data
+// directories of at most f operators in a run. It empties or rolls back witness stores.
+func (s *simulation) damagePool() {
+	for _, n := range s.operators {
+		switch {
+		case s.losesWitnesses && (s.isSimple || s.drawBool(0.8)):
+			s.restartNode(n, s.drawDuration(2*time.Second))
+			s.wipeWitness(n)
+		case n.isFaultyWitness && len(n.oldDisks) > 0 && s.drawBool(0.5):
+			s.restartNode(n, s.drawDuration(2*time.Second))
+			n.disk[witnessStoreIndex] = drawElement(s, n.oldDisks)[witnessStoreIndex].Clone()
+		}
+	}
+	if s.isSimple {
+		return
+	}
+	if s.drawBool(0.3) {
+		s.wipeWitnessStore(nil, s.drawDuration(2*time.Second))
+	}
+	s.cutPoolPower(drawElement(s, []float64{0, 0.7, 1, 1}))
+	lateFraction := drawElement(s, []float64{0, 0, 0.2, 0.7})
+	for _, n := range s.operators {
+		if s.drawBool(lateFraction) {
+			s.crashNode(n)
+			n.isStopped = true
+			s.clock.Schedule(s.drawDuration(maxLateness), func() {
+				n.isStopped = false
+				s.startNode(n)
+			})
+		}
+	}
+	if s.wipeCount < s.getFaultLimit() && s.drawBool(0.25) {
 		n := drawElement(s, s.operators)
 		s.logger.Info("wipe", "node", n.name)
 		s.wipeDisk(n, s.drawDuration(2*time.Second))
-		s.wipedOperators = append(s.wipedOperators, n)
+		s.wipeCount++
 	}
 }

@@ -27,6 +27,7 @@ var faultKinds = []faultKind{
 	{"power-loss", (*simulation).crashRole},
 	{"old-disk", (*simulation).restoreOldDisk},
 	{"empty-disk", (*simulation).wipeDisk},
+	{"empty-witness-store", (*simulation).wipeWitnessStore},
 	{"slow-offload", (*simulation).delayOffloads},
 	{"change-load", (*simulation).changeLoad},
 	{"pause", (*simulation).pauseProcess},
@@ -162,13 +163,34 @@ func (s *simulation) copyDisks() {
 }
 
 func (s *simulation) restoreOldDisk(target *node, downtime time.Duration) {
-	s.replaceDisk(target, drawElement(s, target.oldDisks).cloneStores(), downtime)
+	old := drawElement(s, target.oldDisks).cloneStores()
+	if target.role == roleOperator && !s.mayRollBackWitness(target) {
+		old = old[:witnessStoreIndex]
+	}
+	s.replaceDisk(target, old, downtime)
 }
 
+// wipeDisk keeps an operator's witness store in half of the cases, since that is a directory of its own.
 func (s *simulation) wipeDisk(target *node, downtime time.Duration) {
-	s.replaceDisk(target, newEmptyDisk(len(target.disk)), downtime)
+	if target.role != roleOperator {
+		s.replaceDisk(target, newEmptyDisk(len(target.disk)), downtime)
+		return
+	}
+	s.replaceDisk(target, newEmptyDisk(witnessStoreIndex), downtime)
+	if s.mayWipeWitness(target) && s.drawBool(0.5) {
+		s.wipeWitness(target)
+	}
 }
 
+// wipeWitnessStore leaves the operator's data directory.
+func (s *simulation) wipeWitnessStore(_ *node, downtime time.Duration) {
+	if n := drawElement(s, s.operators); s.mayWipeWitness(n) {
+		s.restartNode(n, downtime)
+		s.wipeWitness(n)
+	}
+}
+
+// replaceDisk replaces the first stores of the target's disk.
 func (s *simulation) replaceDisk(target *node, replacement disk, downtime time.Duration) {
 	damagedCount := 0
 	for _, n := range s.referees {
@@ -176,10 +198,11 @@ func (s *simulation) replaceDisk(target *node, replacement disk, downtime time.D
 			damagedCount++
 		}
 	}
-	if target.role != roleReferee || damagedCount < maxDamagedDiskCount {
+	if target.role != roleReferee || damagedCount < maxDamagedDiskCount && !s.isRecovering {
 		s.restartNode(target, downtime)
 		s.discardAccusations(target, true)
-		target.disk, target.isDamaged = replacement, target.role == roleReferee
+		copy(target.disk, replacement)
+		target.isDamaged = target.role == roleReferee
 	}
 }
 
@@ -228,7 +251,7 @@ func (s *simulation) rotateEpoch(*node, time.Duration) {
 // faultDuration.
 func (s *simulation) endFaults() {
 	s.logger.Info("faults end")
-	s.triggers = triggers{}
+	s.onAcknowledgement, s.onAccusation = nil, nil
 	for _, n := range s.nodes {
 		for _, store := range n.disk {
 			store.FailAfter(math.MaxInt32)

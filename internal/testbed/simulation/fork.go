@@ -2,25 +2,28 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
-// runFork has the lying replica fork the ledger of a converged cluster. It then continues from that replica's branch,
-// as "Forks" in docs/security.md describes, while the replica offers a forged table.
+// runFork has the lying replica give two followers another branch, and propose the segments of both, while f witnesses
+// acknowledge everything. Outputs must rely on at most one branch. The administrators then recover, while the replica
+// offers a forged table.
 func (s *simulation) runFork() {
 	s.result.Forks++
-	liar := s.referees[slices.IndexFunc(s.referees, func(n *node) bool { return n.isCheater })]
+	s.addSettledKeys(s.history.view)
+	s.advanceBy(propagationDelay)
 	group := s.findLyingGroup()
 	group.ForkSeconds = s.clock.Now().Seconds()
 	s.isRecovering = true
@@ -30,43 +33,23 @@ func (s *simulation) runFork() {
 		}
 		return nil
 	})
-	s.moveNode() // Any record will do.
-	s.startUnfinishedCreates()
-	s.waitUntil("an operator detects the fork", s.checkForkIsDetected)
-	s.advanceBy(s.drawDuration(12 * time.Second))
-
-	group.ForkSeconds = 0
-	chosen := slices.DeleteFunc(slices.Clone(s.referees), func(n *node) bool { return n.isCheater || n.hasOtherLedger })
+	if s.drawBool(0.7) { // The witnesses then receive the branches in different orders.
+		s.network.maxJitter = 20 * time.Millisecond
+	}
+	s.submitOnce(signAction(s.history.view.GetAuthority(), s.random.Uint64(),
+		&record.AddAuditor{Party: ledgertest.NewParty(s.allocateName("observer"))}))
+	for end := s.clock.Now() + time.Second + s.drawDuration(8*time.Second); s.clock.Now() < end; {
+		s.requestUnawaitedKey()
+		s.readLedger()
+		s.advanceBy(s.drawDuration(time.Second))
+	}
+	group.ForkSeconds, s.network.conditions = 0, conditions{}
 	for _, n := range s.referees {
-		s.restartNode(n, time.Second+s.drawDuration(time.Second))
-		if n.hasOtherLedger {
-			n.disk, n.hasOtherLedger = newEmptyDisk(len(n.disk)), false
-		}
+		s.addOtherBranch(n)
 	}
-	s.forgeDisk(liar)
-	s.advanceBy(3 * time.Second)
-	checkpoint := findLongestLedger(chosen).process.getView().ComputeCheckpoint()
-	before := s.history.view
-	s.truncateHistory(checkpoint.Size)
-	s.acceptLoss(before.GetAuthority(), checkpoint)
-	s.useRevokedCredentials()
-	s.advanceBy(5 * time.Second)
-	s.crashNode(liar)
-	liar.disk, liar.hasOtherLedger = newEmptyDisk(len(liar.disk)), false
-	s.startNode(liar)
-	s.waitUntil("a replica leads", s.checkLeader)
-	s.replaceKeyOf(liar)
-	s.waitUntil("the branch is chosen", s.checkConvergence)
-	s.finishRecovery(before)
-}
-
-func (s *simulation) checkForkIsDetected() error {
-	if !slices.ContainsFunc(s.operators, func(n *node) bool {
-		return n.process != nil && len(n.process.operator.GetStatus().Forks) > 0
-	}) {
-		return fmt.Errorf("none has a proof, at %d ledger entries", s.history.view.Size)
-	}
-	return nil
+	s.recoverFromDisaster()
+	s.replaceKeyOf(s.findLyingReplica())
+	s.waitForConvergence()
 }
 
 // forgeDisk gives a stopped replica a state that claims to be the latest, and in which each tenant's active spending

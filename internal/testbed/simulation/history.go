@@ -2,22 +2,21 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
 // history is what the run has observed. Every replica must agree with it.
 type history struct {
 	// entries holds each ledger entry as the first replica applied it.
 	entries [][]byte
-	// view is a replica's ledger with exactly those entries. It is shorter only until a replica has rejoined.
+	// view is a replica's ledger with exactly those entries.
 	view         *ledger.View
 	verdicts     []state.Verdict
 	acknowledged acknowledgedState
@@ -67,8 +66,8 @@ func (s *simulation) monitorReferee(n *node) {
 	}
 	if isLongest {
 		// A view reads the live store, which a state transfer replaces.
-		s.history.view = protocoltest.Require(ledger.Load(n.disk[1].Clone(), s.genesis)).GetView()
-		s.monitorSpendingKeys(view)
+		s.history.view = s.loadView(n)
+		s.uncertifiedViews = append(s.uncertifiedViews, s.history.view)
 	}
 	p.checkedSize = view.Size
 	if err != nil {
@@ -76,44 +75,32 @@ func (s *simulation) monitorReferee(n *node) {
 	}
 }
 
-// selectBranch continues the history of a branch that holds every entry of the restored view. It keeps the current one
-// for a later return.
-func (s *simulation) selectBranch(view *ledger.View) {
-	s.scanAuthorizations()
-	s.branches = append(s.branches, s.history)
-	for index, branch := range slices.Backward(s.branches) {
-		branch.entries, branch.verdicts = slices.Clone(branch.entries), slices.Clone(branch.verdicts)
-		if view.Size <= uint64(len(branch.entries)) && branch.compareEntries(view, 0) == nil {
-			s.history, s.signingHistory.scannedCount = branch, len(branch.entries)
-			if index < len(s.branches)-1 {
-				s.result.Returns++
-			}
-			return
-		}
+// addOtherBranch keeps the ledger of a running replica that the history does not follow.
+func (s *simulation) addOtherBranch(n *node) {
+	if n.hasOtherLedger && n.checkRunning() == nil {
+		s.branches = append(s.branches, s.loadView(n))
 	}
-	s.reportViolation(fmt.Errorf("no branch has the %d restored entries", view.Size))
-	panic(errViolation)
 }
 
-// truncateHistory forgets the entries from ledger index size on, and what depends on them.
-func (s *simulation) truncateHistory(size uint64) {
-	h := &s.history
+// continueHistory shortens the history to the restored view, which must be a prefix of a branch that a replica has
+// applied. It keeps the current branch, because a later restore can return to it.
+func (s *simulation) continueHistory(view *ledger.View) {
 	s.scanAuthorizations()
-	h.verdicts = slices.DeleteFunc(h.verdicts, func(verdict state.Verdict) bool { return verdict.LedgerIndex >= size })
-	h.acknowledged = acknowledgedState{ledgerSize: size, verdictCount: len(h.verdicts),
-		keys: slices.DeleteFunc(slices.Clone(h.acknowledged.keys), func(key acknowledgedKey) bool {
-			return key.issueIndex >= size
-		})}
-	h.entries, h.view = h.entries[:size], newGenesisView(s.genesis)
-	s.signingHistory.scannedCount = int(size)
-	s.accountability = accountability{}
+	s.branches = append(s.branches, s.history.view)
+	s.recoveryCount++
+	root := view.ComputeCheckpoint().Root
+	if !slices.ContainsFunc(s.branches, func(branch *ledger.View) bool { return hasPrefix(branch, view.Size, root) }) {
+		s.abortRun(fmt.Errorf("no replica has applied the %d restored entries", view.Size))
+	}
+	h := &s.history
+	h.entries, h.verdicts, h.view = nil, nil, view
+	s.reportViolation(errors.Join(h.compareEntries(view, 0), s.checkVerdicts(view), h.acknowledged.checkView(view)))
+	s.uncertifiedViews, s.signingHistory.scannedCount = nil, 0
+	for _, request := range s.signingHistory.requests {
+		request.isInLedger = false
+	}
 	clear(s.sessions)
-	clear(s.rotatedEpochs)
 	clear(s.chosenSessions)
-}
-
-func newGenesisView(genesis *protocol.Genesis) *ledger.View {
-	return protocoltest.Require(ledger.Load(kvtest.NewMemory(), genesis)).GetView()
 }
 
 // compareEntries compares the entries from startIndex with the history, and appends the new ones to it.

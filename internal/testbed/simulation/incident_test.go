@@ -23,7 +23,7 @@ func newHonestSimulation(t *testing.T) *simulation {
 	s := newSimulation(1, Options{})
 	s.coalition = coalition{simulation: s, plan: cheat.Plan{StartTime: startTime}}
 	for _, n := range s.nodes {
-		n.isCheater = false
+		n.isCheater, n.witnessLies = false, 0
 	}
 	return s
 }

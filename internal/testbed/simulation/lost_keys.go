@@ -17,15 +17,16 @@ import (
 
 // keyHistory covers every branch of the ledger.
 type keyHistory struct {
-	// issuedKeys holds the generations that a client has received, or that a converged cluster has held.
+	// issuedKeys holds the generations that a converged cluster has held.
 	issuedKeys []issuedKey
-	// closedKeys holds, by public key, whether the vault was closed in the latest converged ledger that had it.
+	// closedKeys holds, by public key, whether a converged ledger has shown the vault as closed.
 	closedKeys map[string]bool
-	// dealtConstants holds, by its commitment, the restoreCount at which a dealer first sent a constant term.
+	// dealtConstants holds, by its commitment, the recoveryCount at which a dealer first sent a constant term.
 	dealtConstants map[string]int
-	wipedOperators []*node
-	// restoreCount counts the losses of the replicas' disks, and acceptedRestoreCount is its value at the latest step 3.
-	restoreCount, acceptedRestoreCount int
+	// restoreCount counts the losses of the replicas' disks, and wipeCount the operators' data directories lost with them.
+	restoreCount, wipeCount int
+	// recoveryCount counts the recoveries that administrators have started.
+	recoveryCount int
 }
 
 type issuedKey struct {
@@ -33,48 +34,31 @@ type issuedKey struct {
 	curve      group.ID
 	publicKey  []byte
 	generation uint32
-	members    []*node
-	// isSettled is set if a converged cluster has held the generation.
-	isDisputed, isSettled bool
-	restoreCount          int
 }
 
 func (k *issuedKey) String() string {
-	return fmt.Sprintf("generation %d of key %x of vault %v (disputed: %t)", k.generation, k.publicKey, k.owner,
-		k.isDisputed)
-}
-
-// addIssuedKey adds the current generation of vault.
-func (s *simulation) addIssuedKey(view *ledger.View, vault *state.Vault, isSettled bool) {
-	key := protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))
-	issued := issuedKey{owner: vault.Owner, curve: vault.Curve, publicKey: key.Record.PublicKey,
-		generation: key.Session.Generation, isDisputed: key.Record.Dispute != nil, isSettled: isSettled,
-		restoreCount: s.restoreCount}
-	for _, member := range key.Descriptor.Members {
-		issued.members = append(issued.members, s.findOperator(member.SigningKey))
-	}
-	s.issuedKeys = append(s.issuedKeys, issued)
+	return fmt.Sprintf("generation %d of key %x of vault %v", k.generation, k.publicKey, k.owner)
 }
 
 // addSettledKeys adds the keys and closings of a converged cluster.
 func (s *simulation) addSettledKeys(view *ledger.View) {
 	for _, t := range s.tenants {
 		for _, vault := range listVaults(view, t.name) {
-			s.addIssuedKey(view, vault, true)
-			s.closedKeys[string(s.issuedKeys[len(s.issuedKeys)-1].publicKey)] = vault.Closing.State == state.VaultClosed
+			key := protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))
+			s.issuedKeys = append(s.issuedKeys, issuedKey{vault.Owner, vault.Curve, key.Record.PublicKey,
+				key.Session.Generation})
+			if vault.Closing.State == state.VaultClosed {
+				s.closedKeys[string(key.Record.PublicKey)] = true
+			}
 		}
 	}
 }
 
-// listLostKeys returns the latest known generation of each open key that view lacks. With includesReshares, it adds
-// the lost generations of other keys until step 3, after which a reshare can drop their shares.
-func (s *simulation) listLostKeys(view *ledger.View, includesReshares bool) (lost []*issuedKey) {
+// listLostKeys returns the latest known generation of each open key that view lacks.
+func (s *simulation) listLostKeys(view *ledger.View) (lost []*issuedKey) {
 	for index := range s.issuedKeys {
 		key := &s.issuedKeys[index]
-		vault, err := view.FindVaultByPublicKey(key.publicKey)
-		isLostReshare := err == nil && len(vault.Generations) <= int(key.generation) &&
-			key.restoreCount >= s.acceptedRestoreCount
-		if !s.closedKeys[string(key.publicKey)] && (err != nil || includesReshares && isLostReshare) {
+		if _, err := view.FindVaultByPublicKey(key.publicKey); err != nil && !s.closedKeys[string(key.publicKey)] {
 			lost = append(slices.DeleteFunc(lost, func(other *issuedKey) bool {
 				return slices.Equal(other.publicKey, key.publicKey)
 			}), key)
@@ -83,36 +67,19 @@ func (s *simulation) listLostKeys(view *ledger.View, includesReshares bool) (los
 	return lost
 }
 
-// rescueLostKeys requires that the operators' exports yield each key that the ledger lacks. Only the threshold of a
-// disputed key's members is sure to have synced it, so the wiped disk of one can leave too few shares.
+// rescueLostKeys requires that the operators' exports yield each key that the ledger lacks.
 func (s *simulation) rescueLostKeys() {
-	for _, key := range s.listLostKeys(s.history.view, false) {
+	for _, key := range s.listLostKeys(s.history.view) {
 		shares := s.exportShares(key.publicKey)
 		_, err := rescue.CombineShares(key.publicKey, shares, nil, func(share control.Share) {
 			s.reportViolation(fmt.Errorf("share %d of %v is invalid", share.Index, key))
 		})
 		if err == nil {
 			s.result.RescuedKeys++
-		} else if !s.isExplainedByWipes(key, shares) {
+		} else {
 			s.reportViolation(fmt.Errorf("rescue %v: %w", key, err))
 		}
 	}
-}
-
-// isExplainedByWipes reports whether shares reach the threshold of a disputed key only with those of wiped members.
-func (s *simulation) isExplainedByWipes(key *issuedKey, shares []control.Share) bool {
-	exportedCount, wipedCount := 0, 0
-	for offset, member := range key.members {
-		if slices.ContainsFunc(shares, func(share control.Share) bool {
-			return share.Generation == key.generation && share.Index == offset+1
-		}) {
-			exportedCount++
-		} else if slices.Contains(s.wipedOperators, member) {
-			wipedCount++
-		}
-	}
-	threshold := int(s.genesis.Threshold)
-	return key.isDisputed && !key.isSettled && exportedCount < threshold && exportedCount+wipedCount >= threshold
 }
 
 func (s *simulation) exportShares(publicKey []byte) (shares []control.Share) {
@@ -148,19 +115,19 @@ func (s *simulation) exportShares(publicKey []byte) (shares []control.Share) {
 
 // requestLostVaults creates a key for each vault whose key the ledger lacks, as clients without a checkpoint do.
 func (s *simulation) requestLostVaults(view *ledger.View) {
-	for _, key := range s.listLostKeys(view, false) {
+	for _, key := range s.listLostKeys(view) {
 		s.startRequest(request{owner: key.owner, curve: key.curve})
 	}
 }
 
-// checkNewKey requires that the tenant has accepted the latest loss, and that no dealing of key predates that loss.
+// checkNewKey requires that the tenant has accepted the latest loss, and that no dealing of key predates a recovery.
 func (s *simulation) checkNewKey(owner log.Owner, key *protocol.KeyRecord) error {
 	if s.findTenant(owner.Tenant).hasUnacceptedLoss {
 		return fmt.Errorf("vault %v got a key before its tenant accepted the loss", owner)
 	}
 	for _, header := range key.Headers {
-		if count, isKnown := s.dealtConstants[string(header.Constant)]; isKnown && count < s.restoreCount {
-			return fmt.Errorf("dealer %d of the key of vault %v repeats a constant term from before a restore", header.Dealer,
+		if count, isKnown := s.dealtConstants[string(header.Constant)]; isKnown && count < s.recoveryCount {
+			return fmt.Errorf("dealer %d of the key of vault %v repeats a constant term from before a recovery", header.Dealer,
 				owner)
 		}
 	}

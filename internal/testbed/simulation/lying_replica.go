@@ -16,6 +16,14 @@ func (s *simulation) addLyingReplica() {
 	}
 }
 
+// findLyingReplica returns nil if no replica lies.
+func (s *simulation) findLyingReplica() *node {
+	if index := slices.IndexFunc(s.referees, func(n *node) bool { return n.isCheater }); index >= 0 {
+		return s.referees[index]
+	}
+	return nil
+}
+
 // findLyingGroup returns nil if no replica lies.
 func (s *simulation) findLyingGroup() *cheat.Group {
 	for index, group := range s.coalition.plan.Groups {

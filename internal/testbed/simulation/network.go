@@ -73,6 +73,8 @@ func (s *simulation) createLinks(second *node) {
 func (p *process) isAuthorized(peer *process) bool {
 	authority, key := p.node.authority.GetAuthority(), peer.signingKey
 	switch {
+	case p.reader != nil:
+		return p.reader.IsOperator(key)
 	case peer.node.role == roleReferee:
 		return protocol.ContainsParty(authority.Referees, key)
 	case peer.node.role == roleCoordinator:
@@ -101,14 +103,14 @@ func performHandshake(processes [2]*process) bool {
 func (c *connection) isRevoked() bool {
 	server, dialer := c.processes[0], c.processes[1]
 	return !dialer.isAuthorized(server) ||
-		(server.referee == nil || dialer.operator == nil) && !server.isAuthorized(dialer)
+		(server.node.role != roleReferee || dialer.operator == nil) && !server.isAuthorized(dialer)
 }
 
 // updateLinks closes broken connections and redials, each after a random delay.
 func (s *simulation) updateLinks() {
 	now := s.clock.Now()
 	for _, l := range s.network.links {
-		processes := [2]*process{l.ends[0].process, l.ends[1].process}
+		processes := [2]*process{l.ends[0].getEndpoint(), l.ends[1].getEndpoint()}
 		isBlocked := now < max(l.blockedUntil[0], l.blockedUntil[1])
 		switch {
 		case l.connection != nil:

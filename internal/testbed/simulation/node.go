@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,17 @@ func (d disk) cloneStores() (clone disk) {
 
 func (d disk) getStorage() replication.Storage { return replication.Storage{Log: d[0], State: d[1]} }
 
+// machineState is the part of a node that a second machine with the same key does not share.
+type machineState struct {
+	// process is nil while the node is down.
+	process *process
+	disk    disk
+	// isStopped is set while the administrators keep a replica down.
+	isStopped bool
+	// hasOtherLedger is set while a replica is on an abandoned branch or has a forged disk.
+	hasOtherLedger bool
+}
+
 // node is the state of one machine, which outlives its processes.
 type node struct {
 	name string
@@ -64,21 +76,20 @@ type node struct {
 	authority *protocol.AuthorityTracker
 	// keyFile is the encoded key file. No fault damages it.
 	keyFile []byte
-	disk    disk
+	machineState
+	witnessState
+	// restorer is the process of a running restore, or nil.
+	restorer *process
 	// oldDisks holds earlier copies of disk.
 	oldDisks []disk
 	// isDamaged is set from the replacement of a referee's disk until the replica has rejoined.
 	isDamaged bool
 	isCheater bool
-	// hasOtherLedger is set while a replica is on an abandoned branch or has a forged disk.
-	hasOtherLedger bool
 	// isRetiring is set once administrators retire an operator, and isDestroyed once its key file no longer exists.
 	isRetiring, isDestroyed bool
-	// process is nil while the node is down.
-	process         *process
-	links           map[signature.PublicKey]*link
-	wallClockOffset time.Duration
-	maxOffloadDelay time.Duration
+	links                   map[signature.PublicKey]*link
+	wallClockOffset         time.Duration
+	maxOffloadDelay         time.Duration
 	// syncDelay is added to each offloaded disk write until slowDiskUntil.
 	syncDelay, slowDiskUntil time.Duration
 	// impairedUntil is the end of the latest fault that slowed the node, and staleReadTime the time of the latest old
@@ -133,7 +144,7 @@ func (s *simulation) createNodes() {
 	for _, party := range s.genesis.Tenants {
 		s.tenants = append(s.tenants, &tenant{name: party.Name, certificateName: party.Name})
 	}
-	s.history.view = newGenesisView(s.genesis)
+	s.history.view = s.loadView(s.referees[0])
 }
 
 func (s *simulation) addOperator(name string) *node {
@@ -163,20 +174,19 @@ func (n *node) checkRunning() error {
 func (s *simulation) addNode(name string, role role, storeCount int, refereeSecret *identity.Secret) *node {
 	keys := identity.KeyFile{SigningKey: protocoltest.NewKey(name), RefereeSecret: refereeSecret}
 	n := &node{name: name, role: role, key: keys.SigningKey.GetPublicKey(), keyFile: protocoltest.Require(keys.Encode()),
-		disk: newEmptyDisk(storeCount), links: make(map[signature.PublicKey]*link), maxOffloadDelay: s.maxOffloadDelay,
+		machineState: machineState{disk: newEmptyDisk(storeCount)}, links: make(map[signature.PublicKey]*link), maxOffloadDelay: s.maxOffloadDelay,
 		authority: protocol.NewAuthorityTracker(s.genesis)}
 	s.createLinks(n)
 	s.nodes = append(s.nodes, n)
 	return n
 }
 
-// startNode does nothing if the node is up or destroyed.
+// startNode does nothing if the node is up, stopped or destroyed.
 func (s *simulation) startNode(n *node) {
-	if n.process != nil || n.isDestroyed {
+	if n.process != nil || n.isStopped || n.isDestroyed {
 		return
 	}
-	p := &process{simulation: s, node: n, origin: s.clock.Now(), signingKey: n.readKeyFile().SigningKey.GetPublicKey(),
-		signedSizes: make(map[*node]uint64)}
+	p := s.newProcess(n)
 	n.process = p
 	logger := s.logger.With("node", n.name)
 	logger.Info("start")
@@ -186,12 +196,24 @@ func (s *simulation) startNode(n *node) {
 	}
 }
 
+func (s *simulation) newProcess(n *node) *process {
+	return &process{simulation: s, node: n, origin: s.clock.Now(), signingKey: n.readKeyFile().SigningKey.GetPublicKey(),
+		signedSizes: make(map[*node]uint64)}
+}
+
+// getEndpoint returns the process that has the node's links, or nil.
+func (n *node) getEndpoint() *process { return cmp.Or(n.restorer, n.process) }
+
 // createHandler connects the role's state machine to the process, as its daemon does.
 func (p *process) createHandler(logger *slog.Logger) (err error) {
 	s, n := p.simulation, p.node
 	random := protocoltest.NewRandom(fmt.Sprint(s.random.Uint64()))
 	var sender message.Sender = p
-	interceptor := s.coalition.newInterceptor(n, adversary.Options{Name: n.name, Genesis: s.genesis, Loop: p, Network: p,
+	witness := &lyingWitness{network: p, process: p}
+	if n.witnessLies != 0 {
+		sender = witness
+	}
+	interceptor := s.coalition.newInterceptor(n, adversary.Options{Name: n.name, Genesis: s.genesis, Loop: p, Network: sender,
 		Logger: logger})
 	if interceptor != nil {
 		sender = interceptor
@@ -217,12 +239,15 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 			EnrollmentDelay: enrollmentDelay, RunSlowTask: s.runRecovery,
 			UpdateKeyFile: p.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
 			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure,
-			WitnessDirectory: witnesstest.NewDirectory(n.disk[1])})
+			WitnessDirectory: witnesstest.NewDirectory(n.disk[witnessStoreIndex])})
 		p.signingInbox = newSigningInbox(p.operator)
 		p.handler = p.signingInbox
 	}
 	if interceptor != nil && err == nil {
 		p.handler = interceptor.WrapHandler(p.handler)
+	}
+	if n.witnessLies != 0 {
+		witness.Handler, p.handler = p.handler, witness
 	}
 	return err
 }
@@ -246,7 +271,10 @@ func (p *process) handleFailure(err error) {
 func (s *simulation) crashNode(n *node) {
 	s.logger.Info("crash", "node", n.name)
 	s.monitorReferee(n)
-	n.process = nil
+	if n.restorer != nil {
+		n.restorer.onCrash()
+	}
+	n.process, n.restorer = nil, nil
 	s.discardAccusations(n, false)
 	for index, store := range n.disk {
 		n.disk[index] = store.Crash(s.random.IntN(store.CountUnsynced() + 1))

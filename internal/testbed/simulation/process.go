@@ -6,6 +6,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -20,6 +21,11 @@ type process struct {
 	referee      *referee.Node
 	operator     *operator.Node
 	signingInbox *signingInbox
+	// reader is set instead during a restore, which onCrash then ends.
+	reader  *recovery.Reader
+	onCrash func()
+	// mayServeStaleReads is set for a lost machine that has not restarted, because reads do not consult the witnesses.
+	mayServeStaleReads bool
 	// signingKey authenticates the links of the process.
 	signingKey signature.PublicKey
 	// directory is the latest one that a coordinator has received, or nil.
@@ -37,7 +43,7 @@ type process struct {
 	offloadCount int
 }
 
-func (p *process) isRunning() bool { return p.node.process == p }
+func (p *process) isRunning() bool { return p.node.getEndpoint() == p }
 
 // Now implements eventloop.Loop.
 func (p *process) Now() time.Duration { return p.simulation.clock.Now() - p.origin }
@@ -69,6 +75,12 @@ func (p *process) Offload(work, done func()) {
 func (p *process) Send(to signature.PublicKey, m message.Message) {
 	s := p.simulation
 	s.observeMessage(p.node, m)
+	if p.referee != nil && !p.node.isCheater && p.isRunning() {
+		p.observeOutput(m)
+	}
+	if report, isReport := m.(*message.HeadReport); isReport && p.isRunning() {
+		p.node.firstPosition = report.FirstPosition
+	}
 	if response, isPartial := m.(*message.PartialResponse); isPartial && !p.node.isCheater && p.isRunning() {
 		s.reportViolation(s.checkPartial(p.node, response))
 	}
@@ -105,7 +117,7 @@ func (p *process) receiveMessage(from *process, m message.Message) {
 func (p *process) handleLeadership(replication.Leadership) {
 	p.Schedule(0, func() {
 		if onLeadership := p.simulation.onLeadership; onLeadership != nil && p.referee.IsLeading() {
-			onLeadership(p.referee)
+			onLeadership(p)
 		}
 	})
 }

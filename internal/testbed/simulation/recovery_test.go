@@ -15,7 +15,7 @@ import (
 // newDisasterSimulation has no faults or cheaters. It runs each action after its only backup, in order.
 func newDisasterSimulation(t *testing.T, kinds ...actionKind) *simulation {
 	s := newHonestSimulation(t)
-	s.ending, s.losesAllDisks = endingDisaster, true
+	s.ending, s.isSimple = endingDisaster, true
 	s.clock.Schedule(15*time.Second, func() {
 		s.takeBackup()
 		s.backups.areStopped = true
@@ -26,9 +26,31 @@ func newDisasterSimulation(t *testing.T, kinds ...actionKind) *simulation {
 	return s
 }
 
+// newLastResortSimulation is newDisasterSimulation with a disaster that also empties every witness store.
+func newLastResortSimulation(t *testing.T, kinds ...actionKind) *simulation {
+	s := newDisasterSimulation(t, kinds...)
+	s.losesWitnesses = true
+	return s
+}
+
 func TestRestoreUndoesNoActionOfAnyKind(t *testing.T) {
 	s := newDisasterSimulation(t, actionKinds...)
-	s.requirePromises(t)
+	if result := s.requirePromises(t); result.Restores != 2 || result.LastResorts != 0 {
+		t.Errorf("result is %+v, expected two restores and no last resort", result)
+	}
+	s.requireRevocations(t)
+}
+
+func TestAdministratorsRepeatEveryKindOfActionAfterTheLastResort(t *testing.T) {
+	s := newLastResortSimulation(t, actionKinds...)
+	if result := s.requirePromises(t); result.Refusals != 2 || result.LastResorts != 1 {
+		t.Errorf("result is %+v, expected two refused restores and the last resort", result)
+	}
+	s.requireRevocations(t)
+}
+
+func (s *simulation) requireRevocations(t *testing.T) {
+	t.Helper()
 	hasRevokedKey := slices.ContainsFunc(s.tenants, func(owner *tenant) bool {
 		return slices.ContainsFunc(owner.spendingKeys, func(key *spendingKey) bool { return key.isRevoked })
 	})
@@ -37,9 +59,9 @@ func TestRestoreUndoesNoActionOfAnyKind(t *testing.T) {
 	}
 }
 
-// The exempt generation is superseded when the administrators sign, and current again after the restore.
-func TestRestoreRevivesNoExemptionOfAKeyThatHadMoved(t *testing.T) {
-	s := newDisasterSimulation(t)
+// The exempt generation is superseded when the administrators sign, and current again after the last resort.
+func TestLastResortRevivesNoExemptionOfAKeyThatHadMoved(t *testing.T) {
+	s := newLastResortSimulation(t)
 	owner := log.Owner{Tenant: s.tenants[0].name, VaultID: "exempt"}
 	s.clock.Schedule(3*time.Second, func() { s.startRequest(request{owner: owner, curve: group.Ed25519}) })
 	s.clock.Schedule(16*time.Second, func() {
@@ -74,12 +96,21 @@ func TestChecksDetectPlantedFaultsOfARecovery(t *testing.T) {
 		"accepted an action of the removed": func(s *simulation) {
 			s.revoked.quorums = append(s.revoked.quorums, s.history.view.GetAuthority())
 		},
+		"conflicts at index": func(s *simulation) {
+			s.outputs[len(s.outputs)-1].root[0]++
+			s.readLedger()
+		},
 		"accepted a revoked certificate": func(s *simulation) { s.revoked.certificates = s.genesis.Tenants },
-		"before its tenant accepted the loss": func(s *simulation) {
+		"got a key before its tenant accepted the loss": func(s *simulation) {
 			for _, t := range s.tenants {
 				t.hasUnacceptedLoss = true
 			}
 			s.startRequest(request{owner: log.Owner{Tenant: s.tenants[0].name, VaultID: "early"}, curve: group.Ed25519})
+		},
+		"signed before its tenant accepted the loss": func(s *simulation) {
+			owner := s.history.acknowledged.keys[0].owner
+			s.findTenant(owner.Tenant).hasUnacceptedLoss = true
+			s.startSignature(owner)
 		},
 		"repeats a constant term": func(s *simulation) {
 			s.startRequest(request{owner: log.Owner{Tenant: s.tenants[0].name, VaultID: "related"}, curve: group.Ed25519})
@@ -103,13 +134,13 @@ func TestChecksDetectPlantedFaultsOfARecovery(t *testing.T) {
 // addUnheldKey adds an issued key of which no operator has a share.
 func addUnheldKey(s *simulation) {
 	key := s.issuedKeys[0]
-	key.publicKey, key.isDisputed = slices.Clone(key.publicKey), false
+	key.publicKey = slices.Clone(key.publicKey)
 	key.publicKey[1]++
 	s.issuedKeys = append(s.issuedKeys, key)
 }
 
 func TestCheckDetectsALostKeyThatNoSharesYield(t *testing.T) {
-	s := newDisasterSimulation(t)
+	s := newLastResortSimulation(t)
 	if result := s.requirePromises(t); result.RescuedKeys == 0 {
 		t.Fatal("no lost key was rescued")
 	}

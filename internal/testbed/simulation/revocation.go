@@ -2,8 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
@@ -11,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -37,15 +34,15 @@ func (s *simulation) useRevokedCredentials() {
 	for delay := misuseInterval; delay <= misuseDuration; delay += misuseInterval {
 		s.clock.Schedule(delay, func() { s.callLeader(func(error) {}, s.presentRevokedCredentials) })
 	}
-	s.earliestConvergence = s.clock.Now() + misuseDuration
+	s.earliestConvergence = max(s.earliestConvergence, s.clock.Now()+misuseDuration)
 }
 
 // presentRevokedCredentials reports a violation if leader carries out a request with a revoked credential.
-func (s *simulation) presentRevokedCredentials(leader *referee.Node) {
+func (s *simulation) presentRevokedCredentials(p *process) {
+	leader := p.referee
 	requireRefusal := func(description string) func(error) {
 		return func(err error) {
-			// A create that meets the suspension has passed the check of its certificate.
-			if err == nil || strings.Contains(err.Error(), state.ErrLossNotAccepted.Error()) {
+			if err == nil {
 				s.reportViolation(fmt.Errorf("the referee accepted %s", description))
 			}
 		}
@@ -66,20 +63,16 @@ func (s *simulation) presentRevokedCredentials(leader *referee.Node) {
 		vaults := listVaults(leader.GetView(), t.name)
 		for _, key := range t.spendingKeys {
 			if key.isRevoked && len(vaults) > 0 {
-				s.requestSignature(leader, drawElement(s, vaults).Owner, key, requireRefusal("a revoked spending key of "+t.name))
+				s.requestSignature(p, drawElement(s, vaults).Owner, key, requireRefusal("a revoked spending key of "+t.name))
 			}
 		}
 	}
 }
 
-// checkRevocations requires that the ledger has undone no revocation, replacement or retirement of lost.
-func (s *simulation) checkRevocations(lost *ledger.View) error {
+// checkRevocations requires that the ledger has undone no acknowledged revocation or replacement.
+func (s *simulation) checkRevocations() error {
 	view := s.history.view
 	registry := view.Registry
-	if !view.GetAuthority().Extends(lost.GetAuthority()) {
-		return fmt.Errorf("the ledger has %d authority changes, expected %d", view.GetAuthority().Number,
-			lost.GetAuthority().Number)
-	}
 	for _, certificate := range s.revoked.certificates {
 		if identity := registry.FindTenantByKey(certificate.Key); identity != nil && !identity.IsRevoked {
 			return fmt.Errorf("a revoked certificate of %s is valid", certificate.Name)
@@ -91,10 +84,20 @@ func (s *simulation) checkRevocations(lost *ledger.View) error {
 		}
 	}
 	for _, t := range s.tenants {
-		expected, active := getEnrollment(lost, t).Active, getEnrollment(view, t).Active
-		if expected != nil && (active == nil || !slices.Equal(active.Key, expected.Key)) {
-			return fmt.Errorf("the spending key of %s is not the one before the recovery", t.name)
+		if active := getEnrollment(view, t).Active; active != nil && t.findSpendingKey(active) == nil {
+			return fmt.Errorf("a revoked spending key of %s is active", t.name)
 		}
+	}
+	return nil
+}
+
+// checkRepeatedChanges requires that the ledger has the authority changes and the retirements of lost.
+func (s *simulation) checkRepeatedChanges(lost *ledger.View) error {
+	view := s.history.view
+	registry := view.Registry
+	if !view.GetAuthority().Extends(lost.GetAuthority()) {
+		return fmt.Errorf("the ledger has %d authority changes, expected %d", view.GetAuthority().Number,
+			lost.GetAuthority().Number)
 	}
 	for _, before := range lost.Registry.Operators {
 		operator := registry.FindOperatorByKey(before.SigningKey)

@@ -13,7 +13,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -51,16 +50,17 @@ func (s *simulation) startSignature(owner log.Owner) {
 	t := s.findTenant(owner.Tenant)
 	s.repeatAttempt(fmt.Sprint("sign with ", owner), func(finish func(error)) {
 		done := func(err error) {
-			if !s.isSigningPromised() || getVaultState(s.history.view, owner) == state.VaultClosed {
+			if !s.isSigningPromised() || getVaultState(s.history.view, owner) == state.VaultClosed ||
+				s.isKeyLost(owner) {
 				err = nil
 			}
 			finish(err)
 		}
 		s.clock.Schedule(attemptTimeout-time.Millisecond, func() { done(errors.New("no response")) })
-		s.callLeader(done, func(leader *referee.Node) {
-			enrollment := getEnrollment(leader.GetView(), t)
+		s.callLeader(done, func(leader *process) {
+			enrollment := getEnrollment(leader.getView(), t)
 			key := t.findSpendingKey(enrollment.Active)
-			if key != nil && !leader.GetView().Registry.IsSuspended(enrollment) {
+			if key != nil && !leader.getView().Registry.IsSuspended(enrollment) {
 				s.requestSignature(leader, owner, key, done)
 				return
 			}
@@ -87,25 +87,26 @@ func (s *simulation) authorizeRequest(
 	}
 	authorization = ledgertest.SignAuthorization(s.genesis.ClusterID, key, authorization)
 	s.signingHistory.requests[authorization.ComputeDigest(s.genesis.ClusterID)] = &signingRequest{publicKey: publicKey,
-		message: signed, isRevoked: key.isRevoked}
+		message: signed, tenant: tenant, isRevoked: key.isRevoked}
 	return protocoltest.Require(view.PlanSpendingRequest(tenant, authorization))
 }
 
 // requestSignature authorizes a new message with key, and verifies the signature.
-func (s *simulation) requestSignature(leader *referee.Node, owner log.Owner, key *spendingKey, done func(error)) {
-	publicKey, err := readPublicKey(leader.GetView(), owner, 0)
+func (s *simulation) requestSignature(leader *process, owner log.Owner, key *spendingKey, done func(error)) {
+	publicKey, err := readPublicKey(leader.getView(), owner, 0)
 	if err != nil {
 		done(err)
 		return
 	}
 	signed := fmt.Append(nil, "message-", s.random.Uint64())
-	body := s.authorizeRequest(leader.GetView(), owner.Tenant, key, publicKey, signed)
-	leader.SignMessage(&signingservice.SignRequest{Record: body, Message: signed, Done: func(
+	body := s.authorizeRequest(leader.getView(), owner.Tenant, key, publicKey, signed)
+	leader.referee.SignMessage(&signingservice.SignRequest{Record: body, Message: signed, Done: func(
 		result signingservice.Signature,
 		err error) {
 		s.logger.Debug("signature", "vault", owner, "error", err)
 		if err == nil {
 			s.result.Signatures++
+			s.recordOutput(outputSignature, leader.node, leader.getView(), result.Record.Index+1)
 			s.reportViolation(checkSignature(publicKey, signed, result.Value))
 		}
 		done(err)
@@ -127,6 +128,9 @@ func checkSignature(publicKey, signed, signature []byte) error {
 // and keep their memory.
 func (s *simulation) duplicateOperator(_ *node, duration time.Duration) {
 	n, end := drawElement(s, s.operators), s.clock.Now()+duration
+	if !s.mayRollBackWitness(n) { // Each process lacks the pieces that the other has stored.
+		return
+	}
 	var otherProcess *process
 	otherDisk := n.disk.cloneStores()
 	var swapProcesses func()

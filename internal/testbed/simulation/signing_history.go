@@ -25,6 +25,9 @@ type signingHistory struct {
 type signingRequest struct {
 	publicKey, message []byte
 	isInLedger         bool
+	// ledgerIndex is that of the latest record of the request.
+	ledgerIndex uint64
+	tenant      string
 	// isRevoked is set if the spending key was revoked before it made the request.
 	isRevoked bool
 }
@@ -87,15 +90,18 @@ func (s *simulation) checkPartial(signer *node, response *message.PartialRespons
 	h.usedNonces[string(nonce)] = true
 	s.result.Partials++
 	s.scanAuthorizations()
-	if request := h.requests[session.AuthorizationDigest]; request == nil || !request.isInLedger ||
-		!bytes.Equal(request.publicKey, session.PublicKey) || !bytes.Equal(request.message, session.Message) ||
-		len(session.Tweaks) > 0 {
+	request := h.requests[session.AuthorizationDigest]
+	switch {
+	case request == nil || !request.isInLedger || !bytes.Equal(request.publicKey, session.PublicKey) ||
+		!bytes.Equal(request.message, session.Message) || len(session.Tweaks) > 0:
 		return fmt.Errorf("%s signed %q with key %x without an authorization in the ledger", signer.name, session.Message,
 			session.PublicKey)
-	}
-	if h.requests[session.AuthorizationDigest].isRevoked {
+	case request.isRevoked:
 		return fmt.Errorf("%s signed for a revoked spending key", signer.name)
+	case s.findTenant(request.tenant).hasUnacceptedLoss:
+		return fmt.Errorf("%s signed before its tenant accepted the loss", signer.name)
 	}
+	s.recordOutput(outputPartial, signer, s.history.view, request.ledgerIndex+1)
 	return nil
 }
 
@@ -106,7 +112,7 @@ func (s *simulation) scanAuthorizations() {
 		s.reportViolation(wire.Decode(s.history.entries[h.scannedCount], &entry))
 		if body, isRequest := entry.Body.(*record.SpendingRequest); isRequest {
 			if request := h.requests[body.Authorization.ComputeDigest(s.genesis.ClusterID)]; request != nil {
-				request.isInLedger = true
+				request.isInLedger, request.ledgerIndex = true, uint64(h.scannedCount)
 			} else {
 				s.reportViolation(fmt.Errorf("no tenant made the authorization at ledger index %d", h.scannedCount))
 			}

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -53,11 +53,16 @@ type Counters struct {
 	Recoveries, Erasures, AuthorityChanges, Attacks uint64
 	// Actions counts the acknowledged records of administrators and tenants, and Retirements the destroyed key files.
 	Actions, Retirements uint64
-	// Restores counts the restored backups, Returns those of an abandoned branch, and RescuedKeys the lost keys that
-	// exported shares have yielded.
-	Restores, Returns, RescuedKeys uint64
+	// Outputs counts the responses and messages that rely on ledger entries.
+	Outputs uint64
+	// Disasters counts the losses of the replicas' disks, and RepeatedDisasters those during a recovery.
+	Disasters, RepeatedDisasters uint64
+	// Restores counts the runs of a restore, Refusals those without a marker, and Returns those of the lost machines.
+	Restores, Refusals, ForgedMarkers, Returns uint64
+	// RescuedKeys counts the keys that a last resort has lost, and that exported shares have yielded.
+	LastResorts, RescuedKeys uint64
 	// Each of these is at most 1 per run.
-	LyingReplicas, Disasters, Forks uint64
+	LyingReplicas, LyingWitnesses, Forks uint64
 }
 
 // Result describes one run.
@@ -90,11 +95,13 @@ type simulation struct {
 	nodes, referees, coordinators, operators []*node
 	tenants                                  []*tenant
 	ending                                   ending
+	disasterPlan
 
 	network        network
 	coalition      coalition
 	history        history
 	signingHistory signingHistory
+	outputHistory
 	recordHistory
 	keyHistory
 	triggers
@@ -112,16 +119,11 @@ type simulation struct {
 	revoked   revocations
 	// These are set during those actions, of which one runs at a time.
 	isChangingAuthority, isReplacingNodeKey, isMovingNode bool
-	// isRecovering is set while a restored ledger may lack revocations.
+	// isRecovering is set from a disaster or a fork until the administrators' procedure has ended.
 	isRecovering bool
-	// branches holds the history before each recovery.
-	branches          []history
+	// branches holds the longest ledger before each recovery, and the second one of a fork.
+	branches          []*ledger.View
 	latestRestartTerm uint64
-	disasterCount     int
-	// losesAllDisks prevents surviving disks in a disaster, and hasSingleDisaster a second disaster.
-	losesAllDisks, hasSingleDisaster bool
-	// restoredClosings holds the closed vaults of the latest restored ledger.
-	restoredClosings []log.Owner
 	// earliestConvergence is the time before which the run does not end.
 	earliestConvergence time.Duration
 }
@@ -139,7 +141,7 @@ const (
 type Options struct {
 	// LogOutput, if set, receives the faults and the logs of all nodes.
 	LogOutput io.Writer
-	// HasLyingReplica adds a lying replica, HasDisaster the loss of all replicas' disks, and HasFork a lying replica that
+	// HasLyingReplica adds a lying replica, HasDisaster the loss of the replicas' disks, and HasFork a lying replica that
 	// forks the ledger. Otherwise the seed decides.
 	HasLyingReplica, HasDisaster, HasFork bool
 }
@@ -157,14 +159,13 @@ func RunSeed(seed uint64, options Options) Result {
 
 func newSimulation(seed uint64, options Options) *simulation {
 	s := &simulation{random: rand.New(protocoltest.NewRandom(fmt.Sprint("simulation-", seed))), trace: sha256.New(),
-		result: Result{Seed: seed}, attackCounts: make(map[string]int)}
+		result: Result{Seed: seed}, attackCounts: make(map[string]int), earliestConvergence: faultDuration}
 	s.logger = s.newLogger(options.LogOutput)
 	s.signingHistory = signingHistory{requests: make(map[protocol.Digest]*signingRequest),
 		usedNonces: make(map[string]bool)}
 	s.keyHistory = keyHistory{closedKeys: make(map[string]bool), dealtConstants: make(map[string]int)}
 	if options.HasDisaster {
-		s.ending = endingDisaster
-		s.scheduleFirstBackup()
+		s.planDisaster()
 	} else if options.HasFork {
 		s.ending = endingFork
 	}
@@ -173,6 +174,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 	if options.HasLyingReplica || s.ending == endingFork || seed%3 == 0 {
 		s.addLyingReplica()
 	}
+	s.drawFaultyWitnesses()
 	s.scheduleClients()
 	return s
 }
@@ -201,15 +203,17 @@ func (s *simulation) runToCompletion() (result Result) {
 	for _, n := range s.nodes {
 		s.startNode(n)
 	}
-	s.advanceBy(faultDuration)
-	s.endFaults()
-	s.waitForConvergence()
+	s.clock.Schedule(faultDuration, s.endFaults)
+	if s.isEarly {
+		s.advanceBy(s.drawDuration(drawElement(s, []time.Duration{5 * time.Second, faultDuration})))
+	} else {
+		s.waitForConvergence()
+	}
 	switch s.ending {
 	case endingNone:
 	case endingDisaster:
 		s.runDisaster()
-		// The second backup can lack the first recovery, or be of the branch that it abandoned.
-		if s.drawBool(0.3) && !s.hasSingleDisaster {
+		if s.drawBool(0.3+0.3*float64(s.result.LastResorts)) && !s.isSimple {
 			s.runDisaster()
 		}
 	case endingFork:
@@ -278,6 +282,12 @@ func (s *simulation) reportViolation(err error) {
 		s.logger.Error("violation", "error", err)
 		s.result.Violation = fmt.Errorf("at %v: %w", s.clock.Now(), err)
 	}
+}
+
+// abortRun is reportViolation for a caller that cannot continue.
+func (s *simulation) abortRun(err error) {
+	s.reportViolation(err)
+	panic(errViolation)
 }
 
 // drawDuration returns a uniform duration in [0, limit].

@@ -16,9 +16,9 @@ func TestSeedsKeepPromises(t *testing.T) {
 	var summary Summary
 	t.Cleanup(func() {
 		if summary.SeedCount == 12 && slices.Contains([]uint64{summary.Recoveries, summary.Attacks, summary.Signatures,
-			summary.Actions, summary.Disasters, summary.RescuedKeys, summary.Forks}, 0) {
+			summary.Actions, summary.Disasters, summary.Restores, summary.LyingWitnesses, summary.Forks}, 0) {
 			t.Errorf("the totals are %+v, expected recoveries, attacks, signatures, actions, disasters, "+
-				"rescued keys and forks", summary)
+				"restores, lying witnesses and forks", summary)
 		}
 	})
 	for seed := uint64(1); seed <= seedCount; seed++ {

@@ -36,6 +36,12 @@ func (s *Summary) AddResult(result Result) {
 	s.Actions += result.Actions
 	s.Retirements += result.Retirements
 	s.LyingReplicas += result.LyingReplicas
+	s.LyingWitnesses += result.LyingWitnesses
+	s.Outputs += result.Outputs
+	s.RepeatedDisasters += result.RepeatedDisasters
+	s.Refusals += result.Refusals
+	s.ForgedMarkers += result.ForgedMarkers
+	s.LastResorts += result.LastResorts
 	s.Disasters += result.Disasters
 	s.Restores += result.Restores
 	s.Returns += result.Returns

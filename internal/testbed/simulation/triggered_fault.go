@@ -3,8 +3,6 @@ package simulation
 import (
 	"slices"
 	"time"
-
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 )
 
 // triggers hold the faults that wait for an event, because a random time would rarely coincide with it.
@@ -13,7 +11,7 @@ type triggers struct {
 	// operator sends new evidence.
 	onAcknowledgement, onAccusation trigger
 	// onLeadership runs on each replica that starts to lead.
-	onLeadership func(*referee.Node)
+	onLeadership func(*process)
 }
 
 type trigger func(source *node)

@@ -1,0 +1,58 @@
+//go:build mutants
+
+package simulation
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+// mutantSeedCount is the number of seeds within which a mutant must fail. The unchanged source must pass them.
+const mutantSeedCount = "1000"
+
+func TestEachMutantFailsASeed(t *testing.T) {
+	for name, m := range mutants {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			simulate := exec.CommandContext(ctx, m.buildProgram(t), "simulate", m.flag, "--seeds", mutantSeedCount)
+			lines := bufio.NewScanner(protocoltest.Require(simulate.StderrPipe()))
+			if err := simulate.Start(); err != nil {
+				t.Fatal(err)
+			}
+			isDetected := lines.Scan() && strings.HasPrefix(lines.Text(), "violation: ")
+			cancel()
+			if err := simulate.Wait(); !isDetected {
+				t.Fatalf("%s seeds ended with error %v and output %q, expected a violation", mutantSeedCount, err, lines.Text())
+			}
+			t.Log(lines.Text())
+		})
+	}
+}
+
+// buildProgram returns the path of keyforge-testbed with the mutation.
+func (m mutant) buildProgram(t *testing.T) string {
+	directory := t.TempDir()
+	writeFile := func(name string, content []byte) string {
+		path := filepath.Join(directory, name)
+		protocoltest.Require(0, os.WriteFile(path, content, 0o600))
+		return path
+	}
+	path, content := m.applyToSource(t)
+	overlay := map[string]map[string]string{"Replace": {path: writeFile("mutant.go", []byte(content))}}
+	program := filepath.Join(directory, "keyforge-testbed")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay",
+		writeFile("overlay.json", protocoltest.Require(json.Marshal(overlay))), "-o", program,
+		"../../../cmd/keyforge-testbed").CombinedOutput(); err != nil {
+		t.Fatalf("the build failed with %v:\n%s", err, output)
+	}
+	return program
+}
