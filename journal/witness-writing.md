@@ -36,6 +36,10 @@ A replica hashes n/k times the plaintext, except with k = 1, where all pieces sh
 - **That only outputs needed changes.** A holder's query for its own share waited for the whole ledger. Once an absence was recorded and could not be witnessed, the remaining holders got no shares, exactly when they matter. Such reads now wait only for their own records, and so do key exports and lists.
 - **That the leader can tell absent witnesses from silent followers.** It sends no pieces, and after it encodes again it counts no acknowledgement. Followers now say that they await witnesses. That selects only the refusal's reason.
 
+## Round trips
+
+In virtual time with a 500 ms round trip, one signature took 2.5 s before and takes 3 s now: six round trips instead of five. The leader runs at most 256 signatures at once, so where distance bounds their rate, that falls by a sixth.
+
 ## A limit
 
 Two signatures are enough for a witness. So a compromised leader that gives one follower another entry can move the witnesses' heads to that branch, after which the other three certify nothing. Before, that follower withdrew and the others continued. Nothing acknowledged is lost, but it takes a recovery. A third signature would cost another round trip per key, and the leader could still divide the followers two against two.

@@ -27,6 +27,10 @@ The key still freezes if the tenant enrolls other keys after a recovery has lost
 
 These cases need a statement by the lost chain's recovery key, which requests and reshares carry to the holders.
 
+## Since witnessing
+
+Replicas approve a reshare only once the activation that it pins is certified, also for a repair. Only the last resort can then lose it, and `operator reset` drops the holders' pins with the lost ledger. That closes the open cases. The tests are `TestReshareWaitsForTheCertificationOfTheActivation` and `TestKeySignsAndRotatesAfterTheLastResortHasLostItsPin`; the section below names their predecessors.
+
 ## Test
 
 `TestKeySignsForOtherKeysAfterALostActivation`, `TestOpenReshareWaitsForTheRetentionOfTheActivation` and `TestEnrollmentDoesNotReplaceALostChainImplicitly` fail without the fixes. `TestKnownIssueLostPinFreezesRecordedKey` is the expected failure for the holders, and `TestKnownIssueLostPinStopsSignaturesAndThePoolRotation` for a cluster.

@@ -77,9 +77,9 @@ func (f *fixture) startSignature(body *record.SpendingRequest) *refereetest.Call
 }
 
 func (f *fixture) startSignatureAs(tenantKey signature.PublicKey, body *record.SpendingRequest) *refereetest.Call {
-	call := &refereetest.Call{GenerationCount: 1}
+	call, publicKey := &refereetest.Call{GenerationCount: 1}, f.publicKey
 	done := func(signed signingservice.Signature, err error) {
-		if call.IsFinished || err == nil && !ed25519.Verify(f.publicKey, signedMessage, signed.Value) {
+		if call.IsFinished || err == nil && !ed25519.Verify(publicKey, signedMessage, signed.Value) {
 			f.Error("the call finished twice, or with an invalid signature")
 		}
 		call.IsFinished, call.Err = true, err

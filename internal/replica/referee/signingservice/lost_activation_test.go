@@ -1,7 +1,6 @@
 package signingservice_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // startWithUnwitnessedActivation returns a backup that holds an unpinned key. No witness stores the later activation
@@ -55,8 +53,8 @@ func TestKeySignsForOtherKeysAfterALostActivation(t *testing.T) {
 	}
 }
 
-// Only the last resort loses a certified activation.
-func TestKnownIssueLostPinStopsSignaturesAndThePoolRotation(t *testing.T) {
+// Only the last resort loses a certified activation, and its reset of the operators drops their pins.
+func TestKeySignsAndRotatesAfterTheLastResortHasLostItsPin(t *testing.T) {
 	f, backup := startWithUnwitnessedActivation(t)
 	f.Intercept = nil
 	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute))
@@ -68,15 +66,10 @@ func TestKnownIssueLostPinStopsSignaturesAndThePoolRotation(t *testing.T) {
 	f.Loop.Advance(2 * time.Second)
 	f.WallClockOffset += protocol.DefaultEnrollmentDelay
 	f.Loop.Advance(2 * time.Second)
-	bug := knownissue.Bug{Name: "lost-pin-freezes-recorded-key"}
-	bug.ExpectFailure(t, func() error { return f.signWith(successor) })
+	f.RequireSuccess(f.signWith(successor))
 	f.RequireSuccess(f.SubmitAction(new(record.RotatePool)))
-	f.Loop.Advance(2 * time.Minute)
-	bug.ExpectFailure(t, func() error {
-		if f.GetKey(f.Leader, "vault").Session.Generation == 0 {
-			return errors.New("the rotation has not reshared the key")
-		}
-		return nil
+	f.WaitUntil("the rotation reshares the key", 2*time.Minute, func() bool {
+		return f.GetKey(f.Leader, "vault").Session.Generation > 0
 	})
 }
 
