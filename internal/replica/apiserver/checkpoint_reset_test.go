@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
@@ -78,21 +77,27 @@ func (s *restorableService) isCheckpointLocked() bool {
 func TestResetKeepsALargerCheckpointThatIsSavedMeanwhile(t *testing.T) {
 	for _, ignoresCheckpoint := range []bool{false, true} {
 		s := startRestorableService(t)
-		var concurrentSize atomic.Uint64
-		var hasLocked atomic.Bool
-		// Each response before the reset locks the file is outdated by a create.
+		var mutex sync.Mutex
+		createCount, hasLocked := 0, false
+		// Until the reset locks the file, a new key outdates each response. Only the first create saves its checkpoint: a
+		// later read may run beside the reset, whose lock the save would wait for.
 		resetting := s.openHookedProcess(t, ignoresCheckpoint, func() {
-			if hasLocked.Load() || s.isCheckpointLocked() {
-				hasLocked.Store(true)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if hasLocked = hasLocked || s.isCheckpointLocked(); hasLocked {
 				return
 			}
-			if err := s.runCreateCommand(t, fmt.Sprint("concurrent-", concurrentSize.Load())); err != nil {
+			if createCount++; createCount > 1 {
+				s.issueKeys(fmt.Sprint("concurrent-", createCount))
+			} else if err := s.runCreateCommand(t, "concurrent"); err != nil {
 				t.Error(err)
 			}
-			concurrentSize.Store(s.readSavedSize())
 		})
 		requireSuccess(t, errors.Join(resetting.ResetCheckpoint(), resetting.Close()))
-		if actual, expected := s.readSavedSize(), s.fixture.GetView().Size; concurrentSize.Load() == 0 || actual != expected {
+		if createCount < 2 || !hasLocked {
+			t.Fatalf("%d creates preceded the lock, which was seen: %t; expected at least 2 and true", createCount, hasLocked)
+		}
+		if actual, expected := s.readSavedSize(), s.fixture.GetView().Size; actual != expected {
 			t.Fatalf("with IgnoreCheckpoint %t the saved size is %d, expected %d", ignoresCheckpoint, actual, expected)
 		}
 	}
