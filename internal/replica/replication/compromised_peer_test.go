@@ -57,6 +57,7 @@ func (c *testCluster) drawMessage(receiver *Node) body {
 
 // One replica can fork the log, so this test checks each replica's records by themselves.
 func TestNoMessageStopsReplicaOrRemovesRecord(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestRestartsBesideDownReplicasNeedNoAdministrator(t *testing.T) {
+	t.Parallel()
 	for _, downCount := range []int{1, 2} {
 		for _, leaderIndex := range []int{0, 2, 4} {
 			for _, wipesDisks := range []bool{false, true} {

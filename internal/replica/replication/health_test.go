@@ -23,6 +23,7 @@ func (c *testCluster) modelLinks(getLink func(from, to ReplicaID) (delay time.Du
 }
 
 func TestImpairedLeaderHandsOverOnce(t *testing.T) {
+	t.Parallel()
 	degradeLink := func(delay time.Duration, lossRate float64) func(*testCluster, *testReplica) {
 		return func(c *testCluster, r *testReplica) {
 			c.modelLinks(func(from, _ ReplicaID) (time.Duration, float64) {
@@ -109,6 +110,7 @@ func TestLoadOfLeadingCausesOneHandover(t *testing.T) {
 }
 
 func TestThreeSitesSeeNoElection(t *testing.T) {
+	t.Parallel()
 	siteByID := [ReplicaCount + 1]int{1: 0, 2: 0, 3: 1, 4: 1, 5: 2}
 	roundTrips := [3][3]int{{1, 70, 200}, {70, 1, 140}, {200, 140, 1}}
 	for _, leader := range []ReplicaID{1, 5} {
@@ -143,6 +145,7 @@ func TestThreeSitesSeeNoElection(t *testing.T) {
 }
 
 func TestFailoverOnLANTakesUnder400Milliseconds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		c, ids := startCluster(t, seed, Limits{})
 		for _, r := range c.replicas {

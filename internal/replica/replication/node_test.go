@@ -36,6 +36,7 @@ func (c *testCluster) requireWaiting(id ReplicaID, expected string) {
 }
 
 func TestFailoverTakesAboutOneSecond(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name              string
 		roundTrip, limit  time.Duration
@@ -241,6 +242,7 @@ func TestTransferRespectsWindow(t *testing.T) {
 
 // TestCrashAtEveryWrite fails each write of a rejoin with state transfer in turn.
 func TestCrashAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	for name, getStore := range map[string]func(testDisk) *kvtest.Memory{
 		"log":   func(d testDisk) *kvtest.Memory { return d.log },
 		"state": func(d testDisk) *kvtest.Memory { return d.state },

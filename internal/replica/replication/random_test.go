@@ -139,6 +139,7 @@ func (s *faultSchedule) damageDisk(target *testReplica) {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -35,6 +35,7 @@ func (c *testCluster) commitLargeCommands(leader ReplicaID, count, size int) {
 }
 
 func TestRejoinOverSlowLinkReceivesItsBacklogAboutOnce(t *testing.T) {
+	t.Parallel()
 	const backlogBytes = 3_000_000
 	for _, source := range []string{"log", "state", "rebuild", "Raft"} {
 		for _, bytesPerSecond := range []int{375_000, 15_000} {
@@ -85,6 +86,7 @@ func TestRejoinOverSlowLinkReceivesItsBacklogAboutOnce(t *testing.T) {
 }
 
 func TestSourceThatNeverCompletesItsResponseIsReplaced(t *testing.T) {
+	t.Parallel()
 	c, ids := startCluster(t, 1, Limits{})
 	c.crashReplicas(ids[1])
 	c.commitCommands(ids[0], 5)
