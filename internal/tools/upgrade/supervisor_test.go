@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -21,18 +22,24 @@ func runSupervisor(t *testing.T, counts ...probeCounts) (events []string) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*probeInterval)
 		defer cancel()
+		var mutex sync.Mutex
+		recordEvent := func(event string) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			events = append(events, event)
+		}
 		recordRun := func(name string) func(context.Context) error {
 			return func(ctx context.Context) error {
-				events = append(events, "start "+name)
+				recordEvent("start " + name)
 				<-ctx.Done()
-				events = append(events, "stop "+name)
+				recordEvent("stop " + name)
 				return nil
 			}
 		}
 		s := &supervisor{logger: slog.New(slog.DiscardHandler),
 			runCurrent: recordRun("current"), runPrevious: recordRun("previous"),
 			storeSelection: func() error {
-				events = append(events, "store")
+				recordEvent("store")
 				return nil
 			},
 			probeReplicas: func(context.Context) (next probeCounts) {
