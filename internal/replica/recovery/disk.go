@@ -44,12 +44,18 @@ func findTrustedSize(disk replication.Storage, view *ledger.View, witnessed segm
 	if err != nil {
 		return 0, err
 	}
-	size := view.GetWitnessBaseSize()
+	size := uint64(1)
 	if isContained, err := containsBoundary(view, marker.Ledger); err != nil {
 		return 0, err
 	} else if isContained {
 		size = max(size, marker.CertifiedSize)
 	}
+	// The entries before a last resort may contradict acknowledged ones, so they count only together with its record.
+	baseSize := view.GetWitnessBaseSize()
+	if view.GetLatestLoss().Index == baseSize && witnessed.Size <= baseSize {
+		return size, nil
+	}
+	size = max(size, baseSize)
 	isContained, err := containsBoundary(view, witnessed)
 	if isContained {
 		size = max(size, witnessed.Size)

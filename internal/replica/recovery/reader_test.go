@@ -400,3 +400,27 @@ func TestRepeatedRecoveryCompletesAfterARestart(t *testing.T) {
 		})
 	}
 }
+
+// The last resort continues a disk whose last entry was never witnessed, and its own record is not witnessed either.
+func TestDiskOfAnUnwitnessedLastResortSuppliesNoUnwitnessedEntry(t *testing.T) {
+	c := startCluster(t)
+	c.Loop.Advance(time.Second)
+	witnessedSize, leader := c.Leader.GetView().Size, slices.Index(c.Replicas, c.Leader)
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.SegmentPiece](m) }
+	c.RequireSuccess(c.SubmitAction(&record.AddAuditor{Party: ledgertest.NewParty("unwitnessed")}))
+	for offset := range 3 {
+		c.ReplaceDisk((leader + 1 + offset) % protocol.RefereeCount)
+	}
+	c.RestartAllReplicas()
+	c.Loop.Advance(2 * time.Second)
+	c.AuthorizeRecovery(c.Replicas[leader].GetView().ComputeCheckpoint())
+	c.WaitForLeader()
+	c.Loop.Advance(time.Second)
+	c.RequireEqual("the index of the last resort", int(c.Replicas[leader].GetView().GetLatestLoss().Index),
+		int(witnessedSize)+1)
+	disk := c.DestroyReplicas()[leader]
+	c.Intercept = nil
+	marker, err := c.RestoreFromWitnesses(0, refereetest.RestoreSource{Disk: &disk}, c.SignFence())
+	c.requireMarker(marker, err)
+	c.RequireEqual("the restored size", int(marker.Ledger.Size), int(witnessedSize))
+}
