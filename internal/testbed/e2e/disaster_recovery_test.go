@@ -214,6 +214,7 @@ func TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants(t *testing.T)
 	lost := protocoltest.Require(runKeyforge[*client.Key](f.ctx, f.addProfile("key", "create", "lost")...))
 	knownKeys := f.saveOutput("key", "list", "--csv")
 	f.waitForStoredShares(2)
+	time.Sleep(6 * time.Second) // Operators sync their checkpoints within 5 s, and the test kills them.
 	operators := f.ListNodes(cluster.RoleOperator)
 	emptyStores := func(nodes []*cluster.Node) {
 		requireNoError(t, f.KillNodes(nodes))
