@@ -33,6 +33,8 @@ Each reason to stop is first a reason to wait, since a late witness can deny one
 
 The first lossless restore passed at once. Then three tests that destroy the disks within a second of the cluster's start were refused, with all 31 stores "new". Each store had asked for its first position before a leader existed, and repeated that only after a second. Virtual-time fixtures start with five idle seconds, and never saw it. A store now also asks whenever a piece arrives. Holding back acknowledgements until then would close the gap entirely, but deadlocks: the first position is a certified checkpoint.
 
+One recovery was rejected for good, because an `EraseEpoch` had been committed before its record. Erasures are proposed by a machine of every replica, so stopping the leader's machines had not stopped them. The one function that proposes now refuses everything but authority changes and the recovery while that is pending.
+
 A new administrator's profile could not sign a fence, because it learns of its own appointment from the replicas. `referee fence --authority` takes an operator's file.
 
 ## Not measured

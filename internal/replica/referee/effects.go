@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -58,7 +59,7 @@ func (n *Node) proposeCommand(proposal machine.Propose) {
 			proposal.Done(result.Index, result.Rejection)
 		})
 	}
-	if err := n.checkUpgrade(proposal.Command.Body); err != nil {
+	if err := cmp.Or(n.checkPendingRecovery(proposal.Command.Body), n.checkUpgrade(proposal.Command.Body)); err != nil {
 		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })
 	} else if err := n.replica.Propose(wire.Encode(proposal.Command), finishProposal); err != nil {
 		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })

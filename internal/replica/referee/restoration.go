@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/restorer"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
@@ -66,6 +67,17 @@ func (n *Node) checkRecovery(recovery replication.Recovery) error {
 		return nil
 	}
 	return n.replica.ValidateRecovery(recovery)
+}
+
+// checkPendingRecovery refuses every record after which the ledger would reject the pending recovery.
+func (n *Node) checkPendingRecovery(body record.Body) error {
+	if !n.restoration.isPending || record.GetRecovery(body) != nil {
+		return nil
+	}
+	if _, change := record.GetAuthorityChange(body); change != nil {
+		return nil
+	}
+	return refusal.ErrRecoveryPending
 }
 
 func (n *Node) isServing() bool {

@@ -99,3 +99,25 @@ func TestServingReplicasRefuseARepetitionThatALaggingOneAccepts(t *testing.T) {
 	f.AcceptLossAsTenant()
 	f.createKey("later")
 }
+
+// The backup makes an epoch erasable, which the leader would propose before the recovery if that takes a second.
+func TestNoOtherRecordPrecedesAPendingRecovery(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.commitAction(new(record.RotatePool))
+	f.Loop.Advance(15 * time.Second)
+	f.TakeBackup()
+	f.RestoreBackup(f.TakeBackup()) // It holds the record of the first backup.
+	size := f.Replicas[0].GetView().Size
+	// The ledger rejects this authorization, so the recovery stays pending under a leader.
+	rejected := refereetest.SignRecovery(f.Genesis.GetAuthority(), f.Replicas[0].GetView().ComputeCheckpoint(),
+		f.ReadWallClock())
+	rejected.Action.(*record.RecoverLedger).RetiredOperators = []string{"unknown"}
+	rejected.Approvals = ledgertest.SignAsQuorum(f.Genesis, rejected.ComputeDigest(f.Genesis.ClusterID))
+	for _, n := range f.Replicas {
+		f.RequireSuccess(n.Recover(rejected))
+	}
+	f.Loop.Advance(10 * time.Second)
+	f.RequireEqual("the ledger size while the recovery is pending", int(f.Replicas[0].GetView().Size), int(size))
+	f.AcceptLoss()
+	f.WaitUntil("epoch 1 is erased", 2*time.Minute, func() bool { return f.HasEpochs(2) })
+}
