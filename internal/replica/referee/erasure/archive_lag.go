@@ -21,7 +21,7 @@ type ArchiveReport struct {
 	Size uint64
 }
 
-// archiveMonitor reports the entries that no archive holds. Its state is in memory, because an archive repeats its report.
+// archiveMonitor reports the unarchived entries. Its state is in memory, because an archive repeats its report.
 type archiveMonitor struct {
 	*Context
 	startTime time.Duration
