@@ -5,32 +5,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
-
-// OffsetInput determines the offset that the referee adds to a new key.
-type OffsetInput struct {
-	Context Digest
-	// HeaderDigests concatenates the digests of the qualified dealers' headers.
-	HeaderDigests []byte
-}
-
-// Transcode implements wire.Value.
-func (i *OffsetInput) Transcode(c *wire.Codec) {
-	c.Fixed(i.Context[:])
-	c.Bytes(&i.HeaderDigests, MaxCommitteeSize*len(Digest{}))
-}
-
-// NewOffsetInput returns the input for the qualified dealers' headers.
-func (s *Session) NewOffsetInput(headers []Header) *OffsetInput {
-	return &OffsetInput{Context: s.Context, HeaderDigests: s.concatenateHeaderDigests(headers)}
-}
-
-// ComputeDigest returns the input of the referee's VRF.
-func (i *OffsetInput) ComputeDigest() []byte {
-	digest := ComputeDigest("offset", i.Context[:], i.HeaderDigests)
-	return digest[:]
-}
 
 // DeriveOffset returns the offset that proof determines in the session with context. It does not verify proof.
 func DeriveOffset(g group.Group, context Digest, proof signature.VRFProof) (group.Scalar, error) {

@@ -65,7 +65,8 @@ func (s *Session) ListPublicCommitments(record *KeyRecord) ([]wire.Hex, error) {
 }
 
 func (s *Session) computeOffsetInput(headers []Header) []byte {
-	return s.NewOffsetInput(headers).ComputeDigest()
+	digest := ComputeDigest("offset", s.Context[:], s.concatenateHeaderDigests(headers))
+	return digest[:]
 }
 
 // DeriveOffset returns the scalar that the record adds to the joint constant term and to every share.
