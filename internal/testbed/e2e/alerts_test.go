@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
@@ -75,10 +76,21 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	removeDelay()
 	p.waitUntilClear()
 	// The pool has no spare operator, so repair cannot restore the margin.
-	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysBelowMargin",
-		"KeyforgeWitnessMarginLow")
+	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysBelowMargin")
 	checkOutage(operators[:11], nil, "KeyforgeKeysBelowThreshold", "KeyforgeKeysCannotSign", "KeyforgeCannotIssue",
 		"KeyforgeTooFewWitnesses")
+
+	// Lost operators leave the witness set, but those whose stores fail keep their seats.
+	for _, node := range operators[:6] {
+		directory := config.GetDefaultWitnessDirectory(node.DataDirectory)
+		requireNoError(t, errors.Join(os.Rename(directory, directory+".moved"), os.WriteFile(directory, nil, 0o600)))
+	}
+	p.waitUntilFiring(requestKeys, "KeyforgeWitnessMarginLow")
+	for _, node := range operators[:6] {
+		directory := config.GetDefaultWitnessDirectory(node.DataDirectory)
+		requireNoError(t, errors.Join(os.Remove(directory), os.Rename(directory+".moved", directory)))
+	}
+	p.waitUntilClear()
 
 	// Sessions open before the leader notices that these members are paused.
 	var resumeFunctions []func() error
@@ -139,11 +151,11 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	p.waitForQuery(`ALERTS{alertstate="firing", remedy=~".*referee backup.*"}`, nil)
 	p.waitUntilFiring(nil, "KeyforgeProblemPersists")
 	// The archive has recorded no backup, so a restore would need the entries that these witnesses lose.
-	requireNoError(t, c.KillNodes(operators[1:12]))
-	for _, node := range operators[1:12] {
+	requireNoError(t, c.KillNodes(operators[1:13]))
+	for _, node := range operators[1:13] {
 		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
 	}
-	requireNoError(t, c.RestartNodes(operators[1:12]))
+	requireNoError(t, c.RestartNodes(operators[1:13]))
 	p.waitUntilFiring(nil, "KeyforgeBackupNotCovered")
 	killArchive()
 	p.waitUntilFiring(requestKeys, "KeyforgeArchiveBehind")
