@@ -37,6 +37,8 @@ One recovery was rejected for good, because an `EraseEpoch` had been committed b
 
 A new administrator's profile could not sign a fence, because it learns of its own appointment from the replicas. `referee fence --authority` takes an operator's file.
 
-## Not measured
+## Measured
 
-The duration and memory of a restore from full stores. The index takes 24 bytes per witness and segment, so about 2 GB for 63 witnesses and six days at 4,000 keys an hour (computed).
+On one busy 32-core machine with 31 operators, 3,000 keys and no backup, two restores took 2.8 s and 2.9 s, and `recover` 2.5 s. That is one run. Each store held 27 MB.
+
+A restore from full stores is not measured. The index takes 24 bytes per witness and segment, so about 2 GB for 63 witnesses and six days at 4,000 keys an hour (computed).
