@@ -152,7 +152,9 @@ func FuzzEvidenceNeverConvictsAnHonestOperator(f *testing.F) {
 }
 
 func FuzzParseGenesis(f *testing.F) {
-	f.Add(protocoltest.Require(json.Marshal(protocoltest.NewCluster(4, 4, 3).Genesis)))
+	seed := protocoltest.EncodeGenesis(protocoltest.NewCluster(4, 4, 3).Genesis)
+	protocoltest.Require(protocol.ParseGenesis(seed))
+	f.Add(seed)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		genesis, err := protocol.ParseGenesis(input)
 		if err != nil {
