@@ -11,8 +11,6 @@ type Reporter interface {
 // Bug is an open bug.
 type Bug struct {
 	Name string
-	// NeedsRace is set if a correct attempt can miss the bug.
-	NeedsRace bool
 }
 
 // ExpectFailure runs attempt, which returns the violation that it has observed, or nil. It fails the test once the bug
@@ -27,12 +25,9 @@ func (b Bug) ExpectFailure(t Reporter, attempt func() (violation error)) {
 	}()
 	violation := attempt()
 	hasReturned = true
-	switch {
-	case violation != nil:
+	if violation != nil {
 		t.Logf("known issue %s: %v", b.Name, violation)
-	case b.NeedsRace:
-		t.Logf("known issue %s needs a race, which did not occur", b.Name)
-	default:
+	} else {
 		t.Errorf("known issue %s did not occur; if it is fixed, make this a normal test and update the README", b.Name)
 	}
 }

@@ -16,22 +16,20 @@ type recorder struct {
 
 func (r *recorder) Errorf(string, ...any) { r.hasFailed = true }
 
-func TestExpectedFailurePassesOnlyIfTheBugOccursOrNeedsARace(t *testing.T) {
+func TestExpectedFailurePassesOnlyIfTheBugOccurs(t *testing.T) {
 	showBug, missBug := func() error { return errors.New("violation") }, func() error { return nil }
 	skipTest := func() error { runtime.Goexit(); return nil }
 	for name, test := range map[string]struct {
-		attempt                   func() error
-		needsRace, expectsFailure bool
+		attempt        func() error
+		expectsFailure bool
 	}{
-		"shown":        {attempt: showBug},
-		"fixed":        {attempt: missBug, expectsFailure: true},
-		"missed race":  {attempt: missBug, needsRace: true},
-		"skipped":      {attempt: skipTest, expectsFailure: true},
-		"skipped race": {attempt: skipTest, needsRace: true, expectsFailure: true},
+		"shown":   {attempt: showBug},
+		"fixed":   {attempt: missBug, expectsFailure: true},
+		"skipped": {attempt: skipTest, expectsFailure: true},
 	} {
 		reporter := &recorder{T: t}
 		var group sync.WaitGroup
-		group.Go(func() { knownissue.Bug{Name: name, NeedsRace: test.needsRace}.ExpectFailure(reporter, test.attempt) })
+		group.Go(func() { knownissue.Bug{Name: name}.ExpectFailure(reporter, test.attempt) })
 		group.Wait()
 		if reporter.hasFailed != test.expectsFailure {
 			t.Errorf("%s: the failure is %t, expected %t", name, reporter.hasFailed, test.expectsFailure)
