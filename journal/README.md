@@ -57,6 +57,10 @@ Each file records one design decision: the problem, the options with their figur
 |---|---|---|
 | [state-machines](state-machines.md) | The referee's structure | |
 | [version-selection](version-selection.md) | Replicas that lack a selected version | |
+| [witness-model](witness-model.md) | A model of the witness protocol | |
+| [witness-store](witness-store.md) | What an operator stores as a witness | |
+| [witness-writing](witness-writing.md) | Writing segments, and what waits for them | |
+| [restore-from-witnesses](restore-from-witnesses.md) | Restoring the ledger from the witnesses | |
 | [ledger-split](ledger-split.md) | The ledger's packages, and its table of rules | |
 | [recovery-records](recovery-records.md) | The witness set, the two kinds of recovery, and suspended tenants | |
 | [rejoin](rejoin.md) | Old and empty disks | |
@@ -142,6 +146,7 @@ Each file records one design decision: the problem, the options with their figur
 | [slow-disk-fault](slow-disk-fault.md) | Injecting slow syncs | |
 | [worst-delay](worst-delay.md) | The slowest collusion | |
 | [lying-replica](lying-replica.md) | A replica as adversary | |
+| [faster-ci](faster-ci.md) | Cluster slots, parallel stages, and checks that could not fail | |
 | [guard-mutation](guard-mutation.md) | Mutation testing | |
 | [replaced-tests](replaced-tests.md) | Replaced tests compared with their originals | |
 | [unreproduced-leads](unreproduced-leads.md) | Suspected faults that did not reproduce | |
