@@ -137,9 +137,10 @@ func (m *epochManager) requestRotation() (uint32, error) {
 	if err := checkMembership(m.registration.Membership); err != nil {
 		return 0, err
 	}
-	m.requestedEpoch = m.registration.Epoch + 1
-	if !m.hasNewSecret { // An unregistered secret may be old, as after a recovery.
-		m.requestedEpoch = m.getLatestEpoch() + 1
+	m.requestedEpoch = m.getLatestEpoch()
+	// An unregistered secret that this process has not created may be old, as after a recovery.
+	if !m.hasNewSecret || m.requestedEpoch == m.registration.Epoch {
+		m.requestedEpoch++
 	}
 	m.reconcileEpochs()
 	return m.requestedEpoch, nil

@@ -21,6 +21,8 @@ type erasureState struct {
 	sweptEpoch uint32
 	// isReviewing is set while reviewUnrecorded runs.
 	isReviewing bool
+	// hasReviewedReplay is set once reviewAfterReplay has started its review.
+	hasReviewedReplay bool
 }
 
 func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {

@@ -349,6 +349,7 @@ func (s *outcomeStream) commitBatch(
 	s.audit.sendRequestIfDue()
 	s.rewindForRestoredEpochs()
 	n.startRecovery()
+	n.reviewAfterReplay()
 	if len(n.epochs.listErasableEpochs()) > 0 {
 		n.epochs.reconcileEpochs()
 	}

@@ -22,6 +22,15 @@ func (n *Node) reviewUnrecorded() {
 	n.reviewKeys(publicKeys)
 }
 
+// reviewAfterReplay starts a review when the outcome stream first catches up after a last resort or a restart. The
+// replay itself drops no unrecorded share, although the ledger may have reshared the key since the recovery.
+func (n *Node) reviewAfterReplay() {
+	if n.stream.isCaughtUp && !n.erasure.hasReviewedReplay {
+		n.erasure.hasReviewedReplay = true
+		n.reviewUnrecorded()
+	}
+}
+
 // reviewBeforeLastErasure starts a review if the operator has left the pool, and every stored epoch is certified as
 // erasable. Unrecorded shares then block the last erasure, so the review that follows an erasure would never run.
 func (n *Node) reviewBeforeLastErasure() {

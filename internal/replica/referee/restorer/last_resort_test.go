@@ -3,6 +3,7 @@ package restorer_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -168,4 +170,89 @@ func TestLeaderRecordsNoForgedLink(t *testing.T) {
 	f.Loop.Advance(time.Second)
 	f.RequireEqual("the receipt count", len(refereetest.ListSent[*message.LinkReceipt](f.Cluster)), 1)
 	f.RequireSuccess(f.checkActiveKey("kept"))
+}
+
+func TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup := f.TakeBackup()
+	for range 4 { // The records that follow the last resort take these ledger indices.
+		f.TakeBackup()
+	}
+	// The exemption of a superseded generation needs no retirement.
+	createSupersededKey := func(vaultID string) (issueIndex uint64) {
+		f.createKey(vaultID)
+		issueIndex = f.GetKey(f.Leader, vaultID).Session.CloseIndex
+		f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, vaultID, 0), 10*time.Second))
+		return issueIndex
+	}
+	index := createSupersededKey("lost")
+	exemption := ledgertest.NewExemption(f.Leader.GetView(), index)
+	f.commitAction(exemption)
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.RequireEqual("the ledger index of the other key", int(createSupersededKey("other")), int(index))
+	for _, action := range []record.Action{exemption, &record.ExemptKeys{IssueIndices: []uint64{index}}} {
+		f.requireRejection(ledgertest.SignCurrentAction(f.Genesis.GetAuthority(), action), state.ErrInvalid)
+	}
+	f.commitAction(ledgertest.NewExemption(f.Leader.GetView(), index))
+}
+
+func TestExemptionCoversOnlyTheKeysOfItsCheckpoint(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	earlier := f.Leader.GetView()
+	f.createKey("vault")
+	exemption := ledgertest.NewExemption(earlier, f.GetKey(f.Leader, "vault").Session.CloseIndex)
+	f.requireRejection(ledgertest.SignCurrentAction(f.Genesis.GetAuthority(), exemption), state.ErrUnknownTarget)
+}
+
+func TestSuspensionOfALostVaultOutlastsRestartsAndRecursAtEachLastResort(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.createKey("restored")
+	backup := f.TakeBackup()
+	f.createKey("lost")
+	for range 2 {
+		f.RestoreBackup(backup)
+		f.AcceptLossAsAdministrators()
+		f.RestartAllReplicas()
+		f.WaitForLeader()
+		f.Loop.Advance(10 * time.Second)
+		for index, n := range f.Replicas {
+			err := f.WaitForCall(f.StartCreate(n, "lost"), 10*time.Second)
+			if err == nil || !strings.Contains(err.Error(), "keyforge key reconcile") {
+				t.Fatalf("a create for the lost vault at replica %d yields %v, expected the suspension", index, err)
+			}
+		}
+		f.createKey("restored")
+		f.AcceptLossAsTenant()
+		f.createKey("lost")
+	}
+}
+
+func TestStatusNamesTheOperatorsThatAwaitAReset(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup := f.TakeBackup()
+	f.createKey("lost")
+	f.RestoreBackup(backup)
+	f.authorizeRecovery(f.Genesis.GetAuthority(), f.Replicas...)
+	f.WaitForLeader()
+	f.Loop.Advance(3 * message.ForkNoticeInterval)
+	findProblem := func() *status.Problem {
+		for _, problem := range f.Leader.GetStatus().Problems {
+			if strings.Contains(problem.Description, "4 operators have stopped at a fork of the ledger or at lost entries: ") {
+				return &problem
+			}
+		}
+		return nil
+	}
+	if problem := findProblem(); problem == nil || problem.Severity != status.Blocking ||
+		!strings.Contains(problem.Description, f.Genesis.Operators[0].Name) {
+		t.Fatalf("the problems are %+v, expected a blocking one that names the halted operators",
+			f.Leader.GetStatus().Problems)
+	}
+	f.ResetOperators()
+	if problem := findProblem(); problem != nil {
+		t.Fatalf("the problem remains after the resets: %+v", problem)
+	}
+	f.AcceptLossAsTenant()
+	f.createKey("later")
 }
