@@ -103,7 +103,8 @@ func TestOnlyCurrentAdministratorsReachTheRecoveryCheck(t *testing.T) {
 	s := startVersion3Service(t)
 	s.fixture.CommitAction(ledgertest.NewAdministratorChange(s.fixture.GetView().GetAuthority(), "dana", "erin"))
 	for name, expected := range map[string]string{
-		"administrator-2": "is not that of a tenant or an administrator", "dana": "authorization: ",
+		"administrator-2": "is not that of a tenant or an administrator",
+		"dana":            "0 signatures, expected at least 2",
 	} {
 		request := &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(&record.SignedAction{
 			Action: &record.RecoverLedger{RestartTerm: 1, Size: 1}, Expiry: 1 << 45})}

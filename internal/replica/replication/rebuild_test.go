@@ -198,3 +198,17 @@ func TestDiskWithLostHistoryIsKept(t *testing.T) {
 		t.Fatalf("the replica changed its state or stopped: %v", r.failure)
 	}
 }
+
+func TestPowerLossDuringARecoveryKeepsTheSurvivingDisk(t *testing.T) {
+	for seed := range uint64(100) {
+		c, ids := startCluster(t, seed, smallLimits)
+		c.keepOneDisk(ids)
+		c.acceptLoss(1000)
+		c.clock.Advance(c.drawDuration(10 * time.Millisecond))
+		c.crashReplicas(ids...)
+		c.startReplicas(ids...)
+		c.requireWaiting(ids[1], "of 5")
+		c.acceptLoss(2000)
+		c.waitForConvergence(ids...)
+	}
+}

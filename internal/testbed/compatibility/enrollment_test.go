@@ -76,3 +76,40 @@ func TestCommandsWorkWhileTheFirstRecoveryKeyIsPending(t *testing.T) {
 	f.requireRefusal("no recovery key yet", append(closeArguments, replacedSpendingKeyName)...)
 	f.requireText("closing", append(closeArguments, "recovery.pem")...)
 }
+
+func TestTenantWithoutARecoveryKeyApprovesEachNewCertificate(t *testing.T) {
+	f := startWithLongDelays(t)
+	f.requireOutput("credentials", "create", "second", "--dir", "clients")
+	f.requireOutput("credentials", "create", "third", "--dir", "clients")
+	first, second, third := tenantProfileName, f.writeTenantProfile("second"), f.writeTenantProfile("third")
+	listApprovalArguments := func(certificate, spendingKey, profile string) []string {
+		return []string{"spending-key", "approve-certificate", "clients/" + certificate + ".key", "--spending-key",
+			spendingKey, "--profile", profile}
+	}
+	listSigningArguments := func(profile string) []string {
+		return append(listSignArguments(client.Key{VaultID: "rotated"}, tenantSpendingKeyName), "--profile", profile)
+	}
+	listEvents := func() string {
+		return string(f.requireOutput("signature", "list", "--enrollments", "--profile", first))
+	}
+
+	// An approval needs the spending key, admits no certificate, and is recorded once.
+	f.requireRefusal("is not the current", listApprovalArguments("second", "recovery.pem", first)...)
+	f.requireText("approved", listApprovalArguments("second", tenantSpendingKeyName, first)...)
+	events := listEvents()
+	f.requireText("approved", listApprovalArguments("second", tenantSpendingKeyName, first)...)
+	if repeated := listEvents(); repeated != events {
+		t.Errorf("a repeated approval changed the audit log from\n%s\nto\n%s", events, repeated)
+	}
+	f.requireRefusal("certificate", listSigningArguments(second)...)
+	f.requireOutput(listSigningArguments(first)...)
+	f.requireOutput("admin", "add-tenant", "tenant-1", "clients/second.crt", "--rotate")
+	f.requireOutput(listSigningArguments(second)...)
+	f.requireOutput("admin", "revoke-tenant", "tenant-1", "--certificate", "clients/tenant-1.crt")
+
+	// A certificate without an approval suspends signing.
+	f.requireOutput("admin", "add-tenant", "tenant-1", "clients/third.crt", "--rotate")
+	f.requireRefusal("new certificate", listSigningArguments(second)...)
+	f.requireOutput(listApprovalArguments("third", tenantSpendingKeyName, second)...)
+	f.requireOutput(listSigningArguments(third)...)
+}

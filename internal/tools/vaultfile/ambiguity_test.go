@@ -76,6 +76,9 @@ func TestRowsThatAreAllShiftedAlikeAreRefusedByDefault(t *testing.T) {
 // Only the header tells a title from a vault ID of the same shape.
 func TestTitleThatIsShapedLikeTheVaultIDsIsRefusedAboveAHeader(t *testing.T) {
 	requireRefusedLine(t, "onboarding\nvault_id\nalpha\nbeta\n", 1)
+	if vaults, err := Parse([]byte("onboarding\nalpha\nbeta\n"), testOptions); err != nil || len(vaults) != 3 {
+		t.Errorf("a list without a header has %d vaults and error %v, expected 3 as docs/cli.md says", len(vaults), err)
+	}
 }
 
 func requireRefusedLine(t *testing.T, content string, expectedLine int) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -14,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 func TestEnrollmentAfterTheFirstKeyTakesSevenDays(t *testing.T) {
@@ -61,7 +63,48 @@ func (f *fixture) requireGrantedExport(publicKey []byte, grant *protocol.Grant, 
 }
 
 func TestExportNeedsTheAuthorizationOfAnEnrolledTenant(t *testing.T) {
-	startEnrolledCluster(t, refereetest.Options{}).checkExportAuthorization()
+	t.Run("with a recovery key", func(t *testing.T) {
+		startEnrolledCluster(t, refereetest.Options{}).checkExportAuthorization()
+	})
+	t.Run("without a recovery key", func(t *testing.T) { startWithoutRecoveryKey(t).checkExportAuthorization() })
+}
+
+// startWithoutRecoveryKey upgrades a cluster whose first tenant has enrolled at protocol version 3.
+func startWithoutRecoveryKey(t *testing.T) *fixture {
+	f := &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version3,
+		Settings: machine.Settings{EnrollmentDelay: time.Second}})}
+	tenant := f.Genesis.Tenants[0].Name
+	enroll := ledgertest.NewEnroll(f.Leader.GetView(), tenant, protocoltest.NewKey(tenant).GetSigner(), credential, nil)
+	command := state.NewCommand(f.ReadWallClock(), enroll)
+	f.RequireSuccess(f.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
+	f.RequireSuccess(f.SubmitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}))
+	f.Loop.Advance(5 * time.Second)
+	if enrollment := protocoltest.Require(f.Leader.GetView().GetEnrollment(tenant)); enrollment.Active == nil ||
+		enrollment.Chain != nil {
+		t.Fatalf("the enrollment is %+v, expected an active key and no chain", enrollment)
+	}
+	f.createVault()
+	return f
+}
+
+func TestReplacingTheCredentialRevokesItsExportAuthorization(t *testing.T) {
+	f := startWithoutRecoveryKey(t)
+	f.submitRecord(f.newRequest(protocol.PurposeExport))
+	f.Intercept = func(m *refereetest.Message) { // One replica's early refusal does not prevent the export.
+		if response, isResponse := m.Content.(*message.ExportResponse); isResponse && m.From == f.Genesis.Referees[0].Key {
+			response.Request = nil
+		} else if isResponse {
+			m.Delay = 100 * time.Millisecond
+		}
+	}
+	f.requireExport(f.publicKey, "")
+	tenant := f.Genesis.Tenants[0].Name
+	f.submitRecord(ledgertest.NewEnroll(f.Leader.GetView(), tenant, protocoltest.NewKey(tenant).GetSigner(), successor,
+		credential))
+	f.WaitUntil("the successor is active", 5*time.Second, func() bool {
+		return protocoltest.Require(f.Leader.GetView().GetEnrollment(tenant)).Pending == nil
+	})
+	f.requireExport(f.publicKey, "the ledger has no authorization")
 }
 
 func (f *fixture) checkExportAuthorization() {

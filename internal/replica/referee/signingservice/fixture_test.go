@@ -63,8 +63,8 @@ func (f *fixture) newRequest(purpose protocol.Purpose) *record.SpendingRequest {
 		MessageDigest: protocol.ComputeMessageDigest(protocol.Digest{}, signedMessage),
 		Expiry:        uint64(f.ReadWallClock().Add(time.Minute).UnixMilli())}
 	rand.Read(authorization.RequestID[:])
-	signer := credential
-	if purpose == protocol.PurposeExport {
+	signer, enrollment := credential, protocoltest.Require(f.Leader.GetView().GetEnrollment(f.Genesis.Tenants[0].Name))
+	if purpose == protocol.PurposeExport && enrollment.Chain != nil {
 		signer = f.getRecoveryKey()
 	}
 	return protocoltest.Require(f.Leader.GetView().PlanSpendingRequest(f.Genesis.Tenants[0].Name,

@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// stubReplica counts the recoveries that it starts.
+type stubReplica struct {
+	keyforgev1.UnimplementedKeyforgeServiceHandler
+	status          *keyforgev1.GetStatusResponse
+	refusesRecovery atomic.Bool
+	recoveryCount   atomic.Int64
+}
+
+func (r *stubReplica) GetStatus(context.Context, *keyforgev1.GetStatusRequest) (*keyforgev1.GetStatusResponse, error) {
+	return r.status, nil
+}
+
+func (r *stubReplica) ValidateRecovery(
+	context.Context, *keyforgev1.ValidateRecoveryRequest,
+) (*keyforgev1.ValidateRecoveryResponse, error) {
+	if r.refusesRecovery.Load() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("it has another ledger"))
+	}
+	return new(keyforgev1.ValidateRecoveryResponse), nil
+}
+
+func (r *stubReplica) RecoverReplica(
+	ctx context.Context, _ *keyforgev1.RecoverReplicaRequest,
+) (*keyforgev1.RecoverReplicaResponse, error) {
+	if _, err := r.ValidateRecovery(ctx, nil); err != nil {
+		return nil, err
+	}
+	r.recoveryCount.Add(1)
+	return new(keyforgev1.RecoverReplicaResponse), nil
+}
+
+// startStubReplicas returns an administrator's invocation, whose replicas serve a ledger of restartTerm.
+func startStubReplicas(t *testing.T, restartTerm uint64, hasAcceptedLoss bool) (*clientInvocation, []*stubReplica) {
+	genesis := protocoltest.NewCluster(4, 4, 3).Genesis
+	credentials := protocoltest.Require(identity.NewClientCredentials("administrator",
+		protocoltest.NewKey(genesis.Administrators[0].Name)))
+	settings := client.Config{Genesis: protocoltest.EncodeGenesis(genesis),
+		Certificate: client.NewCertificate(credentials.Certificate)}
+	var replicas []*stubReplica
+	for _, party := range genesis.Referees {
+		replica := &stubReplica{status: &keyforgev1.GetStatusResponse{Replica: party.Name, Leader: genesis.Referees[0].Name,
+			Serving: true, RestartTerm: restartTerm, RecoveryAcceptedLoss: hasAcceptedLoss}}
+		_, handler := keyforgev1.NewKeyforgeServiceHandler(replica)
+		server := httptest.NewUnstartedServer(handler)
+		server.Listener = tls.NewListener(server.Listener,
+			protocoltest.Require(identity.New(protocoltest.NewKey(party.Name))).NewServerConfig())
+		server.Start()
+		t.Cleanup(server.Close)
+		replicas, settings.Endpoints = append(replicas, replica), append(settings.Endpoints, server.Listener.Addr().String())
+	}
+	connection := protocoltest.Require(client.New(settings))
+	t.Cleanup(func() { _ = connection.Close() })
+	return &clientInvocation{client: connection, settings: settings, stdout: io.Discard, stderr: io.Discard,
+		clientFlags: &clientFlags{timeout: time.Hour}}, replicas
+}
+
+func TestRecoveryThatOneReplicaRefusesStartsOnNone(t *testing.T) {
+	call, replicas := startStubReplicas(t, 0, false)
+	statuses := protocoltest.Require(probeAllReplicas(t.Context(), call))
+	signed, last := &record.SignedAction{Action: new(record.RecoverLedger)}, replicas[protocol.RefereeCount-1]
+	requireRecoveryCounts := func(expected int64) {
+		t.Helper()
+		for _, replica := range replicas {
+			if count := replica.recoveryCount.Load(); count != expected {
+				t.Errorf("%s has started %d recoveries, expected %d", replica.status.GetReplica(), count, expected)
+			}
+		}
+	}
+	last.refusesRecovery.Store(true)
+	if err := sendRecovery(t.Context(), call, signed, statuses); err == nil ||
+		!strings.Contains(err.Error(), "the recovery was not started: "+last.status.GetReplica()) {
+		t.Errorf("the error is %v, expected the refusal of the last replica", err)
+	}
+	requireRecoveryCounts(0)
+	last.refusesRecovery.Store(false)
+	if err := sendRecovery(t.Context(), call, signed, statuses); err != nil {
+		t.Error(err)
+	}
+	requireRecoveryCounts(1)
+}
+
+func TestRecoveryFailsIfTheReplicasRejoinWithoutIt(t *testing.T) {
+	const restartTerm = 1000
+	call, _ := startStubReplicas(t, restartTerm, false)
+	if err := waitForRecovery(t.Context(), call, &record.RecoverLedger{RestartTerm: restartTerm}); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*recoveryPollInterval)
+	defer cancel()
+	if err := waitForRecovery(ctx, call, &record.RecoverLedger{RestartTerm: restartTerm + 1}); err == nil ||
+		!strings.Contains(err.Error(), "do not serve yet") {
+		t.Errorf("the error is %v, expected that the replicas do not serve the later term", err)
+	}
+}
+
+func TestOnlyARepeatedLastResortSucceedsOnAServingReferee(t *testing.T) {
+	for name, test := range map[string]struct {
+		recoveryAge                   time.Duration
+		source                        string
+		hasAcceptedLoss, isRepetition bool
+	}{
+		"repetition":            {time.Minute, "", true, true},
+		"recovery without loss": {time.Minute, "", false, false},
+		"expired last resort":   {recoveryValidity + time.Minute, "", true, false},
+		"named source":          {time.Minute, "referee-2", true, false},
+	} {
+		call, _ := startStubReplicas(t, uint64(time.Now().Add(-test.recoveryAge).Unix()), test.hasAcceptedLoss)
+		flags := &recoverFlags{Request: recovery.Request{AcceptsLoss: true, Source: test.source}}
+		isRunning, err := reportRunningReferee(t.Context(), call, flags,
+			protocoltest.Require(probeAllReplicas(t.Context(), call)))
+		if !isRunning || (err == nil) != test.isRepetition ||
+			err != nil && !strings.Contains(err.Error(), "has changed nothing") {
+			t.Errorf("%s: isRunning is %t with error %v, expected success: %t", name, isRunning, err, test.isRepetition)
+		}
+	}
+}
