@@ -187,7 +187,8 @@ func (c *Client) submitClosingRequest(
 		if status, err = getStatus(ctx, key.VaultID); err != nil || isChanged(status) {
 			return status, err
 		}
-		return nil, cmp.Or(submitErr, newVerificationError("a replica confirmed the request, but vault %q is %s; check "+
-			"this machine's clock, and whether another client changes the vault", key.VaultID, status.GetState()))
+		return nil, cmp.Or(submitErr, newVerificationError("a replica confirmed the request, but vault %q is %s; repeat "+
+			"it if a disaster recovery has just canceled it, or else check this machine's clock, and whether another client "+
+			"changes the vault", key.VaultID, status.GetState()))
 	})
 }

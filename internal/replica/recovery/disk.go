@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -13,13 +14,12 @@ import (
 
 // CopyDisk adds the entries of a stopped replica's disk to rebuilder, as far as they are known to be witnessed. Later
 // ones may belong to a branch that nobody has acknowledged. witnessed is the boundary that the replica has stored.
-// diskSize is the number of all entries on the disk.
 func CopyDisk(
 	ctx context.Context, disk replication.Storage, witnessed segment.Boundary, rebuilder *ledger.Rebuilder,
-) (diskSize uint64, _ error) {
+) error {
 	loaded, err := ledger.Load(disk.State, rebuilder.GetView().Genesis)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	view := loaded.GetView()
 	endSize, err := findTrustedSize(disk, view, witnessed)
@@ -29,13 +29,27 @@ func CopyDisk(
 			break
 		}
 		if len(copied.Entries) == 0 {
-			return 0, fmt.Errorf("the disk lacks ledger index %d", size)
+			return fmt.Errorf("the disk lacks ledger index %d", size)
 		}
 		if err = rebuilder.AddSegment(copied); err == nil {
 			err = ctx.Err()
 		}
 	}
-	return view.Size, err
+	return err
+}
+
+// FindKeptSize follows a refused restore of rebuilt. It returns the size of the ledger on disk if the last resort
+// should continue from that, because it has a later term, or the same term and at least as many entries, or else 0.
+func FindKeptSize(disk replication.Storage, rebuilt *ledger.View) (uint64, error) {
+	loaded, err := ledger.Load(disk.State, rebuilt.Genesis)
+	if err != nil {
+		return 0, err
+	}
+	view := loaded.GetView()
+	if cmp.Or(cmp.Compare(view.GetTerm(), rebuilt.GetTerm()), cmp.Compare(view.Size, rebuilt.Size)) < 0 {
+		return 0, nil
+	}
+	return view.Size, nil
 }
 
 // findTrustedSize returns the largest prefix of view that the replica or an earlier restore has found to be witnessed.

@@ -22,6 +22,8 @@ type witness struct {
 	// problem says why the witness counts as absent although it has responded. isRejected is set if that is final.
 	problem    string
 	isRejected bool
+	// hasPassedFence is set if it has reported a later term than the fence's, or a segment of that term.
+	hasPassedFence bool
 
 	// isMember is set from memberTime, when the ledger first reached a set with the witness.
 	isMember                 bool
@@ -115,12 +117,27 @@ func (r *Reader) handleFenceResponse(w *witness, response *message.FenceResponse
 
 // checkTerm rejects a witness that has passed the fence. Its claim is unsigned, and so fails no restore by itself.
 func (r *Reader) checkTerm(w *witness, state *message.WitnessState) bool {
-	if state.Term > r.term {
+	switch {
+	case state.Term > r.term:
 		w.rejectListing("have a later fence, of term %d", state.Term)
-	} else if state.Term == r.term && state.Head.Size > 0 {
+	case state.Term == r.term && state.Head.Size > 0:
 		w.rejectListing("store segments of the fence's term, so it was already used")
+	default:
+		return true
 	}
-	return !w.isRejected
+	w.hasPassedFence = true
+	return false
+}
+
+// isFenceOutdated reports whether more witnesses have passed the fence than can lie.
+func (r *Reader) isFenceOutdated() bool {
+	passedCount := 0
+	for _, w := range r.witnesses {
+		if w.hasPassedFence {
+			passedCount++
+		}
+	}
+	return passedCount > r.getMaxFaultCount()
 }
 
 func (r *Reader) handleHeaderList(w *witness, page *message.HeaderList) {

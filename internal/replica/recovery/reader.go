@@ -29,8 +29,12 @@ const (
 	tickInterval  = 250 * time.Millisecond
 )
 
-// ErrUnprovable is wrapped by the result of a Reader that cannot rule out the loss of an acknowledged entry.
-var ErrUnprovable = errors.New("the restored ledger may lack acknowledged entries")
+var (
+	// ErrUnprovable is wrapped by the result of a Reader that cannot rule out the loss of an acknowledged entry.
+	ErrUnprovable = errors.New("the restored ledger may lack acknowledged entries")
+	// ErrOutdatedFence accompanies ErrUnprovable if a correct witness has passed the fence, so that only a new one helps.
+	ErrOutdatedFence = errors.New("the fence is outdated")
+)
 
 // Options are the ports and the inputs of a Reader.
 type Options struct {
@@ -198,6 +202,8 @@ func (r *Reader) runStep() {
 	switch {
 	case isWait && (wait.isBounded || !wait.isFinal && r.options.Loop.Now() < r.progressTime+r.options.Timeout):
 		r.waitReason = wait
+	case isWait && r.isFenceOutdated():
+		r.finish(fmt.Errorf("%w: %w: %s", ErrUnprovable, ErrOutdatedFence, wait.Error()))
 	case isWait:
 		r.finish(fmt.Errorf("%w: %s", ErrUnprovable, wait.Error()))
 	case err != nil || next == nil:

@@ -303,6 +303,9 @@ func TestRestoreRefusesAUsedOrUnsignedFence(t *testing.T) {
 		"refused the fence": unsigned} {
 		marker, err := c.RestoreFromWitnesses(0, refereetest.RestoreSource{Backup: c.backup}, fence)
 		c.requireRefusal(marker, err, expected)
+		if isOutdated := errors.Is(err, recovery.ErrOutdatedFence); isOutdated != (fence != unsigned) {
+			t.Fatalf("the error %q wraps ErrOutdatedFence: %t, expected that only for a signed fence", err, isOutdated)
+		}
 	}
 	c.requireMarker(c.restoreBackup())
 }

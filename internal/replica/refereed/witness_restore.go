@@ -103,8 +103,7 @@ func (r *witnessRestore) authorizePeer(key signature.PublicKey) (transport.Role,
 
 // rebuildLedger reports whether staged replaces the stores of the data directory.
 func (r *witnessRestore) rebuildLedger(ctx context.Context, staged *stagedStorage) (isInstalled bool, _ error) {
-	diskSize, err := r.addSource(ctx, staged)
-	if err != nil {
+	if err := r.addSource(ctx, staged); err != nil {
 		return false, err
 	}
 	marker, err := r.readWitnesses(ctx, staged.rebuilder)
@@ -115,8 +114,14 @@ func (r *witnessRestore) rebuildLedger(ctx context.Context, staged *stagedStorag
 	if err := r.report.describeLedger(staged.rebuilder); err != nil {
 		return false, err
 	}
-	if r.report.Refusal != nil && diskSize >= marker.Ledger.Size { // The last resort loses less with that disk.
-		r.report.KeptSize = diskSize
+	if r.report.Refusal != nil {
+		// An unreadable disk is moved aside like a shorter one.
+		_ = readDataDirectory(r.settings.DataDirectory, func(disk replication.Storage) (err error) {
+			r.report.KeptSize, err = recovery.FindKeptSize(disk, staged.rebuilder.GetView())
+			return err
+		})
+	}
+	if r.report.KeptSize > 0 {
 		return false, nil
 	}
 	if err := recovery.CompleteRestore(staged.Storage, staged.rebuilder.GetView(), marker); err != nil {
@@ -126,12 +131,11 @@ func (r *witnessRestore) rebuildLedger(ctx context.Context, staged *stagedStorag
 	return err == nil, err
 }
 
-// addSource returns the number of entries in the data directory if that is the source.
-func (r *witnessRestore) addSource(ctx context.Context, staged *stagedStorage) (diskSize uint64, err error) {
+func (r *witnessRestore) addSource(ctx context.Context, staged *stagedStorage) (err error) {
 	source := new(BackupReport)
 	if r.BackupPath != "" {
 		source.Damage, err = staged.addBackup(ctx, r.BackupPath)
-	} else if diskSize, err = copyDataDirectory(ctx, r.settings.DataDirectory, staged.rebuilder); err != nil {
+	} else if err = copyDataDirectory(ctx, r.settings.DataDirectory, staged.rebuilder); err != nil {
 		err = fmt.Errorf("read data_directory %s; if it is damaged, name a backup: %w", r.settings.DataDirectory, err)
 	}
 	if err == nil {
@@ -140,25 +144,29 @@ func (r *witnessRestore) addSource(ctx context.Context, staged *stagedStorage) (
 	if err == nil {
 		r.OnSource(source)
 	}
-	return diskSize, err
+	return err
 }
 
-func copyDataDirectory(
-	ctx context.Context, directory string, rebuilder *ledger.Rebuilder,
-) (diskSize uint64, err error) {
+func copyDataDirectory(ctx context.Context, directory string, rebuilder *ledger.Rebuilder) error {
+	return readDataDirectory(directory, func(disk replication.Storage) error {
+		witnessed, err := witness.ReadStoredPrefix(disk.Log)
+		if err != nil {
+			return err
+		}
+		return recovery.CopyDisk(ctx, disk, witnessed.Boundary, rebuilder)
+	})
+}
+
+// readDataDirectory passes the stores in directory to read, unless it has none.
+func readDataDirectory(directory string, read func(replication.Storage) error) error {
 	if _, err := os.Stat(filepath.Join(directory, replication.StateDirectoryName)); errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return nil
 	}
 	disk, err := replication.OpenStorage(directory, slog.New(slog.DiscardHandler))
 	if err != nil {
-		return 0, err
+		return err
 	}
-	defer func() { err = errors.Join(err, disk.Close()) }()
-	witnessed, err := witness.ReadStoredPrefix(disk.Log)
-	if err != nil {
-		return 0, err
-	}
-	return recovery.CopyDisk(ctx, disk, witnessed.Boundary, rebuilder)
+	return errors.Join(read(disk), disk.Close())
 }
 
 // readWitnesses returns once nothing uses rebuilder any longer.

@@ -207,6 +207,31 @@ func TestSurvivingDisksRecoverAndLostMachinesObtainNothing(t *testing.T) {
 	f.requireSignatures([]*client.Key{key, later, protocoltest.Require(f.createKey(2))}, "spending.pem")
 }
 
+func TestMisorderedFencesShortenNoDiskAndNameTheRemedy(t *testing.T) {
+	f := startDisasterFixture(t, 31)
+	recorded, archive := protocoltest.Require(f.createKey(0)), f.getPath("archive")
+	f.runClient("referee", "backup", "--output", archive)
+	unrecorded := protocoltest.Require(f.createKey(1))
+	f.destroyReplicas()
+	earlierFence, laterFence := f.signFence(), f.signFence()
+	protocoltest.Require(f.restoreReplicas(earlierFence, archive))
+	restoreThirdReplica := func(fencePath string) []string {
+		return []string{"referee", "restore", archive, "--fence", fencePath, "--config", f.referees[2].Config}
+	}
+	f.requireOutput(true, restoreThirdReplica(laterFence), "2 keys")
+	f.requireOutput(false, restoreThirdReplica(earlierFence), "the fence is outdated", "is unchanged", "with a new one")
+
+	// The two markers are those of the earlier fence. The first command commits the recovery, and the second finds it.
+	requireNoError(t, f.RestartNodes(f.referees))
+	for range 2 {
+		f.requireExitStatus(command.ExitFailure, "a later fence has stopped",
+			f.addProfile("referee", "recover", "--timeout", "2m")...)
+	}
+	f.destroyReplicas()
+	f.recoverWithoutLoss(archive)
+	f.requireSignatures([]*client.Key{recorded, unrecorded}, "spending.pem")
+}
+
 func TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants(t *testing.T) {
 	f := startDisasterFixture(t, 31)
 	recorded, archive := protocoltest.Require(f.createKey(0)), f.getPath("archive")

@@ -78,13 +78,12 @@ func (s *simulation) startRestore(r *restore, source *backup, fence *record.Sign
 	}
 	rebuilder := protocoltest.Require(ledger.NewRebuilder(staged.getStorage().State, s.genesis,
 		new(keys.DeriveVaultHashKey())))
-	var diskSize uint64
+	storage := n.disk.cloneStores().getStorage()
 	if source == nil {
-		storage := n.disk.cloneStores().getStorage()
-		diskSize = protocoltest.Require(recovery.CopyDisk(context.Background(), storage,
+		s.reportViolation(recovery.CopyDisk(context.Background(), storage,
 			protocoltest.Require(witness.ReadStoredPrefix(storage.Log)).Boundary, rebuilder))
 	}
-	s.logger.Info("restore", "node", n.name, "source_size", rebuilder.GetView().Size, "disk_size", diskSize)
+	s.logger.Info("restore", "node", n.name, "source_size", rebuilder.GetView().Size)
 	s.result.Restores++
 	p := s.newProcess(n)
 	p.onCrash = func() { r.isFinished, r.err = true, errRestoreInterrupted }
@@ -95,7 +94,7 @@ func (s *simulation) startRestore(r *restore, source *backup, fence *record.Sign
 				marker.CertifiedSize, "error", err)
 			n.restorer, r.isFinished, r.err = nil, true, err
 			s.checkRestore(n, rebuilder.GetView(), err)
-			if err == nil || diskSize < marker.Ledger.Size {
+			if err == nil || protocoltest.Require(recovery.FindKeptSize(storage, rebuilder.GetView())) == 0 {
 				s.reportViolation(recovery.CompleteRestore(staged.getStorage(), rebuilder.GetView(), marker))
 				n.disk = staged
 			}

@@ -27,6 +27,10 @@ const (
 	recoveryTimeout = 10 * time.Minute
 )
 
+var errFencedTerm = errors.New("the replicas run in a term that a later fence has stopped, so they cannot serve. " +
+	"Stop all five, and begin again with `keyforge referee fence`; empty the data directories of the replicas that " +
+	"you do not restore. If that fence's term is in the future, pass a higher --term")
+
 type recoverFlags struct {
 	recovery.Request
 	proposalPath string
@@ -124,7 +128,10 @@ func reportRunningReferee(
 	}
 	waiting, cancel := context.WithTimeout(ctx, 3*replicaProbeTimeout)
 	defer cancel()
-	status := waitForService(waiting, call, 0)
+	status, err := waitForService(waiting, call, 0)
+	if err != nil {
+		return true, err
+	}
 	recoveryTime := time.Unix(int64(status.GetRestartTerm()), 0)
 	isRepetition := flags.Source == "" && time.Since(recoveryTime) < recoveryValidity && status.GetRecoveryAcceptedLoss()
 	if status != nil && (!flags.AcceptsLoss || isRepetition) {
@@ -226,24 +233,47 @@ func (c *clientInvocation) printNote(format string, arguments ...any) error {
 	return err
 }
 
-// waitForService returns the status of a leader that serves a ledger of at least restartTerm, or nil once ctx ends.
-func waitForService(ctx context.Context, call *clientInvocation, restartTerm uint64) *keyforgev1.GetStatusResponse {
+// waitForService returns the status of a leader that serves a ledger of at least restartTerm, or nil once ctx ends. It
+// returns errFencedTerm if that leader never will.
+func waitForService(
+	ctx context.Context, call *clientInvocation, restartTerm uint64,
+) (*keyforgev1.GetStatusResponse, error) {
 	for {
 		attempt, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
 		status, err := call.client.GetStatus(attempt)
 		cancel()
-		if err == nil && status.GetServing() && status.GetRestartTerm() >= restartTerm {
-			return status
+		if err == nil && status.GetRestartTerm() >= restartTerm {
+			if isFenced(status) {
+				return nil, errFencedTerm
+			} else if status.GetServing() {
+				return status, nil
+			}
 		}
 		if !eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
-			return nil
+			return nil, nil
 		}
 	}
 }
 
+// isFenced reports whether so many witnesses have accepted a later term than that of the ledger in status that the
+// others are no quorum.
+func isFenced(status *keyforgev1.GetStatusResponse) bool {
+	var fencedCount, otherCount uint32
+	for _, operator := range status.GetOperators() {
+		if health := operator.GetWitnessHealth(); health == keyforgev1.WitnessHealth_WITNESS_HEALTH_FENCED {
+			fencedCount++
+		} else if health != keyforgev1.WitnessHealth_WITNESS_HEALTH_UNSPECIFIED {
+			otherCount++
+		}
+	}
+	return fencedCount > 0 && otherCount < status.GetRequiredWitnessCount() && !status.GetRecoveryPending()
+}
+
 func waitForRecovery(ctx context.Context, call *clientInvocation, action *record.RecoverLedger) error {
-	switch {
-	case waitForService(ctx, call, action.RestartTerm) == nil:
+	switch status, err := waitForService(ctx, call, action.RestartTerm); {
+	case err != nil:
+		return err
+	case status == nil:
 		return command.WithExitStatus(command.ExitUnavailable, fmt.Errorf("the replicas have accepted the recovery, and do "+
 			"not serve yet after %v; `keyforge status` says what they wait for", call.timeout))
 	case action.AcceptsLoss:

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -61,7 +63,14 @@ func newUnprovableError(report *refereed.WitnessReport, dataDirectory string) er
 	content := "now holds the " + describeLedger(&report.BackupReport) + " that could be read"
 	if report.KeptSize > 0 {
 		content = "is unchanged, with " + protocol.FormatCount(report.KeptSize, "ledger entry", "ledger entries")
+	} else if report.ReplacedDirectory != "" {
+		content += ", and its earlier content is in " + report.ReplacedDirectory
 	}
-	return fmt.Errorf("%w\n%s %s. Start more operators or find a later backup, and repeat this command. The last "+
-		"resort is `keyforge referee recover --accept-loss`", report.Refusal, dataDirectory, content)
+	remedy := "Start more operators or find a later backup, and repeat this command. The last resort is `keyforge " +
+		"referee recover --accept-loss`"
+	if errors.Is(report.Refusal, recovery.ErrOutdatedFence) {
+		remedy = "Repeat this command with the latest fence if no recovery has used that, or else with a new one from " +
+			"`keyforge referee fence`"
+	}
+	return fmt.Errorf("%w\n%s %s. %s", report.Refusal, dataDirectory, content, remedy)
 }

@@ -57,7 +57,7 @@ func (c *Cluster) RestoreFromWitnesses(
 	rebuilder := protocoltest.Require(ledger.NewRebuilder(storage.State, c.Genesis, &vaultHashKey))
 	if source.Disk != nil {
 		witnessed := protocoltest.Require(witness.ReadStoredPrefix(source.Disk.Log))
-		protocoltest.Require(recovery.CopyDisk(c.Context(), *source.Disk, witnessed.Boundary, rebuilder))
+		c.RequireSuccess(recovery.CopyDisk(c.Context(), *source.Disk, witnessed.Boundary, rebuilder))
 	}
 	isFinished := false
 	reader, err := recovery.NewReader(recovery.Options{Rebuilder: rebuilder, Fence: fence,

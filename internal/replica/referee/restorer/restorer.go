@@ -23,7 +23,8 @@ import (
 const pollInterval = 100 * time.Millisecond
 
 // RestartRemedy applies if replicas run on a shorter ledger than a recovery names, because those do not rebuild.
-const RestartRemedy = "stop all five replicas, and repeat the recovery from `keyforge referee fence`"
+const RestartRemedy = "stop all five replicas, and repeat the recovery from `keyforge referee fence`, with empty " +
+	"data directories on those that you do not restore"
 
 // RecoveryAuthorized reports the administrators' verified authorization of a recovery.
 type RecoveryAuthorized struct{ Authorization *record.SignedAction }
