@@ -21,7 +21,7 @@ import (
 const scenarioTimeout = 5 * time.Minute
 
 // scenarioWeight is the load of a scenario file, in slots.
-const scenarioWeight = 3
+const scenarioWeight = 4
 
 var scenarioNames = flag.String("scenarios", "", "comma-separated names of the files in scenarios/ to run")
 
