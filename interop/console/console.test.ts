@@ -172,10 +172,10 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     await page.waitForURL(/audit\?key=/);
     const rows = getSection('Authorizations').locator('tbody tr');
     assert.equal(await rows.count(), 2);
-    assert.match(await rows.first().innerText(), new RegExp(`UTC\\s+sign\\s+${LONG_NAME}\\s+${spendingKey.slice(0, 12)}.*${requestId}`, 's'));
+    assert.match(await rows.first().innerText(), new RegExp(`UTC\\s+signing request\\s+${LONG_NAME}\\s+${spendingKey.slice(0, 12)}.*${requestId}`, 's'));
     await rows.last().getByRole('link', { name: LONG_NAME }).click();
     await page.waitForURL(/audit\?tenant=/);
-    assert.deepEqual(await rows.locator('[data-label=Kind]').allInnerTexts(), ['enrollment', 'sign', 'export']);
+    assert.deepEqual(await rows.locator('[data-label=Kind]').allInnerTexts(), ['enrollment', 'signing request', 'export request']);
     assert.ok(!(await page.content()).includes(VAULT_ID));
     await saveScreenshot('audit');
     await searchByKeyboard(requestId, /audit\?.*start=/);

@@ -50,8 +50,7 @@ func buildCertificateState(hasAccess bool) g.Node {
 
 func buildTenantListPage(s *snapshot, _ url.Values) (page, error) {
 	hasAccess := s.listTenantAccess()
-	t := newTable(7, "Tenant", "Certificate", "Spending key", "Recovery key", "Pending key", "Pending since",
-		"Takes effect")
+	t := newTable(6, "Tenant", "Spending key", "Recovery key", "Pending key", "Pending since", "Takes effect")
 	for _, tenant := range slices.Sorted(maps.Keys(hasAccess)) {
 		enrollment, err := s.GetEnrollment(tenant)
 		if err != nil {
@@ -72,8 +71,8 @@ func buildTenantListPage(s *snapshot, _ url.Values) (page, error) {
 					formatTime(startTime.Add(cmp.Or(s.delays.Enrollment, protocol.DefaultEnrollmentDelay))))
 			}
 		}
-		t.addRow(tenant, buildTenantLink(tenant), buildCertificateState(hasAccess[tenant]), buildShortID(active),
-			buildShortID(recovery), buildShortID(pending), start, end)
+		name := g.Group{buildTenantLink(tenant), g.If(!hasAccess[tenant], h.Div(buildCertificateState(false)))}
+		t.addRow(tenant, name, buildShortID(active), buildShortID(recovery), buildShortID(pending), start, end)
 	}
 	return newPage("Tenants", buildSection("Tenants", t.buildNode(), h.P(g.Textf(
 		"%s. Each name leads to the tenant's authorizations.",
