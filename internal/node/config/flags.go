@@ -26,6 +26,9 @@ func NewFlags[T any]() Flags {
 	return flags
 }
 
+// OverridesSetting tells package command that loading the file checks the flag's value.
+func (*Flag) OverridesSetting() {}
+
 // Set parses text, which then overrides the file and the environment.
 func (f *Flag) Set(text string) error {
 	f.isSet = true

@@ -87,6 +87,9 @@ func CreateFile(path string, content []byte, mode fs.FileMode) error {
 func publishFile(
 	referencePath, path string, content []byte, mode fs.FileMode, publish func(temporaryPath, path string) error,
 ) error {
+	if path == "-" {
+		return errStandardStream
+	}
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, getTemporaryPrefix(path))
 	if err != nil {

@@ -11,12 +11,18 @@ import (
 
 // CreateDirectory is os.MkdirAll, except that each new directory gets InheritOwner and is synced in its parent.
 func CreateDirectory(path string, mode fs.FileMode) error {
-	path = filepath.Clean(path)
+	if path == "-" {
+		return errStandardStream
+	}
+	return createDirectory(filepath.Clean(path), mode)
+}
+
+func createDirectory(path string, mode fs.FileMode) error {
 	parent := filepath.Dir(path)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return os.MkdirAll(path, mode) // Fails unless path is a directory.
 	}
-	if err := CreateDirectory(parent, mode); err != nil {
+	if err := createDirectory(parent, mode); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(path, mode); err != nil {

@@ -12,6 +12,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
+func TestValuesThatAreNoPathsMayResembleURLs(t *testing.T) {
+	for path, argument := range map[string]string{"operator run": "--source-host=fd00::5",
+		"referee run": "--listen=localhost:7400", "status": "--endpoint=[::1]:7400", "admin set-address": "referee:7400",
+		"key create": "--ignore-columns=Note: internal,$ balance"} {
+		if status, stderr := executeWithoutEffect(t, strings.Fields(path), argument); status != command.ExitSuccess {
+			t.Errorf("%s %s exited with %d, expected 0: %s", path, argument, status, stderr)
+		}
+	}
+}
+
 func TestEveryCommandRefusesURLsExceptAsVaultIDs(t *testing.T) {
 	const url = "s3://backups.invalid/keyforge"
 	var accepted, refused []string

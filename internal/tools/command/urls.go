@@ -2,7 +2,7 @@ package command
 
 import (
 	"fmt"
-	"strings"
+	"regexp"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -10,8 +10,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
-// vaultIDPlaceholder marks, in a usage text, the only kind of value that may be a URL.
-const vaultIDPlaceholder = "VAULT_ID"
+// nonPathPattern matches the placeholders, in a usage text, of values that are no paths and may resemble a URL.
+var nonPathPattern = regexp.MustCompile(`\b(VAULT_ID|HOST:PORT|NAMES)\b`)
+
+// settingValue is the value of a flag that overrides a setting. Package config checks the paths among those.
+type settingValue interface{ OverridesSetting() }
 
 // checkURLs refuses a URL as an argument or a flag value, so that no command uses one as a relative path.
 func checkURLs(cmd *cobra.Command, arguments []string) (err error) {
@@ -20,13 +23,14 @@ func checkURLs(cmd *cobra.Command, arguments []string) (err error) {
 			err = fileio.CheckLocalPath(name, value)
 		}
 	}
-	if !strings.Contains(cmd.Use, vaultIDPlaceholder) {
+	if !nonPathPattern.MatchString(cmd.Use) {
 		for index, argument := range arguments {
 			checkValue(fmt.Sprintf("argument %d of %q", index+1, cmd.CommandPath()), argument)
 		}
 	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		if placeholder, _ := pflag.UnquoteUsage(flag); placeholder != vaultIDPlaceholder {
+		placeholder, _ := pflag.UnquoteUsage(flag)
+		if _, isSetting := flag.Value.(settingValue); !isSetting && !nonPathPattern.MatchString(placeholder) {
 			for _, value := range listFlagValues(flag) {
 				checkValue("--"+flag.Name, value)
 			}
