@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -16,6 +17,8 @@ import (
 type chainStore struct {
 	certificateKey, clusterID []byte
 	file                      *stateFile
+	// profileCopy is the result of selectProfileCopy. It only supplies the tenants that chains lacks.
+	profileCopy *stateFile
 	// chains also holds a chain whose save has failed. Its value changes only with its content.
 	chains atomic.Pointer[[]*TrustedChain]
 	// isConfigured is set by Config.TrustedChain, which takes precedence over the file.
@@ -29,6 +32,8 @@ type chainStore struct {
 	saveMutex sync.Mutex
 	// loaded is the state when chains was last compared with it.
 	loaded atomic.Pointer[savedState]
+	// isUncheckedPinLogged is set once verifyPin has accepted a pin without a chain.
+	isUncheckedPinLogged atomic.Bool
 }
 
 func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error) {
@@ -40,7 +45,8 @@ func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error
 	if err != nil {
 		return nil, err
 	}
-	s := &chainStore{certificateKey: certificateKey, file: file, isConfigured: settings.TrustedChain != nil}
+	s := &chainStore{certificateKey: certificateKey, file: file, profileCopy: selectProfileCopy(settings),
+		isConfigured: settings.TrustedChain != nil}
 	chains := slices.Clone(state.Chains)
 	if s.isConfigured {
 		configured := *settings.TrustedChain
@@ -57,6 +63,25 @@ func (s *chainStore) reloadChains() error {
 	if s.isConfigured {
 		return nil
 	}
+	return cmp.Or(s.reloadStateFile(), s.reloadProfileCopy())
+}
+
+func (s *chainStore) reloadProfileCopy() error {
+	if s.profileCopy == nil || s.findChain("") != nil {
+		return nil
+	}
+	state, err := s.profileCopy.readState()
+	if err != nil {
+		return err
+	}
+	previous := s.chains.Load()
+	if chains := appendMissingTenants(*previous, state.Chains); len(chains) > len(*previous) {
+		s.chains.CompareAndSwap(previous, &chains) // A concurrent change takes precedence, and the next call repeats this.
+	}
+	return nil
+}
+
+func (s *chainStore) reloadStateFile() error {
 	if state, err := s.file.readState(); err != nil || state == s.loaded.Load() {
 		return err
 	}
@@ -109,7 +134,7 @@ func (s *chainStore) saveChain(chain *TrustedChain) error {
 	}
 	previous := *s.chains.Swap(&[]*TrustedChain{chain})
 	var written *savedState
-	err := s.file.updateState(func(state *savedState) (bool, error) {
+	replaceChain := func(state *savedState) (bool, error) {
 		replaced := slices.Concat(previous, state.Chains)
 		state.Chains = append(slices.DeleteFunc(state.Chains, func(other *TrustedChain) bool {
 			return s.isOwnChain(other, chain.Tenant)
@@ -117,8 +142,14 @@ func (s *chainStore) saveChain(chain *TrustedChain) error {
 		state.addReplacedChains(replaced)
 		written = state
 		return true, nil
-	})
-	if err != nil {
+	}
+	if s.profileCopy != nil {
+		if err := s.profileCopy.updateState(replaceChain); err != nil {
+			slog.Warn("the Keyforge credential chain is not saved beside the profile, so programs with another home "+
+				"directory check no pin; set checkpoint_file", "error", err)
+		}
+	}
+	if err := s.file.updateState(replaceChain); err != nil {
 		return fmt.Errorf("save the credential chain: %w", err)
 	}
 	s.loaded.Store(written)
@@ -142,13 +173,17 @@ func logUnsavedChain(err error) {
 	}
 }
 
-// verifyPin accepts any pin if the client has never enrolled.
+// verifyPin accepts any pin if the client has no chain, and logs the first one.
 func (s *chainStore) verifyPin(tenant, vaultID string, descriptor *protocol.Descriptor) error {
 	if chain := s.findChain(tenant); chain != nil {
 		if restored := s.restored.Load(); restored != nil && !chain.IsPending && restored.hasSameRoot(chain) {
 			chain = restored
 		}
 		return chain.verifyDescriptor(vaultID, descriptor)
+	}
+	if descriptor.Pin != (protocol.Digest{}) && !s.isUncheckedPinLogged.Swap(true) {
+		slog.Warn("this host has no Keyforge credential chain, so it does not check whose keys a pin names; repeat "+
+			"`keyforge spending-key enroll` with the public recovery key, or set Config.TrustedChain", "tenant", tenant)
 	}
 	return nil
 }

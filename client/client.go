@@ -50,7 +50,7 @@ type Config struct {
 	CheckpointFile string
 	// ChainFile, with the suffix .state, keeps the TrustedChain if CheckpointFile is empty, and a failed save is then
 	// only logged. Otherwise New imports the tenants that the state lacks from it. LoadProfile selects the cluster's ID
-	// in $XDG_STATE_HOME/keyforge, which defaults to ~/.local/state/keyforge.
+	// in $XDG_STATE_HOME/keyforge, which defaults to ~/.local/state/keyforge, and a copy beside the profile.
 	ChainFile string
 	// TrustedChain, if set, takes precedence over the stored one.
 	TrustedChain *TrustedChain
@@ -69,6 +69,8 @@ type Config struct {
 	// profileChainFiles maps the ChainFile that LoadProfile selected to the result of listProfileChainFiles.
 	// A caller that changes ChainFile thus imports none of them.
 	profileChainFiles map[string][]string
+	// privateKeyPath is that of the profile. Its readers may read the copy of the state beside the profile.
+	privateKeyPath string
 }
 
 // Format implements fmt.Formatter. It prints a summary.
@@ -100,17 +102,13 @@ func LoadProfile(path string) (Config, error) {
 	if err := json.Unmarshal(genesis, &cluster); err != nil {
 		return Config{}, fmt.Errorf("invalid genesis: %w", err)
 	}
-	chainFile := selectUserChainFile(cluster.ID)
-	if chainFile == "" && profile.CheckpointFile == "" {
-		slog.Warn("this user has no state directory, so Keyforge saves no credential chain; set checkpoint_file",
-			"profile", path)
-	}
 	profileChainFiles, err := listProfileChainFiles(path)
 	if err != nil {
 		return Config{}, err
 	}
+	chainFile := cmp.Or(selectUserChainFile(cluster.ID), profileChainFiles[0])
 	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: NewCertificate(credentials.Certificate),
-		CheckpointFile: profile.CheckpointFile, ChainFile: chainFile,
+		CheckpointFile: profile.CheckpointFile, ChainFile: chainFile, privateKeyPath: profile.PrivateKey,
 		profileChainFiles: map[string][]string{chainFile: profileChainFiles}}, nil
 }
 

@@ -56,8 +56,12 @@ type stateFile struct {
 	basePath string
 	// isOptional is set without Config.CheckpointFile. The directory is then created, and may be read-only.
 	isOptional bool
+	// accessPath, or else basePath, names the file whose owner and readers a new state file gets.
+	accessPath string
 	// imported supplies the checkpoint and the tenants that the file lacks.
-	imported    savedState
+	imported savedState
+	// successions has the enrollments that the imported files have recorded after an earlier one.
+	successions []succession
 	lastRead    atomic.Pointer[savedState]
 	memoryMutex sync.Mutex
 }
@@ -70,6 +74,9 @@ func openStateFile(settings *Config) (*stateFile, error) {
 		return nil, err
 	}
 	f := &stateFile{basePath: paths[len(paths)-1], isOptional: settings.CheckpointFile == ""}
+	if paths := settings.profileChainFiles[namedPath]; len(paths) > 0 && paths[0] == namedPath {
+		f.accessPath = settings.privateKeyPath // The user has no state directory.
+	}
 	saved, err := f.readState()
 	if err != nil {
 		return nil, err
@@ -84,6 +91,16 @@ func openStateFile(settings *Config) (*stateFile, error) {
 		_ = f.updateState(func(*savedState) (bool, error) { return true, nil })
 	}
 	return f, err
+}
+
+// selectProfileCopy returns the file beside the profile that repeats the chains of the user's state directory, or nil
+// if settings name another state. It reaches the other users of the profile, and outlasts a container's home directory.
+func selectProfileCopy(settings *Config) *stateFile {
+	paths := settings.profileChainFiles[settings.ChainFile]
+	if settings.CheckpointFile != "" || len(paths) == 0 || paths[0] == settings.ChainFile {
+		return nil
+	}
+	return &stateFile{basePath: paths[0], accessPath: settings.privateKeyPath}
 }
 
 func (f *stateFile) getPath() string { return f.basePath + stateFileSuffix }
@@ -109,6 +126,9 @@ func (f *stateFile) readState() (*savedState, error) {
 		return nil, newDamagedFileError(f.getPath(), errors.New("a chain is null"))
 	}
 	state.Checkpoint = cmp.Or(state.Checkpoint, f.imported.Checkpoint)
+	for _, s := range f.successions {
+		s.applyTo(state)
+	}
 	state.Chains = appendMissingTenants(state.Chains, f.imported.Chains)
 	state.addReplacedChains(slices.Concat(f.imported.ReplacedChains, f.imported.Chains))
 	f.lastRead.Store(state)
@@ -134,7 +154,7 @@ func (f *stateFile) updateState(change func(*savedState) (isChanged bool, _ erro
 	if f.basePath != "" {
 		state.encoded = encodeState(state)
 		// The users who shared the checkpoint file of an earlier release must be able to read its successor.
-		if err := fileio.ReplaceFileWithAccessOf(f.basePath, f.getPath(), state.encoded); err != nil {
+		if err := fileio.ReplaceFileWithAccessOf(cmp.Or(f.accessPath, f.basePath), f.getPath(), state.encoded); err != nil {
 			return err
 		}
 	}

@@ -4,13 +4,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
@@ -59,8 +62,65 @@ func TestProfileWithoutACheckpointFileHasTheLatestChainInEveryDirectory(t *testi
 	saveRecoveryKey(t, deployDirectory(second), 2)
 	requireRecoveryKeys(t, deployDirectory(first), 2, 1)
 	requireRecoveryKeys(t, running, 2, 1)
-	if paths := protocoltest.Require(filepath.Glob("current/tenant.toml.*")); paths != nil {
-		t.Errorf("the clients created %v, expected no file beside the profile", paths)
+}
+
+func TestEnrollmentReachesAProfileWithAnotherHomeDirectory(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	requireErrorText(t, os.Chmod("tenant.key", 0o640), "")
+	openInNewHome := func() *Client {
+		t.Setenv("XDG_STATE_HOME", t.TempDir())
+		return openProfile(t, "tenant.toml", "")
+	}
+	running := openInNewHome()
+	if paths := protocoltest.Require(filepath.Glob("tenant.toml.*")); paths != nil || running.GetTrustedChain() != nil {
+		t.Errorf("a client created %v, expected no file beside the profile and no chain before an enrollment", paths)
+	}
+	saveRecoveryKey(t, openInNewHome(), 1)
+	requireRecoveryKeys(t, openInNewHome(), 1)
+	requireRecoveryKeys(t, running, 1)
+	saveRecoveryKey(t, openInNewHome(), 2)
+	requireRecoveryKeys(t, openInNewHome(), 2, 1)
+	if mode := protocoltest.Require(os.Stat("tenant.toml.chain.state")).Mode(); mode != 0o640 {
+		t.Errorf("the copy has mode %o, expected the private key's 640", mode)
+	}
+}
+
+func TestEnrollmentIsSavedWithoutAStateDirectory(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	t.Setenv("XDG_STATE_HOME", "")
+	t.Setenv("HOME", "")
+	saveRecoveryKey(t, openProfile(t, "tenant.toml", ""), 1)
+	requireRecoveryKeys(t, openProfile(t, "tenant.toml", ""), 1)
+}
+
+// captureLog returns what slog.Default receives until the end of the test, which must not be parallel.
+func captureLog(t *testing.T) *strings.Builder {
+	output, previous := new(strings.Builder), log.Writer()
+	log.SetOutput(output)
+	t.Cleanup(func() { log.SetOutput(previous) })
+	return output
+}
+
+func TestEnrollmentWarnsIfOnlyTheHomeDirectoryHasItsChain(t *testing.T) {
+	t.Chdir(newForgeryFixture(t).writeProfile(t))
+	requireErrorText(t, os.Symlink("missing/lock", "tenant.toml.chain.lock"), "")
+	output := captureLog(t)
+	saveRecoveryKey(t, openProfile(t, "tenant.toml", ""), 1)
+	if !strings.Contains(output.String(), "not saved beside the profile") {
+		t.Errorf("the log is %q, expected a warning", output)
+	}
+	requireRecoveryKeys(t, openProfile(t, "tenant.toml", ""), 1)
+}
+
+func TestClientWithoutAChainWarnsOnceOfAnUncheckedPin(t *testing.T) {
+	f, output := newForgeryFixture(t), captureLog(t)
+	for expectedCount, descriptor := range []protocol.Descriptor{{}, {Pin: protocol.Digest{1}}} {
+		for range 2 {
+			requireErrorText(t, f.client.chains.verifyPin(ledgertest.Tenant, "vault", &descriptor), "")
+		}
+		if count := strings.Count(output.String(), "does not check whose keys a pin names"); count != expectedCount {
+			t.Errorf("pin %s caused %d warnings, expected %d", descriptor.Pin, count, expectedCount)
+		}
 	}
 }
 

@@ -23,7 +23,28 @@ func (c *importedChain) isSupersededBy(other *importedChain) bool {
 	return c.EnrollmentTime > 0 && c.EnrollmentTime < other.EnrollmentTime && (other.wasSeenActive() || !c.wasSeenActive())
 }
 
-// importFiles sets f.imported. linkedPaths leads from the path in settings to f.basePath, and saved is the state file.
+// succession is a chain of an imported file, and the chains that it has replaced there.
+type succession struct {
+	current  *TrustedChain
+	replaced []*TrustedChain
+}
+
+// applyTo replaces a pending chain of state that s has superseded, unless state has itself replaced s.current.
+func (s succession) applyTo(state *savedState) {
+	index := slices.IndexFunc(state.Chains, s.current.hasSameTenant)
+	if index < 0 {
+		return
+	}
+	own := state.Chains[index]
+	if !own.wasSeenActive() && !own.hasSameOpenings(s.current) && slices.ContainsFunc(s.replaced, own.hasSameOpenings) &&
+		!slices.ContainsFunc(state.ReplacedChains, s.current.hasSameOpenings) {
+		state.Chains[index] = s.current
+		state.addReplacedChains([]*TrustedChain{own})
+	}
+}
+
+// importFiles sets f.imported and f.successions. linkedPaths leads from the path in settings to f.basePath, and saved
+// is the state file.
 func (f *stateFile) importFiles(settings *Config, linkedPaths []string, saved *savedState) error {
 	var chainPaths []string
 	if settings.CheckpointFile != "" {
@@ -45,7 +66,9 @@ func (f *stateFile) importFiles(settings *Config, linkedPaths []string, saved *s
 		if err != nil {
 			return err
 		}
+		history := replaced
 		for _, chain := range chains {
+			f.successions = append(f.successions, succession{new(chain.TrustedChain), history})
 			replaced = append(replaced, new(chain.TrustedChain))
 			current = mergeImportedChain(current, chain)
 		}

@@ -95,6 +95,26 @@ func TestMigrationSelectsTheLatestEnrollmentAndKeepsTheOthers(t *testing.T) {
 	}
 }
 
+func TestStateFollowsAnEarlierReleaseThatSupersedesItsPendingChain(t *testing.T) {
+	for isPending, expected := range map[bool]byte{true: 2, false: 1} {
+		t.Chdir(newForgeryFixture(t).writeProfile(t))
+		own := openProfile(t, "tenant.toml", "")
+		openState := func() *Client { return openProfile(t, "tenant.toml", "checkpoint") }
+		first := formatChainEntry(own, 1, 5, isPending)
+		writeJSONFile(t, "checkpoint.chain", []any{first})
+		running := openState()
+		firstChain := running.GetTrustedChain()
+		writeJSONFile(t, "tenant.toml.chain", []any{formatChainEntry(own, 3, 4, true)}) // It has not replaced first.
+		requireRecoveryKeys(t, openState(), 1)
+		writeJSONFile(t, "checkpoint.chain", []any{formatChainEntry(own, 2, 6, true)})
+		writeJSONFile(t, "checkpoint.chain.history", []any{first})
+		requireRecoveryKeys(t, openState(), expected, 1, 2)
+		requireRecoveryKeys(t, running, expected, 1, 2)
+		requireErrorText(t, openState().chains.saveEnrolledChain(firstChain), "")
+		requireRecoveryKeys(t, openState(), 1, 2)
+	}
+}
+
 func TestMigrationKeepsAnActivationThatAnotherFileHas(t *testing.T) {
 	t.Chdir(newForgeryFixture(t).writeProfile(t))
 	own := openProfile(t, "tenant.toml", "")

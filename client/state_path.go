@@ -53,8 +53,12 @@ func selectUserChainFile(clusterID protocol.ClusterID) string {
 	return path
 }
 
-// listProfileChainFiles returns the chain files that earlier releases kept beside a profile and the links to it.
+// listProfileChainFiles returns the absolute paths of the chain files beside a profile and the links to it.
 func listProfileChainFiles(profilePath string) ([]string, error) {
+	profilePath, err := filepath.Abs(profilePath)
+	if err != nil {
+		return nil, err
+	}
 	paths, err := listLinkedPaths(profilePath)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ One file, with the suffix `.state`, holds the checkpoint, each tenant's chain an
 | Beside `checkpoint_file`, or else beside the profile | No: that is the bug, a deployment to a new directory starts empty |
 | Beside `checkpoint_file`, or else in the user's state directory, by cluster ID | Chosen |
 
-The plan was a mandatory directory. Every profile now has exactly one, but it is a default where the profile names none. The cost: root's enrollment would no longer reach a service that uses the same profile. So `spending-key enroll` refuses that case, which it recognizes by the owner of `private_key`, and otherwise names the directory. Two profiles that name different states are like two hosts, and each needs its enrollment.
+The plan was a mandatory directory. Every profile now has exactly one, but it is a default where the profile names none. The cost: root's enrollment would no longer reach a service that uses the same profile. So `spending-key enroll` refuses that case, which it recognizes by the owner of `private_key`, and otherwise [saves a copy beside the profile](bugs/ephemeral-home-loses-chain.md). Two profiles that name different states are like two hosts, and each needs its enrollment.
 
 Without `checkpoint_file` the checkpoint still lasts only until `Close`, because a read-only home would otherwise add a warning to every command.
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -130,8 +129,8 @@ func (c *clientInvocation) selectDefaultRecoveryKey(
 	return key.Public(), nil
 }
 
-// checkChainLocation refuses to save a chain where the programs that use the profile's private key would not find it.
-// Without checkpoint_file, it is saved in the state directory of the user who runs the command.
+// checkChainLocation refuses an enrollment that the programs which use the profile's private key could miss. Without
+// checkpoint_file, a chain in their own user's state directory takes precedence over the copy beside the profile.
 func (c *clientInvocation) checkChainLocation() error {
 	if c.settings.CheckpointFile != "" {
 		return nil
@@ -149,12 +148,8 @@ func (c *clientInvocation) checkChainLocation() error {
 		return err
 	}
 	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
-		return fmt.Errorf("%s belongs to user %d, whose programs would not find this user's credential chain, and so "+
+		return fmt.Errorf("%s belongs to user %d, whose programs could miss this user's credential chain, and so "+
 			"check no pin; set checkpoint_file in %s, or run the command as that user", profile.PrivateKey, owner, path)
-	}
-	if c.settings.ChainFile != "" {
-		fmt.Fprintf(c.stderr, "note: only programs that use %s find the credential chain; for other users or containers, "+
-			"set checkpoint_file in the profile\n", filepath.Dir(c.settings.ChainFile))
 	}
 	return nil
 }
