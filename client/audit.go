@@ -34,6 +34,7 @@ const (
 	EventReopening = auditlog.KindReopening
 	EventClosed    = auditlog.KindClosed
 	EventRedraw    = auditlog.KindRedraw
+	EventRestart   = auditlog.KindRestart
 	// EventRecovery is a restore from a backup, which may have lost the events just before it. Every listing has those.
 	EventRecovery = auditlog.KindRecovery
 )

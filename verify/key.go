@@ -67,8 +67,9 @@ func (r *KeyReport) String() string {
 	for _, name := range r.Unchecked {
 		lines = append(lines, "Not checked: "+uncheckedDescriptions[name]+".")
 	}
-	return strings.Join(append(lines, "Not checked: the draws of the committees, ejections, and records after the "+
-		"checkpoint. `keyforge-verify ledger` checks the first two."), "\n")
+	return strings.Join(append(lines, "Not checked: the draws of the committees, ejections, and whether the ledger has "+
+		"a later generation, a later spending key or a closing of the vault. `keyforge-verify ledger` checks the "+
+		"first two."), "\n")
 }
 
 // VerifyKey checks the output of `keyforge key export`: every generation's certificate, its members'

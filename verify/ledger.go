@@ -190,7 +190,7 @@ func (c *Checker) WithSignatures(publicKey []byte) *Checker {
 }
 
 func (r *replay) addEvent(event *AuditEvent) {
-	if event.IsVaultChange() {
+	if event.IsVaultChange() || event.Kind == auditlog.KindRestart {
 		r.report.VaultChanges = append(r.report.VaultChanges, event)
 		return
 	}

@@ -70,7 +70,7 @@ type LedgerReport struct {
 	// Events lists the export authorizations, the changes of spending keys and the restores from backups, in ledger order.
 	// Checker.WithSignatures adds signing authorizations.
 	Events []*AuditEvent `json:"events"`
-	// VaultChanges lists the closings, reopenings and redraws, in ledger order.
+	// VaultChanges lists the closings, reopenings, redraws and restarts, in ledger order.
 	VaultChanges []*AuditEvent `json:"vault_changes,omitempty"`
 	// Changes lists what administrators did, and Verdicts the ejections, both in ledger order.
 	Changes  []Change  `json:"changes"`

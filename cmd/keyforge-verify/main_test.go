@@ -65,6 +65,8 @@ func TestKeyMustMatchTheNamedVaultAndKeys(t *testing.T) {
 		{pinned + "--json --vault vault", `"unchecked":["recovery_key","spending_key"]`, command.ExitSuccess, 0},
 		{pinned + "--vault vault --recovery-key recovery", "(--spending-key)", command.ExitSuccess, 1},
 		{pinned + "--vault vault --recovery-key recovery --spending-key second", "is valid", command.ExitSuccess, 0},
+		{pinned + "--vault vault --recovery-key recovery --spending-key second",
+			"a later generation, a later spending key or a closing", command.ExitSuccess, 0},
 		{pinned + "--vault other", `belongs to vault "vault", expected "other"`, command.ExitFailure, 0},
 		{pinned + "--recovery-key second", "is pinned to recovery key", command.ExitFailure, 0},
 		{pinned + "--spending-key first", "pin names spending key", command.ExitFailure, 0},

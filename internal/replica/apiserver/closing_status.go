@@ -33,6 +33,7 @@ func addClosingProblem(ctx context.Context, replica *status.Replica, view *ledge
 	if omittedCount := len(publicKeys) - len(vaultIDs); omittedCount > 0 {
 		description += fmt.Sprintf(" and %d more", omittedCount)
 	}
-	replica.AddProblem(status.Notice, "`keyforge signature list --vault-changes` shows who asked for each closing, and "+
-		"`keyforge key reopen` cancels it", "your closing vaults: %s", description)
+	replica.AddRecordedProblem(replica.ClosingStartTimes[tenant], status.Notice,
+		"`keyforge signature list --vault-changes` shows who asked for each closing, and `keyforge key reopen` cancels it",
+		"your closing vaults: %s", description)
 }

@@ -43,6 +43,8 @@ const (
 	KindRedraw Kind = "redraw"
 	// KindRecovery is a restore from a backup, which may have lost events that preceded it.
 	KindRecovery Kind = "recovery"
+	// KindRestart is a disaster recovery without a loss. It cancels each running closing, which gets no KindReopening.
+	KindRestart Kind = "restart"
 )
 
 // Tweak adds Value times the generator to a secp256k1 key.
@@ -121,6 +123,8 @@ func NewEvent(index uint64, recordTime record.Timestamp, body record.Body) *Even
 	case *record.SignedAction:
 		if record.GetLossyRecovery(body) != nil {
 			event = &Event{Kind: KindRecovery}
+		} else if record.GetRecovery(body) != nil {
+			event = &Event{Kind: KindRestart}
 		}
 	}
 	if event != nil {
@@ -198,6 +202,8 @@ func (e *Event) Describe() string {
 				e.PublicKey)
 		}
 		return e.describeVaultRequest("the reopening")
+	case KindRestart:
+		return "a disaster recovery lost no record, and canceled every closing and enrollment whose delay was running"
 	case KindRedraw:
 		return e.describeVaultRequest("a new committee")
 	default:
@@ -236,7 +242,7 @@ type Filter struct {
 	Tenant    string
 	// IncludesEnrollments adds the changes of Tenant's spending keys.
 	IncludesEnrollments bool
-	// IncludesVaultChanges adds the closings and redraws of the selected keys.
+	// IncludesVaultChanges adds the closings and redraws of the selected keys, and the events of KindRestart.
 	IncludesVaultChanges bool
 	// Since excludes events with an earlier time.
 	Since time.Time
@@ -249,6 +255,8 @@ func (f *Filter) MatchesEvent(event *Event) bool {
 		return false
 	case event.Kind == KindRecovery:
 		return true
+	case event.Kind == KindRestart:
+		return f.IncludesVaultChanges
 	case event.IsVaultChange() && !f.IncludesVaultChanges:
 		return false
 	case !event.IsAuthorization() && !event.IsVaultChange():

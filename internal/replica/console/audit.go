@@ -163,7 +163,7 @@ func buildEventDetails(event *auditlog.Event) g.Node {
 	case event.IsVaultChange():
 		return g.Group{g.Text("Key "), h.A(h.Href("search?query="+event.PublicKey.String()), buildShortID(event.PublicKey)),
 			g.If(len(event.EndorsedBy) > 0, g.Group{g.Text(", also signed by "), buildShortID(event.EndorsedBy)})}
-	case event.Kind == auditlog.KindRecovery:
+	case event.Kind == auditlog.KindRecovery, event.Kind == auditlog.KindRestart:
 		return buildEmphasis("caution", event.Describe())
 	case len(event.SpendingKey) == 0:
 		return g.Textf("Enrollment %d", event.Sequence)

@@ -193,3 +193,24 @@ func TestAuditListingHasVaultChangesBeforeDuringAndAfterTheirBackfill(t *testing
 	requireEqual(t, "indexed entries at the end", f.GetView().VaultChangeIndexSize, f.GetView().Size)
 	checkListings()
 }
+
+func TestAuditListingShowsTheRecoveryThatCancelsAClosing(t *testing.T) {
+	f := newSpendingFixture(t, protocol.Version6)
+	f.CommitBody(f.newEnroll("identity", "credential", ""))
+	f.createVault()
+	closing := f.newClosing("identity", false)
+	closing.Approval = ledgertest.SignDigest(ledgertest.GetRecoveryKey(ledgertest.Tenant),
+		closing.ComputeDigest(f.Genesis.ClusterID))
+	closingIndex := f.CommitBody(closing).Index
+	recoveryIndex := f.CommitAction(ledgertest.NewRecovery(f.GetView(), 1<<30, false)).Index
+	requireEqual(t, "running closings", len(protocoltest.Require(f.GetView().ListPendingClosings())), 0)
+	for _, filter := range []auditlog.Filter{{Tenant: ledgertest.Tenant}, {PublicKey: f.publicKey}} {
+		requireEqual(t, "events without vault changes", len(listEventIndices(t, f.GetView(), &filter, 7)), 0)
+		filter.IncludesVaultChanges = true
+		events, _, err := f.GetView().ListAuditEvents(&filter, 0, 7)
+		if err != nil || len(events) != 2 || events[0].LedgerIndex != closingIndex ||
+			events[1].LedgerIndex != recoveryIndex || events[1].Kind != auditlog.KindRestart || !filter.MatchesEvent(events[1]) {
+			t.Errorf("%+v lists %v with error %v, expected the closing and the restart", filter, events, err)
+		}
+	}
+}

@@ -72,7 +72,9 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	requireState(client.StateOpen)
 	requireOutput("vault v is closing", closing...)
 	requireState(client.StateClosing)
-	requireOutput(`your closing vaults: "v"`, "status")
+	if output := requireOutput(`your closing vaults: "v"`, "status"); strings.Contains(output, "since 0001-") {
+		t.Errorf("a problem has no start time: %s", output)
+	}
 	requireOutput("signature", sign...)
 	requireOutput("vault v is open", "key", "reopen", "v")
 	requireState(client.StateOpen)

@@ -74,6 +74,9 @@ func (v *View) searchAuditIndex(
 	if filter.IncludesEnrollments {
 		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeEnrollments, filter.Tenant))
 	}
+	if filter.IncludesVaultChanges {
+		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeRestarts, ""))
+	}
 	if filter.IncludesVaultChanges && len(filter.PublicKey) > 0 {
 		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeKeyChanges, string(filter.PublicKey)))
 	} else if filter.IncludesVaultChanges {

@@ -47,6 +47,8 @@ func listAuditPrefixes(entry *record.Record) ([][]byte, error) {
 			table.NewAuditPrefix(table.ScopeTenantRequests, event.Tenant)}, nil
 	case event.Kind == auditlog.KindRecovery:
 		return [][]byte{table.NewAuditPrefix(table.ScopeRecoveries, "")}, nil
+	case event.Kind == auditlog.KindRestart:
+		return [][]byte{table.NewAuditPrefix(table.ScopeRestarts, "")}, nil
 	default:
 		return [][]byte{table.NewAuditPrefix(table.ScopeEnrollments, event.Tenant)}, nil
 	}

@@ -43,12 +43,13 @@ func (m *monitor) addMetrics(query *machine.MetricsQuery) {
 func (m *monitor) addProblem(replica *status.Replica) {
 	var startTime, closeTime time.Time
 	registry := m.GetView().GetRegistry()
-	replica.ClosingKeys = make(map[string][]string)
+	replica.ClosingKeys, replica.ClosingStartTimes = make(map[string][]string), make(map[string]time.Time)
 	for publicKey, closing := range m.pending {
 		if tenant := registry.FindTenantByKey(closing.Request.TenantKey); tenant != nil {
 			start, end := closing.EstimateDelay(m.Settings.ClosingDelay)
 			startTime, closeTime = status.GetEarlierTime(startTime, start), status.GetEarlierTime(closeTime, end)
 			replica.ClosingKeys[tenant.Name] = append(replica.ClosingKeys[tenant.Name], publicKey)
+			replica.ClosingStartTimes[tenant.Name] = status.GetEarlierTime(replica.ClosingStartTimes[tenant.Name], start)
 		}
 	}
 	if len(replica.ClosingKeys) > 0 {

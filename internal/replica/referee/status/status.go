@@ -52,6 +52,8 @@ type Replica struct {
 	IsConnected map[signature.PublicKey]bool
 	// ClosingKeys holds, by tenant, the public keys of the vaults whose closing delay is running, in no order.
 	ClosingKeys map[string][]string
+	// ClosingStartTimes holds, by tenant, the start of the earliest of those delays.
+	ClosingStartTimes map[string]time.Time
 	// ArchiveSize is the number of entries that a following archive has reported, or 0.
 	ArchiveSize uint64
 	Witnessing  Witnessing

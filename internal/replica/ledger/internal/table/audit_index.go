@@ -12,6 +12,7 @@ const (
 	ScopeRecoveries
 	ScopeKeyChanges
 	ScopeTenantChanges
+	ScopeRestarts
 )
 
 // NewAuditPrefix returns the common prefix of the rows of a scope. name has fewer than 256 bytes.
