@@ -149,6 +149,7 @@ Each file records one design decision: the problem, the options with their figur
 | [faster-ci](faster-ci.md) | Cluster slots, parallel stages, and checks that could not fail | |
 | [guard-mutation](guard-mutation.md) | Mutation testing | |
 | [replaced-tests](replaced-tests.md) | Replaced tests compared with their originals | |
+| [ported-checks](ported-checks.md) | The black-box scripts after witnessing | |
 | [unreproduced-leads](unreproduced-leads.md) | Suspected faults that did not reproduce | |
 | [promise-check](promise-check.md) | Independent check of the promises | |
 | [protocol-review](protocol-review.md) | Review of the protocol | [two-verifiers](two-verifiers.md) |
