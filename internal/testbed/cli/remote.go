@@ -57,7 +57,7 @@ administrator rights. Start adversaries with "up", inject faults from outside, a
 	flags.registerFlags(cmd)
 	cmd.Flags().StringArrayVar(&profiles, "profile", nil, "client profile `FILE` of one tenant (repeatable)")
 	cmd.Flags().StringSliceVar(&telemetryAddresses, "referee-telemetry", nil,
-		"report the CPU time of the replicas with these telemetry `ADDRESSES`")
+		"report the CPU time of the replica whose telemetry is at each `HOST:PORT`")
 	cmd.Flags().DurationVar(&warmup, "warmup", 0, "measure as \"bench\" does, after this much of the first phase")
 	return cmd
 }
