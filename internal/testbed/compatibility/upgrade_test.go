@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -151,4 +152,26 @@ func (w *workload) stopAndAudit() {
 		f.requireNoError(checkSuccessor(current[key.PublicKey.String()], key, key.Generation))
 	}
 	f.auditCluster(len(acknowledged))
+}
+
+func TestReplicaThatMissesTheSelectionCatchesUpAndLeads(t *testing.T) {
+	f := version5Cluster.openCopy(t)
+	f.startNodes(currentBuild, f.listActiveNodes()...)
+	absent := f.listNames(cluster.RoleReferee)[4]
+	f.waitUntil("a replica leads", func() bool {
+		output, _ := f.runKeyforge("status", "--json") // It fails before the selection.
+		return len(output) > 0 && decodeJSON[clusterStatus](f, output).Leader != ""
+	})
+	f.stopNodes(absent)
+	f.selectLatestVersion()
+	created := f.runKeyCommand("create", "selected")
+
+	f.startReadyNodes(currentBuild, absent)
+	endpoints := fmt.Appendf(nil, "endpoints = ['%s']", f.getNode(absent).APIAddress)
+	f.writeFile("single.toml", regexp.MustCompile(`(?m)^endpoints = .*$`).ReplaceAll(f.readFile("client.toml"), endpoints))
+	read := f.requireOutput("key", "get", created.VaultID, "--json", "--profile", "single.toml")
+	f.requireNoError(checkSuccessor(decodeJSON[client.Key](f, read), created, 0))
+	f.waitForOutput("referee", "transfer-leader", absent)
+	f.runKeyCommand("create", "after-return")
+	f.auditCluster(2)
 }

@@ -80,3 +80,29 @@ func TestHoldersCopyALinkFromAnotherReplicaIfTheirsForgesOrWithholds(t *testing.
 	}
 	f.RequireSuccess(f.signWith(successor))
 }
+
+func TestHoldersStoreALinkWhosePagesArriveLate(t *testing.T) {
+	for _, delay := range []time.Duration{600 * time.Millisecond, 4 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startEnrolledCluster(t, refereetest.Options{})
+			key, opening, pageCount := f.GetKey(f.Leader, "vault"), f.getOpening(), 0
+			f.Intercept = func(m *refereetest.Message) {
+				if refereetest.HasType[*message.RetainedRecords](m) {
+					m.Delay = delay
+					pageCount++
+				}
+			}
+			f.submitRecord(ledgertest.NewLink(f.Leader.GetView(), f.Genesis.Tenants[0].Name, successor))
+			f.Loop.Advance(3 * delay)
+			finalPageCount := pageCount
+			f.Loop.Advance(time.Minute)
+			if pageCount == 0 || pageCount != finalPageCount {
+				t.Fatalf("%d pages were sent within three delays and %d later, expected some and none", finalPageCount,
+					pageCount-finalPageCount)
+			}
+			if f.signOutsideLedger(key, credential, opening) {
+				t.Error("the holders signed for the replaced key")
+			}
+		})
+	}
+}
