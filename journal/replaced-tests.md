@@ -691,3 +691,58 @@ The attack `commit-erasure` counted every accepted record as a success, also a `
 `TestKnownIssuesOfDisasterSeeds` is deleted, because its three seeds have other schedules since e5cdcfe9. What stays open has expected failures without a seed: `TestKnownIssueListingOmitsAKeyThatOnlyStoppedRetiredOperatorsHold` and `TestKnownIssueLiarAndLostDiskLeaveALostKeyWithTooFewShares`.
 
 Review, by reading, by a model that did not write the change. The old check was wrong, and its exception is no wider than the ledger's rule. The new expected failures are deterministic, whereas the old one also passed without its bug. **Weaker in two points:** the second has no liar, and only subtracts one exported share, and no test reaches the exception now that seed 7698 has another schedule.
+
+## Protocol version 6
+
+A model that wrote none of the changes compared c5569bf2 with the first complete witnessed ledger, 47793c96, and then read the later changes to tests up to 0be1e249.
+
+Of the 2,134 test, fuzz and example functions, 410 names were gone, 201 of them with the package `inventory`. Each was classified by its name, and read if a remaining mechanism could be behind it. The old and new text of all 273 tests and fixtures that had lost a line was read, as were the whole differences of the simulation, the adversaries and `.ci/run`, and each shell test beside its script. No scenario file and no vector of versions 1 to 4 had changed.
+
+**The deletions had hidden [one regression and a wrong number](bugs/reset-keeps-lost-sharing.md).** Both showed when deleted tests were restored.
+
+### Lost, and now restored
+
+| promise that still holds | tests, now in |
+|---|---|
+| Operators return a replacement of a spending key that the last resort has lost, and holders refuse the replaced key meanwhile. The mechanism had only a test of a forged link | `restorer/returned_link_test.go` |
+| Shares of lost reshares outlast replays, restarts and a retirement, and go at the next reshare | `restorer/lost_shares_test.go` |
+| A secret whose registration is lost satisfies no rotation. The expected failure of an operator that learns of the rotation late now passes | `restorer/lost_epochs_test.go` |
+| Restored replicas follow the confirmed authority change, not an abandoned one | `restorer/lost_authority_test.go` |
+| A lost exemption applies to no other key. A suspension outlasts restarts. `status` names halted operators | `restorer/last_resort_test.go` |
+| `referee recover` starts on no replica if one refuses, fails if they serve without it, and accepts only a repetition on a serving referee | `cli/referee_recover_test.go` |
+| A tenant without a recovery key approves each new certificate, and exports with its spending key. `approve-certificate` had no test of the command, and the signing fixture always chose the recovery key | `compatibility/enrollment_test.go`, `signingservice/enrollment_test.go` |
+| A replica that misses the selection catches up and leads | `compatibility/upgrade_test.go` |
+| Only the enrollment in force counts as repeated, and only once it is certified | `apiserver/repeated_enrollment_test.go` |
+| A power loss during a recovery keeps the surviving disk | `replication/rebuild_test.go` |
+| Operators store a link whose pages arrive late | `signingservice/restore_test.go` |
+| A recovery without signatures is refused for that reason. The test had accepted any refusal of the authorization | `TestOnlyCurrentAdministratorsReachTheRecoveryCheck` |
+
+The other deleted tests were renamed, became scripts, or went with their mechanism: listings of lost keys, reinstated records, pending and superseded shares, `--intact`, `choose-branch`, running versions 3 to 5, mixed releases, inferred bulk columns and copies of chain files.
+
+### Changed, and as strict
+
+| test | review |
+|---|---|
+| The scripts of `cmd/keyforge` | Every assertion of the shell tests is there, except those of version 3 above. A negated command now also fails on a crash |
+| `TestClientDropsAReplacedReplicaAndRemembersIt` | It polls for a file that a probe's goroutine can be writing, and still needs no `Close`. Its other cause of failure was a bug, which has its own test |
+| `TestSupersededChainGrantsNoExport`, `TestReplacedChainGrantsExportsAfterARestart` | The product changed. They pass the new flag only for an unconfirmed chain, and the first adds the refusal without it |
+| `lost_activation_test.go`, `prefix_test.go` | Stricter: a specific refusal, and a wait for the whole ledger if a vault has no key. That a repair or a rejection needs no operator was reversed by design |
+| `TestKeyCheckChallengesHoldersThatConnectDuringIt` | It waits for the key's certification before it cuts off the witnesses. The assertions are unchanged |
+| `TestEvidenceThatIsLostWithTheLeaderDisqualifies` | It drops one more message. It still fails if a member accepts the first header again, which was tried |
+| `TestResetKeepsALargerCheckpointThatIsSavedMeanwhile` | Its hook was a signature that the reset no longer makes. It asserts the race, and a saved size of at least the concurrent one |
+| `TestRetirementWaitsUntilNoMarginDependsOnTheOperator`, `TestKeyOfVersion2KeepsItsMembersAndReplacesEarlierDepartures` | Only repair scans at version 2 are gone, which no leader runs. The ledger's rules are still checked |
+| `TestEverySDKMethodHonorsTheCheckpoint` | The same calls and `AcceptLoss`, at one version |
+| `TestStoredLedgersReplayToTheSameRootsAndRows` | No pinned digest has changed. The removed rows are first compared with the stored recovery data |
+| The comparisons of `compatibility` | Cursors are ignored only after a recovery. The audit events of known kinds must equal the stored ones. The closed vaults that `audit-shares` skips have no shares to audit |
+| The simulation | No rule is looser for a fault that it injected before, except the first row of the next table. A recovery without loss must now hold every output. Reads of a lost machine that has not restarted, a new fault, may be stale |
+
+### Weaker, and not restored
+
+| what | why |
+|---|---|
+| The simulation rescues only lost keys that a converged cluster has held, not each acknowledged one. `TestLastResortKeepsTheSharesOfLostRecords` and `TestRecoveryAbortsTheOpenSessionsOfTheBackup` likewise | The product promises less after the last resort, because pending and superseded shares are gone. The manual's limit now also names a key that was just reshared |
+| `TestDecryptionOfALostReshareYieldsNoRecordedShare` no longer requires the lost share | A reset drops a share that is still being decrypted. Refusing the reset could keep an operator with a backlog halted for hours, for one share of 31. The manual now says to wait |
+| A list without a header whose title is shaped like its IDs still gives that title a key, and shifted rows still pass with `--ignore-columns` | Their expected failures were replaced by other inputs, which are refused. The first is now asserted as documented behavior. `--dry-run` no longer refuses a row `Total,12` under `public_key`; the real run does |
+| The simulation no longer selects a protocol version under faults, and `TestExitStatusMatchesTheLedger` no longer loses the response of that selection or of `approve-certificate` | A new cluster starts at version 6. The upgrade has only tests without random faults |
+| The seeds of `known_seeds_test.go` | The port changed the random draws, so they are ordinary seeds now. `TestEarlierFalseSignatureDoesNotPreventAFork` has also lost its check, since no operator can detect a fork that is never certified |
+| The hang timeout of an end-to-end test is 5 min 20 s on many cores, and was 2 min | A cluster's slot has three cores. No latency limit depends on it |
