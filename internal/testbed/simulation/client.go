@@ -31,8 +31,8 @@ type request struct {
 	curve group.ID
 	// minGeneration is 0 for a create. A reshare requests that generation.
 	minGeneration uint32
-	// restoreCount is that of the ledger whose key a reshare names. Its client stops after the next restore.
-	restoreCount int
+	// recoveryCount is that of the ledger whose key a reshare names. Its client stops after the next recovery.
+	recoveryCount int
 }
 
 func (s *simulation) scheduleClients() {
@@ -56,7 +56,7 @@ func (s *simulation) startRequest(r request) {
 
 func (s *simulation) attemptRequest(r request) {
 	if getVaultState(s.history.view, r.owner) == state.VaultClosed ||
-		r.minGeneration > 0 && r.restoreCount != s.restoreCount {
+		r.minGeneration > 0 && r.recoveryCount != s.recoveryCount {
 		s.pendingRequestCount--
 		return
 	}
@@ -138,7 +138,7 @@ func (s *simulation) finishRequest(r request, replica *node, view *ledger.View) 
 		s.pendingRequestCount--
 		return
 	}
-	r.minGeneration, r.restoreCount = r.minGeneration+1, s.restoreCount
+	r.minGeneration, r.recoveryCount = r.minGeneration+1, s.recoveryCount
 	s.clock.Schedule(s.drawDuration(time.Second), func() { s.attemptRequest(r) })
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -72,23 +73,36 @@ func (s *simulation) checkFinalState() error {
 	result.Disputed, result.Aborted = counters.DisputedSessions, counters.AbortedSessions
 	result.AuthorityChanges = uint64(view.GetAuthority().Number)
 	s.scanAuthorizations()
-	expectedRows := readLedgerRows(s.referees[0].disk.getStorage().State)
+	expectedRows := s.readLedgerRows(s.referees[0].disk.getStorage().State)
 	for _, n := range s.referees {
 		if err := s.history.acknowledged.checkView(n.process.getView()); err != nil {
 			return fmt.Errorf("final ledger of %s: %w", n.name, err)
 		}
-		if !maps.EqualFunc(readLedgerRows(n.disk.getStorage().State), expectedRows, bytes.Equal) {
-			return fmt.Errorf("the state stores of %s and %s differ", n.name, s.referees[0].name)
+		if key, differs := findDifferentRow(s.readLedgerRows(n.disk.getStorage().State), expectedRows); differs {
+			return fmt.Errorf("the state stores of %s and %s differ at key %q", n.name, s.referees[0].name, key)
 		}
 	}
 	return s.visitCurrentKeys(view, s.checkShares)
 }
 
-func readLedgerRows(store kv.Reader) map[string][]byte {
+func findDifferentRow(a, b map[string][]byte) (key string, differs bool) {
+	for _, key := range slices.Concat(slices.Sorted(maps.Keys(a)), slices.Sorted(maps.Keys(b))) {
+		if (a[key] == nil) != (b[key] == nil) || !bytes.Equal(a[key], b[key]) {
+			return key, true
+		}
+	}
+	return "", false
+}
+
+// readLedgerRows omits released recovery data once there was a recovery, because segments and archives do not hold it.
+func (s *simulation) readLedgerRows(store kv.Reader) map[string][]byte {
+	const releaseTable, keptRecoveryTable = 'j', 'k'
 	rows := make(map[string][]byte)
 	// Only the visitor can fail.
 	_ = store.Scan(nil, []byte{replication.ReservedKeyPrefix}, func(key, value []byte) (bool, error) {
-		rows[string(key)] = bytes.Clone(value)
+		if s.recoveryCount == 0 || key[1] != releaseTable && key[1] != keptRecoveryTable {
+			rows[string(key)] = bytes.Clone(value)
+		}
 		return true, nil
 	})
 	return rows

@@ -14,8 +14,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// propagationDelay is the time that a record has to reach the operators before a disaster.
-const propagationDelay = 2 * time.Second
+// propagationDelay is the time within which members have synced their shares of an issued key.
+const propagationDelay = 6 * time.Second
 
 // disasterPlan holds the choices that a test can fix. The seed decides the others.
 type disasterPlan struct {
@@ -249,7 +249,9 @@ func (s *simulation) waitForService(authorization *record.SignedAction, timeout 
 		return nil
 	}
 	for _, n := range s.referees {
-		err = errors.Join(err, n.checkRunning())
+		if err = errors.Join(err, n.checkRunning()); n.process != nil && n.process.referee.IsLeading() {
+			err = fmt.Errorf("%w; the problems of %s are %v", err, n.name, n.process.referee.GetStatus().Problems)
+		}
 	}
 	return fmt.Errorf("the last read failed: %w", err)
 }

@@ -53,7 +53,7 @@ func (s *simulation) runLoadUntilDisaster() {
 			s.slowDisk(n, time.Second)
 		}
 	}
-	s.startRandomRequest()
+	drawElement(s, []func(){s.startRandomRequest, s.startRandomRequest, s.submitClosingOnce})()
 	s.advanceToOutput(attemptTimeout)
 }
 
@@ -99,7 +99,7 @@ func (s *simulation) startRandomRequest() {
 		key := drawElement(s, keys)
 		if vault, err := s.history.view.FindVault(key.owner); err == nil {
 			s.startRequest(request{owner: key.owner, minGeneration: uint32(len(vault.Generations)),
-				restoreCount: s.restoreCount})
+				recoveryCount: s.recoveryCount})
 			return
 		}
 	}

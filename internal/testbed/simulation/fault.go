@@ -199,6 +199,9 @@ func (s *simulation) replaceDisk(target *node, replacement disk, downtime time.D
 		}
 	}
 	if target.role != roleReferee || damagedCount < maxDamagedDiskCount && !s.isRecovering {
+		if target.role == roleReferee && s.recoveryCount > 0 { // The old disk can be of an abandoned branch.
+			replacement = newEmptyDisk(len(replacement))
+		}
 		s.restartNode(target, downtime)
 		s.discardAccusations(target, true)
 		copy(target.disk, replacement)

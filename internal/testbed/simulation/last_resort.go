@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -31,6 +32,9 @@ func (s *simulation) drawRetiredOperators() (names []string) {
 func (s *simulation) acceptLoss(view *ledger.View) {
 	s.result.LastResorts++
 	s.abandonOutputs(view)
+	for _, branch := range append(slices.Clone(s.branches), s.history.view) {
+		s.markUnsettledKeys(branch)
+	}
 	s.backups.archive = nil
 	if latest := s.backups.latestRecorded; latest != nil && !hasPrefix(view, latest.size, latest.root) {
 		s.abortRun(fmt.Errorf("the last resort lacks the recorded backup of %d entries", latest.size))
@@ -130,12 +134,13 @@ func (s *simulation) resumeTenant(t *tenant, next func()) {
 // time end.
 func (s *simulation) resetOperators(end time.Duration) {
 	for _, n := range s.operators {
-		if p := n.process; p != nil && s.drawBool(0.3) {
-			p.Schedule(0, func() {
-				if p.operator.GetStatus().NeedsReset {
-					s.logger.Info("reset", "node", n.name, "error", p.operator.ResetCheckpoint())
-				}
-			})
+		p := n.process
+		if p == nil || !p.operator.GetStatus().NeedsReset {
+			continue
+		}
+		n.markImpaired(s.clock.Now() + time.Second)
+		if s.drawBool(0.3) {
+			p.Schedule(0, func() { s.logger.Info("reset", "node", n.name, "error", p.operator.ResetCheckpoint()) })
 		}
 	}
 	if s.clock.Now() < end {

@@ -19,7 +19,7 @@ import (
 type keyHistory struct {
 	// issuedKeys holds the generations that a converged cluster has held.
 	issuedKeys []issuedKey
-	// closedKeys holds, by public key, whether a converged ledger has shown the vault as closed.
+	// closedKeys holds, by public key, whether a branch that a last resort has left had closed the vault.
 	closedKeys map[string]bool
 	// dealtConstants holds, by its commitment, the recoveryCount at which a dealer first sent a constant term.
 	dealtConstants map[string]int
@@ -34,21 +34,33 @@ type issuedKey struct {
 	curve      group.ID
 	publicKey  []byte
 	generation uint32
+	// hasRecentReshare is set if a reshare has followed so shortly before a disaster that only some members know it.
+	hasRecentReshare bool
 }
 
 func (k *issuedKey) String() string {
 	return fmt.Sprintf("generation %d of key %x of vault %v", k.generation, k.publicKey, k.owner)
 }
 
-// addSettledKeys adds the keys and closings of a converged cluster.
+// addSettledKeys adds the keys of a converged cluster.
 func (s *simulation) addSettledKeys(view *ledger.View) {
 	for _, t := range s.tenants {
 		for _, vault := range listVaults(view, t.name) {
 			key := protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))
 			s.issuedKeys = append(s.issuedKeys, issuedKey{vault.Owner, vault.Curve, key.Record.PublicKey,
-				key.Session.Generation})
+				key.Session.Generation, false})
+		}
+	}
+}
+
+// markUnsettledKeys notes the reshares and the closings of a branch that the last resort may lose.
+func (s *simulation) markUnsettledKeys(branch *ledger.View) {
+	for index := range s.issuedKeys {
+		key := &s.issuedKeys[index]
+		if vault, err := branch.FindVaultByPublicKey(key.publicKey); err == nil {
+			key.hasRecentReshare = key.hasRecentReshare || len(vault.Generations) > int(key.generation)+1
 			if vault.Closing.State == state.VaultClosed {
-				s.closedKeys[string(key.Record.PublicKey)] = true
+				s.closedKeys[string(key.publicKey)] = true
 			}
 		}
 	}
@@ -67,7 +79,8 @@ func (s *simulation) listLostKeys(view *ledger.View) (lost []*issuedKey) {
 	return lost
 }
 
-// rescueLostKeys requires that the operators' exports yield each key that the ledger lacks.
+// rescueLostKeys requires that the operators' exports yield each key that the ledger lacks. A recent reshare can
+// leave too few shares of each generation.
 func (s *simulation) rescueLostKeys() {
 	for _, key := range s.listLostKeys(s.history.view) {
 		shares := s.exportShares(key.publicKey)
@@ -76,7 +89,7 @@ func (s *simulation) rescueLostKeys() {
 		})
 		if err == nil {
 			s.result.RescuedKeys++
-		} else {
+		} else if !key.hasRecentReshare {
 			s.reportViolation(fmt.Errorf("rescue %v: %w", key, err))
 		}
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -57,6 +58,18 @@ func (r *recoveryRun) connectLostMachines(replicas []*node) (disconnect func()) 
 			n.process.mayServeStaleReads = true
 		}
 	}
+	blockPool := func(time.Duration) {}
+	if r.drawBool(0.4) { // The machines then cannot learn of the fence.
+		blockPool = func(end time.Duration) {
+			for _, n := range replicas {
+				for _, operator := range r.operators {
+					l := n.links[operator.key]
+					l.blockedUntil, l.disconnectTime = [2]time.Duration{end, end}, 0
+				}
+			}
+		}
+	}
+	blockPool(math.MaxInt64)
 	var sendRequests func()
 	sendRequests = func() {
 		if isConnected {
@@ -69,6 +82,7 @@ func (r *recoveryRun) connectLostMachines(replicas []*node) (disconnect func()) 
 	return func() {
 		r.logger.Info("the lost machines are disabled")
 		isConnected = false
+		blockPool(r.clock.Now())
 		swapMachines()
 		for _, n := range replicas {
 			if p := n.process; p != nil && p.signingKey != n.readKeyFile().SigningKey.GetPublicKey() {

@@ -28,10 +28,13 @@ func TestEachMutantFailsASeed(t *testing.T) {
 			if err := simulate.Start(); err != nil {
 				t.Fatal(err)
 			}
-			isDetected := lines.Scan() && strings.HasPrefix(lines.Text(), "violation: ")
+			isDetected := false
+			for !isDetected && lines.Scan() {
+				isDetected = strings.HasPrefix(lines.Text(), "violation: ") && strings.Contains(lines.Text(), m.violation)
+			}
 			cancel()
 			if err := simulate.Wait(); !isDetected {
-				t.Fatalf("%s seeds ended with error %v and output %q, expected a violation", mutantSeedCount, err, lines.Text())
+				t.Fatalf("%s seeds ended with error %v, expected a violation with %q", mutantSeedCount, err, m.violation)
 			}
 			t.Log(lines.Text())
 		})

@@ -13,44 +13,48 @@ import (
 type mutant struct {
 	// path is relative to the directory internal.
 	path, original, replacement string
-	// flag is that of `keyforge-testbed simulate` with which seeds detect the mutant.
-	flag string
+	// flag is that of `keyforge-testbed simulate` with which seeds detect the mutant, and violation part of their report.
+	flag, violation string
 }
 
 const (
 	writerDirectory   = "replica/referee/witness/"
 	witnessDirectory  = "pool/witness/"
 	recoveryDirectory = "replica/recovery/"
+
+	lostOutput, conflictingOutput = "lacks entry", "conflicts at index"
+	needlessRefusal               = "at most f witnesses are faulty or empty"
 )
 
 var mutants = map[string]mutant{
-	"replica signs unwitnessed entries": {writerDirectory + "writer.go", "size = min(w.witnessed.Size, w.findStorageLimit())",
-		"size = w.GetView().GetSize()", "--disaster"},
+	"replica signs unwitnessed entries": {writerDirectory + "writer.go",
+		"size = min(w.witnessed.Size, w.findStorageLimit())", "size = w.GetView().GetSize()", "--disaster", lostOutput},
 	"replica needs one acknowledgement less": {writerDirectory + "segment.go",
-		">= s.set.quorum.AcknowledgementCount", ">= s.set.quorum.AcknowledgementCount-1", "--fork"},
-	"replica adopts the size of one peer": {writerDirectory + "peers.go", "sizes[len(sizes)-segment.SignerCount]",
-		"sizes[len(sizes)-1]", "--fork"},
+		">= s.set.quorum.AcknowledgementCount", ">= s.set.quorum.AcknowledgementCount-1", "--fork", conflictingOutput},
+	"replica adopts the size of one peer": {writerDirectory + "peers.go",
+		"sizes[len(sizes)-segment.SignerCount]", "sizes[len(sizes)-1]", "--fork", conflictingOutput},
 	"replica skips the check after its start": {writerDirectory + "writer.go",
-		"(w.hasCurrentPeers() || w.hasConsistentHeads())", "true", "--disaster"},
-	"replica vouches for uncertified entries": {"replica/referee/machine/outputs.go", "if vouchesForLedger(m) {",
-		"if false {", "--disaster"},
+		"(w.hasCurrentPeers() || w.hasConsistentHeads())", "true", "--disaster", "linearizable read"},
+	"replica vouches for uncertified entries": {"replica/referee/machine/outputs.go",
+		"if vouchesForLedger(m) {", "if false {", "--disaster", lostOutput},
+	"restored entries count as witnessed": {writerDirectory + "writer.go",
+		"view.GetLatestRecovery().CertifiedSize", "view.GetLatestRecovery().Index", "--disaster", needlessRefusal},
 	"witness acknowledges before its sync": {witnessDirectory + "segments.go", "w.segments.isSynced.Add(digest, false)",
-		"w.segments.isSynced.Add(digest, false); w.acknowledgePiece(piece)", "--disaster"},
-	"witness accepts a fenced term": {witnessDirectory + "segments.go", "if header.Term < w.accepted.term {",
-		"if false {", "--disaster"},
-	"witness accepts any branch": {witnessDirectory + "segments.go", "return head.Size == 0 ||", "return true ||", "--fork"},
-	"empty store denies earlier segments": {witnessDirectory + "anchor.go", "checkpoint: largest}",
-		"checkpoint: record.Checkpoint{Size: 1}}", "--disaster"},
-	"restore needs one denial less": {recoveryDirectory + "choice.go", "return denialCount >= s.DenialCount",
-		"return denialCount >= s.DenialCount-1", "--disaster"},
-	"restore ends without covering witnesses": {recoveryDirectory + "choice.go", "case set.isCovered():", "case true:",
-		"--disaster"},
-	"restore does not wait for pieces": {recoveryDirectory + "choice.go", "wait.isBounded = s.isDecoding",
-		"wait = nil; if true { continue }", "--disaster"},
-	"recovery needs one marker": {recoveryDirectory + "plan.go", "const requiredMarkerCount = 2",
-		"const requiredMarkerCount = 1", "--disaster"},
-	"restored entries count as witnessed": {writerDirectory + "writer.go", "view.GetLatestRecovery().CertifiedSize",
-		"view.GetLatestRecovery().Index", "--disaster"},
+		"w.segments.isSynced.Add(digest, false); w.acknowledgePiece(piece)", "--disaster", lostOutput},
+	"witness accepts a fenced term": {witnessDirectory + "segments.go",
+		"if header.Term < w.accepted.term {", "if false {", "--disaster", lostOutput},
+	"witness accepts any branch": {witnessDirectory + "segments.go",
+		"return head.Size == 0 ||", "return true ||", "--fork", conflictingOutput},
+	"empty store denies earlier segments": {witnessDirectory + "anchor.go",
+		"checkpoint: largest}", "checkpoint: record.Checkpoint{Size: 1}}", "--disaster", needlessRefusal},
+	"restore needs one denial less": {recoveryDirectory + "choice.go",
+		"return denialCount >= s.DenialCount", "return denialCount >= s.DenialCount-1", "--disaster", lostOutput},
+	"restore ends without covering witnesses": {recoveryDirectory + "choice.go",
+		"case set.isCovered():", "case true:", "--disaster", lostOutput},
+	"restore does not wait for pieces": {recoveryDirectory + "choice.go",
+		"wait.isBounded = s.isDecoding", "if wait = nil; true { continue }", "--disaster", needlessRefusal},
+	"recovery needs one marker": {recoveryDirectory + "plan.go",
+		"const requiredMarkerCount = 2", "const requiredMarkerCount = 1", "--disaster", lostOutput},
 }
 
 // applyToSource returns the path of the mutant's file, and its mutated content.

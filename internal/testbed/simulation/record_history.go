@@ -232,8 +232,8 @@ func (s *simulation) checkErasure(n *node, before, after *identity.KeyFile) erro
 // markAbandonedEpochs finds the epochs that erasure covers, and that the recorded backup of view has skipped. No
 // branch that registered one extends that backup, so none can be restored.
 func (s *simulation) markAbandonedEpochs(view *ledger.View, erasure *record.EraseEpoch) {
-	for id := range s.registeredEpochs {
-		if id.operator == erasure.SigningKey && id.epoch <= erasure.Epoch && !s.retiredEpochs[id] &&
+	for _, stored := range s.findOperator(erasure.SigningKey).readKeyFile().Epochs {
+		if id := (operatorEpoch{erasure.SigningKey, stored.Epoch}); id.epoch <= erasure.Epoch && !s.retiredEpochs[id] &&
 			isEpochSkipped(view, s.backups.latestRecorded, id) {
 			s.abandonedEpochs[id] = true
 		}

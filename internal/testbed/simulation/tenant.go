@@ -107,7 +107,7 @@ func (s *simulation) enrollSpendingKey(t *tenant, usesActiveKey bool, next func(
 			return nil
 		}
 		if enrollment.Chain != nil {
-			return ledgertest.NewLink(view, t.name, key)
+			return s.signLink(enrollment.Chain, t, key)
 		}
 		var predecessor crypto.Signer
 		if active := t.findSpendingKey(enrollment.Active); active != nil && usesActiveKey {
@@ -115,6 +115,15 @@ func (s *simulation) enrollSpendingKey(t *tenant, usesActiveKey bool, next func(
 		}
 		return ledgertest.NewEnroll(view, t.name, t.getCertificate().GetSigner(), key, predecessor)
 	}, next)
+}
+
+// signLink takes the sequence from the clock, as the SDK does, so that the link outranks those of a lost branch.
+func (s *simulation) signLink(chain *protocol.CredentialChain, t *tenant, key *spendingKey) record.Body {
+	link := &protocol.ChainLink{SpendingKey: key.public,
+		Sequence: max(chain.GetHighestLink().Sequence+1, uint64(s.coalition.GetTime().UnixMilli()))}
+	link.Signature = ledgertest.SignDigest(ledgertest.GetRecoveryKey(t.name),
+		link.ComputeDigest(chain.Root.ComputeDigest(s.genesis.ClusterID))).Value
+	return &record.ExtendChain{Chain: protocol.CredentialChain{Root: chain.Root, Latest: link}}
 }
 
 // approveRedraw adds the spending key's signature, if the tenant has a credential chain.
@@ -238,6 +247,19 @@ func (s *simulation) closeVault() {
 			}
 			s.takeBackupBeforeChange(func() { requestChange(state.VaultClosing, done) })
 		})
+	})
+}
+
+// submitClosingOnce makes one attempt to close a vault.
+func (s *simulation) submitClosingOnce() {
+	if len(s.history.acknowledged.keys) == 0 {
+		return
+	}
+	key := drawElement(s, s.history.acknowledged.keys)
+	s.callLeader(func(error) {}, func(leader *process) {
+		leader.referee.SubmitTenantRecord(ledgertest.NewClosingRequest(leader.getView(), key.publicKey,
+			s.findTenant(key.owner.Tenant).certificateName, false, s.coalition.GetTime().Add(time.Minute)),
+			func(uint64, error) {})
 	})
 }
 
