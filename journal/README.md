@@ -6,6 +6,8 @@ Each file records one design decision: the problem, the options with their figur
 
 | entry | topic | superseded in part by |
 |---|---|---|
+| [one-running-version](one-running-version.md) | Deleting the support for programs of earlier releases | |
+| [simulation-of-witnesses](simulation-of-witnesses.md) | Outputs, restores and mutants in the simulation | |
 | [unanimous-or-dispute](unanimous-or-dispute.md) | Two paths for a session | [one-deadline](one-deadline.md) |
 | [joint-check](joint-check.md) | One joint share instead of n dealings | |
 | [one-deadline](one-deadline.md) | Dispute timers and runners | [complaint-races](complaint-races.md), [cheaper-disputes](cheaper-disputes.md) |

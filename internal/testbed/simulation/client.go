@@ -147,7 +147,8 @@ func (s *simulation) readLedger() {
 }
 
 // requestRead checks that a linearizable read shows all that any client saw before the read started. If a lying
-// leader has answered it, the read must show what two honest peers had signed. It does not call done if replica is down.
+// leader has answered it, the read must show what two honest peers had signed. It does not call done if the replica
+// is down.
 func (s *simulation) requestRead(replica *node, done func(*ledger.View, error)) {
 	p, expected := replica.process, s.history.acknowledged
 	if p == nil {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -116,6 +117,7 @@ func TestSessionAbortsWithoutMessagesAndStaysAbortedAfterRestarts(t *testing.T) 
 func TestDuplicatedAndReorderedMessagesEjectNobody(t *testing.T) {
 	s := newHonestSimulation(t)
 	s.network.conditions = conditions{duplicationRate: 1, reorderRate: 0.05}
+	s.network.degradedUntil = math.MaxInt64 // One delayed probe can make an operator look absent.
 	for _, start := range s.requestTimes {
 		s.clock.Schedule(start+s.drawDuration(20*time.Millisecond), func() { s.restartNode(drawElement(s, s.operators), 0) })
 	}

@@ -174,8 +174,8 @@ func (n *node) checkRunning() error {
 func (s *simulation) addNode(name string, role role, storeCount int, refereeSecret *identity.Secret) *node {
 	keys := identity.KeyFile{SigningKey: protocoltest.NewKey(name), RefereeSecret: refereeSecret}
 	n := &node{name: name, role: role, key: keys.SigningKey.GetPublicKey(), keyFile: protocoltest.Require(keys.Encode()),
-		machineState: machineState{disk: newEmptyDisk(storeCount)}, links: make(map[signature.PublicKey]*link), maxOffloadDelay: s.maxOffloadDelay,
-		authority: protocol.NewAuthorityTracker(s.genesis)}
+		machineState: machineState{disk: newEmptyDisk(storeCount)}, links: make(map[signature.PublicKey]*link),
+		maxOffloadDelay: s.maxOffloadDelay, authority: protocol.NewAuthorityTracker(s.genesis)}
 	s.createLinks(n)
 	s.nodes = append(s.nodes, n)
 	return n
@@ -213,8 +213,8 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	if n.witnessLies != 0 {
 		sender = witness
 	}
-	interceptor := s.coalition.newInterceptor(n, adversary.Options{Name: n.name, Genesis: s.genesis, Loop: p, Network: sender,
-		Logger: logger})
+	interceptor := s.coalition.newInterceptor(n, adversary.Options{Name: n.name, Genesis: s.genesis, Loop: p,
+		Network: sender, Logger: logger})
 	if interceptor != nil {
 		sender = interceptor
 	}

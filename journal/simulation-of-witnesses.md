@@ -1,0 +1,62 @@
+# Simulating the witnessed ledger
+
+## Problem
+
+The [simulation](simulation.md) knew one kind of disaster: a rollback to a backup, after the cluster had converged. The witnessed ledger promises that nothing acknowledged rolls back, at any instant. That needs a definition of "acknowledged" which does not come from the code under test.
+
+## Decision
+
+An *output* is something that leaves an honest node, and that relies on a prefix of the ledger. The simulation keeps the root of each size that an output has reached. Two checks follow: no output conflicts with an earlier one, and each ledger that a restore marks or a recovery chooses contains them all.
+
+An honest replica's checkpoint signature counts as an output by itself, although a client needs three. That is stricter than the design's promise about certified checkpoints, and it turned a fork into a failure within 12 seeds for each of three mutants.
+
+| option | result |
+|---|---|
+| Count the witnesses' acknowledgements at each output | Not built. It repeats the writer's rule, so it cannot find a wrong quorum |
+| Check only the final ledger | Not enough: a refused or repeated restore hides a wrong marker |
+| Roots of outputs, checked at each restore and recovery | Chosen |
+
+A refusal is always safe, so safety alone would accept a restore that never completes. Each disaster therefore ends with an attempt without faults, which must succeed unless more than f witnesses are faulty or empty. Three mutants fail only that check.
+
+## Mutants
+
+Each removes one wait or check through `go build -overlay`. The seed is the first report of a run from seed 1.
+
+| mutant | seed |
+|---|---|
+| A replica signs unwitnessed entries | 5 |
+| It needs one acknowledgement less | 12 |
+| It adopts the size of one peer | 1 |
+| It skips the check after its start | 318 |
+| It vouches for uncertified entries | 17 |
+| Restored entries count as witnessed | 16 |
+| A witness acknowledges before its sync | 3 |
+| It accepts a fenced term | 5 |
+| It accepts any branch | 2 |
+| An empty store denies earlier segments | 25 |
+| A restore needs one denial less | 3 |
+| It ends without covering witnesses | 7 |
+| It does not wait for pieces | 3 |
+| A recovery needs one marker | 3 |
+
+The first run accepted any violation, and reported 14 of 14. Two of those were failures of the simulation itself. Each mutant now names its violation, and those two needed new faults:
+
+- Lost machines learned of the fence from the witnesses before they had elected a leader, so the check after a start never mattered. They now lack links to the pool in two of five returns.
+- No closing step fell into the milliseconds before a disaster. A closing can now be the request that precedes it.
+
+Three waits have no mutant. The API's gate is not simulated. The simulated tenants have no check that would notice a reshare's approval before its enrollment is certified. Storing the witnessed size before signing a set change affects only availability after the old set has left.
+
+## What the seeds found
+
+- The machine that judges evidence runs on every replica, and proposed a late header while a recovery was pending. The ledger then rejected the recovery. `checkPendingRecovery` refuses such proposals.
+- After the last resort, a key that the backup lacks can be unexportable if a reshare was certified in the last second: some members have replaced their shares, and the new ones have stored none. Pending shares used to cover that. It is now a stated limit.
+- A replica's disk from before a recovery that returns afterwards can hold abandoned entries, and then asks for an empty directory. It can also hold an earlier incarnation of a peer that is still rebuilding, which makes that peer exit once. After a recovery, the fault "old disk" therefore empties the disk. Old disks still survive disasters, and return as lost machines.
+
+## Checks that changed
+
+| check | change | reason |
+|---|---|---|
+| Equal state stores | After a recovery, omits released recovery data | Segments do not hold it, and no rule reads it |
+| Erasure of an abandoned epoch | Also covers one that no branch has registered | The proof is the same: a recorded backup registers a later epoch |
+| Export of lost keys | Only after the last resort, for keys without a change in the last 6 s | Members store no pending shares |
+| The list of lost keys | Deleted | So is the list |
