@@ -29,4 +29,9 @@ The same model tried each fix with other inputs of its kind. It found [destinati
 - a restart of every replica during a stalled export;
 - a full disk under an archive, its replay, a new key file, a client's state and `restore --fence`, and a full standard output;
 - 100 commands on one state file, killed at random times;
-- 177 rewritten forms of four bulk files.
+- 177 rewritten forms of four bulk files;
+- keys, backups, proposals and an archive on exFAT, mounted with FUSE;
+- a rotation and an authority change with key files that are mount points, or in read-only or full directories;
+- 900 idle connections to each listener of six nodes with low limits on open files;
+- a replacement, a signature, a move, a closing and a reshare on clocks that were 8 hours ahead, and further ones after the correction;
+- the gradual retirement of two lost operators.
