@@ -95,8 +95,8 @@ func (h *memberHost) ReserveRecipients(session *protocol.Session, recipients pro
 	return recipients
 }
 
-// SyncRecipients implements member.Host.
-func (h *memberHost) SyncRecipients(done func()) { h.node.syncer.requestSync(done) }
+// RequestSync implements member.Host.
+func (h *memberHost) RequestSync(done func()) { h.node.syncer.requestSync(done) }
 
 func (n *Node) deleteRecipients(erasedEpochs []uint32) {
 	n.updateShares(func(t *sharestore.Transaction) error {

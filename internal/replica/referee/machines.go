@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/authority"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/closing"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/dealingaudit"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/erasure"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/outcomes"
@@ -32,6 +33,7 @@ type contexts struct {
 	authority     *authority.Context
 	certification *certification.Context
 	closing       *closing.Context
+	dealingAudit  *dealingaudit.Context
 	erasure       *erasure.Context
 	outcomes      *outcomes.Context
 	recovery      *shareconfirmation.Context
@@ -52,6 +54,7 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		authority:     authority.NewContext(scope, signingKey.GetPublicKey(), tracker, n.vrfKeys),
 		certification: certification.NewContext(scope, signingKey, n.options.Keys.DeriveVaultHashKey()),
 		closing:       closing.NewContext(scope, signingKey, n.estimateMedianTime),
+		dealingAudit:  dealingaudit.NewContext(scope, n.options.Storage.Log),
 		erasure:       erasure.NewContext(scope),
 		outcomes:      outcomes.NewContext(scope),
 		recovery:      shareconfirmation.NewContext(scope),
@@ -92,6 +95,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	sessions.StartRunner(c.sessions)
 	verdicts.Start(c.verdicts)
 	verdicts.StartArchive(c.verdicts)
+	dealingaudit.Start(c.dealingAudit)
 	verification.StartCollector(c.verification)
 	verification.StartVerifier(c.verification)
 	restorer.Start(scope, n.options.Authority)

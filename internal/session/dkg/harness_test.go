@@ -83,7 +83,7 @@ func (h memberHost) ReserveRecipients(s *protocol.Session, recipients protocol.I
 	return h.recipients.ReserveRecipients(h.key, s, recipients)
 }
 
-func (h memberHost) SyncRecipients(done func())     { done() }
+func (h memberHost) RequestSync(done func())        { done() }
 func (h memberHost) HasCurrentOutcomes() bool       { return !h.cutOff[h.key] }
 func (h memberHost) SendToLeader(m message.Message) { h.Send(h.leader, m) }
 

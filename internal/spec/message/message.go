@@ -65,6 +65,9 @@ var prototypes = map[byte]Message{
 	49: (*EarlyDealRequest)(nil),
 	50: (*RunnerApprovalRequest)(nil),
 	51: (*RunnerApprovalResponse)(nil),
+	60: (*UnusedDealings)(nil),
+	61: (*DealingAuditRequest)(nil),
+	62: (*DealingAuditResponse)(nil),
 
 	32: (*LeaderAnnouncement)(nil),
 	33: (*Directory)(nil),

@@ -66,7 +66,7 @@ func (p *port) ReserveRecipients(s *protocol.Session, recipients protocol.IndexS
 	return p.recipients.ReserveRecipients(p.key, s, recipients)
 }
 
-func (p *port) SyncRecipients(done func()) { done() }
+func (p *port) RequestSync(done func()) { done() }
 
 func (p *port) HasCurrentOutcomes() bool { return true }
 

@@ -23,7 +23,7 @@ var messageClasses = map[string]string{
 	"is acted on only after a StatementConfirmation": `LateHeaderSettled Registration`,
 
 	"belongs to a session, whose only result is a record": `Assignment Release DealRequest EarlyDealRequest
-		DisputeUpdate VerifierAssignment SignedDealings SessionConfirmation`,
+		DisputeUpdate VerifierAssignment SignedDealings SessionConfirmation DealingAuditRequest`,
 
 	"carries what the administrators have signed": `AuthorityChanges Directory FenceRequest RestoredAddress`,
 
@@ -45,7 +45,7 @@ var messageClasses = map[string]string{
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof ProposedCertificate Refusal
 		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation
-		SigningEvidenceSubmission SigningResult StatementQuery`,
+		SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse UnusedDealings`,
 }
 
 func TestEveryMessageTypeIsClassified(t *testing.T) {

@@ -42,12 +42,20 @@ func StartRunner(c *Context) {
 			c.Publish(machine.VerdictRequested{Evidence: evidence, Culprit: culprit, Done: done})
 		},
 		ReportAbort: func(session *protocol.Session, abort dispute.Abort) { c.Publish(disputeAborted{session, abort}) },
+		ReportUnchecked: func(id protocol.SessionID, dealings []dispute.UncheckedDealing) {
+			c.Publish(machine.DealingsUnchecked{SessionID: id, Dealings: dealings})
+		},
 	})
 	routeMessage[*message.DisputeAssignment](c, machine.RoleReplica, runner.HandleMessage)
 	routeMessage[*message.RunnerApprovalRequest](c, machine.RoleReplica, runner.HandleMessage)
 	routeMessage[*message.RunnerApprovalResponse](c, machine.RoleReplica, runner.HandleMessage)
 	routeMessage[*message.AnswerNotice](c, machine.RoleReplica, runner.HandleMessage)
-	routeMessage[*message.DealResponse](c, machine.RoleOperator, runner.HandleMessage)
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, response *message.DealResponse) {
+		if !runner.HasDispute(response.SessionID) {
+			c.Publish(machine.LateDealingReceived{From: from, Response: response})
+		}
+		runner.HandleMessage(from.Key, response)
+	})
 	routeMessage[*message.AcknowledgementSubmission](c, machine.RoleOperator, runner.HandleMessage)
 	routeMessage[*message.DealingRejection](c, machine.RoleOperator, runner.HandleMessage)
 	routeMessage[*message.JustificationSubmission](c, machine.RoleOperator, runner.HandleMessage)

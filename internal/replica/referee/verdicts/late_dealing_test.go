@@ -1,7 +1,6 @@
 package verdicts_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // runInvalidReshare reshares a key while dealer 1 signs an invalid share for another operator. Each copy of that
@@ -55,11 +53,42 @@ func TestDealerOfATimelyInvalidReshareDealingIsEjected(t *testing.T) {
 
 // The dealing reaches the coordinator after the reshare's grace period.
 func TestDealerOfALateInvalidReshareDealingIsEjected(t *testing.T) {
-	r := runInvalidReshare(t, time.Second)
-	knownissue.Bug{Name: "late-invalid-dealing"}.ExpectFailure(t, func() error {
-		if !r.isCheaterEjected() {
-			return errors.New("the dealer is not ejected a minute after the reshare")
+	if !runInvalidReshare(t, time.Second).isCheaterEjected() {
+		t.Fatal("the dealer is not ejected a minute after the reshare")
+	}
+}
+
+// Only the coordinator, or only the runner, gets the dealing, and only after the key is issued.
+func TestDealerOfALateInvalidDealingIsEjected(t *testing.T) {
+	for name, isForRunner := range map[string]bool{"coordinator": false, "runner": true} {
+		t.Run(name, func(t *testing.T) {
+			r := startInvalidShareRun(t, func(r *invalidShareRun, m *refereetest.Message) bool {
+				if m.From != r.cheater || !refereetest.HasType[*message.DealResponse](m) {
+					return false
+				}
+				m.Delay = 5 * time.Second
+				return protocol.ContainsParty(r.Genesis.Referees, m.To) != isForRunner
+			})
+			r.requireLaterEjection(func() {})
+		})
+	}
+}
+
+// The dealer answers the coordinator late, with another dealing than the one that qualifies.
+func TestLateSecondDealingOfAQualifiedDealerIsEquivocation(t *testing.T) {
+	r := newInvalidShareRun(t)
+	r.Intercept = func(m *refereetest.Message) {
+		if protocol.ContainsParty(r.Genesis.Referees, m.To) {
+			return
 		}
-		return nil
-	})
+		if r.corruptDealing(m) {
+			m.Delay = 5 * time.Second
+		}
+	}
+	r.RequireSuccess(r.WaitForCall(r.StartCreate(r.Leader, "vault"), 4*time.Second))
+	if !r.hasCheated || !r.GetKey(r.Leader, "vault").Record.GetQualified().Contains(1) {
+		t.Fatalf("hasCheated is %t, expected a second dealing of a qualified dealer", r.hasCheated)
+	}
+	r.WaitUntil("the dealer is ejected", 10*time.Second, r.isCheaterEjected)
+	r.RequireEqual("the offense", int(r.Leader.GetView().Registry.Verdicts[0].Offense), int(protocol.OffenseEquivocation))
 }

@@ -1,17 +1,16 @@
 package verdicts_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // invalidShareRun has dealer 1 of the first session sign an invalid share for member 2.
@@ -22,23 +21,34 @@ type invalidShareRun struct {
 	hasCheated      bool
 }
 
+func newInvalidShareRun(t *testing.T) *invalidShareRun {
+	return &invalidShareRun{Cluster: refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})}
+}
+
+// corruptDealing must see the first assignment. It reports whether m is the cheater's dealing, which it has changed.
+func (r *invalidShareRun) corruptDealing(m *refereetest.Message) bool {
+	switch sent := m.Content.(type) {
+	case *message.Assignment:
+		if r.session == nil {
+			r.session = protocoltest.Require(protocol.NewSession(&sent.Signed.Descriptor))
+			r.cheater, r.victim = r.session.GetDealer(1).SigningKey, r.session.GetMember(2).SigningKey
+		}
+	case *message.DealResponse:
+		if m.From == r.cheater && sent.SessionID == r.session.SessionID {
+			name := r.Genesis.Operators[r.session.GetDealer(1).Operator].Name
+			corruptShare(r.session, &sent.Dealing, 2, false, protocoltest.NewKey(name))
+			r.hasCheated = true
+			return true
+		}
+	}
+	return false
+}
+
 // startInvalidShareRun issues the first key. It drops each message that isDropped selects.
 func startInvalidShareRun(t *testing.T, isDropped func(*invalidShareRun, *refereetest.Message) bool) *invalidShareRun {
-	r := &invalidShareRun{Cluster: refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})}
+	r := newInvalidShareRun(t)
 	r.Intercept = func(m *refereetest.Message) {
-		switch sent := m.Content.(type) {
-		case *message.Assignment:
-			if r.session == nil {
-				r.session = protocoltest.Require(protocol.NewSession(&sent.Signed.Descriptor))
-				r.cheater, r.victim = r.session.GetDealer(1).SigningKey, r.session.GetMember(2).SigningKey
-			}
-		case *message.DealResponse:
-			if m.From == r.cheater && sent.SessionID == r.session.SessionID {
-				name := r.Genesis.Operators[r.session.GetDealer(1).Operator].Name
-				corruptShare(r.session, &sent.Dealing, 2, false, protocoltest.NewKey(name))
-				r.hasCheated = true
-			}
-		}
+		r.corruptDealing(m)
 		m.IsDropped = isDropped(r, m)
 	}
 	r.RequireSuccess(r.WaitForCall(r.StartCreate(r.Leader, "vault"), 10*time.Second))
@@ -52,6 +62,24 @@ func (r *invalidShareRun) isCheaterEjected() bool {
 	return r.Leader.GetView().Registry.IsEjected(r.cheater)
 }
 
+// requireLaterEjection requires a verdict against the cheater alone, which may only follow the call of restoreVictim.
+func (r *invalidShareRun) requireLaterEjection(restoreVictim func()) {
+	r.Helper()
+	if r.isCheaterEjected() {
+		r.Fatal("the dealer was ejected before its victim could see the dealing")
+	}
+	restoreVictim()
+	r.WaitUntil("the dealer is ejected", 10*time.Second, r.isCheaterEjected)
+	verdicts := r.Leader.GetView().Registry.Verdicts
+	r.RequireEqual("the verdict count", len(verdicts), 1)
+	r.RequireEqual("the offense", int(verdicts[0].Offense), int(protocol.OffenseInvalidShare))
+}
+
+func (r *invalidShareRun) restartVictim() {
+	r.Intercept = nil
+	r.RestartOperator(r.session.GetMember(2).Operator)
+}
+
 // The victim refuses, and learns nothing more until it restarts. Meanwhile the coordinators lose their copies, and each
 // sends every replica more sessions than its archive holds.
 func TestRefusedDealingsOutlastLaterSessions(t *testing.T) {
@@ -62,7 +90,7 @@ func TestRefusedDealingsOutlastLaterSessions(t *testing.T) {
 			m.From == r.cheater && refereetest.HasType[*message.JustificationSubmission](m)
 	})
 	r.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = refereetest.HasType[*message.Refusal](m) ||
+		m.IsDropped = refereetest.HasType[*message.Refusal](m) || refereetest.HasType[*message.DealingAuditRequest](m) ||
 			m.To == r.victim && protocol.ContainsParty(r.Genesis.Coordinators, m.From)
 	}
 	for index := range laterSessionCount {
@@ -82,7 +110,7 @@ func TestRefusedDealingsOutlastLaterSessions(t *testing.T) {
 	r.WaitUntil("the dealer is ejected", 10*time.Second, r.isCheaterEjected)
 }
 
-// No evidence can exist: see journal/withheld-dealings.md.
+// No evidence can exist, which is a limit in docs/security.md.
 func TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify(t *testing.T) {
 	r := startInvalidShareRun(t, func(r *invalidShareRun, m *refereetest.Message) bool {
 		switch sent := m.Content.(type) {
@@ -99,29 +127,71 @@ func TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify(t *testing.T) {
 	if len(refereetest.ListSent[*message.Refusal](r.Cluster)) == 0 {
 		t.Fatal("the victim refused no proposal")
 	}
-	knownissue.Bug{Name: "known-17-withheld-dealings"}.ExpectFailure(t, func() error {
-		if len(r.Leader.GetView().Registry.Verdicts) == 0 {
-			return errors.New("the dealer of the invalid share is not ejected")
-		}
-		return nil
+	r.RequireEqual("the verdict count", len(r.Leader.GetView().Registry.Verdicts), 0)
+	publicKey := r.GetKey(r.Leader, "vault").Record.PublicKey
+	r.RequireSharing(r.ExportShares(publicKey), publicKey, 0, len(r.session.Members))
+}
+
+// startAbsentVictimRun gives the runner the dealing. Its victim is absent, and its dealer sends no justification.
+func startAbsentVictimRun(t *testing.T) *invalidShareRun {
+	return startInvalidShareRun(t, func(r *invalidShareRun, m *refereetest.Message) bool {
+		return r.isDealingForVictim(m) || m.From == r.cheater && refereetest.HasType[*message.JustificationSubmission](m)
 	})
 }
 
-// The runner holds the dealing, its victim is absent, and the dealer sends no justification.
+func (r *invalidShareRun) isDealingForVictim(m *refereetest.Message) bool {
+	switch m.Content.(type) {
+	case *message.JointProposal, *message.DisputeUpdate, *message.DealingAuditRequest:
+		return m.To == r.victim
+	}
+	return false
+}
+
 func TestUnqualifiedDealerOfAnAbsentVictimIsEjected(t *testing.T) {
-	r := startInvalidShareRun(t, func(r *invalidShareRun, m *refereetest.Message) bool {
-		_, isJustification := m.Content.(*message.JustificationSubmission)
-		return m.To == r.victim &&
-			(refereetest.HasType[*message.JointProposal](m) || refereetest.HasType[*message.DisputeUpdate](m)) ||
-			m.From == r.cheater && isJustification
-	})
-	r.Intercept = nil
-	r.RestartOperator(r.session.GetMember(2).Operator)
+	r := startAbsentVictimRun(t)
 	r.Loop.Advance(time.Minute)
-	knownissue.Bug{Name: "unqualified-dealer-of-an-absent-victim"}.ExpectFailure(t, func() error {
-		if !r.isCheaterEjected() {
-			return errors.New("the dealer is not ejected a minute after its victim has returned")
-		}
-		return nil
-	})
+	r.requireLaterEjection(r.restartVictim)
+}
+
+func TestUnusedDealingOutlastsARestartOfAllReplicas(t *testing.T) {
+	r := startAbsentVictimRun(t)
+	r.Loop.Advance(time.Second)
+	r.RestartAllReplicas()
+	r.Loop.Advance(10 * time.Second)
+	r.WaitForLeader()
+	r.requireLaterEjection(r.restartVictim)
+
+	r.Loop.Advance(time.Second)
+	r.Sent = nil
+	r.RestartAllReplicas()
+	r.Loop.Advance(2 * time.Minute)
+	r.RequireEqual("the number of requests after the response",
+		len(refereetest.ListSent[*message.DealingAuditRequest](r.Cluster)), 0)
+}
+
+// The dealing is held by the runner, or only by a coordinator whose session no dispute takes over.
+func TestDealerOfAnAbortedSessionIsEjected(t *testing.T) {
+	for name, isDisputed := range map[string]bool{"disputed": true, "coordinated": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newInvalidShareRun(t)
+			r.Intercept = func(m *refereetest.Message) {
+				r.corruptDealing(m)
+				switch m.Content.(type) {
+				case *message.JointProposal, *message.AcknowledgementSubmission:
+					m.IsDropped = true
+				case *message.DisputeRequest, *message.DelayReport, *message.DisputeUpdate:
+					m.IsDropped = !isDisputed
+				case *message.Release:
+					m.Content.(*message.Release).Disputed = isDisputed
+				}
+				m.IsDropped = m.IsDropped || r.session != nil && r.isDealingForVictim(m)
+			}
+			r.StartCreate(r.Leader, "vault")
+			r.WaitUntil("the session aborts", time.Minute, func() bool {
+				return r.hasCheated &&
+					protocoltest.Require(r.Leader.GetView().FindSession(r.session.SessionID)).State == state.SessionAborted
+			})
+			r.requireLaterEjection(r.restartVictim)
+		})
+	}
 }

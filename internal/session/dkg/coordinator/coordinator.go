@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
@@ -44,11 +46,12 @@ type Coordinator struct {
 	responses    dkg.ResponseTracker
 	lateness     latenessTracker
 	archive      *dkg.Archive
+	incomplete   *simplelru.LRU[protocol.SessionID, *incompleteSession]
 	// lossDeadline is lossTimeout after the last answer that was retransmitted.
 	lossDeadline time.Duration
-	// isReplicaConnected and lastArchiveReplica use the replicas' indices in the genesis.
+	// isReplicaConnected and lastFollower use the replicas' indices in the genesis.
 	isReplicaConnected [protocol.RefereeCount]bool
-	lastArchiveReplica int
+	lastFollower       int
 }
 
 type coordinatorPhase uint8
@@ -75,6 +78,8 @@ type coordinatedSession struct {
 	// unresponsive lists those of the current phase that get no grace period, and reported the dealers whose dealings
 	// the leader was sent.
 	unresponsive, reported protocol.IndexSet
+	// forwarded lists the dealers that the assignment has skipped, and whose dealings a follower was sent.
+	forwarded protocol.IndexSet
 	// awaited and answered list the dealers or members that the current phase needs and has heard from.
 	awaited, answered protocol.IndexSet
 	dealings          []*protocol.Dealing // By member index - 1.
@@ -89,9 +94,11 @@ type coordinatedSession struct {
 
 // New returns a coordinator without sessions.
 func New(config Config) *Coordinator {
+	// NewLRU fails only for a size below 1.
+	incomplete, _ := simplelru.NewLRU[protocol.SessionID, *incompleteSession](maxIncompleteSessionCount, nil)
 	return &Coordinator{config: config, sessions: make(map[protocol.SessionID]*coordinatedSession),
 		responses: make(dkg.ResponseTracker), lateness: make(latenessTracker),
-		archive: dkg.NewArchive(config.Sender, archivedSessionCount)}
+		archive: dkg.NewArchive(config.Sender, archivedSessionCount), incomplete: incomplete}
 }
 
 // GetSessionCount returns the number of sessions that the leader has not released.
@@ -110,10 +117,7 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 		}
 	case *message.Release:
 		if s := c.sessions[received.SessionID]; s != nil && from == s.leader {
-			if _, isDisputed := s.result.(*message.DisputeRequest); received.Disputed && !isDisputed {
-				c.requestDispute(s)
-			}
-			c.removeSession(s)
+			c.handleRelease(s, received)
 		}
 	case *message.DealResponse:
 		c.handleDealing(from, received)
@@ -130,6 +134,17 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 		}
 		c.archive.HandleRefusal(from, received)
 	}
+}
+
+func (c *Coordinator) handleRelease(s *coordinatedSession, release *message.Release) {
+	if !release.Disputed {
+		c.abandonSession(s)
+		return
+	}
+	if _, isDisputed := s.result.(*message.DisputeRequest); !isDisputed {
+		c.requestDispute(s)
+	}
+	c.removeSession(s)
 }
 
 // HandleConnect repeats what the peer may have missed.
@@ -186,7 +201,7 @@ func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *m
 			c.config.Sender.Send(leader, s.result)
 			return
 		}
-		c.removeSession(s)
+		c.abandonSession(s)
 	}
 	if len(c.sessions) >= maxCoordinatorSessions {
 		return
@@ -202,16 +217,22 @@ func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *m
 }
 
 func (c *Coordinator) startPhase(s *coordinatedSession, phase coordinatorPhase, awaited protocol.IndexSet) {
+	if s.phase == phaseDealing && phase != phaseDealing {
+		c.recordMissingDealers(s)
+	}
 	s.phase, s.phaseStart, s.awaited, s.answered = phase, c.config.Loop.Now(), awaited, 0
 	s.isDelayReported, s.lossTime = false, 0
 	c.restartExpiry(s)
 }
 
 func (c *Coordinator) restartExpiry(s *coordinatedSession) {
-	s.timer.RestartTimer(c.config.Loop, coordinatorSessionTimeout, func() { c.removeSession(s) })
+	s.timer.RestartTimer(c.config.Loop, coordinatorSessionTimeout, func() { c.abandonSession(s) })
 }
 
 func (c *Coordinator) removeSession(s *coordinatedSession) {
+	if s.phase == phaseDealing {
+		c.recordMissingDealers(s)
+	}
 	s.timer.StopTimer()
 	s.phase = phaseSubmitted
 	delete(c.sessions, s.SessionID)
@@ -228,8 +249,15 @@ func (c *Coordinator) observeAnswer(operator signature.PublicKey, id protocol.Se
 func (c *Coordinator) handleDealing(from signature.PublicKey, response *message.DealResponse) {
 	c.observeAnswer(from, response.SessionID)
 	s, dealer := c.sessions[response.SessionID], response.Dealing.Header.Dealer
-	if s == nil || s.phase != phaseDealing || dealer != protocol.FindIndex(s.GetDealers(), from) ||
-		!s.isAwaiting(dealer) {
+	if s == nil || s.phase != phaseDealing {
+		c.forwardLateDealing(from, response)
+		return
+	}
+	if dealer == 0 || dealer != protocol.FindIndex(s.GetDealers(), from) || s.answered.Contains(dealer) {
+		return
+	}
+	if !s.awaited.Contains(dealer) {
+		c.forwardSkippedDealing(s, response)
 		return
 	}
 	s.dealings[dealer-1] = &response.Dealing

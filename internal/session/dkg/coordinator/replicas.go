@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -18,11 +19,16 @@ func (c *Coordinator) archiveDealings(s *coordinatedSession, dealings []protocol
 	for index := range signed.Dealings {
 		signed.Dealings[index].Hints = nil
 	}
+	c.sendToFollower(s.leader, signed)
+}
+
+// sendToFollower sends m to the next connected replica other than leader.
+func (c *Coordinator) sendToFollower(leader signature.PublicKey, m message.Message) {
 	for offset := range protocol.RefereeCount {
-		index := (c.lastArchiveReplica + 1 + offset) % protocol.RefereeCount
-		if key := c.config.Genesis.Referees[index].Key; c.isReplicaConnected[index] && key != s.leader {
-			c.lastArchiveReplica = index
-			c.config.Sender.Send(key, signed)
+		index := (c.lastFollower + 1 + offset) % protocol.RefereeCount
+		if key := c.config.Genesis.Referees[index].Key; c.isReplicaConnected[index] && key != leader {
+			c.lastFollower = index
+			c.config.Sender.Send(key, m)
 			return
 		}
 	}

@@ -203,10 +203,14 @@ func (d *dispute) verifyDealings(unknown []*protocol.Dealing) {
 			}
 		}
 	}, func() {
+		earlier := d.held
 		for index, dealing := range unknown {
 			if isAuthentic[index] {
 				d.recordDealing(dealing, parsed[index])
 			}
+		}
+		if d.isFinished {
+			d.reportUnchecked(d.held &^ earlier)
 		}
 	})
 }

@@ -50,7 +50,9 @@ type RunnerConfig struct {
 	ReportEvidence func(evidence *protocol.Evidence, culprit signature.PublicKey, done func())
 	// ReportAbort receives a dispute that has ended without a key. It has an effect only on the leader.
 	ReportAbort func(session *protocol.Session, abort Abort)
-	Logger      *slog.Logger
+	// ReportUnchecked receives the dealings of a dropped dispute that some member has not answered.
+	ReportUnchecked func(id protocol.SessionID, dealings []UncheckedDealing)
+	Logger          *slog.Logger
 }
 
 // RunnerStatistics counts a Runner's work.
@@ -174,6 +176,9 @@ func (r *Runner) chargeBudget(id protocol.SessionID, operator signature.PublicKe
 	return d
 }
 
+// HasDispute reports whether the runner still takes the dealings of the session with id.
+func (r *Runner) HasDispute(id protocol.SessionID) bool { return r.disputes[id] != nil }
+
 // RecordAnswer restores the wait for an operator whose answer the ledger shows.
 func (r *Runner) RecordAnswer(operator signature.PublicKey) { r.responses.RecordAnswer(operator) }
 
@@ -246,6 +251,7 @@ func (r *Runner) FinishSession(id protocol.SessionID) {
 		d.isFinished = true
 		d.timer.StopTimer()
 		delete(r.disputes, id)
+		d.reportUnchecked(d.held)
 		r.config.OnFinish(id)
 	}
 }

@@ -108,7 +108,7 @@ func (m *Member) sendJustification(s *session) {
 		s.justification = justification
 	}
 	submission := &message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.justification}
-	m.config.Host.SyncRecipients(func() { m.config.Sender.Send(request.runner, submission) })
+	m.config.Host.RequestSync(func() { m.config.Sender.Send(request.runner, submission) })
 }
 
 // acceptHeaders replaces the combination of state with that of headers, and returns their dealers.

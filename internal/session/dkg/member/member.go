@@ -31,8 +31,8 @@ type Host interface {
 	// ReserveRecipients adds recipients to those for which the operator has justified in session, if the union has at
 	// most f members. It returns recipients then, and otherwise the earlier ones, or 0 after a failure.
 	ReserveRecipients(session *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet
-	// SyncRecipients calls done inside the loop, once all reservations so far are durable.
-	SyncRecipients(done func())
+	// RequestSync calls done inside the loop, once all reservations and evidence so far are durable.
+	RequestSync(done func())
 	// HasCurrentOutcomes reports whether the operator has read its outcome stream to the end.
 	HasCurrentOutcomes() bool
 	// SendToLeader sends a message to the referee leader, if one is known.
@@ -62,7 +62,7 @@ type Member struct {
 	sessions          *simplelru.LRU[protocol.SessionID, *session]
 	isExpiryScheduled bool
 	replayFilter      *replayFilter
-	meter             *fairshare.Meter
+	meter, auditMeter *fairshare.Meter
 	warningLimiter    *rate.Limiter
 	lateHeaders       lateHeaderQueue
 	restored          []*restoredSession
@@ -121,6 +121,7 @@ func New(config Config) *Member {
 	sessions, _ := simplelru.NewLRU[protocol.SessionID, *session](protocol.RefereeCount*maxMemberSessions, nil)
 	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Authority), sessions: sessions,
 		replayFilter: newReplayFilter(), meter: fairshare.NewMeter(suspectLimits),
+		auditMeter:     fairshare.NewMeter(auditLimits),
 		openRefusals:   make(map[protocol.SessionID]bool),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
 			host: config.Host, store: config.HeaderStore}}
@@ -149,6 +150,8 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 		if s, found := m.sessions.Peek(received.Signed.Descriptor.SessionID); found {
 			m.storeHeaders(s)
 		}
+	case *message.DealingAuditRequest:
+		m.handleAuditRequest(from, received)
 	case *message.SessionConfirmation:
 		m.handleSessionConfirmation(from, received)
 	case *message.DisputeUpdate:

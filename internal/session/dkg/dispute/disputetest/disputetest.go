@@ -69,7 +69,8 @@ func NewLeader(config Config) *Leader {
 		SetHold: func(id protocol.SessionID, isHeld bool) { l.Runner.SetHold(id, isHeld) },
 	})
 	l.Runner = dispute.NewRunner(dispute.RunnerConfig{
-		Genesis: config.Genesis, Loop: config.Loop, Sender: l, Verifier: l.verifier, Logger: config.Logger,
+		ReportUnchecked: func(protocol.SessionID, []dispute.UncheckedDealing) {},
+		Genesis:         config.Genesis, Loop: config.Loop, Sender: l, Verifier: l.verifier, Logger: config.Logger,
 		GetLeader: func() (int, bool) { return 0, true }, IsEjected: config.Ledger.IsEjected,
 		IsBusy:       func() bool { return l.IsBusy },
 		IsConnected:  func(operator signature.PublicKey) bool { return !l.IsDisconnected[operator] },

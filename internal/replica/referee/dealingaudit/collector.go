@@ -1,0 +1,169 @@
+package dealingaudit
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// maxSessionAge is the number of ledger entries after a session's closing record within which its dealings count.
+	maxSessionAge = 16384
+	// unknownSessionDelay is the time that the replica has to apply the opening of a session that a coordinator names.
+	unknownSessionDelay = 2 * time.Second
+	// sessionCost is the processor time that is charged for a peer's message, and dealingCost for each dealing in it.
+	sessionCost = 300 * time.Microsecond
+	dealingCost = 150 * time.Microsecond
+)
+
+// peerLimits are separate from those of other requests, so that late dealings delay no evidence.
+var peerLimits = fairshare.Limits{TotalRate: 0.1, PeerRate: 0.05, Burst: 2 * time.Second}
+
+// collector selects the dealings that need an audit.
+type collector struct {
+	*Context
+	sender *sender
+	meter  *fairshare.Meter
+	// sessions has a capacity that covers maxSessionAge, so that a repeated dealing causes no second audit.
+	sessions *simplelru.LRU[protocol.SessionID, *collectedSession]
+}
+
+type collectedSession struct {
+	// headers holds that of the first authentic dealing of each dealer.
+	headers []protocol.Header
+	// waiting holds those dealings until the session closes.
+	waiting []dispute.UncheckedDealing
+}
+
+// Start starts the machine of every replica.
+func Start(context *Context) {
+	c := &collector{Context: context, sender: startSender(context), meter: fairshare.NewMeter(peerLimits)}
+	// NewLRU fails only for a size below 1.
+	c.sessions, _ = simplelru.NewLRU[protocol.SessionID, *collectedSession](maxSessionAge, nil)
+	machine.HandleEvent(c, c.handleCommit)
+	machine.HandleEvent(c, func(event machine.DealingsUnchecked) { c.addDealings(event.SessionID, event.Dealings, nil) })
+	machine.HandleEvent(c, func(event machine.LateDealingReceived) {
+		c.handlePeerDealings(event.From, event.Response.SessionID, event.Response.Dealing)
+	})
+	machine.HandleMessage(c, machine.RoleCoordinator, func(from machine.Peer, unused *message.UnusedDealings) {
+		c.handlePeerDealings(from, unused.SessionID, unused.Dealings...)
+	})
+}
+
+func (c *collector) handlePeerDealings(from machine.Peer, id protocol.SessionID, received ...protocol.Dealing) {
+	if !c.meter.AdmitWork(from.Key, sessionCost+time.Duration(len(received))*dealingCost, c.Now()) {
+		c.RecordMetric(droppedMetric, len(received))
+		return
+	}
+	dealings := make([]dispute.UncheckedDealing, len(received))
+	for index := range received {
+		dealings[index].Dealing = &received[index]
+	}
+	c.addDealings(id, dealings, func() {
+		c.Schedule(unknownSessionDelay, func() { c.addDealings(id, dealings, nil) })
+	})
+}
+
+// addDealings takes dealings from any source. It calls onUnknown, unless that is nil, if the ledger lacks the session.
+func (c *collector) addDealings(id protocol.SessionID, dealings []dispute.UncheckedDealing, onUnknown func()) {
+	if !c.sender.hasLedger {
+		return
+	}
+	var result *inspection
+	c.OffloadRead(func(view Ledger) (err error) {
+		result, err = inspectDealings(view, id, dealings)
+		return err
+	}, func() {
+		switch {
+		case result == nil && onUnknown != nil:
+			onUnknown()
+		case result != nil:
+			result.dealings = c.removeRepeated(result)
+			c.handleInspection(result)
+		}
+	})
+}
+
+// removeRepeated returns the dealings of result that are their dealers' first in the session.
+func (c *collector) removeRepeated(result *inspection) (first []dispute.UncheckedDealing) {
+	for _, unchecked := range result.dealings {
+		s, header := c.getSession(result.SessionID), unchecked.Dealing.Header
+		index := slices.IndexFunc(s.headers, func(known protocol.Header) bool { return known.Dealer == header.Dealer })
+		switch {
+		case index < 0:
+			header.Constant = slices.Clone(header.Constant) // The original keeps its whole message in memory.
+			s.headers, first = append(s.headers, header), append(first, unchecked)
+		case !s.headers[index].HasSameContent(&header):
+			result.evidence = append(result.evidence, result.NewEquivocationEvidence(s.headers[index], header))
+		}
+	}
+	return first
+}
+
+func (c *collector) getSession(id protocol.SessionID) *collectedSession {
+	s, found := c.sessions.Peek(id)
+	if !found {
+		s = new(collectedSession)
+		c.sessions.Add(id, s)
+	}
+	return s
+}
+
+func (c *collector) handleInspection(result *inspection) {
+	for _, evidence := range result.evidence {
+		c.Publish(machine.VerdictRequested{Evidence: evidence,
+			Culprit: result.GetDealer(evidence.Header.Dealer).SigningKey, Done: func() {}})
+	}
+	if len(result.dealings) == 0 {
+		return
+	}
+	if result.closeIndex > 0 {
+		c.sender.storeDealings(result)
+		return
+	}
+	s := c.getSession(result.SessionID)
+	s.waiting = append(s.waiting, result.dealings...)
+	// The session may have closed during the inspection.
+	if session, err := c.GetView().FindSession(result.SessionID); err == nil && session.State != state.SessionOpen {
+		c.inspectWaiting(result.SessionID)
+	} else if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		c.ReportFailure(err)
+	}
+}
+
+func (c *collector) handleCommit(event machine.Committed) {
+	for _, result := range event.Results {
+		if result.ClosedSession != nil {
+			c.inspectWaiting(result.Session.ID)
+		}
+	}
+}
+
+// inspectWaiting compares the waiting dealings of a closed session with its closing record.
+func (c *collector) inspectWaiting(id protocol.SessionID) {
+	s, found := c.sessions.Peek(id)
+	if !found || len(s.waiting) == 0 {
+		return
+	}
+	waiting := s.waiting
+	s.waiting = nil
+	var result *inspection
+	c.OffloadRead(func(view Ledger) (err error) {
+		result, err = inspectDealings(view, id, waiting)
+		return err
+	}, func() {
+		if result != nil {
+			c.handleInspection(result)
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package dealingaudit_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+func sumMetric(c *refereetest.Cluster, name string) (sum int) {
+	for _, replica := range c.Replicas {
+		sum += c.GetMetric(replica, name)
+	}
+	return sum
+}
+
+func countRequests(c *refereetest.Cluster) int {
+	return len(refereetest.ListSent[*message.DealingAuditRequest](c))
+}
+
+// delayDealings makes the first operator's dealings miss their sessions, and drops the messages that isDropped selects.
+func delayDealings(c *refereetest.Cluster, isDropped func(*refereetest.Message) bool) {
+	c.Intercept = func(m *refereetest.Message) {
+		if m.From == c.Genesis.Operators[0].SigningKey && refereetest.HasType[*message.DealResponse](m) {
+			m.Delay, m.IsDropped = 5*time.Second, protocol.ContainsParty(c.Genesis.Referees, m.To)
+		}
+		m.IsDropped = m.IsDropped || isDropped(m)
+	}
+}
+
+func TestSilentMemberCausesNoAudit(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == c.Genesis.Operators[0].SigningKey &&
+			(refereetest.HasType[*message.DealRequest](m) || refereetest.HasType[*message.DisputeUpdate](m))
+	}
+	c.CreateKeys(c.Leader, 3)
+	c.Loop.Advance(10 * time.Second)
+	c.RequireEqual("the dispute count", sumMetric(c, "referee_disputes_total"), 3)
+	c.RequireEqual("the request count", countRequests(c), 0)
+}
+
+func TestValidLateDealingIsAuditedOnceAndAForgedOneNever(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	delayDealings(c, func(*refereetest.Message) bool { return false })
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 4*time.Second))
+	c.Loop.Advance(10 * time.Second)
+	c.RequireEqual("the request count", countRequests(c), len(c.Genesis.Operators)-1)
+
+	for _, m := range c.Sent {
+		if unused, isUnused := m.Content.(*message.UnusedDealings); isUnused {
+			c.SendMessage(m.From, m.To, unused)
+			forged := &message.UnusedDealings{SessionID: unused.SessionID, Dealings: []protocol.Dealing{unused.Dealings[0]}}
+			forged.Dealings[0].Body = forged.Dealings[0].Body[1:]
+			for _, replica := range c.Genesis.Referees {
+				c.SendMessage(m.From, replica.Key, forged)
+			}
+		}
+	}
+	c.Loop.Advance(10 * time.Second)
+	c.RequireEqual("the number of forwarded dealings", len(refereetest.ListSent[*message.UnusedDealings](c)),
+		2+protocol.RefereeCount)
+	c.RequireEqual("the request count after the repetition", countRequests(c), len(c.Genesis.Operators)-1)
+	c.RequireEqual("the verdict count", len(c.Leader.GetView().Registry.Verdicts), 0)
+}
+
+// One replica gets all late dealings, and one member answers none of its requests.
+func TestMemberThatNeverRespondsFillsOnlyItsOwnQueue(t *testing.T) {
+	const queueLength, keyCount = 512, 520
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	silent, replica := c.Genesis.Operators[1].SigningKey, c.Followers[0]
+	isSilent := true
+	delayDealings(c, func(m *refereetest.Message) bool {
+		if refereetest.HasType[*message.UnusedDealings](m) {
+			m.To = replica.GetIdentityKey()
+		}
+		return isSilent && m.From == silent && refereetest.HasType[*message.DealingAuditResponse](m)
+	})
+	for index := range keyCount {
+		c.StartCreate(c.Leader, fmt.Sprint(index))
+		c.Loop.Advance(50 * time.Millisecond)
+	}
+	c.Loop.Advance(10 * time.Second)
+	countResponses := func(operator int) int {
+		sessions := make(map[protocol.SessionID]bool)
+		for _, m := range c.Sent {
+			if response, isResponse := m.Content.(*message.DealingAuditResponse); isResponse &&
+				m.From == c.Genesis.Operators[operator].SigningKey {
+				sessions[response.SessionID] = true
+			}
+		}
+		return len(sessions)
+	}
+	c.RequireEqual("the sessions that a correct member has audited", countResponses(2), keyCount)
+	c.RequireEqual("the sessions that the silent member was sent", countResponses(1), 1)
+	c.RequireEqual("the dropped dealings", c.GetMetric(replica, "referee_dropped_dealings_total"), keyCount-queueLength)
+	isSilent = false
+	c.Loop.Advance(70 * time.Second)
+	c.RequireEqual("the sessions that it has audited in the end", countResponses(1), queueLength)
+}

@@ -1,0 +1,103 @@
+package dealingaudit
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// inspection is what a replica can tell about dealings without their recipients.
+type inspection struct {
+	// Session is nil if dealings and evidence are empty.
+	*protocol.Session
+	// closeIndex is 0 while the session is open.
+	closeIndex uint64
+	// dealings are authentic, well formed, and in no key.
+	dealings []dispute.UncheckedDealing
+	evidence []*protocol.Evidence
+}
+
+// inspectDealings returns nil if view lacks the session with id. It is safe outside the loop.
+func inspectDealings(view Ledger, id protocol.SessionID, dealings []dispute.UncheckedDealing) (*inspection, error) {
+	session, err := view.FindSession(id)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	result := &inspection{closeIndex: session.CloseIndex}
+	if session.State != state.SessionOpen {
+		if view.GetSize()-session.CloseIndex > maxSessionAge {
+			return result, nil
+		}
+		outcome, err := view.ReadClosingRecord(session)
+		if err != nil {
+			return nil, err
+		}
+		if dealings = applyKeyRecord(dealings, outcome.Record); len(dealings) == 0 {
+			return result, nil
+		}
+	}
+	descriptor, err := view.GetDescriptor(session)
+	if err != nil {
+		return nil, err
+	}
+	if result.Session, err = protocol.NewSession(descriptor); err != nil {
+		return nil, err
+	}
+	return result, result.validateDealings(view, session, dealings)
+}
+
+// applyKeyRecord returns the dealings that key, which may be nil, does not contain. It adds their acknowledgements.
+func applyKeyRecord(dealings []dispute.UncheckedDealing, key *protocol.KeyRecord) (unused []dispute.UncheckedDealing) {
+	if key == nil {
+		return dealings
+	}
+	for _, unchecked := range dealings {
+		header := &unchecked.Dealing.Header
+		isSame := func(recorded protocol.Header) bool { return recorded.HasSameContent(header) }
+		if slices.ContainsFunc(key.Headers, isSame) {
+			continue
+		}
+		if key.Dispute != nil && slices.ContainsFunc(key.Dispute.ExcludedHeaders, isSame) {
+			for _, acknowledgement := range key.Dispute.Acknowledgements {
+				if acknowledgement.Accepted.Contains(header.Dealer) {
+					unchecked.CheckedBy.Add(acknowledgement.Member)
+				}
+			}
+		}
+		unused = append(unused, unchecked)
+	}
+	return unused
+}
+
+// validateDealings adds each authentic one of dealings to i.dealings or to i.evidence.
+func (i *inspection) validateDealings(view Ledger, session *state.Session, dealings []dispute.UncheckedDealing) error {
+	copies := make([]*protocol.Dealing, len(dealings))
+	for index, unchecked := range dealings {
+		copies[index] = new(*unchecked.Dealing) // The hints change.
+	}
+	isAuthentic, parsed := i.ValidateDealings(copies)
+	for index, dealing := range copies {
+		if !isAuthentic[index] {
+			continue
+		}
+		recorded, err := view.FindHeader(session, dealing.Header.Dealer)
+		switch {
+		case err != nil && !errors.Is(err, ledger.ErrNotFound):
+			return err
+		case err == nil && !recorded.HasSameContent(&dealing.Header):
+			i.evidence = append(i.evidence, i.NewEquivocationEvidence(*recorded, dealing.Header))
+		case parsed[index] == nil:
+			i.evidence = append(i.evidence, i.NewDealingEvidence(dealing))
+		default:
+			parsed[index].RestoreHints()
+			i.dealings = append(i.dealings, dispute.UncheckedDealing{Dealing: dealing, CheckedBy: dealings[index].CheckedBy})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,254 @@
+package dealingaudit
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+const (
+	// maxQueueLength bounds the dealings that wait for one member. The oldest stay, so a member that never responds
+	// causes no further writes, and displaces nothing of another member.
+	maxQueueLength = 512
+	// A request delays the replica's next one by requestInterval, plus dealingInterval per dealing: 5 MB a second.
+	requestInterval = 1500 * time.Microsecond
+	dealingInterval = 500 * time.Microsecond
+	// The delay before a request is repeated doubles within these limits. A new link resets it.
+	minRetryDelay = time.Second
+	maxRetryDelay = time.Minute
+)
+
+var (
+	storedMetric = machine.NewMetric("referee_unused_dealings_total",
+		"Dealings that are in no key, and that this replica has stored for members that had not checked them.")
+	sentMetric = machine.NewMetric("referee_audited_dealings_total",
+		"Unused dealings that this replica has sent to members, counted per member and attempt.")
+	droppedMetric = machine.NewMetric("referee_dropped_dealings_total",
+		"Unused dealings that exceeded their sender's budget, or the queue of one of their members.")
+)
+
+// sender stores dealings, and sends each to its members until they respond.
+type sender struct {
+	*Context
+	hasLedger bool
+	// queues is nil until the stored audits are loaded.
+	queues map[protocol.OperatorID]*memberQueue
+	// due lists the queues whose next request is due.
+	due []*memberQueue
+	// isBusy is set while a request is read, and for the interval after it.
+	isBusy bool
+}
+
+type memberQueue struct {
+	operator   protocol.OperatorID
+	audits     []*audit
+	isDue      bool
+	retryDelay time.Duration
+	retryTimer eventloop.Timer
+}
+
+func startSender(c *Context) *sender {
+	s := &sender{Context: c}
+	machine.HandleEvent(c, s.handleLedger)
+	machine.HandleEvent(c, func(peer machine.Connected) {
+		if peer.Role == machine.RoleOperator {
+			s.resetRetry(s.queues[peer.Operator.ID])
+		}
+	})
+	machine.HandleMessage(c, machine.RoleOperator, s.handleResponse)
+	return s
+}
+
+func (s *sender) handleLedger(event machine.LedgerReplaced) {
+	s.hasLedger = event.Size > 0
+	if s.queues == nil {
+		s.queues = make(map[protocol.OperatorID]*memberQueue)
+		audits, err := readAudits(s.Store)
+		if err != nil {
+			s.ReportFailure(err)
+			return
+		}
+		for _, stored := range audits {
+			s.enqueueAudit(stored)
+		}
+	}
+	s.sendNextRequest()
+}
+
+func (s *sender) enqueueAudit(added *audit) {
+	for _, operator := range added.members {
+		q := s.queues[operator]
+		if q == nil {
+			q = &memberQueue{operator: operator, isDue: true}
+			s.queues[operator], s.due = q, append(s.due, q)
+		}
+		q.audits = append(q.audits, added)
+	}
+}
+
+// storeDealings takes the inspection of a closed session.
+func (s *sender) storeDealings(result *inspection) {
+	registry, batch := s.GetView().GetRegistry(), s.Store.NewBatch()
+	for _, unchecked := range result.dealings {
+		added := &audit{sessionID: result.SessionID, closeIndex: result.closeIndex, dealer: unchecked.Dealing.Header.Dealer}
+		dealer, isTruncated := result.GetDealer(added.dealer), false
+		if registry.IsEjected(dealer.SigningKey) {
+			continue
+		}
+		for index := range (result.GetAllIndices() &^ unchecked.CheckedBy).All() {
+			switch operator := result.GetMember(index).Operator; {
+			case operator == dealer.Operator || s.isRemoved(operator):
+			case s.queues[operator] != nil && len(s.queues[operator].audits) >= maxQueueLength:
+				isTruncated = true
+			default:
+				added.members = append(added.members, operator)
+			}
+		}
+		if isTruncated {
+			s.RecordMetric(droppedMetric, 1)
+		}
+		if len(added.members) > 0 {
+			batch.Set(added.buildKey(dealingPrefix), wire.Encode(storedDealing{unchecked.Dealing}))
+			added.writeRow(batch)
+			s.enqueueAudit(added)
+			s.RecordMetric(storedMetric, 1)
+		}
+	}
+	s.commitBatch(batch)
+	s.sendNextRequest()
+}
+
+func (s *sender) commitBatch(batch kv.Batch) {
+	if err := batch.Commit(kv.NoSync); err != nil {
+		s.ReportFailure(wrapStorageError(err))
+	}
+}
+
+// isRemoved also holds for an operator whose admission a last resort has lost.
+func (s *sender) isRemoved(operator protocol.OperatorID) bool {
+	operators := s.GetView().GetRegistry().Operators
+	return int(operator) >= len(operators) || operators[operator].IsRemoved()
+}
+
+func (s *sender) handleResponse(from machine.Peer, response *message.DealingAuditResponse) {
+	if q := s.queues[from.Operator.ID]; q != nil && q.audits[0].sessionID == response.SessionID {
+		s.removeAudits(q, func(a *audit) bool {
+			return a.sessionID == response.SessionID && response.Dealers.Contains(a.dealer)
+		})
+	}
+}
+
+// removeAudits ends the selected audits for the member of q, and continues with its next session.
+func (s *sender) removeAudits(q *memberQueue, isSelected func(*audit) bool) {
+	if !slices.ContainsFunc(q.audits, isSelected) {
+		return
+	}
+	batch := s.Store.NewBatch()
+	q.audits = slices.DeleteFunc(q.audits, func(a *audit) bool {
+		if !isSelected(a) {
+			return false
+		}
+		a.members = slices.DeleteFunc(a.members, func(member protocol.OperatorID) bool { return member == q.operator })
+		a.writeRow(batch)
+		return true
+	})
+	s.commitBatch(batch)
+	if len(q.audits) == 0 {
+		eventloop.StopTimer(q.retryTimer)
+		delete(s.queues, q.operator)
+	}
+	s.resetRetry(q)
+}
+
+// resetRetry makes the request of q, which may be nil, due at once.
+func (s *sender) resetRetry(q *memberQueue) {
+	if q != nil {
+		q.retryDelay = 0
+		s.markDue(q)
+	}
+}
+
+func (s *sender) markDue(q *memberQueue) {
+	eventloop.StopTimer(q.retryTimer)
+	if !q.isDue && len(q.audits) > 0 {
+		q.isDue, s.due = true, append(s.due, q)
+	}
+	s.sendNextRequest()
+}
+
+// sendNextRequest serves the first due queue whose member is connected.
+func (s *sender) sendNextRequest() {
+	for s.hasLedger && !s.isBusy && len(s.due) > 0 {
+		q, view := s.due[0], s.GetView()
+		s.due, q.isDue = s.due[1:], false
+		if len(q.audits) == 0 {
+			continue
+		}
+		q.retryDelay = min(max(2*q.retryDelay, minRetryDelay), maxRetryDelay)
+		q.retryTimer = s.Schedule(q.retryDelay, func() { s.markDue(q) })
+		switch {
+		case view.GetSize() <= q.audits[0].closeIndex: // The replica has restarted, and is catching up.
+		case s.isRemoved(q.operator):
+			s.removeAudits(q, func(*audit) bool { return true })
+		case s.IsConnected(view.GetRegistry().Operators[q.operator].SigningKey):
+			s.sendRequest(q)
+		}
+	}
+}
+
+// sendRequest sends the member of q the dealings of its oldest session.
+func (s *sender) sendRequest(q *memberQueue) {
+	id, member := q.audits[0].sessionID, s.GetView().GetRegistry().Operators[q.operator].SigningKey
+	var keys [][]byte
+	for _, queued := range q.audits {
+		if queued.sessionID == id && len(keys) < protocol.MaxCommitteeSize {
+			keys = append(keys, queued.buildKey(dealingPrefix))
+		}
+	}
+	s.isBusy = true
+	var request *message.DealingAuditRequest
+	var err error
+	view := s.GetView()
+	s.Offload(func() { request, err = readRequest(view, s.Store, id, keys) }, func() {
+		s.Schedule(requestInterval+time.Duration(len(keys))*dealingInterval, func() {
+			s.isBusy = false
+			s.sendNextRequest()
+		})
+		switch {
+		case err == nil && len(request.Dealings) > 0:
+			s.Send(member, request)
+			s.RecordMetric(sentMetric, len(request.Dealings))
+		case err == nil || errors.Is(err, ledger.ErrNotFound): // A last resort can lose the session.
+			s.removeAudits(q, func(a *audit) bool { return a.sessionID == id })
+		default:
+			s.ReportFailure(err)
+		}
+	})
+}
+
+func readRequest(
+	view Ledger, store kv.Reader, id protocol.SessionID, keys [][]byte,
+) (*message.DealingAuditRequest, error) {
+	session, err := view.FindSession(id)
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := view.GetDescriptor(session)
+	if err != nil {
+		return nil, err
+	}
+	request := &message.DealingAuditRequest{Descriptor: *descriptor}
+	if request.ExchangeProofs, err = view.ListExchangeProofs(descriptor); err != nil {
+		return nil, err
+	}
+	request.Dealings, err = readDealings(store, keys)
+	return request, err
+}
