@@ -61,7 +61,7 @@ The first loses nothing, because the old disk catches up before it votes. The se
 ## Limits
 
 - An empty old machine beside its replacement cannot be told from an empty replacement beside the old machine. So a process that still reaches its peers must be stopped before its replacement starts.
-- If no objection arrives in time, because the replacement is down, paused, or linked to none of the peers that the old machine reaches, the old machine rejoins as an old disk. The replacement then exits for as long as that process runs. `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` and `TestKnownIssueOldMachineBesideTwoOldDisksLosesACommand` are expected failures.
+- If no objection arrives in time, because the replacement is down, paused, or linked to none of the peers that the old machine reaches, the old machine rejoins as an old disk. The replacement then exits for as long as that process runs. `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` is an expected failure. Beside two more old disks, the [witnesses](bugs/isolated-replicas-vouch-for-old-disks.md) keep the key.
 - Peers that run 36c4681 or earlier relay no claim, and confirm any boot.
 - Of two processes with equal rejoin numbers, such as a copy of a running replica's disk, the later one wins.
-- The clock does not place an old disk after a later generation, after a boot of the same second in a generation older than 37 hours, or after any boot in one older than four years. It then learns the number from a peer, as with a slow clock, and exits once if that happens late.
+- The clock does not place an old disk after a later generation, after a boot of the same second in a generation older than 37 hours, or after any boot in one older than four years. It then learns the number from a peer, as with a slow clock, and [restarts in its process](bugs/old-disk-exits-once.md) if that happens late.

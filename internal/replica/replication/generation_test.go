@@ -90,6 +90,7 @@ func TestKnownIssueLostMachineStopsReplicaThatAwaitsItsRecovery(t *testing.T) {
 	sender, restored := lost.getReplica(1).node, c.getReplica(2)
 	p := sender.getPeer(restored.id)
 	restored.node.HandleMessage(1, sender.newEnvelope(p.boot, sender.newAnnouncement(p)).encode())
+	c.clock.Advance(time.Second)
 	knownissue.Bug{Name: "lost-machines-supersede-recovered-referee"}.ExpectFailure(t, func() error {
 		return restored.failure
 	})
@@ -163,9 +164,10 @@ func TestUpgradedDiskYieldsToReplacementAndRejoinsAfterIt(t *testing.T) {
 	c.waitForConvergence(ids...)
 }
 
-// Only one peer has stored a boot, which has stopped. That peer returns after a disk without the boot has rejoined.
-func TestOnlyProcessOutlastsIncarnationThatArrivesAfterItsRejoin(t *testing.T) {
-	c, ids := startCluster(t, 1, Limits{})
+// rejoinWithoutLatestBoot has only ids[4] store a boot of ids[3], which stops. It returns after a disk without that
+// boot has rejoined, while ids[4] is still partitioned.
+func rejoinWithoutLatestBoot(t *testing.T) (c *testCluster, ids []ReplicaID) {
+	c, ids = startCluster(t, 1, Limits{})
 	r, holder := c.getReplica(ids[3]), c.getReplica(ids[4])
 	oldDisk := r.disk.clone()
 	c.crashReplicas(r.id)
@@ -183,14 +185,42 @@ func TestOnlyProcessOutlastsIncarnationThatArrivesAfterItsRejoin(t *testing.T) {
 	c.clock.Advance(time.Second)
 	c.startReplicas(r.id)
 	c.waitForConvergence(ids[:4]...)
+	return c, ids
+}
 
+// requireFailure lets the process of id learn of the later boot, and requires that its next start rejoins.
+func (c *testCluster) requireFailure(id ReplicaID, expected error, running ...ReplicaID) {
+	c.t.Helper()
 	c.removePartition()
 	c.clock.Advance(time.Second)
-	if r.failure != nil && !errors.Is(r.failure, errSuperseded) {
-		t.Fatalf("the error is %v, expected none or %v", r.failure, errSuperseded)
+	if failure := c.getReplica(id).failure; !errors.Is(failure, expected) {
+		c.t.Fatalf("the error is %v, expected %v", failure, expected)
 	}
-	knownissue.Bug{Name: "old-disk-exits-once"}.ExpectFailure(t, func() error { return r.failure })
-	c.crashReplicas(r.id)
-	c.startReplicas(r.id)
+	c.crashReplicas(id)
+	c.startReplicas(id)
+	c.waitForConvergence(running...)
+}
+
+func TestOnlyProcessOutlastsIncarnationThatArrivesAfterItsRejoin(t *testing.T) {
+	c, ids := rejoinWithoutLatestBoot(t)
+	c.requireFailure(ids[3], ErrOutdatedBoot, ids...)
+}
+
+// The two other peers could have admitted a second process, which is a limit in docs/security.md.
+func TestProcessThatOnlyTwoPeersStillAddressExits(t *testing.T) {
+	c, ids := rejoinWithoutLatestBoot(t)
+	c.crashReplicas(ids[2])
+	c.requireFailure(ids[3], errSuperseded, subtractElements(ids, ids[2:3])...)
+}
+
+// All peers reach the old process again, after each has confirmed its replacement.
+func TestSupersededProcessDoesNotStartAgain(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	old := c.replaceMachine(ids[2], 0)
 	c.waitForConvergence(ids...)
+	old.connectPeers(subtractElements(ids, ids[2:3]), func(*envelope) bool { return true })
+	c.clock.Advance(time.Second)
+	if !errors.Is(old.failure, errSuperseded) {
+		t.Fatalf("the old process has the error %v, expected %v", old.failure, errSuperseded)
+	}
 }

@@ -3,7 +3,6 @@ package replication
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -19,10 +18,7 @@ import (
 // its boot, unless all peers do. Every rejoin needs one or the other.
 const minChallengerCount = 2
 
-var (
-	incarnationsKey = []byte{'i'}
-	errSuperseded   = errors.New("a second process with this replica's key has superseded this one; run exactly one")
-)
+var incarnationsKey = []byte{'i'}
 
 // incarnation is the position of a boot among those of its replica. It has that replica's signature, so one peer
 // suffices to relay it, and no peer can invent one.
@@ -149,9 +145,10 @@ func (n *Node) storeIncarnations() {
 
 // mergeIncarnations adopts the later entries of a peer's table. That of the peer itself counts only once its boot is
 // confirmed. It reports whether the local boot continues.
-func (n *Node) mergeIncarnations(from *peer, table *incarnationTable) bool {
-	if own := &table[n.config.ID-1]; n.supersedesStored(n.config.ID, own) {
-		n.handleLaterIncarnation(*own)
+func (n *Node) mergeIncarnations(from *peer, e *envelope, m *announcement) bool {
+	table := e.incarnations
+	if n.supersedesStored(n.config.ID, &table[n.config.ID-1]) {
+		n.handleLaterIncarnation(from, e, m)
 		return false
 	}
 	from.hasStoredLocalBoot = from.hasStoredLocalBoot || table[n.config.ID-1].boot == n.boot
@@ -177,9 +174,10 @@ func (n *Node) adoptIncarnation(p *peer, adopted incarnation) {
 	}
 }
 
-// handleLaterIncarnation stops the process, unless it has just started with an old or empty disk. An incarnation
+// handleLaterIncarnation draws a new boot if the process has just started with an old or empty disk. An incarnation
 // of a later generation can be older than the process, and peers without a history are no evidence that it is not.
-func (n *Node) handleLaterIncarnation(later incarnation) {
+func (n *Node) handleLaterIncarnation(from *peer, e *envelope, m *announcement) {
+	later := e.incarnations[n.config.ID-1]
 	isSameGeneration := later.getGeneration() == n.incarnations[n.config.ID-1].getGeneration()
 	holderCount := 0
 	for _, p := range n.peers {
@@ -188,7 +186,11 @@ func (n *Node) handleLaterIncarnation(later incarnation) {
 		}
 	}
 	if n.hasStartedCatchUp || holderCount >= QuorumSize {
-		n.stopOnError(errSuperseded)
+		if isSameGeneration {
+			n.recordSupersession(from, e, m)
+		} else { // The peers of a lost machine address its boot too.
+			n.stopOnError(errSuperseded)
+		}
 		return
 	}
 	n.startBoot(later)

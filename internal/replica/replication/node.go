@@ -54,6 +54,7 @@ type Node struct {
 	// answersChallenges is set once enough peers have challenged the boot at the same time, and no objection has arrived.
 	answersChallenges bool
 	claim             claimState
+	supersession      supersession
 	// tickCount is the node's clock. requestCount numbers its polls and catch-up requests.
 	tickCount, requestCount uint64
 	startTime, uptime       time.Duration
@@ -305,6 +306,7 @@ func (n *Node) handleTick() {
 	n.tickClaim()
 	n.tickFailedEntry()
 	n.tickReads()
+	n.tickSupersession()
 }
 
 // compactLog drops the entries that are durable in the state and that no peer needs,

@@ -176,7 +176,7 @@ func (n *Node) confirmSender(p *peer, e *envelope, m *announcement) bool {
 }
 
 func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
-	if e.incarnations != nil && !n.mergeIncarnations(p, e.incarnations) {
+	if e.incarnations != nil && !n.mergeIncarnations(p, e, m) {
 		return
 	}
 	if m.superseded {

@@ -133,19 +133,17 @@ func TestPartitionOfReplacementDoesNotAdmitOldMachine(t *testing.T) {
 	knownissue.Bug{Name: "two-peers-admit-replaced-machine"}.ExpectFailure(t, func() error { return failure })
 }
 
-// Only the replacement holds the last command, because two of the three disks that stored it are rolled back.
-func TestKnownIssueOldMachineBesideTwoOldDisksLosesACommand(t *testing.T) {
+// Only the replacement holds the last command, because two of the three disks that stored it are rolled back. The
+// witnesses cover that: see TestOldMachineBesideTwoOldDisksServesNothingAndLosesNoKey.
+func TestThreeOldDisksContinueAnEarlierRaftLog(t *testing.T) {
 	c, old := startPeersBesideOldMachine(t, 0, false, true)
 	c.allowsForks = true
 	c.clock.Advance(10 * time.Second)
-	knownissue.Bug{Name: "two-peers-admit-replaced-machine"}.ExpectFailure(t, func() error {
-		if c.findLeader(1, 2, 4, 5) != 0 || old.node.isLeader() {
-			if count := c.getReplica(1).machine.count; count < c.acknowledgedCount {
-				return fmt.Errorf("the replicas serve %d of %d acknowledged commands", count, c.acknowledgedCount)
-			}
-		}
-		return nil
-	})
+	hasLeader, count := c.findLeader(1, 2, 4, 5) != 0 || old.node.isLeader(), c.getReplica(1).machine.count
+	if !hasLeader || count >= c.acknowledgedCount {
+		t.Fatalf("hasLeader is %t with %d of %d acknowledged commands, expected a leader with fewer", hasLeader, count,
+			c.acknowledgedCount)
+	}
 }
 
 // startPeersBesideOldMachine returns with the replacement partitioned from its four peers, which have just started.

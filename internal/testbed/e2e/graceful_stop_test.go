@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"testing"
 
@@ -13,7 +14,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cli"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
@@ -67,5 +70,34 @@ func TestStoppingReplicaExcludesNoPeer(t *testing.T) {
 	if middleware.disconnectionCount == 0 || middleware.runningCount > 0 {
 		t.Fatalf("%d of %d links closed while the replica ran, expected none of at least one", middleware.runningCount,
 			middleware.disconnectionCount)
+	}
+}
+
+// The first run rejoins, and then ends as if its disk had lacked a boot.
+func TestReplicaWithAnOutdatedBootRestartsInItsProcess(t *testing.T) {
+	acquireClusterSlot(t)
+	ctx, c := startCluster(t)
+	replicas := c.ListNodes(cluster.RoleReferee)[:1]
+	requireNoError(t, c.KillNodes(replicas))
+	rejoinCount := 0
+	run := cli.NewRunCommand("referee", config.LoadReferee,
+		func(ctx context.Context, settings *config.Referee, observability *telemetry.Telemetry) error {
+			ctx, stop := context.WithCancel(ctx)
+			defer stop()
+			middleware := &stoppingMiddleware{stop: stop}
+			if err := refereed.RunWithMiddleware(ctx, settings, observability, middleware); err != nil || !middleware.isStopped {
+				return err
+			}
+			rejoinCount++
+			if rejoinCount == 1 {
+				return replication.ErrOutdatedBoot
+			}
+			return nil
+		})
+	run.SetArgs([]string{"--config", replicas[0].Config, "--max-procs", "0"})
+	run.SetErr(io.Discard)
+	requireNoError(t, run.ExecuteContext(ctx))
+	if rejoinCount != 2 {
+		t.Fatalf("the process has rejoined %d times, expected 2", rejoinCount)
 	}
 }

@@ -260,7 +260,7 @@ func (s *simulation) runRecovery(decrypt func()) {
 // handleFailure turns an injected write failure into a crash. Any other failure is a violation.
 func (p *process) handleFailure(err error) {
 	s := p.simulation
-	if !errors.Is(err, kvtest.ErrWriteFailed) {
+	if !errors.Is(err, kvtest.ErrWriteFailed) && !errors.Is(err, replication.ErrOutdatedBoot) {
 		s.reportViolation(fmt.Errorf("%s failed: %w", p.node.name, err))
 	} else if p.isRunning() {
 		s.restartNode(p.node, s.drawDuration(time.Second))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 	"github.com/fuller-keyforge/keyforge/internal/tools/upgrade"
 )
@@ -52,12 +53,17 @@ Each flag except --config overrides a key of the file and has an environment var
 				runtime.GOMAXPROCS(int(node.MaxProcs))
 			}
 			return upgrade.RunNode(cmd.Context(), settings, cmd.ErrOrStderr(), func(ctx context.Context) error {
-				observability, err := telemetry.Start(node, cmd.ErrOrStderr())
-				if err != nil {
-					return err
+				for {
+					observability, err := telemetry.Start(node, cmd.ErrOrStderr())
+					if err != nil {
+						return err
+					}
+					err = ignoreInterrupt(ctx, run(ctx, settings, observability))
+					if closeErr := observability.Close(); closeErr != nil || !errors.Is(err, replication.ErrOutdatedBoot) {
+						return errors.Join(err, closeErr)
+					}
+					observability.Logger.Warn("restarting the replica", "cause", err)
 				}
-				err = ignoreInterrupt(ctx, run(ctx, settings, observability))
-				return errors.Join(err, observability.Close())
 			})
 		},
 	}

@@ -1,0 +1,66 @@
+package replication
+
+import "errors"
+
+// A process whose boot is final can learn of a later incarnation in two ways: another process has started, or its disk
+// lacks a boot that had ended before it started. In the second case the peers still address its own boot, because they
+// have confirmed no other since. See journal/bugs/old-disk-exits-once.md.
+
+// supersessionTicks exceeds the time in which the peers confirm the boot of a live process, and announce that.
+const supersessionTicks = 3 * announcementTicks
+
+var (
+	errSuperseded = errors.New("the replicas know a later boot with this replica's key: a second process has " +
+		"superseded this one, or else its disk is old; run exactly one")
+	// ErrOutdatedBoot tells the caller to start a new Node on the same storage. No other process has rejoined.
+	ErrOutdatedBoot = errors.New("its disk lacked an earlier boot, so it needs a new one")
+)
+
+// supersession is the wait that follows a later incarnation. The peers that know that drop the process's messages.
+type supersession struct {
+	// deadlineTick is zero unless the wait has started.
+	deadlineTick uint64
+	// expiryTicks is indexed by ReplicaID-1. Until that tick, a peer that knows the later incarnation counts as having
+	// confirmed no boot after the local one.
+	expiryTicks [ReplicaCount]uint64
+	// refuters holds the peers that have confirmed another boot.
+	refuters replicaSet
+}
+
+// recordSupersession takes an announcement with a later incarnation of the local boot's generation.
+func (n *Node) recordSupersession(from *peer, e *envelope, m *announcement) {
+	s := &n.supersession
+	if s.deadlineTick == 0 {
+		s.deadlineTick = n.tickCount + supersessionTicks
+	}
+	switch {
+	case m.superseded: // A notice addresses the boot that it answers.
+	case e.receiverBoot == n.boot:
+		s.expiryTicks[from.id-1] = n.tickCount + 2*announcementTicks
+	case e.receiverBoot != nonce{}:
+		s.expiryTicks[from.id-1] = 0
+		if s.refuters&^(1<<from.id) != 0 { // Fewer than QuorumSize peers remain.
+			n.stopOnError(errSuperseded)
+		}
+		s.refuters |= 1 << from.id
+	}
+}
+
+// tickSupersession ends the boot after the wait. A rejoin needs two peers, so QuorumSize others rule it out.
+func (n *Node) tickSupersession() {
+	s := &n.supersession
+	if s.deadlineTick == 0 || n.tickCount < s.deadlineTick {
+		return
+	}
+	unchangedCount := 0
+	for _, expiryTick := range s.expiryTicks {
+		if n.tickCount < expiryTick {
+			unchangedCount++
+		}
+	}
+	if unchangedCount >= QuorumSize {
+		n.stopOnError(ErrOutdatedBoot)
+	} else {
+		n.stopOnError(errSuperseded)
+	}
+}
