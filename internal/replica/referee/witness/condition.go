@@ -29,7 +29,7 @@ var (
 	errFenced = refusal.New(refusal.NoQuorum, "the administrators have fenced this replica's term for a recovery; it "+
 		"serves again only as part of that recovery")
 	errUnchecked = refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay, "neither two other replicas nor a "+
-		"quorum of witnesses have confirmed this replica's ledger since its start")
+		"quorum of witnesses have confirmed this replica's ledger since its start, or since it lost its leader")
 	errRecoveryUnwitnessed = refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay,
 		"the referee has recovered, and the witnesses have not stored its ledger again yet")
 )

@@ -30,7 +30,8 @@ type writer struct {
 	syncedSize uint64
 	// witnessed is a prefix of the ledger while that is readable, and has the ledger's term.
 	witnessed Prefix
-	// isCurrent is set once the replica has passed the check after its start, and stays set in that term.
+	// isCurrent is set once the replica has passed the check after its start. It stays set in that term, unless
+	// isolationTimeout passes without a leader.
 	isCurrent bool
 	// signableSize is the Size of the last machine.LedgerWitnessed.
 	signableSize uint64
@@ -46,6 +47,7 @@ type writer struct {
 	senderState
 	peerState
 	headState
+	isolationState
 	storageState
 	conditionState
 }
@@ -53,7 +55,7 @@ type writer struct {
 // Start starts the machine of every replica. stored is the result of ReadStoredPrefix.
 func Start(context *Context, stored Prefix) {
 	w := &writer{Context: context, witnessed: stored, roots: make(map[uint64]protocol.Digest)}
-	w.stored, w.heads = stored, make(map[protocol.OperatorID]*head)
+	w.stored, w.heads, w.lastLeaderTime = stored, make(map[protocol.OperatorID]*head), w.Now()
 	machine.HandleEvent(w, w.handleReplacement)
 	machine.HandleEvent(w, w.handleCommit)
 	machine.HandleEvent(w, func(event machine.LedgerSynced) {
@@ -62,6 +64,7 @@ func Start(context *Context, stored Prefix) {
 	})
 	machine.HandleEvent(w, func(machine.LeadershipChanged) {
 		w.proposer, w.queue, w.progressTime = nil, nil, w.Now()
+		w.checkIsolation()
 		w.announcePrefix()
 	})
 	machine.HandleEvent(w, func(machine.TermStarted) {
@@ -214,6 +217,7 @@ func (w *writer) handleDisconnect(peer machine.Disconnected) {
 
 func (w *writer) handleTick() {
 	w.Schedule(tickInterval, w.handleTick)
+	w.checkIsolation()
 	if w.isReadable() {
 		w.pollHeads()
 		w.repeatAnnouncement()
@@ -252,7 +256,7 @@ func (w *writer) updateStateFrom(minSize uint64) {
 			isChanged, w.witnessed.Boundary, w.progressTime = true, boundary, w.Now()
 			w.realignProposals()
 		}
-		if !w.isCurrent && (w.hasCurrentPeers() || w.hasConsistentHeads()) {
+		if !w.isCurrent && !w.isIsolated && (w.hasCurrentPeers() || w.hasConsistentHeads()) {
 			isChanged, w.isCurrent = true, true
 		}
 	}

@@ -1,0 +1,85 @@
+package refereetest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+)
+
+// rollBackQuorum issues a key on three replicas, of which one runs on a new machine. Then that replica's old machine
+// and two old disks take their places. The other two replicas have missed the key, and restart if restartsAll is set.
+func rollBackQuorum(c *Cluster, restartsAll bool) (publicKey []byte) {
+	quorum := []int{slices.Index(c.Replicas, c.Leader), slices.Index(c.Replicas, c.Followers[0]),
+		slices.Index(c.Replicas, c.Followers[1])}
+	c.Loop.Advance(time.Second)
+	var oldDisks []replication.Storage
+	for _, index := range quorum {
+		oldDisks = append(oldDisks, replication.Storage{Log: c.storages[index].Log.(*kvtest.Memory).Clone(),
+			State: c.storages[index].State.(*kvtest.Memory).Clone()})
+	}
+	c.ReplaceDisk(quorum[2])
+	c.Loop.Advance(5 * time.Second)
+	c.Intercept = func(m *Message) {
+		from, to := protocol.FindParty(c.Genesis.Referees, m.From), protocol.FindParty(c.Genesis.Referees, m.To)
+		m.IsDropped = from >= 0 && to >= 0 && slices.Contains(quorum, from) != slices.Contains(quorum, to)
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 10*time.Second))
+	c.Loop.Advance(10 * time.Second)
+	publicKey = c.GetKey(c.Leader, "vault").Record.PublicKey
+
+	for offset, index := range quorum {
+		c.stopReplica(index)
+		c.storages[index] = oldDisks[offset]
+	}
+	c.Intercept = nil
+	if restartsAll {
+		c.RestartAllReplicas()
+	} else {
+		for _, index := range quorum {
+			c.startReplicaOn(index, c.storages[index])
+		}
+	}
+	c.Loop.Advance(5 * time.Second)
+	c.WaitForLeader()
+	c.RequireEqual("the key count after the rollback", int(c.Leader.GetView().Counters.Keys), 0)
+	return publicKey
+}
+
+func TestOldMachineBesideTwoOldDisksServesNothingAndLosesNoKey(t *testing.T) {
+	for name, restartsAll := range map[string]bool{"two replicas were down": true, "two were partitioned": false} {
+		t.Run(name, func(t *testing.T) {
+			c := StartCluster(t, Options{})
+			publicKey := rollBackQuorum(c, restartsAll)
+			for index, n := range c.Replicas {
+				if waitForReadBarrier(c, n) == nil {
+					t.Errorf("replica %d serves reads from a ledger without the key", index)
+				}
+			}
+			size := c.Leader.GetView().Size
+			c.StartCreate(c.Leader, "vault")
+			c.Sent = nil
+			c.Loop.Advance(10 * time.Second)
+			for _, signed := range ListSent[*message.CheckpointSignature](c) {
+				if signed.Size > size {
+					t.Fatalf("a replica has signed %d entries of the rolled-back ledger", signed.Size)
+				}
+			}
+
+			disks := c.DestroyReplicas()
+			fence := c.SignFence()
+			for index := range 2 {
+				_, err := c.RestoreFromWitnesses(index, RestoreSource{Disk: &disks[index]}, fence)
+				c.RequireSuccess(err)
+			}
+			c.StartReplicas()
+			c.Recover(recovery.Request{})
+			c.RequireSharing(c.ExportShares(c.GetKey(c.Leader, "vault").Record.PublicKey), publicKey, 0, 4)
+		})
+	}
+}
