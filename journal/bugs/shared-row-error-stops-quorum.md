@@ -40,3 +40,5 @@ If only three or four replicas share the error while the others are cut off, tho
 ## Still open
 
 Every 1,024th record, and each release of a key, writes a summary of the open and recent sessions. An invalid row of one of those still stops the replicas. Skipping that record would refuse all later ones. Without the summary, a start would count the keys of each epoch wrongly, and a start needs the same rows anyway. `TestRowErrorInARecentSessionStopsNoReplica` is expected to fail.
+
+Nothing is lost. A restore from the stopped replicas' own disks at first failed on the same row, because it loaded the whole state. It now loads only the log, the witness sets and the recoveries: `TestRestoreFromTheReplicasDisksRepairsAnInvalidSessionRow`.

@@ -58,6 +58,15 @@ func Load(store Reader, genesis *protocol.Genesis) (*Ledger, error) {
 	return l, nil
 }
 
+// LoadHistory returns a view that supports only reads of the log, the witness sets and the recoveries.
+func LoadHistory(store Reader, genesis *protocol.Genesis) (*View, error) {
+	history, err := state.LoadHistory(store, genesis)
+	if err != nil {
+		return nil, fmt.Errorf("load the ledger: %w", err)
+	}
+	return newView(*history), nil
+}
+
 // Reload discards the in-memory state and publishes the store's. Call it after a state transfer.
 func (l *Ledger) Reload() error {
 	if err := l.LoadState(l.store); err != nil {

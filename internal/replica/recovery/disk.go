@@ -17,11 +17,10 @@ import (
 func CopyDisk(
 	ctx context.Context, disk replication.Storage, witnessed segment.Boundary, rebuilder *ledger.Rebuilder,
 ) error {
-	loaded, err := ledger.Load(disk.State, rebuilder.GetView().Genesis)
+	view, err := ledger.LoadHistory(disk.State, rebuilder.GetView().Genesis)
 	if err != nil {
 		return err
 	}
-	view := loaded.GetView()
 	endSize, err := findTrustedSize(disk, view, witnessed)
 	for size := rebuilder.GetView().Size; size < endSize && err == nil; size = rebuilder.GetView().Size {
 		var copied *log.Segment
@@ -41,11 +40,10 @@ func CopyDisk(
 // FindKeptSize follows a refused restore of rebuilt. It returns the size of the ledger on disk if the last resort
 // should continue from that, because it has a later term, or the same term and at least as many entries, or else 0.
 func FindKeptSize(disk replication.Storage, rebuilt *ledger.View) (uint64, error) {
-	loaded, err := ledger.Load(disk.State, rebuilt.Genesis)
+	view, err := ledger.LoadHistory(disk.State, rebuilt.Genesis)
 	if err != nil {
 		return 0, err
 	}
-	view := loaded.GetView()
 	if cmp.Or(cmp.Compare(view.GetTerm(), rebuilt.GetTerm()), cmp.Compare(view.Size, rebuilt.Size)) < 0 {
 		return 0, nil
 	}

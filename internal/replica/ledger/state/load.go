@@ -66,8 +66,10 @@ func LoadLog(store table.Reader) (log.Log, error) {
 	return log.Load(rows, stored.genesisDigest, stored.size)
 }
 
-func loadView(rows table.Rows, genesis *protocol.Genesis) (*View, error) {
-	digest := genesis.ComputeDigest()
+// LoadHistory returns a view with only the log, the witness sets and the recoveries, so that an invalid row of an
+// operator, a tenant or a session does not keep a restore from the entries.
+func LoadHistory(store table.Reader, genesis *protocol.Genesis) (*View, error) {
+	rows, digest := table.Rows{Reader: store}, genesis.ComputeDigest()
 	stored := headRow{head{ProtocolVersion: genesis.ProtocolVersion, highestVersion: genesis.ProtocolVersion}, 1, digest}
 	hasHead, err := rows.FindRow(table.Head.NewKey(nil), &stored)
 	if err != nil {
@@ -98,13 +100,23 @@ func loadView(rows table.Rows, genesis *protocol.Genesis) (*View, error) {
 		}
 		view.Registry.appendOperator(newOperator(protocol.OperatorID(index), admission))
 	}
-	for _, loadPart := range []func() error{view.loadWitnessSets, view.loadRegistry, view.loadReferences,
-		view.loadRetention, view.loadRecoveries} {
+	for _, loadPart := range []func() error{view.loadWitnessSets, view.loadRetention, view.loadRecoveries} {
 		if err := loadPart(); err != nil {
 			return nil, err
 		}
 	}
 	return view, nil
+}
+
+func loadView(store table.Reader, genesis *protocol.Genesis) (*View, error) {
+	view, err := LoadHistory(store, genesis)
+	if err != nil {
+		return nil, err
+	}
+	if err := view.loadRegistry(); err != nil {
+		return nil, err
+	}
+	return view, view.loadReferences()
 }
 
 func (v *View) loadRegistry() error {

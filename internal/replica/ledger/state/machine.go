@@ -20,7 +20,7 @@ func NewMachine(genesis *protocol.Genesis) *Machine { return &Machine{View{Genes
 
 // LoadState replaces the in-memory state with that in store, which it does not write.
 func (m *Machine) LoadState(store table.Reader) error {
-	view, err := loadView(table.Rows{Reader: store}, m.applied.Genesis)
+	view, err := loadView(store, m.applied.Genesis)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package refereetest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -83,4 +86,27 @@ func TestSharedRowErrorInAScanStopsNoReplica(t *testing.T) {
 	})
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "valid"), time.Second))
 	requireRowProblem(c)
+}
+
+// A restore derives every row from the entries, so it also repairs a row that stops all replicas.
+func TestRestoreFromTheReplicasDisksRepairsAnInvalidSessionRow(t *testing.T) {
+	c := StartCluster(t, Options{})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Second))
+	c.Loop.Advance(time.Second)
+	key, disks := c.GetKey(c.Leader, "vault"), c.DestroyReplicas()
+	fence := c.SignFence()
+	for index := range 2 {
+		batch := disks[index].State.NewBatch()
+		batch.Set(binary.BigEndian.AppendUint64([]byte{ledger.KeyPrefix, 'x'}, key.Session.OpenIndex), []byte{0xff})
+		c.RequireSuccess(batch.Commit(kv.Sync))
+		if err := state.NewMachine(c.Genesis).LoadState(disks[index].State); !errors.Is(err, ledger.ErrRow) {
+			t.Fatalf("loading the disk returns %v, expected %v", err, ledger.ErrRow)
+		}
+		_, err := c.RestoreFromWitnesses(index, RestoreSource{Disk: &disks[index]}, fence)
+		c.RequireSuccess(err)
+	}
+	c.StartReplicas()
+	c.Recover(recovery.Request{})
+	c.RequireSharing(c.ExportShares(c.GetKey(c.Leader, "vault").Record.PublicKey), key.Record.PublicKey, 0, 4)
+	c.CreateKeys(c.Leader, 1)
 }
