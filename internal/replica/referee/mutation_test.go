@@ -75,6 +75,16 @@ func runSeeds(t *testing.T, seedCount uint64, test func(*refereetest.Cluster, *r
 	}
 }
 
+// sendMutant uses the link of m. All false roots come from one replica, because a replica withdraws, as it must, once
+// three peers have sent it one.
+func sendMutant(c *refereetest.Cluster, m *refereetest.Message, mutant message.Message) {
+	from := m.From
+	if _, isRoot := mutant.(*message.RootComparison); isRoot && protocol.ContainsParty(c.Genesis.Referees, from) {
+		from = c.Genesis.Referees[0].Key
+	}
+	c.SendMessage(from, m.To, mutant)
+}
+
 // A node that stops, or panics, fails the test.
 func TestMutatedMessagesStopNoNode(t *testing.T) {
 	runSeeds(t, 8, func(c *refereetest.Cluster, random *rand.Rand) {
@@ -93,12 +103,12 @@ func TestMutatedMessagesStopNoNode(t *testing.T) {
 				if _, err := message.Decode(message.Append(nil, mutant)); err == nil {
 					// The mutant precedes the original, and also takes a link that its type does not belong on.
 					other := c.Sent[random.IntN(len(c.Sent))]
-					c.SendMessage(other.From, other.To, mutant)
+					sendMutant(c, other, mutant)
 					if refereetest.HasType[*message.ReplicaReport](m) { // Lasting reports of full disks stop all sessions.
 						c.SendMessage(other.From, other.To, m.Content)
 					}
 					if random.IntN(8) == 0 || !mutatedTypes[reflect.TypeOf(mutant)] {
-						c.SendMessage(m.From, m.To, mutant)
+						sendMutant(c, m, mutant)
 					}
 					mutatedTypes[reflect.TypeOf(mutant)] = true
 				}
