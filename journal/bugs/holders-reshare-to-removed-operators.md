@@ -25,7 +25,7 @@ A holder cannot refuse a removal that it has never been served, such as one from
 
 ## Test
 
-`TestHoldersRefuseAReshareToARemovedOperator`, also after a restart and an upgrade. `TestRefusedReshareIsRepeatedWithoutTheRemovedMember` and `TestLostRetirementDoesNotBlockReshares` cover the two cases. `TestHoldersRefuseAReshareToAnOperatorWhoseRemovalIsWithheld` is an expected failure.
+`TestHoldersRefuseAReshareToARemovedOperator`, also after a restart and an upgrade. `TestRefusedReshareIsRepeatedWithoutTheRemovedMember` and `TestLostRetirementDoesNotBlockReshares` cover the two cases. `TestHoldersDealToARemovedOperatorOnlyWhileItsRemovalIsWithheld` shows the limit.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A distant member's own dealing still arrives too late to qualify.
 
 ## Test
 
-`TestConnectedVictimHasItsWindowAfterThreeMissedSessions`, `TestDistantVictimDisqualifiesItsDealer` and `TestSlowLinkLengthensADisputeByABoundedTime`. `TestUnresponsiveVictimGetsItsShareAndEjectsAfterTheIssue` covers the ejection in the remaining case, and `TestPausedVictimDisqualifiesItsDealer` is its expected failure. `TestEquivocationAfterTheLastEndorsementDisqualifies` is that of a second header that follows the victim's last answer.
+`TestConnectedVictimHasItsWindowAfterThreeMissedSessions`, `TestDistantVictimDisqualifiesItsDealer` and `TestSlowLinkLengthensADisputeByABoundedTime`. `TestUnresponsiveVictimGetsItsShareAndEjectsAfterTheIssue` covers the ejection in the remaining case, and `TestDealerOfAPausedVictimQualifiesAndIsEjectedAfterwards` shows the limit. `TestEquivocationAfterTheLastEndorsementEjectsAQualifiedDealer` shows that of a second header that follows the victim's last answer.
 
 `TestUnresponsiveOperatorsCostNoTimer`, `TestConcurrentDisputesWithUnresponsiveOperatorsCostNoTimer` and `newHarnessWithUnresponsiveMember` had required no window for a silent member with a link. Their members now have no link, and their limits are unchanged.
 

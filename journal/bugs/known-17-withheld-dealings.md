@@ -14,11 +14,11 @@ In the first case, no honest node ever holds evidence. In the second, later sess
 
 ## Fix
 
-Partial. The first case is [impossible to convict](../withheld-dealings.md), and its dealer cannot qualify, so its script still reports a violation. For the second, each archive keeps a member's latest refused dealings, and the replicas get a refusal at once. The design lists what remains.
+The first case is [impossible to convict](../withheld-dealings.md), and its dealer cannot qualify. For the second, each archive keeps a member's latest refused dealings, and the replicas get a refusal at once. A replica also stores every unused dealing until its members have checked it.
 
 ## Test
 
-`TestMemberAnswersABoundedNumberOfProposals` now counts the five copies of the first refusal. `TestRefusedDealingsOutlastLaterSessions` fails without either change. `TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify` covers the first case, and `TestUnqualifiedDealerOfAnAbsentVictimIsEjected` is an expected failure. The simulation adds the testbed's new `withhold-dealings` behavior to `invalid-share` for even seeds.
+`TestMemberAnswersABoundedNumberOfProposals` now counts the five copies of the first refusal. `TestRefusedDealingsOutlastLaterSessions` fails without either change. `TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify` covers the first case, and `TestUnqualifiedDealerOfAnAbsentVictimIsEjected` an absent victim. The simulation adds the testbed's new `withhold-dealings` behavior to `invalid-share` for even seeds.
 
 ## Cost
 

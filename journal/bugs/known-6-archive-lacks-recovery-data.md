@@ -20,7 +20,7 @@ Storing no page until the archive reaches the release was rejected: an interrupt
 
 ## Test
 
-`TestArchiveGetsReleasedRecoveryDataUntilABackupCoversTheRelease` fails without the fix. `TestArchiveLacksRecoveryDataThatWasReleasedBeforeVersion5` is an expected failure.
+`TestArchiveGetsReleasedRecoveryDataUntilABackupCoversTheRelease` fails without the fix. `TestArchiveLacksRecoveryDataOnlyIfItWasReleasedBeforeVersion5` shows the limit. A recovery without loss refuses such an archive, because it ends before version 6.
 
 ## Cost
 

@@ -26,7 +26,7 @@ From version 5, a record counts alone only if no other key is an archivist's. Ot
 
 ## Test
 
-`TestErasureNeedsASecondKeysBackupWhileAnotherArchivistExists` and `TestRevokedArchivistNeitherConfirmsNorBlocksABackup` fail without the fix. `TestArchiveThatWaitsForASecondOneIsRecordedOnce` covers the archive. `TestOnlyArchivistRecordsABackupThatDoesNotExist` is an expected failure.
+`TestErasureNeedsASecondKeysBackupWhileAnotherArchivistExists` and `TestRevokedArchivistNeitherConfirmsNorBlocksABackup` fail without the fix. `TestArchiveThatWaitsForASecondOneIsRecordedOnce` covers the archive. `TestOneKeysBackupCountsOnlyWithoutAnotherArchivist` shows the limit. With witnesses, a false record loses nothing within their coverage (`TestFalseBackupLosesNoKeyWithinTheWitnessesCoverage`). Beyond it, no copy of the reshare exists, so no rule could restore it (`TestFalseBackupBeyondTheCoverageLeavesOnlyTheExport`).
 
 ## Cost
 

@@ -14,8 +14,8 @@ A snapshot holds the signer's unused nonces, and can hold the state of its rando
 
 ## Fix
 
-Open, and not attempted. Do not resume an operator from a memory snapshot.
+None is possible. A snapshot between the commitment and the partial signature yields two processes with one state, and the committed nonce cannot depend on anything later. Do not resume an operator from a memory snapshot.
 
 ## Test
 
-`TestSignerUsesANonceOnceAcrossAMemorySnapshot`, an expected failure.
+`TestSignerThatResumesFromAMemorySnapshotReusesANonce` shows the limit.

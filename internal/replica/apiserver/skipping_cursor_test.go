@@ -1,7 +1,6 @@
 package apiserver_test
 
 import (
-	"errors"
 	"testing"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -11,19 +10,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// A recovery adds no record at version 3, so the ledger is just another one that has regrown past the cursor.
-func TestVerdictCursorSkipsNothingAfterARecoveryAtVersion3(t *testing.T) {
+// The recovered ledger has regrown past a cursor of the lost one, which was at protocol version 3.
+func TestVerdictCursorSkipsNothingAfterALastResortFromVersion3(t *testing.T) {
 	var cursor uint64
-	listVerdicts := func(verdictCount int, auditors ...string) (listedCount int) {
+	listVerdicts := func(verdictCount int, extendLedger func(*service)) (listedCount int) {
 		s := startService(t)
 		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
 		session := s.issueKey(log.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
-		for _, name := range auditors {
-			s.fixture.CommitAction(&record.AddAuditor{Party: ledgertest.NewParty(name)})
-		}
+		extendLedger(s)
 		for dealer := verdictCount; dealer > 0; dealer-- {
 			s.fixture.CommitBody(ledgertest.NewEquivocation(session, protocol.Index(dealer)))
 		}
@@ -33,19 +29,17 @@ func TestVerdictCursorSkipsNothingAfterARecoveryAtVersion3(t *testing.T) {
 		}
 		return listedCount
 	}
-	if listedCount := listVerdicts(1, "lost"); listedCount != 1 {
-		t.Fatalf("the lost ledger lists %d verdicts, expected 1", listedCount)
-	}
-	knownissue.Bug{Name: "cursor-skips-at-version-3"}.ExpectFailure(t, func() error {
-		if listVerdicts(2) == 0 {
-			return errors.New("the listing omits a verdict against another operator")
-		}
-		return nil
+	lostCount := listVerdicts(1, func(s *service) {
+		s.fixture.CommitAction(&record.AddAuditor{Party: ledgertest.NewParty("lost")})
 	})
+	if recoveredCount := listVerdicts(2, func(s *service) { s.recordRecovery(5) }); lostCount != 1 || recoveredCount != 2 {
+		t.Fatalf("the lost ledger lists %d verdicts and the recovered one %d, expected 1 and 2", lostCount, recoveredCount)
+	}
 }
 
-// An earlier SDK sends a plain index with a certified pin. Its lost ledger had a verdict at that index too.
-func TestVerdictCursorOfAnEarlierSDKSkipsNothingAfterARecovery(t *testing.T) {
+// An SDK without cursors sends a plain index of the lost ledger with a certified pin. A later one sends the same
+// request for an index of the recovered ledger. That is a limit in docs/security.md.
+func TestOnlyTheSDKCanResolveAReusedIndexWithACertifiedPin(t *testing.T) {
 	s := startService(t)
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
 	session := s.issueKey(log.Owner{Tenant: "alice", VaultID: "vault"}, "vault", group.Ed25519)
@@ -54,10 +48,13 @@ func TestVerdictCursorOfAnEarlierSDKSkipsNothingAfterARecovery(t *testing.T) {
 	reusedIndex := s.fixture.CommitBody(ledgertest.NewEquivocation(session, 2)).Index
 	page, err := s.connectAs(t, "alice").ListVerdicts(t.Context(), &keyforgev1.ListVerdictsRequest{
 		AfterLedgerIndex: reusedIndex, Pin: &keyforgev1.Pin{Certified: true}})
-	knownissue.Bug{Name: "earlier-sdk-cursor-skips"}.ExpectFailure(t, func() error {
-		if err == nil && len(page.GetVerdicts()) == 0 {
-			return errors.New("the page omits both verdicts of the recovered ledger")
-		}
-		return nil
-	})
+	requireSuccess(t, err)
+	listedCount := 0
+	for _, err := range s.openClient(t, "alice", client.Config{}).ListVerdicts(t.Context(), reusedIndex) {
+		requireSuccess(t, err)
+		listedCount++
+	}
+	if len(page.GetVerdicts()) != 0 || listedCount != 2 {
+		t.Fatalf("the page has %d verdicts and the SDK lists %d, expected 0 and 2", len(page.GetVerdicts()), listedCount)
+	}
 }

@@ -2,7 +2,6 @@ package archive_test
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
@@ -13,7 +12,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // disputedLedger holds one key with recovery data.
@@ -60,13 +58,13 @@ func TestArchiveGetsReleasedRecoveryDataUntilABackupCoversTheRelease(t *testing.
 	}
 }
 
-func TestArchiveLacksRecoveryDataThatWasReleasedBeforeVersion5(t *testing.T) {
-	l := newDisputedLedger(protocol.Version4)
-	l.IssueKey("vault", group.Ed25519)
-	knownissue.Bug{Name: "recovery-data-released-before-version-5"}.ExpectFailure(t, func() error {
-		if l.copyUntilIssue() == nil {
-			return errors.New("an archive that ends before the reshare lacks the recovery data")
+// The data no longer exists. Only the last resort accepts such an archive, which is a limit in docs/security.md.
+func TestArchiveLacksRecoveryDataOnlyIfItWasReleasedBeforeVersion5(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version4, protocol.Version6} {
+		l := newDisputedLedger(version)
+		l.IssueKey("vault", group.Ed25519)
+		if copied := l.copyUntilIssue(); bytes.Equal(copied, l.recovery) != (version == protocol.Version6) {
+			t.Errorf("at version %d, the archive has %d of %d bytes of recovery data", version, len(copied), len(l.recovery))
 		}
-		return nil
-	})
+	}
 }

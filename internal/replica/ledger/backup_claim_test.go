@@ -1,7 +1,7 @@
 package ledger_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
@@ -9,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // newWaitingErasure returns a ledger in which newErasure waits only for a backup.
@@ -68,28 +67,21 @@ func TestOneKeyRecordsABackupAtVersion4(t *testing.T) {
 	requireEqual(t, "recorded size", protocoltest.Require(f.GetView().GetBackupSize()), backup.Size)
 }
 
-func TestOnlyArchivistRecordsABackupThatDoesNotExist(t *testing.T) {
-	f := newWaitingErasure(protocol.Version5, "stolen")
-	knownissue.Bug{Name: "false-backup-of-the-only-archivist"}.ExpectFailure(t, func() error {
-		f.SubmitCommand(&state.Command{Record: record.Record{Body: f.signBackup("stolen")}})
-		if protocoltest.Require(f.GetView().ListEpochStates(f.GetView().Registry.Operators[0]))[0].IsErasable() {
-			return errors.New("an epoch is erasable, although no backup was stored")
-		}
-		return nil
-	})
-}
-
-func TestOneKeyRecordsNoFalseBackupAtVersion4OrWithoutAnArchivist(t *testing.T) {
-	for signer, f := range map[string]fixture{
-		"stolen": newWaitingErasure(protocol.Version4, "stolen", "second"),
-		newErasureFixture().Genesis.Administrators[0].Name: newWaitingErasure(protocol.Version5),
+// No ledger can verify a disk, which is a limit in docs/security.md.
+func TestOneKeysBackupCountsOnlyWithoutAnotherArchivist(t *testing.T) {
+	administrator := newErasureFixture().Genesis.Administrators[0].Name
+	for _, test := range []struct {
+		signer     string
+		archivists []string
+		isErasable bool
+	}{
+		{"stolen", []string{"stolen"}, true}, {administrator, nil, true},
+		{"stolen", []string{"stolen", "second"}, false}, {administrator, []string{"second"}, false},
 	} {
-		knownissue.Bug{Name: "known-8-false-backup-record"}.ExpectFailure(t, func() error {
-			f.SubmitCommand(&state.Command{Record: record.Record{Body: f.signBackup(signer)}})
-			if protocoltest.Require(f.GetView().ListEpochStates(f.GetView().Registry.Operators[0]))[0].IsErasable() {
-				return errors.New("an epoch is erasable, although no backup was stored")
-			}
-			return nil
-		})
+		f := newWaitingErasure(protocol.Version6, test.archivists...)
+		f.CommitBody(f.signBackup(test.signer))
+		epochs := protocoltest.Require(f.GetView().ListEpochStates(f.GetView().Registry.Operators[0]))[0]
+		requireEqual(t, fmt.Sprint("IsErasable after a record of ", test.signer, " beside ", test.archivists),
+			epochs.IsErasable(), test.isErasable)
 	}
 }

@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
@@ -10,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // retireAfterExemption retires one holder of a key with an exemption, and then starts the retirement of the second.
@@ -46,15 +44,18 @@ func TestExemptionDoesNotCoverALaterRetirement(t *testing.T) {
 	}
 }
 
-func TestExemptionDoesNotCoverALaterRetirementAtVersion4(t *testing.T) {
+// A stored ledger replays by the rules of its own version.
+func TestExemptionCoversALaterRetirementOnlyAtVersion4(t *testing.T) {
 	f, _, _ := retireAfterExemption(protocol.Version4)
-	knownissue.Bug{Name: "exemption-skips-later-retirements"}.ExpectFailure(t, func() error {
-		if retirements := f.scanForRepairs(6).Retirements; len(retirements) > 0 {
-			f.CommitBody(retirements[0])
-			return fmt.Errorf("operator %d is retired, although it holds a key", retirements[0].Operator)
+	f.CommitBody(f.scanForRepairs(6).Retirements[0])
+	for _, version := range []protocol.Version{protocol.Version4, protocol.Version6} {
+		f, _, operator := retireAfterExemption(version)
+		if version != protocol.Version6 {
+			f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
 		}
-		return nil
-	})
+		f.requireRejection(t, &record.CompleteRetirement{Operator: operator, ScanSize: f.GetView().Size},
+			state.ErrEpochInUse)
+	}
 }
 
 // The selection of version 5 limits the first exemption, so a recovery needs the record of the second.

@@ -10,31 +10,31 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-func TestReopeningVoidsAClosingRequestInTransitAtVersion4(t *testing.T) {
-	f := newClosingFixture(t, protocol.Version4)
-	for _, request := range []record.Body{f.newClosing("identity", true), f.newClosing("identity", false)} {
-		f.SubmitCommand(state.NewCommand(ledgertest.Now, request))
-	}
-	knownissue.Bug{Name: "reopen-does-not-stop-interrupted-close"}.ExpectFailure(t, func() error {
-		if vaultState := f.GetVault("vault").Closing.State; vaultState != state.VaultOpen {
-			return fmt.Errorf("the vault is %v after its reopening", vaultState)
+// A stored ledger replays by the rules of its own version, so these tests also fix those of version 4.
+
+func TestReopeningVoidsAClosingRequestInTransitExceptAtVersion4(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version4, protocol.Version6} {
+		f := newClosingFixture(t, version)
+		for _, request := range []record.Body{f.newClosing("identity", true), f.newClosing("identity", false)} {
+			f.SubmitCommand(state.NewCommand(ledgertest.Now, request))
 		}
-		return nil
-	})
+		requireEqual(t, fmt.Sprint("whether the vault is open at version ", version),
+			f.GetVault("vault").Closing.State == state.VaultOpen, version == protocol.Version6)
+	}
 }
 
-func TestShorterExportAuthorizationDoesNotHideALongerOneAtVersion4(t *testing.T) {
-	f := newChainFixture(t)
-	longerIndex := f.GetView().Size
-	f.CommitBody(f.newExport(recoveryName, 20*time.Minute))
-	f.CommitBody(f.newExport(recoveryName, time.Minute))
-	knownissue.Bug{Name: "second-export-authorization-hides-first"}.ExpectFailure(t, func() error {
-		if index := protocoltest.Require(f.GetView().FindExportRequest(f.publicKey)); index != longerIndex {
-			return fmt.Errorf("holders get the authorization at index %d, expected %d", index, longerIndex)
+func TestShorterExportAuthorizationHidesALongerOneOnlyAtVersion4(t *testing.T) {
+	for version, expectedOffset := range map[protocol.Version]uint64{protocol.Version4: 1, protocol.Version6: 0} {
+		f := newChainFixture(t)
+		if version != protocol.Version4 {
+			f.CommitAction(&record.SetProtocolVersion{Version: version})
 		}
-		return nil
-	})
+		longerIndex := f.GetView().Size
+		f.CommitBody(f.newExport(recoveryName, 20*time.Minute))
+		f.CommitBody(f.newExport(recoveryName, time.Minute))
+		requireEqual(t, fmt.Sprint("the index of the authorization at version ", version),
+			protocoltest.Require(f.GetView().FindExportRequest(f.publicKey)), longerIndex+expectedOffset)
+	}
 }

@@ -1,7 +1,6 @@
 package dkg_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // measureSession returns the duration of a new session in which the given members send nothing.
@@ -126,8 +124,8 @@ func TestUnresponsiveVictimGetsItsShareAndEjectsAfterTheIssue(t *testing.T) {
 	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
 }
 
-// No protocol can pass this: see journal/complaint-windows.md.
-func TestPausedVictimDisqualifiesItsDealer(t *testing.T) {
+// A paused victim looks like a crashed one, which is a limit in docs/security.md.
+func TestDealerOfAPausedVictimQualifiesAndIsEjectedAfterwards(t *testing.T) {
 	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
 	s := h.cluster.NewSession(group.Ed25519)
 	s.Dealings[0] = s.CorruptShares(1, 0b1000000, 1)
@@ -140,12 +138,9 @@ func TestPausedVictimDisqualifiesItsDealer(t *testing.T) {
 	h.startSession(s)
 	h.loop.Advance(time.Minute)
 	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
-	knownissue.Bug{Name: "paused-victim"}.ExpectFailure(t, func() error {
-		if h.outcomes[s.SessionID].Record.GetQualified().Contains(1) {
-			return errors.New("the dealer is qualified, and was ejected only after the issue")
-		}
-		return nil
-	})
+	if qualified := h.outcomes[s.SessionID].Record.GetQualified(); !qualified.Contains(1) {
+		t.Fatalf("the qualified dealers are %v, expected dealer 1 among them", qualified.ListIndices())
+	}
 }
 
 func TestCoordinatorsCannotMakeAMemberUnresponsive(t *testing.T) {

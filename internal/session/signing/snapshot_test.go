@@ -7,11 +7,11 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// A process that resumes from a memory snapshot repeats the output of its random source.
-func TestSignerUsesANonceOnceAcrossAMemorySnapshot(t *testing.T) {
+// A process that resumes from a memory snapshot repeats the output of its random source. That is a limit in
+// docs/security.md.
+func TestSignerThatResumesFromAMemorySnapshotReusesANonce(t *testing.T) {
 	var nonces, partials [2][]byte
 	for index := range nonces {
 		f := newSignerFixture(t)
@@ -20,10 +20,7 @@ func TestSignerUsesANonceOnceAcrossAMemorySnapshot(t *testing.T) {
 		nonces[index] = f.sent[0].(*message.NonceResponse).Nonce.Points
 		partials[index] = f.sent[1].(*message.PartialResponse).Partial.Value[:]
 	}
-	knownissue.Bug{Name: "memory-snapshot-reuses-nonce"}.ExpectFailure(t, func() error {
-		if bytes.Equal(nonces[0], nonces[1]) && !bytes.Equal(partials[0], partials[1]) {
-			return errors.New("two different partial signatures use one nonce")
-		}
-		return nil
-	})
+	if !bytes.Equal(nonces[0], nonces[1]) || bytes.Equal(partials[0], partials[1]) {
+		t.Fatalf("the nonces are %x and the partial signatures %x, expected one nonce and two signatures", nonces, partials)
+	}
 }

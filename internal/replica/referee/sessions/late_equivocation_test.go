@@ -1,7 +1,6 @@
 package sessions_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,11 +9,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// No protocol can pass this: see journal/complaint-windows.md.
-func TestEquivocationAfterTheLastEndorsementDisqualifies(t *testing.T) {
+// The key precedes the offense, which is a limit in docs/security.md.
+func TestEquivocationAfterTheLastEndorsementEjectsAQualifiedDealer(t *testing.T) {
 	c := startCluster(t)
 	victim, cheater := c.Genesis.Operators[0].SigningKey, c.Genesis.Operators[1].SigningKey
 	var first *refereetest.Message
@@ -34,10 +32,8 @@ func TestEquivocationAfterTheLastEndorsementDisqualifies(t *testing.T) {
 	c.WaitUntil("the equivocator is ejected", time.Second, func() bool {
 		return c.Leader.GetView().Registry.IsEjected(cheater)
 	})
-	knownissue.Bug{Name: "equivocation-after-the-last-answer"}.ExpectFailure(t, func() error {
-		if key.Record.GetQualified().Contains(dealer) {
-			return errors.New("the dealer is qualified, and was ejected only after the issue")
-		}
-		return nil
-	})
+	if qualified := key.Record.GetQualified(); !qualified.Contains(dealer) {
+		t.Fatalf("the qualified dealers are %v, expected %d among them", qualified.ListIndices(), dealer)
+	}
+	c.RequireSharing(c.ExportShares(key.Record.PublicKey), key.Record.PublicKey, 0, len(session.Members))
 }

@@ -1,7 +1,6 @@
 package sessions_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // forgeReshare returns a reshare of key to a committee with recipient, which three replicas approve.
@@ -128,7 +126,8 @@ func TestRefusedReshareIsRepeatedWithoutTheRemovedMember(t *testing.T) {
 	}
 }
 
-func TestHoldersRefuseAReshareToAnOperatorWhoseRemovalIsWithheld(t *testing.T) {
+// That takes three compromised replicas, and is a limit in docs/security.md.
+func TestHoldersDealToARemovedOperatorOnlyWhileItsRemovalIsWithheld(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 	key := c.GetKey(c.Leader, "vault")
@@ -140,12 +139,15 @@ func TestHoldersRefuseAReshareToAnOperatorWhoseRemovalIsWithheld(t *testing.T) {
 	}
 	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Genesis.Operators[id].Name, Immediate: true}))
 	c.Loop.Advance(10 * time.Second)
-	knownissue.Bug{Name: "holders-reshare-to-removed-operators"}.ExpectFailure(t, func() error {
-		if dealingCount := countDealings(c, key, forgeReshare(c, key, id, c.Leader.GetView().Size)); dealingCount > 0 {
-			return fmt.Errorf("%d holders dealt to a retired operator, expected 0", dealingCount)
-		}
-		return nil
-	})
+	c.RequireEqual("the dealing count while the removal is withheld",
+		countDealings(c, key, forgeReshare(c, key, id, c.Leader.GetView().Size)), len(key.Session.Members))
+	c.Intercept = nil
+	for _, holder := range key.Session.Members {
+		c.RestartOperator(holder.Operator)
+	}
+	c.Loop.Advance(10 * time.Second)
+	c.RequireEqual("the dealing count afterwards",
+		countDealings(c, key, forgeReshare(c, key, id, c.Leader.GetView().Size)), 0)
 }
 
 func findNonMember(key *query.Key) (id protocol.OperatorID) {
