@@ -137,23 +137,30 @@ var commandsWithoutRotation = map[string]ledgerCommand{
 	// Without a retirement, only the exemption of a superseded generation is accepted.
 	"exempt-keys": {effect: "let operators retire", command: "keyforge admin exempt-keys $INDEX",
 		setup: addTenant + createVault + `capture INDEX '"ledger_index":(\d+)' stdout` + "\n" + reshareVault},
-	// An admission makes the ledger wait for a backup. Two runs cannot share an archive.
-	"backup": {setup: createOperator + admitOperator + "cp $devnull $n.sizes", effect: "backup has", hasNoTwin: true,
-		command: "keyforge referee backup --output $n.archive",
-		state: `keyforge status
+	"start-retirement": {setup: createOperator + admitOperator, command: "keyforge admin retire $n",
+		effect: "started the retirement of operator $n"},
+}
+
+// backupCommands run in a cluster without keys, where a rotated epoch retires at once and its erasure waits for a
+// backup. Two runs cannot share an archive.
+var backupCommands = map[string]ledgerCommand{
+	"backup": {command: "keyforge referee backup --output $n.archive", effect: `\d+`, hasNoTwin: true,
+		setup: `keyforge operator rotate --config operators/operator-01/config.toml
+			wait-for-output 'until a backup covers' status
+			cp $devnull $n.sizes`,
+		state: `keyforge status --json
 			stdin stdout
-			exec sed -n 's/.*the latest recorded //p'
+			exec sed -En 's/.*"recorded_backup_size": *"?([1-9][0-9]*).*/\1/p'
 			stdin stdout
 			exec sort -u - $n.sizes
 			cp stdout $n.sizes`},
-	"start-retirement": {setup: createOperator + admitOperator, command: "keyforge admin retire $n",
-		effect: "started the retirement of operator $n"},
 }
 
 func TestExitStatusMatchesTheLedger(t *testing.T) {
 	t.Parallel()
 	t.Run("rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 1", ledgerCommands) })
 	t.Run("no-rotation", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 2", commandsWithoutRotation) })
+	t.Run("backup", func(t *testing.T) { checkLedgerCommands(t, "--coordinators 1", backupCommands) })
 }
 
 func checkLedgerCommands(t *testing.T, clusterFlags string, commands map[string]ledgerCommand) {

@@ -67,6 +67,7 @@ func newScriptRunner(t *testing.T) *scriptRunner {
 		"create-profile":             newScriptCommand(1, createProfiles),
 		"create-unreachable-profile": newScriptCommand(0, createUnreachableProfile),
 		"create-join-request":        newScriptCommand(1, createJoinRequest),
+		"wait-for-output":            newScriptCommand(2, waitForOutput),
 		"capture":                    newScriptCommand(3, captureMatch),
 		"print-field":                newScriptCommand(1, printField),
 	}
@@ -210,6 +211,16 @@ func createJoinRequest(ts *testscript.TestScript, arguments []string) {
 	name := arguments[0]
 	content := protocoltest.Require(json.Marshal(protocol.NewJoinRequest(name, name, protocoltest.NewKey(name))))
 	ts.Check(os.WriteFile(ts.MkAbs(name+".json"), content, 0o600))
+}
+
+// waitForOutput implements "wait-for-output TEXT ARGUMENT...", which repeats keyforge until its stdout contains TEXT.
+func waitForOutput(ts *testscript.TestScript, arguments []string) {
+	for ; ; time.Sleep(200 * time.Millisecond) {
+		ts.Check(ts.Exec("keyforge", arguments[1:]...))
+		if strings.Contains(ts.ReadFile("stdout"), arguments[0]) {
+			return
+		}
+	}
 }
 
 // captureMatch implements "capture VARIABLE PATTERN FILE", which stores the first group of the first match. FILE may be

@@ -124,8 +124,7 @@ func Open(options Options) (*Process, error) {
 	retries, cancelRetries := context.WithCancel(context.Background())
 	s.Authority, s.cancelRetries = protocol.NewAuthorityTracker(s.Genesis), cancelRetries
 	if s.AuthorityStore, err = authorityfile.OpenStore(s.Authority, authorityPath, retries.Done(), func(err error) {
-		s.Logger.Error("until a repeated write succeeds, a restart makes this node accept replaced keys, and an operator "+
-			"confirms no revocation", "error", err)
+		s.Logger.Error("until a repeated write succeeds, a restart makes this node accept replaced keys", "error", err)
 	}); err != nil {
 		return nil, err
 	}

@@ -18,23 +18,16 @@ func TestLateSubmissionDoesNotWidenAnExemption(t *testing.T) {
 	ctx, c := startCluster(t)
 	l, operators := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)
 	index := fmt.Sprint(protocoltest.Require(l.createKey(0)).LedgerIndex)
-	requireFailure := func(expected string, arguments ...string) {
-		t.Helper()
-		if err := l.runAdmin(arguments...); !strings.Contains(fmt.Sprint(err), expected) {
-			t.Fatalf("%v yields %v, expected %q", arguments, err, expected)
-		}
+	if err := l.runAdmin("exempt-keys", index); !strings.Contains(fmt.Sprint(err), "no holder of the key") {
+		t.Fatalf("an exemption without a retirement yields %v, expected a refusal", err)
 	}
-	requireFailure("no holder of the key", "exempt-keys", index)
-	l.joinOperators("successor-a", 1)
-	l.joinOperators("successor-b", 1)
-	l.stopOperators(operators[2:14])
-	// The remaining operators are too few for a reshare or a confirmation.
-	const unconfirmed = "the latest change is in effect"
+	l.joinWitnesses()
+	l.stopOperators(operators[2:14]) // The remaining holders are too few for a reshare.
 	proposal := filepath.Join(t.TempDir(), "proposal.json")
-	requireFailure(unconfirmed, "retire", operators[0].Name, "--timeout", "5s")
+	requireNoError(t, l.runAdmin("retire", operators[0].Name))
 	requireNoError(t, l.runAdmin("exempt-keys", index, "--output", proposal))
-	requireFailure(unconfirmed, "retire", operators[1].Name, "--timeout", "5s")
-	requireFailure(unconfirmed, "submit", proposal, "--timeout", "5s")
+	requireNoError(t, l.runAdmin("retire", operators[1].Name))
+	requireNoError(t, l.runAdmin("submit", proposal))
 	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_RETIRED, operators[0])
 	waitForOutput(t, ctx, c, "retirements wait for 1 key that does not move: ledger indices "+index, "status")
 	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_RETIRING, operators[1])

@@ -147,8 +147,14 @@ func TestTenKilledMembersAreToleratedAndElevenAreNot(t *testing.T) {
 		!strings.Contains(err.Error(), "21") {
 		t.Fatalf("error %v with 20 running members, expected one that names the threshold of 21", err)
 	}
-	if _, err := c.Administrator.GetKey(ctx, "second"); !errors.Is(err, client.ErrNotFound) {
-		t.Fatalf("the read has error %v, expected %v", err, client.ErrNotFound)
+	// Twenty witnesses certify no further entry, so the absence of a key cannot be proved. Issued keys stay readable.
+	waitForOutput(t, ctx, c, "20 of the 31 witnesses are healthy", "key", "get", "second", "--timeout", "2s")
+	if status, err := c.Administrator.GetStatus(ctx); err != nil || status.GetKeyCount() != 1 {
+		t.Fatalf("the ledger has %d keys with error %v, expected 1", status.GetKeyCount(), err)
+	}
+	if read, err := runKeyforge[*client.Key](ctx, "key", "get", "first", "--profile", c.GetProfilePath()); err != nil ||
+		!slices.Equal(read.PublicKey, first.PublicKey) {
+		t.Fatalf("the read returned %v with error %v, expected the first key", read, err)
 	}
 
 	requireNoError(t, c.RestartNodes(victims))
@@ -160,8 +166,8 @@ func TestTenKilledMembersAreToleratedAndElevenAreNot(t *testing.T) {
 
 func TestKeyIsIssuedWithTenMembersKilledAfterTheDraw(t *testing.T) {
 	acquireClusterSlot(t)
-	ctx, c := startClusterWithPool(t, *poolSize)
-	// The committee is unknown before the draw, so the whole pool is paused until the kill.
+	ctx, c := startCluster(t)
+	// The whole pool is paused until the kill. Only the status shows the session meanwhile, because it needs no witness.
 	var resumptions []func() error
 	for _, node := range c.ListNodes(cluster.RoleOperator) {
 		resume, err := c.PauseNode(node)
@@ -174,23 +180,27 @@ func TestKeyIsIssuedWithTenMembersKilledAfterTheDraw(t *testing.T) {
 		key, err = c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})
 		return err
 	})
-	var committee []string
-	for ; len(committee) == 0; time.Sleep(5 * time.Millisecond) {
+	for openCount := uint32(0); openCount == 0; time.Sleep(5 * time.Millisecond) {
 		requireNoError(t, ctx.Err())
-		session, _ := c.Administrator.GetVaultSession(ctx, "vault")
-		for _, member := range session.GetMembers() {
-			committee = append(committee, member.GetOperator())
-		}
+		status, _ := c.Administrator.GetStatus(ctx)
+		openCount = status.GetOpenSessionCount()
 	}
-	victims := selectOperators(c, committee[:10])
+	victims := c.ListNodes(cluster.RoleOperator)[:10]
 	requireNoError(t, c.KillNodes(victims))
 	for _, resume := range resumptions {
 		requireNoError(t, resume())
 	}
 	requireNoError(t, create.Wait())
-	if !slices.Equal(key.Committee, committee) || len(key.Qualified) != 21 || key.Qualified[0] != 11 {
-		t.Fatalf("committee %v has qualified dealers %v, expected indices 11 to 31 of %v", key.Committee, key.Qualified,
-			committee)
+	var dealers []string
+	for _, index := range key.Qualified {
+		dealers = append(dealers, key.Committee[index-1])
+	}
+	if !slices.Equal(selectOperators(c, dealers), c.ListNodes(cluster.RoleOperator)[10:]) {
+		t.Fatalf("the qualified dealers are %v, expected the 21 operators that run", dealers)
+	}
+	abortCount, isReported := c.TakeSample().MetricMaxima["keyforge_referee_sessions_aborted_total"]
+	if !isReported || abortCount != 0 {
+		t.Fatalf("%v sessions were aborted (reported: %t), expected the key from the first draw", abortCount, isReported)
 	}
 	requireNoError(t, c.RestartNodes(victims))
 	requireValidShares(t, ctx, c, key)

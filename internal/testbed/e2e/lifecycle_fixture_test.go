@@ -143,6 +143,18 @@ func (l *lifecycle) joinOperators(domain string, count int) {
 	}
 }
 
+// joinWitnesses enlarges a pool of 31 to 41, whose witnesses acknowledge entries without 12 holders of an earlier key.
+func (l *lifecycle) joinWitnesses() {
+	l.joinOperators("successor-a", 5)
+	l.joinOperators("successor-b", 5)
+	l.waitUntil(func() error {
+		if count := l.readMetric("referee_healthy_witnesses"); count != 41 {
+			return fmt.Errorf("%v witnesses are healthy, expected 41", count)
+		}
+		return nil
+	})
+}
+
 func (l *lifecycle) createKey(number int) (*client.Key, error) {
 	return l.Administrator.CreateKey(l.ctx, fmt.Sprint("vault-", number),
 		client.CreateOptions{Curve: protocoltest.Curves[number%2].String()})

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -77,6 +76,7 @@ func TestSamplingFindsAnOperatorThatLostItsShares(t *testing.T) {
 	requireNoError(t, runBackupCommand("backup"))
 	protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "rotate", "--config", victim.Config))
 	key := protocoltest.Require(l.createKey(0))
+	l.joinWitnesses()
 
 	// The backup lacks the key's epoch. With 11 other holders down, no reshare can precede the sampling.
 	requireNoError(t, errors.Join(c.KillNodes(operators[:12]), os.Remove(victim.KeyFile),
@@ -128,20 +128,12 @@ func TestRetirementWaitsForAKeyUntilItIsExempt(t *testing.T) {
 	if slices.Equal(key.Committee, first.Committee) {
 		t.Fatal("the SDK's reshare kept every member at its index, expected a new draw")
 	}
-	l.joinOperators("successor", 1)
-	l.stopOperators(operators[1:12])
-	// The 20 remaining active operators are too few for a confirmation.
-	submitUnconfirmedAction := func(arguments ...string) {
-		t.Helper()
-		err := l.runAdmin(append(arguments, "--timeout", "5s")...)
-		if !strings.Contains(fmt.Sprint(err), "the latest change is in effect") {
-			t.Fatalf("%v yields %v, expected an unconfirmed change", arguments, err)
-		}
-	}
-	submitUnconfirmedAction("retire", operators[0].Name)
+	l.joinWitnesses()
+	l.stopOperators(operators[1:12]) // The 20 remaining holders are too few for a reshare.
+	requireNoError(t, l.runAdmin("retire", operators[0].Name))
 	waitForOutput(t, ctx, c, fmt.Sprint("retirements wait for 1 key that does not move: ledger indices ", key.LedgerIndex),
 		"status")
-	submitUnconfirmedAction("exempt-keys", fmt.Sprint(key.LedgerIndex))
+	requireNoError(t, l.runAdmin("exempt-keys", fmt.Sprint(key.LedgerIndex)))
 	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_RETIRED, operators[0])
 	var exported bytes.Buffer
 	requireNoError(t, c.Administrator.ExportLedger(ctx, &exported))

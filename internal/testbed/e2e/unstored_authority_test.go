@@ -3,16 +3,14 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 func getAuthorityPath(node *cluster.Node) string {
@@ -54,7 +52,8 @@ func TestStatusReportsAnUnstoredAuthorityChange(t *testing.T) {
 	waitForReports(false)
 }
 
-func TestUnstoredAuthorityChangeIsUnconfirmedUntilItIsWrittenAgain(t *testing.T) {
+// The witnesses' segments hold the change, so its acknowledgement does not wait for the nodes' authority files.
+func TestUnstoredAuthorityChangeIsLearnedAndWrittenAgain(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	nodes := append(c.ListNodes(cluster.RoleOperator), c.ListNodes(cluster.RoleReferee)[0],
@@ -63,13 +62,18 @@ func TestUnstoredAuthorityChangeIsUnconfirmedUntilItIsWrittenAgain(t *testing.T)
 		requireNoError(t, os.Mkdir(getAuthorityPath(node), 0o700)) // Every write fails to replace the directory.
 	}
 	l := newLifecycle(ctx, t, c)
-	err := l.runAdmin("replace-vrf-key", "--timeout", "10s")
-	if exit, isExit := errors.AsType[*exec.ExitError](err); !isExit || exit.ExitCode() != command.ExitUnavailable {
-		t.Fatalf("no operator has stored the change, and the command has error %v, expected exit status 3", err)
+	requireNoError(t, l.runAdmin("replace-vrf-key"))
+	for _, node := range c.ListNodes(cluster.RoleOperator) {
+		l.waitForStatus(node, func(status *control.Status) bool {
+			return strings.Contains(fmt.Sprint(status.Warnings), "cannot store authority change 1")
+		})
 	}
+	forgetful := nodes[:1] // It restarts without the change.
+	requireNoError(t, c.KillNodes(forgetful))
 	for _, node := range nodes {
 		requireNoError(t, os.Remove(getAuthorityPath(node)))
 	}
+	l.restartNodes(forgetful...)
 	for _, node := range nodes {
 		l.waitUntil(func() error {
 			_, err := os.ReadFile(getAuthorityPath(node))
