@@ -18,12 +18,39 @@ A dealer gives a colluding coordinator an invalid dealing, and a runner nothing.
 | A coordinator submits it with a certificate | The leader gives it to the runner |
 | The dealer qualifies while the victim is absent | By the receipt in the ledger, at any later time |
 | The victim refuses a proposal, and then stops | The coordinator and one follower keep each member's latest refused dealings, whatever the number of later sessions, and repeat them when it connects |
-| The dealer does not qualify, the victim has not refused, and it is absent until the session closes | **None** |
+| The dealing is in no key: its dealer does not qualify, it arrives late, or its session aborts | A replica stores it, and shows it to each member that has not checked it |
 
-The fourth case rests on the memory of two nodes. It fails if both restart, if the victim has refused a later session of the same coordinator, or if 128 other members have (512 at the coordinator). Keeping more per member would let a coordinator fill a replica's memory with proposals that honest members refuse.
+The fourth case rests on the memory of two nodes, and matters if the coordinator passes nothing to the dispute. Keeping more per member would let a coordinator fill a replica's memory with proposals that honest members refuse.
 
-In the last two cases the dealing is in no key. Nor is one that arrives after its session has continued without it. That is dropped unread, so it counts as silence: `TestDealerOfALateInvalidReshareDealingIsEjected` is an expected failure.
+## Storing unused dealings
 
-## Not built
+The last case was never convicted. Any store for it faces members that never confirm.
 
-Closing both needs durable copies of every unqualified dealing until each member has checked it. A silent member never does, so that store is unbounded, like recovery data, and belongs in the ledger and the outcome stream. It would add 1.8 KB per unqualified dealer, and about 60 KB per abort (computed).
+| option | cost | outcome |
+|---|---|---|
+| Add the bodies to the key's recovery data | Up to 18 KB more per key (computed), kept forever if a liar never confirms, and replicated, witnessed, archived and sent to all 31 members | Rejected on paper. It breaks the limit of 20 KB, covers neither aborts nor late dealings nor unanimous reshares, and ties the audit to the verifiable encryption |
+| A ledger record per unused dealing | The same bytes, and about 60 KB per abort (computed), permanently | Rejected on paper |
+| Send each member only its point Q(d, i), and the body on a mismatch | 32 bytes instead of 2.5 KB, but 31 evaluations per dealing on a replica, and another round | Rejected on paper: replicas' processors are the scarce resource |
+| A queue per member, on the disk of the replica that holds the dealing | Below | Chosen |
+
+A queue per member can be bounded without harm to honest victims. An absent member is skipped by the draw within seconds, so its queue stops growing. A liar that never responds fills only its own queue, and then causes no more writes, because the oldest entries stay. The design adds no record and no field to the ledger, and needs only a dealing and the set of members that have checked it, so it does not depend on who runs a session or how shares are justified.
+
+Its price is one copy. A dealing is lost with that replica's disk, or if its holder crashes before the session closes. The dealer then counts as silent, which it could have chosen anyway.
+
+### Cost
+
+31 operators on one machine at a load average of 75 to 135, 70% secp256k1, ten cheaters per committee, one run of 56 keys each. The counts are measured. The other two columns are upper bounds, computed from them as if each dealing had its own request. A request takes 5.2 KB and 0.03 ms, and a dealing 2.5 KB and 0.07 to 0.09 ms at its member, and 0.27 ms once at the replica. Reading the request and sending it are not included.
+
+| behavior | stored per key | sent per key | KB per key | ms per key | all CPU time per key, ms |
+|---|---|---|---|---|---|
+| none, `accusation-flood`, `selectively-silent` | 0 | 0 | 0 | 0 | 292, 684, 617 |
+| `worst-cost` | 1.1 | 9.9 | 76 | 1.5 | 1,069 |
+| `late` | 2.4 | 25 | 196 | 3.7 | 514 |
+| `withhold-answer` | 10 | 89 | 682 | 13 | 479 |
+| none, with reshares (477 sessions) | 0.002 | 0.06 | 0.5 | 0.01 | 234 |
+
+Ten dealers that miss every session would cause 300 sends per key, and twice that if they also reach the runner late. A replica sends at most 5 MB a second, which costs all members together under 0.2 cores. So cheaters that keep this up beyond about 5 keys a second per replica overflow the queues, instead of slowing the cluster.
+
+### Test
+
+Without the machine, `TestUnqualifiedDealerOfAnAbsentVictimIsEjected`, `TestUnusedDealingOutlastsARestartOfAllReplicas`, `TestDealerOfAnAbortedSessionIsEjected`, `TestDealerOfALateInvalidDealingIsEjected`, `TestDealerOfALateInvalidReshareDealingIsEjected` and `TestLateSecondDealingOfAQualifiedDealerIsEquivocation` fail. `TestMemberThatNeverRespondsFillsOnlyItsOwnQueue` covers the bound.
