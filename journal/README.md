@@ -6,8 +6,6 @@ Each file records one design decision: the problem, the options with their figur
 
 | entry | topic | superseded in part by |
 |---|---|---|
-| [one-running-version](one-running-version.md) | Deleting the support for programs of earlier releases | |
-| [simulation-of-witnesses](simulation-of-witnesses.md) | Outputs, restores and mutants in the simulation | |
 | [unanimous-or-dispute](unanimous-or-dispute.md) | Two paths for a session | [one-deadline](one-deadline.md) |
 | [joint-check](joint-check.md) | One joint share instead of n dealings | |
 | [one-deadline](one-deadline.md) | Dispute timers and runners | [complaint-races](complaint-races.md), [cheaper-disputes](cheaper-disputes.md) |
@@ -125,6 +123,7 @@ Each file records one design decision: the problem, the options with their figur
 | [memory-bounds](memory-bounds.md) | Limits in bytes for callers and peers | |
 | [replica-memory](replica-memory.md) | A replica's memory and file descriptors | |
 | [upgrade-to-version-6](upgrade-to-version-6.md) | The upgrade to one running version | |
+| [one-running-version](one-running-version.md) | Deleting the support for programs of earlier releases | |
 | [host-resources](host-resources.md) | Limits that follow the host | |
 | [dispute-cost](dispute-cost.md) | Cost of a dispute | [one-deadline](one-deadline.md), [two-verifiers](two-verifiers.md), [disputed-key-arithmetic](disputed-key-arithmetic.md) |
 | [disputed-key-counts](disputed-key-counts.md) | Operations per disputed key | |
@@ -145,6 +144,7 @@ Each file records one design decision: the problem, the options with their figur
 | [testbed](testbed.md) | The testbed | |
 | [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | |
 | [simulation](simulation.md) | Whole-cluster simulation | |
+| [simulation-of-witnesses](simulation-of-witnesses.md) | Outputs, restores and mutants in the simulation | |
 | [slow-disk-fault](slow-disk-fault.md) | Injecting slow syncs | |
 | [worst-delay](worst-delay.md) | The slowest collusion | |
 | [lying-replica](lying-replica.md) | A replica as adversary | |
