@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
@@ -32,17 +31,13 @@ func (c *Client) submitAction(ctx context.Context, request *keyforgev1.SubmitAdm
 		return service.SubmitAdminAction(ctx, request)
 	}
 	var submitted record.Submission
-	decodingErr := wire.Decode(request.GetAction(), &submitted) // The referee explains a malformed action.
+	_ = wire.Decode(request.GetAction(), &submitted) // The referee explains a malformed action.
 	signed, _ := record.GetAuthorityChange(submitted.Body)
 	if signed == nil {
 		response, err := invokeWithRetry(ctx, c.replicas,
 			func(service serviceClient) (*keyforgev1.SubmitAdminActionResponse, error) {
 				return submit(ctx, service)
 			})
-		if decodingErr == nil && len(submitted.BindingApprovals) > 0 && errors.Is(err, ErrInvalidArgument) {
-			return 0, newConflictError("a replica runs release 36c4681 or an earlier one, which cannot check that an " +
-				"admission was signed after the latest change of the administrators; upgrade every replica, and repeat it")
-		}
 		return response.GetLedgerIndex(), err
 	}
 	if err := c.checkAuthorityKeys(ctx, signed); err != nil {
@@ -51,25 +46,10 @@ func (c *Client) submitAction(ctx context.Context, request *keyforgev1.SubmitAdm
 	response, err := readAgreed(ctx, c, "ledger index", submit, func(a, b *keyforgev1.SubmitAdminActionResponse) bool {
 		return a.GetLedgerIndex() == b.GetLedgerIndex()
 	})
-	// A replica of an earlier release refuses an administrator that has removed itself. The refusal carries the change.
-	if errors.Is(err, ErrAccessDenied) && c.hasAuthorityChange(signed) {
-		return 0, &Error{Reason: keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, Message: "the change is in effect, but the " +
-			"replicas do not tell this certificate whether a restore could undo it; have a current administrator repeat it"}
-	}
 	if errors.Is(err, apilink.ErrReplacedKey) && !errors.Is(err, ErrUnavailable) {
 		err = fmt.Errorf("%w: a replica may have adopted the change: %w", ErrUnavailable, err)
 	}
 	return response.GetLedgerIndex(), err
-}
-
-// hasAuthorityChange reports whether the client has received and verified signed.
-func (c *Client) hasAuthorityChange(signed *record.SignedAction) bool {
-	authority := c.authority.GetAuthority()
-	return slices.ContainsFunc(authority.ListChanges(0), func(encoded []byte) bool {
-		var applied record.SignedAction
-		return wire.Decode(encoded, &applied) == nil &&
-			applied.ComputeDigest(authority.Genesis.ClusterID) == signed.ComputeDigest(authority.Genesis.ClusterID)
-	})
 }
 
 // ValidateRecovery returns the error that RecoverReplica would, and changes nothing. If request accepts a loss, it also

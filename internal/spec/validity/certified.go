@@ -17,12 +17,8 @@ func VerifyCertifiedCheckpoint(
 ) (*CertifiedCheckpoint, error) {
 	quorum = max(quorum, record.CertificationQuorum)
 	if len(signed.Approvals) < quorum {
-		var remedy string
-		if len(signed.Approvals) == 1 {
-			remedy = "; if the replicas run release bc3c82c, which signs alone at protocol version 2, upgrade them first"
-		}
-		return nil, fmt.Errorf("the checkpoint of size %d is not certified: %d signatures, expected at least %d%s",
-			signed.Size, len(signed.Approvals), quorum, remedy)
+		return nil, fmt.Errorf("the checkpoint of size %d is not certified: %d signatures, expected at least %d",
+			signed.Size, len(signed.Approvals), quorum)
 	}
 	checkpoint, err := VerifyCheckpoint(source, signed)
 	if err != nil {
