@@ -53,6 +53,7 @@ func (m *archiveMonitor) recordReport(report ArchiveReport) {
 	m.reportTimes[report.Key] = m.Now()
 	if report.Size >= m.size || m.isReportExpired() {
 		m.size, m.reportTime = report.Size, m.Now()
+		m.Publish(machine.ArchiveSynced{Size: m.size})
 	}
 }
 

@@ -31,6 +31,9 @@ type Committed struct{ Results []state.Result }
 // No Committed event covers the loaded records.
 type LedgerReplaced struct{ Size uint64 }
 
+// ArchiveSynced reports the number of entries that a following archive holds, whether or not that is recorded.
+type ArchiveSynced struct{ Size uint64 }
+
 // AddressesChanged reports a change of Registry.Addresses.
 type AddressesChanged struct{}
 

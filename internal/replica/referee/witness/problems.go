@@ -35,15 +35,16 @@ func (w *writer) addMemberProblems(report *status.Replica) {
 	}
 }
 
-// countMembersWithoutBackupEnd returns the index at which a restore from the latest recorded backup continues, and how
-// many of its witnesses report that they no longer retain it. The count is 0 if enough others remain for a restore.
+// countMembersWithoutBackupEnd returns the index at which a restore from the latest recorded backup or the following
+// archive continues, and how many of its witnesses report that they no longer retain it. The count is 0 if enough
+// others remain for a restore.
 func (w *writer) countMembersWithoutBackupEnd() (index uint64, count int) {
 	if !w.isReadable() {
 		return 0, 0
 	}
 	view := w.GetView()
 	backupSize, err := view.GetBackupSize()
-	index = max(backupSize, view.GetWitnessBaseSize())
+	index = max(backupSize, w.archiveSize, view.GetWitnessBaseSize())
 	set := w.findSet(index)
 	if set == nil || err != nil {
 		return index, 0
@@ -61,7 +62,7 @@ func (w *writer) countMembersWithoutBackupEnd() (index uint64, count int) {
 
 func (w *writer) addCoverageProblem(report *status.Replica) {
 	if index, count := w.countMembersWithoutBackupEnd(); count > 0 {
-		report.AddProblem(status.Degraded, "run `keyforge referee backup --output DIRECTORY`, preferably with --follow",
+		report.AddProblem(status.Degraded, "start `keyforge referee backup --output DIRECTORY --follow`",
 			"the latest recorded backup is older than the witnesses' coverage: %s ledger index %d, so a restore after a "+
 				"disaster may fail", protocol.FormatCount(count, "witness no longer holds", "witnesses no longer hold"), index)
 	}

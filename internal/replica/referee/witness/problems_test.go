@@ -47,3 +47,16 @@ func TestStatusReportsABackupThatIsOlderThanTheCoverage(t *testing.T) {
 	requireProblem(c, problem, false)
 	c.RequireEqual("the metric after a backup", c.GetMetric(c.Leader, metric), 0)
 }
+
+// An archive is recorded only while something waits for it.
+func TestFollowingArchiveCoversWithoutARecord(t *testing.T) {
+	const problem = "older than the witnesses' coverage"
+	c := refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})
+	c.CreateKeys(c.Leader, 1)
+	for id := range protocol.OperatorID(3) {
+		c.EmptyWitnessStore(id)
+	}
+	requireProblem(c, problem, true)
+	c.Leader.ReportArchive(c.Genesis.Administrators[0].Key, c.Leader.GetView().Size)
+	requireProblem(c, problem, false)
+}

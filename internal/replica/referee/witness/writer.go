@@ -39,6 +39,8 @@ type writer struct {
 	requiredSize uint64
 	// authorityNumber is that of the keys that have signed the pending headers.
 	authorityNumber uint32
+	// archiveSize is the Size of the last machine.ArchiveSynced for this ledger, or 0.
+	archiveSize uint64
 	// roots caches the ledger's roots by size.
 	roots map[uint64]protocol.Digest
 
@@ -71,6 +73,7 @@ func Start(context *Context, stored Prefix) {
 		w.proposer = new(proposer)
 		w.proposeSegment()
 	})
+	machine.HandleEvent(w, func(event machine.ArchiveSynced) { w.archiveSize = event.Size })
 	machine.HandleEvent(w, w.handleConnect)
 	machine.HandleEvent(w, w.handleDisconnect)
 	machine.HandleEvent(w, w.handleCertificationRequest)
@@ -125,7 +128,7 @@ func (w *writer) containsBoundary(boundary segment.Boundary) bool {
 }
 
 func (w *writer) handleReplacement(event machine.LedgerReplaced) {
-	w.syncedSize, w.signableSize, w.requiredSize = event.Size, 0, 0
+	w.syncedSize, w.signableSize, w.requiredSize, w.archiveSize = event.Size, 0, 0, 0
 	clear(w.roots)
 	w.resetTermState()
 	w.updateState()
