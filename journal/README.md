@@ -58,6 +58,7 @@ Each file records one design decision: the problem, the options with their figur
 | [state-machines](state-machines.md) | The referee's structure | |
 | [version-selection](version-selection.md) | Replicas that lack a selected version | |
 | [witness-model](witness-model.md) | A model of the witness protocol | |
+| [witness-cost](witness-cost.md) | What witnessing costs in rate and latency | |
 | [witness-store](witness-store.md) | What an operator stores as a witness | |
 | [witness-writing](witness-writing.md) | Writing segments, and what waits for them | |
 | [restore-from-witnesses](restore-from-witnesses.md) | Restoring the ledger from the witnesses | |

@@ -1,4 +1,4 @@
-// Package knownissue runs the expected-failure tests of the open bugs that the README lists.
+// Package knownissue runs the expected-failure tests of the open bugs in docs/known-issues.md.
 package knownissue
 
 // Reporter is the part of testing.TB that the package uses.
@@ -28,6 +28,6 @@ func (b Bug) ExpectFailure(t Reporter, attempt func() (violation error)) {
 	if violation != nil {
 		t.Logf("known issue %s: %v", b.Name, violation)
 	} else {
-		t.Errorf("known issue %s did not occur; if it is fixed, make this a normal test and update the README", b.Name)
+		t.Errorf("known issue %s did not occur; if it is fixed, make this a normal test and delete its entry", b.Name)
 	}
 }
