@@ -50,7 +50,7 @@ Three waits have no mutant. The API's gate is not simulated. The simulated tenan
 
 - The machine that judges evidence runs on every replica, and proposed a late header while a recovery was pending. The ledger then rejected the recovery. `checkPendingRecovery` refuses such proposals.
 - After the last resort, a key that the backup lacks can be unexportable if a reshare was certified in the last second: some members have replaced their shares, and the new ones have stored none. Pending shares used to cover that. It is now a stated limit.
-- A replica's disk from before a recovery that returns afterwards can hold abandoned entries, and then asks for an empty directory. It can also hold an earlier incarnation of a peer that is still rebuilding, which makes that peer exit once. After a recovery, the fault "old disk" therefore empties the disk. Old disks still survive disasters, and return as lost machines.
+- A replica's disk from before a recovery that returns afterwards can hold abandoned entries, and then asks for an empty directory. After a recovery, the fault "old disk" therefore empties the disk. Old disks still survive disasters, and return as lost machines.
 
 ## Checks that changed
 

@@ -109,7 +109,7 @@ func (r *Replica) isStarving() bool { return r.isActive && r.Loop.Now() < r.star
 
 // starveFollowers keeps two followers connected, and tells them that their ledgers are current.
 func (r *Replica) starveFollowers(t *target) bool {
-	if !r.node.IsLeading() || r.isStarving() {
+	if !r.node.IsLeading() || r.isStarving() || r.forkIndex > 0 { // A fork keeps the victims that it has reported.
 		return false
 	}
 	r.drawFollowers()
