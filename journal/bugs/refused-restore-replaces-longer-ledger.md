@@ -19,3 +19,7 @@ After every refusal, `recovery.FindKeptSize` compares the two ledgers by term an
 ## Test
 
 `TestMisorderedFencesShortenNoDiskAndNameTheRemedy` and `TestRestoreRefusesAUsedOrUnsignedFence`.
+
+## Cost
+
+A refused restore from a backup now opens the data directory. If a table there is corrupt, the command reports that in place of the refusal, and changes nothing.

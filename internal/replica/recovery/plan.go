@@ -82,8 +82,8 @@ func ChooseLedger(replicas []Replica, request Request) (action *record.RecoverLe
 	action.RestartTerm, action.CertifiedSize = markers[0].Term, markers[requiredMarkerCount-1].CertifiedSize
 	if isPinned, err := source.extendsBoundary(request.Pinned); request.Pinned.Size > 0 && !isPinned {
 		return nil, 0, cmp.Or(err, fmt.Errorf("the %d entries of %s do not extend the profile's checkpoint of size %d: "+
-			"either entries are lost, or an earlier last resort has abandoned that checkpoint, and its file must be moved "+
-			"aside", source.Ledger.Size, source.Name, request.Pinned.Size))
+			"either entries are lost, or an earlier last resort has abandoned that checkpoint, and the profile must name "+
+			"a new checkpoint_file", source.Ledger.Size, source.Name, request.Pinned.Size))
 	}
 	return action, sourceIndex, nil
 }

@@ -88,6 +88,13 @@ func (r *Replica) AddRecordedProblem(startTime time.Time, severity Severity, rem
 
 func (r *Replica) insertProblem(problem Problem, arguments []any) {
 	problem.Description = fmt.Sprintf(problem.format, arguments...)
+	// Two machines can report one refusal, such as that of the witnesses for reads and for sessions.
+	if index := slices.IndexFunc(r.Problems, func(other Problem) bool {
+		return other.Description == problem.Description && other.Node == problem.Node && other.Severity == problem.Severity
+	}); index >= 0 {
+		r.Problems[index].Remedy = cmp.Or(r.Problems[index].Remedy, problem.Remedy)
+		return
+	}
 	r.Problems = append(r.Problems, problem)
 	slices.SortStableFunc(r.Problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
 }

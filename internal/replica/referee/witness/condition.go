@@ -51,7 +51,7 @@ func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 	if len(sets) == 0 {
 		return condition
 	}
-	condition.Shortage = w.checkQuorum(sets[0])
+	condition.Shortage = cmp.Or(w.checkRollback(sets[0]), w.checkQuorum(sets[0]))
 	switch {
 	case w.isFenced(sets):
 		return machine.WitnessCondition{ReadRefusal: errFenced, Shortage: errFenced, WriteRefusal: errFenced}

@@ -92,7 +92,8 @@ func (w *writer) recomputeSegment() {
 			s.header.Term <= w.witnessed.Term && w.resolveSet(s)
 	})
 	leader, hasLeader := w.GetLeader()
-	if index < 0 || !hasLeader || w.recomputed != nil || isWindowFull(w.sent) {
+	// Witnesses that lack the latest segments would store a branch that starts on rolled-back disks.
+	if index < 0 || !hasLeader || !w.isCurrent || w.recomputed != nil || isWindowFull(w.sent) {
 		return
 	}
 	s := w.queue[index]
