@@ -168,7 +168,8 @@ func prepareRequestClosing(view *View, r *record.RequestClosing, command *Comman
 	case !signature.Verify(r.TenantKey, r.ComputeDigest(view.Genesis.ClusterID), r.Signature):
 		err = newRejection(ErrInvalid, "the closing signature of tenant %s is invalid", identity.Name)
 	case r.Sequence != expectedSequence && (!view.Rules.ReopeningWinsTie || !latest.IsCanceledBy(r)):
-		err = newRejection(ErrStale, "sequence is %d, expected %d", r.Sequence, expectedSequence)
+		err = newRejection(ErrStale, "sequence is %d, expected %d: another request or a disaster recovery has "+
+			"intervened, so repeat the request if it is still intended", r.Sequence, expectedSequence)
 	// From version 5, reopening an open vault uses up the sequence, which a closing request in transit may have.
 	case latest.State != requiredState && (latest.State != VaultOpen || !view.Rules.ReopensOpenVaults):
 		err = cmp.Or(vault.CheckNotClosed(), newRejection(ErrStale, "the vault is %s already", latest.State))
