@@ -261,7 +261,9 @@ func TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants(t *testing.T)
 	emptyStores(operators[:11])
 	requireRefusal("20 of 31 witnesses", "expected 21", "because they are new", "2 keys")
 	emptyStores(operators[11:])
-	requireRefusal("0 of 31 witnesses", "1 key and")
+	requireRefusal("0 of 31 witnesses", "is unchanged")
+	f.destroyReplicas() // Their disks hold the lost key, which the first restore has read.
+	requireRefusal("0 of 31 witnesses", "now holds the", "1 key and")
 
 	requireNoError(t, f.RestartNodes(f.referees))
 	f.requireOutput(false, f.addProfile("referee", "recover"), "too few replicas have restored")
