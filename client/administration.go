@@ -15,7 +15,7 @@ import (
 // index, or 0 if it was already in effect and the index is unknown.
 // action is one encoded ledger record (docs/formats.md), which `keyforge admin` builds from a proposal.
 // A replacement of keys goes to every endpoint, so that no replica can block its own.
-// After ErrIncomplete, repeat the call: the action may be in effect, but a restore could still undo it.
+// After ErrIncomplete, repeat the call: the action may be in effect, but the witnesses have not stored it.
 func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, error) {
 	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
 }
@@ -52,9 +52,8 @@ func (c *Client) submitAction(ctx context.Context, request *keyforgev1.SubmitAdm
 	return response.GetLedgerIndex(), err
 }
 
-// ValidateRecovery returns the error that RecoverReplica would, and changes nothing. If request accepts a loss, it also
-// fails if the replica serves, or leads a shorter ledger than request names. It returns nil for a replica of an earlier
-// release, which cannot tell.
+// ValidateRecovery returns the error that RecoverReplica would, and changes nothing. It also fails if the replica
+// serves, or leads a shorter ledger than request names.
 func (c *Client) ValidateRecovery(
 	ctx context.Context, endpointIndex int, request *keyforgev1.RecoverReplicaRequest,
 ) error {

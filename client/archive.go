@@ -2,10 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
-
-	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 )
@@ -18,10 +14,6 @@ func (c *Client) ReadArchivePage(
 	ctx context.Context, linkIndex int, request *keyforgev1.ReadArchivePageRequest,
 ) (*keyforgev1.ReadArchivePageResponse, error) {
 	response, err := c.replicas.links[linkIndex].Service.ReadArchivePage(ctx, request)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, fmt.Errorf("%w: the replica's release serves no archive; upgrade it, or use that release's program",
-			errors.ErrUnsupported)
-	}
 	return response, unwrapRefusal(err)
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-// AuditEvent describes an authorization, a change of a spending key or a vault, or a restore. docs/signing.md lists its
+// AuditEvent describes an authorization, a change of a spending key or a vault, or a recovery. docs/signing.md lists its
 // fields. MatchesMessage(salt, message) reports whether it authorized a signature of message.
 type AuditEvent = auditlog.Event
 
@@ -35,7 +35,7 @@ const (
 	EventClosed    = auditlog.KindClosed
 	EventRedraw    = auditlog.KindRedraw
 	EventRestart   = auditlog.KindRestart
-	// EventRecovery is a restore from a backup, which may have lost the events just before it. Every listing has those.
+	// EventRecovery is a recovery with a loss, which may have lost the events just before it. Every listing has those.
 	EventRecovery = auditlog.KindRecovery
 )
 
@@ -88,7 +88,7 @@ func (c *Client) ListAuditEvents(ctx context.Context, options AuditOptions) iter
 			startTime := time.Now()
 			page, err := c.readAuditPage(ctx, &remaining)
 			if err != nil {
-				yield(nil, c.checkRefusal(ctx, err)) // An earlier release looks for the vault before it reads the pin.
+				yield(nil, c.checkRefusal(ctx, err))
 				return
 			}
 			remaining.pageSize = scalePageSize(remaining.pageSize, time.Since(startTime))

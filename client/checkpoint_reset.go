@@ -17,7 +17,7 @@ func (c *Client) ResetCheckpoint() error {
 	return c.ResetCheckpointWithContext(ctx)
 }
 
-// ResetCheckpointWithContext accepts a ledger that was restored from a backup: it replaces the pinned checkpoint, and
+// ResetCheckpointWithContext accepts the ledger after a recovery with a loss: it replaces the pinned checkpoint, and
 // that in Config.CheckpointFile, with the ledger's current one. With Config.IgnoreCheckpoint, that ledger must extend
 // the one that the client has read. Repeat the call if it fails.
 // It also drops the authority changes that three replicas lack, and makes the trusted chain pending again if the ledger

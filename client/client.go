@@ -55,7 +55,7 @@ type Config struct {
 	// TrustedChain, if set, takes precedence over the stored one.
 	TrustedChain *TrustedChain
 	// IgnoreCheckpoint does not read the checkpoint in CheckpointFile, and writes it only in ResetCheckpoint. Such a
-	// client can list the keys of a ledger that was restored from a backup, and then accept that ledger.
+	// client can list the keys of the ledger after a recovery with a loss, and then accept that ledger.
 	// It also ignores the stored authority changes that three replicas lack, which only ResetCheckpoint deletes.
 	IgnoreCheckpoint bool
 	// KeyCacheSize is the number of verified keys to remember. A cached key is still read from the

@@ -245,7 +245,7 @@ func convertHighestLink(status *SpendingKeyStatus) protocol.ChainLink {
 	return link
 }
 
-// submitLink succeeds once link is the highest one and a restore cannot undo it. A repeated link adds no record.
+// submitLink succeeds once link is the highest one and is witnessed. A repeated link adds no record.
 func (c *Client) submitLink(ctx context.Context, link protocol.ChainLink) (precedesRecovery bool, err error) {
 	response, err := invokeWithRetry(ctx, c.replicas,
 		func(service serviceClient) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
@@ -257,9 +257,9 @@ func (c *Client) submitLink(ctx context.Context, link protocol.ChainLink) (prece
 
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
 // may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
-// After ErrIncomplete, repeat the call: the key may be replaced, but a restore could still undo that.
+// After ErrIncomplete, repeat the call: the key may be replaced, but the witnesses have not stored that.
 // If spendingKey is active already, the call confirms that, without a signature or a record. Only the first such call
-// after a recovery from a backup signs a link, which outranks any that the recovery has lost.
+// after a recovery with a loss signs a link, which outranks any that the recovery has lost.
 func (c *Client) ReplaceSpendingKey(
 	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {

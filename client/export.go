@@ -141,9 +141,6 @@ func copyChunks[T any, Chunk chunkResponse[T]](
 			if stream.Receive() {
 				return stream.Msg(), nil
 			}
-			if connect.CodeOf(stream.Err()) == connect.CodeUnimplemented { // Status 404 would count as a connection error.
-				return nil, connect.NewWireError(connect.CodeUnimplemented, errors.New("the replica lacks this method"))
-			}
 			return nil, stream.Err()
 		}
 		return receiveNext()

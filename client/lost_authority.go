@@ -79,7 +79,6 @@ func (c *Client) ListReplicaAuthorityChanges(ctx context.Context, endpointIndex 
 
 func (c *Client) requestAuthority(ctx context.Context, service serviceClient) (*protocol.Authority, error) {
 	return c.receiveAuthority(ctx, func(ctx context.Context) error {
-		// Without a pin the response is empty, and a replica of an earlier release then omits the changes.
 		_, err := requestCheckpoint(ctx, service, c.pin.newPin(new(record.Checkpoint)))
 		return err
 	})

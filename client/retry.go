@@ -113,10 +113,6 @@ func (s *retryState) handleFailure(
 		s.cause, s.wrongServers = fmt.Errorf("%w: %w", ErrUnavailable, refusal), nil
 	case getContextError(ctx) != nil:
 		return 0, s.explainTimeout(getContextError(ctx))
-	case connect.CodeOf(err) == connect.CodeUnimplemented && !connect.IsWireError(err):
-		// During an upgrade, another replica may implement the method.
-		s.cause, s.wrongServers = fmt.Errorf("%s lacks this method, so it may run an earlier release; upgrade the "+
-			"replicas before the clients: %w", replicas.links[index].GetAddress(), err), nil
 	case isInternalError(err):
 		s.cause = err
 		if s.internalErrorCount++; s.internalErrorCount == len(replicas.links) {

@@ -67,7 +67,7 @@ type LedgerReport struct {
 	// SignatureCount and ExportCount count authorizations.
 	SignatureCount uint64 `json:"signature_count"`
 	ExportCount    uint64 `json:"export_count"`
-	// Events lists the export authorizations, the changes of spending keys and the restores from backups, in ledger order.
+	// Events lists the export authorizations, the changes of spending keys and the recoveries, in ledger order.
 	// Checker.WithSignatures adds signing authorizations.
 	Events []*AuditEvent `json:"events"`
 	// VaultChanges lists the closings, reopenings, redraws and restarts, in ledger order.

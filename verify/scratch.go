@@ -16,7 +16,7 @@ const scratchBatchSize = 8 << 20
 
 var scratchBucketName = []byte("ledger")
 
-// scratchStore is a ledger.Batch in a temporary file, for one goroutine. It is never synced.
+// scratchStore holds the ledger's rows in a temporary file, for one goroutine. It is never synced.
 type scratchStore struct {
 	database      *bbolt.DB
 	transaction   *bbolt.Tx

@@ -231,8 +231,8 @@ type AuditEvent struct {
 	LedgerIndex uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
 	Time        string                 `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	// "sign" or "export"; with include_enrollments also "enrollment", "activation", "cancellation" or "replacement".
-	// With include_vault_changes also "closing", "reopening", "closed" or "redraw".
-	// Every listing includes "recovery": a restore from a backup, which may have lost the events just before it.
+	// With include_vault_changes also "closing", "reopening", "closed", "redraw" or "restart".
+	// Every listing includes "recovery": a disaster recovery with a loss, which may have lost the events just before it.
 	Kind   string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Tenant string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The spending key, recovery key or certificate key that signed the record.

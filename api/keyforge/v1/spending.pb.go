@@ -437,7 +437,7 @@ func (x *AuthorizeExportResponse) GetLedgerIndex() uint64 {
 
 type GetSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Requests activated_after_delay, which replicas of earlier releases omit.
+	// Requests activated_after_delay.
 	IncludeActivation bool `protobuf:"varint,1,opt,name=include_activation,json=includeActivation,proto3" json:"include_activation,omitempty"`
 	// Requests enrollment_token in place of all other fields.
 	OnlyEnrollmentToken bool `protobuf:"varint,2,opt,name=only_enrollment_token,json=onlyEnrollmentToken,proto3" json:"only_enrollment_token,omitempty"`
@@ -507,7 +507,7 @@ type GetSpendingKeyResponse struct {
 	// The tenant has no recovery key, and active_key or one of its predecessors took effect at the end of a delay.
 	// Set only with include_activation.
 	ActivatedAfterDelay bool `protobuf:"varint,17,opt,name=activated_after_delay,json=activatedAfterDelay,proto3" json:"activated_after_delay,omitempty"`
-	// The cluster has selected protocol version 4. The remaining fields are empty before that.
+	// Always true.
 	SupportsRecoveryKey bool `protobuf:"varint,8,opt,name=supports_recovery_key,json=supportsRecoveryKey,proto3" json:"supports_recovery_key,omitempty"`
 	// Hex public keys of link 0 of the tenant's credential chain, or empty.
 	RecoveryKey      string `protobuf:"bytes,9,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
@@ -698,7 +698,7 @@ type EnrollSpendingKeyRequest struct {
 	Credential *SpendingSignature `protobuf:"bytes,3,opt,name=credential,proto3" json:"credential,omitempty"`
 	// By the current credential. Optional; without recovery_key, it avoids the delay.
 	Predecessor *SpendingSignature `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
-	// Starts the tenant's credential chain. From protocol version 4, only an enrollment that keeps the current
+	// Starts the tenant's credential chain. Only an enrollment that keeps the current
 	// credential may omit it.
 	RecoveryKey []byte `protobuf:"bytes,5,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
 	// Required: GetSpendingKeyResponse.enrollment_token. Once that is invalid, a new enrollment is
@@ -890,7 +890,7 @@ func (x *ReplaceSpendingKeyRequest) GetSignature() []byte {
 type ReplaceSpendingKeyResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	LedgerIndex uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
-	// The request repeats a link from before the latest recovery from a backup, which may have lost a higher link.
+	// The request repeats a link from before the latest recovery with a loss, which may have lost a higher link.
 	// Submit a new link for the same key to outrank that.
 	PrecedesRecovery bool `protobuf:"varint,2,opt,name=precedes_recovery,json=precedesRecovery,proto3" json:"precedes_recovery,omitempty"`
 	unknownFields    protoimpl.UnknownFields

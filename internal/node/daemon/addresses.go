@@ -15,7 +15,7 @@ import (
 
 const maxAddressFileSize = 1 << 20
 
-// addressReplacement states that a peer has answered at its configured address, after a lossy recovery that follows
+// addressReplacement states that a peer has answered at its configured address, after a recovery that follows
 // its recorded one. That is then the address of a lost machine, which can still run with the same key.
 type addressReplacement struct {
 	Recorded   string `json:"recorded"`
@@ -74,7 +74,7 @@ func (s *Process) ApplyDirectory(directory *message.Directory) {
 	}
 }
 
-// dialPeer prefers the recorded address, unless that precedes a lossy recovery. The other one is the fallback.
+// dialPeer prefers the recorded address, unless that precedes a recovery. The other one is the fallback.
 func (s *Process) dialPeer(id signature.PublicKey) {
 	peer, found := s.peers[id]
 	if !found {

@@ -24,7 +24,7 @@ var uptimeKey = append(slices.Clone(enrollmentMarkerKey), 0)
 // observedDelay is the time at which the operator learned of an enrollment's delay.
 type observedDelay struct {
 	wallTime record.Timestamp
-	// uptime is the result of getUptime at that time. It is negative in a row of release 36c4681.
+	// uptime is the result of getUptime at that time. It is negative in a row that an earlier release stored without it.
 	uptime time.Duration
 }
 
@@ -44,7 +44,7 @@ func newDelayKey(certifiedStart record.Timestamp) []byte {
 // getUptime returns monotonic time that continues after a restart from its last stored value.
 func (n *Node) getUptime() time.Duration { return n.loop.Now() + n.uptimeOffset }
 
-// loadDelays restores the uptime, and starts the age of each delay that release 36c4681 has stored.
+// loadDelays restores the uptime, and starts the age of each delay that was stored without one.
 func (n *Node) loadDelays() error {
 	batch, hasDelay := n.options.Database.NewBatch(), false
 	defer batch.Close()

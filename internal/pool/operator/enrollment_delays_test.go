@@ -97,7 +97,7 @@ func TestDelayOfAnEarlierReleaseAgesFromTheUpgrade(t *testing.T) {
 		f.sendFromReplica(replica, &message.DelayNotice{DelayStarts: []record.Timestamp{1}})
 	}
 	f.loop.Advance(10 * time.Minute)
-	// During a rollback, release 36c4681 stores a start with a clock that is an hour fast.
+	// An earlier release stores a start without an uptime, on a clock that is an hour fast.
 	database, upgradeTime := p.crashProcess(0), p.options.WallClock()
 	batch := database.NewBatch()
 	fastTime := record.NewTimestamp(upgradeTime.Add(time.Hour))

@@ -177,7 +177,6 @@ func (s *server) GetSpendingKey(
 	if active := enrollment.Active; active != nil {
 		response.ActiveKey = hex.EncodeToString(active.Key)
 		registry := s.Backend.GetView().Registry
-		// An earlier SDK compares the responses of two replicas, including the fields that it does not know.
 		response.ActivatedAfterDelay = request.GetIncludeActivation() && enrollment.Chain == nil && active.DelayStart != 0
 		response.Suspended = registry.IsSuspended(enrollment)
 		response.ApprovedCertificateKey = hex.EncodeToString(registry.FindApprovedKey(enrollment))

@@ -41,7 +41,7 @@ const (
 	KindReopening Kind = "reopening"
 	// KindRedraw requests a whole new committee.
 	KindRedraw Kind = "redraw"
-	// KindRecovery is a restore from a backup, which may have lost events that preceded it.
+	// KindRecovery is a disaster recovery with a loss, which may have lost events that preceded it.
 	KindRecovery Kind = "recovery"
 	// KindRestart is a disaster recovery without a loss. It cancels each running closing, which gets no KindReopening.
 	KindRestart Kind = "restart"

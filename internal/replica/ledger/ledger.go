@@ -23,12 +23,8 @@ import (
 // KeyPrefix is the first byte of every key that the ledger stores.
 const KeyPrefix = table.KeyPrefix
 
-type (
-	// Reader is the part of kv.Reader that the ledger uses.
-	Reader = table.Reader
-	// Batch is the part of kv.ReadWriter that the ledger uses.
-	Batch = table.Batch
-)
+// Reader is the part of kv.Reader that the ledger uses.
+type Reader = table.Reader
 
 // The errors of reads. Package table documents them.
 var (

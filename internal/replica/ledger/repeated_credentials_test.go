@@ -35,7 +35,7 @@ func TestCertificateWithTheRecoveryKeyBlocksNoReplacement(t *testing.T) {
 		!strings.Contains(err.Error(), "is the recovery key") {
 		t.Errorf("the leader's check returns %v, expected a rejection of the recovery key", err)
 	}
-	f.CommitBody(addition) // As a leader of 36c4681 would.
+	f.CommitBody(addition) // As a leader of protocol version 4 would.
 	f.requireRejected(f.newLink("second", recoveryName), "TLS certificate")
 	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
 	requireEqual(t, "the rejection",

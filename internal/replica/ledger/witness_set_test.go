@@ -22,12 +22,23 @@ func newWitnessedFixture(cluster *protocoltest.Cluster) fixture {
 	return fixture{ledgertest.NewFixture(cluster, kvtest.NewMemory())}
 }
 
+// listWitnessSets returns every set of view in ledger order.
+func listWitnessSets(view *ledger.View) (sets []*state.WitnessSet) {
+	for index := uint64(0); index != math.MaxUint64; {
+		set, endIndex := view.GetWitnessSetAt(index)
+		if index = endIndex; set != nil {
+			sets = append(sets, set)
+		}
+	}
+	return sets
+}
+
 // requireSameStateAfterRestart compares the witness sets and recoveries with those of a Load and of a rebuild.
 func (f fixture) requireSameStateAfterRestart(t *testing.T) {
 	t.Helper()
 	describeView := func(view *ledger.View) string {
 		description := fmt.Sprint(view.GetWitnessBaseSize(), view.GetLatestRecovery(), view.GetLatestLoss())
-		for _, set := range view.ListWitnessSets() {
+		for _, set := range listWitnessSets(view) {
 			description += fmt.Sprint(*set)
 		}
 		return description
@@ -73,7 +84,7 @@ func TestWitnessSetTakesTheLowestTicketsUnderTheSmallestDomainLimit(t *testing.T
 func TestPreviousSetWitnessesTheRecordThatChangesIt(t *testing.T) {
 	f := newWitnessedFixture(ledgertest.NewCluster(8, 4, 3))
 	initial := f.GetView()
-	requireEqual(t, "set count after the first epochs", len(initial.ListWitnessSets()), 1)
+	requireEqual(t, "set count after the first epochs", len(listWitnessSets(initial)), 1)
 	requireEqual(t, "base size", initial.GetWitnessBaseSize(), 1)
 	genesisSet, _ := initial.GetWitnessSetAt(0)
 	requireEqual(t, "set of the genesis entry", genesisSet, nil)
@@ -95,7 +106,7 @@ func TestPreviousSetWitnessesTheRecordThatChangesIt(t *testing.T) {
 		requireEqual(t, "its end index", endIndex, math.MaxUint64)
 		requireEqual(t, "membership", slices.Contains(set.Members, witness), change.isWitness)
 	}
-	requireEqual(t, "set count of the earlier view", len(initial.ListWitnessSets()), 1)
+	requireEqual(t, "set count of the earlier view", len(listWitnessSets(initial)), 1)
 	f.requireSameStateAfterRestart(t)
 }
 

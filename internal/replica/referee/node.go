@@ -64,7 +64,7 @@ type Options struct {
 	OnDirectory func(*message.Directory)
 	// OnLeadershipChange, if set, receives each change of the term or the leader.
 	OnLeadershipChange func(replication.Leadership)
-	// OnPendingRecovery, if set, receives each lossy recovery that becomes pending, also by the notice of a peer.
+	// OnPendingRecovery, if set, receives each recovery that becomes pending, also by the notice of a peer.
 	OnPendingRecovery func(authorization *record.SignedAction)
 	// OnSessionClosed, if set, receives the duration of each session that closes while this replica leads.
 	OnSessionClosed func(state.SessionState, time.Duration)
@@ -81,8 +81,6 @@ type Node struct {
 	// process is the scope of every replica's machines, and term that of the leader's, or nil unless this replica leads.
 	process, term *machine.Scope
 	metrics       machine.MetricValues
-	// startTime is the loop's time at Start.
-	startTime time.Duration
 	// loadMonitor is nil unless term is set. busyDeadline is when the leader's last notice of a busy cluster expires.
 	loadMonitor  *loadMonitor
 	busyDeadline time.Duration
@@ -201,7 +199,6 @@ func newMachineConfig(options Options) (*machine.Config, error) {
 
 // Start starts the state machines and begins to rejoin the other replicas. It precedes every message and request.
 func (n *Node) Start() error {
-	n.startTime = n.options.Loop.Now()
 	n.process = n.router.StartMachines(n.config, host{n}, n.startReplicaMachines)
 	n.peerSizes = machine.TrackPeerSizes(n.process)
 	if observe := n.options.OnSessionClosed; observe != nil {

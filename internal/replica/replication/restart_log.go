@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Each repetition of a lossy recovery has a later RestartTerm, and a replica that runs ignores it. So replicas can
+// Each repetition of a recovery has a later RestartTerm, and a replica that runs ignores it. So replicas can
 // start different logs. The one that a quorum shares continues. See journal/bugs/repeated-recovery-splits-logs.md.
 
 // minLogDistance separates the start of a log from every index of an earlier one. It tells that start from an ordinary

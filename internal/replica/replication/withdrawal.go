@@ -15,7 +15,7 @@ var withdrawalKey = []byte{'w'}
 
 // divergence is the evidence that the local state differs from that of the peers. Raft cannot detect that.
 type divergence struct {
-	// conflicting holds the peers that report another state, and restartTerm is that of the latest lossy recovery.
+	// conflicting holds the peers that report another state, and restartTerm is that of the latest recovery.
 	conflicting []ReplicaID
 	restartTerm uint64
 	// cause is set once the replica has withdrawn. It then takes no part in Raft until its state is replaced.
@@ -55,7 +55,7 @@ func (n *Node) loadWithdrawal() error {
 	return err
 }
 
-// mayCopyRecoveredState reports whether a withdrawn replica may follow grant, because it has missed a lossy recovery
+// mayCopyRecoveredState reports whether a withdrawn replica may follow grant, because it has missed a recovery
 // that may have chosen its branch.
 func (n *Node) mayCopyRecoveredState(grant EntryID) bool {
 	return grant.Index>>restartIndexShift > n.log.lastIndex>>restartIndexShift &&

@@ -11,8 +11,7 @@ import (
 type DelayReport struct {
 	SessionID protocol.SessionID
 	// Dealings omits those of an earlier report.
-	Dealings    []protocol.Dealing
-	IsEndorsing bool
+	Dealings []protocol.Dealing
 	// WaitMilliseconds is how long the missing answers are worth waiting for, if cores are not idle.
 	WaitMilliseconds uint16
 }
@@ -21,7 +20,6 @@ type DelayReport struct {
 func (m *DelayReport) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
-	c.Bool(&m.IsEndorsing)
 	wire.Uint(c, &m.WaitMilliseconds)
 }
 

@@ -47,7 +47,7 @@ func (m *LeaderReport) Transcode(c *wire.Codec) { c.Fixed(m.Leader[:]) }
 type Endpoint struct {
 	Key     signature.PublicKey
 	Address string
-	// PrecedesRecovery is not encoded. It is set if a recorded or awaited lossy recovery follows Address, which may
+	// PrecedesRecovery is not encoded. It is set if a recorded or awaited recovery follows Address, which may
 	// therefore be that of a lost machine.
 	PrecedesRecovery bool
 }

@@ -60,7 +60,7 @@ func (m *RetainedRecords) GetNextIndex() uint64 {
 	return max(m.StartIndex, m.Entries[len(m.Entries)-1].Index+1)
 }
 
-// RecoveryNotice passes the authorization of a lossy recovery to another replica, which then does not serve either
+// RecoveryNotice passes the authorization of a recovery to another replica, which then does not serve either
 // until its ledger holds the record.
 type RecoveryNotice struct {
 	// Authorization is an encoded record.SignedAction.

@@ -60,14 +60,6 @@ func (e *Encoded) GetPiece(index int) *Piece {
 		Path: record.NewProof(e.paths[index])}
 }
 
-// GetMemorySize returns the number of bytes that the pieces occupy.
-func (e *Encoded) GetMemorySize() int {
-	if e.Header.DataPieceCount == 1 {
-		return e.Header.GetPieceSize()
-	}
-	return len(e.shards) * e.Header.GetPieceSize()
-}
-
 // Encode encrypts and erasure-codes 1 to MaxPlaintextSize bytes. It keeps the ClusterID, Term, Start and End of header,
 // and sets the other fields. witnessKeys lists the set in order. The result is a deterministic function of the keys and
 // the arguments.

@@ -35,9 +35,8 @@ func (c *CertifiedCheckpoint) GetSize() uint64 { return c.checkpoint.GetSize() }
 
 // Certified is a record that a CertifiedCheckpoint contains.
 type Certified[B record.Body] struct {
-	entry      Entry[B]
-	index      uint64
-	checkpoint *CertifiedCheckpoint
+	entry Entry[B]
+	index uint64
 }
 
 // VerifyCertified checks that claim holds a record of type B, in a checkpoint with at least quorum signatures.
@@ -59,7 +58,7 @@ func VerifyInclusion[B record.Body](
 	if err != nil {
 		return nil, err
 	}
-	return &Certified[B]{*entry, index, checkpoint}, nil
+	return &Certified[B]{*entry, index}, nil
 }
 
 // GetIndex returns the ledger index of the record.
@@ -70,9 +69,6 @@ func (c *Certified[B]) GetTime() record.Timestamp { return c.entry.time }
 
 // GetBody returns the content of the record.
 func (c *Certified[B]) GetBody() B { return c.entry.body }
-
-// GetCheckpoint returns the checkpoint that certifies the record.
-func (c *Certified[B]) GetCheckpoint() *CertifiedCheckpoint { return c.checkpoint }
 
 // AssembleCheckpoint returns candidate with its first quorum valid signatures, or nil if it has fewer.
 func AssembleCheckpoint(source protocol.AuthoritySource, candidate record.Checkpoint, quorum int) *CertifiedCheckpoint {

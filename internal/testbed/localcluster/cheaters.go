@@ -44,9 +44,6 @@ func (c *Cluster) UpdatePlan(update func(*cheat.Plan)) error {
 	return cheat.WritePlan(c.getWorkPath(), &c.plan)
 }
 
-// RemoveAdversary makes the named node run the production executable from its next start, which must not be concurrent.
-func (c *Cluster) RemoveAdversary(name string) { delete(c.adversaries, name) }
-
 // IsFixedCheater reports whether the named node cheats for the whole run, rather than in single sessions.
 func (c *Cluster) IsFixedCheater(name string) bool {
 	return slices.ContainsFunc(c.plan.Groups, func(group cheat.Group) bool { return slices.Contains(group.Nodes, name) })

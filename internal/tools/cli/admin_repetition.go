@@ -17,7 +17,7 @@ import (
 type authorityFinder func(arguments []string, current *protocol.Authority) *protocol.Authority
 
 // confirmRepetition reports whether the running command repeats an authority change that is in effect. It resubmits
-// that change, which adds no record and waits for the operators' confirmation.
+// that change, which adds no record and waits until the witnesses have stored it.
 func (c *adminInvocation) confirmRepetition(ctx context.Context, find authorityFinder) (isConfirmed bool, err error) {
 	for find != nil && !c.writesProposal {
 		changed := find(c.arguments, c.getAuthority())

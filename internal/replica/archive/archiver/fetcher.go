@@ -56,7 +56,7 @@ type fetcher struct {
 	linkIndex   int
 	failures    []linkFailure
 	pageTimeout time.Duration
-	// pageBytes follows the link's speed. Replicas of earlier releases ignore it.
+	// pageBytes follows the link's speed.
 	pageBytes uint32
 	// timedOutLinks holds the links that have exceeded pageTimeout since it last doubled, and have not answered since.
 	timedOutLinks map[int]bool
@@ -207,10 +207,8 @@ func (f *fetcher) handleFailureOfAllLinks(ctx context.Context) error {
 	if f.findMajorityError(client.ErrLedgerDiverged) != nil {
 		return ErrDiverged
 	}
-	for _, permanent := range []error{client.ErrAccessDenied, errors.ErrUnsupported} {
-		if err := f.findMajorityError(permanent); err != nil {
-			return err
-		}
+	if err := f.findMajorityError(client.ErrAccessDenied); err != nil {
+		return err
 	}
 	for index := range f.failures {
 		f.failures[index].penaltyEnd = time.Time{}

@@ -22,7 +22,7 @@ import (
 type slowLink struct {
 	*replicas
 	byteDuration time.Duration
-	// ignoresPageBytes imitates replicas of an earlier release.
+	// ignoresPageBytes makes every page as large as the backlog, so only a longer timeout helps.
 	ignoresPageBytes bool
 	timeoutCount     int
 }
@@ -46,8 +46,8 @@ func TestBacklogIsCopiedOverASlowLink(t *testing.T) {
 		ignoresPageBytes          bool
 		transmissionTime, timeout time.Duration
 	}{
-		"with small pages":        {false, 7 * time.Second, 10 * time.Second},
-		"from an earlier release": {true, 20 * time.Second, 5 * time.Minute},
+		"with small pages":    {false, 7 * time.Second, 10 * time.Second},
+		"with one large page": {true, 20 * time.Second, 5 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

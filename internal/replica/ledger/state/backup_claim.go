@@ -27,8 +27,8 @@ func (v *View) needsSecondBackup(signer signature.PublicKey) bool {
 
 // backupSizes describes the recorded backups for one signer.
 type backupSizes struct {
-	// recorded is the result of GetBackupSize, and limit the size up to which a record of the signer raises that.
-	recorded, limit uint64
+	// limit is the size up to which a record of the signer raises the result of GetBackupSize.
+	limit uint64
 	// covered is the size up to which a record of the signer would change nothing.
 	covered uint64
 }
@@ -36,9 +36,9 @@ type backupSizes struct {
 func (v *View) readBackupSizes(signer signature.PublicKey) (backupSizes, error) {
 	recorded, err := v.GetBackupSize()
 	if err != nil || !v.needsSecondBackup(signer) {
-		return backupSizes{recorded: recorded, limit: math.MaxUint64, covered: recorded}, err
+		return backupSizes{limit: math.MaxUint64, covered: recorded}, err
 	}
-	sizes := backupSizes{recorded: recorded, limit: recorded, covered: recorded}
+	sizes := backupSizes{limit: recorded, covered: recorded}
 	var ownSize uint64
 	err = table.ScanTable(v.Rows, table.BackupClaims, func(claim *record.Backup) {
 		if claim.Administrator == signer {

@@ -12,9 +12,6 @@ func (v *View) GetGenesis() *protocol.Genesis { return v.Genesis }
 // GetRegistry returns Registry.
 func (v *View) GetRegistry() *Registry { return v.Registry }
 
-// GetCounters returns Counters.
-func (v *View) GetCounters() Counters { return v.Counters }
-
 // GetProtocolVersion returns ProtocolVersion.
 func (v *View) GetProtocolVersion() protocol.Version { return v.ProtocolVersion }
 

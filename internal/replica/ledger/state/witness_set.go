@@ -52,9 +52,6 @@ func (v *View) GetWitnessSetAt(index uint64) (set *WitnessSet, endIndex uint64) 
 	return set, v.witnessSets[startedCount].StartIndex
 }
 
-// ListWitnessSets returns every set in ledger order. Callers must not modify the slice.
-func (v *View) ListWitnessSets() []*WitnessSet { return v.witnessSets }
-
 // GetWitnessBaseSize returns the number of entries that count as witnessed without an acknowledgement: the genesis, and
 // all entries before the selection of Rules.WitnessesEntries or before the latest lossy recovery.
 func (v *View) GetWitnessBaseSize() uint64 {

@@ -31,9 +31,8 @@ type monitor struct {
 	announcedCount   int
 
 	// operators is indexed by operator ID.
-	operators      []*operatorState
-	replicaReports *machine.ReplicaReports
-	isProposing    bool
+	operators   []*operatorState
+	isProposing bool
 	// suspected is the last list of absences that the followers were asked to confirm.
 	suspected                  []record.Transition
 	nextObservationRequestTime time.Duration
@@ -74,8 +73,7 @@ type operatorState struct {
 
 // Start starts the leader's machine.
 func Start(c *Context) {
-	p := &monitor{Context: c, detector: liveness.NewDetector(c.Now()), replicaReports: machine.TrackReplicaReports(c),
-		abortingSessions: make(map[uint64]bool)}
+	p := &monitor{Context: c, detector: liveness.NewDetector(c.Now()), abortingSessions: make(map[uint64]bool)}
 	machine.HandleEvent(c, p.startTerm)
 	machine.HandleEvent(c, p.handleTick)
 	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceLeadership() })

@@ -37,7 +37,7 @@ func TestCertificateDoesNotOvertakeAComplaintWithinItsWindow(t *testing.T) {
 			c.Intercept = func(m *refereetest.Message) {
 				switch content := m.Content.(type) {
 				case *message.CertificateSubmission:
-					report := &message.DelayReport{SessionID: content.SessionID, IsEndorsing: true}
+					report := &message.DelayReport{SessionID: content.SessionID}
 					for _, response := range refereetest.ListSent[*message.DealResponse](c) {
 						report.Dealings = append(report.Dealings, response.Dealing)
 					}

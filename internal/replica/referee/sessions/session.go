@@ -168,7 +168,7 @@ func (m *manager) startSession(opened *state.Session, isResumed bool) {
 	}
 }
 
-// isInterrupted reports whether s opened before a lossy recovery. It may have issued a lost key, to which any other key
+// isInterrupted reports whether s opened before a recovery. It may have issued a lost key, to which any other key
 // from the same dealings would be related.
 func (m *manager) isInterrupted(s *session) bool {
 	return s.opened.OpenIndex < m.GetView().GetLatestRecovery().Index

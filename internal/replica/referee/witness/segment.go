@@ -31,8 +31,8 @@ type witnessSet struct {
 	// keys is indexed like members.
 	keys   []signature.PublicKey
 	quorum segment.Quorum
-	// The set witnesses the entries from startIndex to endIndex - 1.
-	startIndex, endIndex uint64
+	// endIndex is the ledger index of the first entry that the next set witnesses.
+	endIndex uint64
 }
 
 // findSet returns the set that witnesses the entry at index, which is at most the ledger size, or nil if it needs none.
@@ -42,7 +42,7 @@ func (c *Context) findSet(index uint64) *witnessSet {
 	if stored == nil {
 		return nil
 	}
-	set := &witnessSet{members: stored.Members, startIndex: stored.StartIndex, endIndex: endIndex,
+	set := &witnessSet{members: stored.Members, endIndex: endIndex,
 		keys:   make([]signature.PublicKey, len(stored.Members)),
 		quorum: segment.NewQuorum(len(stored.Members), int(c.Genesis.CommitteeSize-c.Genesis.Threshold))}
 	for index, id := range set.members {

@@ -27,8 +27,7 @@ func (c *Coordinator) reportDelay(s *coordinatedSession) {
 	}
 	s.isDelayReported = true
 	c.restartExpiry(s)
-	report := &message.DelayReport{SessionID: s.SessionID, IsEndorsing: s.phase == phaseEndorsing,
-		WaitMilliseconds: uint16(wait.Milliseconds())}
+	report := &message.DelayReport{SessionID: s.SessionID, WaitMilliseconds: uint16(wait.Milliseconds())}
 	if wait == 0 || len(c.sessions) <= maxIdleSessionCount {
 		report.Dealings = s.takeUnreported()
 	}
