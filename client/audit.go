@@ -15,8 +15,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-// AuditEvent describes an authorization, a change of a spending key or a vault, or a recovery. docs/signing.md lists its
-// fields. MatchesMessage(salt, message) reports whether it authorized a signature of message.
+// AuditEvent describes an authorization, a change of a spending key or a vault, or a recovery. docs/signing.md lists
+// its fields. MatchesMessage(salt, message) reports whether it authorized a signature of message.
 type AuditEvent = auditlog.Event
 
 // The values of AuditEvent.Kind.
