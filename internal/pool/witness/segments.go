@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// recentSegmentCount segments are remembered. A repetition of an older one costs a proof and a write.
+	// recentSegmentCount segments are remembered. That is twice the windows of four followers.
 	recentSegmentCount = 512
+	// After a load, the segments of the last recentFileCount files are stored again without a second sender.
+	recentFileCount = 4
 	// maxUnprovedCount and maxUnprovedSize limit the pieces of one replica that await a consistency proof.
 	maxUnprovedCount = 64
 	maxUnprovedSize  = 2 * segment.MaxPieceSize
@@ -20,14 +22,24 @@ const (
 
 // segmentTracker holds what the witness knows about the recent segments of its term.
 type segmentTracker struct {
-	// isSynced has the header digest of each accepted segment.
-	isSynced *simplelru.LRU[protocol.Digest, bool]
+	// recent has the header digest of each accepted segment.
+	recent *simplelru.LRU[protocol.Digest, recentSegment]
+	// forgottenEnd bounds the ends of the stored or deleted segments that recent lacks, except those of recentFileCount.
+	forgottenEnd segment.Position
+	// deferred holds a verified piece that ends by forgottenEnd, until a replica other than deferredSender sends one too.
+	deferred       *storedPiece
+	deferredSender int
 	// prefixes holds boundaries that the head is known to extend.
 	prefixes *simplelru.LRU[segment.Boundary, struct{}]
 	// unproved is indexed by the sender, so that a replica that withholds proofs displaces only its own pieces.
 	unproved [protocol.RefereeCount][]unprovedPiece
 	// hasLoggedConflict limits the log to one conflict per term.
 	hasLoggedConflict bool
+}
+
+type recentSegment struct {
+	end      segment.Position
+	isSynced bool
 }
 
 // unprovedPiece is a verified piece whose end is not known to be consistent with the head.
@@ -59,14 +71,24 @@ func newCache[K comparable, V any](size int) *simplelru.LRU[K, V] {
 }
 
 func (t *segmentTracker) resetSegments() {
-	*t = segmentTracker{isSynced: newCache[protocol.Digest, bool](recentSegmentCount),
+	*t = segmentTracker{recent: newCache[protocol.Digest, recentSegment](recentSegmentCount),
 		prefixes: newCache[segment.Boundary, struct{}](recentSegmentCount)}
 }
 
 func (t *segmentTracker) markSynced(digest protocol.Digest) {
-	if t.isSynced.Contains(digest) {
-		t.isSynced.Add(digest, true)
+	if accepted, isRecent := t.recent.Peek(digest); isRecent {
+		t.recent.Add(digest, recentSegment{end: accepted.end, isSynced: true})
 	}
+}
+
+func (t *segmentTracker) addRecentSegment(header *segment.Header) {
+	if t.recent.Len() == recentSegmentCount {
+		_, oldest, _ := t.recent.RemoveOldest()
+		t.forgottenEnd = getLaterPosition(t.forgottenEnd, oldest.end)
+	}
+	t.recent.Add(header.ComputeDigest(), recentSegment{end: getSegmentProgress(header).lastPosition})
+	t.prefixes.Add(header.Start, struct{}{})
+	t.prefixes.Add(header.End, struct{}{})
 }
 
 func (w *Witness) handlePiece(replica int, received *message.SegmentPiece) {
@@ -79,8 +101,8 @@ func (w *Witness) handlePiece(replica int, received *message.SegmentPiece) {
 		return
 	}
 	digest := header.ComputeDigest()
-	if isSynced, isAccepted := w.segments.isSynced.Peek(digest); isAccepted {
-		if isSynced {
+	if accepted, isRecent := w.segments.recent.Peek(digest); isRecent {
+		if accepted.isSynced {
 			w.sendMessage(replica, &message.SegmentAcknowledgement{HeaderDigest: digest})
 		}
 		return
@@ -92,7 +114,7 @@ func (w *Witness) handlePiece(replica int, received *message.SegmentPiece) {
 	w.acceptTerm(header.Term)
 	piece := &storedPiece{received.Header, received.Piece}
 	if w.isConsistent(&header.Header) {
-		w.acceptPiece(piece)
+		w.acceptPiece(replica, piece)
 		w.acceptProvedPieces()
 	} else {
 		w.requestProof(replica, piece)
@@ -106,16 +128,28 @@ func (w *Witness) isConsistent(header *segment.Header) bool {
 	return head.Size == 0 || header.Start == head || header.End == head || w.segments.prefixes.Contains(header.End)
 }
 
-// acceptPiece queues a verified piece that is consistent with the head.
-func (w *Witness) acceptPiece(piece *storedPiece) {
+// acceptPiece takes a verified piece that is consistent with the head. One that may repeat a forgotten segment is
+// stored only together with such a piece of another replica. So one replica cannot displace older pieces by
+// repetitions, and followers that need an old range witnessed, which all resend it, still get their acknowledgements.
+func (w *Witness) acceptPiece(replica int, piece *storedPiece) {
+	switch t := &w.segments; {
+	case getSegmentProgress(&piece.header.Header).lastPosition.Compare(t.forgottenEnd) > 0:
+		w.queuePiece(piece)
+	case t.deferred == nil || t.deferredSender == replica:
+		t.deferred, t.deferredSender = piece, replica
+	default:
+		w.queuePiece(t.deferred)
+		w.queuePiece(piece)
+		t.deferred = nil
+	}
+}
+
+func (w *Witness) queuePiece(piece *storedPiece) {
 	header, writer := &piece.header.Header, &w.writer
-	digest := header.ComputeDigest()
-	if writer.store == nil || writer.queuedSize >= maxQueuedSize || w.segments.isSynced.Contains(digest) {
+	if writer.store == nil || writer.queuedSize >= maxQueuedSize || w.segments.recent.Contains(header.ComputeDigest()) {
 		return
 	}
-	w.segments.isSynced.Add(digest, false)
-	w.segments.prefixes.Add(header.Start, struct{}{})
-	w.segments.prefixes.Add(header.End, struct{}{})
+	w.segments.addRecentSegment(header)
 	w.accepted.mergeProgress(getSegmentProgress(header))
 	writer.queued, writer.queuedSize = append(writer.queued, piece), writer.queuedSize+len(piece.piece.Data)
 }
@@ -129,7 +163,7 @@ func (w *Witness) acceptProvedPieces() {
 				if !w.isConsistent(&piece.header.Header) {
 					return false
 				}
-				w.acceptPiece(piece.storedPiece)
+				w.acceptPiece(replica, piece.storedPiece)
 				hasAccepted = true
 				return true
 			})
@@ -173,7 +207,7 @@ func (w *Witness) handleProof(replica int, proof *message.ConsistencyProof) {
 			w.logConflict(replica, &piece)
 		// An end that extends an earlier head can still conflict with the current one.
 		case newer == piece.head || piece.head == w.accepted.head || w.isConsistent(&piece.header.Header):
-			w.acceptPiece(piece.storedPiece)
+			w.acceptPiece(replica, piece.storedPiece)
 		default:
 			w.requestProof(replica, piece.storedPiece)
 		}

@@ -41,8 +41,10 @@ type store struct {
 	oldestPosition *segment.Position
 
 	// The remaining fields describe what loadStore has found.
-	hasWatermark bool
-	syncedEnd    location
+	// olderFilesEnd is an upper bound of the positions of the pieces before the last recentFileCount files.
+	olderFilesEnd segment.Position
+	hasWatermark  bool
+	syncedEnd     location
 	// recoveredProgress includes the frames that follow an invalid one.
 	recoveredProgress progress
 	// tornSequence is that of a last file whose creation was interrupted, or 0.

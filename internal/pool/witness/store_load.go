@@ -45,6 +45,7 @@ func loadStore(directory Directory, expectedOwner owner, limits Limits) (*store,
 		s.state.mergeProgress(s.recoveredProgress)
 	}
 	s.deletedPosition = s.findPositionBefore(0)
+	s.olderFilesEnd = s.findPositionBefore(max(0, len(s.files)-recentFileCount))
 	s.loadOldestPosition()
 	return s, nil
 }

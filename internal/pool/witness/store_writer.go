@@ -88,7 +88,7 @@ func (w *Witness) handleFailure(err error) {
 	}
 	w.writer = storeWriter{hasLoaded: w.writer.hasLoaded, failure: err, size: w.writer.size}
 	w.reads = nil
-	w.segments.isSynced.Purge()
+	w.segments.recent.Purge()
 	w.anchors.stopRequests()
 	w.respondToFences()
 	w.options.Loop.Schedule(reloadDelay, func() {
@@ -108,6 +108,7 @@ func (w *Witness) handleLoad(loaded *store, err error) {
 	w.acceptTerm(loaded.state.term)
 	w.accepted.mergeProgress(loaded.state.progress)
 	w.accepted.anchor = loaded.state.anchor
+	w.segments.forgottenEnd = getLaterPosition(w.segments.forgottenEnd, loaded.olderFilesEnd)
 	w.writer.store, w.writer.hasLoaded = loaded, true
 	w.writer.copySummary()
 	if w.accepted.anchor == nil {
