@@ -101,12 +101,30 @@ func (r *Reader) chooseEntries() (*choice, error) {
 	case len(candidates) > 0:
 		return r.chooseFromCandidates(set, candidates, later)
 	case set.isCovered():
-		return nil, nil
+		return nil, r.awaitOtherOperators(set)
 	}
 	wait := r.newWaitError(set, "%d of %d witnesses can show that the ledger ends after %s, expected %d",
 		len(set.covering), set.WitnessCount, protocol.FormatCount(r.view.Size, "entry", "entries"), set.DenialCount)
 	wait.isFinal = !slices.ContainsFunc(set.members, func(w *witness) bool { return !w.isSettled() })
 	return nil, wait
+}
+
+// awaitOtherOperators delays the end of the ledger for the operators outside set. If a last resort has replaced the
+// members while they were cut off, they deny every later segment, and only other operators know of that recovery.
+func (r *Reader) awaitOtherOperators(set *setState) error {
+	silentCount := 0
+	for _, operator := range r.view.Registry.Operators {
+		if w := r.witnessByKey[operator.SigningKey]; !operator.IsRemoved() && (w == nil || !w.isMember && w.report == nil) {
+			silentCount++
+		}
+	}
+	if silentCount == 0 || r.options.Loop.Now() >= r.poolChangeTime+gracePeriod {
+		return nil
+	}
+	wait := r.newWaitError(set, "the fence has no response from %s outside the witness set",
+		protocol.FormatCount(silentCount, "operator", "operators"))
+	wait.isBounded = true
+	return wait
 }
 
 // findCandidates returns the decoded segments of the highest term that continue the ledger and are not denied.

@@ -63,6 +63,8 @@ type Reader struct {
 	sourceSize uint64
 	// anchorSize exceeds every index that too few witnesses covered. A certified checkpoint must confirm that size.
 	anchorSize uint64
+	// poolChangeTime is that of the start, or of the last added admission. Only then can that operator connect.
+	poolChangeTime time.Duration
 
 	// witnesses holds every operator that has connected or belonged to a set, in that order.
 	witnesses     []*witness
@@ -101,6 +103,7 @@ func newUsedFenceError(term uint64) error {
 
 // Start precedes every message.
 func (r *Reader) Start() {
+	r.poolChangeTime = r.options.Loop.Now()
 	r.recordProgress()
 	r.handleTick()
 }
@@ -218,6 +221,9 @@ func (r *Reader) addEntries(next *choice) {
 	added := &log.Segment{Start: r.view.Size, Entries: next.source.getEntries(r.view.Size, next.endSize)}
 	var err error
 	r.options.Loop.Offload(func() { err = r.options.Rebuilder.AddSegment(added) }, func() {
+		if len(r.options.Rebuilder.GetView().Registry.Operators) > len(r.view.Registry.Operators) {
+			r.poolChangeTime = r.options.Loop.Now()
+		}
 		r.isAdding, r.view = false, r.options.Rebuilder.GetView()
 		end := next.source.header.End
 		if err == nil && r.view.Size == end.Size && r.view.ComputeCheckpoint().Root != end.Root {
