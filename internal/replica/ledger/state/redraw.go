@@ -140,6 +140,10 @@ func prepareRequestRedraw(view *View, r *record.RequestRedraw, command *Command)
 	if isUsed || latest.state.IsPending() || latest.state == RedrawCompleted && latest.session.Generation > r.Generation {
 		return nil, newRejection(ErrAlreadyApplied, "a redraw of generation %d was already requested", r.Generation)
 	}
+	// A revoked certificate that a last resort has revived could otherwise redraw until its operators hold the key.
+	if err := view.checkSpendingAllowed(tenant.Name); err != nil {
+		return nil, err
+	}
 	return func(t *transaction) {
 		t.insertIndexRow(table.Actions.NewKey(digest[:]), t.index)
 		t.putRedraw(vault, redrawRow{requestCount: latest.requestCount + 1})

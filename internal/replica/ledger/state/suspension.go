@@ -105,7 +105,7 @@ func (v *View) checkCreateAllowed(tenant string) error {
 	return newSuspensionRejection(tenant, suspension)
 }
 
-// checkSpendingAllowed rejects a signature, an export or a closing by a suspended tenant.
+// checkSpendingAllowed rejects a signature, an export, a closing or a redraw by a suspended tenant.
 func (v *View) checkSpendingAllowed(tenant string) error {
 	suspension, err := v.FindSuspension(tenant)
 	if suspension == nil || suspension.AllowsSpending {
