@@ -62,6 +62,8 @@ Each file records one design decision: the problem, the options with their figur
 | [witness-store](witness-store.md) | What an operator stores as a witness | |
 | [witness-writing](witness-writing.md) | Writing segments, and what waits for them | |
 | [restore-from-witnesses](restore-from-witnesses.md) | Restoring the ledger from the witnesses | |
+| [repeated-segments](repeated-segments.md) | Segments that a compromised replica sends again | |
+| [last-resort-review](last-resort-review.md) | What the last resort checks, and what it revives | |
 | [ledger-split](ledger-split.md) | The ledger's packages, and its table of rules | |
 | [recovery-records](recovery-records.md) | The witness set, the two kinds of recovery, and suspended tenants | |
 | [rejoin](rejoin.md) | Old and empty disks | |

@@ -56,4 +56,4 @@ The tests cut the power at every write of a batch, and require the full coverage
 ## Not done
 
 - Nothing scrubs old files. Damage there shows only in a listing, where it costs that witness's coverage.
-- A compromised replica can resend old segments. The witness remembers 512, and stores older ones again, so 1 GiB of repetitions displaces the real pieces. A restore from an earlier backup then refuses, and `status` reports that backup as older than the coverage. Refusing old segments could stall a leader that must witness them again, so it was not tried.
+- A compromised leader can displace older pieces with junk records. [Repetitions](repeated-segments.md) no longer do.

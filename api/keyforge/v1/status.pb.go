@@ -558,7 +558,9 @@ type GetStatusResponse struct {
 	// The recovery of restart_term was a last resort.
 	RecoveryAcceptedLoss bool `protobuf:"varint,37,opt,name=recovery_accepted_loss,json=recoveryAcceptedLoss,proto3" json:"recovery_accepted_loss,omitempty"`
 	// This response is from the leader, which serves reads. Not set for a local request.
-	Serving       bool `protobuf:"varint,38,opt,name=serving,proto3" json:"serving,omitempty"`
+	Serving bool `protobuf:"varint,38,opt,name=serving,proto3" json:"serving,omitempty"`
+	// Set for an administrator's local request.
+	BackupCheck   *BackupCheck `protobuf:"bytes,39,opt,name=backup_check,json=backupCheck,proto3" json:"backup_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,6 +826,77 @@ func (x *GetStatusResponse) GetServing() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetBackupCheck() *BackupCheck {
+	if x != nil {
+		return x.BackupCheck
+	}
+	return nil
+}
+
+// BackupCheck compares the replica's ledger with the recorded backups that its active operators report.
+type BackupCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Operators that report no backup that the ledger lacks.
+	ConfirmingCount uint32 `protobuf:"varint,1,opt,name=confirming_count,json=confirmingCount,proto3" json:"confirming_count,omitempty"`
+	// Operators that have not reported since the replica's start.
+	SilentCount uint32 `protobuf:"varint,2,opt,name=silent_count,json=silentCount,proto3" json:"silent_count,omitempty"`
+	// The size of each reported backup that the ledger lacks.
+	MissingSizes  []uint64 `protobuf:"varint,3,rep,packed,name=missing_sizes,json=missingSizes,proto3" json:"missing_sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupCheck) Reset() {
+	*x = BackupCheck{}
+	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupCheck) ProtoMessage() {}
+
+func (x *BackupCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupCheck.ProtoReflect.Descriptor instead.
+func (*BackupCheck) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackupCheck) GetConfirmingCount() uint32 {
+	if x != nil {
+		return x.ConfirmingCount
+	}
+	return 0
+}
+
+func (x *BackupCheck) GetSilentCount() uint32 {
+	if x != nil {
+		return x.SilentCount
+	}
+	return 0
+}
+
+func (x *BackupCheck) GetMissingSizes() []uint64 {
+	if x != nil {
+		return x.MissingSizes
+	}
+	return nil
+}
+
 // RecoveryMarker states that a replica has read every acknowledged ledger entry from the witnesses.
 type RecoveryMarker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -840,7 +913,7 @@ type RecoveryMarker struct {
 
 func (x *RecoveryMarker) Reset() {
 	*x = RecoveryMarker{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	mi := &file_keyforge_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +925,7 @@ func (x *RecoveryMarker) String() string {
 func (*RecoveryMarker) ProtoMessage() {}
 
 func (x *RecoveryMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	mi := &file_keyforge_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +938,7 @@ func (x *RecoveryMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryMarker.ProtoReflect.Descriptor instead.
 func (*RecoveryMarker) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoveryMarker) GetRestartTerm() uint64 {
@@ -911,7 +984,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[4]
+	mi := &file_keyforge_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +996,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[4]
+	mi := &file_keyforge_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1009,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Problem) GetDescription() string {
@@ -980,7 +1053,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[5]
+	mi := &file_keyforge_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1065,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[5]
+	mi := &file_keyforge_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1078,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1047,7 +1120,7 @@ type OperatorStatus struct {
 
 func (x *OperatorStatus) Reset() {
 	*x = OperatorStatus{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[6]
+	mi := &file_keyforge_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1132,7 @@ func (x *OperatorStatus) String() string {
 func (*OperatorStatus) ProtoMessage() {}
 
 func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[6]
+	mi := &file_keyforge_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1145,7 @@ func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorStatus.ProtoReflect.Descriptor instead.
 func (*OperatorStatus) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OperatorStatus) GetName() string {
@@ -1138,7 +1211,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[7]
+	mi := &file_keyforge_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1223,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[7]
+	mi := &file_keyforge_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1236,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -1207,7 +1280,7 @@ type GetSessionRequest struct {
 
 func (x *GetSessionRequest) Reset() {
 	*x = GetSessionRequest{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[8]
+	mi := &file_keyforge_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1292,7 @@ func (x *GetSessionRequest) String() string {
 func (*GetSessionRequest) ProtoMessage() {}
 
 func (x *GetSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[8]
+	mi := &file_keyforge_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1305,7 @@ func (x *GetSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSessionRequest.ProtoReflect.Descriptor instead.
 func (*GetSessionRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetSessionRequest) GetSessionId() string {
@@ -1258,7 +1331,7 @@ type GetSessionResponse struct {
 
 func (x *GetSessionResponse) Reset() {
 	*x = GetSessionResponse{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[9]
+	mi := &file_keyforge_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1343,7 @@ func (x *GetSessionResponse) String() string {
 func (*GetSessionResponse) ProtoMessage() {}
 
 func (x *GetSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[9]
+	mi := &file_keyforge_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1356,7 @@ func (x *GetSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSessionResponse.ProtoReflect.Descriptor instead.
 func (*GetSessionResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetSessionResponse) GetSession() *Session {
@@ -1316,7 +1389,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[10]
+	mi := &file_keyforge_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1401,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[10]
+	mi := &file_keyforge_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1414,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Session) GetSessionId() string {
@@ -1432,7 +1505,7 @@ type SessionMember struct {
 
 func (x *SessionMember) Reset() {
 	*x = SessionMember{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[11]
+	mi := &file_keyforge_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1517,7 @@ func (x *SessionMember) String() string {
 func (*SessionMember) ProtoMessage() {}
 
 func (x *SessionMember) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[11]
+	mi := &file_keyforge_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1530,7 @@ func (x *SessionMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionMember.ProtoReflect.Descriptor instead.
 func (*SessionMember) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SessionMember) GetIndex() uint32 {
@@ -1493,7 +1566,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\xf7\v\n" +
+	"prefixSize\"\xb4\f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1531,10 +1604,15 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x0frecovery_marker\x18# \x01(\v2\x1b.keyforge.v1.RecoveryMarkerR\x0erecoveryMarker\x12)\n" +
 	"\x10recovery_pending\x18$ \x01(\bR\x0frecoveryPending\x124\n" +
 	"\x16recovery_accepted_loss\x18% \x01(\bR\x14recoveryAcceptedLoss\x12\x18\n" +
-	"\aserving\x18& \x01(\bR\aserving\x1a@\n" +
+	"\aserving\x18& \x01(\bR\aserving\x12;\n" +
+	"\fbackup_check\x18' \x01(\v2\x18.keyforge.v1.BackupCheckR\vbackupCheck\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b!\x10\"\"\x9c\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b!\x10\"\"\x80\x01\n" +
+	"\vBackupCheck\x12)\n" +
+	"\x10confirming_count\x18\x01 \x01(\rR\x0fconfirmingCount\x12!\n" +
+	"\fsilent_count\x18\x02 \x01(\rR\vsilentCount\x12#\n" +
+	"\rmissing_sizes\x18\x03 \x03(\x04R\fmissingSizes\"\x9c\x01\n" +
 	"\x0eRecoveryMarker\x12!\n" +
 	"\frestart_term\x18\x01 \x01(\x04R\vrestartTerm\x12\x1f\n" +
 	"\vledger_size\x18\x02 \x01(\x04R\n" +
@@ -1658,7 +1736,7 @@ func file_keyforge_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_keyforge_v1_status_proto_goTypes = []any{
 	(Reason)(0),                // 0: keyforge.v1.Reason
 	(WitnessHealth)(0),         // 1: keyforge.v1.WitnessHealth
@@ -1668,39 +1746,41 @@ var file_keyforge_v1_status_proto_goTypes = []any{
 	(*ErrorDetail)(nil),        // 5: keyforge.v1.ErrorDetail
 	(*GetStatusRequest)(nil),   // 6: keyforge.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),  // 7: keyforge.v1.GetStatusResponse
-	(*RecoveryMarker)(nil),     // 8: keyforge.v1.RecoveryMarker
-	(*Problem)(nil),            // 9: keyforge.v1.Problem
-	(*NodeStatus)(nil),         // 10: keyforge.v1.NodeStatus
-	(*OperatorStatus)(nil),     // 11: keyforge.v1.OperatorStatus
-	(*TenantStatus)(nil),       // 12: keyforge.v1.TenantStatus
-	(*GetSessionRequest)(nil),  // 13: keyforge.v1.GetSessionRequest
-	(*GetSessionResponse)(nil), // 14: keyforge.v1.GetSessionResponse
-	(*Session)(nil),            // 15: keyforge.v1.Session
-	(*SessionMember)(nil),      // 16: keyforge.v1.SessionMember
-	nil,                        // 17: keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	(*BackupCheck)(nil),        // 8: keyforge.v1.BackupCheck
+	(*RecoveryMarker)(nil),     // 9: keyforge.v1.RecoveryMarker
+	(*Problem)(nil),            // 10: keyforge.v1.Problem
+	(*NodeStatus)(nil),         // 11: keyforge.v1.NodeStatus
+	(*OperatorStatus)(nil),     // 12: keyforge.v1.OperatorStatus
+	(*TenantStatus)(nil),       // 13: keyforge.v1.TenantStatus
+	(*GetSessionRequest)(nil),  // 14: keyforge.v1.GetSessionRequest
+	(*GetSessionResponse)(nil), // 15: keyforge.v1.GetSessionResponse
+	(*Session)(nil),            // 16: keyforge.v1.Session
+	(*SessionMember)(nil),      // 17: keyforge.v1.SessionMember
+	nil,                        // 18: keyforge.v1.GetStatusResponse.FailedHoldersEntry
 }
 var file_keyforge_v1_status_proto_depIdxs = []int32{
 	0,  // 0: keyforge.v1.ErrorDetail.reason:type_name -> keyforge.v1.Reason
-	9,  // 1: keyforge.v1.GetStatusResponse.problems:type_name -> keyforge.v1.Problem
-	10, // 2: keyforge.v1.GetStatusResponse.referees:type_name -> keyforge.v1.NodeStatus
-	10, // 3: keyforge.v1.GetStatusResponse.coordinators:type_name -> keyforge.v1.NodeStatus
-	11, // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
-	12, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
-	17, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
-	8,  // 7: keyforge.v1.GetStatusResponse.recovery_marker:type_name -> keyforge.v1.RecoveryMarker
-	2,  // 8: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
-	1,  // 9: keyforge.v1.OperatorStatus.witness_health:type_name -> keyforge.v1.WitnessHealth
-	15, // 10: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
-	3,  // 11: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
-	16, // 12: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
-	0,  // 13: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
-	9,  // 14: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
-	4,  // 15: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 1: keyforge.v1.GetStatusResponse.problems:type_name -> keyforge.v1.Problem
+	11, // 2: keyforge.v1.GetStatusResponse.referees:type_name -> keyforge.v1.NodeStatus
+	11, // 3: keyforge.v1.GetStatusResponse.coordinators:type_name -> keyforge.v1.NodeStatus
+	12, // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
+	13, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
+	18, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	9,  // 7: keyforge.v1.GetStatusResponse.recovery_marker:type_name -> keyforge.v1.RecoveryMarker
+	8,  // 8: keyforge.v1.GetStatusResponse.backup_check:type_name -> keyforge.v1.BackupCheck
+	2,  // 9: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
+	1,  // 10: keyforge.v1.OperatorStatus.witness_health:type_name -> keyforge.v1.WitnessHealth
+	16, // 11: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
+	3,  // 12: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
+	17, // 13: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
+	0,  // 14: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
+	10, // 15: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
+	4,  // 16: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_status_proto_init() }
@@ -1714,7 +1794,7 @@ func file_keyforge_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_status_proto_rawDesc), len(file_keyforge_v1_status_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

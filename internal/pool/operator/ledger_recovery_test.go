@@ -208,7 +208,9 @@ func TestSecretWhoseRegistrationIsLostIsNotRegisteredAgain(t *testing.T) {
 func TestRowsOfEarlierReleasesStayUntilTheCertifiedSelection(t *testing.T) {
 	f := newFixture(t)
 	database := f.startProcess(kvtest.NewMemory()).crashProcess(math.MaxInt)
-	rows := map[string][]byte{"Retention/progress": {1, 0, 0, 0}, "Retention/record/1": {1}, "Retention/backup": {1},
+	backup := &record.Backup{Size: 7, Root: protocol.Digest{7}}
+	backupRow := wire.Encode(&record.CertifiedEntry{Entry: wire.Encode(&record.Record{Body: backup})})
+	rows := map[string][]byte{"Retention/progress": {1, 0, 0, 0}, "Retention/record/1": {1}, "Retention/backup": backupRow,
 		"n1": {1}, "q1": {1}, "o1": {1}}
 	batch := database.NewBatch()
 	for key, value := range rows {
@@ -234,5 +236,9 @@ func TestRowsOfEarlierReleasesStayUntilTheCertifiedSelection(t *testing.T) {
 		if p.isShareStoreCurrent() != isSelected {
 			t.Errorf("the pending shares block erasure: %t at version %d", isSelected, version)
 		}
+	}
+	restarted := f.startProcess(p.crashProcess(math.MaxInt))
+	if reported := restarted.retention.buildBackupNotice().Backup; reported != backup.GetRecordedPrefix() {
+		t.Errorf("the operator reports the backup %+v, expected that of the deleted row", reported)
 	}
 }

@@ -259,6 +259,7 @@ func (n *Node) HandleConnect(peer signature.PublicKey) {
 	if replica := n.link.FindReplica(peer); replica >= 0 {
 		n.link.HandleConnect(peer)
 		n.witness.HandleConnect(replica)
+		n.options.Sender.Send(peer, n.retention.buildBackupNotice())
 		n.stream.handleLinkChange(replica)
 	} else {
 		n.otherLinks[peer] = true

@@ -22,6 +22,8 @@ const (
 	// previousProgressKey holds a previousProgress. It is never written, so that the previous release does not skip
 	// records after a rollback.
 	previousProgressKey = "Retention/progress"
+	// previousBackupKey holds the record.CertifiedEntry of the latest record.Backup before previousProgress.nextIndex.
+	previousBackupKey = "Retention/backup"
 )
 
 type retentionProgress struct {
@@ -29,24 +31,30 @@ type retentionProgress struct {
 	nextIndex uint64
 	// restartTerm is that of the last recovery with a loss that the operator has followed, or 0.
 	restartTerm uint64
+	// backup is the largest recorded backup among the copied records, or zero.
+	backup record.BackupPrefix
 }
 
 func (p *retentionProgress) Transcode(c *wire.Codec) {
 	wire.Uint(c, &p.nextIndex)
 	wire.Uint(c, &p.restartTerm)
+	if c.HasSuffix(p.backup.Size > 0) {
+		p.backup.Transcode(c)
+	}
 }
 
-// previousProgress is the format before protocol version 6, which has two more integers.
+// previousProgress is the format before protocol version 6.
 type previousProgress struct{ *retentionProgress }
 
 func (p previousProgress) Transcode(c *wire.Codec) {
-	p.retentionProgress.Transcode(c)
+	wire.Uint(c, &p.nextIndex)
+	wire.Uint(c, &p.restartTerm)
 	wire.Uint(c, new(uint64))
 	wire.Uint(c, new(uint64))
 }
 
-// retention copies the records that the operator enforces itself: removals, credential links and authority changes.
-// It copies each page from two replicas, because nothing proves that a page omits no record.
+// retention copies the records that the operator enforces or reports itself: removals, credential links, authority
+// changes and backups. It copies each page from two replicas, because nothing proves that a page omits no record.
 type retention struct {
 	node *Node
 	retentionProgress
@@ -66,13 +74,33 @@ type retention struct {
 func (r *retention) loadProgress() error {
 	exists, err := r.node.readRow(retentionProgressKey, &r.retentionProgress)
 	if err == nil && !exists {
-		_, err = r.node.readRow(previousProgressKey, previousProgress{&r.retentionProgress})
+		err = r.loadPreviousProgress()
 	}
 	if err != nil {
 		return err
 	}
 	r.node.link.RequireRecovery(r.restartTerm)
 	return r.loadRemovals()
+}
+
+func (r *retention) loadPreviousProgress() error {
+	if _, err := r.node.readRow(previousProgressKey, previousProgress{&r.retentionProgress}); err != nil {
+		return err
+	}
+	var entry record.CertifiedEntry
+	if exists, err := r.node.readRow(previousBackupKey, &entry); !exists || err != nil {
+		return err
+	}
+	var decoded record.Record
+	err := wire.Decode(entry.Entry, &decoded)
+	if backup, isBackup := decoded.Body.(*record.Backup); isBackup {
+		r.backup = backup.GetRecordedPrefix()
+	}
+	return err
+}
+
+func (r *retention) buildBackupNotice() *message.BackupNotice {
+	return &message.BackupNotice{Backup: r.backup}
 }
 
 // storeProgress commits the progress with the removals that it covers. It syncs at once, because a removal that is
@@ -140,12 +168,16 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	if err != nil {
 		return
 	}
+	previousBackup := r.backup
 	for _, entry := range page.Entries {
 		certified, err := validity.VerifyInclusion[record.Body](checkpoint, entry.Index, entry.Entry, entry.Proof)
 		if err != nil {
 			return
 		}
 		r.copyRecord(certified.GetBody(), entry.Index)
+	}
+	if r.backup != previousBackup {
+		n.sendToReplicas(r.buildBackupNotice())
 	}
 	previousIndex, isAuthoritySaved := r.nextIndex, n.options.AuthorityStore.SaveChanges() == nil
 	if isAuthoritySaved { // Otherwise the retry requests the page again.
@@ -162,6 +194,10 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 func (r *retention) copyRecord(body record.Body, ledgerIndex uint64) {
 	r.addRemoval(body, ledgerIndex)
 	switch body := body.(type) {
+	case *record.Backup:
+		if prefix := body.GetRecordedPrefix(); prefix.Size > r.backup.Size {
+			r.backup = prefix
+		}
 	case *record.ExtendChain:
 		r.node.rememberChain(&body.Chain)
 	case *record.SignedAction:
@@ -179,5 +215,6 @@ func (r *retention) restartCopy(restartTerm uint64) {
 	clear(r.copiedIndices[:])
 	clear(r.isAwaited[:])
 	r.storeProgress()
+	r.node.sendToReplicas(r.buildBackupNotice())
 	r.requestPage(r.node.stream.replica)
 }

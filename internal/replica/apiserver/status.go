@@ -7,6 +7,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -50,6 +51,11 @@ func (s *server) GetStatus(
 				LedgerRoot: marker.Ledger.Root.String(), CertifiedSize: marker.CertifiedSize}
 		}
 		response.ConsistencyProof, _ = view.ProveConsistency(request.GetPrefixSize()) // Empty for a size out of range.
+		if requireDirectAdministrator(ctx) == nil {
+			check, _ := recovery.CompareBackups(view, replica.ReportedBackups) // No operator confirms after a storage error.
+			response.BackupCheck = &keyforgev1.BackupCheck{ConfirmingCount: uint32(check.ConfirmingCount),
+				SilentCount: uint32(check.SilentCount), MissingSizes: check.MissingSizes}
+		}
 	}
 	response.RestartTerm, response.RecoveryPending = view.GetTerm(), replica.IsRecoveryPending
 	response.Serving = hasLeader && leader == s.ownIndex && !request.GetLocal() && leadershipErr == nil

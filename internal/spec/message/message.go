@@ -168,6 +168,7 @@ var prototypes = map[byte]Message{
 	191: (*HeaderList)(nil),
 	192: (*PieceRequest)(nil),
 	193: (*PieceChunk)(nil),
+	194: (*BackupNotice)(nil),
 }
 
 var kinds = wire.NewUnion(prototypes)

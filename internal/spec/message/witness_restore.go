@@ -130,3 +130,10 @@ func (m *PieceChunk) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.TotalSize)
 	c.Bytes(&m.Data, PieceChunkSize)
 }
+
+// BackupNotice tells a replica the entries of the largest recorded backup that an operator has seen certified. It is
+// zero for none. The last resort compares it with the ledger that it would continue.
+type BackupNotice struct{ Backup record.BackupPrefix }
+
+// Transcode implements wire.Value.
+func (m *BackupNotice) Transcode(c *wire.Codec) { m.Backup.Transcode(c) }

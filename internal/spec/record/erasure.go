@@ -80,6 +80,14 @@ func (p *BackupPrefix) Transcode(c *wire.Codec) {
 	c.Fixed(p.Root[:])
 }
 
+// GetRecordedPrefix returns the entries of the latest recorded backup after the ledger has applied b.
+func (b *Backup) GetRecordedPrefix() BackupPrefix {
+	if b.Counted != nil {
+		return *b.Counted
+	}
+	return BackupPrefix{b.Size, b.Root}
+}
+
 // Transcode implements wire.Value. It omits Counted.
 func (b *Backup) Transcode(c *wire.Codec) {
 	wire.Uint(c, &b.Size)

@@ -22,6 +22,9 @@ type RecoverLedger struct {
 	// AcceptsLoss marks the last resort, after which certified entries may be missing. It is valid at every protocol
 	// version, selects version 6, and suspends all tenants.
 	AcceptsLoss bool
+	// AcceptsErasedSecrets marks a last resort whose ledger may lack the latest recorded backup. It has no effect on the
+	// ledger, and shows that risk to each administrator who signs.
+	AcceptsErasedSecrets bool
 	// CertifiedSize is the size from which entries are witnessed again. It is encoded only without AcceptsLoss.
 	CertifiedSize uint64
 	// RetiredOperators names the operators to retire immediately. It is encoded only with AcceptsLoss.
@@ -34,7 +37,7 @@ func (r *RecoverLedger) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.Size)
 	c.Fixed(r.Root[:])
 	wire.UintList(c, &r.Nonces, protocol.RefereeCount)
-	c.Bool(&r.AcceptsLoss)
+	r.transcodeKind(c)
 	if !r.AcceptsLoss {
 		wire.Uint(c, &r.CertifiedSize)
 		return
@@ -42,6 +45,23 @@ func (r *RecoverLedger) Transcode(c *wire.Codec) {
 	wire.ListFunc(c, &r.RetiredOperators, MaxRetiredOperatorCount, func(name *string, c *wire.Codec) {
 		c.String(name, protocol.MaxNameSize)
 	})
+}
+
+// transcodeKind encodes 0 for a recovery without a loss, 1 for AcceptsLoss, and 2 for AcceptsErasedSecrets too.
+func (r *RecoverLedger) transcodeKind(c *wire.Codec) {
+	var kind uint8
+	if r.AcceptsLoss && r.AcceptsErasedSecrets {
+		kind = 2
+	} else if r.AcceptsLoss {
+		kind = 1
+	}
+	wire.Uint(c, &kind)
+	if kind > 2 {
+		c.Fail("the kind of a recovery is %d, expected 0 to 2", kind)
+	}
+	if c.IsDecoding() {
+		r.AcceptsLoss, r.AcceptsErasedSecrets = kind > 0, kind == 2
+	}
 }
 
 // Describe implements Action.
@@ -52,6 +72,9 @@ func (r *RecoverLedger) Describe() string {
 		return fmt.Sprintf("%s, of which %d are known to be certified, without a loss", description, r.CertifiedSize)
 	}
 	description += ", accepted the loss of all later records, including revocations, and suspended all tenants"
+	if r.AcceptsErasedSecrets {
+		description += "; they also accepted that operators may have erased secrets that the keys of this ledger need"
+	}
 	if len(r.RetiredOperators) > 0 {
 		description += fmt.Sprintf("; they also retired the operators %q immediately", r.RetiredOperators)
 	}

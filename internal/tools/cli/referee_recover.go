@@ -50,12 +50,15 @@ later records, and suspends every tenant. docs/disaster-recovery.md describes bo
 		"continue without proof that the ledger is complete, and suspend every tenant")
 	cmd.Flags().StringSliceVar(&flags.RetiredOperators, "retire", nil,
 		"with --accept-loss, retire the operators with these `NAMES` at once, so that they are no longer witnesses")
+	cmd.Flags().BoolVar(&flags.AcceptsErasedSecrets, "accept-erased-secrets", false,
+		"with --accept-loss, continue a ledger that may lack the latest recorded backup, so that its keys may not sign")
 	term := addTermFlag(cmd, "with --accept-loss, ")
 	cmd.Flags().StringVar(&flags.proposalPath, "proposal", "",
 		"`FILE` that collects the signatures of a quorum, if the profile holds too few keys")
 	return newRequestCommand(cmd, recoveryTimeout, func(ctx context.Context, call *clientInvocation) error {
-		if !flags.AcceptsLoss && (cmd.Flags().Changed("retire") || cmd.Flags().Changed("term")) {
-			return command.NewUsageError("--retire and --term need --accept-loss")
+		if !flags.AcceptsLoss && slices.ContainsFunc([]string{"retire", "term", "accept-erased-secrets"},
+			cmd.Flags().Changed) {
+			return command.NewUsageError("--retire, --term and --accept-erased-secrets need --accept-loss")
 		}
 		statuses, probeErr := probeAllReplicas(ctx, call)
 		if isRunning, err := reportRunningReferee(ctx, call, &flags, statuses); isRunning {
@@ -166,12 +169,43 @@ func chooseRecovery(
 				source.GetReplica())
 		}
 	}
+	if action.AcceptsLoss && !action.AcceptsErasedSecrets {
+		if err := verifyRecordedBackup(ctx, call, sourceIndex, source); err != nil {
+			return nil, fmt.Errorf("the recovery was not started from the %d entries of %s: %w", action.Size,
+				source.GetReplica(), err)
+		}
+	}
 	if action.AcceptsLoss && request.Pinned.Size > action.Size {
 		fmt.Fprintf(call.stderr, "warning: this profile has seen %d entries, so at least %d are lost\n", request.Pinned.Size,
 			request.Pinned.Size-action.Size)
 	}
 	return action, call.printNote("The ledger of %s has %s and %s.\n", source.GetReplica(),
 		protocol.FormatCount(action.Size, "entry", "entries"), protocol.FormatCount(source.GetKeyCount(), "key", "keys"))
+}
+
+// verifyRecordedBackup waits for the operators that dial the source, because outdated ones can report first.
+func verifyRecordedBackup(
+	ctx context.Context, call *clientInvocation, endpoint int, status *keyforgev1.GetStatusResponse,
+) (err error) {
+	maxFaultCount := int(status.GetCommitteeSize() - status.GetThreshold())
+	for deadline := time.Now().Add(replicaProbeTimeout); ; {
+		reported := status.GetBackupCheck()
+		check := recovery.BackupCheck{ConfirmingCount: int(reported.GetConfirmingCount()),
+			SilentCount: int(reported.GetSilentCount()), MissingSizes: reported.GetMissingSizes()}
+		if check.IsFinal(maxFaultCount) || time.Now().After(deadline) {
+			if err := check.Verify(maxFaultCount); err != nil {
+				return fmt.Errorf("%w. If that is impossible, add --accept-erased-secrets: keys may then not sign, and "+
+					"closed vaults may reopen without shares", err)
+			}
+			return nil
+		}
+		if !eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
+			return ctx.Err()
+		}
+		if status, err = call.client.GetReplicaStatus(ctx, endpoint); err != nil {
+			return err
+		}
+	}
 }
 
 // parseReplica leaves a malformed root zero, so that it matches no ledger.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net/http/httptest"
 	"strings"
@@ -13,10 +14,13 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/spf13/cobra"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -135,6 +139,42 @@ func TestOnlyARepeatedLastResortSucceedsOnAServingReferee(t *testing.T) {
 		if !isRunning || (err == nil) != test.isRepetition ||
 			err != nil && !strings.Contains(err.Error(), "has changed nothing") {
 			t.Errorf("%s: isRunning is %t with error %v, expected success: %t", name, isRunning, err, test.isRepetition)
+		}
+	}
+}
+
+func TestLastResortWaitsForOperatorsAndRefusesALedgerWithoutTheRecordedBackup(t *testing.T) {
+	call, replicas := startStubReplicas(t, 0, false)
+	for _, replica := range replicas {
+		replica.status.LedgerSize, replica.status.CommitteeSize, replica.status.Threshold = 36, 4, 3
+		replica.status.BackupCheck = &keyforgev1.BackupCheck{ConfirmingCount: 4, MissingSizes: []uint64{1000, 50, 50}}
+	}
+	statuses := protocoltest.Require(probeAllReplicas(t.Context(), call))
+	statuses[0].BackupCheck = &keyforgev1.BackupCheck{ConfirmingCount: 4, SilentCount: 3} // The outdated ones are first.
+	request := recovery.Request{AcceptsLoss: true}
+	if _, err := chooseRecovery(t.Context(), call, statuses, request); !errors.Is(err, recovery.ErrErasedSecrets) ||
+		!strings.Contains(err.Error(), "backup of 50 entries, which 3 of 7 operators report") ||
+		!strings.Contains(err.Error(), "--accept-erased-secrets") {
+		t.Errorf("the error is %v, expected the missing backup and the override", err)
+	}
+	request.AcceptsErasedSecrets = true
+	action := protocoltest.Require(chooseRecovery(t.Context(), call, statuses, request))
+	withoutOverride := *action
+	withoutOverride.AcceptsErasedSecrets = false
+	if isSameRecovery(&record.SignedAction{Action: &withoutOverride}, *action) {
+		t.Error("a proposal without the override authorizes a recovery with it")
+	}
+}
+
+func TestTermFlagOnlyRaisesTheTerm(t *testing.T) {
+	const defaultTerm = 1000
+	for value, isValid := range map[uint64]bool{defaultTerm - 1: false, defaultTerm: true,
+		replication.MaxRestartTerm: true, replication.MaxRestartTerm + 1: false} {
+		cmd, term := new(cobra.Command), uint64(defaultTerm)
+		flag := addTermFlag(cmd, "")
+		err := errors.Join(cmd.Flags().Set("term", fmt.Sprint(value)), applyTermFlag(cmd, *flag, &term))
+		if (err == nil) != isValid || (term == value) != isValid {
+			t.Errorf("--term %d yields the term %d and the error %v, expected success: %t", value, term, err, isValid)
 		}
 	}
 }

@@ -41,7 +41,10 @@ func TestFalseBackupBeyondTheCoverageLeavesOnlyTheExport(t *testing.T) {
 	}
 	c.StartReplicas()
 	c.Loop.Advance(time.Minute)
-	c.Recover(recovery.Request{AcceptsLoss: true})
+	if _, err := c.ChooseRecovery(recovery.Request{AcceptsLoss: true}); !errors.Is(err, recovery.ErrErasedSecrets) {
+		t.Fatalf("the last resort returned %v, expected ErrErasedSecrets", err)
+	}
+	c.Recover(recovery.Request{AcceptsLoss: true, AcceptsErasedSecrets: true})
 	c.ResetOperators()
 	c.Loop.Advance(time.Minute)
 	c.RequireEqual("the generation", int(c.GetKey(c.Leader, "vault").Session.Generation), 0)

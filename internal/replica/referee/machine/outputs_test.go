@@ -41,7 +41,7 @@ var messageClasses = map[string]string{
 		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice
 		DealingRejection DealProbeResponse DealResponse DelayReport DisputeRequest Endorsement EpochRegistration
 		EvidenceSubmission ExportQuery FenceResponse ForkNotice HeaderList HeadReport Heartbeat
-		HostNotice JointProposal
+		BackupNotice HostNotice JointProposal
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof ProposedCertificate Refusal
 		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation

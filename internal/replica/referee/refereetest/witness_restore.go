@@ -1,6 +1,7 @@
 package refereetest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -109,9 +110,14 @@ func (c *Cluster) ChooseRecovery(request recovery.Request) (*record.RecoverLedge
 			Ledger: segment.NewBoundary(view.ComputeCheckpoint()), ProveConsistency: view.ProveConsistency,
 			Marker: protocoltest.Require(recovery.ReadMarker(c.storages[index]))})
 	}
-	request.Now = c.ReadWallClock()
-	action, _, err := recovery.ChooseLedger(replicas, request)
-	return action, err
+	request.Now = cmp.Or(request.Now, c.ReadWallClock())
+	action, sourceIndex, err := recovery.ChooseLedger(replicas, request)
+	if err != nil || !action.AcceptsLoss || action.AcceptsErasedSecrets {
+		return action, err
+	}
+	source := c.Replicas[sourceIndex]
+	check := protocoltest.Require(recovery.CompareBackups(source.GetView(), source.GetStatus().ReportedBackups))
+	return action, check.Verify(int(c.Genesis.CommitteeSize - c.Genesis.Threshold))
 }
 
 // Recover runs `referee recover` on the waiting replicas, and returns once all serve.

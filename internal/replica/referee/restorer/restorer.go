@@ -4,6 +4,7 @@ package restorer
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -58,12 +59,14 @@ type restorer struct {
 	pending *pendingRecovery
 	// noticedTerms holds the restart term of each replica's latest valid RecoveryNotice since a recovery last ended.
 	noticedTerms [protocol.RefereeCount]uint64
+	// backups holds each operator's latest message.BackupNotice, by its key, which a state transfer does not change.
+	backups map[signature.PublicKey]record.BackupPrefix
 }
 
 // Start starts the machine of every replica, because any can become the leader.
 func Start(scope *machine.Scope, authority *protocol.AuthorityTracker) {
 	r := &restorer{Scope: scope, Reader: machine.NewReader(scope, func(view *ledger.View) Ledger { return view }),
-		authority: authority}
+		authority: authority, backups: make(map[signature.PublicKey]record.BackupPrefix)}
 	machine.HandleEvent(scope, func(event RecoveryAuthorized) {
 		if record.GetRecovery(event.Authorization).RestartTerm >= r.findValidPendingTerm() {
 			r.setPending(event.Authorization)
@@ -79,6 +82,7 @@ func Start(scope *machine.Scope, authority *protocol.AuthorityTracker) {
 		}
 	})
 	machine.HandleEvent(scope, r.addProblem)
+	machine.HandleEvent(scope, func(replica *status.Replica) { replica.ReportedBackups = maps.Clone(r.backups) })
 	machine.HandleEvent(scope, func(query *machine.ActionQuery) {
 		switch query.Action.(type) {
 		case *record.RecoverLedger, *record.RecoverReferee:
@@ -86,6 +90,9 @@ func Start(scope *machine.Scope, authority *protocol.AuthorityTracker) {
 		}
 	})
 	machine.HandleMessage(scope, machine.RoleReplica, r.handleNotice)
+	machine.HandleMessage(scope, machine.RoleOperator, func(from machine.Peer, notice *message.BackupNotice) {
+		r.backups[from.Key] = notice.Backup
+	})
 }
 
 // setPending precedes every Raft message of the recovery, so no peer can lead or serve without knowing of it.
