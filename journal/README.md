@@ -24,7 +24,7 @@ Each file records one design decision: the problem, the options with their figur
 | [dispute-storage](dispute-storage.md) | What a disputed key stores | |
 | [draw](draw.md) | The committee draw | [sticky-committees](sticky-committees.md) |
 | [sticky-committees](sticky-committees.md) | Reshares that keep their members | |
-| [certified-records](certified-records.md) | Three signatures on each record | |
+| [certified-records](certified-records.md) | Three signatures on each record | [witness-writing](witness-writing.md) |
 
 ## Cryptography
 
@@ -56,7 +56,10 @@ Each file records one design decision: the problem, the options with their figur
 | entry | topic | superseded in part by |
 |---|---|---|
 | [state-machines](state-machines.md) | The referee's structure | |
-| [version-selection](version-selection.md) | Replicas that lack a selected version | |
+| [version-selection](version-selection.md) | Replicas that lack a selected version | [ledger-split](ledger-split.md), [upgrade-to-version-6](upgrade-to-version-6.md) |
+| [upgrade-to-version-6](upgrade-to-version-6.md) | The upgrade to one running version | |
+| [one-running-version](one-running-version.md) | Deleting the support for programs of earlier releases | |
+| [host-resources](host-resources.md) | Limits that follow the host | |
 | [witness-model](witness-model.md) | A model of the witness protocol | |
 | [witness-cost](witness-cost.md) | What witnessing costs in rate and latency | |
 | [witness-store](witness-store.md) | What an operator stores as a witness | |
@@ -68,7 +71,7 @@ Each file records one design decision: the problem, the options with their figur
 | [recovery-records](recovery-records.md) | The witness set, the two kinds of recovery, and suspended tenants | |
 | [rejoin](rejoin.md) | Old and empty disks | |
 | [one-process-per-replica](one-process-per-replica.md) | A replaced machine that returns | |
-| [machine-generations](machine-generations.md) | A replaced machine that starts a new process | |
+| [machine-generations](machine-generations.md) | A replaced machine that starts a new process | [one-running-version](one-running-version.md) |
 | [handover-cascade](handover-cascade.md) | Saturated leaders that handed over in turn, and load reports that never counted | |
 | [leader-health](leader-health.md) | Replacing an impaired leader | |
 | [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | [waiting-sessions](waiting-sessions.md) |
@@ -79,19 +82,19 @@ Each file records one design decision: the problem, the options with their figur
 | [repair-policy](repair-policy.md) | When keys are reshared | [sticky-committees](sticky-committees.md) |
 | [authority-changes](authority-changes.md) | Replacing keys and administrators | |
 | [archive](archive.md) | The continuous backup | |
-| [backup-restore](backup-restore.md) | Referee backups | [archive](archive.md), [disaster-recovery](disaster-recovery.md) |
+| [backup-restore](backup-restore.md) | Referee backups | [archive](archive.md), [disaster-recovery](disaster-recovery.md), [restore-from-witnesses](restore-from-witnesses.md) |
 | [addresses-after-a-recovery](addresses-after-a-recovery.md) | Which address a node dials after a recovery | |
-| [disaster-recovery](disaster-recovery.md) | Erasure and restores | [pending-shares](pending-shares.md) |
-| [lossy-recovery](lossy-recovery.md) | What a restore must not undo | [confirmation-quorum](confirmation-quorum.md) |
-| [confirmation-quorum](confirmation-quorum.md) | How many operators confirm a revocation, and how many a recovery waits for | |
-| [recovery-branches](recovery-branches.md) | How a recovery names its branch | |
-| [cursors](cursors.md) | Resuming a listing across a recovery | |
-| [pending-shares](pending-shares.md) | Shares that exist before the client has the key | |
-| [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | [confirmation-quorum](confirmation-quorum.md) |
-| [rollback-meaning](rollback-meaning.md) | Replayed requests, unconfirmed revocations and exit statuses after a restore | |
+| [disaster-recovery](disaster-recovery.md) | Erasure and restores | [pending-shares](pending-shares.md), [restore-from-witnesses](restore-from-witnesses.md) |
+| [lossy-recovery](lossy-recovery.md) | What a restore must not undo | [confirmation-quorum](confirmation-quorum.md), [restore-from-witnesses](restore-from-witnesses.md), [recovery-records](recovery-records.md) |
+| [confirmation-quorum](confirmation-quorum.md) | How many operators confirm a revocation, and how many a recovery waits for | [witness-writing](witness-writing.md), [restore-from-witnesses](restore-from-witnesses.md) |
+| [recovery-branches](recovery-branches.md) | How a recovery names its branch | [recovery-records](recovery-records.md) |
+| [cursors](cursors.md) | Resuming a listing across a recovery | [recovery-records](recovery-records.md) |
+| [pending-shares](pending-shares.md) | Shares that exist before the client has the key | [witness-store](witness-store.md) |
+| [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | [confirmation-quorum](confirmation-quorum.md), [restore-from-witnesses](restore-from-witnesses.md) |
+| [rollback-meaning](rollback-meaning.md) | Replayed requests, unconfirmed revocations and exit statuses after a restore | [witness-writing](witness-writing.md), [recovery-records](recovery-records.md) |
 | [restore-speed](restore-speed.md) | Which checks a restore repeats | |
-| [rebuild-from-entries](rebuild-from-entries.md) | Trusting no table of one replica | [unapplied-log](unapplied-log.md) |
-| [unapplied-log](unapplied-log.md) | A recovery uses a surviving Raft log | |
+| [rebuild-from-entries](rebuild-from-entries.md) | Trusting no table of one replica | [unapplied-log](unapplied-log.md), [restore-from-witnesses](restore-from-witnesses.md) |
+| [unapplied-log](unapplied-log.md) | A recovery uses a surviving Raft log | [restore-from-witnesses](restore-from-witnesses.md) |
 | [operator-shares](operator-shares.md) | Share storage | [disaster-recovery](disaster-recovery.md) |
 | [operator-epochs](operator-epochs.md) | Epoch secrets | [disaster-recovery](disaster-recovery.md) |
 | [final-erasure](final-erasure.md) | The proof that a key file may be destroyed | |
@@ -104,6 +107,9 @@ Each file records one design decision: the problem, the options with their figur
 | entry | topic | superseded in part by |
 |---|---|---|
 | [client-api](client-api.md) | Connections per replica | [hedging](hedging.md) |
+| [checkpoint-file](checkpoint-file.md) | One checkpoint file for several processes | [client-state](client-state.md) |
+| [chain-history](chain-history.md) | Keeping replaced credential chains | [client-state](client-state.md) |
+| [client-state](client-state.md) | One state file for a client | |
 | [hedging](hedging.md) | Leaving a failed replica | |
 | [stream-resumption](stream-resumption.md) | Transfers on slow links | |
 | [api-fairness](api-fairness.md) | Isolating callers | |
@@ -125,9 +131,6 @@ Each file records one design decision: the problem, the options with their figur
 | [operator-memory](operator-memory.md) | An idle operator's resident memory | |
 | [memory-bounds](memory-bounds.md) | Limits in bytes for callers and peers | |
 | [replica-memory](replica-memory.md) | A replica's memory and file descriptors | |
-| [upgrade-to-version-6](upgrade-to-version-6.md) | The upgrade to one running version | |
-| [one-running-version](one-running-version.md) | Deleting the support for programs of earlier releases | |
-| [host-resources](host-resources.md) | Limits that follow the host | |
 | [dispute-cost](dispute-cost.md) | Cost of a dispute | [one-deadline](one-deadline.md), [two-verifiers](two-verifiers.md), [disputed-key-arithmetic](disputed-key-arithmetic.md) |
 | [disputed-key-counts](disputed-key-counts.md) | Operations per disputed key | |
 | [reshare-cost](reshare-cost.md) | Cost of a reshare | [two-verifiers](two-verifiers.md) |
@@ -145,7 +148,7 @@ Each file records one design decision: the problem, the options with their figur
 |---|---|---|
 | [manual](manual.md) | The manual, and a trial from the release archive | |
 | [testbed](testbed.md) | The testbed | |
-| [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | |
+| [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | [simulation-of-witnesses](simulation-of-witnesses.md) |
 | [simulation](simulation.md) | Whole-cluster simulation | |
 | [simulation-of-witnesses](simulation-of-witnesses.md) | Outputs, restores and mutants in the simulation | |
 | [slow-disk-fault](slow-disk-fault.md) | Injecting slow syncs | |
@@ -162,6 +165,3 @@ Each file records one design decision: the problem, the options with their figur
 | [version-4-review](version-4-review.md) | Review of pins, deal probes and the cheaper disputes | |
 | [speed-review](speed-review.md) | Review of the public field, the skipped verifications and the paused permits | |
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |
-| [checkpoint-file](checkpoint-file.md) | One checkpoint file for several processes | |
-| [chain-history](chain-history.md) | Keeping replaced credential chains | |
-| [client-state](client-state.md) | One state file for a client | |

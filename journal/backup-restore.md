@@ -1,6 +1,6 @@
 # Backing up and restoring the referee
 
-> **Superseded in part** by [archive](archive.md), which replaces snapshots, and by [disaster-recovery](disaster-recovery.md): what a restore verifies, and how lost keys are found.
+> **Superseded in part** by [archive](archive.md), which replaces snapshots, and by [disaster-recovery](disaster-recovery.md): what a restore verifies, and how lost keys are found. Later also by [restore-from-witnesses](restore-from-witnesses.md): a restore reads the entries after the backup from the witnesses.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Certified records
 
+> **Superseded in part** by [witness-writing](witness-writing.md): a replica signs a checkpoint only once its entries are witnessed.
+
 ## Problem
 
 Operators and the SDK believed whichever replica answered. Tests against bc3c82c showed one follower extracting a private key, with forged outcomes and possession challenges, and erasing live epoch secrets. One replica could also delete evidence, pin a checkpoint that no ledger extends, and return an uncommitted or another tenant's key.

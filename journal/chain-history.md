@@ -1,5 +1,7 @@
 # Keeping replaced credential chains
 
+> **Superseded in part** by [client-state](client-state.md): replaced chains are kept in the state file.
+
 A lost key pins a link 0 that may exist only on the tenant's hosts, which [overwrote it](bugs/later-enrollment-replaces-lost-chain.md).
 
 ## Where to keep them

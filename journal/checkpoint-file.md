@@ -1,5 +1,7 @@
 # The checkpoint file
 
+> **Superseded in part** by [client-state](client-state.md): the checkpoint is kept in the state file, under the same rules.
+
 Several processes share one file. It only advances along one ledger, or is reset on purpose.
 
 - **Each attempt of a pinned call reads the file.** If it holds a checkpoint that this process has not confirmed, the process first asks the same replica to prove that one and its own, the largest last. A request carries one pin, so that takes two requests, which concurrent calls share.

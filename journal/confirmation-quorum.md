@@ -1,5 +1,7 @@
 # A confirmation survives a recovery
 
+> **Superseded in part** by [witness-writing](witness-writing.md) and [restore-from-witnesses](restore-from-witnesses.md): operators confirm no action, because every entry is witnessed before it is acknowledged.
+
 ## Problem
 
 A revocation was confirmed by a majority of the operators that were not lost, and a recovery waited for a majority of the pool that its backup showed. In a pool of 31, two sets of 16 share one operator, which may lie or have an empty disk. With lost operators, or admissions after the backup, they shared none. With the whole pool lost, zero operators confirmed.

@@ -1,5 +1,7 @@
 # Cursors across a recovery
 
+> **Superseded in part** by [recovery-records](recovery-records.md): only the last resort reuses ledger indices.
+
 A recovery reuses ledger indices, so an index alone does not say what its reader has seen.
 
 A cursor is a ledger index in the low 40 bits, and 23 bits of the latest recovery's digest above them. Without a recovery it equals the index, and it fits the existing parameters.

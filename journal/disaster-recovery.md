@@ -1,6 +1,6 @@
 # Erasure and disaster recovery
 
-> **Superseded in part** by [pending-shares](pending-shares.md): members now sync a share before the client has the key.
+> **Superseded in part** by [pending-shares](pending-shares.md): members now sync a share before the client has the key. Later also by [restore-from-witnesses](restore-from-witnesses.md): pending shares and the listing of lost keys are gone.
 
 ## Problems
 

@@ -1,6 +1,6 @@
 # What a restore must not undo
 
-> **Superseded in part** by [confirmation-quorum](confirmation-quorum.md): the majority for which a recovery waits. Also by the fixes for [closings](bugs/known-5-closed-vault-reopens.md) and for a [replaced VRF key](bugs/known-7-vrf-key-change-during-session.md).
+> **Superseded in part** by [confirmation-quorum](confirmation-quorum.md): the majority for which a recovery waits. Also by the fixes for [closings](bugs/known-5-closed-vault-reopens.md) and for a [replaced VRF key](bugs/known-7-vrf-key-change-during-session.md). Later also by [restore-from-witnesses](restore-from-witnesses.md) and [recovery-records](recovery-records.md): a recovery loses nothing unless it is the last resort, and reinstates no single records.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Objections and generations
 
+> **Superseded in part** by [one-running-version](one-running-version.md): the rules for older builds.
+
 ## Problem
 
 [Incarnations](one-process-per-replica.md) were ordered by start time. So a process that started on a replaced machine followed that of the replacement, and only a count of challengers kept it out. The count was patched twice, and still [lost a key](bugs/missed-address-lets-old-machine-take-over.md).

@@ -1,6 +1,6 @@
 # Shares that exist before the client has the key
 
-Protocol version 6 has replaced this mechanism with [witnessing](witness-store.md).
+> **Superseded in part** by [witness-store](witness-store.md): members store no share before the outcome, because the key record is witnessed.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Rebuilding a replica from its entries
 
-> **Superseded in part** by [unapplied-log](unapplied-log.md): a recovery now keeps the keys of a surviving Raft log.
+> **Superseded in part** by [unapplied-log](unapplied-log.md): a recovery now keeps the keys of a surviving Raft log. Later also by [restore-from-witnesses](restore-from-witnesses.md): the witnesses supply those keys instead, and `--from-backup` is gone.
 
 ## Problem
 

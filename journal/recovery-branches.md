@@ -1,5 +1,7 @@
 # How a recovery names its branch
 
+> **Superseded in part** by [recovery-records](recovery-records.md): the record of a recovery has a new form, and a kind without a loss.
+
 ## Problem
 
 A restore repeats ledger indices, and the restart term was the administrator's clock. Code compared both across branches: a backup's time with a term, a second recovery's term with the first one's, and an operator's share indices with the size of another branch.

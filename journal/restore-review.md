@@ -1,6 +1,6 @@
 # Review of the disaster recovery
 
-> **Superseded in part** by [confirmation-quorum](confirmation-quorum.md): the majorities, and the rule for lost operators.
+> **Superseded in part** by [confirmation-quorum](confirmation-quorum.md): the majorities, and the rule for lost operators. Later also by [restore-from-witnesses](restore-from-witnesses.md): the procedure that was reviewed is gone.
 
 ## Problem
 

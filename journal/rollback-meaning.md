@@ -1,5 +1,7 @@
 # What a request means after a rollback
 
+> **Superseded in part** by [witness-writing](witness-writing.md) and [recovery-records](recovery-records.md): a revocation waits for the witnesses, and only the last resort rolls the ledger back.
+
 ## Problem
 
 The [review](restore-review.md) left five faults that reading had found. Each gave a wrong result, or could.

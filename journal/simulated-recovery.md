@@ -1,5 +1,7 @@
 # Actions, disasters and forks in the simulation
 
+> **Superseded in part** by [simulation-of-witnesses](simulation-of-witnesses.md): disasters strike at any instant, and the simulation runs one protocol version.
+
 ## Problem
 
 Reviews of cb8afe3 found six ways in which a restore lost a key or revived a credential, and five ways in which one

@@ -1,5 +1,7 @@
 # A recovery uses a surviving Raft log
 
+> **Superseded in part** by [restore-from-witnesses](restore-from-witnesses.md): a recovery reads acknowledged entries from the witnesses, and uses no Raft log.
+
 ## Problem
 
 A replica syncs an entry to its Raft log before it applies it, and a recovery continued only from applied entries. The survivor cannot tell which of the others were committed: a follower learns that one message later, and a deposed leader's log ends in entries that its successor replaced.

@@ -1,6 +1,6 @@
 # Replicas that lack a selected version
 
-The marker was [removed](ledger-split.md) once only one version ran.
+> **Superseded in part** by [ledger-split](ledger-split.md) and [upgrade-to-version-6](upgrade-to-version-6.md): the marker was removed once only one version ran.
 
 ## Problem
 
