@@ -49,4 +49,4 @@ A suspended tenant could still request new committees. So a revived certificate,
 - A revived certificate can enroll a recovery key for a tenant that has none, after the usual delay. Blocking enrollments would also block the real tenant, which must enroll before it is resumed.
 - `refereetest/fork_test.go` certifies two branches by returning all replicas and witnesses to earlier disks. The restore refuses while both have undenied segments, `status` names the stopped operators, and `--source` continues either branch.
 
-`TestFalseBackupBeyondTheCoverageLeavesOnlyTheExport` took the last resort from a backup before the recorded one. It now requires the refusal first, and then passes the override.
+`TestFalseBackupBeyondTheCoverageLeavesOnlyTheExport` took the last resort from a backup before the recorded one. It now requires the refusal first, and then passes the override. `TestLastResortFromBeforeARotationKeepsKeysUsable` redrew a key during the suspension. It now requires that refusal, and redraws after the resumption.

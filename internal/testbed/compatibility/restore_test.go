@@ -107,8 +107,11 @@ func TestLastResortFromBeforeARotationKeepsKeysUsable(t *testing.T) {
 	f.recoverWithLoss(refereeBackupName)
 	f.resetOperators()
 	f.requireErasureAfterBackup()
-	f.requireNoError(checkSuccessor(f.runKeyCommand("reshare", "vault"), key, 1))
+	if _, err := f.runKeyforge("key", "reshare", "vault"); !strings.Contains(fmt.Sprint(err), "suspended") {
+		t.Fatalf("the redraw of a suspended tenant ended with %v, expected its suspension", err)
+	}
 	f.resumeTenants(tenants[0])
+	f.requireNoError(checkSuccessor(f.runKeyCommand("reshare", "vault"), key, 1))
 	f.runKeyCommand("create", "after-restore")
 }
 
