@@ -43,9 +43,10 @@ type checkpointPin struct {
 	isSaveScheduled, isClosed atomic.Bool
 
 	saveMutex sync.Mutex
-	// lastSaved is the last value of latest that was loaded or saved.
-	lastSaved     *record.Checkpoint
-	isSaveFailing bool
+	// lastSaved is the last value of latest that was loaded or saved, and lastSavedResetID that of resetID then.
+	lastSaved        *record.Checkpoint
+	lastSavedResetID string
+	isSaveFailing    bool
 }
 
 func loadCheckpointPin(
@@ -66,7 +67,7 @@ func loadCheckpointPin(
 
 // restartFrom pins the checkpoint that the file holds. The caller holds saveMutex, unless p is new.
 func (p *checkpointPin) restartFrom(saved *record.Checkpoint, resetID string) {
-	p.lastSaved = saved
+	p.lastSaved, p.lastSavedResetID = saved, resetID
 	p.latest.Store(saved)
 	p.resetID.Store(&resetID)
 	p.confirmed.Purge()
@@ -109,18 +110,18 @@ func (p *checkpointPin) closePin() error {
 	return nil
 }
 
-// saveCheckpoint saves each checkpoint once, so that it does not undo a deletion of the file.
+// saveCheckpoint saves each checkpoint once per reset, so that it does not undo a deletion of the file.
 func (p *checkpointPin) saveCheckpoint() error {
 	// confirmSaved stores resetID after latest, so latest extends the file with this ID.
 	resetID := *p.resetID.Load()
 	latest := p.latest.Load()
-	if p.file.state == nil || latest == p.lastSaved {
+	if p.file.state == nil || latest == p.lastSaved && resetID == p.lastSavedResetID {
 		return nil
 	}
 	p.confirmed.Add(getPrefix(latest), struct{}{})
 	err := p.file.advanceCheckpoint(latest, resetID, p.isConfirmed)
 	if err == nil {
-		p.lastSaved = latest
+		p.lastSaved, p.lastSavedResetID = latest, resetID
 	}
 	return err
 }
@@ -178,6 +179,7 @@ func (p *checkpointPin) confirmSaved(ctx context.Context, service serviceClient,
 		p.confirmed.Add(prefix, struct{}{})
 	}
 	p.resetID.Store(&saved.ResetID)
+	p.scheduleSave() // A save under the previous resetID has left the file unchanged.
 	return nil
 }
 

@@ -179,15 +179,24 @@ func TestClientWithNothingToSaveNeedsNoLock(t *testing.T) {
 }
 
 func TestResetByAnotherProcessDropsNoCheckpointOfTheAcceptedLedger(t *testing.T) {
-	for _, isClosed := range []bool{true, false} {
-		s := startRestorableService(t)
+	// A slow confirmation of the reset outlasts the client's delay of 1 s, so its background save comes first.
+	for _, test := range []struct {
+		isClosed          bool
+		confirmationDelay time.Duration
+	}{{true, 0}, {false, 0}, {true, 1500 * time.Millisecond}, {false, 1500 * time.Millisecond}} {
+		s, isClosed := startRestorableService(t), test.isClosed
 		resetting, running := s.openProcess(t, client.Config{}), s.openProcess(t, client.Config{})
+		delayOnce := sync.OnceFunc(func() { time.Sleep(test.confirmationDelay) })
 		resetOnce := sync.OnceFunc(func() {
 			s.onReadBarrier.Store(nil)
 			if err := resetting.ResetCheckpoint(); err != nil {
 				t.Error(err)
 			}
 			s.issueKeys("concurrent")
+			s.onReadBarrier.Store(new(func(context.Context, int) error {
+				delayOnce()
+				return nil
+			}))
 		})
 		s.onReadBarrier.Store(new(func(context.Context, int) error {
 			resetOnce()
