@@ -17,7 +17,7 @@ All figures are single runs on a machine that other builds and tests shared, at 
 | Five processes for the race detector in virtual time | `apiserver` needed 333 s of CPU on its one thread | Its tests are divided among the five; not measured alone |
 | Stages side by side | The sum of all | The longest |
 
-The first whole run, before the two changes to the race detector's stages, took 997 s at a load of 300 to 400. Its 11,670 s of CPU are 6.1 minutes on 32 cores.
+The first whole run, before the two changes to the race detector's stages, took 997 s at a load of 300 to 400. Two later runs with the witnessed ledger took 752 s and 825 s, at loads of up to 515 and 393, the second with the scenarios alone. Each run used 10,900 to 11,700 s of CPU, which is about six minutes on 32 cores. None of the three passed every test, and none had an idle machine.
 
 ## Slots
 
@@ -36,6 +36,9 @@ The clusters of `interop/`, `demo` and the testbed's commands keep random ports,
 
 - `TestOpenClustersNeverSharePorts` reserved 120 of the machine's 192 port blocks, so two concurrent runs could not both pass. It now makes clusters compete for the same blocks of one slot.
 - `TestForwardedCreateSaysWhyItWaits` had a timeout of 2 s in real time, and failed once its package was parallel. It now runs in virtual time.
+- Three of the four scenario files failed beside the other stages at a load of 450, and left requests without a key after their 60 s of draining. Their load has a fixed rate, so they now run alone, for 90 s.
+- `TestReplacedMachineCannotDropKeyOfItsReplacement` hung once. The likely cause is that it killed a third replica before that one had excluded the first two, so it now waits for the exclusion.
+- A failure under load found [a lost save of the pin](bugs/background-save-loses-pin-after-reset.md).
 - The guess that clusters were the critical path was wrong. The race detector takes half of all CPU time, and its serial packages ended last.
 
 ## Checks that could not fail

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
@@ -43,6 +45,15 @@ func TestReplacedMachineCannotDropKeyOfItsReplacement(t *testing.T) {
 	wiped, old, stale := referees[:2], referees[2], referees[3:]
 	replacement := []*cluster.Node{configureReplacement(t, old)}
 	requireNoError(t, c.KillNodes(stale))
+	// Two replicas admit the replacement only if the old process has excluded the others. That takes 30 s if they were
+	// silent just before their exit, as on a busy machine.
+	l.waitUntil(func() error {
+		metrics, err := localcluster.ScrapeMetrics(old.TelemetryAddress)
+		if count := metrics["keyforge_raft_fenced_peers"]; err == nil && count != 2 {
+			return fmt.Errorf("%s excludes %v replicas, expected 2", old.Name, count)
+		}
+		return err
+	})
 	requireNoError(t, l.runAdmin("set-address", old.Name, replacement[0].Address, "--api-address",
 		replacement[0].APIAddress))
 	protocoltest.Require(l.createKey(1))
