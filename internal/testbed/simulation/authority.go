@@ -19,11 +19,12 @@ import (
 // changeAuthority commits the result of create, and reports true, unless another change is in progress. Every attempt
 // submits the same signed change.
 func (s *simulation) changeAuthority(create func(*protocol.Authority) *record.ChangeAuthority) bool {
-	if s.isChangingAuthority || s.isReplacingNodeKey {
+	previous := s.history.view.GetAuthority()
+	// A restored ledger can lack a change that nodes follow. The administrators sign no second one with its number.
+	if s.isChangingAuthority || s.isReplacingNodeKey || s.findLatestAuthority().Number > previous.Number {
 		return false
 	}
 	s.isChangingAuthority = true
-	previous := s.history.view.GetAuthority()
 	signed := signAction(previous, 0, create(previous))
 	finishChange := func() {
 		if !slices.Equal(previous.Administrators, s.history.view.GetAuthority().Administrators) {

@@ -228,7 +228,9 @@ func (s *simulation) closeVault() {
 	t := s.findTenant(key.owner.Tenant)
 	requestChange := func(requiredState state.VaultState, next func()) {
 		s.commitTenantRecord("change the state of "+key.owner.VaultID, func(view *ledger.View) record.Body {
-			if getVaultState(view, key.owner) != requiredState {
+			// A lost machine that has returned lacks the keys of the recovered ledger.
+			if _, err := view.FindVaultByPublicKey(key.publicKey); err != nil ||
+				getVaultState(view, key.owner) != requiredState {
 				return nil
 			}
 			return ledgertest.NewClosingRequest(view, key.publicKey, t.certificateName, requiredState != state.VaultOpen,
