@@ -733,7 +733,7 @@ The other deleted tests were renamed, became scripts, or went with their mechani
 | `TestRetirementWaitsUntilNoMarginDependsOnTheOperator`, `TestKeyOfVersion2KeepsItsMembersAndReplacesEarlierDepartures` | Only repair scans at version 2 are gone, which no leader runs. The ledger's rules are still checked |
 | `TestEverySDKMethodHonorsTheCheckpoint` | The same calls and `AcceptLoss`, at one version |
 | `TestStoredLedgersReplayToTheSameRootsAndRows` | No pinned digest has changed. The removed rows are first compared with the stored recovery data |
-| The comparisons of `compatibility` | Cursors are ignored only after a recovery. The audit events of known kinds must equal the stored ones. The closed vaults that `audit-shares` skips have no shares to audit |
+| The comparisons of `compatibility` | Cursors are ignored only after a recovery. The audit events of known kinds must equal the stored ones. `audit-shares` skips closed vaults, whose holders may have erased their shares |
 | The simulation | No rule is looser for a fault that it injected before, except the first row of the next table. A recovery without loss must now hold every output. Reads of a lost machine that has not restarted, a new fault, may be stale |
 
 ### Weaker, and not restored
