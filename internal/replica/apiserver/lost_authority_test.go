@@ -15,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestResetDropsAnAuthorityChangeThatARestoreHasLost(t *testing.T) {
@@ -141,4 +142,32 @@ func TestFailedAuthoritySavePrecedesTheCheckpointAndIsRepeated(t *testing.T) {
 		}
 		requireSuccess(t, process.Close())
 	}
+}
+
+// The restored ledger holds every certified entry, as after a recovery without loss.
+func TestKnownIssueClientKeepsAnUncertifiedAuthorityChange(t *testing.T) {
+	s := startRestorableService(t)
+	commitCertifiedEntries := func() {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	}
+	commitCertifiedEntries()
+	s.witnessedView.Store(s.fixture.GetView())
+	s.fixture.CommitAction(ledgertest.NewAdministratorChange(s.fixture.GetView().GetAuthority(), "dana", "erin"))
+	c := s.openProcess(t, client.Config{})
+	requireSuccess(t, errors.Join(selectError(c.GetReplicaStatus(t.Context(), 0)), c.Close()))
+
+	s.restoreLedger(t)
+	commitCertifiedEntries()
+	s.fixture.CommitAction(ledgertest.NewVRFKeyChange(s.fixture.GetView().GetAuthority(), "vrf-2"))
+	s.fixture.VRFKey = protocoltest.NewKey("vrf-2")
+	knownissue.Bug{Name: "uncertified-change-splits-client"}.ExpectFailure(t, func() error {
+		err := s.runCreateCommand(t, "new")
+		if err != nil {
+			requireError(t, err, client.ErrVerification, "different authority changes with number 1")
+		}
+		return err
+	})
+	c = s.openProcess(t, client.Config{IgnoreCheckpoint: true, Endpoints: s.endpoints})
+	requireSuccess(t, errors.Join(c.ResetCheckpoint(), c.Close()))
+	requireSuccess(t, s.runCreateCommand(t, "new"))
 }
