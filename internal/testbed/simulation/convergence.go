@@ -73,36 +73,37 @@ func (s *simulation) checkFinalState() error {
 	result.Disputed, result.Aborted = counters.DisputedSessions, counters.AbortedSessions
 	result.AuthorityChanges = uint64(view.GetAuthority().Number)
 	s.scanAuthorizations()
-	expectedRows := s.readLedgerRows(s.referees[0].disk.getStorage().State)
+	expectedRows := readLedgerRows(s.referees[0].disk.getStorage().State)
 	for _, n := range s.referees {
 		if err := s.history.acknowledged.checkView(n.process.getView()); err != nil {
 			return fmt.Errorf("final ledger of %s: %w", n.name, err)
 		}
-		if key, differs := findDifferentRow(s.readLedgerRows(n.disk.getStorage().State), expectedRows); differs {
+		if key, differs := s.findDifferentRow(readLedgerRows(n.disk.getStorage().State), expectedRows); differs {
 			return fmt.Errorf("the state stores of %s and %s differ at key %q", n.name, s.referees[0].name, key)
 		}
 	}
 	return s.visitCurrentKeys(view, s.checkShares)
 }
 
-func findDifferentRow(a, b map[string][]byte) (key string, differs bool) {
+// findDifferentRow lets a replica lack released recovery data after a recovery, because segments and archives do not
+// hold it. Replicas that have such a row must agree on it.
+func (s *simulation) findDifferentRow(a, b map[string][]byte) (key string, differs bool) {
+	const releaseTable, keptRecoveryTable = 'j', 'k'
 	for _, key := range slices.Concat(slices.Sorted(maps.Keys(a)), slices.Sorted(maps.Keys(b))) {
-		if (a[key] == nil) != (b[key] == nil) || !bytes.Equal(a[key], b[key]) {
+		isOptional := s.recoveryCount > 0 && (key[1] == releaseTable || key[1] == keptRecoveryTable)
+		if isInBoth := (a[key] == nil) == (b[key] == nil); isInBoth && !bytes.Equal(a[key], b[key]) ||
+			!isInBoth && !isOptional {
 			return key, true
 		}
 	}
 	return "", false
 }
 
-// readLedgerRows omits released recovery data once there was a recovery, because segments and archives do not hold it.
-func (s *simulation) readLedgerRows(store kv.Reader) map[string][]byte {
-	const releaseTable, keptRecoveryTable = 'j', 'k'
+func readLedgerRows(store kv.Reader) map[string][]byte {
 	rows := make(map[string][]byte)
 	// Only the visitor can fail.
 	_ = store.Scan(nil, []byte{replication.ReservedKeyPrefix}, func(key, value []byte) (bool, error) {
-		if s.recoveryCount == 0 || key[1] != releaseTable && key[1] != keptRecoveryTable {
-			rows[string(key)] = bytes.Clone(value)
-		}
+		rows[string(key)] = bytes.Clone(value)
 		return true, nil
 	})
 	return rows
