@@ -694,7 +694,7 @@ Review, by reading, by a model that did not write the change. The old check was 
 
 ## Protocol version 6
 
-A model that wrote none of the changes compared c5569bf2 with the first complete witnessed ledger, 47793c96, and then read the later changes to tests up to 6582a2bd.
+A model that wrote none of the changes compared c5569bf2 with the first complete witnessed ledger, 47793c96, and then read the later changes to tests up to 390bed23.
 
 Of the 2,134 test, fuzz and example functions, 410 names were gone, 201 of them with the package `inventory`. Each was classified by its name, and read if a remaining mechanism could be behind it. The old and new text of all 273 tests and fixtures that had lost a line was read, as were the whole differences of the simulation, the adversaries and `.ci/run`, and each shell test beside its script. No scenario file and no vector of versions 1 to 4 had changed.
 
@@ -716,6 +716,8 @@ Of the 2,134 test, fuzz and example functions, 410 names were gone, 201 of them 
 | A power loss during a recovery keeps the surviving disk | `replication/rebuild_test.go` |
 | Operators store a link whose pages arrive late | `signingservice/restore_test.go` |
 | A recovery without signatures is refused for that reason. The test had accepted any refusal of the authorization | `TestOnlyCurrentAdministratorsReachTheRecoveryCheck` |
+
+Another model then restored the fork's procedure, and the last resort's check of the latest recorded backup, which had gone from the product too.
 
 The other deleted tests were renamed, became scripts, or went with their mechanism: listings of lost keys, reinstated records, pending and superseded shares, `--intact`, `choose-branch`, running versions 3 to 5, mixed releases, inferred bulk columns and copies of chain files.
 
@@ -746,8 +748,8 @@ The other deleted tests were renamed, became scripts, or went with their mechani
 |---|---|
 | The simulation rescues only lost keys that a converged cluster has held for 6 s, not each acknowledged one, and excuses a key that the lost branch has reshared since. `TestLastResortKeepsTheSharesOfLostRecords`, `TestRecoveryAbortsTheOpenSessionsOfTheBackup` and `TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants` wait for the shares or omit that check | **The product promises less after the last resort,** because pending and superseded shares are gone, and with them [an earlier fix](promise-check.md#what-the-runs-found). The manual's limit now also names a key that was just reshared |
 | After a recovery, the simulation's replicas may differ in released recovery data | Segments and archives do not hold it. The rule had ignored those tables, and now requires that replicas agree on each row that both have. 30 disaster seeds pass it |
-| No test requires that the last resort has the latest recorded backup, or that an authority change waits for the nodes' files | The product no longer checks either. The manual advises the first. The second matters only if the operators cannot write those files before a last resort |
-| No test has two certified branches, or runs `--source` after a fork, on real processes | The old tests forked the ledger with `--intact`. The simulation's forks stay within the fault model |
+| An authority change is acknowledged although no node could write it to its file | The witnesses hold it. That matters only if the operators cannot write those files before a last resort |
+| No test forks the ledger on real processes | `TestForkProcedureContinuesTheNamedSource` does so in virtual time |
 | `TestDecryptionOfALostReshareYieldsNoRecordedShare` no longer requires the lost share | A reset drops a share that is still being decrypted. Refusing the reset could keep an operator with a backlog halted for hours, for one share of 31. The manual now says to wait |
 | A list without a header whose title is shaped like its IDs still gives that title a key, and shifted rows still pass with `--ignore-columns` | Their expected failures were replaced by other inputs, which are refused. The first is now asserted as documented behavior. `--dry-run` no longer refuses a row `Total,12` under `public_key`; the real run does |
 | The simulation no longer selects a protocol version under faults, and `TestExitStatusMatchesTheLedger` no longer loses the response of that selection or of `approve-certificate` | A new cluster starts at version 6. The upgrade has only tests without random faults |
