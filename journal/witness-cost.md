@@ -28,3 +28,18 @@ c5569bf2 against 5025d888, which has witnessing and no pending shares, transcrip
 | | CPU per signature, ms | 42; 44; 42 | 52; 48; 51 | 1.20 |
 
 The prediction holds: 85 ms at a round trip of 80. Signatures pay without a gain, because they never had the deleted syncs.
+
+## Witnessing alone
+
+9913572e against 632bb937, which only switches the writer and its waits on. Both still have pending shares. `PEAK_DURATION` was 20, and steal time up to 8% for the first and 5% for the second.
+
+| workload | figure | off | on | ratio of medians |
+|---|---|---|---|---|
+| Honest | Thousand keys an hour | 482; 612; 587 | 541; 651; 588 | 1.00 |
+| | CPU per key, ms | 166; 141; 143 | 154; 133; 144 | 1.01 |
+| `flood` of 10 per committee | Thousand keys an hour | 166; 182; 170 | 163; 185; 185 | 1.09 |
+| Honest, 15 keys at 4,000 an hour | p50, ms | 59; 56; 59 | 65; 62; 57 | 1.06 |
+| Signatures | Per second | 466; 575; 559 | 467; 435; 517 | 0.84 |
+| | CPU per signature, ms | 49; 42; 42 | 51; 53; 48 | 1.21 |
+
+For keys at saturation, the cost is below the variation between runs: a segment every 25 ms serves several keys. An idle key in one region takes about 3 ms more. So the gain of the whole change comes from the deletions, which were not measured one by one. Why a signature costs 9 ms more was not profiled.
