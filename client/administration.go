@@ -20,8 +20,8 @@ func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, 
 	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
 }
 
-// SubmitAdminActionWithOverride is like SubmitAdminAction, but selects the latest protocol version as soon as a quorum
-// of the witnesses is connected, without waiting for an archive, a coordinator or more operators.
+// SubmitAdminActionWithOverride is like SubmitAdminAction, but selects the latest protocol version as soon as an
+// archive holds the ledger and a quorum of the witnesses is connected. It waits for no other node.
 func (c *Client) SubmitAdminActionWithOverride(ctx context.Context, action []byte) (uint64, error) {
 	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action, Force: true})
 }

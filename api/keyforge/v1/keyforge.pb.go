@@ -2111,8 +2111,8 @@ type SubmitAdminActionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Canonical encoding of the action and its signatures.
 	Action []byte `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
-	// Selects the latest protocol version as soon as a quorum of the witnesses is connected, without waiting for an
-	// archive, a coordinator or more operators.
+	// Selects the latest protocol version as soon as an archive holds the ledger and a quorum of the witnesses is
+	// connected, without waiting for a coordinator or more operators.
 	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -66,8 +66,8 @@ func (n *Node) checkUpgrade(body record.Body) error {
 }
 
 // CheckSelectionConditions refuses the selection of protocol.LatestVersion until the cluster can continue under it, and
-// an archive holds the entries that precede it. If isForced, it requires only the witnesses without which the selection
-// could be neither certified nor rolled back.
+// an archive holds the entries that precede it. isForced skips only conditions whose failure stalls the cluster until
+// more nodes connect. It never skips the archive, because no witness stores those entries.
 func (n *Node) CheckSelectionConditions(isForced bool) error {
 	if !n.IsLeading() {
 		return refusal.ErrNotLeader
@@ -75,6 +75,10 @@ func (n *Node) CheckSelectionConditions(isForced bool) error {
 		return nil
 	}
 	unmet := n.checkWitnessConnections(isForced)
+	if archiveSize, size := n.GetStatus().ArchiveSize, n.GetView().Size; archiveSize < size {
+		unmet = append(unmet, fmt.Sprintf("an archive has reported %d of the %d ledger entries, so start `keyforge "+
+			"referee backup --output DIRECTORY --follow`", archiveSize, size))
+	}
 	if !isForced {
 		unmet = append(unmet, n.checkOptionalConditions()...)
 	}
@@ -86,7 +90,8 @@ func (n *Node) CheckSelectionConditions(isForced bool) error {
 }
 
 // checkWitnessConnections returns the unmet condition on the first witness set, if any. Unless isForced, the connected
-// witnesses must suffice even if the tolerated number of them is faulty.
+// witnesses must suffice even if the tolerated number of them is faulty. A small set has no witness beyond that number,
+// so minUpgradedPercent of it suffice as well.
 func (n *Node) checkWitnessConnections(isForced bool) (unmet []string) {
 	view, genesis := n.GetView(), n.config.Genesis
 	members := view.GetWitnessSet().Members
@@ -100,24 +105,20 @@ func (n *Node) checkWitnessConnections(isForced bool) (unmet []string) {
 		}
 	}
 	quorum := segment.NewQuorum(len(members), int(genesis.CommitteeSize-genesis.Threshold))
-	requiredCount := quorum.AcknowledgementCount
-	if !isForced {
-		requiredCount += quorum.FaultCount
+	defaultCount := min(quorum.AcknowledgementCount+quorum.FaultCount, (minUpgradedPercent*len(members)+99)/100)
+	requiredCount := defaultCount
+	if isForced {
+		requiredCount = quorum.AcknowledgementCount
 	}
 	if connectedCount := len(members) - len(missing); connectedCount < requiredCount {
 		unmet = append(unmet, fmt.Sprintf("%d of %d witnesses are connected, expected %d, or %d with --force, missing: %s",
-			connectedCount, len(members), quorum.AcknowledgementCount+quorum.FaultCount, quorum.AcknowledgementCount,
-			protocol.FormatNames(missing)))
+			connectedCount, len(members), defaultCount, quorum.AcknowledgementCount, protocol.FormatNames(missing)))
 	}
 	return unmet
 }
 
 // checkOptionalConditions returns the unmet conditions that the administrators can override.
 func (n *Node) checkOptionalConditions() (unmet []string) {
-	if archiveSize, size := n.GetStatus().ArchiveSize, n.GetView().Size; archiveSize < size {
-		unmet = append(unmet, fmt.Sprintf("an archive has reported %d of the %d ledger entries, so start `keyforge "+
-			"referee backup --output DIRECTORY --follow`", archiveSize, size))
-	}
 	if n.countConnectedCoordinators() == 0 {
 		unmet = append(unmet, "no coordinator is connected")
 	}

@@ -74,7 +74,7 @@ func TestSelectionAbortsAnOpenSessionAndItsVaultKeepsItsHash(t *testing.T) {
 }
 
 // With 7 witnesses and a threshold of 5 of 7, 5 witnesses acknowledge a segment and 2 may be faulty.
-func TestSelectionWaitsForItsConditionsAndForceOnlyForAQuorumOfWitnesses(t *testing.T) {
+func TestSelectionWaitsForItsConditionsAndForceForAnArchiveAndAQuorumOfWitnesses(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version5, CommitteeSize: 7,
 		Threshold: 5, StoppedOperatorCount: 3})
 	describeRefusal := func(isForced bool) string {
@@ -83,7 +83,11 @@ func TestSelectionWaitsForItsConditionsAndForceOnlyForAQuorumOfWitnesses(t *test
 	stopped := c.Genesis.Operators[4:]
 	requireText(t, describeRefusal(true), "4 of 7 witnesses are connected", stopped[0].Name)
 	c.StartOperator(stopped[0].Name)
+	requireText(t, describeRefusal(true), "an archive has reported 0 of the 1 ledger entries")
+	c.Leader.ReportArchive(c.Genesis.Administrators[0].Key, 1)
 	c.RequireSuccess(c.Leader.CheckSelectionConditions(true))
+	c.Loop.Advance(time.Minute) // The report expires.
+	requireText(t, describeRefusal(true), "an archive")
 
 	c.StartOperator(stopped[1].Name)
 	for _, party := range c.Genesis.Coordinators {
@@ -99,6 +103,16 @@ func TestSelectionWaitsForItsConditionsAndForceOnlyForAQuorumOfWitnesses(t *test
 	if err := c.Followers[0].CheckSelectionConditions(true); !errors.Is(err, refusal.ErrNotLeader) {
 		t.Errorf("a follower returned %v, expected ErrNotLeader", err)
 	}
+}
+
+func TestSelectionNeedsNoOverrideForOneAbsentWitnessOf31(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version5, CommitteeSize: 31,
+		Threshold: 21, StoppedOperatorCount: 2})
+	c.Leader.ReportArchive(c.Genesis.Administrators[0].Key, 1)
+	requireText(t, c.RequireRefusal(c.Leader.CheckSelectionConditions(false), refusal.InProgress).Message,
+		"29 of 31 witnesses are connected, expected 30, or 21 with --force")
+	c.StartOperator(c.Genesis.Operators[29].Name)
+	c.RequireSuccess(c.Leader.CheckSelectionConditions(false))
 }
 
 func TestStatusNamesTheNodesThatHaveNotProbedRecently(t *testing.T) {

@@ -57,8 +57,10 @@ func TestDataDirectoriesOfFormat1StayUsable(t *testing.T) {
 		protocoltest.Require(supervisor.Start(node))
 	}
 	// Sessions of the archived protocol version no longer run.
+	stopArchive := startFollowingArchive(ctx, t, filepath.Join(t.TempDir(), "archive"), l.GetProfilePath(), "--no-record")
 	protocoltest.Require(runProgram(ctx, programs.Keyforge, "admin", "set-protocol-version",
 		strconv.Itoa(int(protocol.LatestVersion)), "--force", "--profile", l.GetProfilePath()))
+	stopArchive()
 	for _, key := range keys {
 		l.requireUsableKey(key, 4)
 		protocoltest.Require(l.Administrator.ReshareKey(ctx, key.VaultID))

@@ -188,6 +188,6 @@ const overrideFlag = "force"
 
 func addOverrideFlag(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().Bool(overrideFlag, false,
-		"select the protocol version once a quorum of the witnesses is connected, whatever else is missing")
+		"select the protocol version with only a following archive and a quorum of the witnesses")
 	return cmd
 }
