@@ -54,6 +54,8 @@ type Options struct {
 	IsSaturatedByOwnWork func() bool
 	// IsReceiving, if set, reports whether a message from a peer has partly arrived.
 	IsReceiving func(peer signature.PublicKey) bool
+	// RunsPreviousRelease, if set, reports whether a dialed peer has no link because it runs an earlier release.
+	RunsPreviousRelease func(peer signature.PublicKey) bool
 	// GetRoundTrip, if set, returns the round trip of the link to an operator.
 	GetRoundTrip func(operator signature.PublicKey) time.Duration
 	// GetQueueSize, if set, returns the unsent bytes on the link to an operator.

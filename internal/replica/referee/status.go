@@ -15,7 +15,7 @@ import (
 
 // CheckReadiness returns the reason why the replica cannot serve, or nil.
 func (n *Node) CheckReadiness() error {
-	if waitingFor := n.replica.GetStatus().WaitingFor; waitingFor != "" {
+	if waitingFor, _ := n.describeWait(); waitingFor != "" {
 		return errors.New(waitingFor)
 	}
 	if n.restoration.isPending {
@@ -27,6 +27,17 @@ func (n *Node) CheckReadiness() error {
 	return nil
 }
 
+// describeWait returns an empty waitingFor if replication lets the replica serve.
+func (n *Node) describeWait() (waitingFor, remedy string) {
+	local := n.replica.GetStatus()
+	// Replication takes those replicas for stopped ones, and would suggest empty disks although they may be serving.
+	if names := n.listPreviousReleaseReplicas(); local.WaitingFor != "" && !local.HasWithdrawn && len(names) > 0 &&
+		n.isUpgradePending() {
+		return "waiting for the upgrade of " + protocol.FormatNames(names), previousReleaseRemedy
+	}
+	return local.WaitingFor, "start or reconnect the replicas; if one is permanently lost, start it with an empty disk"
+}
+
 // GetStatus returns what only this replica's memory knows.
 func (n *Node) GetStatus() *status.Replica {
 	replica := &status.Replica{Name: n.config.Genesis.Referees[n.config.ReplicaIndex].Name, Term: n.leadership.Term,
@@ -34,7 +45,10 @@ func (n *Node) GetStatus() *status.Replica {
 	addDisconnected := func(parties []protocol.Party, remedy string) {
 		for _, party := range parties {
 			replica.IsConnected[party.Key] = n.connected[party.Key] || party.Key == n.GetIdentityKey()
-			if !replica.IsConnected[party.Key] {
+			if n.runsPreviousRelease(party.Key) {
+				replica.AddNodeProblem(party.Name, status.Degraded, previousReleaseRemedy, "%s runs an earlier release",
+					party.Name)
+			} else if !replica.IsConnected[party.Key] {
 				replica.AddNodeProblem(party.Name, status.Degraded, "start it or check the network; "+remedy,
 					"%s is unreachable", party.Name)
 			}
@@ -42,9 +56,8 @@ func (n *Node) GetStatus() *status.Replica {
 	}
 	if local := n.replica.GetStatus(); local.HasWithdrawn {
 		replica.AddNodeProblem(replica.Name, status.Blocking, certification.ForkRemedy, "%s", local.WaitingFor)
-	} else if waitingFor := local.WaitingFor; waitingFor != "" {
-		replica.AddProblem(status.Blocking,
-			"start or reconnect the replicas; if one is permanently lost, start it with an empty disk", "%s", waitingFor)
+	} else if waitingFor, remedy := n.describeWait(); waitingFor != "" {
+		replica.AddProblem(status.Blocking, remedy, "%s", waitingFor)
 	}
 	if n.term != nil && n.countConnectedCoordinators() == 0 {
 		replica.AddProblem(status.Degraded, "start a coordinator or check the network",

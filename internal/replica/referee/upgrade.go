@@ -23,6 +23,8 @@ const (
 	minUpgradedPercent = 95
 	// probeLifetime is the time for which a probe shows that its node has installed this release.
 	probeLifetime = 15 * time.Second
+
+	previousReleaseRemedy = "follow docs/upgrading.md, and keep every data directory"
 )
 
 var errUpgradePending = refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
@@ -51,6 +53,19 @@ func (n *Node) hasInstalledRelease(key signature.PublicKey) bool {
 	return n.connected[key] || hasProbed && n.options.Loop.Now()-probeTime < probeLifetime
 }
 
+func (n *Node) runsPreviousRelease(key signature.PublicKey) bool {
+	return n.options.RunsPreviousRelease != nil && n.options.RunsPreviousRelease(key)
+}
+
+func (n *Node) listPreviousReleaseReplicas() (names []string) {
+	for _, party := range n.config.Genesis.Referees {
+		if n.runsPreviousRelease(party.Key) {
+			names = append(names, party.Name)
+		}
+	}
+	return names
+}
+
 // checkUpgrade refuses every record that must not precede the selection. A recovery needs its own records first.
 func (n *Node) checkUpgrade(body record.Body) error {
 	if !n.isUpgradePending() || n.restoration.isPending {
@@ -75,9 +90,10 @@ func (n *Node) CheckSelectionConditions(isForced bool) error {
 		return nil
 	}
 	unmet := n.checkWitnessConnections(isForced)
-	if archiveSize, size := n.GetStatus().ArchiveSize, n.GetView().Size; archiveSize < size {
-		unmet = append(unmet, fmt.Sprintf("an archive has reported %d of the %d ledger entries, so start `keyforge "+
-			"referee backup --output DIRECTORY --follow`", archiveSize, size))
+	if local, size := n.GetStatus(), n.GetView().Size; local.ArchiveSize < size {
+		unmet = append(unmet, fmt.Sprintf("an archive has reported %d of the %d ledger entries to the leader, so run "+
+			"`keyforge referee backup --output DIRECTORY --follow` with a profile that has the endpoint of %s",
+			local.ArchiveSize, size, local.Name))
 	}
 	if !isForced {
 		unmet = append(unmet, n.checkOptionalConditions()...)

@@ -83,7 +83,8 @@ func TestSelectionWaitsForItsConditionsAndForceForAnArchiveAndAQuorumOfWitnesses
 	stopped := c.Genesis.Operators[4:]
 	requireText(t, describeRefusal(true), "4 of 7 witnesses are connected", stopped[0].Name)
 	c.StartOperator(stopped[0].Name)
-	requireText(t, describeRefusal(true), "an archive has reported 0 of the 1 ledger entries")
+	requireText(t, describeRefusal(true), "an archive has reported 0 of the 1 ledger entries",
+		"the endpoint of "+c.Leader.GetStatus().Name)
 	c.Leader.ReportArchive(c.Genesis.Administrators[0].Key, 1)
 	c.RequireSuccess(c.Leader.CheckSelectionConditions(true))
 	c.Loop.Advance(time.Minute) // The report expires.

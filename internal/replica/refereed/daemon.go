@@ -96,6 +96,9 @@ func RunWithMiddleware(
 		AuthorityStore: process.AuthorityStore,
 		GetRoundTrip:   process.Endpoint.GetRoundTrip,
 		GetQueueSize:   process.Endpoint.GetQueueSize,
+		RunsPreviousRelease: func(peer signature.PublicKey) bool {
+			return errors.Is(process.CheckLink(peer), transport.ErrPreviousRelease)
+		},
 		OnPendingRecovery: func(authorization *record.SignedAction) {
 			select {
 			case <-pendingRecoveries: // It is superseded. The loop is the only sender, and so never blocks.

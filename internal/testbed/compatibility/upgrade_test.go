@@ -45,6 +45,9 @@ func TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest(t *testing.T) {
 	f.waitForReplicaStatus(follower, "8 of 9 operators and coordinators have installed it; missing: "+nodes[0]+"\n")
 	f.startReadyNodes(currentBuild, nodes[0])
 	f.waitForReplicaStatus(follower, "9 of 9 operators and coordinators have installed it\n")
+	f.waitForReplicaStatus(follower, leader+" runs an earlier release\n")
+	servingReplicas := slices.DeleteFunc(slices.Clone(referees), func(name string) bool { return name == follower })
+	f.waitForReplicaStatus(follower, "waiting for the upgrade of "+strings.Join(servingReplicas, ", ")+"\n")
 	load.waitForAnySession()
 
 	load.step.Store("rollback")

@@ -23,6 +23,19 @@ import (
 // replicas can make it run the previous program again.
 var selectionSuffix = fmt.Sprint(".version-", protocol.LatestVersion)
 
+// supervisorVariable is in the environment of a previous program, with the protocol version of its supervisor. It lacks
+// the prefix KEYFORGE_, because earlier releases refuse such a variable.
+const supervisorVariable = "SUPERVISING_KEYFORGE_PROTOCOL_VERSION"
+
+// checkSupervisorVersion fails if this release has been started as its own previous program.
+func checkSupervisorVersion() error {
+	if os.Getenv(supervisorVariable) != fmt.Sprint(protocol.LatestVersion) {
+		return nil
+	}
+	return fmt.Errorf("previous_program names a program of protocol version %d, expected the earlier release that the "+
+		"replicas run", protocol.LatestVersion)
+}
+
 func storeSelection(node *config.Node) error {
 	return fileio.ReplaceFile(getNodeFilePath(node, selectionSuffix), nil, 0o644)
 }
@@ -83,7 +96,8 @@ func (p *previousProgram) runProgram(ctx context.Context) error {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(p.configuration), p.logOutput, p.logOutput
 	isSetting := func(variable string) bool { return strings.HasPrefix(variable, "KEYFORGE_") }
-	command.Env = slices.DeleteFunc(os.Environ(), isSetting)
+	command.Env = append(slices.DeleteFunc(os.Environ(), isSetting),
+		fmt.Sprint(supervisorVariable, "=", protocol.LatestVersion))
 	process, err := cluster.StartProcess(node, command)
 	if err != nil {
 		return fmt.Errorf("previous_program: %w", err)

@@ -19,6 +19,8 @@ type probeCounts struct {
 	previousCount, currentCount int
 	// selectedCount counts those of currentCount whose ledger is at protocol.LatestVersion.
 	selectedCount int
+	// failedAddresses are those of the other replicas.
+	failedAddresses []string
 }
 
 // refereeProber probes the replicas at their configured addresses, with the node's key.
@@ -70,6 +72,8 @@ func (p *refereeProber) probeReplicas(ctx context.Context) (counts probeCounts) 
 				counts.previousCount++
 			} else if err == nil {
 				counts.currentCount++
+			} else {
+				counts.failedAddresses = append(counts.failedAddresses, referee.Address)
 			}
 			if version >= protocol.LatestVersion {
 				counts.selectedCount++

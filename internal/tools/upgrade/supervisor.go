@@ -21,12 +21,17 @@ const (
 	probeInterval = 2 * time.Second
 	// replicaQuorum replicas decide, so no two of them can switch a node.
 	replicaQuorum = protocol.RefereeCount/2 + 1
+	// maxUndecidedProbeCount consecutive probes without a quorum cause a warning.
+	maxUndecidedProbeCount = 5
 )
 
 // RunNode calls runCurrent, which serves until its context ends, while the node must run this release, and otherwise
 // runs the previous program. It returns once ctx has ended or either has exited by itself.
 // settings points to the node's loaded configuration.
 func RunNode(ctx context.Context, settings any, logOutput io.Writer, runCurrent func(context.Context) error) error {
+	if err := checkSupervisorVersion(); err != nil {
+		return err
+	}
 	previous, err := newPreviousProgram(settings, logOutput)
 	if err != nil {
 		return err
@@ -53,6 +58,19 @@ type supervisor struct {
 	probeReplicas           func(context.Context) probeCounts
 	runCurrent, runPrevious func(context.Context) error
 	storeSelection          func() error
+	// undecidedProbeCount counts the consecutive probes in which neither release had replicaQuorum replicas.
+	undecidedProbeCount int
+}
+
+// warnIfUndecided logs once per series of undecided probes, after more of them than a restart of the replicas causes.
+func (s *supervisor) warnIfUndecided(counts probeCounts) {
+	if max(counts.previousCount, counts.currentCount) >= replicaQuorum {
+		s.undecidedProbeCount = 0
+	} else if s.undecidedProbeCount++; s.undecidedProbeCount == maxUndecidedProbeCount {
+		s.logger.Warn("fewer than three replicas respond with one release, so this node cannot select its program; "+
+			"if replicas have moved, correct their addresses in the configuration and restart",
+			"failed_addresses", counts.failedAddresses)
+	}
 }
 
 // superviseNode starts with this release unless a quorum speaks the previous one, because the node may have stored data
@@ -87,7 +105,9 @@ func (s *supervisor) superviseNode(ctx context.Context) error {
 // waitForSwitch returns the probe in which a quorum speaks the other program. mustSwitch is false if ctx ends first.
 func (s *supervisor) waitForSwitch(ctx context.Context, isPrevious bool) (counts probeCounts, mustSwitch bool) {
 	for eventloop.SleepUnlessDone(ctx, probeInterval/2+rand.N(probeInterval)) {
-		switch counts = s.probeReplicas(ctx); {
+		counts = s.probeReplicas(ctx)
+		s.warnIfUndecided(counts)
+		switch {
 		case ctx.Err() != nil:
 		case isPrevious && counts.currentCount >= replicaQuorum, !isPrevious && counts.previousCount >= replicaQuorum:
 			return counts, true

@@ -87,6 +87,39 @@ func TestSupervisorReturnsTheErrorOfAProgramThatExits(t *testing.T) {
 	}
 }
 
+func TestSupervisorWarnsOnceOfAddressesThatPreventAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*probeInterval)
+		defer cancel()
+		var output strings.Builder
+		s := &supervisor{logger: slog.New(slog.NewTextHandler(&output, nil)),
+			probeReplicas: func(context.Context) probeCounts {
+				return probeCounts{previousCount: 2, failedAddresses: []string{"a:1", "b:1", "c:1"}}
+			}}
+		_, mustSwitch := s.waitForSwitch(ctx, false)
+		if mustSwitch || strings.Count(output.String(), `failed_addresses="[a:1 b:1 c:1]"`) != 1 {
+			t.Errorf("mustSwitch is %t and the log is %q, expected false and one warning", mustSwitch, &output)
+		}
+	})
+}
+
+func TestThisReleaseRefusesToRunAsThePreviousProgram(t *testing.T) {
+	settings, output := newOperatorSettings(t, "printenv "+supervisorVariable), new(strings.Builder)
+	previous, err := newPreviousProgram(settings, output)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := previous.runProgram(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv(supervisorVariable, strings.TrimSpace(output.String()))
+	settings.PreviousProgram = "" // As in the configuration that the child process receives.
+	err = RunNode(t.Context(), settings, io.Discard, func(context.Context) error { return nil })
+	if !strings.Contains(fmt.Sprint(err), "expected the earlier release") {
+		t.Errorf("the error is %v, expected a refusal of previous_program", err)
+	}
+}
+
 func newOperatorSettings(t *testing.T, script string) *config.Operator {
 	directory := t.TempDir()
 	settings := &config.Operator{Node: config.Node{Name: "operator-1", KeyFile: filepath.Join(directory, "key.json")},
