@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
@@ -103,6 +104,23 @@ func TestSelectionWaitsForItsConditionsAndForceForAnArchiveAndAQuorumOfWitnesses
 	c.RequireSuccess(c.Leader.CheckSelectionConditions(false))
 	if err := c.Followers[0].CheckSelectionConditions(true); !errors.Is(err, refusal.ErrNotLeader) {
 		t.Errorf("a follower returned %v, expected ErrNotLeader", err)
+	}
+}
+
+func TestSelectionIsBoundOnlyInAFormThatThePreviousReleaseDecodes(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version5})
+	view := c.Leader.GetView()
+	checkSelection := func(signed *record.SignedAction) error {
+		signed.Action, signed.Expiry = selection, record.NewTimestamp(c.ReadWallClock().Add(time.Hour))
+		signed.Approvals = ledgertest.SignAsQuorum(c.Genesis, signed.ComputeDigest(c.Genesis.ClusterID))
+		return view.CheckCommand(state.NewCommand(c.ReadWallClock(), signed))
+	}
+	requireText(t, fmt.Sprint(checkSelection(&record.SignedAction{Binding: new(record.AuthorityBinding)})), "kind 63")
+	signed := &record.SignedAction{Action: selection}
+	signed.BindToAuthority(view.GetAuthority())
+	c.RequireSuccess(checkSelection(signed))
+	if !signed.IsBoundToAdministrators(view.GetAuthority()) {
+		t.Errorf("the selection with nonce %x is not bound", signed.Nonce)
 	}
 }
 

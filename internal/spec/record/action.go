@@ -26,7 +26,7 @@ type SignedAction struct {
 	// Expiry is the latest record time at which the action applies.
 	Expiry Timestamp
 	Action Action
-	// Binding is nil unless BindToAuthority was called.
+	// Binding is nil unless BindToAuthority was called for an action other than SetProtocolVersion.
 	Binding *AuthorityBinding
 	// Approvals are signatures of ComputeDigest, in ascending signer order.
 	Approvals []protocol.Approval

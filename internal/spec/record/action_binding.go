@@ -8,6 +8,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
+// nonceBindingPrefix starts a nonce that holds the binding, as in protocol version 5.
+const nonceBindingPrefix = "bound"
+
 // AuthorityBinding names the authority under which administrators have signed an action.
 type AuthorityBinding struct {
 	Number uint32
@@ -47,9 +50,15 @@ func (s *SignedAction) transcodeAction(c *wire.Codec) {
 }
 
 // BindToAuthority makes every change of the administrators that authority lacks void the action. Call it before the
-// first signature.
+// first signature, and after setting Action and Nonce.
 func (s *SignedAction) BindToAuthority(authority *protocol.Authority) {
-	s.Binding = &AuthorityBinding{authority.Number, computeAdministratorTag(authority)}
+	tag := computeAdministratorTag(authority)
+	if _, isSelection := s.Action.(*SetProtocolVersion); !isSelection {
+		s.Binding = &AuthorityBinding{authority.Number, tag}
+		return
+	}
+	// The previous release halts at a selection in its Raft log only if it can decode it. It would skip a boundAction.
+	copy(s.Nonce[:], append(binary.BigEndian.AppendUint32([]byte(nonceBindingPrefix), authority.Number), tag[:]...))
 }
 
 // IsBoundToAdministrators reports whether authority and the argument of BindToAuthority have the same latest change
@@ -75,9 +84,9 @@ func (s *SignedAction) GetAuthorityNumber() (number uint32, isBound bool) {
 	return 0, false
 }
 
-// findBinding also decodes the stored actions of protocol version 5, whose nonce holds the binding after "bound".
+// findBinding also decodes selections and the stored actions of protocol version 5, whose nonce holds the binding.
 func (s *SignedAction) findBinding() *AuthorityBinding {
-	if encoded, hasPrefix := bytes.CutPrefix(s.Nonce[:], []byte("bound")); hasPrefix && s.Binding == nil {
+	if encoded, hasPrefix := bytes.CutPrefix(s.Nonce[:], []byte(nonceBindingPrefix)); hasPrefix && s.Binding == nil {
 		return &AuthorityBinding{binary.BigEndian.Uint32(encoded), [3]byte(encoded[4:])}
 	}
 	return s.Binding

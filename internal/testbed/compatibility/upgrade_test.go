@@ -36,6 +36,8 @@ func TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest(t *testing.T) {
 	}
 	load.waitForAnySession()
 	f.requireOutput("admin", "set-protocol-version", fmt.Sprint(latestVersion), "--output", selectionName)
+	// A replica of the previous release skips a command in its Raft log that it cannot decode, instead of halting.
+	f.requireRefusal("protocol version 6 is not supported by", "admin", "submit", selectionName)
 
 	load.step.Store("upgrade of one follower")
 	leader := f.getClusterStatus().Leader

@@ -24,6 +24,11 @@ func checkSubmittedAction(view *View, signed *record.SignedAction) (err error) {
 		err = checkSubmittedTenant(view, action.Party)
 	case *record.ExemptBranchKeys:
 		err = checkExemptionCoverage(view, action)
+	case *record.SetProtocolVersion:
+		if signed.Binding != nil {
+			err = newRejection(ErrInvalid, "the selection has the action kind 63, at which the previous release would not "+
+				"halt; write a new proposal with `keyforge admin set-protocol-version`")
+		}
 	}
 	return cmp.Or(checkActionBinding(view, signed), err)
 }
