@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // runSupervisor answers the probes with counts, in order, and returns the starts, stops and stored selections.
@@ -100,6 +101,17 @@ func TestSupervisorWarnsOnceOfAddressesThatPreventAQuorum(t *testing.T) {
 		if mustSwitch || strings.Count(output.String(), `failed_addresses="[a:1 b:1 c:1]"`) != 1 {
 			t.Errorf("mustSwitch is %t and the log is %q, expected false and one warning", mustSwitch, &output)
 		}
+	})
+}
+
+func TestKnownIssueThreeOutdatedAddressesPreventThePreviousProgram(t *testing.T) {
+	counts := probeCounts{previousCount: 2, failedAddresses: []string{"a:1", "b:1", "c:1"}}
+	events := runSupervisor(t, slices.Repeat([]probeCounts{counts}, 100)...)
+	knownissue.Bug{Name: "supervised-node-is-silently-offline"}.ExpectFailure(t, func() error {
+		if !slices.Contains(events, "start previous") {
+			return fmt.Errorf("the events are %q, expected a start of the previous program", events)
+		}
+		return nil
 	})
 }
 
