@@ -4,6 +4,68 @@ The testbed shares its authors and its assumptions with the product. So in each 
 write the code lists what the requirements and the manual promise, and writes its own recorder and checker. This is
 testing, not a proof or an external audit.
 
+## Protocol version 6
+
+A model that wrote none of the product ported the Python recorder and checker of version 5, which are outside the repository. The same model reviewed the tests, and made [one fix](bugs/reset-keeps-lost-sharing.md). Nobody has reviewed the port.
+
+**In 39 recoveries without loss, nothing acknowledged was lost or contradicted. The runs found [one bug of availability](bugs/uncertified-change-splits-client.md), which is open, and showed two ways in which the last resort promises less than version 5's recovery.**
+
+### Method
+
+Five replicas, two coordinators and 48 operators run as processes in a network namespace. Four tenants create, read, reshare, sign, close, export and replace keys, while nodes are killed, paused, partitioned and given old or empty disks. Six operators cheat, and administrators change tenants, operators, themselves and keys. The checker's only input is the record of every call and the exported ledgers. It requires one ledger index that explains each response, and a cause for each refusal.
+
+### What the port changed
+
+| part | change |
+|---|---|
+| Formats | Skip the binding (action kind 63: number, 3 bytes, kind). Decode action 27 (term, size, root, nonces, loss flag) as the recovery, action 28 and record 62 as resumptions, and record 53 like 46. Action 23 and record 60 are gone |
+| Segments | **A recovery without loss starts no new segment of the history.** So every rule holds across it against one final ledger, and the whole earlier comparison of lost records does not apply. The replicas no longer run once more to export the lost ledger, which would certify more of it. One export just before the disaster must be a prefix |
+| Timelines | Each recovery sets every vault's closing sequence to 2^20 times its term, also of later vaults, and a read must show exactly that. Only a last resort adds an audit event, repeats cursors or suspends. A reopening may have the sequence of the running closing. The exception for a reinstated closing step is deleted |
+| New rules | No call succeeds between the disaster and `referee recover`. Every index shown before lies below the recovery's size. No session is issued across a recovery. While the replicas reach no operator, no call shows a later record. An action that is "already in effect" has a record. A suspended tenant has no request, closing or redraw. A resumption follows a recorded backup, and has the recovery key of the time of the loss. After a last resort, authority changes stay, and no replaced spending key signs |
+| Faults | An operator's old or empty disk includes its witness store, and a duplicate process has its own. At most ten operators of a run suffer any of those |
+| Without loss | `referee fence --authority` with the longest operator's file; `restore --fence` on two or three replicas, in sequence or at once; `recover`. Clients, operators and the archive get no command. Replicas that do not survive also lose their `.authority` files |
+| Its disasters | A following, stale or stopped archive, or none; one or two surviving disks; a VRF replacement with two operators down; replicas isolated from the pool during three actions; a kill of the whole pool too; a second disaster within 2 s; and a killed restore on each replica while pool faults continue |
+| Last resort | From an archive that lacks 2 to 8 s and a change of administrators, without trying the witnesses. Then `operator reset`, a new archive, `resume-tenant`, and `key reconcile --recovery-key`. The lost keys are the observed ones beyond the archive. Before it, the replicas run once more, cut off from clients, to export their ledger |
+| Forbidden calls | `RecoverReplica` replaces `ListMissingKeys` |
+| Planted violations | Those for the listing and for reinstated records are replaced by ten for the new rules. On seed 1, all 77 have a target and are reported. Two first changed the wrong segment's ledger, and were corrected |
+
+### Every run
+
+The machine's load was between 30 and 490 on 32 cores. The seed does not fix the timing.
+
+| seed | commit | setting | without loss | last resorts | other faults | calls | keys | signatures | reports |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | a856cac9 | | 2 | 1 | 34 | 13,670 | 303 | 654 | B |
+| 2 | 8ba90222 | | 5 | 0 | 48 | 16,226 | 298 | 786 | |
+| 3 | 0be1e249 | Overlapping faults | 3 | 1 | 41 | 15,193 | 317 | 727 | B |
+| 8 | c6c0a975 | Killed restores | 3 | 1 | 35 | 12,696 | 272 | 654 | |
+| 4 | 1aeb3d49 | 38 operators, `lost_after` 3 s | 5 | 0 | 47 | 14,636 | 311 | 816 | **A** |
+| 5 | 1aeb3d49 | 70 operators | 2 | 1 | 35 | 12,229 | 250 | 540 | C, D |
+| 4 | 6582a2bd | As before, and the failed change is repeated | 5 | 0 | 45 | 13,442 | 288 | 734 | |
+| 6 | f842aaba | Overlapping faults | 3 | 2 | 23 | 15,001 | 320 | 644 | C |
+| 7 | df285927 | | 7 | 0 | 54 | 23,877 | 484 | 1,176 | |
+| 9 | 333ee6da | 40 operators, overlapping faults | 2 | 1 | 31 | 17,137 | 227 | 374 | E |
+| 10 | 8024be88 | 1.5 times the load | 1 | 1 | 28 | 9,551 | 184 | 455 | |
+| 9 | 624e7889 | As before, shorter, with the refusal of E | 1 | 1 | 11 | 7,420 | 143 | 343 | F |
+
+The rule against a suspended tenant's redraws was added when the product began to reject them, before seed 9. It reports those of the earlier runs. Each last resort also lost the records beyond its archive, as documented. In seed 1 and the first run of seed 9, a dealer that cheated absent members qualified before its ejection, which is a documented limit.
+
+| | report | outcome |
+|---|---|---|
+| A | One tenant's profile refused 20 calls, and four checks of the final audit failed | [The open bug](bugs/uncertified-change-splits-client.md). The scenario had abandoned a failed change of administrators. It now repeats that, as the manual says, and an option keeps the old behavior |
+| B | Before `recover --accept-loss`, no holder exported a lost key without a pin (status 3). Afterwards they did | Version 5 allowed it through the listing. The manual now says that it needs the referee. The rule still reports it, with a label |
+| C | Three acknowledged keys from the last second before a last resort had 1, 8 and 14 shares, and are **lost for good** | Version 5 kept pending shares. It is a limit in the manual, and the rule reports it with a label. These runs skip `restore --fence`, which the manual says to try first |
+| D | A signature was invalid | The tool's error: it repeated a request by vault ID after the vault had a second key, under which the signature verifies. It now forgets the requests of lost keys |
+| E | After a last resort, a restore from the genesis refused, which ended the run | Correct: the witnesses led it into the abandoned branch. The tool now requires that refusal, and then restores from the new archive |
+| F | The watch of verdicts seemed out of order | The checker's error: the last resort had lost a verdict, and its operator was ejected again after another one. The watch had printed all three. The rule now ignores a lost verdict, and requires the later one. That history passes it |
+
+### Not checked
+
+- A lying replica or witness, returning lost machines, forks, and the upgrade. The simulation and the tests have those.
+- A real power loss: SIGKILL keeps unsynced writes. Full witness stores, full disks, and clock jumps.
+- A last resort that loses administrator actions other than authority changes, `--retire`, `--source`, and a quorum above one.
+- More than 70 operators, and runs of more than six minutes. The list of promises is that of version 4, with the changes above.
+
 ## Protocol version 4
 
 Two models checked this round, one after the other. The second made its own list of promises, reviewed and extended the
