@@ -694,7 +694,7 @@ Review, by reading, by a model that did not write the change. The old check was 
 
 ## Protocol version 6
 
-A model that wrote none of the changes compared c5569bf2 with the first complete witnessed ledger, 47793c96, and then read the later changes to tests up to 390bed23.
+A model that wrote none of the changes compared c5569bf2 with the first complete witnessed ledger, 47793c96, and then read the later changes to tests up to 14ee1a9c.
 
 Of the 2,134 test, fuzz and example functions, 410 names were gone, 201 of them with the package `inventory`. Each was classified by its name, and read if a remaining mechanism could be behind it. The old and new text of all 273 tests and fixtures that had lost a line was read, as were the whole differences of the simulation, the adversaries and `.ci/run`, and each shell test beside its script. No scenario file and no vector of versions 1 to 4 had changed.
 
@@ -739,6 +739,9 @@ The other deleted tests were renamed, became scripts, or went with their mechani
 | `TestResultThatFollowsAnEjectionNeedsNoSecondDispute`, `TestSlowSyncsDelayDisputedKeys` | Transcript receipts are gone. The first delays the result instead, and the second has both bounds at two syncs instead of four |
 | `TestMutatedMessagesStopNoNode` | False roots from three peers are beyond the fault model, and must stop a replica. All other mutants keep their senders |
 | The end-to-end tests that stop eleven or more holders | Twenty witnesses acknowledge nothing, so they enlarge the pool first and require confirmed actions, or assert the shortage. The test of ten members killed after the draw now also requires that no session aborts |
+| `TestAdaptedCommandsWorkDuringTheEnrollmentDelay` | `TestCommandsWorkWhileTheFirstRecoveryKeyIsPending` has each of its assertions, on the stored cluster of version 3 |
+| `TestFalseBackupBeyondTheCoverageLeavesOnlyTheExport`, `TestLastResortFromBeforeARotationKeepsKeysUsable`, `TestRowsOfEarlierReleasesStayUntilTheCertifiedSelection`, `TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants` | Their last changes follow the product. Each adds an assertion, and drops none |
+| The simulation's check of an abandoned epoch's erasure | It now also excuses an epoch that no branch has registered, and still requires a recorded backup with a later one |
 | 14 expected failures that became tests of limits or of version 4's replay | Each asserts what its expected failure observed. **That reclassifies them, and fixes none** |
 | The simulation | No rule is looser for a fault that it injected before, except the first two rows of the next table. A recovery without loss must now hold every output. Reads of a lost machine that has not restarted, a new fault, may be stale |
 
@@ -749,6 +752,7 @@ The other deleted tests were renamed, became scripts, or went with their mechani
 | The simulation rescues only lost keys that a converged cluster has held for 6 s, not each acknowledged one, and excuses a key that the lost branch has reshared since. `TestLastResortKeepsTheSharesOfLostRecords`, `TestRecoveryAbortsTheOpenSessionsOfTheBackup` and `TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants` wait for the shares or omit that check | **The product promises less after the last resort,** because pending and superseded shares are gone, and with them [an earlier fix](promise-check.md#what-the-runs-found). The manual's limit now also names a key that was just reshared |
 | After a recovery, the simulation's replicas may differ in released recovery data | Segments and archives do not hold it. The rule had ignored those tables, and now requires that replicas agree on each row that both have. 30 disaster seeds pass it |
 | An authority change is acknowledged although no node could write it to its file | The witnesses hold it. That matters only if the operators cannot write those files before a last resort |
+| The simulation gives no running cluster a replica's disk from before a recovery | Such a disk can hold abandoned entries, and the replica then asks for an empty directory. It signs no authority change while a restored ledger lacks one, either |
 | No test forks the ledger on real processes | `TestForkProcedureContinuesTheNamedSource` does so in virtual time |
 | `TestDecryptionOfALostReshareYieldsNoRecordedShare` no longer requires the lost share | A reset drops a share that is still being decrypted. Refusing the reset could keep an operator with a backlog halted for hours, for one share of 31. The manual now says to wait |
 | A list without a header whose title is shaped like its IDs still gives that title a key, and shifted rows still pass with `--ignore-columns` | Their expected failures were replaced by other inputs, which are refused. The first is now asserted as documented behavior. `--dry-run` no longer refuses a row `Total,12` under `public_key`; the real run does |

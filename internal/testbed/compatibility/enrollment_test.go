@@ -27,6 +27,16 @@ func (f *fixture) requireText(expectedText string, arguments ...string) {
 	}
 }
 
+// requireNote requires success, and expectedText on standard error.
+func (f *fixture) requireNote(expectedText string, arguments ...string) {
+	f.Helper()
+	notes, err := f.runProgram("sh",
+		append([]string{"-c", `exec "$0" "$@" 2>&1 >/dev/null`, f.clientBuild.getPath("keyforge")}, arguments...)...)
+	if err != nil || !strings.Contains(string(notes), expectedText) {
+		f.Fatalf("keyforge %v noted %q with error %v, expected %q", arguments, notes, err, expectedText)
+	}
+}
+
 func TestNewCertificateResumesSigningDuringTheEnrollmentDelay(t *testing.T) {
 	f := startWithLongDelays(t)
 	countEnrollments := func() int {
@@ -103,13 +113,16 @@ func TestTenantWithoutARecoveryKeyApprovesEachNewCertificate(t *testing.T) {
 	}
 	f.requireRefusal("certificate", listSigningArguments(second)...)
 	f.requireOutput(listSigningArguments(first)...)
-	f.requireOutput("admin", "add-tenant", "tenant-1", "clients/second.crt", "--rotate")
+	f.requireNote("spending-key approve-certificate", "admin", "add-tenant", "tenant-1", "clients/second.crt", "--rotate")
 	f.requireOutput(listSigningArguments(second)...)
 	f.requireOutput("admin", "revoke-tenant", "tenant-1", "--certificate", "clients/tenant-1.crt")
 
 	// A certificate without an approval suspends signing.
 	f.requireOutput("admin", "add-tenant", "tenant-1", "clients/third.crt", "--rotate")
 	f.requireRefusal("new certificate", listSigningArguments(second)...)
+	key := decodeJSON[client.Key](f, f.requireOutput("key", "get", "rotated", "--json", "--profile", second))
+	chain := map[string]string{"ed25519": "solana", "secp256k1": "bitcoin-taproot"}[key.Curve]
+	f.requireNote("is suspended", "key", "address", key.VaultID, "--chain", chain, "--profile", second)
 	f.requireOutput(listApprovalArguments("third", tenantSpendingKeyName, second)...)
 	f.requireOutput(listSigningArguments(third)...)
 }
