@@ -60,3 +60,4 @@ Three waits have no mutant. The API's gate is not simulated. The simulated tenan
 | Erasure of an abandoned epoch | Also covers one that no branch has registered | The proof is the same: a recorded backup registers a later epoch |
 | Export of lost keys | Only after the last resort, for keys without a change in the last 6 s | Members store no pending shares |
 | The list of lost keys | Deleted | So is the list |
+| Equal entries | During a fork, also exempts a replica that has [copied a forked entry](bugs/simulation-rejects-a-copied-fork.md) | The two victims pass those entries on |

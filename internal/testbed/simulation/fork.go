@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -24,15 +25,7 @@ func (s *simulation) runFork() {
 	s.result.Forks++
 	s.addSettledKeys(s.history.view)
 	s.advanceBy(propagationDelay)
-	group := s.findLyingGroup()
-	group.ForkSeconds = s.clock.Now().Seconds()
-	s.isRecovering = true
-	s.waitUntil("the replica forks", func() error {
-		if s.attackCounts[cheat.ForkAttack] == 0 {
-			return errors.New("it does not lead")
-		}
-		return nil
-	})
+	s.startFork()
 	if s.drawBool(0.7) { // The witnesses then receive the branches in different orders.
 		s.network.maxJitter = 20 * time.Millisecond
 	}
@@ -43,13 +36,50 @@ func (s *simulation) runFork() {
 		s.readLedger()
 		s.advanceBy(s.drawDuration(time.Second))
 	}
-	group.ForkSeconds, s.network.conditions = 0, conditions{}
+	s.findLyingGroup().ForkSeconds, s.network.conditions = 0, conditions{}
 	for _, n := range s.referees {
 		s.addOtherBranch(n)
 	}
 	s.recoverFromDisaster()
 	s.replaceKeyOf(s.findLyingReplica())
 	s.waitForConvergence()
+}
+
+// startFork returns once the lying replica leads, and has chosen its two victims.
+func (s *simulation) startFork() {
+	s.findLyingGroup().ForkSeconds = s.clock.Now().Seconds()
+	s.isRecovering = true
+	s.waitUntil("the replica forks", func() error {
+		if s.attackCounts[cheat.ForkAttack] == 0 {
+			return errors.New("it does not lead")
+		}
+		return nil
+	})
+}
+
+// hasCopiedForkedEntry reports whether the first entry of view from startIndex that differs from the history is the one
+// that the lying replica gave its two victims. Both forms have the same Raft term and index, so a replica that lags
+// copies either from a peer. Any other difference is a violation, as is every difference after a recovery.
+func (s *simulation) hasCopiedForkedEntry(view *ledger.View, startIndex uint64) bool {
+	if s.attackCounts[cheat.ForkAttack] == 0 || s.recoveryCount > 0 {
+		return false
+	}
+	for index := startIndex; index < min(view.Size, uint64(len(s.history.entries))); index++ {
+		if entry := protocoltest.Require(view.GetEntry(index)); !bytes.Equal(entry, s.history.entries[index]) {
+			return isForkedEntry(entry, s.history.entries[index])
+		}
+	}
+	return false
+}
+
+// isForkedEntry reports whether entry is original with the change of the fork attack, which adds 1 to the time.
+func isForkedEntry(entry, original []byte) bool {
+	var forked record.Record
+	if wire.Decode(original, &forked) != nil {
+		return false
+	}
+	forked.Time++
+	return bytes.Equal(entry, wire.Encode(&forked))
 }
 
 // forgeDisk gives a stopped replica a state that claims to be the latest, and in which each tenant's active spending

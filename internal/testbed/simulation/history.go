@@ -55,6 +55,11 @@ func (s *simulation) monitorReferee(n *node) {
 	if view.Size == p.checkedSize {
 		return
 	}
+	if s.hasCopiedForkedEntry(view, p.checkedSize) {
+		s.logger.Info("the replica has copied an entry of the fork's other branch", "node", n.name)
+		n.hasOtherLedger = true
+		return
+	}
 	newIndex := uint64(len(s.history.entries))
 	isLongest := view.Size > s.history.view.Size
 	err := s.history.compareEntries(view, p.checkedSize)
