@@ -58,8 +58,18 @@ func (s *simulation) repairLoss(lost *ledger.View) {
 			}
 		}
 	}
+	var retirements []*record.Retire
 	for index := s.countMatchingOutputs(lost, lost.Size); index < lost.Size; index++ {
-		s.repeatChange(protocoltest.Require(lost.GetRecord(index)).Body)
+		body := protocoltest.Require(lost.GetRecord(index)).Body
+		s.repeatChange(body)
+		if signed, isAction := body.(*record.SignedAction); isAction {
+			if retirement, isRetirement := signed.Action.(*record.Retire); isRetirement {
+				retirements = append(retirements, retirement)
+			}
+		}
+	}
+	for _, retirement := range retirements {
+		s.retryRetirement(retirement)
 	}
 	s.advanceBy(s.drawDuration(2 * time.Second))
 	s.backups.areStopped = false
@@ -111,6 +121,27 @@ func (s *simulation) repeatChange(body record.Body) {
 		})
 	}
 	s.runTask("the change is repeated", func(done func()) { s.commitRecord("repeat a change", submit, create, done) })
+}
+
+// retryRetirement submits retirement until its operator is no longer active. The ledger rejects it while the
+// replacement, whose admission was also repeated, has not registered an epoch.
+func (s *simulation) retryRetirement(retirement *record.Retire) {
+	isActive := func(view *ledger.View) bool {
+		operator := view.Registry.FindOperatorByName(retirement.Operator)
+		return operator != nil && operator.Status == state.StatusActive
+	}
+	if !isActive(s.history.view) {
+		return
+	}
+	nonce := s.random.Uint64()
+	s.runTask("the retirement is repeated", func(done func()) {
+		s.commitRecord("retry a retirement", (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
+			if !isActive(view) {
+				return nil
+			}
+			return signAction(view.GetAuthority(), nonce, retirement)
+		}, done)
+	})
 }
 
 func (s *simulation) resumeTenant(t *tenant, next func()) {

@@ -85,6 +85,33 @@ func TestLastResortRevivesNoExemptionOfAKeyThatHadMoved(t *testing.T) {
 	s.requirePromises(t)
 }
 
+// The replacements are paused while the administrators repeat the admissions and the retirements.
+func TestAdministratorsRetryARetirementUntilTheReplacementHasRegistered(t *testing.T) {
+	s := newLastResortSimulation(t)
+	var output strings.Builder
+	s.logger = s.newLogger(&output)
+	s.clock.Schedule(16*time.Second, func() {
+		for _, n := range s.operators[:len(s.genesis.Operators)-int(s.genesis.CommitteeSize)+1] {
+			s.replaceOperator(n)
+		}
+	})
+	var pauseReplacements func()
+	pauseReplacements = func() {
+		if !s.isRecovering || s.onLeadership == nil {
+			s.clock.Schedule(monitorInterval, pauseReplacements)
+			return
+		}
+		for _, n := range s.operators[len(s.genesis.Operators):] {
+			s.pauseProcess(n, 5*time.Second)
+		}
+	}
+	pauseReplacements()
+	s.requirePromises(t)
+	if !strings.Contains(output.String(), "admit a replacement first") {
+		t.Error("the ledger accepted every repeated retirement at once, expected a rejection")
+	}
+}
+
 func TestChecksDetectPlantedFaultsOfARecovery(t *testing.T) {
 	for expectedError, plantFault := range map[string]func(*simulation){
 		"signed for a revoked spending key": func(s *simulation) {
