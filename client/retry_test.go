@@ -37,10 +37,8 @@ type stubReplica struct {
 	leader          *atomic.Int32
 	refuse          atomic.Pointer[func() error]
 	connectionCount atomic.Int32
-	// pause blocks all writes to the replica's sockets while it is locked.
-	pause   sync.RWMutex
-	closing *closingStub
-	log     *ledger.CertifiedLog
+	closing         *closingStub
+	log             *ledger.CertifiedLog
 }
 
 func (r *stubReplica) GetStatus(
@@ -73,18 +71,7 @@ type stubListener struct {
 func (l stubListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	l.replica.connectionCount.Add(1)
-	return stubSocket{socket, l.replica}, err
-}
-
-type stubSocket struct {
-	net.Conn
-	replica *stubReplica
-}
-
-func (s stubSocket) Write(data []byte) (int, error) {
-	s.replica.pause.RLock()
-	defer s.replica.pause.RUnlock()
-	return s.Conn.Write(data)
+	return socket, err
 }
 
 // startStubReplicas serves five replicas whose identity keys are those of their names with keyPrefix.
@@ -159,16 +146,16 @@ func requireResponder(t *testing.T, client *Client, expected *stubReplica) {
 }
 
 func TestFailoverSkipsStoppedPausedAndIsolatedReplicas(t *testing.T) {
-	t.Parallel()
-	client, replicas := startStubReplicas(t, "")
-	requireResponder(t, client, replicas[0])
-	for _, paused := range replicas[:2] { // One has an open connection, the other does not.
-		paused.pause.Lock()
-		defer paused.pause.Unlock()
-	}
-	_ = replicas[2].server.Close()
-	replicas[3].setRefusal(func() error { return newWireRefusal(keyforgev1.Reason_REASON_NO_QUORUM, "no leader", 0) })
-	requireResponder(t, client, replicas[4])
+	runInVirtualTime(t, func(t *testing.T) {
+		client, replicas := startStubReplicas(t, "")
+		requireResponder(t, client, replicas[0])
+		for _, paused := range replicas[:2] { // One has an open connection, the other does not.
+			paused.host.SetConditions(nettest.Conditions{PauseEnd: time.Now().Add(time.Hour)})
+		}
+		_ = replicas[2].server.Close()
+		replicas[3].setRefusal(func() error { return newWireRefusal(keyforgev1.Reason_REASON_NO_QUORUM, "no leader", 0) })
+		requireResponder(t, client, replicas[4])
+	})
 }
 
 func TestSlowRequestOnLiveReplicaDoesNotFailOver(t *testing.T) {
