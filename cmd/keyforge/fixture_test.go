@@ -77,7 +77,7 @@ func (s *shell) requireNoError(err error) {
 	}
 }
 
-// newCommand returns a command that receives SIGTERM when the test ends.
+// newCommand returns a command whose process group receives SIGTERM when the test ends, or after testTimeout.
 func (s *shell) newCommand(script string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(s.Context(), testTimeout)
 	s.Cleanup(cancel)
@@ -85,7 +85,9 @@ func (s *shell) newCommand(script string) *exec.Cmd {
 	command.Dir, command.Stderr = s.directory, new(bytes.Buffer)
 	command.Env = append(os.Environ(), "PATH="+programDirectory+":"+os.Getenv("PATH"), "TMPDIR="+s.directory,
 		"XDG_STATE_HOME="+s.directory)
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	// Bash does not forward a signal to the script's commands, which would keep its pipes open.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
 	return command
 }
 

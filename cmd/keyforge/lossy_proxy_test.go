@@ -76,7 +76,9 @@ func (s *shell) startLossyProxy() *lossyProxy {
 			ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: testTimeout}
 		go func() { _ = server.Serve(listener) }()
 		s.Cleanup(func() { _ = server.Close() })
-		content, endpoints = strings.Replace(content, endpoints[0], listener.Addr().String(), 1), endpoints[1:]
+		// A slot's port has four digits, so it can be the prefix of a listener's.
+		content = regexp.MustCompile(regexp.QuoteMeta(endpoints[0])+`\b`).ReplaceAllString(content, listener.Addr().String())
+		endpoints = endpoints[1:]
 	}
 	s.requireNoError(os.WriteFile(profilePath, []byte(content), 0o600))
 	s.runScript("cp cluster/clients/admin.key cluster/clients/admin.crt cluster")
