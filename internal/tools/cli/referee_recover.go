@@ -267,8 +267,8 @@ func (c *clientInvocation) printNote(format string, arguments ...any) error {
 	return err
 }
 
-// waitForService returns the status of a leader that serves a ledger of at least restartTerm, or nil once ctx ends. It
-// returns errFencedTerm if that leader never will.
+// waitForService returns the status of a leader that serves, or nil once ctx ends. It returns errFencedTerm if a leader
+// with a ledger of at least restartTerm never will.
 func waitForService(
 	ctx context.Context, call *clientInvocation, restartTerm uint64,
 ) (*keyforgev1.GetStatusResponse, error) {
@@ -276,12 +276,10 @@ func waitForService(
 		attempt, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
 		status, err := call.client.GetStatus(attempt)
 		cancel()
-		if err == nil && status.GetRestartTerm() >= restartTerm {
-			if isFenced(status) {
-				return nil, errFencedTerm
-			} else if status.GetServing() {
-				return status, nil
-			}
+		if err == nil && status.GetRestartTerm() >= restartTerm && isFenced(status) {
+			return nil, errFencedTerm
+		} else if err == nil && status.GetServing() && !isFenced(status) {
+			return status, nil
 		}
 		if !eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
 			return nil, nil
@@ -310,6 +308,9 @@ func waitForRecovery(ctx context.Context, call *clientInvocation, action *record
 	case status == nil:
 		return command.WithExitStatus(command.ExitUnavailable, fmt.Errorf("the replicas have accepted the recovery, and do "+
 			"not serve yet after %v; `keyforge status` says what they wait for", call.timeout))
+	case status.GetRestartTerm() < action.RestartTerm: // A replica that serves ignores a recovery.
+		return command.WithExitStatus(command.ExitUnavailable, fmt.Errorf("the replicas serve term %d without this recovery "+
+			"of term %d, as after a concurrent one; repeat this command", status.GetRestartTerm(), action.RestartTerm))
 	case action.AcceptsLoss:
 		return call.printNote("The referee serves again, and every tenant is suspended. Repeat each administrator action " +
 			"that the ledger lacks, and record a backup.\nEach tenant then runs `keyforge key reconcile`.\n")

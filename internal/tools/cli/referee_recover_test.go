@@ -113,11 +113,24 @@ func TestRecoveryFailsIfTheReplicasRejoinWithoutIt(t *testing.T) {
 	if err := waitForRecovery(t.Context(), call, &record.RecoverLedger{RestartTerm: restartTerm}); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*recoveryPollInterval)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if err := waitForRecovery(ctx, call, &record.RecoverLedger{RestartTerm: restartTerm + 1}); err == nil ||
+		!strings.Contains(err.Error(), "serve term 1000 without this recovery of term 1001") || ctx.Err() != nil {
+		t.Errorf("the error is %v, expected at once that the replicas do not serve the later term", err)
+	}
+}
+
+func TestRecoveryFailsIfTheReplicasDoNotServeInTime(t *testing.T) {
+	call, replicas := startStubReplicas(t, 1000, false)
+	for _, replica := range replicas {
+		replica.status.Serving = false
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*recoveryPollInterval)
+	defer cancel()
+	if err := waitForRecovery(ctx, call, &record.RecoverLedger{RestartTerm: 1000}); err == nil ||
 		!strings.Contains(err.Error(), "do not serve yet") {
-		t.Errorf("the error is %v, expected that the replicas do not serve the later term", err)
+		t.Errorf("the error is %v, expected that the replicas do not serve", err)
 	}
 }
 
