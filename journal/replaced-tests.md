@@ -759,3 +759,13 @@ The other deleted tests were renamed, became scripts, or went with their mechani
 | The simulation no longer selects a protocol version under faults, and `TestExitStatusMatchesTheLedger` no longer loses the response of that selection or of `approve-certificate` | A new cluster starts at version 6. The upgrade has only tests without random faults |
 | The seeds of `known_seeds_test.go` | The port changed the random draws, so they are ordinary seeds now. `TestEarlierFalseSignatureDoesNotPreventAFork` has also lost its check, since no operator can detect a fork that is never certified |
 | The hang timeout of an end-to-end test is 5 min 20 s on many cores, and was 2 min | A cluster's slot has three cores. No latency limit depends on it |
+
+### Three later changes
+
+Reviewed by a model that did not write them, by reading.
+
+| test | finding |
+|---|---|
+| `TestSelectionWaitsForItsConditionsAndForceForAnArchiveAndAQuorumOfWitnesses` | Stricter. It keeps each earlier assertion, and adds two refusals of a forced selection: without an archive, and after its report has expired |
+| `TestDataDirectoriesOfFormat1StayUsable` | It runs an archive and forces the selection, and drops no assertion. The tests of `compatibility` select without `--force`, except for the cluster of version 2 |
+| `TestProfileWithoutACheckpointFileHasTheLatestChainInEveryDirectory` | It drops the check that no file appears beside the profile, because an enrollment now [writes one](bugs/ephemeral-home-loses-chain.md). `TestEnrollmentReachesAProfileWithAnotherHomeDirectory` keeps that check for opening a profile before an enrollment |

@@ -102,6 +102,7 @@ type epochManager struct {
 	timer            eventloop.Timer
 	// hasNewSecret is set if this process has created a secret since the registered epoch last changed.
 	hasNewSecret bool
+	guard        poolRotationGuard
 }
 
 func (m *epochManager) handleRegistration(registration message.Registration) {
@@ -165,6 +166,9 @@ func (m *epochManager) reconcileEpochs() {
 	eventloop.StopTimer(m.timer)
 	isActive := m.registration.Membership == message.MembershipActive
 	unregistered := m.set.findUnregistered(m.registration.Epoch)
+	if unregistered != nil {
+		m.trackUnregistered(unregistered.getNumber())
+	}
 	isMissing := m.registration.Epoch == 0 || !m.hasRegisteredEpoch()
 	mayCreate := isActive && unregistered == nil
 	mustReplace := mayCreate && isMissing && m.node.loop.Now() >= m.nextReplacement
@@ -172,11 +176,13 @@ func (m *epochManager) reconcileEpochs() {
 	mustReload := (isMissing || unregistered != nil) && m.reloadedFor != m.registration
 	erasable := m.listErasableEpochs()
 	isStale := unregistered != nil && unregistered.getNumber() <= m.node.recoveries.staleEpoch
-	mustRotate := mayCreate && m.isRotationDue() || isActive && isStale
+	mustRotate := mayCreate && m.isRotationDue() || isActive && (isStale || m.mayPrecedePoolRotation())
 	switch {
 	case mustReplace || mustRotate || mustReload || len(erasable) > 0:
 		m.updateKeyFile(erasable, mustReplace, mustRotate)
 	case !isActive:
+	case unregistered != nil && m.getRegistrationDelay(unregistered.getNumber()) > 0:
+		m.timer = m.node.loop.Schedule(m.getRegistrationDelay(unregistered.getNumber()), m.reconcileEpochs)
 	case unregistered != nil:
 		m.sendRegistration(&message.EpochRegistration{Keys: unregistered.keyring.GetEpochKeys()})
 		m.timer = m.node.loop.Schedule(registrationRetryInterval, m.reconcileEpochs)
@@ -211,6 +217,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 	}
 	// No share may be encrypted under these secrets while they are being erased.
 	m.set = slices.DeleteFunc(slices.Clone(set), func(e *epoch) bool { return slices.Contains(erasable, e.getNumber()) })
+	followsPoolRotation := m.node.erasure.getRequiredEpoch() > registration.Epoch || m.mayPrecedePoolRotation()
 	var isCreated, isReplacement bool
 	update := func(keys *identity.KeyFile) error {
 		if keys.SigningKey.GetPublicKey() != options.Keys.SigningKey.GetPublicKey() {
@@ -254,6 +261,12 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		}
 		m.set, m.reloadedFor, m.isUpdating, m.erasing = set, registration, false, nil
 		m.hasNewSecret = m.hasNewSecret || isCreated && registration.Epoch == m.registration.Epoch
+		if isCreated {
+			m.guard.creationTime = m.node.loop.Now()
+		}
+		if isCreated && followsPoolRotation {
+			m.guard.rotatedEpoch = next.Epoch
+		}
 		if len(erasable) > 0 {
 			m.node.logger.Info("erased the secrets of retired epochs", "epochs", erasable)
 			m.node.reviewUnrecorded()

@@ -1,0 +1,95 @@
+package restorer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+)
+
+// startWithUnregisteredSecret returns a cluster with one key, whose first operator holds an unregistered epoch 2 and
+// receives no epoch status. Single operators' rotations no longer reshare the key.
+func startWithUnregisteredSecret(t *testing.T) (f fixture, publicKey []byte) {
+	f = startFixture(t, refereetest.Options{})
+	publicKey = f.createKey("vault")
+	for generation := range uint32(3) {
+		f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", generation), 10*time.Second))
+	}
+	key := f.Genesis.Operators[0].SigningKey
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == key && refereetest.HasType[*message.EpochRegistration](m) ||
+			m.To == key && refereetest.HasType[*message.EpochStatus](m)
+	}
+	protocoltest.Require(f.Operators[0].RotateEpoch())
+	f.Loop.Advance(5 * time.Second)
+	f.RequireEqual("the registered epoch", f.getFirstOperatorsEpoch(), 1)
+	f.RequireEqual("the epoch count of the key file", len(f.KeyFiles[f.Genesis.Operators[0].Name].Epochs), 2)
+	return f, publicKey
+}
+
+// completeRotation returns the epochs that remain in the first operator's key file.
+func (f fixture) completeRotation() (epochs []uint32) {
+	f.Intercept = nil
+	f.Loop.Advance(3 * time.Minute)
+	f.TakeBackup()
+	f.Loop.Advance(2 * time.Minute)
+	for _, stored := range f.KeyFiles[f.Genesis.Operators[0].Name].Epochs {
+		epochs = append(epochs, stored.Epoch)
+	}
+	return epochs
+}
+
+func TestPoolRotationReplacesAnUnregisteredSecret(t *testing.T) {
+	for _, restartsOperator := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restartsOperator=%t", restartsOperator), func(t *testing.T) {
+			f, publicKey := startWithUnregisteredSecret(t)
+			if !restartsOperator {
+				f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.EpochRegistration](m) }
+			}
+			f.commitAction(new(record.RotatePool))
+			f.Loop.Advance(5 * time.Second)
+			if restartsOperator {
+				f.Intercept = nil
+				f.RestartOperator(0)
+			}
+			if epochs := f.completeRotation(); len(epochs) != 1 || epochs[0] != 3 {
+				t.Fatalf("the key file holds the epochs %v, expected only 3", epochs)
+			}
+			f.RequireSharing(f.ExportShares(publicKey), publicKey, f.GetKey(f.Leader, "vault").Session.Generation, 4)
+			f.createKey("later")
+		})
+	}
+}
+
+func TestRestartKeepsAnUnregisteredSecretWithoutAPoolRotation(t *testing.T) {
+	f, _ := startWithUnregisteredSecret(t)
+	f.RestartOperator(0)
+	f.completeRotation()
+	f.RequireEqual("the registered epoch", f.getFirstOperatorsEpoch(), 2)
+}
+
+// The operator registers epoch 2 before it learns of the rotation, and replaces it only then.
+func TestKnownIssueLateEpochStatusLeavesAKeyOnAnEarlierSecret(t *testing.T) {
+	f, _ := startWithUnregisteredSecret(t)
+	f.commitAction(new(record.RotatePool))
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == f.Genesis.Operators[0].SigningKey && refereetest.HasType[*message.EpochStatus](m)
+	}
+	f.Loop.Advance(2 * time.Minute)
+	f.RequireEqual("the epoch before the status", f.getFirstOperatorsEpoch(), 2)
+	epochs := f.completeRotation()
+	f.RequireEqual("the epoch after the status", f.getFirstOperatorsEpoch(), 3)
+	f.commitAction(new(record.RotatePool))
+	f.RequireEqual("the epoch count after a second rotation", len(f.completeRotation()), 1)
+	knownissue.Bug{Name: "pool-rotation-accepts-unregistered-secret"}.ExpectFailure(t, func() error {
+		if len(epochs) != 1 {
+			return fmt.Errorf("the key file holds the epochs %v after the first rotation, expected only 3", epochs)
+		}
+		return nil
+	})
+}
