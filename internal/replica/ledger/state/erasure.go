@@ -161,7 +161,7 @@ func prepareRotatePool(view *View, r *record.RotatePool) (mutation, error) {
 		return nil, err
 	}
 	operators := slices.DeleteFunc(slices.Clone(view.Registry.Operators), func(o *Operator) bool {
-		return !o.IsDrawable()
+		return o.Status != StatusActive || len(o.Epochs) == 0 && !view.Rules.RotatesFirstEpochs
 	})
 	rows := make([]epochProgress, len(operators))
 	for index, operator := range operators {
@@ -169,7 +169,11 @@ func prepareRotatePool(view *View, r *record.RotatePool) (mutation, error) {
 		if rows[index], err = view.readEpochProgress(operator.ID); err != nil {
 			return nil, err
 		}
-		rows[index].requiredEpoch = operator.GetCurrentEpoch().Keys.Epoch + 1
+		replacedEpoch := uint32(1) // The secret of a first epoch may exist long before its registration.
+		if current := operator.GetCurrentEpoch(); current != nil {
+			replacedEpoch = current.Keys.Epoch
+		}
+		rows[index].requiredEpoch = replacedEpoch + 1
 	}
 	return func(t *transaction) {
 		for index, operator := range operators {

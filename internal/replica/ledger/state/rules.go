@@ -105,6 +105,8 @@ type Rules struct {
 	SuspendsTenants bool
 	// MarksReturnedLinks accepts record.ExtendChain.IsReturned.
 	MarksReturnedLinks bool
+	// RotatesFirstEpochs extends a record.RotatePool to the active operators that have registered no epoch.
+	RotatesFirstEpochs bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
@@ -163,6 +165,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			ReplacesFutureTimes: since(protocol.Version6),
 			SuspendsTenants:     since(protocol.Version6),
 			MarksReturnedLinks:  since(protocol.Version6),
+			RotatesFirstEpochs:  since(protocol.Version6),
 		}
 	}
 	return rules

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -64,6 +65,21 @@ func TestPoolRotationReplacesAnUnregisteredSecret(t *testing.T) {
 			f.createKey("later")
 		})
 	}
+}
+
+func TestPoolRotationReplacesAnUnregisteredFirstSecret(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.EpochRegistration](m) }
+	f.admitOperator("late")
+	f.Loop.Advance(5 * time.Second)
+	f.RequireEqual("the epoch count of the key file", len(f.KeyFiles["late"].Epochs), 1)
+	findLateOperator := func() *state.Operator { return f.Leader.GetView().Registry.Operators[len(f.Genesis.Operators)] }
+	f.RequireEqual("the count of registered epochs", len(findLateOperator().Epochs), 0)
+	f.commitAction(new(record.RotatePool))
+	f.completeRotation()
+	f.RequireEqual("the registered epoch", int(findLateOperator().GetCurrentEpoch().Keys.Epoch), 2)
+	f.RequireEqual("the epoch count of the key file", len(f.KeyFiles["late"].Epochs), 1)
+	f.createKey("later")
 }
 
 func TestRestartKeepsAnUnregisteredSecretWithoutAPoolRotation(t *testing.T) {
