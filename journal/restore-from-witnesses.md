@@ -22,7 +22,7 @@ Each reason to stop is first a reason to wait, since a late witness can deny one
 ## Departures from the design
 
 - **A refused restore keeps what it has read,** without a marker. The last resort then loses less, and needs no second reader. A surviving disk stays as it is unless the restore got further.
-- **The last resort is its own fence.** Otherwise a quorum would sign twice under time pressure. Every replica that accepts it sends it to all operators.
+- **The last resort is its own fence.** Otherwise a quorum would sign twice under time pressure. Every replica sends it to all operators, [once it is recorded](bugs/overtaken-recovery-waits-ten-minutes.md).
 - **Markers are hidden, not deleted,** once the ledger has their term. An interrupted peer rebuild needs them for the repetition.
 - **A repetition has the same term,** because the term is the fence's. Earlier, each had a later one, and so started another Raft log. Two logs with one start must have one state, so a replica that has started that log refuses another checkpoint, and otherwise rebuilds nothing.
 - **`recover` considers every disk,** also one without a marker, as long as its ledger extends two markers. A surviving disk then need not be emptied.

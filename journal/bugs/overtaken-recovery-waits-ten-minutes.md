@@ -14,12 +14,12 @@ Each run takes its term from the clock, so two runs can differ. A sweep of 75 ti
 
 ## Fix
 
-In the first case the command now exits with 3 at once, and a repeat reports that the referee serves. The second case is a [known issue](../../docs/known-issues.md).
+In the first case the command now exits with 3 at once, and a repeat reports that the referee serves. For the second, replicas send a last resort as a fence only once their ledger records it, which loses nothing because it promises no completeness. A replica that applies one drops any other from the same ledger, and ignores its notices.
 
 ## Test
 
-`TestRecoveryFailsIfTheReplicasRejoinWithoutIt`, and `TestKnownIssueConcurrentLastResortsStopTheReferee`.
+`TestRecoveryFailsIfTheReplicasRejoinWithoutIt`, `TestLastResortThatReachesALaggingFollowerIsDropped`, and `TestConcurrentLastResortsLeaveAServingReferee` for 30 timings.
 
 ## Cost
 
-None.
+Lost machines can certify entries until the last resort is recorded, a second or a peer rebuild later than before. Each operator that connects gets the fence again until the replica restarts.

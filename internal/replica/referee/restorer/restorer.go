@@ -4,6 +4,7 @@ package restorer
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -57,6 +58,8 @@ type restorer struct {
 	authority *protocol.AuthorityTracker
 	// pending is nil while there is none.
 	pending *pendingRecovery
+	// lastResort is the latest one whose record this process has applied, or nil.
+	lastResort *record.SignedAction
 	// noticedTerms holds the restart term of each replica's latest valid RecoveryNotice since a recovery last ended.
 	noticedTerms [protocol.RefereeCount]uint64
 	// backups holds each operator's latest message.BackupNotice, by its key, which a state transfer does not change.
@@ -72,7 +75,7 @@ func Start(scope *machine.Scope, authority *protocol.AuthorityTracker) {
 			r.setPending(event.Authorization)
 		}
 	})
-	machine.HandleEvent(scope, func(machine.Committed) { r.finishRecovery() })
+	machine.HandleEvent(scope, r.handleCommit)
 	machine.HandleEvent(scope, func(peer machine.Connected) {
 		switch peer.Role {
 		case machine.RoleReplica:
@@ -104,16 +107,43 @@ func (r *restorer) setPending(authorization *record.SignedAction) {
 			r.sendNotice(replica.Key)
 		}
 	}
-	for _, operator := range r.GetView().GetRegistry().Operators {
-		r.sendFence(operator.SigningKey)
-	}
 	r.schedulePoll(r.pending)
 }
 
-// sendFence stops the lost machines at an operator that no restore may have reached. A last resort is its own fence.
+func (r *restorer) handleCommit(event machine.Committed) {
+	for _, result := range event.Results {
+		if record.GetLossyRecovery(result.Command.Body) == nil {
+			continue
+		}
+		r.lastResort = new(record.SignedAction) // A result aliases its Raft entry.
+		if err := wire.Decode(wire.Encode(result.Command.Body.(*record.SignedAction)), r.lastResort); err != nil {
+			panic(fmt.Sprintf("the record at ledger index %d does not decode: %v", result.Index, err))
+		}
+		for _, operator := range r.GetView().GetRegistry().Operators {
+			r.sendFence(operator.SigningKey)
+		}
+		if r.pending != nil && r.isOvertaken(r.pending.action) {
+			r.clearPending()
+		}
+	}
+	r.finishRecovery()
+}
+
+// isOvertaken reports whether action is a last resort from the same ledger as the recorded one, as from a concurrent
+// command. The ledger can no longer accept it.
+func (r *restorer) isOvertaken(action *record.RecoverLedger) bool {
+	if r.lastResort == nil || !action.AcceptsLoss {
+		return false
+	}
+	recorded := record.GetRecovery(r.lastResort)
+	return recorded.Size == action.Size && recorded.Root == action.Root
+}
+
+// sendFence stops the lost machines at an operator that no restore may have reached. A last resort is its own fence,
+// but only once it is recorded: the fence of an overtaken one would stop the recorded term.
 func (r *restorer) sendFence(operator signature.PublicKey) {
-	if r.pending != nil && r.pending.action.AcceptsLoss && r.IsConnected(operator) {
-		r.Send(operator, &message.FenceRequest{Fence: *r.pending.authorization})
+	if r.lastResort != nil && r.IsConnected(operator) {
+		r.Send(operator, &message.FenceRequest{Fence: *r.lastResort})
 	}
 }
 
@@ -175,7 +205,7 @@ func (r *restorer) handleNotice(from machine.Peer, notice *message.RecoveryNotic
 		return
 	}
 	action, isRecovery := authorization.Action.(*record.RecoverLedger)
-	if !isRecovery || action.RestartTerm <= r.GetView().GetLatestRecovery().RestartTerm ||
+	if !isRecovery || action.RestartTerm <= r.GetView().GetLatestRecovery().RestartTerm || r.isOvertaken(action) ||
 		r.verifyAuthorization(authorization) != nil {
 		return
 	}
@@ -205,10 +235,14 @@ func (r *restorer) verifyAuthorization(signed *record.SignedAction) error {
 
 func (r *restorer) finishRecovery() {
 	if r.pending != nil && r.GetView().GetLatestRecovery().RestartTerm >= r.pending.action.RestartTerm {
-		r.pending = nil
-		clear(r.noticedTerms[:])
-		r.Publish(PendingRecoveryChanged{})
+		r.clearPending()
 	}
+}
+
+func (r *restorer) clearPending() {
+	r.pending = nil
+	clear(r.noticedTerms[:])
+	r.Publish(PendingRecoveryChanged{})
 }
 
 func (r *restorer) addProblem(replica *status.Replica) {
