@@ -109,3 +109,12 @@ func TestKnownIssueLateEpochStatusLeavesAKeyOnAnEarlierSecret(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRotationRequestIsNotSatisfiedByASecretOfAnEarlierProcess(t *testing.T) {
+	f, _ := startWithUnregisteredSecret(t)
+	f.RestartOperator(0)
+	f.Loop.Advance(5 * time.Second)
+	f.RequireEqual("the requested epoch", int(protocoltest.Require(f.Operators[0].RotateEpoch())), 3)
+	f.completeRotation()
+	f.RequireEqual("the registered epoch", f.getFirstOperatorsEpoch(), 3)
+}
