@@ -2,7 +2,7 @@
 
 ## Found by
 
-Seed 3948 of 10,000, at 624e7889.
+Seeds 3948 and 6258 of 10,000, at 624e7889.
 
 ## Symptom
 
@@ -10,7 +10,7 @@ Seed 3948 of 10,000, at 624e7889.
 
 ## Cause
 
-The administrators repeated three lost admissions and three lost retirements, 100 ms apart. The ledger rejected two retirements with "leaves too few to draw from", because the replacements had yet to register their epochs. They did so 10 ms after the second rejection. The rejection was correct, but the simulated administrators treated every rejection as final.
+In 3948, the administrators repeated three lost admissions and three lost retirements, 100 ms apart. The ledger rejected two retirements with "leaves too few to draw from", because the replacements had yet to register their epochs. They did so 10 ms after the second rejection. The rejection was correct, but the simulated administrators treated every rejection as final.
 
 ## Fix
 
@@ -18,7 +18,7 @@ After the other changes, they repeat each retirement whose operator is still act
 
 ## Test
 
-`TestAdministratorsRetryARetirementUntilTheReplacementHasRegistered` fails without the fix. The seed passes at 624e7889 with the fix.
+`TestAdministratorsRetryARetirementUntilTheReplacementHasRegistered` fails without the fix. Both seeds pass at 624e7889 with the fix.
 
 ## Cost
 

@@ -170,6 +170,9 @@ func (r *recoveryRun) recoverWithoutFaults() {
 		liar.disk = newEmptyDisk(len(liar.disk))
 	}
 	err := r.runRestores(restorers, fence, func() *backup { return latest })
+	if errors.Is(err, errRestoreInterrupted) && r.isReplacingNodeKey { // Its owner has restarted it with a new key.
+		err = r.runRestores(restorers, fence, func() *backup { return latest })
+	}
 	request := recovery.Request{AcceptsLoss: err != nil}
 	if err != nil && (r.isEarly || r.ending != endingFork && r.countDamagedWitnesses(latest) <= r.getFaultLimit()) {
 		r.abortRun(fmt.Errorf("at most f witnesses are faulty or empty: %w", err))

@@ -112,6 +112,27 @@ func TestAdministratorsRetryARetirementUntilTheReplacementHasRegistered(t *testi
 	}
 }
 
+// The restart is the last step of replaceKeyOf, which can still be pending at an early disaster.
+func TestAdministratorsRepeatARestoreThatAKeyReplacementInterrupts(t *testing.T) {
+	s := newDisasterSimulation(t)
+	var restartRestorer func()
+	restartRestorer = func() {
+		index := slices.IndexFunc(s.referees, func(n *node) bool { return n.restorer != nil })
+		if index < 0 {
+			s.clock.Schedule(time.Millisecond, restartRestorer)
+			return
+		}
+		n := s.referees[index]
+		s.isReplacingNodeKey = true
+		s.restartNode(n, 0)
+		s.waitForCondition("restart "+n.name, n.checkRunning, func() { s.isReplacingNodeKey = false })
+	}
+	s.clock.Schedule(faultDuration, restartRestorer)
+	if result := s.requirePromises(t); result.Restores != 4 || result.LastResorts != 0 {
+		t.Errorf("result is %+v, expected four restores and no last resort", result)
+	}
+}
+
 func TestChecksDetectPlantedFaultsOfARecovery(t *testing.T) {
 	for expectedError, plantFault := range map[string]func(*simulation){
 		"signed for a revoked spending key": func(s *simulation) {
