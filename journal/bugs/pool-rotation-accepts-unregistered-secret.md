@@ -2,7 +2,7 @@
 
 ## Found by
 
-Seeds 749, 5105 and 5952 of the simulation at 624e7889.
+Seeds 749, 5105, 5952 and 7995 of the simulation at 624e7889.
 
 ## Symptom
 
@@ -31,7 +31,7 @@ A further `rotate-pool` repairs both cases. A ledger rule would close them: requ
 
 ## Test
 
-`TestPoolRotationReplacesAnUnregisteredSecret` and `TestPoolRotationReplacesAnUnregisteredFirstSecret` fail without the fix, and the three seeds pass at 624e7889 with it. `TestKnownIssueLateEpochStatusLeavesAKeyOnAnEarlierSecret` is an expected failure for the first open case.
+`TestPoolRotationReplacesAnUnregisteredSecret` and `TestPoolRotationReplacesAnUnregisteredFirstSecret` fail without the fix, and the four seeds pass at 624e7889 with it. `TestKnownIssueLateEpochStatusLeavesAKeyOnAnEarlierSecret` is an expected failure for the first open case.
 
 ## Cost
 
