@@ -14,9 +14,13 @@ import (
 
 // CopyDisk adds the entries of a stopped replica's disk to rebuilder, as far as they are known to be witnessed. Later
 // ones may belong to a branch that nobody has acknowledged. witnessed is the boundary that the replica has stored.
+// A partial state counts as empty.
 func CopyDisk(
 	ctx context.Context, disk replication.Storage, witnessed segment.Boundary, rebuilder *ledger.Rebuilder,
 ) error {
+	if isPartial, err := disk.HasPartialState(); isPartial || err != nil {
+		return err
+	}
 	view, err := ledger.LoadHistory(disk.State, rebuilder.GetView().Genesis)
 	if err != nil {
 		return err
@@ -40,6 +44,9 @@ func CopyDisk(
 // FindKeptSize follows a refused restore of rebuilt. It returns the size of the ledger on disk if the last resort
 // should continue from that, because it has a later term, or the same term and at least as many entries, or else 0.
 func FindKeptSize(disk replication.Storage, rebuilt *ledger.View) (uint64, error) {
+	if isPartial, err := disk.HasPartialState(); isPartial || err != nil {
+		return 0, err
+	}
 	view, err := ledger.LoadHistory(disk.State, rebuilt.Genesis)
 	if err != nil {
 		return 0, err

@@ -135,6 +135,18 @@ func readAppliedEntryID(state kv.Reader, genesisDigest [32]byte) (EntryID, error
 	return marker.applied, checkGenesisDigest(marker.genesisDigest, genesisDigest)
 }
 
+// HasPartialState reports whether a state transfer into the storage was interrupted. A replica discards such a state.
+func (s Storage) HasPartialState() (isPartial bool, _ error) {
+	if _, err := s.State.Get(stateMarkerKey); !errors.Is(err, kv.ErrNotFound) {
+		return false, err
+	}
+	err := s.State.Scan(nil, stateEnd, func(_, _ []byte) (bool, error) {
+		isPartial = true
+		return false, nil
+	})
+	return isPartial, err
+}
+
 // readRecord leaves record unchanged if key is absent.
 func readRecord(reader kv.Reader, key []byte, record wire.Value) error {
 	encoded, err := reader.Get(key)

@@ -7,9 +7,15 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
 // newDisasterSimulation has no faults or cheaters. It runs each action after its only backup, in order.
@@ -130,6 +136,33 @@ func TestAdministratorsRepeatARestoreThatAKeyReplacementInterrupts(t *testing.T)
 	s.clock.Schedule(faultDuration, restartRestorer)
 	if result := s.requirePromises(t); result.Restores != 4 || result.LastResorts != 0 {
 		t.Errorf("result is %+v, expected four restores and no last resort", result)
+	}
+}
+
+// A state transfer writes the keys in ascending order, and the replication layer's marker last.
+func TestRestoreTreatsTheStateOfAnInterruptedTransferAsEmpty(t *testing.T) {
+	s := newHonestSimulation(t)
+	s.requirePromises(t)
+	for name, firstMissingKey := range map[string][]byte{
+		"without the Merkle hashes": {ledger.KeyPrefix, 'w'},
+		"without the marker":        {replication.ReservedKeyPrefix},
+	} {
+		storage := s.referees[0].disk.cloneStores().getStorage()
+		rebuilder := protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), s.genesis,
+			new(s.referees[0].readKeyFile().DeriveVaultHashKey())))
+		if size, err := recovery.FindKeptSize(storage, rebuilder.GetView()); size <= 1 || err != nil {
+			t.Fatalf("FindKeptSize of the complete state returns %d and %v, expected its size", size, err)
+		}
+		batch := storage.State.NewBatch()
+		batch.DeleteRange(firstMissingKey, []byte{replication.ReservedKeyPrefix, 'z'})
+		protocoltest.Require(batch, batch.Commit(kv.Sync))
+		if size, err := recovery.FindKeptSize(storage, rebuilder.GetView()); size != 0 || err != nil {
+			t.Errorf("%s: FindKeptSize returns %d and %v, expected 0 and no error", name, size, err)
+		}
+		witnessed := protocoltest.Require(witness.ReadStoredPrefix(storage.Log)).Boundary
+		if err := recovery.CopyDisk(t.Context(), storage, witnessed, rebuilder); err != nil || rebuilder.GetView().Size != 1 {
+			t.Errorf("%s: CopyDisk yields %d entries and %v, expected the genesis", name, rebuilder.GetView().Size, err)
+		}
 	}
 }
 
