@@ -61,3 +61,16 @@ Three waits have no mutant. The API's gate is not simulated. The simulated tenan
 | Export of lost keys | Only after the last resort, for keys without a change in the last 6 s | Members store no pending shares |
 | The list of lost keys | Deleted | So is the list |
 | Equal entries | During a fork, also exempts a replica that has [copied a forked entry](bugs/simulation-rejects-a-copied-fork.md) | The two victims pass those entries on |
+
+## 10,000 seeds
+
+Seeds 1 to 10,000 at 624e7889 had ten violations, and none was a lost output.
+
+| seeds | at fault | cause |
+|---|---|---|
+| 749, 5105, 5952, 7995 | Product | [A rotation accepted an earlier secret](bugs/pool-rotation-accepts-unregistered-secret.md) |
+| 8346 | Product | A restore read an interrupted state transfer as a ledger |
+| 1242, 4221 | Checker | A third replica copied a forking leader's altered commands from one of its victims |
+| 3948, 6258, 8324 | Simulated administrators | They did not repeat a rejected retirement, or an interrupted restore |
+
+Each passes at that commit with its fix. A seed takes about 3 s of CPU.

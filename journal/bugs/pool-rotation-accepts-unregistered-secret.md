@@ -31,7 +31,7 @@ A further `rotate-pool` repairs both cases. A ledger rule would close them: requ
 
 ## Test
 
-`TestPoolRotationReplacesAnUnregisteredSecret` and `TestPoolRotationReplacesAnUnregisteredFirstSecret` fail without the fix, and the four seeds pass at 624e7889 with it. `TestKnownIssueLateEpochStatusLeavesAKeyOnAnEarlierSecret` is an expected failure for the first open case.
+`TestPoolRotationReplacesAnUnregisteredSecret` and `TestPoolRotationReplacesAnUnregisteredFirstSecret` fail without the fix, and the four seeds pass at 624e7889 with it. `TestKnownIssueLateEpochStatusLeavesAKeyOnAnEarlierSecret` and `TestKnownIssueSecondRotationAcceptsTheUnregisteredSecretOfTheFirst` are expected failures for the open cases.
 
 ## Cost
 

@@ -110,6 +110,27 @@ func TestKnownIssueLateEpochStatusLeavesAKeyOnAnEarlierSecret(t *testing.T) {
 	})
 }
 
+// Both rotations require epoch 2, whose secret the operator has created between them.
+func TestKnownIssueSecondRotationAcceptsTheUnregisteredSecretOfTheFirst(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.createKey("vault")
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == f.Genesis.Operators[0].SigningKey && refereetest.HasType[*message.EpochRegistration](m)
+	}
+	f.commitAction(new(record.RotatePool))
+	f.Loop.Advance(time.Minute)
+	f.RequireEqual("the registered epoch", f.getFirstOperatorsEpoch(), 1)
+	f.RequireEqual("the epoch count of the key file", len(f.KeyFiles[f.Genesis.Operators[0].Name].Epochs), 2)
+	f.commitAction(new(record.RotatePool))
+	epochs := f.completeRotation()
+	knownissue.Bug{Name: "pool-rotation-accepts-unregistered-secret"}.ExpectFailure(t, func() error {
+		if epochs[0] <= 2 {
+			return fmt.Errorf("the key file holds the epochs %v after the second rotation, expected none below 3", epochs)
+		}
+		return nil
+	})
+}
+
 func TestRotationRequestIsNotSatisfiedByASecretOfAnEarlierProcess(t *testing.T) {
 	f, _ := startWithUnregisteredSecret(t)
 	f.RestartOperator(0)
