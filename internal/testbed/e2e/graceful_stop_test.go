@@ -73,9 +73,9 @@ func TestStoppingReplicaExcludesNoPeer(t *testing.T) {
 	}
 }
 
-// The first run rejoins, and then ends as if its disk had lacked a boot.
+// The first run rejoins, and then ends as if its disk had lacked a boot. The test is not parallel: a child that another
+// test forks holds this process's listeners until its exec, and the second run could not bind their ports.
 func TestReplicaWithAnOutdatedBootRestartsInItsProcess(t *testing.T) {
-	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	replicas := c.ListNodes(cluster.RoleReferee)[:1]
 	requireNoError(t, c.KillNodes(replicas))
