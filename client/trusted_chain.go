@@ -65,7 +65,7 @@ func (t *TrustedChain) newOpening(vaultID string) *protocol.PinOpening {
 func (t *TrustedChain) verifyDescriptor(vaultID string, descriptor *protocol.Descriptor) error {
 	switch {
 	case descriptor.Pin != protocol.Digest{}:
-		err := t.newOpening(vaultID).VerifyPin(descriptor.ClusterID, descriptor.Pin)
+		err := t.newOpening(vaultID).VerifyPin(descriptor.ClusterID, descriptor.Scheme, descriptor.Pin)
 		if err != nil && t.IsPending {
 			return fmt.Errorf("%w; %w: if you have enrolled other keys since, repeat `keyforge spending-key enroll` with "+
 				"them on this host; after a disaster recovery, run `keyforge key reconcile --accept-loss` before and after that",

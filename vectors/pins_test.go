@@ -78,7 +78,8 @@ func (l *pinnedLedger) exportRepinnedKey(opening *protocol.PinOpening) *export.K
 	file, descriptor := l.exportKey(), *l.last.Descriptor
 	descriptor.Pin, file.PinOpening = protocol.Digest{}, nil
 	if opening != nil {
-		descriptor.Pin = protocol.ComputePin(opening.Salt, opening.Chain.Root.ComputeDigest(l.Genesis.ClusterID))
+		descriptor.Pin = protocol.ComputePin(protocol.SchemeSchnorr, opening.Salt,
+			opening.Chain.Root.ComputeDigest(l.Genesis.ClusterID))
 		file.PinOpening = wire.Encode(opening)
 	}
 	first := protocoltest.Require(l.GetView().GetKey(l.GetVault("vault").Generations[0]))

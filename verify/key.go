@@ -153,6 +153,9 @@ func (k *keyChain) verifyGeneration(number int, source *export.KeyGeneration) (*
 		open.Curve != k.file.Curve {
 		return nil, errors.New("the opening record is for another generation, vault ID or curve")
 	}
+	if open.Scheme != k.file.Scheme {
+		return nil, fmt.Errorf("the opening record has scheme %s, expected %s", open.Scheme, k.file.Scheme)
+	}
 	if issue.SessionID != open.DeriveSessionID() || !bytes.Equal(issue.Key.PublicKey, k.file.PublicKey) {
 		return nil, errors.New("the issuing record is for another session or public key")
 	}
@@ -190,7 +193,7 @@ func (k *keyChain) decodeSession(source *export.KeyGeneration, open *record.Open
 		SessionID: open.DeriveSessionID(),
 		OpenIndex: source.Open.Index, VaultHash: open.VaultHash, Generation: open.Generation, Curve: open.Curve,
 		Threshold: k.genesis.Threshold, Members: claimed.Members, Previous: k.previous, Pin: open.Pin,
-		Branch: claimed.Branch, VRFKey: claimed.VRFKey}
+		Scheme: open.Scheme, Branch: claimed.Branch, VRFKey: claimed.VRFKey}
 	if claimed.Pin != open.Pin || !bytes.Equal(wire.Encode(expected), source.Descriptor) {
 		return nil, errors.New("the descriptor does not match the genesis, the opening record or the previous generation")
 	}

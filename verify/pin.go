@@ -54,7 +54,8 @@ func (k *keyChain) verifyPin() (*PinReport, error) {
 		return nil, fmt.Errorf("the credential chain belongs to tenant %q, expected %q", root.Tenant, k.file.Tenant)
 	}
 	clusterID := k.genesis.ClusterID
-	if err := errors.Join(opening.VerifyPin(clusterID, k.pin), opening.Chain.VerifyLink(clusterID)); err != nil {
+	if err := errors.Join(opening.VerifyPin(clusterID, k.file.Scheme, k.pin),
+		opening.Chain.VerifyLink(clusterID)); err != nil {
 		return nil, err
 	}
 	return &PinReport{Tenant: root.Tenant, Generation: k.firstPinnedGeneration, LinkSequence: link.Sequence,

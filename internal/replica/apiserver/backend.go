@@ -7,7 +7,6 @@ import (
 	"context"
 	"io"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
@@ -58,7 +57,7 @@ type LeaderBackend interface {
 	SpendingBackend
 	// CreateKey returns nil once the local ledger holds a key for the vault, on any curve. It opens
 	// sessions as needed and joins one that is already open. Sessions continue after ctx ends.
-	CreateKey(ctx context.Context, tenantKey signature.PublicKey, vault log.Owner, curve group.ID,
+	CreateKey(ctx context.Context, tenantKey signature.PublicKey, vault log.Owner, keyType protocol.KeyType,
 		lowPriority bool) error
 	// ReshareKey returns nil once the local ledger holds a generation of the vault's key above generation.
 	ReshareKey(ctx context.Context, tenantKey signature.PublicKey, vault log.Owner, generation uint32) error

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
@@ -106,7 +105,7 @@ func (s *server) createKey(
 	if err != nil {
 		return nil, err
 	}
-	curve, err := group.ParseID(cmp.Or(request.GetCurve(), group.Ed25519.String()))
+	keyType, err := protocol.ParseKeyType(request.GetCurve(), "")
 	if err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
@@ -129,7 +128,7 @@ func (s *server) createKey(
 		}
 	} else {
 		vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
-			return s.Backend.CreateKey(ctx, getCaller(ctx).key, owner, curve, request.GetLowPriority())
+			return s.Backend.CreateKey(ctx, getCaller(ctx).key, owner, keyType, request.GetLowPriority())
 		})
 	}
 	if err != nil {
@@ -138,9 +137,13 @@ func (s *server) createKey(
 	if vault.Closing.State == state.VaultClosed {
 		return nil, refusal.New(refusal.Rejected, "vault %q is closed, and never gets another key", owner.VaultID)
 	}
-	if vault.Curve != curve {
+	if vault.Curve != keyType.Curve {
 		return nil, refusal.New(refusal.CurveConflict, "vault %q has a key on curve %s, not %s; a vault has one key forever",
-			owner.VaultID, vault.Curve, curve)
+			owner.VaultID, vault.Curve, keyType.Curve)
+	}
+	if vault.Scheme != keyType.Scheme {
+		return nil, refusal.New(refusal.CurveConflict, "vault %q has a key with scheme %s, not %s; a vault has one key "+
+			"forever", owner.VaultID, vault.Scheme, keyType.Scheme)
 	}
 	key, certificate, err := s.presentCertifiedKey(ctx, vault, request.GetQuery(), request.GetPin())
 	return &keyforgev1.CreateKeyResponse{Key: key, Certificate: certificate, Ledger: vault.proof}, err

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -56,7 +56,7 @@ func (r electingReplica) TransferLeadership(int) (int, error) {
 
 // CreateKey is that of a request that stays queued.
 func (r electingReplica) CreateKey(
-	ctx context.Context, _ signature.PublicKey, _ log.Owner, _ group.ID, _ bool,
+	ctx context.Context, _ signature.PublicKey, _ log.Owner, _ protocol.KeyType, _ bool,
 ) error {
 	select {
 	case <-ctx.Done():

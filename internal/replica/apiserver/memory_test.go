@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
@@ -25,7 +26,8 @@ func (s *service) issueGenerations(tenant string, generationCount int) {
 	f := s.fixture
 	var shares []group.Scalar
 	for range generationCount {
-		open := protocoltest.Require(f.GetView().GetOwnedVault(owner)).PlanOpen(group.Ed25519)
+		open := protocoltest.Require(f.GetView().GetOwnedVault(owner)).PlanOpen(
+			protocol.KeyType{Curve: group.Ed25519})
 		open.ProveDraw(f.Genesis.ClusterID, f.VRFKey)
 		command := state.NewCommand(time.Now(), open)
 		command.Owner = &owner

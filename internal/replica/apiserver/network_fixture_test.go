@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
@@ -28,6 +27,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -97,7 +97,7 @@ func (r *virtualReplica) WaitForReadBarrier(ctx context.Context) error {
 }
 
 func (r *virtualReplica) CreateKey(
-	ctx context.Context, _ signature.PublicKey, owner log.Owner, curve group.ID, _ bool,
+	ctx context.Context, _ signature.PublicKey, owner log.Owner, keyType protocol.KeyType, _ bool,
 ) error {
 	r.cluster.createCount.Add(1)
 	if err := r.WaitForReadBarrier(ctx); err != nil {
@@ -106,7 +106,7 @@ func (r *virtualReplica) CreateKey(
 	eventloop.SleepUnlessDone(ctx, sessionDuration)
 	if ctx.Err() == nil {
 		r.servedCount.Add(1)
-		r.issueKey(owner, owner.VaultID, curve)
+		r.issueKey(owner, owner.VaultID, keyType.Curve)
 	}
 	return ctx.Err()
 }

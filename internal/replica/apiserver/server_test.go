@@ -85,12 +85,12 @@ func (fixtureBackend) DescribeVault(log.Owner) (*status.Request, error) {
 }
 
 func (b fixtureBackend) CreateKey(
-	ctx context.Context, _ signature.PublicKey, owner log.Owner, curve group.ID, _ bool,
+	ctx context.Context, _ signature.PublicKey, owner log.Owner, keyType protocol.KeyType, _ bool,
 ) error {
 	if b.index != 0 {
 		return refusal.ErrNotLeader
 	}
-	b.issueKey(owner, owner.VaultID, curve)
+	b.issueKey(owner, owner.VaultID, keyType.Curve)
 	return nil
 }
 
@@ -100,7 +100,7 @@ func (s *service) issueKey(owner log.Owner, boundVaultID string, curve group.ID)
 	defer s.mutex.Unlock()
 	view := s.fixture.GetView()
 	hash := protocoltest.Require(view.ComputeVaultHash(log.Owner{Tenant: owner.Tenant, VaultID: boundVaultID}))
-	open := protocoltest.Require(view.GetVault(hash)).PlanOpen(curve)
+	open := protocoltest.Require(view.GetVault(hash)).PlanOpen(protocol.KeyType{Curve: curve})
 	open.ProveDraw(s.fixture.Genesis.ClusterID, s.fixture.VRFKey)
 	command := state.NewCommand(time.Now(), open)
 	command.Owner = &owner

@@ -159,7 +159,8 @@ func (s *server) convertRequest(request *status.Request, err error) (*keyforgev1
 	if request.Session != nil {
 		return describeOpenSession(s.Backend.GetView(), request), nil
 	}
-	description := &keyforgev1.Session{State: keyforgev1.SessionState_SESSION_STATE_QUEUED, Curve: request.Curve.String(),
+	description := &keyforgev1.Session{State: keyforgev1.SessionState_SESSION_STATE_QUEUED,
+		Curve:      request.KeyType.Curve.String(),
 		Generation: request.Generation, Threshold: uint32(s.Genesis.Threshold), Reason: keyforgev1.Reason_REASON_QUEUED}
 	description.Problem = &keyforgev1.Problem{Remedy: "wait, or lower the request rate",
 		Description: fmt.Sprintf("the request waits for admission: %d sessions are open and %d requests are queued",

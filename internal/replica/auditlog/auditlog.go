@@ -138,7 +138,7 @@ func describeRequest(request *record.SpendingRequest) *Event {
 	event := &Event{Kind: KindExport, Tenant: request.Tenant, AuthorizedBy: wire.Hex(authorization.Signature.Key),
 		PublicKey: authorization.PublicKey, RequestID: authorization.RequestID[:],
 		Expiry: record.Timestamp(authorization.Expiry).ToTime().UTC()}
-	if authorization.Purpose == protocol.PurposeSign {
+	if authorization.Purpose.IsSigning() {
 		event.Kind, event.MessageDigest = KindSign, authorization.MessageDigest[:]
 	}
 	for index := range authorization.Tweaks {

@@ -73,7 +73,7 @@ func (f fixture) drawCommand(t *rapid.T) *state.Command {
 	case !vault.HasOpenSession:
 		return f.NewOpenCommand(vaultID, group.Ed25519)
 	case kind == 5:
-		body = &record.Abort{SessionID: vault.PlanOpen(vault.Curve).DeriveSessionID()}
+		body = &record.Abort{SessionID: vault.PlanOpen(vault.GetKeyType()).DeriveSessionID()}
 	default:
 		body = f.newUnsignedIssue(protocoltest.Require(f.GetView().GetSession(vault.LastOpenIndex)))
 	}

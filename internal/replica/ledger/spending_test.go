@@ -292,7 +292,7 @@ func TestRevokedTenantCannotSpend(t *testing.T) {
 func TestUnknownPurposeAndEvidenceOfAnotherClusterAreRejected(t *testing.T) {
 	f := newSpendingFixture(t, protocol.Version3)
 	request := f.newRequestBy("credential")
-	request.Authorization.Purpose = protocol.PurposeExport + 1
+	request.Authorization.Purpose = protocol.PurposeSignECDSA + 1
 	f.requireRejected(request, "unknown purpose")
 	f.requireRejected(&record.ConvictSigner{Evidence: protocol.SigningEvidence{
 		Context: protocol.SigningContext{ClusterID: protocol.ClusterID{0xff}}}}, "the evidence is for cluster")

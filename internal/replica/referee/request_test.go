@@ -40,7 +40,7 @@ func TestFullQueueRefusesOnlyItsTenant(t *testing.T) {
 	}
 	isIssued := false
 	c.Leader.CreateKey(c.Genesis.Tenants[1].Key, log.Owner{Tenant: c.Genesis.Tenants[1].Name, VaultID: "vault"},
-		group.Ed25519, scheduler.PriorityLive, func(err error) {
+		protocol.KeyType{Curve: group.Ed25519}, scheduler.PriorityLive, func(err error) {
 			isIssued = err == nil
 		})
 	c.Loop.Advance(50 * time.Millisecond)

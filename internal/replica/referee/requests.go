@@ -3,24 +3,25 @@ package referee
 import (
 	"errors"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/relay"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-// CreateKey calls done(nil) once the local ledger holds a key for owner's vault, on any curve. Other
+// CreateKey calls done(nil) once the local ledger holds a key for owner's vault, of any type. Other
 // results are refusal.ErrNotLeader and *refusal.Error. After cancel, an open session continues.
 // A follower relays the request to the leader, which refuses it if tenantKey, the caller's key, is revoked.
 func (n *Node) CreateKey(
-	tenantKey signature.PublicKey, owner log.Owner, curve group.ID, priority scheduler.Priority, done func(error),
+	tenantKey signature.PublicKey, owner log.Owner, keyType protocol.KeyType, priority scheduler.Priority,
+	done func(error),
 ) (cancel func()) {
-	return n.submitRequest(&machine.KeyRequest{TenantKey: tenantKey, Owner: owner, Curve: curve, Priority: priority,
+	return n.submitRequest(&machine.KeyRequest{TenantKey: tenantKey, Owner: owner, KeyType: keyType, Priority: priority,
 		Done: done})
 }
 

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
@@ -159,14 +158,14 @@ func (b *backend) TransferLeadership(target int) (int, error) {
 }
 
 func (b *backend) CreateKey(
-	ctx context.Context, tenantKey signature.PublicKey, owner log.Owner, curve group.ID, lowPriority bool,
+	ctx context.Context, tenantKey signature.PublicKey, owner log.Owner, keyType protocol.KeyType, lowPriority bool,
 ) error {
 	var priority scheduler.Priority
 	if lowPriority {
 		priority = scheduler.PriorityBulk
 	}
 	return b.waitForCompletion(ctx, func(done func(error)) func() {
-		return b.node.CreateKey(tenantKey, owner, curve, priority, done)
+		return b.node.CreateKey(tenantKey, owner, keyType, priority, done)
 	})
 }
 

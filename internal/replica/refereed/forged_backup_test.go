@@ -26,7 +26,8 @@ func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
 	// Replicas of protocol version 2 do not verify the draw proof of a new key.
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
 	c.RegisterFirstEpochs()
-	open := protocoltest.Require(c.Leader.GetView().GetVault(protocol.Digest{1})).PlanOpen(group.Ed25519)
+	open := protocoltest.Require(c.Leader.GetView().GetVault(protocol.Digest{1})).PlanOpen(
+		protocol.KeyType{Curve: group.Ed25519})
 	open.ProveDraw(c.Genesis.ClusterID, protocoltest.NewKey("chosen"))
 	command := state.NewCommand(c.ReadWallClock(), open)
 	command.Owner = new(c.GetOwner("vault"))

@@ -25,7 +25,8 @@ func newChain(spendingKey, recoveryKey string) protocol.CredentialChain {
 func newPinnedFixture(t *testing.T) *signerFixture {
 	f := newSignerFixture(t)
 	opening := &protocol.PinOpening{Salt: protocol.Digest{1}, Chain: newChain("credential", "recovery")}
-	f.pin = protocol.ComputePin(opening.Salt, opening.Chain.Root.ComputeDigest(f.genesis.ClusterID))
+	f.pin = protocol.ComputePin(protocol.SchemeSchnorr, opening.Salt,
+		opening.Chain.Root.ComputeDigest(f.genesis.ClusterID))
 	f.body.Opening = opening
 	return f
 }

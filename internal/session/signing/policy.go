@@ -81,21 +81,27 @@ func (p *Policy) checkRevocation(grant *protocol.Grant) error {
 	if err := grant.Authorization.CheckExpiry(p.WallClock()); err != nil {
 		return err
 	}
-	if grant.Opening == nil || grant.Authorization.Purpose != protocol.PurposeSign { // No link replaces a recovery key.
+	if grant.Opening == nil || !grant.Authorization.Purpose.IsSigning() { // No link replaces a recovery key.
 		return nil
 	}
 	return p.RememberChain(&grant.Opening.Chain)
 }
 
-// VerifyPin checks that a verified grant may use a share with pin. Every grant may if pin is zero.
+// VerifyPin checks that a verified grant may use a share with pin. The pin's domain is the key's scheme, which must be
+// that of a signature. A zero pin admits every grant but one for ECDSA.
 func (p *Policy) VerifyPin(grant *protocol.Grant, pin protocol.Digest) error {
-	switch {
+	switch purpose := grant.Authorization.Purpose; {
+	case pin == protocol.Digest{} && purpose == protocol.PurposeSignECDSA:
+		return errors.New("the key is not pinned, so it is not an ECDSA key")
 	case pin == protocol.Digest{}:
 		return nil
 	case grant.Opening == nil:
 		return errors.New("the key is pinned, and the request holds no credential chain")
+	case purpose.IsSigning():
+		return grant.Opening.VerifyPin(p.getClusterID(), purpose.GetScheme(), pin)
 	default:
-		return grant.Opening.VerifyPin(p.getClusterID(), pin)
+		_, err := grant.Opening.OpenPin(p.getClusterID(), pin)
+		return err
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -148,10 +147,11 @@ func (s *Signer) verifyRequest(request *message.NonceRequest) (*signerRun, error
 		return nil, errors.New("the signing context has another cluster ID or threshold than the genesis")
 	case session.AuthorizationDigest != authorization.ComputeDigest(genesis.ClusterID):
 		return nil, errors.New("the signing context names another authorization")
-	case !bytes.Equal(session.PublicKey, authorization.PublicKey) || !slices.Equal(session.Tweaks, authorization.Tweaks):
-		return nil, errors.New("the authorization is for another key or other tweaks")
-	case protocol.ComputeMessageDigest(request.Salt, session.Message) != authorization.MessageDigest:
-		return nil, errors.New("the authorization is for another message")
+	case !bytes.Equal(session.PublicKey, authorization.PublicKey):
+		return nil, errors.New("the authorization is for another key")
+	}
+	if err := authorization.CheckSigningContext(request.Salt, &request.Context); err != nil {
+		return nil, err
 	}
 	return &signerRun{SigningSession: session, id: request.RunID, grant: grant}, nil
 }

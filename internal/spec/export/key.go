@@ -33,6 +33,7 @@ type KeyFile struct {
 	// VaultSalt opens the vault hash of the descriptors to VaultID.
 	VaultSalt   protocol.Digest   `json:"vault_salt"`
 	Curve       group.ID          `json:"curve"`
+	Scheme      protocol.Scheme   `json:"scheme,omitempty"`
 	PublicKey   Hex               `json:"public_key"`
 	Checkpoint  record.Checkpoint `json:"checkpoint"`
 	Authority   AuthorityChanges  `json:"authority,omitempty"`
@@ -87,7 +88,7 @@ func WriteKey(
 		return fmt.Errorf("key of the vault: %w", ledger.ErrNotFound)
 	}
 	file := &KeyFile{Format: KeyFormat, VaultID: vault.Owner.VaultID, VaultSalt: salt, Curve: vault.Curve,
-		Checkpoint: *checkpoint, Authority: ListAuthorityChanges(view)}
+		Scheme: vault.Scheme, Checkpoint: *checkpoint, Authority: ListAuthorityChanges(view)}
 	if vault.Hash == protocol.ComputeTenantVaultHash(salt, vault.Owner.Tenant, vault.Owner.VaultID) {
 		file.Tenant = vault.Owner.Tenant
 	}

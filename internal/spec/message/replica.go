@@ -3,7 +3,6 @@ package message
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -77,7 +76,7 @@ type KeyRequest struct {
 	TenantKey       signature.PublicKey
 	Tenant, VaultID string
 	Generation      uint32
-	Curve           group.ID
+	KeyType         protocol.KeyType
 	IsBulk          bool
 	// DrawProof is that of the generation's first attempt. It saves the leader the computation.
 	DrawProof signature.VRFProof
@@ -90,7 +89,8 @@ func (m *KeyRequest) Transcode(c *wire.Codec) {
 	c.String(&m.Tenant, maxTextSize)
 	c.String(&m.VaultID, maxTextSize)
 	wire.Uint(c, &m.Generation)
-	wire.Uint(c, &m.Curve)
+	wire.Uint(c, &m.KeyType.Curve)
+	wire.Uint(c, &m.KeyType.Scheme)
 	c.Bool(&m.IsBulk)
 	c.Fixed(m.DrawProof[:])
 }

@@ -75,7 +75,7 @@ func (h *CredentialChain) GetHighestLink() ChainLink {
 
 // GetAuthorizingKey returns the only key whose signature authorizes purpose.
 func (h *CredentialChain) GetAuthorizingKey(purpose Purpose) SpendingKey {
-	if purpose == PurposeSign {
+	if purpose.IsSigning() {
 		return h.GetHighestLink().SpendingKey
 	}
 	return h.Root.RecoveryKey
@@ -106,17 +106,30 @@ func DerivePinSalt(tenantSalt Digest, vaultID string) Digest {
 	return ComputeDigest("pin-salt", tenantSalt[:], []byte(vaultID))
 }
 
-// ComputePin returns Descriptor.Pin. The salt hides which keys have the same tenant.
-func ComputePin(pinSalt, rootDigest Digest) Digest {
+// ComputePin returns Descriptor.Pin. The salt hides which keys have the same tenant. Each scheme has its own domain,
+// so holders, which keep a pin through every reshare, need not store the scheme.
+func ComputePin(scheme Scheme, pinSalt, rootDigest Digest) Digest {
+	if scheme == SchemeECDSA {
+		return ComputeDigest("credential-pin-ecdsa", pinSalt[:], rootDigest[:])
+	}
 	return ComputeDigest("credential-pin", pinSalt[:], rootDigest[:])
 }
 
-// TranscodePin transcodes a pin as an optional value, which is absent if it is zero.
-func TranscodePin(c *wire.Codec, pin *Digest) {
-	isPinned := *pin != Digest{}
-	c.Bool(&isPinned)
-	if !isPinned {
+// TranscodePin transcodes 0 for a zero pin. Otherwise it transcodes scheme plus 1, and the pin.
+func TranscodePin(c *wire.Codec, scheme *Scheme, pin *Digest) {
+	var kind Scheme
+	if *pin != (Digest{}) {
+		kind = *scheme + 1
+	}
+	wire.Uint(c, &kind)
+	if kind == 0 {
 		return
+	}
+	if kind > SchemeECDSA+1 {
+		c.Fail("the kind of the pin is %d, expected 0, 1 or 2", uint8(kind))
+	}
+	if c.IsDecoding() {
+		*scheme = kind - 1
 	}
 	c.Fixed(pin[:])
 	if *pin == (Digest{}) {
@@ -140,13 +153,25 @@ func (o *PinOpening) Transcode(c *wire.Codec) {
 	o.Chain.Transcode(c)
 }
 
-// VerifyPin checks that the opening is that of pin. It does not verify the chain's latest link.
-func (o *PinOpening) VerifyPin(clusterID ClusterID, pin Digest) error {
-	if ComputePin(o.Salt, o.Chain.Root.ComputeDigest(clusterID)) != pin {
-		return fmt.Errorf("the key's pin %s is not that of the credential chain with recovery key %x", pin,
-			o.Chain.Root.RecoveryKey)
+// OpenPin returns the scheme under which the opening is that of pin. It does not verify the chain's latest link.
+func (o *PinOpening) OpenPin(clusterID ClusterID, pin Digest) (Scheme, error) {
+	rootDigest := o.Chain.Root.ComputeDigest(clusterID)
+	for scheme := range SchemeECDSA + 1 {
+		if ComputePin(scheme, o.Salt, rootDigest) == pin {
+			return scheme, nil
+		}
 	}
-	return nil
+	return 0, fmt.Errorf("the key's pin %s is not that of the credential chain with recovery key %x", pin,
+		o.Chain.Root.RecoveryKey)
+}
+
+// VerifyPin checks that OpenPin returns scheme.
+func (o *PinOpening) VerifyPin(clusterID ClusterID, scheme Scheme, pin Digest) error {
+	pinnedScheme, err := o.OpenPin(clusterID, pin)
+	if err == nil && pinnedScheme != scheme {
+		return fmt.Errorf("the key's pin %s is for scheme %s, not %s", pin, pinnedScheme, scheme)
+	}
+	return err
 }
 
 // CheckSigner returns an error unless authorization names the chain's key for its purpose. It verifies no signature.
@@ -154,7 +179,7 @@ func (h *CredentialChain) CheckSigner(authorization *Authorization) error {
 	switch signer := authorization.Signature.Key; {
 	case bytes.Equal(signer, h.GetAuthorizingKey(authorization.Purpose)):
 		return nil
-	case authorization.Purpose == PurposeSign:
+	case authorization.Purpose.IsSigning():
 		return fmt.Errorf("key %x is not the current spending key of tenant %q; see `keyforge spending-key status`",
 			signer, h.Root.Tenant)
 	default:

@@ -63,6 +63,8 @@ type Descriptor struct {
 	Previous *PreviousGeneration
 	// Pin is the result of ComputePin. It is zero without Version.HasPin, and if the tenant has no credential chain.
 	Pin Digest
+	// Scheme is encoded with Pin, and is SchemeSchnorr if that is zero.
+	Scheme Scheme
 	// Branch keeps a session after a recovery from repeating a lost one's context. See Version.HasBranch.
 	Branch BranchID
 	// VRFKey proves a new key's offset, also after a later authority change. It is zero unless HasVRFKey.
@@ -82,7 +84,7 @@ func (d *Descriptor) Transcode(c *wire.Codec) {
 	wire.List(c, &d.Members, MaxCommitteeSize)
 	wire.Optional(c, &d.Previous)
 	if d.Version.HasPin() {
-		TranscodePin(c, &d.Pin)
+		TranscodePin(c, &d.Scheme, &d.Pin)
 	}
 	if d.Version.HasBranch() {
 		d.Branch.Transcode(c)
@@ -144,6 +146,12 @@ func NewSession(descriptor *Descriptor) (*Session, error) {
 func (s *Session) parseDescriptor() (err error) {
 	if s.Group, err = group.Get(s.Curve); err != nil {
 		return err
+	}
+	if err := s.GetKeyType().ValidateType(); err != nil {
+		return err
+	}
+	if s.Scheme == SchemeECDSA && (s.Version < Version6 || s.Pin == Digest{}) {
+		return fmt.Errorf("an ECDSA key needs a pin and protocol version 6, and the session has version %d", s.Version)
 	}
 	if err := validateParameters(s.Version, len(s.Members), int(s.Threshold)); err != nil {
 		return err

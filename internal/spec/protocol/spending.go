@@ -7,7 +7,9 @@ import (
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
@@ -113,7 +115,20 @@ type Purpose uint8
 const (
 	PurposeSign Purpose = iota + 1
 	PurposeExport
+	// PurposeSignECDSA is to a key with SchemeECDSA what PurposeSign is to one with SchemeSchnorr.
+	PurposeSignECDSA
 )
+
+// IsSigning reports whether the purpose is a signature, of either scheme.
+func (p Purpose) IsSigning() bool { return p == PurposeSign || p == PurposeSignECDSA }
+
+// GetScheme returns the scheme of a signing purpose.
+func (p Purpose) GetScheme() Scheme {
+	if p == PurposeSignECDSA {
+		return SchemeECDSA
+	}
+	return SchemeSchnorr
+}
 
 // RequestID identifies an authorization. The ledger records it once per tenant.
 type RequestID [16]byte
@@ -125,8 +140,9 @@ type Authorization struct {
 	PublicKey []byte
 	// MessageDigest is the result of ComputeMessageDigest. It is zero for PurposeExport.
 	MessageDigest Digest
-	Tweaks        []frost.Tweak
-	RequestID     RequestID
+	// Tweaks is empty if MessageDigest hides the tweaks, as it must for PurposeSignECDSA.
+	Tweaks    []frost.Tweak
+	RequestID RequestID
 	// Expiry is in milliseconds since the Unix epoch.
 	Expiry uint64
 	// Signature is that of ComputeDigest.
@@ -141,10 +157,48 @@ func ValidateMessage(message []byte) error {
 	return nil
 }
 
-// ComputeMessageDigest hides message from the readers of the ledger, if salt is random.
-func ComputeMessageDigest(salt Digest, message []byte) Digest {
-	return ComputeDigest("spending-message", salt[:], message)
+// ComputeMessageDigest hides message and hiddenTweaks from the readers of the ledger, if salt is random.
+func ComputeMessageDigest(salt Digest, message []byte, hiddenTweaks ...frost.Tweak) Digest {
+	if len(hiddenTweaks) == 0 {
+		return ComputeDigest("spending-message", salt[:], message)
+	}
+	return computeValueDigest("tweaked-spending-message", (*tweakList)(&hiddenTweaks), salt[:], message)
 }
+
+// ValidateECDSAInput checks that an ECDSA key can sign digest under tweaks.
+func ValidateECDSAInput(digest []byte, tweaks []frost.Tweak) error {
+	switch {
+	case len(digest) != ECDSADigestSize:
+		return fmt.Errorf("the digest has %d bytes, expected %d: an ECDSA key signs a hash, not a message", len(digest),
+			ECDSADigestSize)
+	case len(tweaks) > 1 || len(tweaks) == 1 && tweaks[0].IsXOnly:
+		return errors.New("an ECDSA key takes at most one tweak, which must not be x-only")
+	}
+	return nil
+}
+
+// CheckSigningContext checks that the authorization is for the message and the tweaks of context. salt opens
+// MessageDigest. The caller checks the key and the purpose.
+func (a *Authorization) CheckSigningContext(salt Digest, context *SigningContext) error {
+	var hiddenTweaks []frost.Tweak
+	if len(a.Tweaks) == 0 {
+		hiddenTweaks = context.Tweaks
+	} else if a.Purpose == PurposeSignECDSA || !slices.Equal(a.Tweaks, context.Tweaks) {
+		return errors.New("the authorization is for other tweaks")
+	}
+	if ComputeMessageDigest(salt, context.Message, hiddenTweaks...) != a.MessageDigest {
+		return errors.New("the authorization is for another message or other tweaks")
+	}
+	if a.Purpose == PurposeSignECDSA {
+		return ValidateECDSAInput(context.Message, context.Tweaks)
+	}
+	return nil
+}
+
+type tweakList []frost.Tweak
+
+// Transcode implements wire.Value.
+func (l *tweakList) Transcode(c *wire.Codec) { transcodeTweaks(c, (*[]frost.Tweak)(l)) }
 
 func transcodeTweaks(c *wire.Codec, tweaks *[]frost.Tweak) {
 	wire.ListFunc(c, tweaks, MaxTweakCount, func(tweak *frost.Tweak, c *wire.Codec) {

@@ -21,15 +21,22 @@ type Open struct {
 	DrawProof signature.VRFProof
 	// Pin is that of the session's descriptor. The ledger sets it when it applies the record.
 	Pin protocol.Digest
+	// Scheme is that of the key.
+	Scheme protocol.Scheme
 }
 
-// Transcode implements wire.Value. It omits Pin.
+// Transcode implements wire.Value. It omits Pin and Scheme.
 func (o *Open) Transcode(c *wire.Codec) {
 	c.Fixed(o.VaultHash[:])
 	wire.Uint(c, &o.Generation)
 	wire.Uint(c, &o.Attempt)
 	wire.Uint(c, &o.Curve)
 	c.Fixed(o.DrawProof[:])
+}
+
+// GetKeyType returns the curve and the scheme of the session's key.
+func (o *Open) GetKeyType() protocol.KeyType {
+	return protocol.KeyType{Curve: o.Curve, Scheme: o.Scheme}
 }
 
 // DeriveSessionID returns the ID of the session that the record opens.

@@ -20,6 +20,9 @@ func selectVariant(body Body) Body {
 	case *Admit:
 		return chooseBody(body.TicketProof != nil, (*provedAdmit)(body), body)
 	case *Open:
+		if body.Scheme == protocol.SchemeECDSA {
+			return (*ecdsaOpen)(body)
+		}
 		return chooseBody(body.Pin != protocol.Digest{}, (*pinnedOpen)(body), body)
 	case *Enroll:
 		return chooseBody(len(body.RecoveryKey) > 0, (*chainEnroll)(body), body)
@@ -54,6 +57,7 @@ func transcodeRequired[T any, P wire.Pointer[T]](c *wire.Codec, field *P) {
 
 type (
 	pinnedOpen      Open
+	ecdsaOpen       Open
 	chainEnroll     Enroll
 	openedRequest   SpendingRequest
 	approvedClosing RequestClosing
@@ -65,6 +69,7 @@ type (
 func (i *verifiedIssue) getBase() Body   { return (*Issue)(i) }
 func (a *provedAdmit) getBase() Body     { return (*Admit)(a) }
 func (o *pinnedOpen) getBase() Body      { return (*Open)(o) }
+func (o *ecdsaOpen) getBase() Body       { return (*Open)(o) }
 func (e *chainEnroll) getBase() Body     { return (*Enroll)(e) }
 func (r *openedRequest) getBase() Body   { return (*SpendingRequest)(r) }
 func (r *approvedClosing) getBase() Body { return (*RequestClosing)(r) }
@@ -78,6 +83,15 @@ func (o *pinnedOpen) Transcode(c *wire.Codec) {
 	c.Fixed(o.Pin[:])
 	if o.Pin == (protocol.Digest{}) {
 		c.Fail("the pin of an open record is zero")
+	}
+}
+
+// Transcode implements wire.Value. The pin is zero in a proposal.
+func (o *ecdsaOpen) Transcode(c *wire.Codec) {
+	o.getBase().Transcode(c)
+	c.Fixed(o.Pin[:])
+	if c.IsDecoding() {
+		o.Scheme = protocol.SchemeECDSA
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -98,7 +99,8 @@ func (s *simulation) attemptRequest(r request) {
 	}
 	p.Schedule(0, func() {
 		if r.minGeneration == 0 {
-			cancel = p.referee.CreateKey(s.findTenant(r.owner.Tenant).getCertificate().GetPublicKey(), r.owner, r.curve,
+			cancel = p.referee.CreateKey(s.findTenant(r.owner.Tenant).getCertificate().GetPublicKey(), r.owner,
+				protocol.KeyType{Curve: r.curve},
 				scheduler.PriorityLive, done)
 		} else {
 			cancel = s.requestReshare(r, p, done)

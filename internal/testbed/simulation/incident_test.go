@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
@@ -95,7 +96,8 @@ func TestSessionAbortsWithoutMessagesAndStaysAbortedAfterRestarts(t *testing.T) 
 		}
 	}
 	s.clock.Schedule(3*time.Second, func() {
-		s.findLeader().process.referee.CreateKey(protocoltest.NewKey(owner.Tenant).GetPublicKey(), owner, group.Ed25519,
+		s.findLeader().process.referee.CreateKey(protocoltest.NewKey(owner.Tenant).GetPublicKey(), owner,
+			protocol.KeyType{Curve: group.Ed25519},
 			scheduler.PriorityLive, func(error) {})
 		for _, n := range slices.Concat(s.coordinators, s.operators) {
 			n.process.pauseFor(s.limitDuration(faultDuration))

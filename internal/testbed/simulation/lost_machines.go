@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
@@ -100,10 +101,11 @@ func (s *simulation) requestUnawaitedKey() {
 	}
 	owner, curve := log.Owner{Tenant: t.name, VaultID: s.allocateName("vault")}, drawElement(s, protocoltest.Curves)
 	p.Schedule(0, func() {
-		p.referee.CreateKey(t.getCertificate().GetPublicKey(), owner, curve, scheduler.PriorityLive, func(err error) {
-			if err == nil {
-				p.releaseOutput(outputKey, func(*ledger.View, error) {})
-			}
-		})
+		p.referee.CreateKey(t.getCertificate().GetPublicKey(), owner,
+			protocol.KeyType{Curve: curve}, scheduler.PriorityLive, func(err error) {
+				if err == nil {
+					p.releaseOutput(outputKey, func(*ledger.View, error) {})
+				}
+			})
 	})
 }

@@ -55,7 +55,8 @@ func (s *simulation) presentRevokedCredentials(p *process) {
 	for _, certificate := range s.revoked.certificates {
 		// The API server authenticates only the certificates that its ledger lists.
 		if leader.GetView().Registry.FindTenantByKey(certificate.Key) != nil {
-			leader.CreateKey(certificate.Key, log.Owner{Tenant: certificate.Name, VaultID: "intruder"}, group.Ed25519,
+			leader.CreateKey(certificate.Key, log.Owner{Tenant: certificate.Name, VaultID: "intruder"},
+				protocol.KeyType{Curve: group.Ed25519},
 				scheduler.PriorityLive, requireRefusal("a revoked certificate of "+certificate.Name))
 		}
 	}

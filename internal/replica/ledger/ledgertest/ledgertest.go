@@ -119,7 +119,7 @@ func (f *Fixture) GetVault(vaultID string) *state.Vault {
 
 // NewOpenCommand returns the command that opens the vault's next session.
 func (f *Fixture) NewOpenCommand(vaultID string, curve group.ID) *state.Command {
-	open := f.GetVault(vaultID).PlanOpen(curve)
+	open := f.GetVault(vaultID).PlanOpen(protocol.KeyType{Curve: curve})
 	open.ProveDraw(f.Genesis.ClusterID, f.VRFKey)
 	command := state.NewCommand(Now, open)
 	command.Owner = &log.Owner{Tenant: Tenant, VaultID: vaultID}

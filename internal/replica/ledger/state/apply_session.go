@@ -3,7 +3,6 @@ package state
 import (
 	"errors"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -48,7 +47,7 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 		o.Pin = pin
 		session := &Session{ID: o.DeriveSessionID(), OpenIndex: t.index, OpenTime: command.Time, VaultHash: o.VaultHash,
 			Generation: o.Generation, Attempt: o.Attempt, Curve: o.Curve, Version: view.ProtocolVersion, Members: members,
-			Pin: pin}
+			Pin: pin, Scheme: o.Scheme}
 		if GetRules(session.Version).BindsSessionsToBranch {
 			session.Branch = view.GetLatestRecovery().GetBranchID()
 		}
@@ -57,7 +56,7 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 		}
 		t.insertRow(table.Sessions.NewIndexKey(t.index), session)
 		t.insertIndexRow(table.SessionIDs.NewKey(session.ID[:]), t.index)
-		vault.Curve, vault.LastOpenIndex, vault.HasOpenSession = o.Curve, t.index, true
+		vault.Curve, vault.Scheme, vault.LastOpenIndex, vault.HasOpenSession = o.Curve, o.Scheme, t.index, true
 		if isFirstSession {
 			t.insertRow(table.Vaults.NewKey(vault.Hash[:]), vault)
 			if storesOwner {
@@ -74,12 +73,12 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 }
 
 func checkVault(o *record.Open, vault *Vault) error {
-	if _, err := group.Get(o.Curve); err != nil {
+	if err := o.GetKeyType().ValidateType(); err != nil {
 		return newRejection(ErrInvalid, "%v", err)
 	}
-	switch expected := vault.PlanOpen(o.Curve); {
-	case (vault.IsIssued() || vault.HasOpenSession) && vault.Curve != o.Curve:
-		return newRejection(ErrCurveConflict, "the vault uses curve %s, not %s", vault.Curve, o.Curve)
+	switch expected := vault.PlanOpen(o.GetKeyType()); {
+	case (vault.IsIssued() || vault.HasOpenSession) && vault.GetKeyType() != o.GetKeyType():
+		return newRejection(ErrCurveConflict, "the vault's key has type %s, not %s", vault.GetKeyType(), o.GetKeyType())
 	case o.Generation < expected.Generation:
 		return newRejection(ErrAlreadyIssued, "generation %d is at ledger index %d", o.Generation,
 			vault.Generations[o.Generation].IssueIndex)

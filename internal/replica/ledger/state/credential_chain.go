@@ -89,8 +89,16 @@ func selectPin(view *View, o *record.Open, vault *Vault, command *Command) (pin 
 			return pin, err
 		}
 		if chain := enrollment.Chain; chain != nil && view.isTenantOf(vault, vault.Owner.Tenant, command) {
-			pin = protocol.ComputePin(view.DerivePinSalt(vault.Owner), chain.Root.ComputeDigest(view.Genesis.ClusterID))
+			pin = protocol.ComputePin(o.Scheme, view.DerivePinSalt(vault.Owner),
+				chain.Root.ComputeDigest(view.Genesis.ClusterID))
 		}
+	}
+	if o.Scheme == protocol.SchemeECDSA && !view.Rules.HasECDSAKeys {
+		return pin, newRejection(ErrInvalid, "an ECDSA key needs protocol version 6")
+	}
+	if o.Scheme == protocol.SchemeECDSA && pin == (protocol.Digest{}) {
+		return pin, newRejection(ErrInvalid, "an ECDSA key must be pinned, and the tenant has no active recovery key; "+
+			"run `keyforge spending-key enroll`, and see `keyforge spending-key status`")
 	}
 	if o.Pin != pin && (command.isReplay || o.Pin != protocol.Digest{}) {
 		return pin, newRejection(ErrInvalid, "the session's pin is %s, expected %s", o.Pin, pin)
@@ -119,7 +127,7 @@ func selectOpening(
 	if opening == nil {
 		return nil, newRejection(ErrInvalid, "the key is pinned, and tenant %q has no credential chain", r.Tenant)
 	}
-	if err := opening.VerifyPin(view.Genesis.ClusterID, vault.Pin); err != nil {
+	if err := opening.VerifyPin(view.Genesis.ClusterID, vault.Scheme, vault.Pin); err != nil {
 		return nil, newRejection(ErrInvalid, "%v", err)
 	}
 	return opening, nil

@@ -67,7 +67,7 @@ func (v *View) GetDescriptor(session *Session) (*protocol.Descriptor, error) {
 	}
 	descriptor := &protocol.Descriptor{ClusterID: v.Genesis.ClusterID, Version: session.Version, SessionID: session.ID,
 		OpenIndex: session.OpenIndex, VaultHash: session.VaultHash, Generation: session.Generation, Curve: session.Curve,
-		Threshold: v.Genesis.Threshold, Members: members, Pin: session.Pin, Branch: session.Branch}
+		Threshold: v.Genesis.Threshold, Members: members, Pin: session.Pin, Scheme: session.Scheme, Branch: session.Branch}
 	if descriptor.HasVRFKey() {
 		descriptor.VRFKey = v.GetAuthorityAt(session.OpenIndex).VRFKey
 	}

@@ -28,7 +28,7 @@ var (
 	ErrEpochInUse = errors.New("epoch in use")
 	// ErrNoCommittee means that the pool cannot fill a committee.
 	ErrNoCommittee = errors.New("no committee")
-	// ErrCurveConflict means that the vault has a key or an open session on another curve.
+	// ErrCurveConflict means that the vault has a key or an open session with another curve or scheme.
 	ErrCurveConflict = errors.New("curve conflict")
 	// ErrAlreadyIssued means that the vault already has the generation.
 	ErrAlreadyIssued = errors.New("already issued")

@@ -107,6 +107,8 @@ type Rules struct {
 	MarksReturnedLinks bool
 	// RotatesFirstEpochs extends a record.RotatePool to the active operators that have registered no epoch.
 	RotatesFirstEpochs bool
+	// HasECDSAKeys accepts protocol.SchemeECDSA.
+	HasECDSAKeys bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
@@ -166,6 +168,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			SuspendsTenants:     since(protocol.Version6),
 			MarksReturnedLinks:  since(protocol.Version6),
 			RotatesFirstEpochs:  since(protocol.Version6),
+			HasECDSAKeys:        since(protocol.Version6),
 		}
 	}
 	return rules

@@ -28,8 +28,9 @@ type Vault struct {
 	Hash protocol.Digest
 	// Owner is empty in a replayed ledger.
 	Owner log.Owner
-	// Curve is that of the latest session.
-	Curve group.ID
+	// Curve and Scheme are those of the latest session.
+	Curve  group.ID
+	Scheme protocol.Scheme
 	// Generations is empty until the key is issued. The last one is current.
 	Generations []Generation
 	// LastOpenIndex is the open index of the latest session, or 0.
@@ -51,9 +52,18 @@ func (v *Vault) Transcode(c *wire.Codec) {
 	wire.Uint(c, &v.LastOpenIndex)
 	c.Bool(&v.HasOpenSession)
 	wire.Uint(c, &v.AbortCount)
-	if c.HasSuffix(v.IsPinned()) {
+	hasScheme := v.Scheme != protocol.SchemeSchnorr
+	if c.HasSuffix(v.IsPinned() || hasScheme) {
 		c.Fixed(v.Pin[:])
 	}
+	if c.HasSuffix(hasScheme) {
+		wire.Uint(c, &v.Scheme)
+	}
+}
+
+// GetKeyType returns Curve and Scheme.
+func (v *Vault) GetKeyType() protocol.KeyType {
+	return protocol.KeyType{Curve: v.Curve, Scheme: v.Scheme}
 }
 
 // IsPinned reports whether the key's holders verify its tenant's credential chain.
@@ -67,8 +77,9 @@ func (v *Vault) GetCurrentGeneration() Generation { return v.Generations[len(v.G
 
 // PlanOpen returns the record, without its draw proof, that opens the vault's next session:
 // for the key if it has none, and otherwise for a reshare.
-func (v *Vault) PlanOpen(curve group.ID) *record.Open {
-	return &record.Open{VaultHash: v.Hash, Generation: uint32(len(v.Generations)), Attempt: v.AbortCount, Curve: curve}
+func (v *Vault) PlanOpen(keyType protocol.KeyType) *record.Open {
+	return &record.Open{VaultHash: v.Hash, Generation: uint32(len(v.Generations)), Attempt: v.AbortCount,
+		Curve: keyType.Curve, Scheme: keyType.Scheme}
 }
 
 // SessionState says whether and how a session closed.
@@ -106,9 +117,15 @@ type Session struct {
 	State    SessionState
 	// CloseIndex is the ledger index of the Issue or Abort, or 0.
 	CloseIndex uint64
-	// Pin and Branch are those of the descriptor.
+	// Pin, Scheme and Branch are those of the descriptor.
 	Pin    protocol.Digest
+	Scheme protocol.Scheme
 	Branch protocol.BranchID
+}
+
+// GetKeyType returns Curve and Scheme.
+func (s *Session) GetKeyType() protocol.KeyType {
+	return protocol.KeyType{Curve: s.Curve, Scheme: s.Scheme}
 }
 
 // Transcode implements wire.Value.
@@ -125,7 +142,7 @@ func (s *Session) Transcode(c *wire.Codec) {
 	wire.Uint(c, &s.State)
 	wire.Uint(c, &s.CloseIndex)
 	if GetRules(s.Version).PinsKeys {
-		protocol.TranscodePin(c, &s.Pin)
+		protocol.TranscodePin(c, &s.Scheme, &s.Pin)
 	}
 	if GetRules(s.Version).BindsSessionsToBranch {
 		s.Branch.Transcode(c)

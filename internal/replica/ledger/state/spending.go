@@ -29,10 +29,15 @@ func loadSpendableVault(view *View, r *record.SpendingRequest, command *Command)
 		return nil, newRejection(ErrUnknownTarget, "tenant %s has no key %x", r.Tenant, r.Authorization.PublicKey)
 	}
 	// An export stays possible, as the last resort for a deposit into a closed vault.
-	if err == nil && r.Authorization.Purpose == protocol.PurposeSign {
-		err = vault.CheckNotClosed()
+	purpose := r.Authorization.Purpose
+	if err != nil || !purpose.IsSigning() {
+		return vault, err
 	}
-	return vault, err
+	if purpose.GetScheme() != vault.Scheme {
+		return nil, newRejection(ErrInvalid, "key %x has scheme %s, and the authorization is for %s",
+			r.Authorization.PublicKey, vault.Scheme, purpose.GetScheme())
+	}
+	return vault, vault.CheckNotClosed()
 }
 
 // CheckSigner returns a rejection unless authorization names the key that may sign it now.
@@ -76,8 +81,11 @@ func checkSpendingCredential(view *View, r *record.SpendingRequest, enrollment *
 // checkSpendingRequest holds every check of r, at the time of command, except that of its request ID.
 func checkSpendingRequest(view *View, r *record.SpendingRequest, command *Command) (*Enrollment, *Vault, error) {
 	authorization, now := &r.Authorization, command.Time.ToTime()
-	if authorization.Purpose != protocol.PurposeSign && authorization.Purpose != protocol.PurposeExport {
+	if !authorization.Purpose.IsSigning() && authorization.Purpose != protocol.PurposeExport {
 		return nil, nil, newRejection(ErrInvalid, "the authorization has the unknown purpose %d", authorization.Purpose)
+	}
+	if authorization.Purpose == protocol.PurposeSignECDSA && len(authorization.Tweaks) > 0 {
+		return nil, nil, newRejection(ErrInvalid, "an authorization for ECDSA must hide its tweak in the message digest")
 	}
 	if err := authorization.CheckExpiry(now); err != nil {
 		return nil, nil, newRejection(ErrInvalid, "%v; the clock of the host that signed it may be slow", err)
@@ -187,7 +195,7 @@ func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
 		reason = "by an authorization that a fast clock has dated " + record.Timestamp(first.Expiry).String()
 	case !bytes.Equal(first.Signature.Key, r.Authorization.Signature.Key):
 		reason = "by a spending key that has been replaced"
-	case first.Purpose == protocol.PurposeSign && recorded.Opening != nil && enrollment.Chain != nil &&
+	case first.Purpose.IsSigning() && recorded.Opening != nil && enrollment.Chain != nil &&
 		recorded.Opening.Chain.GetHighestLink().Sequence < enrollment.Chain.GetHighestLink().Sequence:
 		reason = "before the latest replacement of the spending key" // Holders refuse an earlier link for the same key too.
 	case recorded.Opening == nil && vault.IsPinned():

@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -18,8 +17,8 @@ type KeyRequest struct {
 	Owner      log.Owner
 	VaultHash  protocol.Digest
 	Generation uint32
-	// Curve applies only to generation 0.
-	Curve    group.ID
+	// KeyType applies only to generation 0.
+	KeyType  protocol.KeyType
 	Priority scheduler.Priority
 	// IsRepair is set if the referee reshares the key because it has lost holders or shares, and not for a rotation.
 	IsRepair bool

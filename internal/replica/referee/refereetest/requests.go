@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -50,7 +51,8 @@ func (c *Cluster) newCall(n *referee.Node, vaultID string) (call *Call, done fun
 // StartCreate requests an Ed25519 key from n.
 func (c *Cluster) StartCreate(n *referee.Node, vaultID string) *Call {
 	call, done := c.newCall(n, vaultID)
-	call.Cancel = n.CreateKey(c.Genesis.Tenants[0].Key, c.GetOwner(vaultID), group.Ed25519, scheduler.PriorityLive, done)
+	call.Cancel = n.CreateKey(c.Genesis.Tenants[0].Key, c.GetOwner(vaultID),
+		protocol.KeyType{Curve: group.Ed25519}, scheduler.PriorityLive, done)
 	return call
 }
 

@@ -131,7 +131,8 @@ func (l *compromisedLeader) proposeRecord(body record.Body, owner *log.Owner) {
 // proposeOpen proposes the next session of a vault.
 func (l *compromisedLeader) proposeOpen(vaultID string) {
 	view, owner := l.Leader.GetView(), l.GetOwner(vaultID)
-	open := protocoltest.Require(view.GetVault(protocoltest.Require(view.ComputeVaultHash(owner)))).PlanOpen(group.Ed25519)
+	open := protocoltest.Require(view.GetVault(protocoltest.Require(view.ComputeVaultHash(owner)))).PlanOpen(
+		protocol.KeyType{Curve: group.Ed25519})
 	open.ProveDraw(l.Genesis.ClusterID, l.KeyFiles[l.Genesis.Referees[0].Name].DeriveVRFKey())
 	l.proposeRecord(open, &owner)
 }

@@ -60,13 +60,13 @@ func (r *client) relayRequest(request KeyRequested) {
 	id := binary.BigEndian.Uint64(random[:])
 	r.pending[id], r.idByRequest[request.KeyRequest] = request.KeyRequest, id
 	r.scheduleCheck()
-	open := &record.Open{VaultHash: request.VaultHash, Generation: request.Generation, Curve: request.Curve}
+	open := &record.Open{VaultHash: request.VaultHash, Generation: request.Generation}
 	vrfKey := r.GetVRFKey(r.GetView().GetSize())
 	r.Offload(func() { open.ProveDraw(r.Genesis.ClusterID, vrfKey) }, func() {
 		if r.pending[id] != nil {
 			r.sendToLeader(&message.KeyRequest{
 				ID: id, TenantKey: request.TenantKey, Tenant: request.Owner.Tenant, VaultID: request.Owner.VaultID,
-				Generation: open.Generation, Curve: open.Curve, IsBulk: request.Priority == scheduler.PriorityBulk,
+				Generation: open.Generation, KeyType: request.KeyType, IsBulk: request.Priority == scheduler.PriorityBulk,
 				DrawProof: open.DrawProof,
 			})
 		}

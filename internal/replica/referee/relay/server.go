@@ -37,7 +37,7 @@ func (s *server) handleRequest(from machine.Peer, received *message.KeyRequest) 
 	owner := log.Owner{Tenant: received.Tenant, VaultID: received.VaultID}
 	request := &machine.KeyRequest{
 		TenantKey: received.TenantKey, Owner: owner, VaultHash: s.ComputeVaultHash(owner),
-		Generation: received.Generation, Curve: received.Curve, FirstDrawProof: &received.DrawProof,
+		Generation: received.Generation, KeyType: received.KeyType, FirstDrawProof: &received.DrawProof,
 		Done: func(err error) { s.sendResponse(from, received.ID, err) },
 	}
 	if received.IsBulk {

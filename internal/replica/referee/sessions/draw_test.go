@@ -33,7 +33,7 @@ func skipToAttempt(c *refereetest.Cluster, vaultID string, attempt uint32) {
 	c.StartCreate(c.Leader, vaultID)
 	c.Loop.Advance(100 * time.Millisecond)
 	vault := protocoltest.Require(c.Leader.GetView().FindVault(c.GetOwner(vaultID)))
-	for open := vault.PlanOpen(vault.Curve); open.Attempt < attempt; {
+	for open := vault.PlanOpen(vault.GetKeyType()); open.Attempt < attempt; {
 		abort := &record.Abort{SessionID: open.DeriveSessionID()}
 		open.Attempt++
 		open.ProveDraw(c.Genesis.ClusterID, c.KeyFiles["referee-1"].DeriveVRFKey())

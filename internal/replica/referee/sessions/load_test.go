@@ -76,7 +76,8 @@ func TestSmallTenantPassesTheDisputesOfALargeOne(t *testing.T) {
 	for index := range 4 {
 		c.Loop.Advance(500 * time.Millisecond)
 		isIssued := false
-		c.Leader.CreateKey(small.Key, log.Owner{Tenant: small.Name, VaultID: fmt.Sprint(index)}, group.Ed25519,
+		c.Leader.CreateKey(small.Key, log.Owner{Tenant: small.Name, VaultID: fmt.Sprint(index)},
+			protocol.KeyType{Curve: group.Ed25519},
 			scheduler.PriorityLive, func(err error) { isIssued = err == nil })
 		c.WaitUntil("the small tenant has its key", oneDeadline+50*time.Millisecond, func() bool { return isIssued })
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -37,7 +36,7 @@ type request struct {
 	vaultHash  protocol.Digest
 	owner      log.Owner
 	generation uint32
-	curve      group.ID
+	keyType    protocol.KeyType
 	priority   scheduler.Priority
 	// isRepair is set once a machine.KeyRequest with IsRepair has joined.
 	isRepair bool
@@ -71,8 +70,8 @@ type waiter struct {
 }
 
 func (m *manager) submitRequest(event machine.KeyRequested) {
-	submitted := &request{vaultHash: event.VaultHash, owner: event.Owner, generation: event.Generation, curve: event.Curve,
-		priority: event.Priority, firstDrawProof: event.FirstDrawProof}
+	submitted := &request{vaultHash: event.VaultHash, owner: event.Owner, generation: event.Generation,
+		keyType: event.KeyType, priority: event.Priority, firstDrawProof: event.FirstDrawProof}
 	r, err := m.admitRequest(event.TenantKey, submitted)
 	respond := func(err error) {
 		delete(m.waiters, event.KeyRequest)
@@ -159,7 +158,7 @@ func (m *manager) admitRequest(tenantKey signature.PublicKey, submitted *request
 			"the queue is full: %d requests of this tenant wait", queuedCount)
 	}
 	if vault.IsIssued() {
-		submitted.curve = vault.Curve
+		submitted.keyType = vault.GetKeyType()
 	}
 	m.addRequest(submitted)
 	m.enqueueRequest(submitted)
@@ -271,7 +270,7 @@ func (m *manager) proposeOpen(r *request) error {
 			return err
 		}
 	}
-	open := vault.PlanOpen(r.curve)
+	open := vault.PlanOpen(r.keyType)
 	if wait := m.attempts.ComputeWait(r.vaultHash, open.Attempt); open.Generation == 0 && wait > maxAttemptWait {
 		return refusal.NewWithDelay(refusal.TooFewOperators, wait,
 			"%d sessions of this vault were aborted in a row; the next one can open in %v", open.Attempt,

@@ -32,8 +32,9 @@ func TestResumedSessionOfARevokedCertificateHasNoSuccessor(t *testing.T) {
 	c.RequireEqual("the key count", int(c.Leader.GetView().Counters.Keys), 0)
 
 	call := &refereetest.Call{GenerationCount: 1}
-	c.Leader.CreateKey(second.Key, c.GetOwner("vault"), group.Ed25519, scheduler.PriorityLive, func(err error) {
-		call.IsFinished, call.Err = true, err
-	})
+	c.Leader.CreateKey(second.Key, c.GetOwner("vault"),
+		protocol.KeyType{Curve: group.Ed25519}, scheduler.PriorityLive, func(err error) {
+			call.IsFinished, call.Err = true, err
+		})
 	c.RequireSuccess(c.WaitForCall(call, 5*time.Second))
 }

@@ -131,8 +131,8 @@ func (m *manager) startSession(opened *state.Session, isResumed bool) {
 			return
 		}
 		// The caller is unknown and may be revoked. So the request has expired, and reopens only if a retry joins it.
-		r = &request{vaultHash: vault.Hash, owner: vault.Owner, generation: opened.Generation, curve: opened.Curve,
-			priority: scheduler.PriorityBulk, attemptCount: 1}
+		r = &request{vaultHash: vault.Hash, owner: vault.Owner, generation: opened.Generation,
+			keyType: opened.GetKeyType(), priority: scheduler.PriorityBulk, attemptCount: 1}
 		m.addRequest(r)
 	}
 	s := &session{opened: opened, request: r, startTime: m.Now(), isResumed: isResumed, allowRedraw: r.attemptCount == 1}

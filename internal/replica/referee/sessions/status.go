@@ -54,7 +54,7 @@ func (m *manager) describeRequest(query *RequestQuery) {
 	if r == nil {
 		return
 	}
-	result := &status.Request{Curve: r.curve, Generation: r.generation, LastFailure: r.lastFailure,
+	result := &status.Request{KeyType: r.keyType, Generation: r.generation, LastFailure: r.lastFailure,
 		OpenSessionCount: len(m.sessions), QueuedRequestCount: m.queuedCount}
 	if s := r.session; s != nil {
 		result.Session, result.Elapsed = s.opened, m.Now()-s.startTime

@@ -44,7 +44,8 @@ func loadSigningSession(view Ledger, j *job) (*protocol.SigningSession, []record
 	}
 	session, err := protocol.NewSigningSession(&protocol.SigningContext{
 		ClusterID: clusterID, SessionID: key.Session.ID, Curve: key.Session.Curve, Commitments: key.Record.Commitments,
-		AuthorizationDigest: authorization.ComputeDigest(clusterID), Tweaks: authorization.Tweaks, Message: j.Message,
+		AuthorizationDigest: authorization.ComputeDigest(clusterID), Message: j.Message,
+		Tweaks: slices.Concat(j.HiddenTweaks, authorization.Tweaks),
 	})
 	if err != nil {
 		return nil, nil, refusal.New(refusal.InvalidArgument, "%v", err)

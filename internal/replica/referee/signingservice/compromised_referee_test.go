@@ -195,7 +195,8 @@ func TestThreeReplicasSignWithAnUnpinnedKeyUntilItsHoldersDealAPinnedReshare(t *
 	if !f.signOutsideLedger(unpinned, thief, nil) {
 		t.Fatal("the holders of an unpinned key refuse a certified request")
 	}
-	pin := protocol.ComputePin(opening.Salt, opening.Chain.Root.ComputeDigest(f.Genesis.ClusterID))
+	pin := protocol.ComputePin(protocol.SchemeSchnorr, opening.Salt,
+		opening.Chain.Root.ComputeDigest(f.Genesis.ClusterID))
 	f.RequireEqual("the dealing count", f.countReshareDealings(pin), int(f.Genesis.CommitteeSize))
 	f.requireOnlyTenantSigns(unpinned) // No outcome of that reshare has arrived.
 	f.RequireEqual("the dealing count without a pin", f.countReshareDealings(protocol.Digest{}), 0)

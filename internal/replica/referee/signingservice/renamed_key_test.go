@@ -72,7 +72,8 @@ func (f *fixture) signWithRenamedKey(key *query.Key) bool {
 // pinned one.
 func TestOldGenerationOfAPinnedKeyDoesNotSignUnderAnotherPublicKey(t *testing.T) {
 	f := &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{})}
-	f.Leader.CreateKey(f.Genesis.Tenants[0].Key, f.GetOwner("vault"), group.Secp256k1, scheduler.PriorityLive,
+	f.Leader.CreateKey(f.Genesis.Tenants[0].Key, f.GetOwner("vault"),
+		protocol.KeyType{Curve: group.Secp256k1}, scheduler.PriorityLive,
 		func(error) {})
 	f.Loop.Advance(time.Second)
 	unpinned := f.GetKey(f.Leader, "vault")

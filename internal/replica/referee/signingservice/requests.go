@@ -11,6 +11,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
@@ -39,10 +40,11 @@ var signaturesMetric = machine.NewMetric("referee_signatures_total", "Signatures
 // SignRequest is the demand for one signature. Its address identifies it.
 type SignRequest struct {
 	// TenantKey is the key of the caller's certificate.
-	TenantKey signature.PublicKey
-	Record    *record.SpendingRequest
-	Message   []byte
-	// Salt must open the authorization's digest of Message.
+	TenantKey    signature.PublicKey
+	Record       *record.SpendingRequest
+	Message      []byte
+	HiddenTweaks []frost.Tweak
+	// Salt must open the authorization's digest of Message and HiddenTweaks.
 	Salt protocol.Digest
 	// Done receives the verified signature, or refusal.ErrNotLeader, or a *refusal.Error.
 	Done func(Signature, error)

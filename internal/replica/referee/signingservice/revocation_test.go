@@ -97,9 +97,10 @@ func TestRevocationEndsQueuedAndRunningRequests(t *testing.T) {
 	}
 	joined := &refereetest.Call{GenerationCount: 1}
 	revocationIndex := f.startRevocation()
-	f.Leader.CreateKey(secondKey, f.GetOwner("vault-299"), group.Ed25519, scheduler.PriorityLive, func(err error) {
-		joined.IsFinished, joined.Err = true, err
-	})
+	f.Leader.CreateKey(secondKey, f.GetOwner("vault-299"),
+		protocol.KeyType{Curve: group.Ed25519}, scheduler.PriorityLive, func(err error) {
+			joined.IsFinished, joined.Err = true, err
+		})
 	f.WaitUntil("the revocation is applied", time.Second, func() bool { return *revocationIndex != 0 })
 	if count := *revocationIndex - startSize; count == 0 || count >= 300 {
 		t.Fatalf("%d records precede the revocation, expected running and queued requests", count)

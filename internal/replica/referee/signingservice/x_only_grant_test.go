@@ -16,7 +16,8 @@ import (
 func TestXOnlyGrantExportsAPinnedKeyOnlyWithItsRecoveryKey(t *testing.T) {
 	f := &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{})}
 	f.enrollCredential()
-	f.Leader.CreateKey(f.Genesis.Tenants[0].Key, f.GetOwner("vault"), group.Secp256k1, scheduler.PriorityLive,
+	f.Leader.CreateKey(f.Genesis.Tenants[0].Key, f.GetOwner("vault"),
+		protocol.KeyType{Curve: group.Secp256k1}, scheduler.PriorityLive,
 		func(error) {})
 	f.Loop.Advance(time.Second)
 	f.publicKey = f.GetKey(f.Leader, "vault").Record.PublicKey

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -107,7 +106,7 @@ func (r *Replica) IsReady() bool { return len(r.Problems) == 0 || r.Problems[0].
 
 // Request is the leader's view of a request for one generation of a key.
 type Request struct {
-	Curve      group.ID
+	KeyType    protocol.KeyType
 	Generation uint32
 	// LastFailure explains the abort of the request's last session, if any.
 	LastFailure string
