@@ -25,7 +25,7 @@ type importRule struct{ importers, exemptImporters, forbidden, allowed string }
 
 var importRules = []importRule{
 	{importers: "internal/(record|validity)", forbidden: "internal/.*",
-		allowed: "internal/(record|protocol|frost|group|vss|pve|parallel|signature|wire)"},
+		allowed: "internal/(record|protocol|dkls|frost|group|vss|pve|parallel|signature|wire)"},
 	{importers: "internal/scheduler", forbidden: "internal/.*", allowed: "internal/eventloop"},
 	{importers: "internal/signing", forbidden: "internal/(dkg.*|ledger.*|replication|referee.*)"},
 	{importers: "internal/ledger(/.*)?", forbidden: "internal/(message|replication|eventloop|dkg.*|referee.*)"},

@@ -9,7 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// RunID is random. It names one coordinator's execution of ROAST for one request.
+// RunID is random. It names one coordinator's work on one request.
 type RunID [16]byte
 
 // NonceRequest asks a holder to join a run.
@@ -35,26 +35,34 @@ type SigningAssignment struct {
 	Request NonceRequest
 	// Holders has the signing key of each member in index order, or zero for a removed operator.
 	Holders []signature.PublicKey
+	// Committee is empty for a Schnorr key. For an ECDSA key it is Holders including the removed operators.
+	Committee []signature.PublicKey
+	// Coordinator is the recipient's key in the genesis.
+	Coordinator signature.PublicKey
 }
 
 // Transcode implements wire.Value.
 func (m *SigningAssignment) Transcode(c *wire.Codec) {
 	m.Request.Transcode(c)
-	wire.ListFunc(c, &m.Holders, protocol.MaxCommitteeSize, func(key *signature.PublicKey, c *wire.Codec) {
-		c.Fixed(key[:])
-	})
+	for _, keys := range []*[]signature.PublicKey{&m.Holders, &m.Committee} {
+		wire.ListFunc(c, keys, protocol.MaxCommitteeSize, func(key *signature.PublicKey, c *wire.Codec) { c.Fixed(key[:]) })
+	}
+	c.Fixed(m.Coordinator[:])
 }
 
 // SigningResult is the signature of a run.
 type SigningResult struct {
 	RunID     RunID
 	Signature [64]byte
+	// RecoveryID is that of dkls.Signature, and 0 for a Schnorr signature.
+	RecoveryID uint8
 }
 
 // Transcode implements wire.Value.
 func (m *SigningResult) Transcode(c *wire.Codec) {
 	c.Fixed(m.RunID[:])
 	c.Fixed(m.Signature[:])
+	wire.Uint(c, &m.RecoveryID)
 }
 
 // NonceResponse is a holder's public nonce for its next attempt in a run.
