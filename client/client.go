@@ -126,6 +126,8 @@ type Client struct {
 	chains      *chainStore
 	// tenantSalt is the referee's GetSpendingKeyResponse.tenant_salt, once a client without a trusted chain has signed.
 	tenantSalt atomic.Pointer[Hex]
+	// agreedTenantSalt is the same value, once two replicas have reported it.
+	agreedTenantSalt atomic.Pointer[protocol.Digest]
 	// verifier is nil if Config.SkipKeyVerification is set.
 	verifier *keyVerifier
 	keys     *lru.Cache[string, *Key]

@@ -4,14 +4,11 @@ import (
 	"context"
 	"crypto"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -30,7 +27,9 @@ const (
 
 // SignOptions holds the optional parameters of Sign.
 type SignOptions struct {
-	// Taproot signs under the BIP 341 output key whose internal key is the vault's secp256k1 key.
+	// Path selects a non-hardened BIP 32 child of the vault's secp256k1 key, such as "m/0/5". The ledger hides it.
+	Path string
+	// Taproot signs under the BIP 341 output key whose internal key is the vault's secp256k1 key, or its child.
 	Taproot bool
 	// MerkleRoot is the 32-byte root of that output's script tree. Empty selects an output without scripts (BIP 86).
 	MerkleRoot []byte
@@ -68,49 +67,37 @@ func (c *Client) Sign(
 	if size := len(options.RequestID); size != 0 && size != RequestIDSize {
 		return nil, newArgumentError(fmt.Errorf("the request ID has %d bytes, expected %d", size, RequestIDSize))
 	}
+	path, err := bip32.ParsePath(options.Path)
+	if err != nil {
+		return nil, newArgumentError(err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, authorizationLifetime)
 	defer cancel()
-	key, err := c.getAnyGeneration(ctx, vaultID)
+	parent, err := c.getSigningKey(ctx, vaultID, len(path) > 0)
 	if err != nil {
 		return nil, err
 	}
-	authorization := protocol.Authorization{Purpose: protocol.PurposeSign, PublicKey: key.PublicKey}
-	g, signed := group.Ed25519Group, new(Signature)
-	if key.Curve == Secp256k1 {
-		g = group.Secp256k1Group
-	}
-	signed.Curve = key.Curve
-	if signed.PublicKey, authorization.Tweaks, err = options.tweakKey(g, key.PublicKey); err != nil {
+	job, err := newSigningJob(parent, signingInput{message, path, options.Taproot, options.MerkleRoot})
+	if err != nil {
 		return nil, newArgumentError(fmt.Errorf("vault %q: %w", vaultID, err))
 	}
-	rand.Read(authorization.RequestID[:])
-	copy(authorization.RequestID[:], options.RequestID)
-	salt, err := c.deriveMessageSalt(ctx, authorization.RequestID)
+	rand.Read(job.authorization.RequestID[:])
+	copy(job.authorization.RequestID[:], options.RequestID)
+	salt, err := c.deriveMessageSalt(ctx, job.authorization.RequestID)
 	if err != nil {
 		return nil, err
 	}
-	signed.RequestID, signed.Salt = authorization.RequestID[:], salt[:]
-	authorization.MessageDigest = protocol.ComputeMessageDigest(salt, message)
-	result, err := invokeAuthorized(ctx, c, credential, &authorization,
-		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
-			response, err := service.Sign(ctx, &keyforgev1.SignRequest{Authorization: encoded, Message: message, Salt: salt[:]})
-			if err != nil {
-				return nil, err
-			}
-			signed.Signature = response.GetSignature()
-			if !frost.VerifySignature(g, signed.PublicKey, message, signed.Signature) {
-				return nil, newVerificationError("the signature for vault %q is invalid", vaultID)
-			}
-			if signed.LedgerIndex, err = c.verifyRequestRecord(response.GetCertifiedRecord(), authorization); err != nil {
-				return nil, newVerificationError("the record of the signature for vault %q: %w", vaultID, err)
-			}
-			return signed, nil
-		})
-	if errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) ||
-		err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("%w; a retry with request ID %s adds no second record", err, signed.RequestID)
+	job.setSalt(salt)
+	return c.runSigningJob(ctx, job, credential)
+}
+
+// getSigningKey is getAnyGeneration. The chain code is zero unless needsChainCode is set.
+func (c *Client) getSigningKey(ctx context.Context, vaultID string, needsChainCode bool) (*ExtendedKey, error) {
+	key, err := c.getAnyGeneration(ctx, vaultID)
+	if err != nil || !needsChainCode {
+		return &ExtendedKey{Key: key}, err
 	}
-	return result, err
+	return c.extendKey(ctx, key)
 }
 
 // deriveMessageSalt returns the same salt on all of the tenant's hosts.
@@ -153,25 +140,6 @@ func (c *Client) verifyRequestRecord(encoded []byte, expected protocol.Authoriza
 		return 0, fmt.Errorf("ledger index %d holds another request", claim.Index)
 	}
 	return claim.Index, nil
-}
-
-func (o *SignOptions) tweakKey(g group.Group, publicKey []byte) (tweaked []byte, tweaks []frost.Tweak, err error) {
-	point, err := g.DecodePublicPoint(publicKey)
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case len(o.MerkleRoot) > 0 && (!o.Taproot || len(o.MerkleRoot) != len(protocol.Digest{})):
-		return nil, nil, fmt.Errorf("MerkleRoot has %d bytes, expected none, or 32 with Taproot", len(o.MerkleRoot))
-	case o.Taproot && g.GetID() != group.Secp256k1:
-		return nil, nil, fmt.Errorf("a Taproot signature needs a secp256k1 key, and this key is on %s", g.GetID())
-	case o.Taproot:
-		tweaks = []frost.Tweak{frost.ComputeTaprootTweak(point, o.MerkleRoot)}
-	}
-	key, err := frost.NewKey(g, vss.Commitments{point}, tweaks...)
-	if err != nil {
-		return nil, nil, err
-	}
-	return key.GetPublicKey(), tweaks, nil
 }
 
 // AuthorizeExport lets each holder of the vault's key run `keyforge share export` until the returned time.
@@ -224,12 +192,9 @@ func invokeAuthorized[Response any](
 }
 
 func convertAuthorization(authorization protocol.Authorization) *keyforgev1.Authorization {
-	converted := &keyforgev1.Authorization{PublicKey: authorization.PublicKey, RequestId: authorization.RequestID[:],
-		ExpiryMs: authorization.Expiry, Signature: convertSpendingSignature(authorization.Signature)}
-	for _, tweak := range authorization.Tweaks {
-		converted.Tweaks = append(converted.Tweaks, &keyforgev1.Tweak{Value: tweak.Value[:], XOnly: tweak.IsXOnly})
-	}
-	return converted
+	return &keyforgev1.Authorization{PublicKey: authorization.PublicKey, RequestId: authorization.RequestID[:],
+		ExpiryMs: authorization.Expiry, Signature: convertSpendingSignature(authorization.Signature),
+		Tweaks: convertTweaks(authorization.Tweaks)}
 }
 
 func convertSpendingSignature(signed protocol.SpendingSignature) *keyforgev1.SpendingSignature {

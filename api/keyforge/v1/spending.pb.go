@@ -219,7 +219,10 @@ type SignRequest struct {
 	// At most 16384 bytes.
 	Message []byte `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// 32 unpredictable bytes that hide the message from the readers of the ledger.
-	Salt          []byte `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
+	Salt []byte `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
+	// Replaces authorization.tweaks, which must then be empty. The message digest covers these, so the ledger does not
+	// show which child key signed.
+	HiddenTweaks  []*Tweak `protobuf:"bytes,4,rep,name=hidden_tweaks,json=hiddenTweaks,proto3" json:"hidden_tweaks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +274,13 @@ func (x *SignRequest) GetMessage() []byte {
 func (x *SignRequest) GetSalt() []byte {
 	if x != nil {
 		return x.Salt
+	}
+	return nil
+}
+
+func (x *SignRequest) GetHiddenTweaks() []*Tweak {
+	if x != nil {
+		return x.HiddenTweaks
 	}
 	return nil
 }
@@ -1058,11 +1068,12 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1b\n" +
 	"\texpiry_ms\x18\x04 \x01(\x04R\bexpiryMs\x12<\n" +
-	"\tsignature\x18\x05 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\tsignature\"}\n" +
+	"\tsignature\x18\x05 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\tsignature\"\xb6\x01\n" +
 	"\vSignRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\fR\x04salt\"\x99\x01\n" +
+	"\x04salt\x18\x03 \x01(\fR\x04salt\x127\n" +
+	"\rhidden_tweaks\x18\x04 \x03(\v2\x12.keyforge.v1.TweakR\fhiddenTweaks\"\x99\x01\n" +
 	"\fSignResponse\x12\x1c\n" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
@@ -1157,16 +1168,17 @@ var file_keyforge_v1_spending_proto_depIdxs = []int32{
 	1, // 0: keyforge.v1.Authorization.tweaks:type_name -> keyforge.v1.Tweak
 	0, // 1: keyforge.v1.Authorization.signature:type_name -> keyforge.v1.SpendingSignature
 	2, // 2: keyforge.v1.SignRequest.authorization:type_name -> keyforge.v1.Authorization
-	2, // 3: keyforge.v1.AuthorizeExportRequest.authorization:type_name -> keyforge.v1.Authorization
-	0, // 4: keyforge.v1.EnrollSpendingKeyRequest.identity:type_name -> keyforge.v1.SpendingSignature
-	0, // 5: keyforge.v1.EnrollSpendingKeyRequest.credential:type_name -> keyforge.v1.SpendingSignature
-	0, // 6: keyforge.v1.EnrollSpendingKeyRequest.predecessor:type_name -> keyforge.v1.SpendingSignature
-	0, // 7: keyforge.v1.CancelEnrollmentRequest.signature:type_name -> keyforge.v1.SpendingSignature
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1, // 3: keyforge.v1.SignRequest.hidden_tweaks:type_name -> keyforge.v1.Tweak
+	2, // 4: keyforge.v1.AuthorizeExportRequest.authorization:type_name -> keyforge.v1.Authorization
+	0, // 5: keyforge.v1.EnrollSpendingKeyRequest.identity:type_name -> keyforge.v1.SpendingSignature
+	0, // 6: keyforge.v1.EnrollSpendingKeyRequest.credential:type_name -> keyforge.v1.SpendingSignature
+	0, // 7: keyforge.v1.EnrollSpendingKeyRequest.predecessor:type_name -> keyforge.v1.SpendingSignature
+	0, // 8: keyforge.v1.CancelEnrollmentRequest.signature:type_name -> keyforge.v1.SpendingSignature
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_spending_proto_init() }

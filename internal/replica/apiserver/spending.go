@@ -64,24 +64,34 @@ func copySpendingSignature(
 	return nil
 }
 
+func parseTweaks(source []*keyforgev1.Tweak) (tweaks []frost.Tweak, err error) {
+	if len(source) > protocol.MaxTweakCount {
+		return nil, refusal.New(refusal.InvalidArgument, "%d tweaks exceed the limit of %d", len(source),
+			protocol.MaxTweakCount)
+	}
+	for index, tweak := range source {
+		tweaks = append(tweaks, frost.Tweak{IsXOnly: tweak.GetXOnly()})
+		err = cmp.Or(err, copyFixedField(tweaks[index].Value[:], tweak.GetValue(), "a tweak"))
+	}
+	return tweaks, err
+}
+
 // parseSpendingRequest returns the caller's record for authorization, without a message digest.
 func (s *server) parseSpendingRequest(
 	ctx context.Context, authorization *keyforgev1.Authorization, purpose protocol.Purpose,
 ) (*record.SpendingRequest, error) {
-	if count := len(authorization.GetTweaks()); count > protocol.MaxTweakCount {
-		return nil, refusal.New(refusal.InvalidArgument, "%d tweaks exceed the limit of %d", count, protocol.MaxTweakCount)
+	tweaks, err := parseTweaks(authorization.GetTweaks())
+	if err != nil {
+		return nil, err
 	}
 	if size, limit := len(authorization.GetPublicKey()), group.Secp256k1Group.GetPointSize(); size > limit {
-		return nil, refusal.New(refusal.InvalidArgument, "public_key has %d bytes, expected at most %d", size, limit)
+		return nil, refusal.New(refusal.InvalidArgument, "public_key has %d bytes, expected at most %d; in JSON it is "+
+			"base64, unlike the hex public_key of a Key", size, limit)
 	}
 	parsed := protocol.Authorization{Purpose: purpose, PublicKey: authorization.GetPublicKey(),
-		Expiry: authorization.GetExpiryMs()}
+		Tweaks: tweaks, Expiry: authorization.GetExpiryMs()}
 	tenant, err := getTenant(ctx)
 	err = cmp.Or(err, copySpendingSignature(&parsed.Signature, authorization.GetSignature(), "signature"))
-	for index, tweak := range authorization.GetTweaks() {
-		parsed.Tweaks = append(parsed.Tweaks, frost.Tweak{IsXOnly: tweak.GetXOnly()})
-		err = cmp.Or(err, copyFixedField(parsed.Tweaks[index].Value[:], tweak.GetValue(), "a tweak"))
-	}
 	if err := cmp.Or(err, copyFixedField(parsed.RequestID[:], authorization.GetRequestId(), "request_id")); err != nil {
 		return nil, err
 	}
@@ -97,14 +107,20 @@ func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*ke
 	if err := protocol.ValidateMessage(request.GetMessage()); err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
+	hiddenTweaks, err := parseTweaks(request.GetHiddenTweaks())
+	if err != nil {
+		return nil, err
+	} else if len(hiddenTweaks) > 0 && len(request.GetAuthorization().GetTweaks()) > 0 {
+		return nil, refusal.New(refusal.InvalidArgument, "hidden_tweaks and authorization.tweaks are both set")
+	}
 	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.SignResponse, error) {
 		body, err := s.parseSpendingRequest(ctx, request.GetAuthorization(), protocol.PurposeSign)
 		if err != nil {
 			return nil, err
 		}
-		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, request.GetMessage())
-		signed, err := s.Backend.SignMessage(ctx,
-			&signingservice.SignRequest{TenantKey: getCaller(ctx).key, Record: body, Message: request.GetMessage(), Salt: salt})
+		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, request.GetMessage(), hiddenTweaks...)
+		signed, err := s.Backend.SignMessage(ctx, &signingservice.SignRequest{TenantKey: getCaller(ctx).key, Record: body,
+			Message: request.GetMessage(), HiddenTweaks: hiddenTweaks, Salt: salt})
 		if err != nil {
 			return nil, err
 		}

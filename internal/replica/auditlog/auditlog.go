@@ -168,11 +168,9 @@ func (e *Event) IsAuthorization() bool { return e.Kind == KindSign || e.Kind == 
 
 // MatchesMessage reports whether the event authorized a signature of message. salt is that of the signature.
 func (e *Event) MatchesMessage(salt, message []byte) bool {
-	if len(salt) != len(protocol.Digest{}) {
-		return false
-	}
-	digest := protocol.ComputeMessageDigest(protocol.Digest(salt), message)
-	return bytes.Equal(e.MessageDigest, digest[:])
+	const size = len(protocol.Digest{})
+	return len(salt) == size && len(e.MessageDigest) == size &&
+		protocol.MatchesMessageDigest(protocol.Digest(e.MessageDigest), protocol.Digest(salt), message)
 }
 
 // Describe returns a sentence without the ledger index and the time.

@@ -162,7 +162,24 @@ func ComputeMessageDigest(salt Digest, message []byte, hiddenTweaks ...frost.Twe
 	if len(hiddenTweaks) == 0 {
 		return ComputeDigest("spending-message", salt[:], message)
 	}
-	return computeValueDigest("tweaked-spending-message", (*tweakList)(&hiddenTweaks), salt[:], message)
+	return computeTweakedMessageDigest(DeriveAuditSalt(salt, hiddenTweaks), message)
+}
+
+func computeTweakedMessageDigest(auditSalt Digest, message []byte) Digest {
+	return ComputeDigest("tweaked-spending-message", auditSalt[:], message)
+}
+
+// DeriveAuditSalt returns the argument of MatchesMessageDigest, which does not reveal hiddenTweaks.
+func DeriveAuditSalt(salt Digest, hiddenTweaks []frost.Tweak) Digest {
+	if len(hiddenTweaks) == 0 {
+		return salt
+	}
+	return computeValueDigest("tweak-salt", (*tweakList)(&hiddenTweaks), salt[:])
+}
+
+// MatchesMessageDigest reports whether digest is that of message, under any tweaks.
+func MatchesMessageDigest(digest, auditSalt Digest, message []byte) bool {
+	return digest == ComputeMessageDigest(auditSalt, message) || digest == computeTweakedMessageDigest(auditSalt, message)
 }
 
 // ValidateECDSAInput checks that an ECDSA key can sign digest under tweaks.

@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -45,6 +49,8 @@ type addressDeriver func(*client.Key) (string, error)
 func (f *addressFlags) newDeriver() (addressDeriver, error) {
 	if *f == (addressFlags{}) {
 		return nil, nil
+	} else if f.chain == "" {
+		return nil, command.NewUsageError("--network selects the form of addresses, so it needs --chain")
 	}
 	chain, network, err := f.parseFormat()
 	return func(key *client.Key) (string, error) {
@@ -72,33 +78,88 @@ func (c *clientInvocation) warnWithoutSpendingKey(ctx context.Context) {
 }
 
 func newKeyAddressCommand() *cobra.Command {
+	var pathText string
+	var count uint32
 	cmd := &cobra.Command{
-		Use:   "address VAULT_ID --chain CHAIN",
+		Use:   "address VAULT_ID --chain CHAIN [--path PATH]",
 		Short: "Verify an open vault's key and print its deposit address",
-		Long:  `Verify an open vault's key and print its deposit address. "keyforge key list --chain" prints all of them.`,
-		Args:  cobra.ExactArgs(1),
+		Long: `Verify an open vault's key and print its deposit address. "keyforge key list --chain" prints all of them.
+
+A secp256k1 vault has many addresses. Use --path m/0/N for deposits, which is where wallets look for them.`,
+		Args: cobra.ExactArgs(1),
 	}
 	flags := addAddressFlags(cmd, "`CHAIN` of the address")
 	cobra.CheckErr(cmd.MarkFlagRequired("chain"))
+	cmd.Flags().StringVar(&pathText, "path", "", "print the address of the BIP 32 child at `PATH`, such as m/0/5")
+	cmd.Flags().Uint32Var(&count, "count", 1, "print this `NUMBER` of addresses, by incrementing the last index of --path")
 	return newRequestCommand(cmd, readTimeout, func(ctx context.Context, call *clientInvocation) error {
 		chain, network, err := flags.parseFormat()
 		if err != nil {
 			return err
 		}
-		key, err := call.client.GetKey(ctx, call.arguments[0])
-		if err != nil {
-			return err
+		path, err := bip32.ParsePath(pathText)
+		switch {
+		case err != nil:
+			return command.NewUsageError("--path: %w", err)
+		case len(path) == 0 && count != 1:
+			return command.NewUsageError("--count needs --path, such as m/0/0")
+		case len(path) == 0:
+			return call.printVaultAddress(ctx, chain, network)
+		case count == 0 || count-1 > bip32.MaxIndex-path[len(path)-1]:
+			return command.NewUsageError("--count is %d, expected 1 to %d", count, bip32.MaxIndex-path[len(path)-1]+1)
 		}
-		derived, err := key.DeriveNetworkAddress(string(chain), string(network))
-		if err != nil {
-			return err
-		}
-		call.warnWithoutSpendingKey(ctx)
-		if call.json {
-			return printJSONLine(call.stdout, map[string]any{"vault_id": key.VaultID, "chain": chain, "network": network,
-				"address": derived})
-		}
-		_, err = fmt.Fprintln(call.stdout, derived)
-		return err
+		return call.printChildAddresses(ctx, cmd.Context(), chain, network, path, count)
 	})
+}
+
+func (c *clientInvocation) printVaultAddress(ctx context.Context, chain address.Chain, network address.Network) error {
+	key, err := c.client.GetKey(ctx, c.arguments[0])
+	if err != nil {
+		return err
+	}
+	derived, err := key.DeriveNetworkAddress(string(chain), string(network))
+	if err != nil {
+		return err
+	}
+	c.warnWithoutSpendingKey(ctx)
+	return c.printAddress(c.stdout, addressRow{derived, chain, network, "", key.VaultID})
+}
+
+// printChildAddresses reads the key within ctx, and then prints until interrupt ends.
+func (c *clientInvocation) printChildAddresses(
+	ctx, interrupt context.Context, chain address.Chain, network address.Network, path bip32.Path, count uint32,
+) error {
+	key, err := c.client.GetExtendedKey(ctx, c.arguments[0])
+	if err != nil {
+		return err
+	}
+	c.warnWithoutSpendingKey(ctx)
+	output := bufio.NewWriter(c.stdout)
+	for range count {
+		derived, err := key.DeriveAddress(path.String(), string(chain), string(network))
+		if err = cmp.Or(err, interrupt.Err()); err == nil {
+			err = c.printAddress(output, addressRow{derived, chain, network, path.String(), key.Key.VaultID})
+		}
+		if err != nil {
+			return cmp.Or(output.Flush(), err)
+		}
+		path[len(path)-1]++
+	}
+	return output.Flush()
+}
+
+type addressRow struct {
+	Address string          `json:"address"`
+	Chain   address.Chain   `json:"chain"`
+	Network address.Network `json:"network"`
+	Path    string          `json:"path,omitempty"`
+	VaultID string          `json:"vault_id"`
+}
+
+func (c *clientInvocation) printAddress(output io.Writer, row addressRow) error {
+	if c.json {
+		return printJSONLine(output, row)
+	}
+	_, err := fmt.Fprintln(output, row.Address)
+	return err
 }

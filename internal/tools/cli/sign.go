@@ -101,6 +101,7 @@ after a failure without a second record, pass the same --request-id and message 
 		return err
 	})
 	cmd.Flags().StringVar(&messageText, "message", "", "the message in `HEX`, at most 16384 bytes; 0x for zero bytes")
+	cmd.Flags().StringVar(&options.Path, "path", "", "sign under the BIP 32 child at `PATH`, such as m/0/5")
 	cmd.Flags().BoolVar(&options.Taproot, "taproot", false, "sign under the Taproot output key (BIP 86)")
 	cmd.Flags().StringVar(&merkleRootText, "merkle-root", "", "with --taproot, the root of a script tree in `HEX`")
 	cmd.Flags().StringVar(&requestIDText, "request-id", "",

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// signingJob is one signature, before the spending key has authorized it.
+type signingJob struct {
+	key     *Key
+	group   group.Group
+	message []byte
+	// authorization has neither an expiry nor a signature.
+	authorization protocol.Authorization
+	// hiddenTweaks replaces authorization.Tweaks for a child key, which the ledger must not reveal.
+	hiddenTweaks []frost.Tweak
+	salt         protocol.Digest
+	// verificationKey is the tweaked key, as in Signature.PublicKey.
+	verificationKey []byte
+}
+
+// signingInput selects a message, and the key under which it is signed.
+type signingInput struct {
+	message []byte
+	path    bip32.Path
+	// isTaproot and merkleRoot are those of SignOptions.
+	isTaproot  bool
+	merkleRoot []byte
+}
+
+// newSigningJob returns a job without a salt and a request ID. It needs parent.ChainCode only for a path.
+func newSigningJob(parent *ExtendedKey, input signingInput) (*signingJob, error) {
+	key := parent.Key
+	job := &signingJob{key: key, group: group.Ed25519Group, message: input.message,
+		authorization: protocol.Authorization{Purpose: protocol.PurposeSign, PublicKey: key.PublicKey}}
+	if key.Curve == Secp256k1 {
+		job.group = group.Secp256k1Group
+	}
+	point, err := job.group.DecodePublicPoint(key.PublicKey)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(input.merkleRoot) > 0 && (!input.isTaproot || len(input.merkleRoot) != len(protocol.Digest{})):
+		return nil, fmt.Errorf("MerkleRoot has %d bytes, expected none, or 32 with Taproot", len(input.merkleRoot))
+	case input.isTaproot && key.Curve != Secp256k1:
+		return nil, fmt.Errorf("a Taproot signature needs a secp256k1 key, and this key is on %s", key.Curve)
+	}
+	tweaks, internalKey := &job.authorization.Tweaks, point
+	if len(input.path) > 0 {
+		child, err := parent.deriveChild(input.path)
+		if err != nil {
+			return nil, err
+		}
+		if internalKey, err = job.group.DecodePublicPoint(child.PublicKey); err != nil {
+			return nil, err
+		}
+		tweaks, job.hiddenTweaks = &job.hiddenTweaks, []frost.Tweak{child.Tweak}
+	}
+	if input.isTaproot {
+		*tweaks = append(*tweaks, frost.ComputeTaprootTweak(internalKey, input.merkleRoot))
+	}
+	tweaked, err := frost.NewKey(job.group, vss.Commitments{point}, *tweaks...)
+	if err != nil {
+		return nil, err
+	}
+	job.verificationKey = tweaked.GetPublicKey()
+	return job, nil
+}
+
+func (j *signingJob) setSalt(salt protocol.Digest) {
+	j.salt, j.authorization.MessageDigest = salt, protocol.ComputeMessageDigest(salt, j.message, j.hiddenTweaks...)
+}
+
+// runSigningJob returns the verified signature of job.
+func (c *Client) runSigningJob(ctx context.Context, job *signingJob, credential crypto.Signer) (*Signature, error) {
+	authorization, auditSalt := job.authorization, protocol.DeriveAuditSalt(job.salt, job.hiddenTweaks)
+	result, err := invokeAuthorized(ctx, c, credential, &authorization,
+		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
+			response, err := service.Sign(ctx, &keyforgev1.SignRequest{Authorization: encoded, Message: job.message,
+				Salt: job.salt[:], HiddenTweaks: convertTweaks(job.hiddenTweaks)})
+			if err != nil {
+				return nil, err
+			}
+			signed := &Signature{Signature: response.GetSignature(), PublicKey: job.verificationKey, Curve: job.key.Curve,
+				RequestID: authorization.RequestID[:], Salt: auditSalt[:]}
+			if !frost.VerifySignature(job.group, signed.PublicKey, job.message, signed.Signature) {
+				return nil, newVerificationError("the signature for vault %q is invalid", job.key.VaultID)
+			}
+			if signed.LedgerIndex, err = c.verifyRequestRecord(response.GetCertifiedRecord(), authorization); err != nil {
+				return nil, newVerificationError("the record of the signature for vault %q: %w", job.key.VaultID, err)
+			}
+			return signed, nil
+		})
+	if errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) ||
+		err != nil && ctx.Err() != nil {
+		return nil, fmt.Errorf("%w; a retry with request ID %x adds no second record", err, authorization.RequestID)
+	}
+	return result, err
+}
+
+func convertTweaks(tweaks []frost.Tweak) (converted []*keyforgev1.Tweak) {
+	for _, tweak := range tweaks {
+		converted = append(converted, &keyforgev1.Tweak{Value: tweak.Value[:], XOnly: tweak.IsXOnly})
+	}
+	return converted
+}
