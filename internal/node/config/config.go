@@ -36,6 +36,9 @@ type Telemetry struct {
 	Listen           string `toml:"listen,omitempty" usage:"HOST:PORT for /metrics, /livez and /readyz over plain HTTP (default: none)"`
 	Pprof            bool   `toml:"pprof,omitempty" usage:"also serve /debug/pprof/ on the telemetry listener"`
 	ProfileDirectory string `toml:"profile_directory,omitempty" kind:"path" usage:"directory that receives NAME.cpu.pprof and NAME.heap.pprof on exit (default: none)"`
+	// TraceDirectory shows where each request's time goes. It is off because tracing costs CPU time and disk space for
+	// every message. Set it for measurements: see journal/where-the-time-goes.md.
+	TraceDirectory string `toml:"trace_directory,omitempty" kind:"path" usage:"while this directory exists, write a trace for keyforge-testbed timeline into it (default: none)"`
 }
 
 // Peer tells a node where to reach a referee replica or a coordinator. The address may be that of a

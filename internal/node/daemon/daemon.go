@@ -23,6 +23,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/host"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/node/tracing"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -78,6 +79,8 @@ type Process struct {
 	Sender   message.Sender
 	Endpoint *transport.Endpoint
 	Host     *host.Monitor
+	// Recorder is nil unless the node has a trace directory.
+	Recorder *tracing.Recorder
 	// replicaName is empty unless the node is a replica.
 	replicaName string
 	// AuthorityStore writes NAME.authority, and repeats a failed write until cancelRetries is called.
@@ -156,6 +159,9 @@ func Open(options Options) (*Process, error) {
 		group.PrepareBaseTables()
 	}
 	s.Sender = (translatingSender{s})
+	if err := s.openRecorder(options); err != nil {
+		return nil, err
+	}
 	if s.middleware != nil {
 		s.Sender = s.middleware.WrapSender(&s.Environment, s.Sender)
 	}
@@ -188,6 +194,7 @@ func (s *Process) Run(ctx context.Context, node message.Handler) {
 	defer watcher.Wait()
 	firstNotice := s.checkHost(new(message.HostNotice)) // No node is ready before its status has the result.
 	watcher.Go(func() { s.watchHost(ctx, node, firstNotice) })
+	watcher.Go(func() { s.runRecorder(ctx) })
 	s.Loop.Do(func() {
 		for id := range s.peers {
 			s.dialPeer(id)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
+	"github.com/fuller-keyforge/keyforge/internal/node/tracing"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -140,6 +141,7 @@ func (h *translatingHandler) disconnectNode(id signature.PublicKey) {
 
 func (h *translatingHandler) HandleMessage(from signature.PublicKey, m message.Message) {
 	if id, isCurrent := h.applyAuthority().getID(from); isCurrent {
+		h.Recorder.RecordMessage(tracing.EventReceived, id, m)
 		h.node.HandleMessage(id, m)
 	}
 }

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,10 @@ type Real struct {
 	closed    bool
 	offloaded sync.WaitGroup
 	busyTime  time.Duration
+	// spanCount is the ID of the current or latest callback. hasSpanHandler mirrors handleSpan for use outside the loop.
+	spanCount      uint64
+	handleSpan     func(Span)
+	hasSpanHandler atomic.Bool
 }
 
 // NewReal returns a running loop.
@@ -21,15 +26,23 @@ func NewReal() *Real { return &Real{origin: time.Now()} }
 
 // Do runs callback inside the loop and reports true, or reports false if the loop is closed.
 // It must be called from outside the loop.
-func (r *Real) Do(callback func()) bool {
+func (r *Real) Do(callback func()) bool { return r.runCallback(Span{Cause: CauseCall}, callback) }
+
+func (r *Real) runCallback(span Span, callback func()) bool {
+	span.ReadyTime = r.readSpanTime()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.closed {
 		return false
 	}
-	startTime := r.Now()
+	r.spanCount++
+	span.ID, span.StartTime = r.spanCount, r.Now()
 	callback()
-	r.busyTime += r.Now() - startTime
+	span.EndTime = r.Now()
+	r.busyTime += span.EndTime - span.StartTime
+	if r.handleSpan != nil && span.ReadyTime != 0 {
+		r.handleSpan(span)
+	}
 	return true
 }
 
@@ -47,10 +60,13 @@ func (r *Real) Now() time.Duration { return time.Since(r.origin) }
 
 // Offload implements Loop. Callers bound the amount of outstanding work.
 func (r *Real) Offload(work, done func()) {
+	span := r.newChildSpan(CauseWork, work)
 	r.offloaded.Go(func() {
 		growStack()
+		startedSpan := span
+		startedSpan.TriggerTime = r.readSpanTime()
 		work()
-		r.Do(done)
+		r.runCallback(startedSpan, done)
 	})
 }
 
@@ -70,9 +86,10 @@ type realTimer struct {
 
 // Schedule implements Loop.
 func (r *Real) Schedule(delay time.Duration, callback func()) Timer {
-	t := &realTimer{}
+	t, span := &realTimer{}, r.newChildSpan(CauseTimer, nil)
+	span.TriggerTime = span.RequestTime + delay
 	t.timer = time.AfterFunc(delay, func() {
-		r.Do(func() {
+		r.runCallback(span, func() {
 			if !t.stopped {
 				callback()
 			}

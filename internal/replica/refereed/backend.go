@@ -9,6 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/tracing"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -29,6 +30,8 @@ var errStopping = refusal.New(refusal.NoQuorum, "the replica is stopping")
 type backend struct {
 	node *referee.Node
 	loop *eventloop.Real
+	// recorder may be nil.
+	recorder *tracing.Recorder
 	// leaderID mirrors the node's knowledge, so that responses can name the leader without entering the loop.
 	leaderID atomic.Uint64
 	// leaderMutex guards leadership, which ends when leaderID changes and is nil until it is watched.
@@ -165,7 +168,7 @@ func (b *backend) CreateKey(
 		priority = scheduler.PriorityBulk
 	}
 	return b.waitForCompletion(ctx, func(done func(error)) func() {
-		return b.node.CreateKey(tenantKey, owner, keyType, priority, done)
+		return b.node.CreateKey(tenantKey, owner, keyType, priority, b.traceCreate(owner, done))
 	})
 }
 

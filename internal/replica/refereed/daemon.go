@@ -82,7 +82,7 @@ func RunWithMiddleware(
 	}
 
 	failures, pendingRecoveries := make(chan error, 1), make(chan *record.SignedAction, 1)
-	api := &backend{loop: process.Loop}
+	api := &backend{loop: process.Loop, recorder: process.Recorder}
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "keyforge_referee_session_duration_seconds",
 		Help: "Time from the opening of a session to its closing record.", Buckets: prometheus.ExponentialBuckets(0.005, 2,
 			13)}, []string{"outcome"})

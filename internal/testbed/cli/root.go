@@ -36,7 +36,7 @@ Start with "keyforge-testbed demo".
 Exit status: 0 every promise held, 1 a promise was violated or the run failed, 2 usage.`,
 	}
 	root.AddCommand(newDemoCommand(), newRunCommand(), newBenchCommand(), newSimulateCommand(), newLoadCommand(),
-		newAuditSharesCommand(),
+		newAuditSharesCommand(), newTimelineCommand(),
 		newSweepCommand(), newUpCommand(), newExportKeysCommand(),
 		adversary.NewCommand(), newInterceptSyncsCommand(), command.NewVersionCommand())
 	return command.Execute(ctx, root, arguments, stdout, stderr)
@@ -101,6 +101,7 @@ func (f *localFlags) registerFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.cluster.Directory, "dir", "", directoryFlagUsage)
 	cmd.Flags().StringVar(&f.cluster.ProfileDirectory, "cpu-profiles", "",
 		"write CPU and heap profiles of the referees, the coordinators and every tenth operator to `DIR`")
+	cmd.Flags().StringVar(&f.cluster.TraceDirectory, "traces", "", `write each node's trace for "timeline" to `+"`DIR`")
 }
 
 func (f *localFlags) runScenario(cmd *cobra.Command, s *scenario.Scenario, options testbed.Options) (err error) {

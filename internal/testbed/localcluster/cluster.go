@@ -55,6 +55,8 @@ type Options struct {
 	// ProfileDirectory, if set, receives the CPU and heap profiles of the referees, the coordinators
 	// and some operators when they stop.
 	ProfileDirectory string
+	// TraceDirectory, if set, is created and receives every node's trace.
+	TraceDirectory string
 	// FirstPort is cluster.Spec.FirstPort.
 	FirstPort int
 	// Environment holds further NAME=VALUE variables for every node.
@@ -117,6 +119,11 @@ func Start(ctx context.Context, s *scenario.Scenario, options Options) (_ *Clust
 func (c *Cluster) startNodes(ctx context.Context, s *scenario.Scenario) (err error) {
 	if c.operatorPrefix, err = buildPinningPrefix(s.Cluster.OperatorCPUFraction); err != nil {
 		return err
+	}
+	if c.options.TraceDirectory != "" {
+		if err := os.MkdirAll(c.options.TraceDirectory, 0o755); err != nil {
+			return err
+		}
 	}
 	if err := c.planCheats(s); err != nil {
 		return err
@@ -234,6 +241,9 @@ func (c *Cluster) prepareCommand(node *cluster.Node, command *exec.Cmd) {
 				setVariable(name, net.JoinHostPort(host, port))
 			}
 		}
+	}
+	if c.options.TraceDirectory != "" {
+		setVariable("TELEMETRY_TRACE_DIRECTORY", c.options.TraceDirectory)
 	}
 	// Profiling costs memory and time, and a tenth of the operators is a large enough sample.
 	if c.options.ProfileDirectory != "" && (node.Role != cluster.RoleOperator || strings.HasSuffix(node.Name, "0")) {

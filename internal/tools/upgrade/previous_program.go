@@ -85,6 +85,7 @@ func newPreviousProgram(settings any, logOutput io.Writer) (_ *previousProgram, 
 			return nil, fmt.Errorf("witness_directory: %w", err)
 		}
 	}
+	p.node.Telemetry.TraceDirectory = ""
 	p.configuration, err = config.EncodeResolved(settings)
 	return p, err
 }
