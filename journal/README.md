@@ -64,6 +64,7 @@ Each file records one design decision: the problem, the options with their figur
 | [witness-cost](witness-cost.md) | What witnessing costs in rate and latency | |
 | [witness-store](witness-store.md) | What an operator stores as a witness | |
 | [witness-writing](witness-writing.md) | Writing segments, and what waits for them | |
+| [read-leases](read-leases.md) | Keeping lost machines from serving stale reads | |
 | [restore-from-witnesses](restore-from-witnesses.md) | Restoring the ledger from the witnesses | |
 | [repeated-segments](repeated-segments.md) | Segments that a compromised replica sends again | |
 | [last-resort-review](last-resort-review.md) | What the last resort checks, and what it revives | |

@@ -1,6 +1,4 @@
-# Lost machines that no witness reaches serve stale reads
-
-**Open.**
+# Lost machines that no witness reached served stale reads
 
 ## Found by
 
@@ -12,18 +10,16 @@ Three replicas were cut off and kept running. Administrators recovered the refer
 
 ## Cause
 
-Replicas learn of a fence only from witnesses, which dial out. These machines see exactly what a referee sees during an outage of all operators, and the design keeps certified data readable then. A machine that restarts, or has no leader for 5 s, does refuse.
+Replicas learn of a fence only from witnesses, which dial out. These machines see exactly what a referee sees during an outage of all operators, and the design kept certified data readable then.
 
-## Options
+## Fix
 
-| option | gain | cost |
-|---|---|---|
-| A read needs W head reports from the last 10 s, and a restore waits that long after its fence | No stale read within the fault model | Reads stop 10 s into an outage of 11 of 31 witnesses, or 27 of 63. Exports and backups could stay available, since they claim no freshness |
-| The same with W − f reports | Reads survive the loss of 20 of 31, or 36 of 63 | One liar and ten honest witnesses on the old machines' side of a partition still keep them serving |
-| A lease of minutes, for which no restore waits | Reads survive short outages, and no closed vault is shown open, because a closing takes days | Verdict lists and revoked certificates stay stale for the lease |
-
-Only the first is a fix. It gives up a documented behavior, and none was built or measured.
+A response that claims freshness needs a [read lease](../read-leases.md), and witnesses store no segment of a new term until the earlier leases have expired.
 
 ## Test
 
-`TestKnownIssueReplicasThatNoWitnessReachesServeReadsAfterAFence` is an expected failure.
+`TestReplicasThatNoWitnessReachesLoseTheirLeaseBeforeAFenceTakesEffect`, `TestRecoveryIsNotWitnessedWithinTheLeaseOfLostMachines` and `TestOnlyExportsBackupsAndTheStatusNeedNoReadLease`.
+
+## Cost
+
+Reads stop within 10 s of an outage of 11 of 31 witnesses, or 27 of 63. Exports and backups do not.

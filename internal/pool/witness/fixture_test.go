@@ -145,6 +145,13 @@ func (f *fixture) deliverMessage(replica int, m message.Message) {
 	f.loop.Advance(0)
 }
 
+// deliverAfterLeaseWait delivers the first piece of a term, and resends it when the witness accepts that term's pieces.
+func (f *fixture) deliverAfterLeaseWait(piece *message.SegmentPiece) {
+	f.deliverMessage(0, piece)
+	f.loop.Advance(segment.LeaseWait)
+	f.deliverMessage(0, piece)
+}
+
 // takeMessages removes and returns the messages of type M to replica.
 func takeMessages[M message.Message](f *fixture, replica int) (taken []M) {
 	f.sent[replica] = slices.DeleteFunc(f.sent[replica], func(m message.Message) bool {

@@ -71,6 +71,6 @@ func TestOldRangeIsStoredAndAcknowledgedOnceTwoReplicasSendOne(t *testing.T) {
 		t.Error("the store lacks an acknowledged piece")
 	}
 	recovered := mainBranch.buildPiece(1, 2, 3) // A recovery witnesses old entries again, in its own term.
-	f.deliverMessage(0, recovered)
+	f.deliverAfterLeaseWait(recovered)
 	f.requireAcknowledgements(recovered)
 }

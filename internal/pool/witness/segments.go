@@ -111,7 +111,9 @@ func (w *Witness) handlePiece(replica int, received *message.SegmentPiece) {
 		header.VerifyPiece(&received.Piece) != nil {
 		return
 	}
-	w.acceptTerm(header.Term)
+	if w.acceptTerm(header.Term); w.isAwaitingLeases() {
+		return // The followers resend it.
+	}
 	piece := &storedPiece{received.Header, received.Piece}
 	if w.isConsistent(&header.Header) {
 		w.acceptPiece(replica, piece)

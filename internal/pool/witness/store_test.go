@@ -20,6 +20,10 @@ import (
 // storePieces requires the acknowledgement of one segment per entry from start to end.
 func (f *fixture) storePieces(term, start, end uint64) (headers []*segment.Header) {
 	f.Helper()
+	if status := f.GetStatus(); term > status.Term || term > 0 && status.Head.Size == 0 {
+		f.RaiseTerm(term)
+		f.loop.Advance(segment.LeaseWait)
+	}
 	for ; start < end; start++ {
 		piece := mainBranch.buildPiece(term, start, start+1)
 		f.deliverMessage(0, piece)

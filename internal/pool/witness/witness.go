@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
@@ -49,6 +50,8 @@ type Witness struct {
 	// fenceTerms holds the term of each replica's FenceRequest that awaits a sync, or 0.
 	fenceTerms [protocol.RefereeCount]uint64
 	reads      []pendingRead
+	// leaseWaitEnd is when the read leases have expired that reports of terms before accepted.term can have granted.
+	leaseWaitEnd time.Duration
 }
 
 // Status describes a witness's store.
@@ -122,7 +125,14 @@ func (w *Witness) acceptTerm(term uint64) {
 	if term > w.accepted.term {
 		w.accepted.term, w.accepted.head = term, segment.Boundary{}
 		w.segments.resetSegments()
+		w.leaseWaitEnd = w.options.Loop.Now() + segment.LeaseWait
 	}
+}
+
+// isAwaitingLeases reports whether replicas of an earlier term may still serve reads. A head shows that an earlier
+// process has completed the wait.
+func (w *Witness) isAwaitingLeases() bool {
+	return w.accepted.head.Size == 0 && w.options.Loop.Now() < w.leaseWaitEnd
 }
 
 // reportHead sends nothing before the store has been read, because too low a head can vouch for a stale replica.

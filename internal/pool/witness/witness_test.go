@@ -53,7 +53,7 @@ func TestInvalidPiecesChangeNothing(t *testing.T) {
 		}
 	}
 	valid := mainBranch.buildPiece(5, 1, 3)
-	f.deliverMessage(0, valid)
+	f.deliverAfterLeaseWait(valid)
 	f.requireAcknowledgements(valid)
 }
 
@@ -100,11 +100,31 @@ func TestNoForkIsAcknowledgedWithinATerm(t *testing.T) {
 	f.requireAcknowledgements()
 	next, recovered := mainBranch.buildPiece(0, 6, 7), fork.buildPiece(1, 3, 5)
 	f.deliverMessage(0, next)
-	f.deliverMessage(0, recovered)
+	f.deliverAfterLeaseWait(recovered)
 	f.requireAcknowledgements(next, recovered)
 	if status := f.GetStatus(); status.Term != 1 || status.Head != fork.getBoundary(5) {
 		t.Errorf("the status is %+v, expected term 1 and a head of size 5", status)
 	}
+}
+
+func TestNoSegmentOfANewTermIsStoredWhileAnEarlierTermCanHaveALease(t *testing.T) {
+	f, first := newFixture(t, witness.DefaultLimits), mainBranch.buildPiece(5, 1, 3)
+	f.deliverMessage(0, buildFence(5))
+	for _, restarts := range []bool{false, true} {
+		if restarts { // The witness no longer knows when it has accepted the fence.
+			f.restartWitness()
+		}
+		f.loop.Advance(segment.LeaseWait - 1)
+		f.deliverMessage(0, first)
+		f.requireAcknowledgements()
+	}
+	f.loop.Advance(1)
+	f.deliverMessage(0, first)
+	f.requireAcknowledgements(first)
+	f.restartWitness()
+	second := mainBranch.buildPiece(5, 3, 4)
+	f.deliverMessage(0, second)
+	f.requireAcknowledgements(second)
 }
 
 func TestAFenceStopsEarlierTermsPermanently(t *testing.T) {

@@ -27,6 +27,8 @@ type Backend interface {
 	CheckHealth(ctx context.Context) error
 	// WaitForReadBarrier returns once the local ledger holds every record that was committed before the call.
 	WaitForReadBarrier(ctx context.Context) error
+	// CheckReadLease fails if a disaster recovery may have replaced the local ledger. It never blocks.
+	CheckReadLease() error
 	// WaitForVerdict returns once the local ledger holds a verdict with a ledger index above afterIndex.
 	WaitForVerdict(ctx context.Context, afterIndex uint64) error
 	// GetStatus never fails and never blocks.

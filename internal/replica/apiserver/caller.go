@@ -68,7 +68,7 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 		return caller{}, err
 	}
 	if err := s.resolveCaller(&origin, s.Backend.GetView()); err != nil {
-		return caller{}, cmp.Or(s.certifyLedger(request.Context()), err)
+		return caller{}, cmp.Or(s.certifyLedger(request.Context()), s.Backend.CheckReadLease(), err)
 	}
 	return origin, nil
 }

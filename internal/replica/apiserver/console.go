@@ -34,7 +34,7 @@ func (s *server) newConsoleHandler() http.Handler {
 type consoleSource struct{ *server }
 
 func (s consoleSource) ReadView(ctx context.Context) (view *ledger.View, isCurrent bool) {
-	isCurrent = s.waitForReadBarrier(ctx) == nil
+	isCurrent = s.waitForReadBarrier(ctx) == nil && s.Backend.CheckReadLease() == nil
 	return s.Backend.GetView(), isCurrent
 }
 

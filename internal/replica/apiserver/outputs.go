@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -64,25 +65,47 @@ var outputClasses = map[string]outputClass{
 	keyforgev1.KeyforgeServiceValidateRecoveryProcedure: localOutput,
 }
 
+// prefixProcedures return certified entries, and do not claim that no later ones exist. They stay available without a
+// read lease, so that an outage of the witnesses blocks no export and no backup.
+var prefixProcedures = []string{
+	keyforgev1.KeyforgeServiceBackUpRefereeProcedure,
+	keyforgev1.KeyforgeServiceExportEvidenceProcedure,
+	keyforgev1.KeyforgeServiceExportKeyProcedure,
+	keyforgev1.KeyforgeServiceExportLedgerProcedure,
+	keyforgev1.KeyforgeServiceGetCredentialsProcedure,
+	keyforgev1.KeyforgeServiceReadArchivePageProcedure,
+	keyforgev1.KeyforgeServiceStreamKeyFileProcedure,
+}
+
 // outputGate withholds each response, final refusal and stream until the entries that it can reflect are certified, so
-// that no recovery contradicts what a caller has seen.
+// that no recovery contradicts what a caller has seen. It then requires the read lease, so that none has preceded it.
 type outputGate struct{ *server }
 
 // releaseOutput returns handlerErr once the result of a handler of procedure may be sent, or else a refusal.
 func (g outputGate) releaseOutput(ctx context.Context, procedure string, handlerErr error) error {
 	class := outputClasses[procedure]
-	if class == localOutput || class == recordOutput && handlerErr == nil ||
-		handlerErr != nil && !reflectsLedger(handlerErr) {
+	if class == localOutput || handlerErr != nil && !reflectsLedger(handlerErr) {
 		return handlerErr
 	}
+	if class != recordOutput || handlerErr != nil {
+		if err := g.certifyResult(ctx); err != nil {
+			return err
+		}
+	}
+	if handlerErr == nil && slices.Contains(prefixProcedures, procedure) {
+		return nil
+	}
+	return cmp.Or(g.Backend.CheckReadLease(), handlerErr)
+}
+
+// certifyResult is certifyLedger with a refusal for a caller whose request may have changed the ledger.
+func (g outputGate) certifyResult(ctx context.Context) error {
 	err := g.certifyLedger(ctx)
 	if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
 		return refusal.NewWithDelay(refused.Reason, refused.RetryAfter, "the result is not certified yet, although a "+
 			"requested change may be in effect; repeat the request: %s", refused.Message)
-	} else if err != nil {
-		return err
 	}
-	return handlerErr
+	return err
 }
 
 // reflectsLedger reports whether err is a final refusal that this replica's ledger can have caused.

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
 const uncertifiedText = "REASON_TOO_FEW_OPERATORS"
@@ -100,4 +101,40 @@ func TestStreamsWaitForTheirContentAndTheirRefusals(t *testing.T) {
 func TestCertifiedEntriesCanBeArchivedWithoutWitnesses(t *testing.T) {
 	s := startServiceWithoutWitnesses(t)
 	s.requireResponseAs(t, s.fixture.Genesis.Administrators[0].Name, "ReadArchivePage", `{}`, `"approval"`)
+}
+
+func TestOnlyExportsBackupsAndTheStatusNeedNoReadLease(t *testing.T) {
+	const expiredText = "the lease has expired"
+	s := startService(t)
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "a"}, "a", group.Ed25519)
+	s.isPoolUnreachable.Store(true)
+	administrator := s.fixture.Genesis.Administrators[0].Name
+	action := formatAction(s.fixture.SignAction(&record.AddTenant{Party: ledgertest.NewParty("carol")}))
+	s.leaseRefusal.Store(refusal.New(refusal.NoQuorum, expiredText))
+	for _, method := range []string{"GetKey", "CreateKey", "GetVault", "CheckKey", "GetSession"} {
+		s.requireResponse(t, method, `{"vault_id":"a"}`, expiredText)
+	}
+	for _, method := range []string{"ListKeys", "ListVerdicts", "ListAuditEvents", "GetSpendingKey"} {
+		s.requireResponse(t, method, `{}`, expiredText)
+	}
+	s.requireResponse(t, "GetKey", `{"vault_id":"absent"}`, expiredText)
+	s.requireResponse(t, "ExportKey", `{"vault_id":"absent"}`, expiredText)
+	s.requireResponseAs(t, "stranger", "GetKey", `{"vault_id":"a"}`, expiredText)
+	s.requireResponseAs(t, administrator, "SubmitAdminAction", action, expiredText)
+
+	s.requireResponse(t, "ExportKey", `{"vault_id":"a"}`, `"file"`)
+	s.requireResponse(t, "GetCredentials", `{"ids":[{"epoch":1}]}`, `"credentials"`)
+	s.requireResponse(t, "GetStatus", `{}`, `"ledger_size"`)
+	s.requireResponseAs(t, administrator, "ReadArchivePage", `{}`, `"approval"`)
+	alice := s.connectAs(t, "alice")
+	for vaultID, expectedText := range map[string]string{"a": "<nil>", "absent": expiredText} {
+		stream := protocoltest.Require(alice.StreamKeyFile(t.Context(), &keyforgev1.StreamKeyFileRequest{VaultId: vaultID}))
+		if stream.Receive() != (vaultID == "a") || !strings.Contains(fmt.Sprint(stream.Err()), expectedText) {
+			t.Errorf("the stream of vault %s has the error %v, expected %q", vaultID, stream.Err(), expectedText)
+		}
+	}
+	stream := protocoltest.Require(alice.ExportLedger(t.Context(), new(keyforgev1.ExportLedgerRequest)))
+	if !stream.Receive() {
+		t.Errorf("the export of the ledger has the error %v", stream.Err())
+	}
 }

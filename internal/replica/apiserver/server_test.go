@@ -50,6 +50,8 @@ type service struct {
 	isPoolUnreachable    atomic.Bool
 	rejectsTenantRecords atomic.Bool
 	rowErrorCount        atomic.Int32
+	// leaseRefusal, if set, is the result of CheckReadLease.
+	leaseRefusal atomic.Pointer[refusal.Error]
 	// staleView, if set, is the ledger of every replica.
 	staleView atomic.Pointer[ledger.View]
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.
@@ -58,6 +60,13 @@ type service struct {
 
 func (b fixtureBackend) GetView() *ledger.View {
 	return cmp.Or(b.staleView.Load(), b.fixture.GetView())
+}
+
+func (b fixtureBackend) CheckReadLease() error {
+	if refused := b.leaseRefusal.Load(); refused != nil {
+		return refused
+	}
+	return nil
 }
 
 func (fixtureBackend) GetLeader() (int, bool) { return 0, true }

@@ -78,7 +78,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	authority.StartAnnouncer(c.authority)
 	certification.Start(c.certification)
 	machine.HandleEvent(scope, n.reportConflicts)
-	machine.HandleEvent(scope, func(condition machine.WitnessCondition) { n.witnessCondition = condition })
+	machine.HandleEvent(scope, func(condition machine.WitnessCondition) { n.witnessCondition.Store(&condition) })
 	witness.Start(c.witness, n.storedPrefix)
 	certification.StartOwnerApprover(c.certification)
 	outcomes.Start(c.outcomes)
@@ -142,7 +142,7 @@ func (h host) GetLeader() (index int, isKnown bool) {
 
 func (h host) IsConnected(peer signature.PublicKey) bool { return h.connected[peer] }
 
-func (h host) GetWitnessCondition() machine.WitnessCondition { return h.witnessCondition }
+func (h host) GetWitnessCondition() machine.WitnessCondition { return *h.witnessCondition.Load() }
 
 func (h host) IsDiskLow() bool { return h.isDiskLow }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -97,7 +98,7 @@ type Node struct {
 	addresses recordedAddresses
 	// storedPrefix is the witnessed prefix on the disk at the start.
 	storedPrefix     witness.Prefix
-	witnessCondition machine.WitnessCondition
+	witnessCondition atomic.Pointer[machine.WitnessCondition]
 	verdictWaiters   machine.WaiterList
 	restoration      restoration
 
@@ -133,6 +134,7 @@ func NewNode(options Options) (*Node, error) {
 	n := &Node{options: options, config: config, metrics: make(machine.MetricValues),
 		connectedOperators: make(map[signature.PublicKey]bool), probeTimes: make(map[signature.PublicKey]time.Duration),
 		connected: make(map[signature.PublicKey]bool), budgets: newPeerBudgets()}
+	n.witnessCondition.Store(new(machine.WitnessCondition))
 	n.sender = newCoalescingSender(options.Sender, options.Loop, n.IsBusy)
 	n.router = machine.NewRouter(n.executeEffect, n.GetView)
 	n.vrfKeys = identity.NewVRFKeyring(options.Keys, config.ReplicaIndex)

@@ -116,14 +116,14 @@ func (n *Node) checkAdminAction(body record.Body) error {
 }
 
 // RequestReadBarrier calls done(nil) once the local ledger holds every record that was committed
-// before the call. Any other result is a *refusal.Error.
+// before the call. Any other result is a *refusal.Error. An output that claims freshness also needs CheckReadLease.
 func (n *Node) RequestReadBarrier(done func(error)) {
 	requiredSize := n.peerSizes.GetRequiredSize()
 	n.replica.RequestReadBarrier(func(err error) {
 		if err == nil && n.restoration.isPending {
 			err = refusal.AfterQuorum{Refusal: refusal.ErrRecoveryPending}
 		}
-		if refused := n.witnessCondition.ReadRefusal; err == nil && refused != nil {
+		if refused := n.witnessCondition.Load().ReadRefusal; err == nil && refused != nil {
 			err = refusal.AfterQuorum{Refusal: refused}
 		}
 		// An honest leader's read index covers every entry that a peer has signed.

@@ -65,7 +65,7 @@ func (n *Node) GetStatus() *status.Replica {
 	}
 	addDisconnected(n.config.Genesis.Referees, "the referee needs 3 of 5")
 	addDisconnected(n.config.Genesis.Coordinators, "signing needs one coordinator")
-	replica.WitnessShortage = n.witnessCondition.Shortage
+	replica.WitnessShortage = n.witnessCondition.Load().Shortage
 	n.addImpairments(replica)
 	n.addRowErrors(replica)
 	if err := n.options.AuthorityStore.GetWriteError(); err != nil {

@@ -106,6 +106,8 @@ func (b *backend) WaitForReadBarrier(ctx context.Context) error {
 	})
 }
 
+func (b *backend) CheckReadLease() error { return b.node.CheckReadLease() }
+
 func (b *backend) WaitForVerdict(ctx context.Context, afterIndex uint64) error {
 	return b.waitForCompletion(ctx, func(done func(error)) func() { return b.node.WaitForVerdict(afterIndex, done) })
 }

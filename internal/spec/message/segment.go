@@ -34,6 +34,10 @@ type WitnessedPrefix struct {
 	AwaitsWitnesses bool
 	// RequiredSize asks the leader to have that many entries witnessed without delay.
 	RequiredSize uint64
+	// Timestamp is opaque to the receiver. ReceivedTimestamp is the receiver's latest one on this link, or 0.
+	Timestamp, ReceivedTimestamp uint64
+	// LeaseNanoseconds is the remainder of the sender's read lease.
+	LeaseNanoseconds uint64
 }
 
 // Transcode implements wire.Value.
@@ -43,4 +47,7 @@ func (m *WitnessedPrefix) Transcode(c *wire.Codec) {
 	c.Bool(&m.IsCurrent)
 	c.Bool(&m.AwaitsWitnesses)
 	wire.Uint(c, &m.RequiredSize)
+	wire.Uint(c, &m.Timestamp)
+	wire.Uint(c, &m.ReceivedTimestamp)
+	wire.Uint(c, &m.LeaseNanoseconds)
 }

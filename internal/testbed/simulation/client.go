@@ -163,9 +163,7 @@ func (s *simulation) requestRead(replica *node, done func(*ledger.View, error)) 
 				done(nil, err)
 				return
 			}
-			if p.mayServeStaleReads {
-				expected = acknowledgedState{}
-			} else if replica.staleReadTime >= start {
+			if replica.staleReadTime >= start {
 				expected = acknowledgedState{}
 				if len(signedSizes) >= 2 {
 					expected.ledgerSize = signedSizes[len(signedSizes)-2]

@@ -55,8 +55,6 @@ func (r *recoveryRun) connectLostMachines(replicas []*node) (disconnect func()) 
 		n.hasOtherLedger = n.hasOtherLedger || r.lost != nil
 		if restarts {
 			r.restartNode(n, 0)
-		} else if n.process != nil {
-			n.process.mayServeStaleReads = true
 		}
 	}
 	blockPool := func(time.Duration) {}

@@ -127,10 +127,13 @@ func (p *process) observeOutput(sent message.Message) {
 }
 
 // releaseOutput does what the API server does before it responds: it waits until the replica's whole ledger is
-// certified. It then records the output, and passes done that ledger.
+// certified, and checks the read lease. It then records the output, and passes done that ledger.
 func (p *process) releaseOutput(kind outputKind, done func(*ledger.View, error)) {
 	view := p.getView()
 	p.referee.RequestCertification(view.Size, record.CertificationQuorum, func(_ *ledger.CertifiedLog, err error) {
+		if err == nil {
+			err = p.referee.CheckReadLease()
+		}
 		if err == nil {
 			p.simulation.monitorReferees()
 			p.simulation.recordOutput(kind, p.node, view, view.Size)

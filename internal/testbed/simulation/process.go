@@ -24,8 +24,6 @@ type process struct {
 	// reader is set instead during a restore, which onCrash then ends.
 	reader  *recovery.Reader
 	onCrash func()
-	// mayServeStaleReads is set for a lost machine that has not restarted, because reads do not consult the witnesses.
-	mayServeStaleReads bool
 	// signingKey authenticates the links of the process.
 	signingKey signature.PublicKey
 	// directory is the latest one that a coordinator has received, or nil.

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
@@ -108,7 +109,7 @@ func TestAdministratorsRetryARetirementUntilTheReplacementHasRegistered(t *testi
 			return
 		}
 		for _, n := range s.operators[len(s.genesis.Operators):] {
-			s.pauseProcess(n, 5*time.Second)
+			s.pauseProcess(n, segment.LeaseWait+5*time.Second)
 		}
 	}
 	pauseReplacements()

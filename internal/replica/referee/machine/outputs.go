@@ -28,10 +28,13 @@ func (c *Scope) Send(to signature.PublicKey, m message.Message) {
 	}
 }
 
-// SendWhenCertified sends m once size entries are certified, or drops it if that times out.
+// HasReadLease reports whether no disaster recovery can have replaced the local ledger.
+func (c *Scope) HasReadLease() bool { return c.Now() < c.GetWitnessCondition().LeaseExpiry }
+
+// SendWhenCertified sends m once size entries are certified. It drops m if that times out, or without a read lease.
 func (c *Scope) SendWhenCertified(size uint64, to signature.PublicKey, m message.Message) {
 	c.RequestCertification(size, record.CertificationQuorum, func(_ *ledger.CertifiedLog, err error) {
-		if err == nil {
+		if err == nil && c.HasReadLease() {
 			c.Emit(Send{to, m})
 		}
 	})

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
@@ -22,4 +24,23 @@ type WitnessCondition struct {
 	Shortage *refusal.Error
 	// WriteRefusal is set once entries have been unwitnessed for too long. Requests that only add load receive it.
 	WriteRefusal *refusal.Error
+	// LeaseExpiry is the time of the event loop until which no disaster recovery can have acknowledged anything.
+	LeaseExpiry time.Duration
+}
+
+// CheckLease returns a *refusal.Error if the lease has expired at now. Its reason makes a client try other replicas.
+func (c WitnessCondition) CheckLease(now time.Duration) error {
+	if now < c.LeaseExpiry {
+		return nil
+	}
+	if c.ReadRefusal != nil {
+		return c.ReadRefusal
+	}
+	var cause string
+	if c.Shortage != nil {
+		cause = "; " + c.Shortage.Message
+	}
+	return refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay, "this replica's ledger may be outdated, because "+
+		"no quorum of witnesses has confirmed in the last %v that no disaster recovery has replaced it%s",
+		segment.LeaseDuration, cause)
 }

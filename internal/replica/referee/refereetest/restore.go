@@ -88,6 +88,7 @@ func (c *Cluster) AcceptLossAsAdministrators() {
 		return cmp.Compare(a.GetView().Size, b.GetView().Size)
 	}).GetView().ComputeCheckpoint())
 	c.WaitForLeader()
+	c.Loop.Advance(recoveryWitnessingDelay)
 	c.ResetOperators()
 }
 

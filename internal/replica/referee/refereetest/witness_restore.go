@@ -17,6 +17,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
+// recoveryWitnessingDelay covers the witnesses' wait after a fence, and the next resend of the recovery's segment.
+const recoveryWitnessingDelay = segment.LeaseWait + 1500*time.Millisecond
+
 // DestroyReplicas stops all replicas at once, and gives each an empty disk. It returns the old disks.
 func (c *Cluster) DestroyReplicas() []replication.Storage {
 	disks := slices.Clone(c.storages[:])
@@ -142,7 +145,7 @@ func (c *Cluster) Recover(request recovery.Request) {
 		return !slices.ContainsFunc(c.Replicas, func(n *referee.Node) bool { return n.CheckReadiness() != nil })
 	})
 	c.WaitForLeader()
-	c.Loop.Advance(10 * time.Second)
+	c.Loop.Advance(recoveryWitnessingDelay)
 }
 
 // RecoverWithoutLoss destroys the machines of all replicas, and follows docs/disaster-recovery.md. backup may be nil.

@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -54,10 +55,10 @@ func TestRecoveryByARemovedAdministratorServesNothing(t *testing.T) {
 	current := f.Leader.GetView().GetAuthority()
 	f.RestoreBackup(backup)
 	f.authorizeRecovery(f.Genesis.GetAuthority(), f.Replicas...)
-	f.Loop.Advance(10 * time.Second)
+	f.Loop.Advance(segment.LeaseWait + 10*time.Second)
 	f.RequireEqual("the serving replica count", f.countServingReplicas(), 0)
 	f.authorizeRecovery(current, f.Replicas...)
-	f.Loop.Advance(5 * time.Second)
+	f.Loop.Advance(segment.LeaseWait + 5*time.Second)
 	f.RequireEqual("the serving replica count", f.countServingReplicas(), protocol.RefereeCount)
 }
 

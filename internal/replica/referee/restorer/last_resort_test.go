@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
 func TestRecoveryAbortsTheOpenSessionsOfTheBackup(t *testing.T) {
@@ -175,9 +176,12 @@ func TestLeaderRecordsNoForgedLink(t *testing.T) {
 func TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	backup := f.TakeBackup()
-	for range 4 { // The records that follow the last resort take these ledger indices.
-		f.TakeBackup()
+	padLedger := func() { // The records that follow the last resort take the ledger indices before that size.
+		for f.Leader.GetView().Size < 20 {
+			f.TakeBackup()
+		}
 	}
+	padLedger()
 	// The exemption of a superseded generation needs no retirement.
 	createSupersededKey := func(vaultID string) (issueIndex uint64) {
 		f.createKey(vaultID)
@@ -190,6 +194,7 @@ func TestLostExemptionDoesNotApplyToAnotherKeyAtItsLedgerIndex(t *testing.T) {
 	f.commitAction(exemption)
 	f.RestoreBackup(backup)
 	f.AcceptLoss()
+	padLedger()
 	f.RequireEqual("the ledger index of the other key", int(createSupersededKey("other")), int(index))
 	for _, action := range []record.Action{exemption, &record.ExemptKeys{IssueIndices: []uint64{index}}} {
 		f.requireRejection(ledgertest.SignCurrentAction(f.Genesis.GetAuthority(), action), state.ErrInvalid)
@@ -235,7 +240,7 @@ func TestStatusNamesTheOperatorsThatAwaitAReset(t *testing.T) {
 	f.RestoreBackup(backup)
 	f.authorizeRecovery(f.Genesis.GetAuthority(), f.Replicas...)
 	f.WaitForLeader()
-	f.Loop.Advance(3 * message.ForkNoticeInterval)
+	f.Loop.Advance(segment.LeaseWait + 3*message.ForkNoticeInterval)
 	findProblem := func() *status.Problem {
 		for _, problem := range f.Leader.GetStatus().Problems {
 			if strings.Contains(problem.Description, "4 operators have stopped at a fork of the ledger or at lost entries: ") {

@@ -9,11 +9,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// StartExportServer starts a replica's machine for message.ExportQuery. It does not respond without a quorum.
+// StartExportServer starts a replica's machine for message.ExportQuery. It does not respond without a quorum
+// or a read lease.
 func StartExportServer(c *Context) {
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, query *message.ExportQuery) {
 		c.RequestReadBarrier(func(err error) {
-			if err == nil {
+			if err == nil && c.HasReadLease() {
 				serveExportQuery(c, from, query)
 			}
 		})

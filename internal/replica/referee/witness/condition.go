@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
 const (
@@ -31,7 +32,8 @@ var (
 	errUnchecked = refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay, "neither two other replicas nor a "+
 		"quorum of witnesses have confirmed this replica's ledger since its start, or since it lost its leader")
 	errRecoveryUnwitnessed = refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay,
-		"the referee has recovered, and the witnesses have not stored its ledger again yet")
+		"the referee has recovered, and the witnesses have not stored its ledger again yet; they do so from %v after the "+
+			"fence, when no lost machine can serve reads", segment.LeaseWait)
 )
 
 func (w *writer) getStallDuration() time.Duration {
@@ -41,14 +43,30 @@ func (w *writer) getStallDuration() time.Duration {
 	return w.Now() - w.progressTime
 }
 
-func (w *writer) publishCondition() { w.Publish(w.computeCondition()) }
+func (w *writer) isRecoveryUnwitnessed() bool {
+	return w.witnessed.Size <= w.GetView().GetLatestRecovery().Index
+}
+
+// getLeaseWait returns how long correct witnesses can ignore the pending segments.
+func (w *writer) getLeaseWait() time.Duration {
+	if w.isRecoveryUnwitnessed() {
+		return segment.LeaseWait
+	}
+	return 0
+}
+
+func (w *writer) publishCondition() {
+	condition := w.computeCondition()
+	w.leaseExpiry = condition.LeaseExpiry
+	w.Publish(condition)
+}
 
 func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 	if !w.isReadable() {
 		return machine.WitnessCondition{ReadRefusal: errUnchecked}
 	}
 	sets := w.listSets()
-	if len(sets) == 0 {
+	if condition.LeaseExpiry = w.computeLeaseExpiry(sets); len(sets) == 0 {
 		return condition
 	}
 	condition.Shortage = cmp.Or(w.checkRollback(sets[0]), w.checkQuorum(sets[0]))
@@ -57,10 +75,10 @@ func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 		return machine.WitnessCondition{ReadRefusal: errFenced, Shortage: errFenced, WriteRefusal: errFenced}
 	case !w.isCurrent:
 		condition.ReadRefusal = cmp.Or(condition.Shortage, errUnchecked)
-	case w.witnessed.Size <= w.GetView().GetLatestRecovery().Index:
+	case w.isRecoveryUnwitnessed():
 		condition.ReadRefusal = cmp.Or(condition.Shortage, errRecoveryUnwitnessed)
 	}
-	if duration := w.getStallDuration(); duration >= stallTimeout {
+	if duration := w.getStallDuration(); duration >= stallTimeout+w.getLeaseWait() {
 		condition.WriteRefusal = cmp.Or(condition.Shortage, refusal.NewWithDelay(refusal.NoQuorum,
 			refusal.UnavailableRetryDelay, "no follower has sent ledger index %d to the witnesses for %v", w.witnessed.Size,
 			duration.Round(time.Second)))
@@ -76,7 +94,7 @@ func (w *writer) checkQuorum(set *witnessSet) *refusal.Error {
 			"%d of the %d witnesses are healthy, and the referee needs %d; start or reconnect those that `keyforge status` "+
 				"lists", count, len(set.members), requiredCount)
 	}
-	if w.getStallDuration() >= acknowledgementTimeout && (w.awaitsWitnesses() ||
+	if w.getStallDuration() >= acknowledgementTimeout+w.getLeaseWait() && (w.awaitsWitnesses() ||
 		slices.ContainsFunc(w.peers[:], func(peer peerPrefix) bool { return peer.verified.AwaitsWitnesses })) {
 		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
 			"fewer than %d of the %d witnesses have stored ledger index %d; check their disks and their logs", requiredCount,
@@ -101,6 +119,8 @@ func (w *writer) addStatus(report *status.Replica) {
 		report.AddProblem(status.Blocking, "complete the recovery; see disaster-recovery.md", "%v", errFenced)
 	case condition.ReadRefusal != nil:
 		report.AddProblem(status.Blocking, "", "%v", condition.ReadRefusal)
+	case w.Now() >= condition.LeaseExpiry:
+		report.AddProblem(status.Blocking, "", "%v", condition.CheckLease(w.Now()))
 	case condition.WriteRefusal != nil && w.proposer != nil: // Package sessions reports it.
 	case condition.Shortage != nil:
 		report.AddProblem(status.Degraded, "", "%v", condition.Shortage)

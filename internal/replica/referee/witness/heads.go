@@ -9,11 +9,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
 const (
 	// A replica asks each witness for its head every headInterval, or every urgentHeadInterval while it waits for them.
-	headInterval       = 5 * time.Second
+	headInterval       = segment.LeaseDuration / 2
 	urgentHeadInterval = 500 * time.Millisecond
 	// headTimeout is how long a healthy witness takes to respond.
 	headTimeout = 3 * time.Second
@@ -31,16 +32,19 @@ type head struct {
 	// nonce is that of the request that awaits its report since firstRequestTime, or 0.
 	nonce                             uint64
 	firstRequestTime, lastRequestTime time.Duration
+	// leaseExpiry counts from the first request that the last solicited report can answer.
+	leaseExpiry time.Duration
 }
 
-// listSets returns the set that witnesses the first unwitnessed entry and, if that differs, the latest one.
+// listSets returns the sets from that of the first unwitnessed entry to the latest one.
 func (w *writer) listSets() (sets []*witnessSet) {
-	for _, index := range []uint64{w.witnessed.Size, w.GetView().GetSize()} {
-		if len(sets) == 0 || index >= sets[0].endIndex {
-			if set := w.findSet(index); set != nil {
-				sets = append(sets, set)
-			}
+	view := w.GetView()
+	for index := max(w.witnessed.Size, view.GetWitnessBaseSize()); index <= view.GetSize(); {
+		set := w.findSet(index)
+		if set == nil {
+			break
 		}
+		sets, index = append(sets, set), set.endIndex
 	}
 	return sets
 }
@@ -73,7 +77,7 @@ func (w *writer) pollHeads() {
 	for _, set := range w.listSets() {
 		for index, operator := range set.members {
 			h := w.heads[operator]
-			if w.IsConnected(set.keys[index]) && (h == nil || w.Now()-h.lastRequestTime >= interval ||
+			if w.IsConnected(set.keys[index]) && (h == nil || h.nonce == 0 && w.Now()-h.firstRequestTime >= interval ||
 				h.nonce != 0 && w.Now()-h.lastRequestTime >= urgentHeadInterval) {
 				w.requestHead(operator, set.keys[index])
 			}
@@ -88,7 +92,7 @@ func (w *writer) handleHeadReport(from machine.Peer, report *message.HeadReport)
 	case h == nil:
 		return
 	case report.Nonce != 0 && report.Nonce == h.nonce:
-		h.report, h.nonce = report, 0
+		h.report, h.nonce, h.leaseExpiry = report, 0, h.firstRequestTime+segment.LeaseDuration
 	case report.Term > w.witnessed.Term && (h.report == nil || h.report.Term <= w.witnessed.Term):
 		h.report = report
 	default:
@@ -96,7 +100,7 @@ func (w *writer) handleHeadReport(from machine.Peer, report *message.HeadReport)
 	}
 	if !w.isCurrent {
 		w.updateState()
-	} else if report.Term > w.witnessed.Term {
+	} else if report.Term > w.witnessed.Term || !w.hasLease() {
 		w.publishCondition()
 	}
 }

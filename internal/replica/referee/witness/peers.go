@@ -26,13 +26,16 @@ type peerPrefix struct {
 	verified message.WitnessedPrefix
 	// oldest and latest are ahead of the local ledger, or nil. A replica that always lags reaches only oldest.
 	oldest, latest *message.WitnessedPrefix
+	// timestamp is that of the last prefix.
+	timestamp uint64
 }
 
 func (w *writer) sendPrefix(replicaIndex int) {
 	if w.isReadable() {
-		w.Send(w.Genesis.Referees[replicaIndex].Key, &message.WitnessedPrefix{Term: w.witnessed.Term,
-			End: w.witnessed.Boundary, IsCurrent: w.isCurrent, AwaitsWitnesses: w.awaitsWitnesses(),
-			RequiredSize: w.requiredSize})
+		prefix := &message.WitnessedPrefix{Term: w.witnessed.Term, End: w.witnessed.Boundary, IsCurrent: w.isCurrent,
+			AwaitsWitnesses: w.awaitsWitnesses(), RequiredSize: w.requiredSize}
+		w.describeLease(prefix, replicaIndex)
+		w.Send(w.Genesis.Referees[replicaIndex].Key, prefix)
 	}
 }
 
@@ -56,8 +59,12 @@ func (w *writer) handlePeerPrefix(from machine.Peer, prefix *message.WitnessedPr
 		return
 	}
 	peer := &w.peers[from.Index]
-	if peer.latest = prefix; peer.oldest == nil {
+	isFirst := peer.timestamp == 0
+	if peer.latest, peer.timestamp = prefix, max(prefix.Timestamp, 1); peer.oldest == nil {
 		peer.oldest = prefix
+	}
+	if isFirst { // A peer that has restarted has no lease until it gets a timestamp back.
+		w.sendPrefix(from.Index)
 	}
 	if w.isReadable() {
 		if w.proposer != nil {

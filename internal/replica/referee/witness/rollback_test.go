@@ -1,9 +1,7 @@
 package witness_test
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // A witness that has missed the latest segments would store a branch of the rolled-back disks, and a restore would then
@@ -35,23 +32,4 @@ func TestRolledBackReplicasSendNoSegmentAndNameTheCause(t *testing.T) {
 	f.Intercept = nil
 	f.requireCertification(f.Replicas...)
 	f.RequireSuccess(f.certifySize(f.Leader, size))
-}
-
-// The replicas cannot tell this from an outage of the witnesses, during which certified entries stay readable.
-func TestKnownIssueReplicasThatNoWitnessReachesServeReadsAfterAFence(t *testing.T) {
-	f := startFixture(t)
-	f.Intercept = func(m *refereetest.Message) { m.IsDropped = slices.Contains(f.witnesses, m.From) }
-	for _, key := range f.witnesses {
-		f.SendMessage(f.Leader.GetIdentityKey(), key, &message.FenceRequest{Fence: *f.SignFence()})
-	}
-	f.Loop.Advance(time.Minute)
-	knownissue.Bug{Name: "unreached-lost-machines-serve-stale-reads"}.ExpectFailure(t, func() error {
-		if f.waitForResult(f.Leader.RequestReadBarrier) == nil {
-			return errors.New("the leader passes a read barrier a minute after every witness has stored a fence")
-		}
-		return nil
-	})
-	f.Intercept = nil
-	f.Loop.Advance(6 * time.Second)
-	f.RequireRefusal(f.waitForResult(f.Leader.RequestReadBarrier), refusal.NoQuorum)
 }

@@ -49,6 +49,7 @@ type writer struct {
 	senderState
 	peerState
 	headState
+	leaseState
 	isolationState
 	storageState
 	conditionState
@@ -58,6 +59,8 @@ type writer struct {
 func Start(context *Context, stored Prefix) {
 	w := &writer{Context: context, witnessed: stored, roots: make(map[uint64]protocol.Digest)}
 	w.stored, w.heads, w.lastLeaderTime = stored, make(map[protocol.OperatorID]*head), w.Now()
+	w.timestampOrigin = generateTimestampOrigin(w.Random)
+	w.lastNonce = w.timestampOrigin
 	machine.HandleEvent(w, w.handleReplacement)
 	machine.HandleEvent(w, w.handleCommit)
 	machine.HandleEvent(w, func(event machine.LedgerSynced) {
@@ -177,6 +180,7 @@ func (w *writer) handleCommit(event machine.Committed) {
 	}
 	w.verifyPeerPrefixes()
 	w.updateState()
+	w.renewLeaseForNewSet()
 }
 
 func (w *writer) raiseRequiredSize(size uint64) (isRaised bool) {
@@ -221,12 +225,12 @@ func (w *writer) handleDisconnect(peer machine.Disconnected) {
 func (w *writer) handleTick() {
 	w.Schedule(tickInterval, w.handleTick)
 	w.checkIsolation()
+	w.publishCondition()
 	if w.isReadable() {
 		w.pollHeads()
 		w.repeatAnnouncement()
 		w.checkProposals()
 	}
-	w.publishCondition()
 }
 
 // findWitnessedSize returns the largest size that the base size, the peers and the acknowledgements support.
@@ -263,12 +267,12 @@ func (w *writer) updateStateFrom(minSize uint64) {
 			isChanged, w.isCurrent = true, true
 		}
 	}
+	if isChanged || !w.isCurrent || !w.hasLease() {
+		w.publishCondition()
+	}
 	if isChanged {
 		w.announcePrefix()
 		w.scheduleStorage()
-	}
-	if isChanged || !w.isCurrent {
-		w.publishCondition()
 	}
 	w.publishSignableSize()
 	w.proposeSegment()
@@ -289,8 +293,4 @@ func (w *writer) publishSignableSize() {
 }
 
 // isWitnessing reports whether the ledger has a witness set, which it has from protocol version 6 on.
-func (w *writer) isWitnessing() bool {
-	view := w.GetView()
-	set, _ := view.GetWitnessSetAt(view.GetSize())
-	return set != nil
-}
+func (w *writer) isWitnessing() bool { return w.getLatestSetIndex() > 0 }
