@@ -14,7 +14,7 @@ Each file records one design decision: the problem, the options with their figur
 | [two-verifiers](two-verifiers.md) | Two replicas verify each key | |
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | |
 | [endorsement-basis](endorsement-basis.md) | Replicas check every share of a unanimous key | |
-| [stored-headers](stored-headers.md) | Members store the headers that they see | |
+| [stored-headers](stored-headers.md) | Members store the headers that they see | [operator-storage](operator-storage.md) |
 | [withheld-dealings](withheld-dealings.md) | Dealings that never reach their victim | |
 | [runner-approval](runner-approval.md) | Dealers justify only for an approved runner | |
 | [complaint-windows](complaint-windows.md) | Who gets a complaint window | |
@@ -140,6 +140,7 @@ Each file records one design decision: the problem, the options with their figur
 | [replica-cost](replica-cost.md) | Batched verification; the sum of proofs, measured and not adopted | [summed-proofs](summed-proofs.md), [dispute-verification](dispute-verification.md) |
 | [dispute-verification](dispute-verification.md) | What a disputed key costs the replicas, and the options that remain | |
 | [reads](reads.md) | Linearizable reads | |
+| [operator-storage](operator-storage.md) | The header log, and commits that never wait for the disk | |
 | [large-pools](large-pools.md) | 3,000 operators | |
 | [deal-probes](deal-probes.md) | Operators that send heartbeats but cannot deal | |
 | [wide-area](wide-area.md) | Three sites | |

@@ -1,5 +1,7 @@
 # Members store the headers that they see
 
+> **Superseded in part** by [operator-storage](operator-storage.md): the headers of open sessions have their own log, with group commit.
+
 ## Problem
 
 A dealer and a coordinator can show one header to a single member, and another to the runner. Only that member can convict the dealer, and it kept headers in memory.

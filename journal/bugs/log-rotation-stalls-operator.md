@@ -24,19 +24,20 @@ An operator commits without a sync inside its event loop. When the memtable of 5
 
 A host that pauses some of the operators' cores has the same symptom, and was not ruled out. Pausing 24 of 60 operators for 2 s aborted 11 sessions. Pausing every node, or stalling the leader's disk, aborted none.
 
-## Open
+## Fix
 
-No change was both safe and measurable, so none was built.
+Unsynced commits go to a [write-back cache](../operator-storage.md), which another goroutine writes to Pebble. The headers, which filled the memtable after pending shares had gone, have their own log.
 
-- Committing outside the loop changes the order of every write to the share store.
+These were rejected:
+
 - Rotating from another goroutine holds the same lock, so the loop's commits would still wait.
 - A larger memtable only makes rotations rarer, and costs memory in each of hundreds of operators per machine.
 - Longer timeouts lengthen the delay that a cheater can cause.
 
 ## Test
 
-`TestKnownIssueUnsyncedCommitWaitsForASync` is the expected failure.
+`TestUnsyncedCommitOfAnOperatorWaitsForNoSync` commits and reads several memtables of rows while no sync ends.
 
 ## Cost
 
-None.
+Up to 16 MiB of memory while the disk is stalled.

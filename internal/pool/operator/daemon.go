@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"runtime/debug"
 	"time"
 
@@ -16,12 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
-	"github.com/fuller-keyforge/keyforge/internal/pool/witness"
-	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
-
-// databaseDirectoryName is the subdirectory of the data directory that holds shares and evidence.
-const databaseDirectoryName = "database"
 
 // Run serves as an operator until ctx ends or the disk fails. It tunes the garbage collector, so the
 // operator must be the process's only job.
@@ -43,36 +37,27 @@ func RunWithMiddleware(
 		return err
 	}
 	process.Genesis.Operators = nil // An operator never reads the admissions, which grow with the pool.
-	// The database's lock keeps a second daemon out of the data directory.
-	database, err := pebblekv.Open(filepath.Join(settings.DataDirectory, databaseDirectoryName),
-		pebblekv.Options{Profile: pebblekv.ProfileSmall, Logger: t.Logger})
+	storage, err := openStorage(settings, t.Logger)
 	if err != nil {
 		process.Close()
 		return err
 	}
-	witnessDirectory := witness.OSDirectory(settings.GetWitnessDirectory())
-	unlock, err := witnessDirectory.Lock()
-	if err != nil {
-		process.Close()
-		return errors.Join(err, database.Close())
-	}
-	defer unlock()
 	ctx, stop := context.WithCancel(ctx)
 	var failure error
 	defer func() {
 		stop()
 		process.Close()
-		err = errors.Join(err, failure, database.Close())
+		err = errors.Join(err, failure, storage.closeStorage())
 	}()
 
 	var node *Node
 	process.Loop.Do(func() {
 		node, err = NewNode(ctx, Options{
 			Name: settings.Name, Genesis: process.Genesis, Authority: process.Authority, Keys: process.Keys,
-			AuthorityStore: process.AuthorityStore, Database: database,
-			WitnessDirectory: witnessDirectory,
-			UpdateKeyFile:    process.Host.UpdateKeyFile,
-			Loop:             process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
+			AuthorityStore: process.AuthorityStore, Database: storage.database,
+			HeaderDirectory: storage.headerDirectory, WitnessDirectory: storage.witnessDirectory,
+			UpdateKeyFile: process.Host.UpdateKeyFile,
+			Loop:          process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
 			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor, IsReceiving: process.IsReceiving,
 			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),

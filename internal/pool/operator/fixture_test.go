@@ -14,11 +14,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/pool/witness/witnesstest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir/filedirtest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -283,7 +283,8 @@ func (f *fixture) startProcess(database *kvtest.Memory, changes ...func(*Options
 		WallClock: func() time.Time { return time.Unix(0, 0).Add(f.loop.Now()) },
 		OnFailure: func(err error) { p.failure, p.isStopped = err, true },
 
-		WitnessDirectory: witnesstest.NewDirectory(kvtest.NewMemory()),
+		HeaderDirectory:  filedirtest.NewDirectory(kvtest.NewMemory()),
+		WitnessDirectory: filedirtest.NewDirectory(kvtest.NewMemory()),
 		RunSlowTask:      func(task func()) { p.isSlow = true; task() },
 	}
 	for _, change := range changes {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/headerlog"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -12,24 +13,13 @@ import (
 )
 
 const (
-	// sessionHeadersPrefix, followed by a session's context, is the key of a storedHeaders.
+	// sessionHeadersPrefix, followed by a session's context, is the key of a headerlog.Entry. Only earlier releases
+	// write these rows.
 	sessionHeadersPrefix = 'H'
 	// lateHeaderPrefix, followed by a session ID and a dealer index, is the key of a storedLateHeader.
 	lateHeaderPrefix    = 'L'
 	headerFormatVersion = 1
 )
-
-type storedHeaders struct {
-	context protocol.Digest
-	headers []protocol.Header
-}
-
-// Transcode implements wire.Value.
-func (s *storedHeaders) Transcode(c *wire.Codec) {
-	c.Version(headerFormatVersion)
-	c.Fixed(s.context[:])
-	wire.List(c, &s.headers, protocol.MaxCommitteeSize)
-}
 
 type storedLateHeader struct{ late *message.LateHeader }
 
@@ -47,19 +37,38 @@ func buildLateHeaderKey(id message.HeaderID) []byte {
 	return append(append([]byte{lateHeaderPrefix}, id.SessionID[:]...), byte(id.Dealer))
 }
 
-// headerStore implements member.HeaderStore.
-type headerStore struct{ node *Node }
+// headerStore implements member.HeaderStore. The headers of open sessions are in a log of their own, and the rare late
+// headers in the database.
+type headerStore struct {
+	node *Node
+	log  *headerlog.Log
+	// hasRow marks the contexts of the sessions whose headers an earlier release has left in the database.
+	hasRow map[protocol.Digest]bool
+	// isDeleting marks the contexts whose deletion awaits a sync of the database.
+	isDeleting map[protocol.Digest]bool
+}
 
-// restoreHeaders gives the member all stored headers.
-func (h headerStore) restoreHeaders() error {
+// restoreHeaders opens the log, and gives the member all stored headers.
+func (h *headerStore) restoreHeaders() error {
 	n := h.node
+	log, entries, err := headerlog.Open(n.options.HeaderDirectory, n.loop, n.stopOnError)
+	if err != nil {
+		return err
+	}
+	h.log, h.hasRow, h.isDeleting = log, make(map[protocol.Digest]bool), make(map[protocol.Digest]bool)
+	for _, entry := range entries {
+		n.member.RestoreSessionHeaders(entry.Context, entry.Headers)
+	}
 	sessionErr := n.options.Database.Scan([]byte{sessionHeadersPrefix}, []byte{sessionHeadersPrefix + 1},
 		func(_, value []byte) (bool, error) {
-			stored := new(storedHeaders)
-			if err := wire.Decode(bytes.Clone(value), stored); err != nil {
+			entry := new(headerlog.Entry)
+			if err := wire.Decode(bytes.Clone(value), entry); err != nil {
 				return false, fmt.Errorf("read the headers of an open session: %w", err)
 			}
-			n.member.RestoreSessionHeaders(stored.context, stored.headers)
+			h.hasRow[entry.Context] = true
+			if !log.HasEntry(entry.Context) {
+				n.member.RestoreSessionHeaders(entry.Context, entry.Headers)
+			}
 			return true, nil
 		})
 	lateErr := n.options.Database.Scan([]byte{lateHeaderPrefix}, []byte{lateHeaderPrefix + 1},
@@ -75,7 +84,7 @@ func (h headerStore) restoreHeaders() error {
 }
 
 // writeRow sets key to value, or deletes it if value is nil.
-func (h headerStore) writeRow(key, value []byte) {
+func (h *headerStore) writeRow(key, value []byte) {
 	batch := h.node.options.Database.NewBatch()
 	if value == nil {
 		batch.Delete(key)
@@ -88,20 +97,32 @@ func (h headerStore) writeRow(key, value []byte) {
 }
 
 // PutSessionHeaders implements member.HeaderStore.
-func (h headerStore) PutSessionHeaders(context protocol.Digest, headers []protocol.Header) {
-	h.writeRow(buildSessionHeadersKey(context), wire.Encode(&storedHeaders{context, headers}))
-	h.node.syncer.requestSync(func() {})
+func (h *headerStore) PutSessionHeaders(context protocol.Digest, headers []protocol.Header) {
+	delete(h.isDeleting, context)
+	h.log.PutEntry(&headerlog.Entry{Context: context, Headers: headers})
 }
 
-// DeleteSessionHeaders implements member.HeaderStore.
-func (h headerStore) DeleteSessionHeaders(context protocol.Digest) {
-	h.writeRow(buildSessionHeadersKey(context), nil)
+// DeleteSessionHeaders implements member.HeaderStore. The log is not ordered with the database, so the deletion waits
+// until the evidence and the late headers that follow from these headers are durable.
+func (h *headerStore) DeleteSessionHeaders(context protocol.Digest) {
+	if h.hasRow[context] {
+		delete(h.hasRow, context)
+		h.writeRow(buildSessionHeadersKey(context), nil)
+	}
+	h.isDeleting[context] = true
+	h.node.syncer.runAfterRequestedSyncs(func() {
+		if h.isDeleting[context] {
+			delete(h.isDeleting, context)
+			h.log.DeleteEntry(context)
+		}
+	})
 }
 
 // PutLateHeader implements member.HeaderStore.
-func (h headerStore) PutLateHeader(late *message.LateHeader) {
+func (h *headerStore) PutLateHeader(late *message.LateHeader) {
 	h.writeRow(buildLateHeaderKey(late.GetHeaderID()), wire.Encode(storedLateHeader{late}))
+	h.node.syncer.syncNow()
 }
 
 // DeleteLateHeader implements member.HeaderStore.
-func (h headerStore) DeleteLateHeader(id message.HeaderID) { h.writeRow(buildLateHeaderKey(id), nil) }
+func (h *headerStore) DeleteLateHeader(id message.HeaderID) { h.writeRow(buildLateHeaderKey(id), nil) }

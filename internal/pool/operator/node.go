@@ -26,6 +26,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
@@ -42,10 +43,10 @@ type Options struct {
 	// UpdateKeyFile has the contract of identity.UpdateKeyFile. It is called outside the loop.
 	UpdateKeyFile func(update func(*identity.KeyFile) error) (*identity.KeyFile, error)
 	Database      kv.Store
-	// WitnessDirectory holds the witness store.
-	WitnessDirectory witness.Directory
-	Loop             eventloop.Loop
-	Sender           message.Sender
+	// HeaderDirectory holds the header log, and WitnessDirectory the witness store.
+	HeaderDirectory, WitnessDirectory filedir.Directory
+	Loop                              eventloop.Loop
+	Sender                            message.Sender
 	// Random must be cryptographically secure. It is read only inside the loop.
 	Random io.Reader
 	// WallClock dates epoch secrets, and ends authorizations and enrollment delays.
@@ -86,6 +87,8 @@ type Node struct {
 	stream outcomeStream
 	outbox evidenceOutbox
 	syncer syncer
+
+	headers headerStore
 
 	witness *witness.Witness
 
@@ -128,7 +131,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
-	n.retention.node, n.links.node = n, n
+	n.retention.node, n.links.node, n.headers.node = n, n, n
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees,
@@ -139,7 +142,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	})
 	n.member = member.New(member.Config{
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey,
-		Loop: n.loop, Sender: options.Sender, Host: &n.host, HeaderStore: headerStore{n}, Random: options.Random,
+		Loop: n.loop, Sender: options.Sender, Host: &n.host, HeaderStore: &n.headers, Random: options.Random,
 		Logger: n.logger,
 	})
 	n.signer = n.newSigner()
@@ -152,7 +155,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		return nil, err
 	}
 	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.retention.loadProgress(), n.loadDelays(),
-		n.stream.loadCertification(), headerStore{n}.restoreHeaders(), n.startWitness()); err != nil {
+		n.stream.loadCertification(), n.headers.restoreHeaders(), n.startWitness()); err != nil {
 		return nil, err
 	}
 	if err := n.loadRecoveries(); err != nil {

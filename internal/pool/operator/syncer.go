@@ -13,11 +13,10 @@ const lazySyncDelay = 5 * time.Second
 
 // syncer syncs the database outside the loop, with at most one sync in progress.
 type syncer struct {
-	node      *Node
-	timer     eventloop.Timer
-	isSyncing bool
-	// waiters holds the callbacks of the next sync.
-	waiters []func()
+	node  *Node
+	timer eventloop.Timer
+	// running holds the callbacks of the sync in progress, and waiters those of the next one.
+	running, waiters []func()
 }
 
 // scheduleSync starts a sync of all commits so far within lazySyncDelay.
@@ -40,20 +39,32 @@ func (s *syncer) requestSync(done func()) {
 	s.startSync()
 }
 
+// runAfterRequestedSyncs calls done once the syncs of syncNow and requestSync have ended, which may be at once.
+func (s *syncer) runAfterRequestedSyncs(done func()) {
+	switch {
+	case len(s.waiters) > 0:
+		s.waiters = append(s.waiters, done)
+	case len(s.running) > 0:
+		s.running = append(s.running, done)
+	default:
+		done()
+	}
+}
+
 func (s *syncer) startSync() {
-	if s.isSyncing || len(s.waiters) == 0 {
+	if len(s.running) > 0 || len(s.waiters) == 0 {
 		return
 	}
-	waiters := s.waiters
-	s.isSyncing, s.waiters = true, nil
+	s.running, s.waiters = s.waiters, nil
 	var err error
 	s.node.loop.Offload(func() { err = s.node.options.Database.Sync() }, func() {
-		s.isSyncing = false
 		if err != nil {
 			s.node.stopOnError(fmt.Errorf("sync the data directory: %w", err))
 			return
 		}
-		for _, done := range waiters {
+		finished := s.running
+		s.running = nil
+		for _, done := range finished {
 			done()
 		}
 		s.startSync()

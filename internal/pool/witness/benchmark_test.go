@@ -6,6 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/witness"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir"
 )
 
 // BenchmarkStorePiece measures the time from a piece to its acknowledgement on a real disk.
@@ -18,7 +19,7 @@ func BenchmarkStorePiece(b *testing.B) {
 				pieces = append(pieces, mainBranch.buildPieces(0, start, start+1, size)[0])
 			}
 			for b.Loop() {
-				f := &fixture{TB: b, directory: witness.OSDirectory(b.TempDir())}
+				f := &fixture{TB: b, directory: filedir.NewOSDirectory(b.TempDir())}
 				f.restartWitness()
 				for _, piece := range pieces {
 					f.deliverMessage(0, piece)
@@ -32,7 +33,7 @@ func BenchmarkStorePiece(b *testing.B) {
 
 // BenchmarkFullStore measures a start, and a listing of everything, with 1 GiB of pieces of 4 KiB in the page cache.
 func BenchmarkFullStore(b *testing.B) {
-	f := &fixture{TB: b, directory: witness.OSDirectory(b.TempDir())}
+	f := &fixture{TB: b, directory: filedir.NewOSDirectory(b.TempDir())}
 	f.restartWitness()
 	term := uint64(0)
 	for ; f.GetStatus().Size < witness.DefaultLimits.MaxSize-16<<20; term++ {

@@ -11,12 +11,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/witness"
-	"github.com/fuller-keyforge/keyforge/internal/pool/witness/witnesstest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir/filedirtest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -103,7 +104,7 @@ type fixture struct {
 	*witness.Witness
 	loop       *eventloop.Virtual
 	disk       *kvtest.Memory
-	directory  witness.Directory
+	directory  filedir.Directory
 	limits     witness.Limits
 	sent       [protocol.RefereeCount][]message.Message
 	startCount int
@@ -128,7 +129,7 @@ func (f *fixture) buildOptions() witness.Options {
 }
 
 func (f *fixture) startOnDisk(disk *kvtest.Memory) {
-	f.disk, f.directory = disk, witnesstest.NewDirectory(disk)
+	f.disk, f.directory = disk, filedirtest.NewDirectory(disk)
 	f.restartWitness()
 }
 

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
@@ -24,7 +25,7 @@ type logFile struct {
 // store is a witness's log of pieces. It keeps no index of them in memory. It is not safe for concurrent use, and must
 // be loaded again after a failed write.
 type store struct {
-	directory Directory
+	directory filedir.Directory
 	owner     owner
 	limits    Limits
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir"
 )
 
 // errForeignStore is wrapped by the error for the store of another operator or cluster.
@@ -18,7 +19,7 @@ var errForeignStore = errors.New("move that directory away, or set witness_direc
 //
 // Invalid frames after the last one that is known to be synced are a torn tail, and were never acknowledged. Any other
 // loss is damage, which may include the latest pieces, so the store drops its anchor and denies nothing.
-func loadStore(directory Directory, expectedOwner owner, limits Limits) (*store, error) {
+func loadStore(directory filedir.Directory, expectedOwner owner, limits Limits) (*store, error) {
 	sizes, err := directory.ListFiles()
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
@@ -190,7 +191,7 @@ func TestALaterBatchRevealsDamageBeyondAStaleWatermark(t *testing.T) {
 
 // fullDirectory writes only half of each write to the log while isFull is set.
 type fullDirectory struct {
-	witness.Directory
+	filedir.Directory
 	isFull bool
 }
 
@@ -203,7 +204,7 @@ func (d *fullDirectory) WriteFile(name string, offset int64, data []byte, durabi
 }
 
 func TestAFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
-	directory := &fullDirectory{Directory: witness.OSDirectory(t.TempDir())}
+	directory := &fullDirectory{Directory: filedir.NewOSDirectory(t.TempDir())}
 	f := &fixture{TB: t, directory: directory}
 	f.restartWitness()
 	f.respondWithLedgerSize(0, 1)
@@ -232,7 +233,7 @@ func TestAFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 
 func TestDeletingTheDirectoryOfARunningWitnessEndsItsCoverage(t *testing.T) {
 	path := t.TempDir() + "/witness"
-	f := &fixture{TB: t, directory: witness.OSDirectory(path)}
+	f := &fixture{TB: t, directory: filedir.NewOSDirectory(path)}
 	f.restartWitness()
 	f.respondWithLedgerSize(0, 1)
 	headers := f.storePieces(0, 1, 3)
@@ -289,14 +290,4 @@ func TestRandomFaultsNeverCauseAFalseDenial(t *testing.T) {
 			f.requireNoDenial(f.GetStatus().Term, headers)
 		}
 	}
-}
-
-func TestTwoProcessesCannotShareADirectory(t *testing.T) {
-	directory := witness.OSDirectory(t.TempDir() + "/witness")
-	unlock := protocoltest.Require(directory.Lock())
-	if _, err := directory.Lock(); err == nil || !strings.Contains(err.Error(), "witness_directory") {
-		t.Errorf("the error of the second lock is %v, expected one that names witness_directory", err)
-	}
-	unlock()
-	protocoltest.Require(directory.Lock())()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir"
 )
 
 // Options are the dependencies of a Witness.
@@ -25,7 +26,7 @@ type Options struct {
 	Authority protocol.AuthoritySource
 	// SigningKey is the operator's identity.
 	SigningKey signature.PublicKey
-	Directory  Directory
+	Directory  filedir.Directory
 	// Limits defaults to DefaultLimits.
 	Limits Limits
 	Loop   eventloop.Loop

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir"
 )
 
 func TestAPieceIsAcknowledgedToAllReplicasAfterItsSync(t *testing.T) {
@@ -208,7 +209,7 @@ func TestAnEmptyStoreTakesItsFirstPositionFromThreeFreshResponses(t *testing.T) 
 }
 
 func TestListingsArePagedAndPiecesArriveInChunks(t *testing.T) {
-	f := &fixture{TB: t, directory: witness.OSDirectory(t.TempDir() + "/witness")}
+	f := &fixture{TB: t, directory: filedir.NewOSDirectory(t.TempDir() + "/witness")}
 	f.restartWitness()
 	f.respondWithLedgerSize(0, 1)
 	const smallCount = message.MaxListedHeaderCount + 10

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/writeback"
 )
 
 func listPairs(
@@ -85,6 +86,7 @@ func openTestPebble(t *testing.T, directory string, options pebblekv.Options) *p
 func TestStoresMatchModel(t *testing.T) {
 	for name, store := range map[string]kv.Store{
 		"memory":       kvtest.NewMemory(),
+		"write-back":   writeback.New(kvtest.NewMemory()),
 		"small pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileSmall}),
 		"large pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileLarge}),
 	} {

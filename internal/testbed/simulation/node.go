@@ -13,13 +13,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/coordinator"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
-	"github.com/fuller-keyforge/keyforge/internal/pool/witness/witnesstest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir/filedirtest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/adversary"
 )
@@ -36,7 +36,7 @@ const (
 	roleOperator
 )
 
-// disk holds a referee's log and state stores, an operator's database and witness store, or nothing.
+// disk holds a referee's log and state stores, an operator's database, header log and witness store, or nothing.
 type disk []*kvtest.Memory
 
 func newEmptyDisk(storeCount int) (d disk) {
@@ -148,7 +148,7 @@ func (s *simulation) createNodes() {
 }
 
 func (s *simulation) addOperator(name string) *node {
-	n := s.addNode(name, roleOperator, 2, nil)
+	n := s.addNode(name, roleOperator, witnessStoreIndex+1, nil)
 	s.operators = append(s.operators, n)
 	return n
 }
@@ -239,7 +239,8 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 			EnrollmentDelay: enrollmentDelay, RunSlowTask: s.runRecovery,
 			UpdateKeyFile: p.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
 			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure,
-			WitnessDirectory: witnesstest.NewDirectory(n.disk[witnessStoreIndex])})
+			HeaderDirectory:  filedirtest.NewDirectory(n.disk[headerLogIndex]),
+			WitnessDirectory: filedirtest.NewDirectory(n.disk[witnessStoreIndex])})
 		p.signingInbox = newSigningInbox(p.operator)
 		p.handler = p.signingInbox
 	}

@@ -9,8 +9,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
-// witnessStoreIndex is the index of the witness store in an operator's disk.
-const witnessStoreIndex = 1
+// The indices in an operator's disk that follow its database. The stores below witnessStoreIndex are its data directory.
+const (
+	headerLogIndex = iota + 1
+	witnessStoreIndex
+)
 
 // witnessState is the simulation's knowledge of one operator's witness.
 type witnessState struct {

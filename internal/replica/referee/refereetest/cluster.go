@@ -16,7 +16,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/coordinator"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
-	"github.com/fuller-keyforge/keyforge/internal/pool/witness/witnesstest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
@@ -24,6 +23,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/storage/filedir/filedirtest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -66,7 +66,7 @@ type Cluster struct {
 	// ReplicaClockOffsets also moves that of single replicas, by index in the genesis.
 	ReplicaClockOffsets [protocol.RefereeCount]time.Duration
 
-	operatorDisks map[string]*kvtest.Memory
+	operatorDisks, headerDisks map[string]*kvtest.Memory
 	// WitnessDisks holds the witness store of each operator.
 	WitnessDisks map[string]*kvtest.Memory
 	settings     machine.Settings
@@ -88,7 +88,8 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 	genesis.VRFKey = (&identity.KeyFile{RefereeSecret: secret}).DeriveVRFKey().GetPublicKey()
 	c := &Cluster{T: t, Genesis: genesis, Replicas: make([]*referee.Node, protocol.RefereeCount),
 		operatorDisks: make(map[string]*kvtest.Memory), WitnessDisks: make(map[string]*kvtest.Memory),
-		settings: options.Settings, Authorities: make(map[string]*protocol.AuthorityTracker),
+		headerDisks: make(map[string]*kvtest.Memory),
+		settings:    options.Settings, Authorities: make(map[string]*protocol.AuthorityTracker),
 		KeyFiles: make(map[string]*identity.KeyFile), handlers: make(map[signature.PublicKey]message.Handler)}
 	for index, party := range genesis.Referees {
 		c.KeyFiles[party.Name] = &identity.KeyFile{SigningKey: protocoltest.NewKey(party.Name), RefereeSecret: secret}
@@ -162,10 +163,12 @@ func (c *Cluster) RestartReplica(n *referee.Node) *referee.Node {
 // StartOperator starts an admitted operator with a new key file and an empty disk.
 func (c *Cluster) StartOperator(name string) {
 	c.startOperatorOn(name, &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}, kvtest.NewMemory(),
-		kvtest.NewMemory())
+		kvtest.NewMemory(), kvtest.NewMemory())
 }
 
-func (c *Cluster) startOperatorOn(name string, keys *identity.KeyFile, database, witnessDisk *kvtest.Memory) {
+func (c *Cluster) startOperatorOn(
+	name string, keys *identity.KeyFile, database, headerDisk, witnessDisk *kvtest.Memory,
+) {
 	key := keys.SigningKey.GetPublicKey()
 	n := protocoltest.Require(operator.NewNode(c.Context(), operator.Options{
 		Authority: c.getAuthorityTracker(name),
@@ -173,9 +176,10 @@ func (c *Cluster) startOperatorOn(name string, keys *identity.KeyFile, database,
 		UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) { return keys, update(keys) },
 		Loop:          &c.Loop, Sender: sender{c, key}, Random: protocoltest.NewRandom(name),
 		WallClock: c.ReadWallClock, Logger: slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
-		MeasureLoad: c.measureLoad, WitnessDirectory: witnesstest.NewDirectory(witnessDisk),
+		MeasureLoad: c.measureLoad, WitnessDirectory: filedirtest.NewDirectory(witnessDisk),
+		HeaderDirectory: filedirtest.NewDirectory(headerDisk),
 	}))
-	c.operatorDisks[name], c.WitnessDisks[name] = database, witnessDisk
+	c.operatorDisks[name], c.headerDisks[name], c.WitnessDisks[name] = database, headerDisk, witnessDisk
 	if !slices.Contains(c.operatorNames, name) {
 		c.operatorNames = append(c.operatorNames, name)
 	}

@@ -20,7 +20,8 @@ func (c *Cluster) RestoreOperator(id protocol.OperatorID) {
 // RestartOperator replaces an operator of the genesis by a process with its key file, and with what it has synced.
 func (c *Cluster) RestartOperator(id protocol.OperatorID) {
 	c.replaceOperator(id, func(name string) {
-		c.startOperatorOn(name, c.KeyFiles[name], c.operatorDisks[name].CloneDurable(), c.WitnessDisks[name].CloneDurable())
+		c.startOperatorOn(name, c.KeyFiles[name], c.operatorDisks[name].CloneDurable(), c.headerDisks[name].CloneDurable(),
+			c.WitnessDisks[name].CloneDurable())
 	})
 }
 

@@ -8,10 +8,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// HeaderStore keeps the headers that a member may need as evidence across restarts. Its writes are ordered with each
-// other, with Host.ReportEvidence, and with the progress of the outcome stream. See journal/stored-headers.md.
+// HeaderStore keeps the headers that a member may need as evidence across restarts. A crash keeps a session's
+// headers unless it keeps the late headers and the evidence that preceded their deletion. No method waits for the disk.
+// See journal/stored-headers.md.
 type HeaderStore interface {
-	// PutSessionHeaders replaces the headers of the session with context, and starts a sync at once.
+	// PutSessionHeaders replaces the headers of the session with context, and starts their write at once.
 	PutSessionHeaders(context protocol.Digest, headers []protocol.Header)
 	DeleteSessionHeaders(context protocol.Digest)
 	PutLateHeader(late *message.LateHeader)

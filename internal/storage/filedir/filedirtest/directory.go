@@ -1,5 +1,5 @@
-// Package witnesstest has a deterministic witness.Directory for tests and simulations.
-package witnesstest
+// Package filedirtest has a deterministic filedir.Directory for tests and simulations.
+package filedirtest
 
 import (
 	"encoding/binary"
@@ -15,7 +15,7 @@ const (
 	sizePrefix = "size/"
 )
 
-// Directory implements witness.Directory on a kv.Store, with one commit per sector. A kvtest.Memory thus tears unsynced
+// Directory implements filedir.Directory on a kv.Store, with one commit per sector. A kvtest.Memory thus tears unsynced
 // writes at a crash, and fails them halfway after FailAfter.
 type Directory struct{ store kv.Store }
 
@@ -44,7 +44,7 @@ func (d Directory) readSector(name string, index int64) ([]byte, error) {
 	return sector, err
 }
 
-// ListFiles implements witness.Directory.
+// ListFiles implements filedir.Directory.
 func (d Directory) ListFiles() (map[string]int64, error) {
 	sizes := make(map[string]int64)
 	err := d.store.Scan([]byte(sizePrefix), kv.ComputePrefixEnd([]byte(sizePrefix)),
@@ -55,7 +55,7 @@ func (d Directory) ListFiles() (map[string]int64, error) {
 	return sizes, err
 }
 
-// ReadFile implements witness.Directory.
+// ReadFile implements filedir.Directory.
 func (d Directory) ReadFile(name string, offset, size int64) ([]byte, error) {
 	fileSize, err := d.readSize(name)
 	if err != nil {
@@ -74,7 +74,7 @@ func (d Directory) ReadFile(name string, offset, size int64) ([]byte, error) {
 	return data, nil
 }
 
-// WriteFile implements witness.Directory.
+// WriteFile implements filedir.Directory.
 func (d Directory) WriteFile(name string, offset int64, data []byte, durability kv.Durability) error {
 	size, err := d.readSize(name)
 	if err != nil && (offset > 0 || !errors.Is(err, fs.ErrNotExist)) {
@@ -103,7 +103,7 @@ func (d Directory) WriteFile(name string, offset int64, data []byte, durability 
 	return nil
 }
 
-// TruncateFile implements witness.Directory.
+// TruncateFile implements filedir.Directory.
 func (d Directory) TruncateFile(name string, size int64) error {
 	previousSize, err := d.readSize(name)
 	if err != nil {
@@ -115,7 +115,7 @@ func (d Directory) TruncateFile(name string, size int64) error {
 	return commitSize(d.store.NewBatch(), name, size, kv.Sync)
 }
 
-// RemoveFile implements witness.Directory.
+// RemoveFile implements filedir.Directory.
 func (d Directory) RemoveFile(name string) error {
 	batch := d.store.NewBatch()
 	batch.Delete([]byte(sizePrefix + name))

@@ -1,0 +1,168 @@
+package filedir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// maxOpenFileCount covers the end of a log and one file beside it.
+const maxOpenFileCount = 2
+
+// OSDirectory is the Directory at a path, which the first write creates. A write fails once its file has been deleted.
+type OSDirectory struct {
+	path string
+	// openFiles holds the files that were written last.
+	openFiles []openFile
+}
+
+type openFile struct {
+	*os.File
+	identity fs.FileInfo
+}
+
+// NewOSDirectory returns the directory at path, without accessing it.
+func NewOSDirectory(path string) *OSDirectory { return &OSDirectory{path: path} }
+
+func (d *OSDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
+
+// Close releases the file descriptors. It syncs nothing.
+func (d *OSDirectory) Close() {
+	for _, file := range d.openFiles {
+		_ = file.Close() // Only a sync makes a write count.
+	}
+	d.openFiles = nil
+}
+
+// Lock keeps other processes out of the directory until unlock is called. It fails only with fileio.ErrLocked, because
+// the first write reports a directory that is not writable.
+func (d *OSDirectory) Lock() (unlock func(), err error) {
+	_ = fileio.CreateDirectory(d.path, 0o700)
+	lock, err := fileio.TryLockFile(d.getPath("lock"))
+	switch {
+	case errors.Is(err, fileio.ErrLocked):
+		return nil, fmt.Errorf("%s is %w", d.path, err)
+	case err != nil:
+		return func() {}, nil //nolint:nilerr // See above.
+	}
+	return func() { _ = lock.Close() }, nil
+}
+
+// ListFiles implements Directory.
+func (d *OSDirectory) ListFiles() (map[string]int64, error) {
+	entries, err := os.ReadDir(d.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	sizes := make(map[string]int64)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		sizes[entry.Name()] = info.Size()
+	}
+	return sizes, nil
+}
+
+// ReadFile implements Directory.
+func (d *OSDirectory) ReadFile(name string, offset, size int64) ([]byte, error) {
+	file, err := os.Open(d.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, size)
+	count, err := file.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return data[:count], nil
+}
+
+// WriteFile implements Directory.
+func (d *OSDirectory) WriteFile(name string, offset int64, data []byte, durability kv.Durability) error {
+	if offset == 0 && durability == kv.Sync {
+		if err := fileio.CreateDirectory(d.path, 0o700); err != nil {
+			return err
+		}
+	}
+	err := d.modifyFile(name, offset, durability, func(file *os.File) error {
+		_, err := file.WriteAt(data, offset)
+		return err
+	})
+	if err == nil && offset == 0 && durability == kv.Sync {
+		return fileio.SyncDirectory(d.path)
+	}
+	return err
+}
+
+// TruncateFile implements Directory.
+func (d *OSDirectory) TruncateFile(name string, size int64) error {
+	if err := d.modifyFile(name, size, kv.Sync, func(file *os.File) error { return file.Truncate(size) }); err != nil {
+		return err
+	}
+	return fileio.SyncDirectory(d.path)
+}
+
+// modifyFile fails if the file has fewer than minSize bytes, because modify would then fill the gap with zeros.
+func (d *OSDirectory) modifyFile(
+	name string, minSize int64, durability kv.Durability, modify func(*os.File) error,
+) error {
+	file, size, err := d.openForWrite(d.getPath(name), minSize == 0)
+	if err != nil {
+		return err
+	}
+	if size < minSize {
+		return fmt.Errorf("%s has %d bytes, expected at least %d", file.Name(), size, minSize)
+	}
+	if err = modify(file); err == nil && durability == kv.Sync {
+		err = file.Sync()
+	}
+	if err != nil {
+		d.Close() // A remounted file system needs new descriptors.
+	}
+	return err
+}
+
+// openForWrite reuses a descriptor only while path still names its file.
+func (d *OSDirectory) openForWrite(path string, mayCreate bool) (file *os.File, size int64, err error) {
+	info, err := os.Stat(path)
+	switch {
+	case err == nil:
+		for _, opened := range d.openFiles {
+			if os.SameFile(opened.identity, info) {
+				return opened.File, info.Size(), nil
+			}
+		}
+		file, err = os.OpenFile(path, os.O_WRONLY, 0)
+	case errors.Is(err, fs.ErrNotExist) && mayCreate:
+		file, err = fileio.OpenFile(path, os.O_WRONLY, 0o600)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if info, err = file.Stat(); err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	if len(d.openFiles) == maxOpenFileCount {
+		d.Close()
+	}
+	d.openFiles = append(d.openFiles, openFile{file, info})
+	return file, info.Size(), nil
+}
+
+// RemoveFile implements Directory.
+func (d *OSDirectory) RemoveFile(name string) error {
+	d.Close() // An open file would keep its disk space.
+	if err := os.Remove(d.getPath(name)); err != nil {
+		return err
+	}
+	return fileio.SyncDirectory(d.path)
+}
