@@ -3,3 +3,53 @@
 ## Question
 
 On one machine, all roles share 32 cores, so every wait looks like a lack of CPU time. With each replica on its own two cores and 300 operators on other machines, what does a key with ten faulty members wait for, which role limits the rate, and how far are both from the hardware's limit?
+
+## Method
+
+300 operators ran on 75 machines, each replica and each of four coordinators on its own, all with two cores, and the client on eight. They are AMD EPYC virtual machines whose traffic passes through tunnels on their own cores. Between two replicas, we measured a round trip of 1.2 ms, 2.1 ms of CPU time to send a megabyte and 3.2 ms to receive one, and syncs of 0.6 to 2.9 ms. Machines lost a median of 2 to 9% of their time to other guests, and up to 54%.
+
+70% of the keys are secp256k1, for four tenants with Zipf exponent 1.2. Every workload ran once, on a new cluster, and the client verified every key. [`timeline`](../docs/testing.md#timelines) supplies all times, which run from a replica's receipt of the request to the certified key. The client saw about 16 ms more.
+
+### The limits
+
+- **Latency, 29 ms.** Eight round trips (opening, dealing, acknowledging, justifying, verifying, issuing, witnessing, certifying) are 10 ms, and three syncs 4 ms. The arithmetic that cannot overlap is 15 ms: the runner's 15 and the verifier's 12.5 ms on two cores each, and 1 ms on a member. These are the best primitive timings for signed pads, the cheapest design that we know.
+- **Latency with silent members, 304 ms.** The complaint window and the wait for dealings add 275 ms, which no hardware removes.
+- **Rate, 345 keys a second** while the replicas' ten cores run and verify every session, at 29 ms per key. If that work could spread over all 168 cores, the 63 ms per key would allow 2,670.
+
+## Before signed pads and workers
+
+This is f7f7eefd. The columns have ten faulty members in every committee.
+
+| | `accusation-flood`, 8 a second | `worst-delay`, 4 a second | `accusation-flood`, 64 outstanding |
+|---|---|---|---|
+| Keys traced | 229 | 140 | 260 |
+| **Result; limit** | **p50 244, p99 422 ms; 29** | **p50 414, p99 704 ms; 304** | **31 a second; 345** |
+| *Half; 90%; all of the machines had finished, in ms, for the typical key (for the slowest 1%)* | | | |
+| The session is assigned | 14 (75) | 9 (175) | 1,637 (2,899) |
+| Dealings arrived | 21; 24; 32 (80; 84; 97) | 19; 47; 60 (90; 203; 211) | 1,643; 1,645; 1,650 (2,912) |
+| Endorsements arrived | 45; 47; 52 (130; 134; 134) | 66; 71; 82 (222; 225; 236) | 1,724; 1,725; 1,727 (2,936) |
+| Acknowledgements arrived | 73; 78; 88 (167; 172; 176) | 121; 129; 145 (233; 258; 277) | 1,783; 1,790; 1,795 (3,022) |
+| Justifications arrived | 112; 127; 137 (208; 243; 254) | 199; 277; 296 (347; 514; 600) | 1,819; 1,839; 1,857 (3,136) |
+| The second replica verified | 198 (368) | 294 (493) | 2,009 (3,296) |
+| *The critical path, in mean ms, for the fastest 90% (for the slowest 1%)* | | | |
+| Computing | 57 (89) | 32 (51) | 58 (48) |
+| Sending | 106 (204) | 75 (200) | 418 (504) |
+| On disk | 30 (95) | 14 (94) | 76 (137) |
+| Waiting for a core or an event loop | 30 (65) | 11 (39) | 246 (302) |
+| Waiting for timers | 12 (0) | 273 (323) | 282 (135) |
+| Waiting for admission or other keys | 2 (5) | 6 (2) | 590 (2,582) |
+| *The median machine's time, in percent: user; kernel; I/O wait; idle* | | | |
+| Replicas | 18; 22; 3; 54 | 12; 17; 2; 60 | 44; 25; 3; 19 |
+| Pool machines | 3; 5; 1; 89 | 2; 4; 1; 89 | 6; 7; 2; 82 |
+| MB sent per key | 4.4 | 4.1 | 2.3 |
+| Why the last were last | One dealer's sync before its justification: 59 ms more on one machine | Two pool machines' syncs (85 ms more), and a complaint window that starts late | Admission: the replicas are full |
+
+With everyone honest and 256 outstanding, the cluster issued 165 keys a second, and 139 while it was traced. Replicas were 79% busy, at 5.0 ms per key on the leader and 7.4 on each follower.
+
+### What follows
+
+- **The replicas are busy while the pool idles.** So their work must shrink and move to workers. Faster operators alone would not raise this fleet's rate.
+- **Sending is the largest part of an unloaded key,** not computing. An idle runner sends all dealings to all members, which is 2.4 MB, after 0.9 MB to the members that refused. On one machine those bytes looked free.
+- **The tail is the slowest of 21 disks.** Each dealer syncs its limit of recipients before it justifies, and the key waits for all of them. Signed pads need no such sync.
+- **The handover costs 40 ms,** from the last dealing to the first request for acknowledgements.
+- **An idle replica uses 0.16 to 0.48 cores** of its two, mostly for the pool's heartbeats.
