@@ -1,0 +1,62 @@
+package dkls
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+)
+
+// BenchmarkCachedSignature covers all 21 signers and the coordinator. With -cpu 1, its time is their processor time.
+func BenchmarkCachedSignature(b *testing.B) {
+	c := newCommittee(b, 31, 21, 1)
+	c.startAttempt(PassFresh).finishAttempt()
+	for b.Loop() {
+		c.startAttempt(PassCached).finishAttempt()
+	}
+}
+
+// BenchmarkRoofline runs only the SHA-256 compressions of one cached pair, at the rate of a long message.
+func BenchmarkRoofline(b *testing.B) {
+	const blockHashCount = 3*productRowCount*componentCount + 3*columnCount*columnDigestCount
+	const messageSize = 3*(extendSize+multiplySize) + 2*(extendSize+productRowCount*scalarSize)
+	input := make([]byte, blockHashCount*sha256.BlockSize+messageSize)
+	for b.Loop() {
+		sha256.Sum256(input)
+	}
+}
+
+func BenchmarkPair(b *testing.B) {
+	var pairID, extendDigest Digest
+	seed, inputs := Seed{1}, [inputCount]element{{l0: 2}, {l0: 3}}
+	points := [inputCount]group.Point(group.MultiplyBaseEach(curve,
+		[]group.Scalar{inputs[0].convertToScalar(), inputs[1].convertToScalar()}))
+	setup := buildSetup(pairID, &seed)
+	receiver, reply, _ := answerSetup(pairID, &seed, setup)
+	sender, _ := finishSetup(pairID, &seed, setup, reply)
+	received, extend := receiver.buildExtension(pairID, reply, Digest{})
+	sent := sender.checkExtension(pairID, extend)
+	multiply, rowsDigest, _ := sent.buildProduct(extendDigest, &seed, &inputs)
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"buildSetup", func() { buildSetup(pairID, &seed) }},
+		{"answerSetup", func() { _, _, _ = answerSetup(pairID, &seed, setup) }},
+		{"finishSetup", func() { _, _ = finishSetup(pairID, &seed, setup, reply) }},
+		{"buildExtension", func() { receiver.buildExtension(pairID, reply, Digest{}) }},
+		{"checkExtension", func() { sender.checkExtension(pairID, extend) }},
+		{"buildProduct", func() { sent.buildProduct(extendDigest, &seed, &inputs) }},
+		{"checkProduct", func() {
+			if decoded, _ := decodeProduct(multiply); received.checkProduct(extendDigest, rowsDigest, decoded, points) == nil {
+				b.Fatal("the product failed its check")
+			}
+		}},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			for b.Loop() {
+				step.run()
+			}
+		})
+	}
+}

@@ -1,0 +1,213 @@
+package dkls
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+)
+
+// The VOLE turns one extension into additive shares of χ·k and χ·x, for the receiver's random χ and the sender's
+// inputs k and x. A third component masks the check that the sender used one α in every row.
+
+const (
+	inputCount     = 2
+	componentCount = inputCount + 1
+	productRowSize = componentCount * scalarSize
+)
+
+// The layout of a Multiply part: Q, η, μ, γ, and the commitments C and C'.
+const (
+	etaOffset         = productRowCount * productRowSize
+	muOffset          = etaOffset + scalarSize
+	gammaOffset       = muOffset + sha256.Size
+	commitmentsOffset = gammaOffset + inputCount*scalarSize
+	multiplySize      = commitmentsOffset + inputCount*pointSize
+)
+
+// productShares holds (c, c') at the sender, and (d, d') at the receiver.
+type productShares [inputCount]element
+
+// voleWorkspace holds the large temporary values of one multiplication.
+type voleWorkspace struct {
+	// rows holds p at the sender, and o at the receiver.
+	rows [productRowCount][componentCount]element
+	// scalars first holds the input of μ, and then the gadget g.
+	scalars [productRowCount * scalarSize]byte
+}
+
+var workspaces = sync.Pool{New: func() any { return new(voleWorkspace) }}
+
+func (w *voleWorkspace) releaseWorkspace() {
+	*w = voleWorkspace{}
+	workspaces.Put(w)
+}
+
+// computeRowsDigest stands for Q in the challenges and in the part's digest. extendDigest covers the pair ID.
+func computeRowsDigest(extendDigest Digest, multiply []byte) Digest {
+	return computeDigest("product-rows", extendDigest[:], multiply[:etaOffset])
+}
+
+func newPadHasher(extendDigest Digest) *blockHasher {
+	return newBlockHasher(computeDigest("pads", extendDigest[:]))
+}
+
+// checkWeights holds the first two components of θ, each times 2^256.
+type checkWeights [inputCount]element
+
+func deriveCheckWeights(rowsDigest Digest) (weights checkWeights) {
+	for component := range weights {
+		weights[component] = computeElement("check-weight", rowsDigest[:], []byte{byte(component)}).multiplyByRadix()
+	}
+	return weights
+}
+
+// combineRow returns ⟨θ, row⟩.
+func (w *checkWeights) combineRow(row *[componentCount]element) element {
+	var sum productSum
+	sum.addProduct(w[0], row[0])
+	sum.addProduct(w[1], row[1])
+	return sum.divideByRadix().addElement(row[inputCount])
+}
+
+func (w *voleWorkspace) computeMu(rowsDigest Digest) Digest {
+	return computeDigest("product-check", rowsDigest[:], w.scalars[:])
+}
+
+// sumRows derives the gadget g, and returns Σ g[m]·rows[m] and Σ g[m]·choices[m].
+func (w *voleWorkspace) sumRows(rowsDigest Digest, multiply []byte, choices *column) (productShares, element) {
+	expandDigest(w.scalars[:], computeDigest("gadget", rowsDigest[:], multiply[etaOffset:gammaOffset]))
+	var sums [inputCount]productSum
+	var chi element
+	for index := range w.rows {
+		weight := loadElement(w.scalars[index*scalarSize:]).reduceOnce(0)
+		sums[0].addProduct(weight, w.rows[index][0])
+		sums[1].addProduct(weight, w.rows[index][1])
+		if choices != nil {
+			chi = chi.addElement(weight.applyMask(-choices.getBit(index)))
+		}
+	}
+	return productShares{sums[0].reduceSum(), sums[1].reduceSum()}, chi
+}
+
+// buildProduct returns the sender's Multiply part, computeRowsDigest of it, and the sender's shares.
+func (e *senderExtension) buildProduct(
+	extendDigest Digest, seed *Seed, inputs *[inputCount]element,
+) (multiply []byte, rowsDigest Digest, shares productShares) {
+	var alpha [componentCount]element
+	defer clear(alpha[:])
+	for component := range alpha {
+		alpha[component] = computeElement("alpha", extendDigest[:], seed[:], []byte{byte(component)})
+	}
+	multiply = make([]byte, commitmentsOffset, multiplySize)
+	workspace, hasher := workspaces.Get().(*voleWorkspace), newPadHasher(extendDigest)
+	defer workspace.releaseWorkspace()
+	defer hasher.eraseSecrets()
+	for index := range workspace.rows {
+		row, pads := &workspace.rows[index], hasher.hashBlock(index, e.rows[index], componentCount)
+		for component := range row {
+			row[component] = loadElement(pads[component*scalarSize:]).reduceOnce(0)
+		}
+		pads = hasher.hashBlock(index, e.rows[index].xorBlock(e.delta), componentCount)
+		for component := range row {
+			otherPad := loadElement(pads[component*scalarSize:]).reduceOnce(0)
+			row[component].subtractElement(otherPad).addElement(alpha[component]).
+				storeBytes(multiply[index*productRowSize+component*scalarSize:])
+		}
+	}
+
+	rowsDigest = computeRowsDigest(extendDigest, multiply)
+	weights := deriveCheckWeights(rowsDigest)
+	weights.combineRow(&alpha).storeBytes(multiply[etaOffset:])
+	for index := range workspace.rows {
+		weights.combineRow(&workspace.rows[index]).storeBytes(workspace.scalars[index*scalarSize:])
+	}
+	mu := workspace.computeMu(rowsDigest)
+	copy(multiply[muOffset:], mu[:])
+
+	shares, _ = workspace.sumRows(rowsDigest, multiply, nil)
+	var scalars [inputCount]group.Scalar
+	for component := range shares {
+		shares[component] = element{}.subtractElement(shares[component])
+		scalars[component] = shares[component].convertToScalar()
+		inputs[component].subtractElement(alpha[component]).storeBytes(multiply[gammaOffset+component*scalarSize:])
+	}
+	defer eraseScalars(scalars[:]...)
+	return group.AppendPoints(multiply, group.MultiplyBaseEach(curve, scalars[:])), rowsDigest, shares
+}
+
+// product is a decoded Multiply part.
+type product struct {
+	encoded     []byte
+	commitments []group.Point
+}
+
+func decodeProduct(multiply []byte) (*product, error) {
+	if len(multiply) != multiplySize {
+		return nil, fmt.Errorf("the Multiply part has %d bytes, expected %d", len(multiply), multiplySize)
+	}
+	if !areScalarsCanonical(multiply[:muOffset]) || !areScalarsCanonical(multiply[gammaOffset:commitmentsOffset]) {
+		return nil, errors.New("the Multiply part has a scalar that is not below the group order")
+	}
+	commitments, err := group.DecodePoints(curve, multiply[commitmentsOffset:])
+	if err != nil {
+		return nil, fmt.Errorf("a commitment of the Multiply part: %w", err)
+	}
+	return &product{multiply, commitments}, nil
+}
+
+// acceptedProduct is the receiver's result of the VOLE.
+type acceptedProduct struct {
+	chi    element
+	shares productShares
+}
+
+// checkProduct returns the receiver's result, or nil unless the sender multiplied χ by the logarithms of inputs.
+// Whether it fails can depend on bits of β, so only SetupCache and Evidence may call it. Every check always runs.
+func (e *receiverExtension) checkProduct(
+	extendDigest, rowsDigest Digest, p *product, inputs [inputCount]group.Point,
+) *acceptedProduct {
+	workspace, hasher := workspaces.Get().(*voleWorkspace), newPadHasher(extendDigest)
+	defer workspace.releaseWorkspace()
+	defer hasher.eraseSecrets()
+	weights, eta := deriveCheckWeights(rowsDigest), loadElement(p.encoded[etaOffset:])
+	for index := range workspace.rows {
+		row, mask := &workspace.rows[index], -e.choices.getBit(index)
+		pads := hasher.hashBlock(index, e.rows[index], componentCount)
+		for component := range row {
+			correction := loadElement(p.encoded[index*productRowSize+component*scalarSize:]).applyMask(mask)
+			row[component] = loadElement(pads[component*scalarSize:]).reduceOnce(0).addElement(correction)
+		}
+		weights.combineRow(row).subtractElement(eta.applyMask(mask)).storeBytes(workspace.scalars[index*scalarSize:])
+	}
+	mu := workspace.computeMu(rowsDigest)
+	isValid := subtle.ConstantTimeCompare(mu[:], p.encoded[muOffset:gammaOffset]) == 1
+
+	result := new(acceptedProduct)
+	result.shares, result.chi = workspace.sumRows(rowsDigest, p.encoded, &e.choices)
+	chi := result.chi.convertToScalar()
+	defer eraseScalars(chi)
+	for component, input := range inputs {
+		var sum productSum
+		sum.addProduct(result.chi, loadElement(p.encoded[gammaOffset+component*scalarSize:]))
+		result.shares[component] = result.shares[component].addElement(sum.reduceSum())
+		share := result.shares[component].convertToScalar()
+		expected := curve.NewPoint().MultiplyBase(share)
+		eraseScalars(share)
+		isValid = expected.Add(expected, p.commitments[component]).Equal(curve.NewPoint().Multiply(chi, input)) && isValid
+	}
+	if !isValid {
+		*result = acceptedProduct{}
+		return nil
+	}
+	return result
+}
+
+func eraseScalars(scalars ...group.Scalar) {
+	for _, s := range scalars {
+		s.SetUint64(0)
+	}
+}
