@@ -28,7 +28,9 @@ func newBitcoinSpend(mainnetAddress string) *bitcoinSpend {
 	return spend
 }
 
-func (s *bitcoinSpend) computeHashes() *txscript.TxSigHashes { return txscript.NewTxSigHashes(s.MsgTx, s.outputs) }
+func (s *bitcoinSpend) computeHashes() *txscript.TxSigHashes {
+	return txscript.NewTxSigHashes(s.MsgTx, s.outputs)
+}
 
 // executeScript applies the rules of relay, which include strict DER and a low s.
 func (s *bitcoinSpend) executeScript() error {
