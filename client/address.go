@@ -1,20 +1,22 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// Chain names.
+// Chain names. BitcoinSegwit (P2WPKH), Ethereum (every EVM chain) and Tron need an ECDSA key.
 const (
 	BitcoinTaproot = string(address.BitcoinTaproot)
+	BitcoinSegwit  = string(address.BitcoinSegwit)
+	Ethereum       = string(address.Ethereum)
 	Solana         = string(address.Solana)
+	Tron           = string(address.Tron)
 )
 
 // Network names.
@@ -25,7 +27,8 @@ const (
 	Regtest = string(address.Regtest)
 )
 
-// DeriveAddress returns the mainnet deposit address of an open vault on chain. Chains that need ECDSA are refused.
+// DeriveAddress returns the mainnet deposit address of an open vault on chain. It refuses a chain on which the key
+// could not spend.
 func (k *Key) DeriveAddress(chain string) (string, error) {
 	return k.DeriveNetworkAddress(chain, Mainnet)
 }
@@ -35,21 +38,21 @@ func (k *Key) DeriveNetworkAddress(chain, network string) (string, error) {
 	if k.State == StateClosing || k.State == StateClosed {
 		return "", newConflictError("vault %q is %s: %v", k.VaultID, k.State, address.ErrVaultNotOpen)
 	}
-	curve, curveErr := group.ParseID(k.Curve)
-	derived, err := address.DeriveAddress(address.Chain(chain), address.Network(network), curve, k.PublicKey)
-	if err := cmp.Or(curveErr, err); err != nil {
+	keyType, typeErr := protocol.ParseKeyType(k.Curve, k.Scheme)
+	derived, err := address.DeriveAddress(address.Chain(chain), address.Network(network), keyType, k.PublicKey)
+	if err := cmp.Or(typeErr, err); err != nil {
 		return "", newArgumentError(err)
 	}
 	return derived, nil
 }
 
-func (k *Key) hasTaprootOutputKey(outputKey []byte) bool {
-	derived, err := address.DeriveTaprootOutputKey(k.PublicKey)
-	return err == nil && bytes.Equal(derived, outputKey)
+func (k *Key) hasAddressPayload(payload []byte) bool {
+	keyType, err := protocol.ParseKeyType(k.Curve, k.Scheme)
+	return err == nil && address.HasPayload(keyType, k.PublicKey, payload)
 }
 
 // FindKey is GetKey for the tenant's vault with publicKey, which may also be the x coordinate of a secp256k1 key or of
-// its Taproot output key.
+// its Taproot output key, or the 20 bytes that an address of an ECDSA key encodes.
 func (c *Client) FindKey(ctx context.Context, publicKey []byte) (*Key, error) {
 	// The key proves the result, so one replica suffices.
 	status, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*VaultStatus, error) {
@@ -59,25 +62,25 @@ func (c *Client) FindKey(ctx context.Context, publicKey []byte) (*Key, error) {
 		return nil, c.checkRefusal(ctx, err)
 	}
 	key, err := c.GetKey(ctx, status.GetVaultId())
-	if err == nil && !key.hasPublicKey(publicKey) && !key.hasTaprootOutputKey(publicKey) {
+	if err == nil && !key.hasPublicKey(publicKey) && !key.hasAddressPayload(publicKey) {
 		return nil, newVerificationError("requested public key %x, received vault %q with %s", publicKey, key.VaultID,
 			key.PublicKey)
 	}
 	return key, err
 }
 
-// FindKeyByAddress is GetKey for the tenant's vault with a Taproot address of any network, or a Solana address.
+// FindKeyByAddress is GetKey for the tenant's vault with an address of any supported chain and network. It does not
+// find the address of a BIP 32 child.
 func (c *Client) FindKeyByAddress(ctx context.Context, depositAddress string) (*Key, error) {
-	chain, publicKey, err := address.ParseAddress(depositAddress)
+	chain, payload, err := address.ParseAddress(depositAddress)
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
-	key, err := c.FindKey(ctx, publicKey)
+	key, err := c.FindKey(ctx, payload)
 	if err != nil {
 		return nil, err
 	}
-	if chain == address.Solana && !bytes.Equal(key.PublicKey, publicKey) ||
-		chain == address.BitcoinTaproot && !key.hasTaprootOutputKey(publicKey) {
+	if !key.hasAddressPayload(payload) || !chain.MatchesPayload(payload, key.PublicKey) {
 		return nil, &Error{Reason: keyforgev1.Reason_REASON_NOT_FOUND, Message: fmt.Sprintf(
 			"no vault has address %q; it encodes the key of vault %q in another way", depositAddress, key.VaultID)}
 	}

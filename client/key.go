@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -11,10 +12,19 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// Curve names. A Secp256k1 key signs only by BIP 340: there is no ECDSA for Ethereum or pre-Taproot Bitcoin addresses.
+// Curve names.
 const (
 	Ed25519   = "ed25519"
 	Secp256k1 = "secp256k1"
+)
+
+// Scheme names. A key signs only by the scheme with which it was created.
+const (
+	// Schnorr is RFC 8032 on Ed25519, and BIP 340 on Secp256k1.
+	Schnorr = "schnorr"
+	// ECDSA is for Ethereum, Tron and pre-Taproot Bitcoin, on Secp256k1. Only models have reviewed its threshold
+	// protocol, which needs an external audit before it holds funds.
+	ECDSA = "ecdsa"
 )
 
 // Hex is a byte string that prints and marshals as hexadecimal.
@@ -24,6 +34,7 @@ type Hex = wire.Hex
 type Key struct {
 	VaultID   string `json:"vault_id"`
 	Curve     string `json:"curve"`
+	Scheme    string `json:"scheme"`
 	PublicKey Hex    `json:"public_key"`
 	// Threshold is the number of shares that determine the private key.
 	Threshold int `json:"threshold"`
@@ -68,6 +79,7 @@ func convertKey(message *keyforgev1.Key) (*Key, error) {
 	key := &Key{
 		VaultID:     message.GetVaultId(),
 		Curve:       message.GetCurve(),
+		Scheme:      cmp.Or(message.GetScheme(), Schnorr),
 		Threshold:   int(message.GetThreshold()),
 		Committee:   message.GetCommittee(),
 		Commitments: make([]Hex, len(message.GetCommitments())),
@@ -97,6 +109,7 @@ func convertVerifiedKey(verified *validity.Key, certificate *keyforgev1.KeyCerti
 	return &Key{
 		VaultID:     certificate.GetVaultId(),
 		Curve:       session.Curve.String(),
+		Scheme:      session.Scheme.String(),
 		PublicKey:   bytes.Clone(keyRecord.PublicKey),
 		Threshold:   int(session.Threshold),
 		Qualified:   keyRecord.GetQualified().ListIndices(),

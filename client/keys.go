@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -22,31 +21,35 @@ import (
 
 // CreateOptions holds the optional parameters of CreateKey.
 type CreateOptions struct {
-	// Curve is Ed25519 (the default) or Secp256k1.
+	// Curve is Ed25519 or Secp256k1. The default is the first, or the second for ECDSA.
 	Curve string
+	// Scheme is Schnorr (the default) or ECDSA. ECDSA needs a tenant with an active recovery key.
+	Scheme string
 	// LowPriority makes the referee admit other requests first. Use it for bulk creation.
 	LowPriority bool
 }
 
 // CreateKey waits until the vault has a key, and returns it. A vault has one key forever: repeated and
-// concurrent calls return the same key, and a call with another curve fails with ErrConflict. Only a vault whose key a
-// disaster recovery has lost can get another (docs/disaster-recovery.md).
+// concurrent calls return the same key, and a call with another curve or scheme fails with ErrConflict. Only a vault
+// whose key a disaster recovery has lost can get another (docs/disaster-recovery.md).
 func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOptions) (*Key, error) {
-	if options.Curve == "" {
-		options.Curve = Ed25519
-	}
-	curve, err := group.ParseID(options.Curve)
+	keyType, err := protocol.ParseKeyType(options.Curve, options.Scheme)
 	if err != nil {
 		return nil, newArgumentError(err)
+	}
+	if keyType.Scheme == protocol.SchemeSchnorr {
+		options.Scheme = "" // Replicas of earlier releases refuse the field.
 	}
 	key, err := c.waitForKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery,
 		pin *keyforgev1.Pin) (keyResponse, error) {
 		return service.CreateKey(ctx, &keyforgev1.CreateKeyRequest{
-			VaultId: vaultID, Curve: options.Curve, LowPriority: options.LowPriority, Query: query, Pin: pin,
+			VaultId: vaultID, Curve: keyType.Curve.String(), Scheme: options.Scheme, LowPriority: options.LowPriority,
+			Query: query, Pin: pin,
 		})
 	})
-	if err == nil && key.Curve != curve.String() {
-		return nil, newVerificationError("requested curve %s for vault %q, received %s", curve, vaultID, key.Curve)
+	if err == nil && (key.Curve != keyType.Curve.String() || key.Scheme != keyType.Scheme.String()) {
+		return nil, newVerificationError("requested curve %s and scheme %s for vault %q, received %s and %s",
+			keyType.Curve, keyType.Scheme, vaultID, key.Curve, key.Scheme)
 	}
 	return key, err
 }

@@ -106,6 +106,8 @@ func (v *keyVerifier) verifyOrigin(
 		return nil, fmt.Errorf("the descriptor is generation %d", descriptor.Generation)
 	case descriptor.VaultHash != current.GetSession().VaultHash:
 		return nil, errors.New("the descriptor is generation 0 of another vault")
+	case descriptor.Scheme != current.GetSession().Scheme:
+		return nil, fmt.Errorf("the descriptor has another scheme, %s", descriptor.Scheme)
 	case !bytes.Equal(keyRecord.PublicKey, current.GetRecord().PublicKey):
 		return nil, fmt.Errorf("the record has another public key, %x", keyRecord.PublicKey)
 	}

@@ -21,6 +21,7 @@ type KeyReport struct {
 	// Tenant is empty for a vault that was created before protocol version 3.
 	Tenant      string           `json:"tenant,omitempty"`
 	Curve       string           `json:"curve"`
+	Scheme      string           `json:"scheme"`
 	PublicKey   string           `json:"public_key"`
 	Threshold   int              `json:"threshold"`
 	Checkpoint  CheckpointReport `json:"checkpoint"`
@@ -47,6 +48,9 @@ type Generation struct {
 func (r *KeyReport) String() string {
 	lines := []string{fmt.Sprintf("Vault %q has the %s public key %s. Any %d holders determine its private key.",
 		r.VaultID, r.Curve, r.PublicKey, r.Threshold)}
+	if r.Scheme == protocol.SchemeECDSA.String() {
+		lines = append(lines, "The key signs only by ECDSA.")
+	}
 	if r.Tenant != "" {
 		lines = append(lines, fmt.Sprintf("The vault belongs to tenant %q.", r.Tenant))
 	}
@@ -118,7 +122,7 @@ func (k *keyChain) verifyHeader(file *export.KeyFile) (err error) {
 		return err
 	}
 	k.file, k.report = file, &KeyReport{VaultID: file.VaultID, Tenant: file.Tenant, Curve: file.Curve.String(),
-		PublicKey: hex.EncodeToString(file.PublicKey), Threshold: int(k.genesis.Threshold)}
+		Scheme: file.Scheme.String(), PublicKey: hex.EncodeToString(file.PublicKey), Threshold: int(k.genesis.Threshold)}
 	k.checkpoint, k.report.Checkpoint, err = k.verifyCheckpoint(&file.Checkpoint)
 	return err
 }

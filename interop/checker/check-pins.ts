@@ -4,7 +4,7 @@ import { runChecker } from './command.ts';
 import { maximumKeyFileSize, verifyPins } from './pins.ts';
 
 await runChecker('check-pins.ts KEY_FILE', maximumKeyFileSize, (genesis, file) => {
-  const { publicKey, tenant, recoveryKey, linkSequence, spendingKey } = verifyPins(genesis, file);
-  return `key ${publicKey} is pinned to recovery key ${recoveryKey} of tenant ${JSON.stringify(tenant)}; ` +
+  const { scheme, publicKey, tenant, recoveryKey, linkSequence, spendingKey } = verifyPins(genesis, file);
+  return `${scheme === 'ecdsa' ? 'ECDSA ' : ''}key ${publicKey} is pinned to recovery key ${recoveryKey} of tenant ${JSON.stringify(tenant)}; ` +
     `link ${linkSequence} names spending key ${spendingKey}`;
 });

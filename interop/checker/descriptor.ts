@@ -27,6 +27,8 @@ export interface Descriptor {
   pin?: Uint8Array;
 }
 
+const ecdsaPinKind = 2;
+
 function readMembers(reader: ByteReader): Member[] {
   const members = Array.from({ length: reader.readUint(limits.memberCount) }, () => {
     reader.readUint(limits.uint32); // operator ID
@@ -74,7 +76,9 @@ export function decodeDescriptor(encoded: Uint8Array): Descriptor {
     descriptor.dealers = readMembers(reader);
     refuseUnless(descriptor.dealers.length === memberCount, `previous has ${descriptor.dealers.length} members, expected ${memberCount}`);
   }
-  if (version >= 4 && reader.readUint(1) === 1) {
+  const pinKind = version >= 4 ? reader.readUint(version >= 6 ? ecdsaPinKind : 1) : 0;
+  refuseUnless(pinKind !== ecdsaPinKind || curve === secp256k1Curve, 'descriptor has an ECDSA key that is not on secp256k1');
+  if (pinKind > 0) {
     descriptor.pin = reader.readFixed(32);
     refuseUnless(descriptor.pin.some((byte) => byte !== 0), 'descriptor has a pin of zeros');
   }

@@ -13,8 +13,11 @@ import { refuseUnless } from './refusal.ts';
 export const maximumKeyFileSize = 128 << 20;
 const keyFormat = 'keyforge-key/1';
 const certificationQuorum = 3;
-const recordKinds = { open: [8, 48], issue: [9, 18] };
-const pinnedOpenKind = 48;
+const recordKinds = { open: [8, 48, 54], issue: [9, 18] };
+const unpinnedOpenKind = 8;
+const ecdsaOpenKind = 54;
+const pinDomains = { schnorr: 'credential-pin', ecdsa: 'credential-pin-ecdsa' };
+type Scheme = keyof typeof pinDomains;
 const sizes = { name: 64, key: 65, signature: 72 };
 
 interface Checkpoint {
@@ -45,7 +48,7 @@ function readRecord(checkpoint: Checkpoint, value: JsonValue, subject: keyof typ
 }
 
 /** Returns the pin of the session that issued generation `number` of the key, if it has one. */
-function readPin(checkpoint: Checkpoint, value: JsonValue, number: number, vaultHash: Uint8Array, publicKey: Uint8Array) {
+function readPin(checkpoint: Checkpoint, value: JsonValue, number: number, vaultHash: Uint8Array, publicKey: Uint8Array, scheme: Scheme) {
   const fields = value.readObject(['descriptor', 'credentials', 'open', 'issue']);
   const { reader: open, kind } = readRecord(checkpoint, fields.open, 'open');
   const isExpected = equalBytes(open.readFixed(32), vaultHash) && open.readUint(limits.uint32) === number;
@@ -53,7 +56,8 @@ function readPin(checkpoint: Checkpoint, value: JsonValue, number: number, vault
   const sessionId = hashFields('session-id', vaultHash, number, open.readUint(limits.uint32)).subarray(0, 16);
   open.readUint(limits.uint8); // The curve.
   open.readFixed(80); // The draw proof.
-  const pin = kind === pinnedOpenKind ? open.readFixed(32) : undefined;
+  refuseUnless((kind === ecdsaOpenKind) === (scheme === 'ecdsa'), `the open record of generation ${number} is for another scheme`);
+  const pin = kind === unpinnedOpenKind ? undefined : open.readFixed(32);
   open.requireEnd();
   const { reader: issue } = readRecord(checkpoint, fields.issue, 'issue');
   const issuesKey = equalBytes(issue.readFixed(16), sessionId) && equalBytes(issue.readBytes(limits.point), publicKey);
@@ -72,14 +76,14 @@ function requireRecoverySignature(key: Uint8Array, digest: Uint8Array, signature
   refuseUnless(isValid, 'the link has an invalid signature');
 }
 
-function verifyOpening(genesis: Genesis, encoded: Uint8Array, pin: Uint8Array) {
+function verifyOpening(genesis: Genesis, encoded: Uint8Array, pin: Uint8Array, scheme: Scheme) {
   const reader = new ByteReader(encoded, 'pin_opening');
   const salt = reader.readFixed(32);
   const tenant = Buffer.from(reader.readBytes(sizes.name)).toString();
   let spendingKey = reader.readBytes(sizes.key);
   const recoveryKey = reader.readBytes(sizes.key);
   const rootDigest = hashFields('credential-root', genesis.clusterId, encoded.subarray(salt.length, reader.getOffset()));
-  refuseUnless(equalBytes(hashFields('credential-pin', salt, rootDigest), pin), "the key's pin is not that of the credential chain");
+  refuseUnless(equalBytes(hashFields(pinDomains[scheme], salt, rootDigest), pin), "the key's pin is not that of the credential chain");
   let linkSequence = 0n;
   if (reader.readUint(1) === 1) {
     linkSequence = reader.readUint64();
@@ -96,22 +100,24 @@ function verifyOpening(genesis: Genesis, encoded: Uint8Array, pin: Uint8Array) {
 export function verifyPins(genesis: Genesis, bytes: Uint8Array) {
   refuseUnless(bytes.length <= maximumKeyFileSize, `the key file exceeds the limit of ${maximumKeyFileSize} bytes`);
   const fields = JsonValue.parseDocument(bytes, 'key').readObject(
-    ['format', 'vault_id', 'vault_salt', 'curve', 'public_key', 'checkpoint', 'generations'], ['tenant', 'authority', 'pin_opening']);
+    ['format', 'vault_id', 'vault_salt', 'curve', 'public_key', 'checkpoint', 'generations'], ['tenant', 'scheme', 'authority', 'pin_opening']);
   refuseUnless(fields.format.readString() === keyFormat, `key.format is not "${keyFormat}"`);
   const signedChanges = fields.authority?.readArray().map((change) => change.readHex(maximumKeyFileSize)) ?? [];
   const checkpoint = verifyCheckpoint(genesis, fields.checkpoint, signedChanges);
   const [salt, vaultId, tenant] = [fields.vault_salt.readFixedHex(32), fields.vault_id.readString(), fields.tenant?.readString()];
   const vaultHash = tenant === undefined ? hashFields('vault', salt, vaultId) : hashFields('tenant-vault', salt, tenant, vaultId);
   const publicKey = fields.public_key.readHex(limits.point);
+  const scheme = fields.scheme?.readString() ?? 'schnorr';
+  refuseUnless(scheme === 'schnorr' || scheme === 'ecdsa', 'key.scheme is neither "schnorr" nor "ecdsa"');
   let pin: Uint8Array | undefined;
   for (const [number, generation] of fields.generations.readArray().entries()) {
-    const next = readPin(checkpoint, generation, number, vaultHash, publicKey);
+    const next = readPin(checkpoint, generation, number, vaultHash, publicKey, scheme);
     refuseUnless(pin === undefined || (next !== undefined && equalBytes(next, pin)), `generation ${number} does not keep the pin`);
     pin = next;
   }
   refuseUnless(pin !== undefined, 'the key is not pinned');
   refuseUnless(fields.pin_opening !== undefined, 'the key is pinned, and the file lacks the field pin_opening');
-  const chain = verifyOpening(genesis, fields.pin_opening.readHex(maximumKeyFileSize), pin);
+  const chain = verifyOpening(genesis, fields.pin_opening.readHex(maximumKeyFileSize), pin, scheme);
   refuseUnless(tenant === undefined || tenant === chain.tenant, `the credential chain belongs to tenant ${JSON.stringify(chain.tenant)}`);
-  return { ...chain, publicKey: bytesToHex(publicKey) };
+  return { ...chain, scheme, publicKey: bytesToHex(publicKey) };
 }

@@ -5,11 +5,12 @@
 package keyforgev1
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -141,7 +142,7 @@ type KeyforgeServiceClient interface {
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
 	// Returns the ID, public key and state of the caller's vault, by its ID or its public key.
 	GetVault(context.Context, *GetVaultRequest) (*GetVaultResponse, error)
-	// Returns the deposit address of an open vault. Chains that need ECDSA are refused.
+	// Returns the deposit address of an open vault. A chain on which its key could not spend is refused.
 	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
 	// Starts or cancels the delay after which a key is neither repaired nor signs. A retry of a request that is in
 	// effect returns ledger index 0. Any other request with a recorded sequence is refused.
@@ -715,7 +716,7 @@ type KeyforgeServiceHandler interface {
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
 	// Returns the ID, public key and state of the caller's vault, by its ID or its public key.
 	GetVault(context.Context, *GetVaultRequest) (*GetVaultResponse, error)
-	// Returns the deposit address of an open vault. Chains that need ECDSA are refused.
+	// Returns the deposit address of an open vault. A chain on which its key could not spend is refused.
 	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
 	// Starts or cancels the delay after which a key is neither repaired nor signs. A retry of a request that is in
 	// effect returns ledger index 0. Any other request with a recorded sequence is refused.

@@ -108,7 +108,9 @@ type Key struct {
 	// The vault's state: "open", "closing" or "closed".
 	State string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
 	// The holders of this generation verify the tenant's credential chain themselves.
-	Pinned        bool `protobuf:"varint,13,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	Pinned bool `protobuf:"varint,13,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// "schnorr" or "ecdsa".
+	Scheme        string `protobuf:"bytes,14,opt,name=scheme,proto3" json:"scheme,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *Key) GetPinned() bool {
 	return false
 }
 
+func (x *Key) GetScheme() string {
+	if x != nil {
+		return x.Scheme
+	}
+	return ""
+}
+
 // KeyQuery selects the form in which a key is returned.
 type KeyQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -303,12 +312,14 @@ type CreateKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 256 bytes of UTF-8, without control characters or surrounding white space.
 	VaultId string `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
-	// "ed25519" (the default) or "secp256k1".
+	// "ed25519" or "secp256k1". The default is the first, or the second with scheme "ecdsa".
 	Curve string `protobuf:"bytes,2,opt,name=curve,proto3" json:"curve,omitempty"`
 	// Admit this request only after waiting requests of normal priority. For bulk creation.
-	LowPriority   bool      `protobuf:"varint,3,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
-	Query         *KeyQuery `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
-	Pin           *Pin      `protobuf:"bytes,5,opt,name=pin,proto3" json:"pin,omitempty"`
+	LowPriority bool      `protobuf:"varint,3,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
+	Query       *KeyQuery `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	Pin         *Pin      `protobuf:"bytes,5,opt,name=pin,proto3" json:"pin,omitempty"`
+	// "schnorr" (the default), or "ecdsa", which needs secp256k1 and a tenant with an active recovery key.
+	Scheme        string `protobuf:"bytes,6,opt,name=scheme,proto3" json:"scheme,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +387,13 @@ func (x *CreateKeyRequest) GetPin() *Pin {
 		return x.Pin
 	}
 	return nil
+}
+
+func (x *CreateKeyRequest) GetScheme() string {
+	if x != nil {
+		return x.Scheme
+	}
+	return ""
 }
 
 type CreateKeyResponse struct {
@@ -2665,7 +2683,7 @@ var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x19keyforge/v1/archive.proto\x1a\x17keyforge/v1/audit.proto\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\xfd\x02\n" +
+	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x19keyforge/v1/archive.proto\x1a\x17keyforge/v1/audit.proto\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\x95\x03\n" +
 	"\x03Key\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12\x1d\n" +
@@ -2684,17 +2702,19 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	" \x01(\tR\tsessionId\x12\x1a\n" +
 	"\bdisputed\x18\v \x01(\bR\bdisputed\x12\x14\n" +
 	"\x05state\x18\f \x01(\tR\x05state\x12\x16\n" +
-	"\x06pinned\x18\r \x01(\bR\x06pinned\"~\n" +
+	"\x06pinned\x18\r \x01(\bR\x06pinned\x12\x16\n" +
+	"\x06scheme\x18\x0e \x01(\tR\x06scheme\"~\n" +
 	"\bKeyQuery\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\bR\vcertificate\x12.\n" +
 	"\x13cached_ledger_index\x18\x02 \x01(\x04R\x11cachedLedgerIndex\x12 \n" +
-	"\vcredentials\x18\x03 \x01(\bR\vcredentials\"\xb7\x01\n" +
+	"\vcredentials\x18\x03 \x01(\bR\vcredentials\"\xcf\x01\n" +
 	"\x10CreateKeyRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12!\n" +
 	"\flow_priority\x18\x03 \x01(\bR\vlowPriority\x12+\n" +
 	"\x05query\x18\x04 \x01(\v2\x15.keyforge.v1.KeyQueryR\x05query\x12\"\n" +
-	"\x03pin\x18\x05 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"\xa8\x01\n" +
+	"\x03pin\x18\x05 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x12\x16\n" +
+	"\x06scheme\x18\x06 \x01(\tR\x06scheme\"\xa8\x01\n" +
 	"\x11CreateKeyResponse\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.keyforge.v1.KeyR\x03key\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.keyforge.v1.KeyCertificateR\vcertificate\x120\n" +

@@ -31,7 +31,7 @@ const (
 	Reason_REASON_UNAUTHENTICATED   Reason = 2
 	Reason_REASON_PERMISSION_DENIED Reason = 3
 	Reason_REASON_NOT_FOUND         Reason = 4
-	// The vault has a key, or an open session, on another curve.
+	// The vault has a key, or an open session, with another curve or scheme.
 	Reason_REASON_CURVE_CONFLICT Reason = 5
 	// The ledger's rules refuse the action.
 	Reason_REASON_REJECTED Reason = 6
@@ -1383,6 +1383,7 @@ type Session struct {
 	// Why the session waits, or why it was aborted.
 	Reason        Reason   `protobuf:"varint,10,opt,name=reason,proto3,enum=keyforge.v1.Reason" json:"reason,omitempty"`
 	Problem       *Problem `protobuf:"bytes,11,opt,name=problem,proto3" json:"problem,omitempty"`
+	Scheme        string   `protobuf:"bytes,12,opt,name=scheme,proto3" json:"scheme,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1493,13 @@ func (x *Session) GetProblem() *Problem {
 		return x.Problem
 	}
 	return nil
+}
+
+func (x *Session) GetScheme() string {
+	if x != nil {
+		return x.Scheme
+	}
+	return ""
 }
 
 type SessionMember struct {
@@ -1650,7 +1658,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x19\n" +
 	"\bvault_id\x18\x02 \x01(\tR\avaultId\"D\n" +
 	"\x12GetSessionResponse\x12.\n" +
-	"\asession\x18\x01 \x01(\v2\x14.keyforge.v1.SessionR\asession\"\x9b\x03\n" +
+	"\asession\x18\x01 \x01(\v2\x14.keyforge.v1.SessionR\asession\"\xb3\x03\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12/\n" +
@@ -1667,7 +1675,8 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\amembers\x18\t \x03(\v2\x1a.keyforge.v1.SessionMemberR\amembers\x12+\n" +
 	"\x06reason\x18\n" +
 	" \x01(\x0e2\x13.keyforge.v1.ReasonR\x06reason\x12.\n" +
-	"\aproblem\x18\v \x01(\v2\x14.keyforge.v1.ProblemR\aproblem\"q\n" +
+	"\aproblem\x18\v \x01(\v2\x14.keyforge.v1.ProblemR\aproblem\x12\x16\n" +
+	"\x06scheme\x18\f \x01(\tR\x06scheme\"q\n" +
 	"\rSessionMember\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12.\n" +

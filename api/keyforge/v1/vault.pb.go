@@ -26,6 +26,7 @@ type GetVaultRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	VaultId string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
 	// Hex, in RFC 9591 encoding or as the x coordinate of a secp256k1 key or of its Taproot output key (BIP 86).
+	// For an ECDSA key it may also be the 20 bytes that its Ethereum, Tron or P2WPKH address encodes.
 	PublicKey     string `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -159,7 +160,7 @@ func (x *GetVaultResponse) GetCloseTime() string {
 type GetAddressRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	VaultId string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
-	// "bitcoin-taproot" or "solana".
+	// "bitcoin-taproot" or "solana". For an ECDSA key: "ethereum", "tron" or "bitcoin-segwit".
 	Chain string `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
 	// "mainnet" (the default), "testnet", "signet" or "regtest".
 	Network       string `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`

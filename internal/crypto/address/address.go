@@ -2,6 +2,7 @@
 package address
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,10 +10,9 @@ import (
 	"strings"
 
 	"github.com/btcsuite/btcd/address/v2/base58"
-	"github.com/btcsuite/btcd/address/v2/bech32"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // Chain names an address format.
@@ -22,13 +22,24 @@ type Chain string
 const (
 	// BitcoinTaproot is an output without a script path (BIP 86).
 	BitcoinTaproot Chain = "bitcoin-taproot"
-	Solana         Chain = "solana"
+	// BitcoinSegwit is a P2WPKH output (BIP 141).
+	BitcoinSegwit Chain = "bitcoin-segwit"
+	// Ethereum is also the format of every other EVM chain.
+	Ethereum Chain = "ethereum"
+	Solana   Chain = "solana"
+	Tron     Chain = "tron"
 )
+
+// Chains lists the supported chains.
+var Chains = []Chain{BitcoinTaproot, BitcoinSegwit, Ethereum, Solana, Tron}
+
+// ChainNames lists Chains in a sentence.
+const ChainNames = "bitcoin-taproot, bitcoin-segwit, ethereum, solana or tron"
 
 // Network names a chain's main network or one of its test networks. The empty name stands for Mainnet.
 type Network string
 
-// The networks. Solana has the same address on each of its own.
+// The networks. Only Bitcoin's addresses differ between them.
 const (
 	Mainnet Network = "mainnet"
 	Testnet Network = "testnet"
@@ -36,41 +47,89 @@ const (
 	Regtest Network = "regtest"
 )
 
-const taprootWitnessVersion = 1
-
-var bitcoinPrefixes = map[Network]string{Mainnet: "bc", Testnet: "tb", Signet: "tb", Regtest: "bcrt"}
-
-// ErrNeedsECDSA refuses a chain on which Keyforge could not spend.
-var ErrNeedsECDSA = errors.New("spending needs ECDSA signatures, and Keyforge signs only with Ed25519 and " +
-	"BIP 340 Schnorr, so it could not spend funds sent to such an address")
+// The sizes of a payload, which is the key or the hash of a key that an address encodes.
+const (
+	KeyPayloadSize  = 32
+	HashPayloadSize = 20
+)
 
 // ErrVaultNotOpen refuses the address of a vault that is closing or closed.
 var ErrVaultNotOpen = errors.New("a closed vault cannot spend a deposit, so only an open one shows its address")
 
-var chainCurves = map[Chain]group.ID{BitcoinTaproot: group.Secp256k1, Solana: group.Ed25519}
-
-// ecdsaChains holds names without the optional prefix "bitcoin-".
-var ecdsaChains = []string{
-	"ethereum", "eth", "evm", "arbitrum", "avalanche", "base", "bnb", "bsc", "optimism", "polygon",
-	"cosmos", "dogecoin", "tron",
-	"segwit", "native-segwit", "nested-segwit", "legacy", "p2pkh", "p2sh", "p2wpkh", "p2wsh",
+type format struct {
+	// keyType is that of the only keys that can spend from an address.
+	keyType        protocol.KeyType
+	computePayload func(group.Point) ([]byte, error)
+	encodePayload  func(Network, []byte) (string, error)
 }
+
+var ecdsaKeyType = protocol.KeyType{Curve: group.Secp256k1, Scheme: protocol.SchemeECDSA}
+
+var formats = map[Chain]format{
+	BitcoinTaproot: {protocol.KeyType{Curve: group.Secp256k1}, computeTaprootOutputKey, encodeTaproot},
+	BitcoinSegwit:  {ecdsaKeyType, computeBitcoinKeyHash, encodeSegwit},
+	Ethereum:       {ecdsaKeyType, computeEthereumKeyHash, encodeEthereum},
+	Tron:           {ecdsaKeyType, computeEthereumKeyHash, encodeTron},
+	Solana: {protocol.KeyType{Curve: group.Ed25519},
+		func(point group.Point) ([]byte, error) { return point.AppendPublic(nil), nil },
+		func(_ Network, publicKey []byte) (string, error) { return base58.Encode(publicKey), nil }},
+}
+
+var evmChainNames = []string{"eth", "evm", "arbitrum", "avalanche", "base", "bnb", "bsc", "optimism", "polygon"}
 
 // ParseChain returns the supported chain with the given name, ignoring case and surrounding whitespace.
 func ParseChain(name string) (Chain, error) {
-	normalized := strings.ToLower(strings.TrimSpace(name))
-	if _, isSupported := chainCurves[Chain(normalized)]; isSupported {
-		return Chain(normalized), nil
+	chain := Chain(strings.ToLower(strings.TrimSpace(name)))
+	switch {
+	case slices.Contains(Chains, chain):
+		return chain, nil
+	case slices.Contains(evmChainNames, string(chain)):
+		return "", fmt.Errorf("unknown chain %q: use %s, whose address is that of every EVM chain", name, Ethereum)
 	}
-	if slices.Contains(ecdsaChains, strings.TrimPrefix(normalized, "bitcoin-")) {
-		return "", fmt.Errorf("chain %q: %w; use %s or %s", name, ErrNeedsECDSA, BitcoinTaproot, Solana)
-	}
-	return "", fmt.Errorf("unknown chain %q: expected %s or %s; chains that need ECDSA are not supported",
-		name, BitcoinTaproot, Solana)
+	return "", fmt.Errorf("unknown chain %.64q: expected %s", name, ChainNames)
 }
 
-// GetCurve returns the curve of the keys that have an address on the chain.
-func (c Chain) GetCurve() group.ID { return chainCurves[c] }
+// GetKeyType returns the type of the keys that have an address on the chain.
+func (c Chain) GetKeyType() protocol.KeyType { return formats[c].keyType }
+
+// ComputePayload returns what the chain's address of publicKey encodes. publicKey has its RFC 9591 encoding.
+func (c Chain) ComputePayload(publicKey []byte) ([]byte, error) {
+	g, err := group.Get(c.GetKeyType().Curve)
+	if err != nil {
+		return nil, err
+	}
+	point, err := g.DecodePublicPoint(publicKey)
+	if err != nil {
+		return nil, fmt.Errorf("public key: %w", err)
+	}
+	return formats[c].computePayload(point)
+}
+
+// MatchesPayload reports whether ComputePayload returns payload for publicKey.
+func (c Chain) MatchesPayload(payload, publicKey []byte) bool {
+	computed, err := c.ComputePayload(publicKey)
+	return err == nil && bytes.Equal(computed, payload)
+}
+
+// ListPayloads returns the distinct payloads of a key's addresses. An invalid key has none.
+func ListPayloads(keyType protocol.KeyType, publicKey []byte) (payloads [][]byte) {
+	for _, chain := range Chains {
+		if chain.GetKeyType() != keyType || chain == Tron { // Tron has Ethereum's payload.
+			continue
+		}
+		if payload, err := chain.ComputePayload(publicKey); err == nil {
+			payloads = append(payloads, payload)
+		}
+	}
+	return payloads
+}
+
+// HasPayload reports whether ListPayloads includes payload.
+func HasPayload(keyType protocol.KeyType, publicKey, payload []byte) bool {
+	return slices.ContainsFunc(ListPayloads(keyType, publicKey), func(listed []byte) bool {
+		return bytes.Equal(listed, payload)
+	})
+}
 
 // ParseNetwork returns the network of chain with the given name, ignoring case and surrounding whitespace.
 func ParseNetwork(chain Chain, name string) (Network, error) {
@@ -78,57 +137,32 @@ func ParseNetwork(chain Chain, name string) (Network, error) {
 	switch {
 	case bitcoinPrefixes[network] == "":
 		return "", fmt.Errorf("unknown network %q: expected mainnet, testnet, signet or regtest", name)
-	case chain == Solana && network != Mainnet && network != Testnet:
-		return "", fmt.Errorf("network %s is Bitcoin's; a Solana address is the same on every network", network)
+	case chain != BitcoinTaproot && chain != BitcoinSegwit && network != Mainnet && network != Testnet:
+		return "", fmt.Errorf("network %s is Bitcoin's; an address of chain %s is the same on every network", network, chain)
 	}
 	return network, nil
 }
 
-// DeriveAddress returns the address of an untweaked publicKey in its public (RFC 9591) encoding.
-func DeriveAddress(chain Chain, network Network, curve group.ID, publicKey []byte) (string, error) {
+// DeriveAddress returns the address of an untweaked publicKey in its public (RFC 9591) encoding. It refuses a chain on
+// which a key of keyType could not spend.
+func DeriveAddress(chain Chain, network Network, keyType protocol.KeyType, publicKey []byte) (string, error) {
 	chain, err := ParseChain(string(chain))
 	if err == nil {
 		network, err = ParseNetwork(chain, string(network))
 	}
-	switch {
+	switch expected := chain.GetKeyType(); {
 	case err != nil:
 		return "", err
-	case curve != chain.GetCurve():
-		return "", fmt.Errorf("chain %s needs a key on %s, and this key is on %s", chain, chain.GetCurve(), curve)
-	case chain == Solana:
-		return encodeSolana(publicKey)
+	case keyType.Scheme != expected.Scheme:
+		return "", fmt.Errorf("chain %s needs a key with scheme %s, and this key has scheme %s, so it could not spend a "+
+			"deposit; create another vault with `--curve %s --scheme %[2]s`", chain, expected.Scheme, keyType.Scheme,
+			expected.Curve)
+	case keyType.Curve != expected.Curve:
+		return "", fmt.Errorf("chain %s needs a key on %s, and this key is on %s", chain, expected.Curve, keyType.Curve)
 	}
-	return encodeTaproot(bitcoinPrefixes[network], publicKey)
-}
-
-func encodeSolana(publicKey []byte) (string, error) {
-	if _, err := group.Ed25519Group.DecodePublicPoint(publicKey); err != nil {
-		return "", fmt.Errorf("public key: %w", err)
-	}
-	return base58.Encode(publicKey), nil
-}
-
-// DeriveTaprootOutputKey returns the x coordinate of a secp256k1 publicKey after the tweak of BIP 86.
-func DeriveTaprootOutputKey(publicKey []byte) ([]byte, error) {
-	point, err := group.Secp256k1Group.DecodePublicPoint(publicKey)
-	if err != nil {
-		return nil, fmt.Errorf("public key: %w", err)
-	}
-	outputKey, err := frost.NewKey(group.Secp256k1Group, []group.Point{point}, frost.ComputeTaprootTweak(point, nil))
-	if err != nil {
-		return nil, err
-	}
-	return outputKey.GetPublicKey(), nil
-}
-
-func encodeTaproot(prefix string, publicKey []byte) (string, error) {
-	outputKey, err := DeriveTaprootOutputKey(publicKey)
+	payload, err := chain.ComputePayload(publicKey)
 	if err != nil {
 		return "", err
 	}
-	program, err := bech32.ConvertBits(outputKey, 8, 5, true)
-	if err != nil {
-		return "", err
-	}
-	return bech32.EncodeM(prefix, append([]byte{taprootWitnessVersion}, program...))
+	return formats[chain].encodePayload(network, payload)
 }

@@ -105,7 +105,10 @@ func (s *server) createKey(
 	if err != nil {
 		return nil, err
 	}
-	keyType, err := protocol.ParseKeyType(request.GetCurve(), "")
+	keyType, err := protocol.ParseKeyType(request.GetCurve(), request.GetScheme())
+	if err == nil && keyType.Scheme == protocol.SchemeECDSA {
+		err = errors.New("this build cannot sign with an ECDSA key, so it creates none")
+	}
 	if err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
@@ -322,7 +325,7 @@ func renderKey(view *ledger.View, vault *state.Vault, key *query.Key) (*keyforge
 		return nil, err
 	}
 	rendered := &keyforgev1.Key{VaultId: vault.Owner.VaultID, Curve: session.Curve.String(),
-		PublicKey: hex.EncodeToString(key.Record.PublicKey),
+		Scheme: session.Scheme.String(), PublicKey: hex.EncodeToString(key.Record.PublicKey),
 		Threshold: uint32(session.Threshold), LedgerIndex: key.Session.CloseIndex, Generation: session.Generation,
 		SessionId: session.SessionID.String(), Disputed: key.Record.Dispute != nil, State: view.GetVaultState(vault).String(),
 		Pinned: session.Pin != protocol.Digest{}}

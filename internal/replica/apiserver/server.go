@@ -79,7 +79,7 @@ type server struct {
 	// certifiedView is the last result of certifyPrefix.
 	certifiedView atomic.Pointer[signedView]
 	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
-	taprootIndex  query.TaprootIndex
+	addressIndex  query.AddressIndex
 	unpinnedKeys  unpinnedKeyCounter
 	recentLinks   recentLinkIndex
 	quotas        requestQuotas

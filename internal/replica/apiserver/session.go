@@ -83,7 +83,7 @@ func describeSession(
 	view *ledger.View, session *state.Session, getState func(protocol.Index, *state.Operator) keyforgev1.MemberState,
 ) *keyforgev1.Session {
 	description := &keyforgev1.Session{SessionId: session.ID.String(), State: keyforgev1.SessionState_SESSION_STATE_OPEN,
-		Curve:      session.Curve.String(),
+		Curve: session.Curve.String(), Scheme: session.Scheme.String(),
 		Generation: session.Generation, Attempt: session.Attempt, Threshold: uint32(view.Genesis.Threshold)}
 	for index, member := range session.Members {
 		operator, state := view.Registry.Operators[member.Operator], keyforgev1.MemberState_MEMBER_STATE_EJECTED
@@ -160,7 +160,7 @@ func (s *server) convertRequest(request *status.Request, err error) (*keyforgev1
 		return describeOpenSession(s.Backend.GetView(), request), nil
 	}
 	description := &keyforgev1.Session{State: keyforgev1.SessionState_SESSION_STATE_QUEUED,
-		Curve:      request.KeyType.Curve.String(),
+		Curve: request.KeyType.Curve.String(), Scheme: request.KeyType.Scheme.String(),
 		Generation: request.Generation, Threshold: uint32(s.Genesis.Threshold), Reason: keyforgev1.Reason_REASON_QUEUED}
 	description.Problem = &keyforgev1.Problem{Remedy: "wait, or lower the request rate",
 		Description: fmt.Sprintf("the request waits for admission: %d sessions are open and %d requests are queued",

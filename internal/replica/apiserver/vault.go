@@ -18,16 +18,17 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// searchVault returns any tenant's vault with a hex public key, or ledger.ErrNotFound.
+// searchVault returns any tenant's vault with a hex public key or address payload, or ledger.ErrNotFound.
 func (s *server) searchVault(ctx context.Context, encoded string) (found issuedVault, err error) {
 	publicKey, err := hex.DecodeString(encoded)
-	if err != nil || len(publicKey) != 32 && len(publicKey) != 33 {
-		return found, refusal.New(refusal.InvalidArgument, "public_key is %.80q, expected 32 or 33 bytes in hex", encoded)
+	if err != nil || len(publicKey) != 32 && len(publicKey) != 33 && len(publicKey) != address.HashPayloadSize {
+		return found, refusal.New(refusal.InvalidArgument,
+			"public_key is %.80q, expected 32 or 33 bytes in hex, or the 20 of a key's hash", encoded)
 	}
 	if found.view, err = s.readView(ctx); err != nil {
 		return found, err
 	}
-	found.Vault, err = s.taprootIndex.SearchVault(ctx, &found.view.View, publicKey)
+	found.Vault, err = s.addressIndex.SearchVault(ctx, &found.view.View, publicKey)
 	return found, err
 }
 
@@ -110,7 +111,7 @@ func (s *server) GetAddress(
 		return nil, err
 	}
 	derived, err := address.DeriveAddress(address.Chain(request.GetChain()), address.Network(request.GetNetwork()),
-		vault.Curve, publicKey)
+		vault.GetKeyType(), publicKey)
 	if err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}

@@ -35,7 +35,7 @@ type Source interface {
 	ReadStatus(ctx context.Context, isLocal bool) (*keyforgev1.GetStatusResponse, error)
 	// FindSession returns the session with a hex ID, or nil if the replica cannot describe it.
 	FindSession(ctx context.Context, sessionID string) *keyforgev1.Session
-	// SearchVault is query.TaprootIndex.SearchVault.
+	// SearchVault is query.AddressIndex.SearchVault.
 	SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*state.Vault, error)
 	// GetDelays returns the replica's settings.
 	GetDelays() Delays

@@ -138,7 +138,8 @@ func buildKeyPage(s *snapshot, query url.Values) (page, error) {
 	title := fmt.Sprintf("Key %.6x", publicKey)
 	history := buildSection("Generations", buildHeading("Generations", nil), generations.buildNode())
 	fields := g.Group{h.Class("fields"), buildField("Public key", h.Code(g.Text(hex.EncodeToString(publicKey)))),
-		buildField("Curve", g.Text(vault.Curve.String())), buildField("Vault", g.Text(s.describeClosing(&vault.Closing))),
+		buildField("Curve", g.Text(vault.Curve.String())), buildField("Scheme", g.Text(vault.Scheme.String())),
+		buildField("Vault", g.Text(s.describeClosing(&vault.Closing))),
 		buildField("Audit", buildLink(fmt.Sprint("audit?key=", issueIndex), "Signing and export authorizations"))}
 	if vault.Closing.State == state.VaultClosed {
 		return newPage(title, buildSection("Key", h.Dl(fields), h.P(g.Textf(

@@ -41,7 +41,7 @@ func (m *mockSource) ReadStatus(context.Context, bool) (*keyforgev1.GetStatusRes
 func (m *mockSource) FindSession(context.Context, string) *keyforgev1.Session { return nil }
 
 func (m *mockSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*state.Vault, error) {
-	return new(query.TaprootIndex).SearchVault(ctx, &view.View, publicKey)
+	return new(query.AddressIndex).SearchVault(ctx, &view.View, publicKey)
 }
 
 func (m *mockSource) GetDelays() Delays { return Delays{Closing: 7 * time.Hour} }

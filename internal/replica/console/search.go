@@ -100,7 +100,7 @@ func (s *snapshot) findMatches(input string) (matches []match, err error) {
 			addMatch(s.findEntry(index))
 		}
 	}
-	if len(matches) == 0 && len(publicKey) > 0 { // Only this finds a Taproot output key, and it may index every key first.
+	if len(matches) == 0 && len(publicKey) > 0 { // Only this finds an address, and it may index every key first.
 		addMatch(newVaultMatch(s.searchVault(publicKey)))
 	}
 	return matches, err

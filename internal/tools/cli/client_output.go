@@ -53,11 +53,14 @@ func (c *clientInvocation) printKeyResult(key *client.Key, err error) error {
 
 func formatKey(key *client.Key) string {
 	var limitation string
-	if key.Curve == client.Secp256k1 {
-		limitation = "signs for     Taproot only; there is no ECDSA for Ethereum or older Bitcoin addresses\n"
+	if key.Scheme == client.ECDSA {
+		limitation = "signs for     Ethereum and other EVM chains, Tron, and Bitcoin except Taproot\n"
+	} else if key.Curve == client.Secp256k1 {
+		limitation = "signs for     Taproot only; Ethereum and older Bitcoin addresses need --scheme ecdsa\n"
 	}
 	return fmt.Sprintf(`vault         %s
 curve         %s
+scheme        %s
 public key    %s
 threshold     %d of %d
 qualified     %d dealers
@@ -67,9 +70,9 @@ session       %s
 committee     %s
 state         %s
 pinned        %t
-`, formatVaultID(key.VaultID), key.Curve, key.PublicKey, key.Threshold, len(key.Committee), len(key.Qualified),
-		key.Generation, key.LedgerIndex, key.SessionID, strings.Join(key.Committee, " "), key.State, key.Pinned) +
-		limitation
+`, formatVaultID(key.VaultID), key.Curve, key.Scheme, key.PublicKey, key.Threshold, len(key.Committee),
+		len(key.Qualified), key.Generation, key.LedgerIndex, key.SessionID, strings.Join(key.Committee, " "), key.State,
+		key.Pinned) + limitation
 }
 
 // keyRow is a key in a listing. Address is nil unless the listing has addresses.
@@ -91,6 +94,7 @@ func (c *clientInvocation) newKeyRowPrinter(useCSV bool, deriveAddress addressDe
 			}
 			row.Address, cells = &derived, append(cells, derived)
 		}
+		cells = append(cells, key.Scheme) // The columns of earlier releases keep their indices.
 		switch {
 		case c.json:
 			return printJSONLine(c.stdout, row)
@@ -98,7 +102,7 @@ func (c *clientInvocation) newKeyRowPrinter(useCSV bool, deriveAddress addressDe
 			_, err := fmt.Fprintln(c.stdout, row.formatText())
 			return err
 		case header != nil:
-			rows := [][]string{header[:len(cells)], cells}
+			rows := [][]string{append(header[:len(cells)-1], "scheme"), cells}
 			header = nil
 			return writer.WriteAll(rows)
 		}
@@ -111,10 +115,19 @@ func (r keyRow) formatText() string {
 	if r.Address != nil {
 		text += "  " + cmp.Or(*r.Address, "-")
 	}
+	text += formatSchemeSuffix(r.Scheme)
 	if r.State != client.StateOpen {
 		text += "  " + r.State
 	}
 	return text
+}
+
+// formatSchemeSuffix returns a further column for any scheme but the default.
+func formatSchemeSuffix(scheme string) string {
+	if scheme == client.Schnorr {
+		return ""
+	}
+	return "  " + scheme
 }
 
 func printJSONLine(output io.Writer, value any) error {

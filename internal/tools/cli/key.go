@@ -14,7 +14,6 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -28,16 +27,23 @@ func newKeyCommand() *cobra.Command {
 }
 
 func newKeyCreateCommand() *cobra.Command {
-	var curveName string
+	var keyType keyTypeFlags
 	var bulk bulkFlags
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "create {VAULT_ID | --file FILE}",
 		Short: "Create a vault's key and wait for it",
 		Long: `Create a vault's key, wait until the referee has issued it, verify it and print it.
-A vault has one key forever, so repeating the command prints the same key.
+A vault has one key forever, so repeating the command prints the same key. Its curve and scheme decide its chains:
 
---file takes one vault ID per line, or CSV with the columns vault_id and optionally curve. It refuses
-other columns unless --ignore-columns names them, and a public_key or an address that is not the vault's.
+  --curve ed25519     solana
+  --curve secp256k1   bitcoin-taproot
+  --scheme ecdsa      ethereum and other EVM chains, tron, bitcoin-segwit
+
+An ECDSA key needs an active recovery key: see "keyforge spending-key enroll". Only models have reviewed
+its signing protocol, which needs an external audit before it holds funds.
+
+--file takes one vault ID per line, or CSV with the columns vault_id and optionally curve and scheme.
+It refuses other columns unless --ignore-columns names them, and a public_key or an address that is not the vault's.
 The whole file is checked before the first request. To resume an interrupted run, repeat it.`,
 		Args: func(cmd *cobra.Command, arguments []string) error {
 			switch isBulk := cmd.Flags().Changed("file"); {
@@ -54,37 +60,59 @@ The whole file is checked before the first request. To resume an interrupted run
 			return nil
 		},
 	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
-		curve, err := group.ParseID(curveName)
-		if err != nil {
-			return command.NewUsageError("--curve: %w", err)
+		if err := keyType.validateNames(); err != nil {
+			return err
 		}
 		if len(call.arguments) == 0 {
-			return createKeysFromFile(ctx, call, &bulk, curve)
+			return createKeysFromFile(ctx, call, &bulk, keyType)
 		}
 		ctx, cancel := context.WithTimeout(ctx, call.timeout)
 		defer cancel()
-		return call.printKeyResult(call.client.CreateKey(ctx, call.arguments[0], client.CreateOptions{Curve: curveName}))
+		return call.printKeyResult(call.client.CreateKey(ctx, call.arguments[0],
+			client.CreateOptions{Curve: keyType.curve, Scheme: keyType.scheme}))
 	})
 	createKeys := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if bulk.isDryRun {
-			return printVaultFile(cmd, &bulk, curveName)
+			return printVaultFile(cmd, &bulk, keyType)
 		}
 		return createKeys(cmd, arguments)
 	}
 	cmd.Flags().BoolVar(&bulk.isDryRun, "dry-run", false,
-		"with --file, print its vaults and curves and create nothing; needs no profile")
-	cmd.Flags().StringVar(&curveName, "curve", client.Ed25519,
-		"`CURVE` of the key: ed25519 or secp256k1 (Taproot only, no ECDSA); with --file, of rows that name none")
+		"with --file, print its vaults, curves and schemes, and create nothing; needs no profile")
+	keyType.addFlags(cmd)
 	cmd.Flags().StringVar(&bulk.file, "file", "", "create the key of every vault in `FILE` (- for standard input)")
 	cmd.Flags().IntVar(&bulk.concurrency, "concurrency", defaultBulkConcurrency,
 		"with --file, the `NUMBER` of concurrent requests")
 	cmd.Flags().StringSliceVar(&bulk.ignoredColumns, "ignore-columns", nil,
 		"with --file, the `NAMES` of the columns that have no bearing on the keys")
 	addCSVFlag(cmd, &bulk.csv)
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("curve",
-		cobra.FixedCompletions([]string{client.Ed25519, client.Secp256k1}, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
+}
+
+// keyTypeFlags holds the arguments of protocol.ParseKeyType.
+type keyTypeFlags struct{ curve, scheme string }
+
+func (f *keyTypeFlags) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.curve, "curve", "",
+		"`CURVE` of the key: ed25519 (the default, except for ecdsa) or secp256k1; with --file, of rows that name none")
+	cmd.Flags().StringVar(&f.scheme, "scheme", "",
+		"`SCHEME` of the key: schnorr (the default) or ecdsa; with --file, of rows that name none")
+	for name, values := range map[string][]string{"curve": {client.Ed25519, client.Secp256k1},
+		"scheme": {client.Schnorr, client.ECDSA}} {
+		cobra.CheckErr(cmd.RegisterFlagCompletionFunc(name,
+			cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+	}
+}
+
+func (f *keyTypeFlags) validateNames() error {
+	if _, err := protocol.ParseScheme(f.scheme); err != nil {
+		return command.NewUsageError("--scheme: %w", err)
+	}
+	if _, err := protocol.ParseKeyType(f.curve, f.scheme); err != nil {
+		return command.NewUsageError("--curve: %w", err)
+	}
+	return nil
 }
 
 // isVaultFileName detects an omitted --file, which would create a permanent key for the file's name.
@@ -124,7 +152,7 @@ func newKeyGetCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&publicKeyText, "public-key", "",
 		"find the vault with this public or Taproot output key, in `HEX`")
-	cmd.Flags().StringVar(&addressText, "address", "", "find the vault with this Taproot or Solana `ADDRESS`")
+	cmd.Flags().StringVar(&addressText, "address", "", "find the vault with this `ADDRESS`, of any supported chain")
 	cmd.MarkFlagsMutuallyExclusive("public-key", "address")
 	return cmd
 }

@@ -20,10 +20,12 @@ type addressFlags struct{ chain, network string }
 
 func addAddressFlags(cmd *cobra.Command, chainUsage string) *addressFlags {
 	flags := new(addressFlags)
-	cmd.Flags().StringVar(&flags.chain, "chain", "", chainUsage+": bitcoin-taproot or solana")
+	cmd.Flags().StringVar(&flags.chain, "chain", "", chainUsage+": "+address.ChainNames)
 	cmd.Flags().StringVar(&flags.network, "network", "", "`NETWORK`: mainnet (the default), testnet, signet or regtest")
-	for name, values := range map[string][]string{"chain": {client.BitcoinTaproot, client.Solana},
-		"network": {client.Mainnet, client.Testnet, client.Signet, client.Regtest}} {
+	for name, values := range map[string][]string{
+		"chain":   {client.BitcoinTaproot, client.BitcoinSegwit, client.Ethereum, client.Solana, client.Tron},
+		"network": {client.Mainnet, client.Testnet, client.Signet, client.Regtest},
+	} {
 		cobra.CheckErr(cmd.RegisterFlagCompletionFunc(name,
 			cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
 	}
@@ -45,7 +47,7 @@ func (f *addressFlags) parseFormat() (address.Chain, address.Network, error) {
 // addressDeriver returns a key's address, or "" if it has none.
 type addressDeriver func(*client.Key) (string, error)
 
-// newDeriver returns nil if neither flag is set. A vault that is not open, or on another curve, has no address.
+// newDeriver returns nil if neither flag is set. A vault that is not open, or of another key type, has no address.
 func (f *addressFlags) newDeriver() (addressDeriver, error) {
 	if *f == (addressFlags{}) {
 		return nil, nil
@@ -54,7 +56,8 @@ func (f *addressFlags) newDeriver() (addressDeriver, error) {
 	}
 	chain, network, err := f.parseFormat()
 	return func(key *client.Key) (string, error) {
-		if key.State != client.StateOpen || key.Curve != chain.GetCurve().String() {
+		if expected := chain.GetKeyType(); key.State != client.StateOpen || key.Curve != expected.Curve.String() ||
+			key.Scheme != expected.Scheme.String() {
 			return "", nil
 		}
 		return key.DeriveNetworkAddress(string(chain), string(network))

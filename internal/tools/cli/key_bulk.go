@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -43,7 +42,7 @@ type bulkRequest struct {
 	err   error
 }
 
-func readVaultFile(flags *bulkFlags, defaultCurve group.ID) ([]vaultfile.Vault, error) {
+func readVaultFile(flags *bulkFlags, defaults keyTypeFlags) ([]vaultfile.Vault, error) {
 	path := flags.file
 	var content []byte
 	var err error
@@ -56,8 +55,8 @@ func readVaultFile(flags *bulkFlags, defaultCurve group.ID) ([]vaultfile.Vault, 
 	if err != nil {
 		return nil, err
 	}
-	vaults, err := vaultfile.Parse(content,
-		vaultfile.Options{DefaultCurve: defaultCurve, IgnoredColumns: flags.ignoredColumns})
+	vaults, err := vaultfile.Parse(content, vaultfile.Options{DefaultCurve: defaults.curve,
+		DefaultScheme: defaults.scheme, IgnoredColumns: flags.ignoredColumns})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w (no key was created)", path, err)
 	}
@@ -66,11 +65,11 @@ func readVaultFile(flags *bulkFlags, defaultCurve group.ID) ([]vaultfile.Vault, 
 
 // createKeysFromFile prints the key of every vault, in the order of the file. It keeps no local state:
 // creation is idempotent, so a second run reads the keys that exist and creates the rest.
-func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulkFlags, defaultCurve group.ID) error {
+func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulkFlags, defaults keyTypeFlags) error {
 	if flags.concurrency < 1 || flags.concurrency > maxBulkConcurrency {
 		return command.NewUsageError("--concurrency is %d, expected 1 to %d", flags.concurrency, maxBulkConcurrency)
 	}
-	vaults, err := readVaultFile(flags, defaultCurve)
+	vaults, err := readVaultFile(flags, defaults)
 	if err != nil {
 		return err
 	}
@@ -128,7 +127,7 @@ func startBulkRequests(
 		workers.Go(func() error {
 			defer close(request.done)
 			request.key, request.err = connection.CreateKey(ctx, vault.ID, client.CreateOptions{Curve: vault.Curve.String(),
-				LowPriority: true})
+				Scheme: vault.Scheme.String(), LowPriority: true})
 			if request.err == nil {
 				select {
 				case issued <- struct{}{}:

@@ -10,18 +10,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 	"github.com/fuller-keyforge/keyforge/internal/tools/vaultfile"
 )
 
 // printVaultFile prints the vaults that bulk creation would request. It contacts no replica.
-func printVaultFile(cmd *cobra.Command, flags *bulkFlags, curveName string) error {
-	defaultCurve, err := group.ParseID(curveName)
-	if err != nil {
-		return command.NewUsageError("--curve: %w", err)
+func printVaultFile(cmd *cobra.Command, flags *bulkFlags, defaults keyTypeFlags) error {
+	if err := defaults.validateNames(); err != nil {
+		return err
 	}
-	vaults, err := readVaultFile(flags, defaultCurve)
+	vaults, err := readVaultFile(flags, defaults)
 	if err != nil {
 		return err
 	}
@@ -45,7 +42,7 @@ func printVaultFile(cmd *cobra.Command, flags *bulkFlags, curveName string) erro
 
 func printVaultsAsText(output io.Writer, vaults []vaultfile.Vault) {
 	for _, vault := range vaults {
-		fmt.Fprintf(output, "%-24s  %s\n", formatVaultID(vault.ID), vault.Curve)
+		fmt.Fprintf(output, "%-24s  %s%s\n", formatVaultID(vault.ID), vault.Curve, formatSchemeSuffix(vault.Scheme.String()))
 	}
 }
 
@@ -54,17 +51,19 @@ func printVaultsAsJSON(output io.Writer, vaults []vaultfile.Vault) {
 		_ = printJSONLine(output, struct {
 			VaultID string `json:"vault_id"`
 			Curve   string `json:"curve"`
+			Scheme  string `json:"scheme"`
 			Line    int    `json:"line"`
-		}{vault.ID, vault.Curve.String(), vault.Line})
+		}{vault.ID, vault.Curve.String(), vault.Scheme.String(), vault.Line})
 	}
 }
 
 // printVaultsAsCSV copies public_key from the file. That column also tells --file to remove the text markers.
 func printVaultsAsCSV(output io.Writer, vaults []vaultfile.Vault) {
 	writer := csv.NewWriter(output)
-	_ = writer.Write([]string{"vault_id", "curve", "public_key"})
+	_ = writer.Write([]string{"vault_id", "curve", "public_key", "scheme"})
 	for _, vault := range vaults {
-		_ = writer.Write([]string{vaultfile.MarkAsText(vault.ID), vault.Curve.String(), hex.EncodeToString(vault.PublicKey)})
+		_ = writer.Write([]string{vaultfile.MarkAsText(vault.ID), vault.Curve.String(), hex.EncodeToString(vault.PublicKey),
+			vault.Scheme.String()})
 	}
 	writer.Flush()
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/alloctest"
 )
 
@@ -67,7 +66,7 @@ func TestFilesThatMayNameAnotherVaultOrCurveAreRefusedWithTheLine(t *testing.T) 
 
 // With --ignore-columns, the same bytes are a valid file of the vaults John and Jane.
 func TestRowsThatAreAllShiftedAlikeAreRefusedByDefault(t *testing.T) {
-	_, err := Parse([]byte("client,vault_id,notes\nDoe,John,v-1\nRoe,Jane,v-2\n"), Options{DefaultCurve: group.Ed25519})
+	_, err := Parse([]byte("client,vault_id,notes\nDoe,John,v-1\nRoe,Jane,v-2\n"), Options{DefaultCurve: "ed25519"})
 	if err == nil || !strings.Contains(err.Error(), `unknown columns ["client" "notes"]`) {
 		t.Errorf("the error is %v, expected the two columns", err)
 	}

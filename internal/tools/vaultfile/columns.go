@@ -1,7 +1,6 @@
 package vaultfile
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"unicode"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // layout holds the indices of the columns.
@@ -17,7 +17,7 @@ type layout struct {
 	// header is nil if the file has none.
 	header []string
 	// The index of a column is -1 if the file lacks it, or if Options.IgnoredColumns names it.
-	vaultColumn, curveColumn, publicKeyColumn, stateColumn, addressColumn int
+	vaultColumn, curveColumn, schemeColumn, publicKeyColumn, stateColumn, addressColumn int
 	// otherColumns has the names of the columns that are neither defined nor ignored.
 	otherColumns []string
 	// hasTextMarkers is set if the header has public_key, as the output of --csv does.
@@ -29,7 +29,7 @@ type layout struct {
 
 // newListLayout returns the layout of a file without a header.
 func newListLayout() *layout {
-	return &layout{curveColumn: 1, publicKeyColumn: -1, stateColumn: -1, addressColumn: -1}
+	return &layout{curveColumn: 1, schemeColumn: -1, publicKeyColumn: -1, stateColumn: -1, addressColumn: -1}
 }
 
 // normalizeColumnName maps "Vault ID", "vault-id" and "vault_id" to one name.
@@ -49,9 +49,9 @@ func isVaultColumn(name string) bool {
 
 func parseHeader(header row, ignoredColumns []string) (*layout, error) {
 	l := &layout{header: slices.Clone(header.cells), headerFieldCount: header.fieldCount,
-		vaultColumn: -1, curveColumn: -1, publicKeyColumn: -1, stateColumn: -1, addressColumn: -1}
+		vaultColumn: -1, curveColumn: -1, schemeColumn: -1, publicKeyColumn: -1, stateColumn: -1, addressColumn: -1}
 	columnsByName := map[string]*int{"vaultid": &l.vaultColumn, "vaultids": &l.vaultColumn, "curve": &l.curveColumn,
-		"publickey": &l.publicKeyColumn, "state": &l.stateColumn, "address": &l.addressColumn}
+		"scheme": &l.schemeColumn, "publickey": &l.publicKeyColumn, "state": &l.stateColumn, "address": &l.addressColumn}
 	for index, name := range header.cells {
 		normalized := normalizeColumnName(name)
 		column := columnsByName[normalized]
@@ -75,14 +75,15 @@ func parseHeader(header row, ignoredColumns []string) (*layout, error) {
 }
 
 // checkOtherColumns refuses every column that Keyforge does not define. Such a column may state a requirement that a
-// new key would not meet: an existing key, an address, or a chain that needs another curve or ECDSA.
+// new key would not meet: an existing key, an address, or a chain that needs another curve or scheme.
 func (l *layout) checkOtherColumns(line int) error {
 	if len(l.otherColumns) == 0 {
 		return nil
 	}
-	return fmt.Errorf("line %d: unknown columns %.64q. Each vault gets a new key on the curve in the column curve, or "+
-		"else of --curve; no key can be imported, and there is no ECDSA for Ethereum or pre-Taproot Bitcoin. If that "+
-		"suits every row, name these columns in --ignore-columns", line, l.otherColumns[:min(len(l.otherColumns), 20)])
+	return fmt.Errorf("line %d: unknown columns %.64q. Each vault gets a new key as the columns curve and scheme say, "+
+		"or else --curve and --scheme; no key can be imported, and Ethereum, Tron and pre-Taproot Bitcoin need scheme "+
+		"ecdsa. If that suits every row, name these columns in --ignore-columns", line,
+		l.otherColumns[:min(len(l.otherColumns), 20)])
 }
 
 // checkUnnamedColumns refuses a value below an empty cell of the header.
@@ -98,7 +99,7 @@ func (l *layout) checkUnnamedColumns(current row) error {
 
 // parsePublicKey returns nil for a row that requests a new key. It refuses a state or an address that does not belong
 // to the result. No error quotes the key's cell, which may hold a private key.
-func (l *layout) parsePublicKey(current row) ([]byte, error) {
+func (l *layout) parsePublicKey(current row, scheme protocol.Scheme) ([]byte, error) {
 	publicKey, err := hex.DecodeString(strings.TrimPrefix(current.getCell(l.publicKeyColumn), "0x"))
 	if err != nil {
 		return nil, errors.New("public_key is not hexadecimal; expected the key that `key list` prints for the vault, " +
@@ -109,9 +110,9 @@ func (l *layout) parsePublicKey(current row) ([]byte, error) {
 		return nil, fmt.Errorf("state is %.64q, expected open, closing or closed beside the vault's public_key; if the "+
 			"column means something else, name it in --ignore-columns", state)
 	}
-	if addressText != "" && !isAddressOfKey(addressText, publicKey) {
-		return nil, fmt.Errorf("address %.64q is not that of the row's public_key, and a new key gets a new address; if "+
-			"the column means something else, name it in --ignore-columns", addressText)
+	if addressText != "" && !isAddressOfKey(addressText, scheme, publicKey) {
+		return nil, fmt.Errorf("address %.64q is not that of the row's public_key and scheme, and a new key gets a new "+
+			"address; if the column means something else, name it in --ignore-columns", addressText)
 	}
 	if len(publicKey) == 0 {
 		return nil, nil
@@ -119,10 +120,7 @@ func (l *layout) parsePublicKey(current row) ([]byte, error) {
 	return publicKey, nil
 }
 
-func isAddressOfKey(addressText string, publicKey []byte) bool {
-	chain, addressKey, err := address.ParseAddress(addressText)
-	if err == nil && chain == address.BitcoinTaproot {
-		publicKey, err = address.DeriveTaprootOutputKey(publicKey)
-	}
-	return err == nil && bytes.Equal(addressKey, publicKey)
+func isAddressOfKey(addressText string, scheme protocol.Scheme, publicKey []byte) bool {
+	chain, payload, err := address.ParseAddress(addressText)
+	return err == nil && chain.GetKeyType().Scheme == scheme && chain.MatchesPayload(payload, publicKey)
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
@@ -18,12 +18,12 @@ func TestEveryUndefinedColumnIsRefusedUnlessItIsIgnored(t *testing.T) {
 	for _, name := range []string{"private_key", "addressFormat", "rail", "Blockchain Network", "asset", "algorithm",
 		"Währung", "notes", "#", "金库"} {
 		content := []byte("vault_id," + name + ",curve\nv-1," + cell + ",secp256k1\n")
-		_, err := Parse(content, Options{DefaultCurve: group.Ed25519, IgnoredColumns: []string{"other"}})
+		_, err := Parse(content, Options{DefaultCurve: "ed25519", IgnoredColumns: []string{"other"}})
 		if expected := fmt.Sprintf("line 1: unknown columns [%q]", name); err == nil ||
 			!strings.HasPrefix(err.Error(), expected) || strings.Contains(err.Error(), cell) {
 			t.Errorf("the error is %v, expected %q without the cell", err, expected)
 		}
-		vaults, err := Parse(content, Options{DefaultCurve: group.Ed25519, IgnoredColumns: []string{strings.ToUpper(name)}})
+		vaults, err := Parse(content, Options{DefaultCurve: "ed25519", IgnoredColumns: []string{strings.ToUpper(name)}})
 		if err != nil || formatVaults(vaults) != "v-1/secp256k1" {
 			t.Errorf("ignoring %s yields %q and error %v", name, formatVaults(vaults), err)
 		}
@@ -31,7 +31,8 @@ func TestEveryUndefinedColumnIsRefusedUnlessItIsIgnored(t *testing.T) {
 }
 
 func TestKeyColumnsMustDescribeOneExistingKey(t *testing.T) {
-	taproot := protocoltest.Require(address.DeriveAddress(address.BitcoinTaproot, address.Mainnet, group.Secp256k1,
+	taproot := protocoltest.Require(address.DeriveAddress(address.BitcoinTaproot, address.Mainnet,
+		address.BitcoinTaproot.GetKeyType(),
 		protocoltest.Require(hex.DecodeString(generatorKey))))
 	const header = "Vault ID,Public Key,state,address\n"
 	for rows, expectedError := range map[string]string{
@@ -45,7 +46,7 @@ func TestKeyColumnsMustDescribeOneExistingKey(t *testing.T) {
 		"v,xpub661MyMw,,":  "line 2: public_key is not hexadecimal",
 		"v,ab,,\nv,cd,,\n": `line 3: vault "v" has another public_key on line 2`,
 	} {
-		vaults, err := Parse([]byte(header+rows), Options{DefaultCurve: group.Secp256k1})
+		vaults, err := Parse([]byte(header+rows), Options{DefaultCurve: "secp256k1"})
 		hasKey := len(vaults) == 1 && hex.EncodeToString(vaults[0].PublicKey) == generatorKey
 		if expectedError == "" && !hasKey ||
 			expectedError != "" && (err == nil || !strings.HasPrefix(err.Error(), expectedError)) {
@@ -56,7 +57,7 @@ func TestKeyColumnsMustDescribeOneExistingKey(t *testing.T) {
 
 func TestDefinedColumnsExceptTheVaultIDCanBeIgnored(t *testing.T) {
 	content := []byte("vault_id,public_key,state,address\n'007,ab,Texas,1 Main Street\n")
-	options := Options{DefaultCurve: group.Ed25519, IgnoredColumns: []string{"public_key", "state", "address"}}
+	options := Options{DefaultCurve: "ed25519", IgnoredColumns: []string{"public_key", "state", "address"}}
 	if vaults, err := Parse(content, options); err != nil || formatVaults(vaults) != "007/ed25519" ||
 		vaults[0].PublicKey != nil {
 		t.Errorf("the vaults are %v with error %v, expected 007 without a key", vaults, err)
@@ -73,4 +74,32 @@ func TestUnnamedColumnMustBeEmpty(t *testing.T) {
 		t.Errorf("the vaults are %q with error %v, expected v-1", formatVaults(vaults), err)
 	}
 	requireRefusedLine(t, ",vault_id\n,v-1\nETH,v-2\n", 3)
+}
+
+func TestSchemeColumnAndItsDefaultSelectTheKeyType(t *testing.T) {
+	for _, c := range []struct {
+		content  string
+		options  Options
+		expected string
+	}{
+		{"vault_id,Scheme\na,ECDSA\nb,\nc,schnorr", Options{}, "[secp256k1 ecdsa ed25519 schnorr ed25519 schnorr]"},
+		{"vault_id,curve,scheme\na,,\nb,secp256k1,schnorr", Options{DefaultScheme: "ecdsa"},
+			"[secp256k1 ecdsa secp256k1 schnorr]"},
+		{"vault_id,public_key,address,scheme\nv," + generatorKey + ",0x7E5F4552091A69125d5DfCb7b8C2659029395Bdf,ecdsa",
+			Options{}, "[secp256k1 ecdsa]"},
+		{"vault_id,curve,scheme\na,ed25519,ecdsa", Options{}, "line 2: scheme ecdsa needs curve secp256k1, not ed25519"},
+		{"a\nb,ed25519", Options{DefaultScheme: "ecdsa"}, "line 2: scheme ecdsa needs curve secp256k1"},
+		{"vault_id,scheme\na,ecdsa", Options{DefaultCurve: "ed25519"}, "line 2: scheme ecdsa needs curve secp256k1"},
+		{"vault_id,scheme\na,eddsa", Options{}, `line 2: unknown scheme "eddsa"`},
+		{"vault_id,curve,scheme\na,secp256k1,\na,,ecdsa", Options{}, `line 3: vault "a" has scheme ecdsa, but schnorr`},
+	} {
+		vaults, err := Parse([]byte(c.content), c.options)
+		var keyTypes []protocol.KeyType
+		for _, vault := range vaults {
+			keyTypes = append(keyTypes, vault.KeyType)
+		}
+		if fmt.Sprint(keyTypes) != c.expected && (err == nil || !strings.HasPrefix(err.Error(), c.expected)) {
+			t.Errorf("%q yields %v and error %v, expected %q", c.content, keyTypes, err, c.expected)
+		}
+	}
 }

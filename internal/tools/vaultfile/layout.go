@@ -1,6 +1,7 @@
 package vaultfile
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,13 +38,14 @@ func (l *layout) checkWidth(current row) error {
 		return fmt.Errorf("%d columns %.64q, expected at most %d; %s",
 			len(current.cells), current.cells[:columnCount+1], columnCount, quotingHint)
 	}
-	// Only a curve or a key in its own column shows that the row uses the file's delimiter.
+	// Only a curve, a scheme or a key in its own column shows that the row uses the file's delimiter.
 	if column := min(l.vaultColumn, len(current.cells)-1); strings.ContainsAny(current.getCell(column), delimiters) &&
-		!current.isQuoted(column) && current.getCell(l.curveColumn) == "" && current.getCell(l.publicKeyColumn) == "" {
+		!current.isQuoted(column) && current.getCell(l.curveColumn) == "" && current.getCell(l.schemeColumn) == "" &&
+		current.getCell(l.publicKeyColumn) == "" {
 		return fmt.Errorf("vault ID %.64q looks like a row with another delimiter; %s", current.cells[column], quotingHint)
 	}
-	// A moved cell is no curve, so only further columns can hide it.
-	if len(l.header) <= 1 || len(l.header) == 2 && l.curveColumn >= 0 {
+	// A moved cell is no curve and no scheme, so only further columns can hide it.
+	if len(l.header) <= 1 || len(l.header) == 2 && max(l.curveColumn, l.schemeColumn) >= 0 {
 		return nil
 	}
 	if l.firstRow.line == 0 {
@@ -69,7 +71,7 @@ func (l *layout) checkSpacing(current row) error {
 		case current.cells[column] == "":
 		case !current.isAfterSpace(column):
 			hasBareDelimiter = true
-		case column <= l.vaultColumn+1 && column != l.curveColumn &&
+		case column <= l.vaultColumn+1 && column != l.curveColumn && column != l.schemeColumn &&
 			!current.isQuoted(column-1) && !current.isQuoted(column):
 			suspectColumn = column
 		}
@@ -81,7 +83,7 @@ func (l *layout) checkSpacing(current row) error {
 		"quote the value, or delete the space", current.cells[suspectColumn-1], current.cells[suspectColumn])
 }
 
-func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err error) {
+func (l *layout) parseRow(current row, options *Options) (vault Vault, err error) {
 	if err := l.checkWidth(current); err != nil {
 		return vault, err
 	}
@@ -91,14 +93,22 @@ func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err 
 	if err := l.checkUnnamedColumns(current); err != nil {
 		return vault, err
 	}
-	vault = Vault{ID: current.getCell(l.vaultColumn), Curve: defaultCurve, Line: current.line}
+	vault = Vault{ID: current.getCell(l.vaultColumn), Line: current.line}
 	if l.hasTextMarkers {
 		vault.ID = removeTextMarker(vault.ID)
 	}
 	if err := protocol.ValidateVaultID(vault.ID); err != nil {
 		return vault, err
 	}
-	if vault.PublicKey, err = l.parsePublicKey(current); err != nil {
+	vault.KeyType, err = protocol.ParseKeyType(
+		cmp.Or(strings.ToLower(current.getCell(l.curveColumn)), options.DefaultCurve),
+		cmp.Or(strings.ToLower(current.getCell(l.schemeColumn)), options.DefaultScheme))
+	if err != nil && l.header == nil {
+		return vault, fmt.Errorf("%w; %s", err, quotingHint)
+	} else if err != nil {
+		return vault, err
+	}
+	if vault.PublicKey, err = l.parsePublicKey(current, vault.Scheme); err != nil {
 		return vault, err
 	}
 	if vault.PublicKey == nil { // Otherwise the vault must exist, so no artifact gets a key.
@@ -106,11 +116,5 @@ func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err 
 			return vault, err
 		}
 	}
-	if curveName := current.getCell(l.curveColumn); curveName != "" {
-		vault.Curve, err = group.ParseID(strings.ToLower(curveName))
-	}
-	if err != nil && l.header == nil {
-		err = fmt.Errorf("%w; %s", err, quotingHint)
-	}
-	return vault, err
+	return vault, nil
 }

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
@@ -28,8 +28,8 @@ const (
 
 // Vault is one distinct vault of a file.
 type Vault struct {
-	ID    string
-	Curve group.ID
+	ID string
+	protocol.KeyType
 	// Line is the number of the first line that lists the vault.
 	Line int
 	// PublicKey is nil, or the key that the file states. The caller must then check that the vault has it already.
@@ -38,13 +38,13 @@ type Vault struct {
 
 // Options configures Parse.
 type Options struct {
-	// DefaultCurve applies to the rows that name no curve.
-	DefaultCurve group.ID
+	// DefaultCurve and DefaultScheme apply to the rows that name none. They are arguments of protocol.ParseKeyType.
+	DefaultCurve, DefaultScheme string
 	// IgnoredColumns names the columns that are not read, regardless of case, spaces and punctuation.
 	IgnoredColumns []string
 }
 
-// Parse returns the distinct vaults of a list, or of a CSV file with the column vault_id and optionally curve,
+// Parse returns the distinct vaults of a list, or of a CSV file with the column vault_id and optionally curve, scheme,
 // public_key, state and address, in the order of the file. The text is UTF-8, or UTF-16 with a byte order mark.
 func Parse(content []byte, options Options) ([]Vault, error) {
 	decoded, err := DecodeText(content)
@@ -109,7 +109,7 @@ func (p *parser) addRow(current row) (err error) {
 	case isHeader && p.columns.isRepeatedHeader(current):
 		return nil
 	}
-	vault, err := p.columns.parseRow(current, p.DefaultCurve)
+	vault, err := p.columns.parseRow(current, &p.Options)
 	if err == nil {
 		err = p.addVault(vault)
 	}
@@ -124,6 +124,9 @@ func (p *parser) addVault(vault Vault) error {
 	case isDuplicate && p.vaults[index].Curve != vault.Curve:
 		first := p.vaults[index]
 		return fmt.Errorf("vault %q has curve %s, but %s on line %d", vault.ID, vault.Curve, first.Curve, first.Line)
+	case isDuplicate && p.vaults[index].Scheme != vault.Scheme:
+		first := p.vaults[index]
+		return fmt.Errorf("vault %q has scheme %s, but %s on line %d", vault.ID, vault.Scheme, first.Scheme, first.Line)
 	case isDuplicate && p.vaults[index].PublicKey == nil:
 		p.vaults[index].PublicKey = vault.PublicKey
 	case isDuplicate && vault.PublicKey != nil && !bytes.Equal(p.vaults[index].PublicKey, vault.PublicKey):

@@ -15,7 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-var testOptions = Options{DefaultCurve: group.Ed25519,
+var testOptions = Options{DefaultCurve: "ed25519",
 	IgnoredColumns: []string{"balance", "client", "note", "notes", "owner"}}
 
 func formatVaults(vaults []Vault) string {
@@ -138,7 +138,7 @@ func TestWrittenCSVRoundTrips(t *testing.T) {
 		if err := csv.NewWriter(&content).WriteAll(rows); err != nil {
 			t.Fatal(err)
 		}
-		vaults, err := Parse(content.Bytes(), Options{DefaultCurve: group.Secp256k1})
+		vaults, err := Parse(content.Bytes(), Options{DefaultCurve: "secp256k1"})
 		if err != nil || !slices.EqualFunc(vaults, expected, func(vault Vault, vaultID string) bool {
 			return vault.ID == vaultID
 		}) {

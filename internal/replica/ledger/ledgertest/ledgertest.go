@@ -119,7 +119,12 @@ func (f *Fixture) GetVault(vaultID string) *state.Vault {
 
 // NewOpenCommand returns the command that opens the vault's next session.
 func (f *Fixture) NewOpenCommand(vaultID string, curve group.ID) *state.Command {
-	open := f.GetVault(vaultID).PlanOpen(protocol.KeyType{Curve: curve})
+	return f.NewTypedOpenCommand(vaultID, protocol.KeyType{Curve: curve})
+}
+
+// NewTypedOpenCommand is NewOpenCommand for any scheme.
+func (f *Fixture) NewTypedOpenCommand(vaultID string, keyType protocol.KeyType) *state.Command {
+	open := f.GetVault(vaultID).PlanOpen(keyType)
 	open.ProveDraw(f.Genesis.ClusterID, f.VRFKey)
 	command := state.NewCommand(Now, open)
 	command.Owner = &log.Owner{Tenant: Tenant, VaultID: vaultID}
@@ -128,7 +133,12 @@ func (f *Fixture) NewOpenCommand(vaultID string, curve group.ID) *state.Command 
 
 // OpenSession commits the vault's next session and deals. Its members must have their first epoch.
 func (f *Fixture) OpenSession(vaultID string, curve group.ID) *protocoltest.Session {
-	session := f.CommitCommand(f.NewOpenCommand(vaultID, curve)).Session
+	return f.OpenTypedSession(vaultID, protocol.KeyType{Curve: curve})
+}
+
+// OpenTypedSession is OpenSession for any scheme.
+func (f *Fixture) OpenTypedSession(vaultID string, keyType protocol.KeyType) *protocoltest.Session {
+	session := f.CommitCommand(f.NewTypedOpenCommand(vaultID, keyType)).Session
 	return f.LoadSession(protocoltest.Require(f.GetView().GetDescriptor(session)), f.sharesByVault[session.VaultHash])
 }
 

@@ -12,18 +12,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-func TestTaprootIndexFindsKeysThatAreIssuedAfterASearch(t *testing.T) {
+func TestAddressIndexFindsKeysThatAreIssuedAfterASearch(t *testing.T) {
 	f := newFixture(4, 4, 3)
-	var index query.TaprootIndex
+	var index query.AddressIndex
 	requireFound := func(vaultID string, issueIndex uint64) {
 		t.Helper()
 		publicKey := protocoltest.Require(f.GetView().GetKeyRecord(issueIndex)).PublicKey
-		for _, input := range [][]byte{publicKey, protocoltest.Require(address.DeriveTaprootOutputKey(publicKey))} {
+		for _, input := range [][]byte{publicKey, protocoltest.Require(address.BitcoinTaproot.ComputePayload(publicKey))} {
 			requireEqual(t, "vault ID", protocoltest.Require(index.SearchVault(t.Context(), &f.GetView().View,
 				input)).Owner.VaultID,
 				vaultID)
 		}
-		alteredKey := protocoltest.Require(address.DeriveTaprootOutputKey(publicKey))
+		alteredKey := protocoltest.Require(address.BitcoinTaproot.ComputePayload(publicKey))
 		alteredKey[len(alteredKey)-1] ^= 1
 		for _, input := range [][]byte{make([]byte, 32), alteredKey} {
 			_, err := index.SearchVault(t.Context(), &f.GetView().View, input)
@@ -38,6 +38,6 @@ func TestTaprootIndexFindsKeysThatAreIssuedAfterASearch(t *testing.T) {
 
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := new(query.TaprootIndex).SearchVault(canceled, &f.GetView().View, make([]byte, 32))
+	_, err := new(query.AddressIndex).SearchVault(canceled, &f.GetView().View, make([]byte, 32))
 	requireEqual(t, "an interrupted search reports its context", errors.Is(err, context.Canceled), true)
 }
