@@ -40,13 +40,13 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	publicKey, sign := key.PublicKey.String(), []string{"sign", "v", "--message", "00", "--spending-key", spendingKey}
 
 	requireOutput(`"vault_id":"v"`, "key", "get", "--public-key", "0x"+strings.ToUpper(publicKey), "--json")
-	requireOutput("error: ECDSA", "key", "address", "v", "--chain", "ethereum")
+	requireOutput("error: needs a key with scheme ecdsa", "key", "address", "v", "--chain", "ethereum")
 	address := requireOutput("bc1p", "key", "address", "v", "--chain", "bitcoin-taproot")
 	testAddress := requireOutput("bcrt1p", "key", "address", "v", "--chain", "bitcoin-taproot", "--network", "regtest")
 	requireOutput(publicKey, "key", "get", "--address", testAddress)
 	requireOutput("error: has no vault", "key", "get", "--address",
 		"bc1p5cyxnuxmeuwuvkwfem96lqzszd02n6xdcjrs20cac6yqjjwudpxqkedrcr")
-	requireOutput("state,address\nv,secp256k1,"+publicKey+",open,"+address, "key", "list", "--csv", "--chain",
+	requireOutput("state,address,scheme\nv,secp256k1,"+publicKey+",open,"+address, "key", "list", "--csv", "--chain",
 		"bitcoin-taproot")
 	requireOutput(`"address":""`, "key", "list", "--json", "--chain", "solana")
 	profile := protocoltest.Require(client.LoadProfile(c.GetProfilePath()))
@@ -98,7 +98,8 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	if output := requireOutput("The vault is closed", "key", "check", "v"); strings.Contains(output, "key reshare") {
 		t.Errorf("`key check` advises a reshare of a closed vault: %s", output)
 	}
-	table := requireOutput("vault_id,curve,public_key,state\nv,secp256k1,"+publicKey+",closed", "key", "list", "--csv")
+	table := requireOutput("vault_id,curve,public_key,state,scheme\nv,secp256k1,"+publicKey+",closed,schnorr",
+		"key", "list", "--csv")
 	tablePath := filepath.Join(t.TempDir(), "vaults.csv")
 	requireNoError(t, os.WriteFile(tablePath, []byte(table), 0o600))
 	requireOutput(`error: line 2: vault "v" is closed`, "key", "create", "--file", tablePath)

@@ -14,9 +14,9 @@ func TestDryRunPrintsVaultsWithoutACluster(t *testing.T) {
 	}
 	for flag, expected := range map[string]string{
 		"--json=false": "\"007\"                     secp256k1\nb                         ed25519\n",
-		"--csv":        "vault_id,curve,public_key\n'007,secp256k1,\nb,ed25519,\n",
-		"--json": `{"vault_id":"007","curve":"secp256k1","line":2}` + "\n" +
-			`{"vault_id":"b","curve":"ed25519","line":3}` + "\n",
+		"--csv":        "vault_id,curve,public_key,scheme\n'007,secp256k1,,schnorr\nb,ed25519,,schnorr\n",
+		"--json": `{"vault_id":"007","curve":"secp256k1","scheme":"schnorr","line":2}` + "\n" +
+			`{"vault_id":"b","curve":"ed25519","scheme":"schnorr","line":3}` + "\n",
 	} {
 		var stdout, stderr strings.Builder
 		arguments := []string{"key", "create", "--file", path, "--dry-run", "--curve", "secp256k1", flag}
