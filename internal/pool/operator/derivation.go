@@ -62,7 +62,7 @@ func deriveStoredShare(
 	d.share, d.err = d.receiver.DeriveShare(record)
 	switch {
 	case d.err == nil:
-		d.entry.CanConfirm = isComplete && record.Dispute != nil && record.Dispute.GetRecipients().Contains(index)
+		d.entry.CanConfirm = isComplete && record.GetEncryptionRecipients().Contains(index)
 	case errors.Is(d.err, protocol.ErrShareNeedsRecovery):
 		d.entry.State = sharestore.StateRecovering
 	}

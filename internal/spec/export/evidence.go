@@ -40,6 +40,8 @@ type DealingEvidence struct {
 	Complaint         *complaint     `json:"complaint,omitempty"`
 	Receipt           *receipt       `json:"receipt,omitempty"`
 	Justification     *justification `json:"justification,omitempty"`
+	// PadComplaint is an encoded protocol.PadComplaint.
+	PadComplaint Hex `json:"pad_complaint,omitempty"`
 }
 
 type header struct {
@@ -128,6 +130,9 @@ func newDealingEvidence(evidence *protocol.Evidence) *DealingEvidence {
 	if j := evidence.Justification; j != nil {
 		file.Justification = &justification{*newReceipt(&j.Receipt), j.Encryption, j.Signature}
 	}
+	if evidence.PadComplaint != nil {
+		file.PadComplaint = wire.Encode(evidence.PadComplaint)
+	}
 	return file
 }
 
@@ -164,6 +169,12 @@ func (f *DealingEvidence) decodeDealingEvidence() (_ *protocol.Evidence, err err
 			return nil, err
 		}
 		evidence.Justification = &protocol.Justification{Receipt: *receipt, Encryption: j.Encryption, Signature: j.Signature}
+	}
+	if len(f.PadComplaint) > 0 {
+		evidence.PadComplaint = new(protocol.PadComplaint)
+		if err := wire.Decode(f.PadComplaint, evidence.PadComplaint); err != nil {
+			return nil, err
+		}
 	}
 	return evidence, wire.Decode(wire.Encode(evidence), new(protocol.Evidence))
 }

@@ -53,7 +53,7 @@ type DisputeRecord struct {
 	Acknowledgements []Acknowledgement
 	// Receipts holds one per qualified dealer that needed a justification, in ascending index order.
 	Receipts []Receipt
-	// RecoveryDigest is the digest of the Recovery. It is zero if there are no receipts.
+	// RecoveryDigest is the digest of the Recovery. It is zero unless a receipt is that of a verifiable encryption.
 	RecoveryDigest Digest
 }
 
@@ -66,10 +66,24 @@ func (r *DisputeRecord) Transcode(c *wire.Codec) {
 	c.Fixed(r.RecoveryDigest[:])
 }
 
-// GetRecipients returns the members that may need the Recovery.
+// GetRecipients returns the members for which a qualified dealer has justified.
 func (r *DisputeRecord) GetRecipients() (recipients IndexSet) {
 	for index := range r.Receipts {
 		recipients |= r.Receipts[index].Recipients
+	}
+	return recipients
+}
+
+// GetEncryptionRecipients returns the members that may need the Recovery.
+func (r *KeyRecord) GetEncryptionRecipients() (recipients IndexSet) {
+	if r.Dispute == nil {
+		return 0
+	}
+	for index := range r.Dispute.Receipts {
+		// A stored record from before Version3 can have a malformed receipt, but no pad differences.
+		if receipt := &r.Dispute.Receipts[index]; len(r.PadDifferences) == 0 || !receipt.UsesPads() {
+			recipients |= receipt.Recipients
+		}
 	}
 	return recipients
 }

@@ -21,11 +21,12 @@ const (
 	OffenseFalseComplaint
 	OffenseInvalidJustification
 	OffenseInvalidPartialSignature
+	OffenseInvalidPad
 )
 
 func (o Offense) String() string {
 	names := [...]string{"equivocation", "malformed-dealing", "invalid-share", "false-complaint", "invalid-justification",
-		"invalid-partial-signature"}
+		"invalid-partial-signature", "invalid-pad"}
 	if o == 0 || int(o) > len(names) {
 		return fmt.Sprintf("offense(%d)", uint8(o))
 	}
@@ -67,6 +68,7 @@ func (s *Session) computeComplaintLabel(accuser, dealer Index, subject Digest) [
 //	Body, Complaint        invalid share or false complaint
 //	Receipt, Complaint     invalid share or false complaint, after the key was issued
 //	Body, Justification    invalid justification
+//	PadComplaint           invalid pad, by a member; Header is the accuser's
 type Evidence struct {
 	Descriptor        Descriptor
 	Header            Header
@@ -75,7 +77,15 @@ type Evidence struct {
 	Complaint         *Complaint
 	Receipt           *Receipt
 	Justification     *Justification
+	PadComplaint      *PadComplaint
 }
+
+// The values that select the last field of encoded Evidence.
+const (
+	evidenceWithoutSuffix uint8 = iota
+	evidenceWithJustification
+	evidenceWithPadComplaint
+)
 
 // Transcode implements wire.Value.
 func (e *Evidence) Transcode(c *wire.Codec) {
@@ -85,7 +95,23 @@ func (e *Evidence) Transcode(c *wire.Codec) {
 	wire.Optional(c, &e.ConflictingHeader)
 	wire.Optional(c, &e.Complaint)
 	wire.Optional(c, &e.Receipt)
-	wire.Optional(c, &e.Justification)
+	form := evidenceWithoutSuffix
+	if c.IsDecoding() {
+		e.Justification, e.PadComplaint = nil, nil
+	} else if e.PadComplaint != nil {
+		form = evidenceWithPadComplaint
+	} else if e.Justification != nil {
+		form = evidenceWithJustification
+	}
+	switch wire.Uint(c, &form); form {
+	case evidenceWithoutSuffix:
+	case evidenceWithJustification:
+		wire.Pointee(c, &e.Justification)
+	case evidenceWithPadComplaint:
+		wire.Pointee(c, &e.PadComplaint)
+	default:
+		c.Fail("the evidence has form %d, expected 0 to %d", form, evidenceWithPadComplaint)
+	}
 }
 
 // NewDealingEvidence returns evidence of a malformed dealing. Adding a Complaint or a Justification changes the charge.
@@ -118,6 +144,10 @@ func (e *Evidence) Judge() (Verdict, error) {
 		return Verdict{}, err
 	}
 	switch hasBody := len(e.Body) > 0; {
+	case e.PadComplaint != nil:
+		if e.ConflictingHeader == nil && !hasBody && e.Complaint == nil && e.Receipt == nil && e.Justification == nil {
+			return s.judgePadComplaint(e.Header.Dealer, e.PadComplaint)
+		}
 	case e.ConflictingHeader != nil && !hasBody && e.Complaint == nil && e.Receipt == nil && e.Justification == nil:
 		return s.judgeEquivocation(&e.Header, e.ConflictingHeader)
 	case e.ConflictingHeader == nil && e.Receipt != nil && e.Complaint != nil && !hasBody && e.Justification == nil:
@@ -159,10 +189,10 @@ func (s *Session) judgeDealing(dealing *Dealing, complaint *Complaint, justifica
 		return Verdict{}, fmt.Errorf("a malformed dealing must be submitted alone: %w", err)
 	case complaint != nil:
 		return s.judgeComplaint(dealer, s.ComputeHeaderDigest(&dealing.Header), complaint,
-			func(padCommitment group.Point) bool {
+			func(pairKey *Secret) bool {
 				var accuser IndexSet
 				accuser.Add(complaint.Accuser)
-				return padCommitment.Equal(s.computePadCommitments(parsed, accuser)[0])
+				return s.commitToPad(pairKey, dealer, complaint.Accuser).Equal(s.computePadCommitments(parsed, accuser)[0])
 			})
 	}
 	switch _, err = s.VerifyJustification(parsed, justification); {
@@ -182,15 +212,22 @@ func (s *Session) judgeReceipt(header *Header, receipt *Receipt, complaint *Comp
 		return Verdict{}, fmt.Errorf("accuser %d is not a recipient of the receipt", complaint.Accuser)
 	}
 	return s.judgeComplaint(header.Dealer, s.ComputeReceiptDigest(header, receipt), complaint,
-		func(padCommitment group.Point) bool {
-			return s.hasPadTag(receipt, complaint.Accuser, padCommitment.AppendPublic(nil))
+		func(pairKey *Secret) bool {
+			accuser := complaint.Accuser
+			if receipt.UsesPads() {
+				return s.hasDifferenceTag(receipt, accuser, s.derivePadDifference(pairKey, receipt, accuser))
+			}
+			return s.hasPadTag(receipt, accuser, s.commitToPad(pairKey, header.Dealer, accuser).AppendPublic(nil))
 		})
 }
 
-// judgeComplaint convicts the dealer unless the true pad's commitment satisfies isShareValid, and otherwise the
-// accuser.
+func (s *Session) commitToPad(pairKey *Secret, dealer, member Index) group.Point {
+	return s.Group.NewPoint().MultiplyBase(s.derivePad(pairKey, dealer, member))
+}
+
+// judgeComplaint convicts the dealer unless the true pair key satisfies isShareValid, and otherwise the accuser.
 func (s *Session) judgeComplaint(
-	dealer Index, subject Digest, complaint *Complaint, isShareValid func(padCommitment group.Point) bool,
+	dealer Index, subject Digest, complaint *Complaint, isShareValid func(pairKey *Secret) bool,
 ) (Verdict, error) {
 	if !s.GetAllIndices().Contains(complaint.Accuser) {
 		return Verdict{}, fmt.Errorf("accuser index is %d, expected 1 to %d", complaint.Accuser, len(s.Members))
@@ -208,8 +245,7 @@ func (s *Session) judgeComplaint(
 	label := s.computeComplaintLabel(complaint.Accuser, dealer, subject)
 	if shared, isValid := vss.VerifySharedSecret(group.Ed25519Group, label, accuserKey, dealerKey, complaint.SharedSecret,
 		complaint.Proof); isValid {
-		pairKey := derivePairKey(shared)
-		if !isShareValid(s.Group.NewPoint().MultiplyBase(s.derivePad(&pairKey, dealer, complaint.Accuser))) {
+		if !isShareValid(new(derivePairKey(shared))) {
 			return s.convictDealer(dealer, OffenseInvalidShare,
 				fmt.Sprintf("signed a share for member %d that does not match its commitments", complaint.Accuser)), nil
 		}

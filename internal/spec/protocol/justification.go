@@ -27,7 +27,8 @@ var ErrInvalidJustification = errors.New("invalid justification")
 type Receipt struct {
 	Dealer     Index
 	Recipients IndexSet
-	// PadTags holds, for each recipient, the tag of the pad under which its encrypted share is valid.
+	// PadTags holds, for each recipient, the tag of the pad under which its encrypted share is valid. If UsesPads,
+	// the tags are those of the pad differences, and a PadSelection follows them.
 	PadTags   []byte
 	Signature signature.Signature
 }
@@ -61,8 +62,17 @@ func (s *Session) validateRecipients(recipients IndexSet) error {
 	return nil
 }
 
+// usesPads is Receipt.UsesPads for a receipt that may be malformed.
+func (s *Session) usesPads(receipt *Receipt) bool {
+	return s.Version.hasSignedPads() && receipt.UsesPads()
+}
+
 func (s *Session) validateReceipt(receipt *Receipt) error {
-	if size := receipt.Recipients.Count() * PadTagSize; len(receipt.PadTags) != size {
+	if s.usesPads(receipt) {
+		if _, err := receipt.DecodePadSelection(); err != nil {
+			return err
+		}
+	} else if size := receipt.Recipients.Count() * PadTagSize; len(receipt.PadTags) != size {
 		return fmt.Errorf("pad tags have %d bytes, expected %d", len(receipt.PadTags), size)
 	}
 	return s.validateRecipients(receipt.Recipients)
@@ -84,11 +94,11 @@ func (s *Session) hasPadTag(receipt *Receipt, recipient Index, padCommitment []b
 // It reveals no share.
 type Justification struct {
 	Receipt Receipt
-	// Encryption is a verifiable encryption of each recipient's share.
+	// Encryption is a verifiable encryption of each recipient's share, or an encoded PadJustification.
 	Encryption []byte
 	Signature  signature.Signature
-	// Hints are those of pve.EncryptHinted, then the recipients' pad commitments and their hints. They are untrusted,
-	// and not part of the encoding. A message may carry them beside it.
+	// Hints are those of pve.EncryptHinted, then the recipients' pad commitments and their hints; or those of the
+	// signed pads. They are untrusted, and not part of the encoding. A message may carry them beside it.
 	Hints []byte
 }
 

@@ -16,12 +16,17 @@ import (
 type JustificationCheck struct {
 	Dealing       *ParsedDealing
 	Justification *Justification
-	// VerifyJustifications sets either Ciphertext or Err.
-	Ciphertext *pve.Ciphertext
-	Err        error
+	// VerifyJustifications sets one of the remaining fields.
+	Ciphertext     *pve.Ciphertext
+	padDifferences []group.Scalar
+	Err            error
 }
 
+// IsValid reports whether VerifyJustifications has accepted the justification.
+func (c *JustificationCheck) IsValid() bool { return c.Ciphertext != nil || c.padDifferences != nil }
+
 // VerifyJustification checks the signatures and the content of a justification of a valid dealing.
+// One that uses signed pads has no ciphertext.
 func (s *Session) VerifyJustification(dealing *ParsedDealing, justification *Justification) (*pve.Ciphertext, error) {
 	if !justification.IsSigned() {
 		return nil, fmt.Errorf("the justification of dealer %d has no signature", dealing.Header.Dealer)
@@ -36,7 +41,7 @@ func (s *Session) VerifyJustification(dealing *ParsedDealing, justification *Jus
 func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
 	areAllAuthentic := len(checks) > 1 && s.authenticateJustifications(checks)
 	keysByRecipients := s.newKeyDecoders(checks)
-	claims := make([]*pve.Claim, len(checks))
+	claims, padClaims := make([]*pve.Claim, len(checks)), make([]*padClaim, len(checks))
 	parallel.RunEach(len(checks), func(index int) {
 		check := checks[index]
 		if !areAllAuthentic {
@@ -45,9 +50,22 @@ func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
 				return
 			}
 		}
-		claims[index], check.Err = s.decodeJustification(check, check.Justification.Hints, keysByRecipients)
+		if !s.usesPads(&check.Justification.Receipt) {
+			claims[index], check.Err = s.decodeJustification(check, check.Justification.Hints, keysByRecipients)
+		} else if padClaims[index], check.Err = s.decodePadClaim(check); check.Err != nil {
+			check.Err = fmt.Errorf("%w: %w", ErrInvalidJustification, check.Err)
+		}
 	})
-	decoded := slices.DeleteFunc(slices.Clone(checks), func(check *JustificationCheck) bool { return check.Err != nil })
+	s.verifyPadClaims(slices.DeleteFunc(padClaims, func(claim *padClaim) bool { return claim == nil }))
+	var decoded []*JustificationCheck
+	for index, check := range checks {
+		if claims[index] != nil {
+			decoded = append(decoded, check)
+		}
+	}
+	if len(decoded) == 0 {
+		return
+	}
 	ciphertexts, errs := pve.VerifyClaims(slices.DeleteFunc(claims, func(claim *pve.Claim) bool { return claim == nil }))
 	for index, check := range decoded {
 		check.Ciphertext = ciphertexts[index]

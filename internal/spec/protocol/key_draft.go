@@ -63,7 +63,7 @@ type DisputeInputs struct {
 // VerifiedKey is what the ledger needs to issue a key.
 type VerifiedKey struct {
 	Record *KeyRecord
-	// Recovery is nil unless Record has receipts.
+	// Recovery is nil unless Record has receipts of verifiable encryptions.
 	Recovery *Recovery
 	// Verifications are replicas' signatures of ComputeVerificationDigest.
 	Verifications []Approval
@@ -187,8 +187,7 @@ func (s *Session) buildDisputedKey(
 			dealerErr = s.verifyDealers(certificate)
 		}
 	}, func() {
-		if len(justified) > 0 {
-			key.Recovery = s.NewRecovery(justified)
+		if key.Recovery = s.NewRecovery(justified); key.Recovery != nil {
 			dispute.RecoveryDigest = key.Recovery.ComputeDigest()
 		}
 	})
@@ -200,22 +199,25 @@ func (s *Session) buildDisputedKey(
 	case !isValid[1]:
 		return nil, errors.New("the basis of an acknowledgement has an invalid signature, or covers an invalid share")
 	}
-	key.Record, err = s.NewKeyRecord(certificate, &dispute, vrfKey)
-	return key, err
+	if key.Record, err = s.NewKeyRecord(certificate, &dispute, vrfKey); err != nil {
+		return nil, err
+	}
+	key.Record.PadDifferences = s.SumPadDifferences(draft.Qualified, justified)
+	return key, nil
 }
 
 // listJustified returns the verified justification of each receipt of draft.
-func (i *DisputeInputs) listJustified(draft *KeyDraft) (justified []JustifiedDealing, err error) {
+func (i *DisputeInputs) listJustified(draft *KeyDraft) (justified []*JustificationCheck, err error) {
 	for _, receipt := range draft.Dispute.Receipts {
 		var check *JustificationCheck
 		if draft.Qualified.Contains(receipt.Dealer) {
 			check = i.Justifications[receipt.Dealer-1]
 		}
-		if check == nil || check.Ciphertext == nil || check.Dealing != i.Dealings[receipt.Dealer-1] ||
+		if check == nil || !check.IsValid() || check.Dealing != i.Dealings[receipt.Dealer-1] ||
 			!bytes.Equal(wire.Encode(&receipt), wire.Encode(&check.Justification.Receipt)) {
 			return nil, fmt.Errorf("the receipt of dealer %d has no valid justification", receipt.Dealer)
 		}
-		justified = append(justified, JustifiedDealing{check.Dealing, receipt, check.Ciphertext})
+		justified = append(justified, check)
 	}
 	return justified, nil
 }

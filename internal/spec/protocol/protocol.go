@@ -29,7 +29,7 @@ const (
 	Version4 Version = 4
 	// Version5 binds each session to a branch of the ledger and to a VRF key.
 	Version5 Version = 5
-	// Version6 has operators witness the ledger. Its sessions have the formats of Version5.
+	// Version6 has operators witness the ledger, and dealers justify with signed pads.
 	Version6 Version = 6
 	// LatestVersion is the version that this build runs.
 	LatestVersion = Version6
@@ -65,6 +65,9 @@ func (v Version) HasBranch() bool { return v >= Version5 }
 
 // asksAllDealers reports whether a dispute's runner has asked every dealer to justify, and not only a threshold.
 func (v Version) asksAllDealers() bool { return v >= Version5 }
+
+// hasSignedPads reports whether a justification may be a PadJustification.
+func (v Version) hasSignedPads() bool { return v >= Version6 }
 
 // Size limits that decoding enforces.
 const (

@@ -179,8 +179,14 @@ func (r *Receiver) DeriveShare(record *KeyRecord) (group.Scalar, error) {
 	if err == nil {
 		err = r.checkShare(&record.Transcript, share)
 	}
+	if errors.Is(err, ErrInvalidShare) && len(record.PadDifferences) > 0 {
+		if err = r.substituteSignedPads(record, share); err == nil {
+			err = r.checkShare(&record.Transcript, share)
+		}
+	}
+	isEncrypted := func(evidence *Evidence) bool { return !evidence.Receipt.UsesPads() }
 	switch {
-	case errors.Is(err, ErrInvalidShare) && len(r.listInvalidReceipts(record)) > 0:
+	case errors.Is(err, ErrInvalidShare) && slices.ContainsFunc(r.listInvalidReceipts(record), isEncrypted):
 		return nil, ErrShareNeedsRecovery
 	case err != nil:
 		return nil, err
@@ -196,23 +202,31 @@ func (r *Receiver) listInvalidReceipts(record *KeyRecord) (found []*Evidence) {
 		return nil
 	}
 	qualified := record.GetQualified()
-	var receipts []Receipt
-	var pads []group.Scalar
-	for _, receipt := range record.Dispute.Receipts {
-		if receipt.Recipients.Contains(r.Index) && qualified.Contains(receipt.Dealer) && s.validateReceipt(&receipt) == nil {
-			receipts, pads = append(receipts, receipt), append(pads, r.pads[receipt.Dealer-1])
+	var receipts []*Receipt
+	var pads []group.Scalar // Those of the verifiable encryptions.
+	for index := range record.Dispute.Receipts {
+		receipt := &record.Dispute.Receipts[index]
+		if receipt.Recipients.Contains(r.Index) && qualified.Contains(receipt.Dealer) && s.validateReceipt(receipt) == nil {
+			receipts = append(receipts, receipt)
+			if !receipt.UsesPads() {
+				pads = append(pads, r.pads[receipt.Dealer-1])
+			}
 		}
 	}
-	if len(receipts) == 0 {
-		return nil
+	var padCommitments []byte
+	if len(pads) > 0 {
+		padCommitments = group.AppendPublicPoints(nil, group.MultiplyBaseEach(s.Group, pads))
 	}
-	padCommitments := group.AppendPublicPoints(nil, group.MultiplyBaseEach(s.Group, pads))
-	for index, receipt := range receipts {
-		if s.hasPadTag(&receipt, r.Index, getElement(padCommitments, index, s.Group.GetPointSize())) {
-			continue
+	for _, receipt := range receipts {
+		var isValid bool
+		if pointSize := s.Group.GetPointSize(); receipt.UsesPads() {
+			isValid = s.hasDifferenceTag(receipt, r.Index, r.computePadDifference(receipt))
+		} else {
+			isValid, padCommitments = s.hasPadTag(receipt, r.Index, padCommitments[:pointSize]), padCommitments[pointSize:]
 		}
-		if header := &record.Headers[qualified.CountBelow(receipt.Dealer)]; s.authenticateReceipt(header, &receipt) == nil {
-			found = append(found, &Evidence{Descriptor: *s.Descriptor, Header: *header, Receipt: &receipt})
+		header := &record.Headers[qualified.CountBelow(receipt.Dealer)]
+		if !isValid && s.authenticateReceipt(header, receipt) == nil {
+			found = append(found, &Evidence{Descriptor: *s.Descriptor, Header: *header, Receipt: new(*receipt)})
 		}
 	}
 	return found

@@ -22,14 +22,41 @@ type KeyRecord struct {
 	OffsetProof signature.VRFProof
 	// Dispute is nil for a unanimous session.
 	Dispute *DisputeRecord
+	// PadDifferences concatenates, for each member of Dispute.GetPadRecipients, the weighted sum of its pad differences.
+	PadDifferences []byte
 }
+
+// The values that select the last fields of an encoded KeyRecord.
+const (
+	keyRecordUnanimous uint8 = iota
+	keyRecordDisputed
+	keyRecordWithPads
+)
 
 // Transcode implements wire.Value.
 func (r *KeyRecord) Transcode(c *wire.Codec) {
 	c.Bytes(&r.PublicKey, maxPointSize)
 	r.Certificate.Transcode(c)
 	c.Fixed(r.OffsetProof[:])
-	wire.Optional(c, &r.Dispute)
+	form := keyRecordUnanimous
+	if r.Dispute != nil && len(r.PadDifferences) > 0 {
+		form = keyRecordWithPads
+	} else if r.Dispute != nil {
+		form = keyRecordDisputed
+	}
+	wire.Uint(c, &form)
+	if c.IsDecoding() {
+		r.Dispute, r.PadDifferences = nil, nil
+	}
+	if form != keyRecordUnanimous {
+		wire.Pointee(c, &r.Dispute)
+	}
+	if form >= keyRecordWithPads {
+		c.Bytes(&r.PadDifferences, MaxCommitteeSize*group.ScalarSize)
+		if form > keyRecordWithPads || len(r.PadDifferences) == 0 {
+			c.Fail("the key record has form %d and %d bytes of pad differences", form, len(r.PadDifferences))
+		}
+	}
 }
 
 // ComputeDigest returns the hash of the whole record.
@@ -137,6 +164,9 @@ func (s *Session) verifyKeyRecord(record *KeyRecord, vrfKey signature.PublicKey)
 	}
 	certificate := record.Certificate
 	if certificate.Transcript, err = s.RemoveOffset(record); err != nil {
+		return err
+	}
+	if _, err := s.decodePadDifferences(record); err != nil {
 		return err
 	}
 	if record.Dispute == nil {

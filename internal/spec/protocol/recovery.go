@@ -42,36 +42,37 @@ func (r *Recovery) Transcode(c *wire.Codec) { wire.List(c, &r.Groups, MaxCommitt
 // ComputeDigest returns the value of DisputeRecord.RecoveryDigest.
 func (r *Recovery) ComputeDigest() Digest { return ComputeDigest("recovery", wire.Encode(r)) }
 
-// JustifiedDealing is a dealing with its verified justification.
-type JustifiedDealing struct {
-	Dealing    *ParsedDealing
-	Receipt    Receipt
-	Ciphertext *pve.Ciphertext
-}
-
-// NewRecovery sums justifications, which must be in ascending dealer order.
-// Recipients with the same set of justifying dealers share a group.
-func (s *Session) NewRecovery(justified []JustifiedDealing) *Recovery {
-	recovery := new(Recovery)
+// NewRecovery sums the verifiable encryptions among valid justifications, which must be in ascending dealer order, and
+// returns nil if there is none. Recipients with the same set of justifying dealers share a group.
+func (s *Session) NewRecovery(checks []*JustificationCheck) *Recovery {
+	checks = slices.DeleteFunc(slices.Clone(checks), func(check *JustificationCheck) bool { return check.Ciphertext == nil })
+	if len(checks) == 0 {
+		return nil
+	}
+	recovery, receipts := new(Recovery), make([]Receipt, len(checks))
+	for index, check := range checks {
+		receipts[index] = check.Justification.Receipt
+	}
 	if s.IsReshare() {
-		for _, dealing := range justified {
-			single := RecoveryGroup{Recipients: dealing.Receipt.Recipients}
-			single.Dealers.Add(dealing.Receipt.Dealer)
+		for _, receipt := range receipts {
+			single := RecoveryGroup{Recipients: receipt.Recipients}
+			single.Dealers.Add(receipt.Dealer)
 			recovery.Groups = append(recovery.Groups, single)
 		}
 	} else {
 		for recipient := range s.GetAllIndices().All() {
-			recovery.addRecipient(recipient, justified)
+			recovery.addRecipient(recipient, receipts)
 		}
 	}
 	for index := range recovery.Groups {
-		s.sumJustifications(&recovery.Groups[index], justified)
+		s.sumJustifications(&recovery.Groups[index], checks)
 	}
 	return recovery
 }
 
 // FitsRecoveryLimit reports whether receipts and their recovery data take no more bytes than if t dealers had justified
 // for the same f members. That keeps a key of 21 of 31 below 20 KB. It does not apply to a reshare.
+// It counts signed pads like the larger verifiable encryptions.
 func (s *Session) FitsRecoveryLimit(receipts []Receipt) bool {
 	computeSize := func(receiptCount, tagCount, groupCount, recipientCount int) int {
 		const receiptOverhead, groupOverhead = 72, 14
@@ -80,26 +81,25 @@ func (s *Session) FitsRecoveryLimit(receipts []Receipt) bool {
 			recipientCount*(rowSize+group.ScalarSize)
 	}
 	var recipients IndexSet
-	justified, tagCount := make([]JustifiedDealing, len(receipts)), 0
-	for index, receipt := range receipts {
-		justified[index].Receipt = receipt
+	tagCount := 0
+	for _, receipt := range receipts {
 		recipients |= receipt.Recipients
 		tagCount += receipt.Recipients.Count()
 	}
 	var recovery Recovery
 	for recipient := range recipients.All() {
-		recovery.addRecipient(recipient, justified)
+		recovery.addRecipient(recipient, receipts)
 	}
 	threshold, faultLimit := int(s.Threshold), s.GetFaultLimit()
 	return computeSize(len(receipts), tagCount, len(recovery.Groups), recipients.Count()) <=
 		computeSize(threshold, threshold*faultLimit, 1, faultLimit)
 }
 
-func (r *Recovery) addRecipient(recipient Index, justified []JustifiedDealing) {
+func (r *Recovery) addRecipient(recipient Index, receipts []Receipt) {
 	var dealers IndexSet
-	for _, dealing := range justified {
-		if dealing.Receipt.Recipients.Contains(recipient) {
-			dealers.Add(dealing.Receipt.Dealer)
+	for _, receipt := range receipts {
+		if receipt.Recipients.Contains(recipient) {
+			dealers.Add(receipt.Dealer)
 		}
 	}
 	if dealers == 0 {
@@ -113,18 +113,19 @@ func (r *Recovery) addRecipient(recipient Index, justified []JustifiedDealing) {
 	r.Groups[index].Recipients.Add(recipient)
 }
 
-func (s *Session) sumJustifications(target *RecoveryGroup, justified []JustifiedDealing) {
+func (s *Session) sumJustifications(target *RecoveryGroup, checks []*JustificationCheck) {
 	var rows [][]group.Point
 	var dealings []*ParsedDealing
-	for _, dealing := range justified {
-		if !target.Dealers.Contains(dealing.Receipt.Dealer) {
+	for _, check := range checks {
+		receipt := &check.Justification.Receipt
+		if !target.Dealers.Contains(receipt.Dealer) {
 			continue
 		}
-		row := slices.Clone(dealing.Ciphertext.Randomizers)
+		row := slices.Clone(check.Ciphertext.Randomizers)
 		for recipient := range target.Recipients.All() {
-			row = append(row, dealing.Ciphertext.Chunks[dealing.Receipt.Recipients.CountBelow(recipient)]...)
+			row = append(row, check.Ciphertext.Chunks[receipt.Recipients.CountBelow(recipient)]...)
 		}
-		rows, dealings = append(rows, row), append(dealings, dealing.Dealing)
+		rows, dealings = append(rows, row), append(dealings, check.Dealing)
 	}
 	g := s.getEncryptionScheme().KeyGroup
 	target.Points = group.AppendPoints(nil, group.CombineRows(g, slices.Repeat([]uint64{1}, len(rows)), rows))
@@ -141,6 +142,9 @@ func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recovery
 		return nil, fmt.Errorf("the recovery data of session %s is missing or does not match the key record", s.SessionID)
 	}
 	share, err := r.decryptRecordedShare(record)
+	if err == nil {
+		err = r.substituteSignedPads(record, share)
+	}
 	if err != nil {
 		return nil, err
 	}

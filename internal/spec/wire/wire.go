@@ -224,11 +224,16 @@ func Optional[T any, P Pointer[T]](c *Codec, field *P) {
 	c.Bool(&present)
 	if c.decoding {
 		*field = nil
-		if present {
-			*field = new(T)
-		}
 	}
 	if present {
-		(*field).Transcode(c)
+		Pointee(c, field)
 	}
+}
+
+// Pointee transcodes the value of a pointer, which decoding allocates.
+func Pointee[T any, P Pointer[T]](c *Codec, field *P) {
+	if c.decoding {
+		*field = new(T)
+	}
+	(*field).Transcode(c)
 }

@@ -58,7 +58,7 @@ func (r *Registry) CollectRequiredRecipients(
 	if keyRecord.Dispute == nil {
 		return 0
 	}
-	for recipient := range (keyRecord.Dispute.GetRecipients() & protocol.NewIndexRange(len(members))).All() {
+	for recipient := range (keyRecord.GetEncryptionRecipients() & protocol.NewIndexRange(len(members))).All() {
 		if !r.Operators[members[recipient-1].Operator].IsRemoved() {
 			required.Add(recipient)
 		}

@@ -76,13 +76,13 @@ func (t *recoveryTracker) handleCommit(event machine.Committed) {
 
 // trackRecovery starts to collect the confirmations of an issued key, if it has recovery data.
 func (t *recoveryTracker) trackRecovery(session *state.Session, record *protocol.KeyRecord) *trackedRecovery {
-	if tracked, found := t.tracked.Get(session.ID); found || record.Dispute == nil || len(record.Dispute.Receipts) == 0 {
+	if tracked, found := t.tracked.Get(session.ID); found || record.GetEncryptionRecipients() == 0 {
 		return tracked
 	}
 	tracked := &trackedRecovery{sessionID: session.ID, generation: state.Generation{OpenIndex: session.OpenIndex,
 		IssueIndex: session.CloseIndex}}
 	// Before protocol version 3, the ledger accepts a record with any recipients.
-	for recipient := range (record.Dispute.GetRecipients() & protocol.NewIndexRange(len(session.Members))).All() {
+	for recipient := range (record.GetEncryptionRecipients() & protocol.NewIndexRange(len(session.Members))).All() {
 		tracked.unconfirmed = append(tracked.unconfirmed, session.Members[recipient-1].Operator)
 	}
 	t.tracked.Add(session.ID, tracked)

@@ -225,25 +225,42 @@ func (s *Session) IssueUnanimous() *protocol.KeyRecord {
 
 // IssueDisputed returns the record of a dispute in which the qualified dealers justify for the absent members.
 func (s *Session) IssueDisputed(qualified, absent protocol.IndexSet) (*protocol.KeyRecord, *protocol.Recovery) {
+	return s.IssueWithPads(qualified, absent, 0)
+}
+
+// IssueWithPads is IssueDisputed in which padDealers use signed pads.
+func (s *Session) IssueWithPads(
+	qualified, absent, padDealers protocol.IndexSet,
+) (*protocol.KeyRecord, *protocol.Recovery) {
 	certificate, parsed := s.combineDealings(qualified)
 	dispute := new(protocol.DisputeRecord)
 	var digests protocol.HeaderDigests
-	var justified []protocol.JustifiedDealing
+	var justified []*protocol.JustificationCheck
 	for _, dealing := range parsed {
 		dealer := dealing.Header.Dealer
 		digests[dealer-1] = s.ComputeHeaderDigest(&dealing.Header)
-		justification := s.Justify(dealer, absent)
-		dispute.Receipts = append(dispute.Receipts, justification.Receipt)
-		justified = append(justified, protocol.JustifiedDealing{Dealing: dealing, Receipt: justification.Receipt,
-			Ciphertext: Require(s.VerifyJustification(dealing, justification))})
+		justify := s.Justify
+		if padDealers.Contains(dealer) {
+			justify = s.JustifyWithPads
+		}
+		check := &protocol.JustificationCheck{Dealing: dealing, Justification: justify(dealer, absent)}
+		dispute.Receipts, justified = append(dispute.Receipts, check.Justification.Receipt), append(justified, check)
+	}
+	s.VerifyJustifications(justified)
+	for _, check := range justified {
+		Require(check, check.Err)
 	}
 	for member := range (s.GetAllIndices() &^ absent).All() {
 		dispute.Acknowledgements = append(dispute.Acknowledgements, s.Receivers[member-1].CreateAcknowledgement(qualified,
 			&digests, nil))
 	}
 	recovery := s.NewRecovery(justified)
-	dispute.RecoveryDigest = recovery.ComputeDigest()
-	return Require(s.NewKeyRecord(certificate, dispute, s.cluster.VRFKey)), recovery
+	if recovery != nil {
+		dispute.RecoveryDigest = recovery.ComputeDigest()
+	}
+	record := Require(s.NewKeyRecord(certificate, dispute, s.cluster.VRFKey))
+	record.PadDifferences = s.SumPadDifferences(qualified, justified)
+	return record, recovery
 }
 
 // DeriveShares returns every member's ordinary share, by member index - 1.
