@@ -39,15 +39,17 @@ type SignOptions struct {
 	RequestID []byte
 }
 
-// Signature is a verified signature: RFC 8032 on Ed25519, and BIP 340 on secp256k1. Keyforge has no ECDSA, so it
-// cannot spend from an Ethereum or pre-Taproot Bitcoin address.
+// Signature is a verified signature: RFC 8032 on Ed25519, and BIP 340 or ECDSA on secp256k1.
 type Signature struct {
-	// Signature has 64 bytes.
+	// Signature has 64 bytes. For ECDSA they are r and s.
 	Signature Hex `json:"signature"`
-	// PublicKey has the 32 bytes that verify it. On secp256k1 it is x-only, and includes the Taproot tweak.
+	// ECDSAValues is nil for a Schnorr signature.
+	*ECDSAValues
+	// PublicKey verifies it, and includes all tweaks. It has 32 bytes, x-only for BIP 340, or 33 for ECDSA.
 	PublicKey Hex `json:"public_key"`
-	// Curve is that of the vault's key.
-	Curve string `json:"curve"`
+	// Curve and Scheme are those of the vault's key.
+	Curve  string `json:"curve"`
+	Scheme string `json:"scheme"`
 	// RequestID and LedgerIndex identify the record of the authorization.
 	RequestID   Hex    `json:"request_id"`
 	LedgerIndex uint64 `json:"ledger_index"`
@@ -55,15 +57,22 @@ type Signature struct {
 	Salt Hex `json:"salt"`
 }
 
-// Sign has the holders of the vault's key sign message, which has at most 16 KiB. credential is the tenant's enrolled
-// Ed25519 or P-256 spending key. It signs one 32-byte digest, and the ledger gains at most one record, however often
-// the request is retried. The retries end with ctx, or after five minutes.
+// Sign has the holders of the vault's Schnorr key sign message, which has at most 16 KiB. credential is the tenant's
+// enrolled Ed25519 or P-256 spending key. It signs one 32-byte digest, and the ledger gains at most one record, however
+// often the request is retried. The retries end with ctx, or after five minutes.
 func (c *Client) Sign(
 	ctx context.Context, vaultID string, message []byte, credential crypto.Signer, options SignOptions,
 ) (*Signature, error) {
 	if err := protocol.ValidateMessage(message); err != nil {
 		return nil, newArgumentError(err)
 	}
+	return c.signInput(ctx, vaultID, signingInput{message: message}, credential, options)
+}
+
+// signInput completes input, which has only a message and a scheme, with options.
+func (c *Client) signInput(
+	ctx context.Context, vaultID string, input signingInput, credential crypto.Signer, options SignOptions,
+) (*Signature, error) {
 	if size := len(options.RequestID); size != 0 && size != RequestIDSize {
 		return nil, newArgumentError(fmt.Errorf("the request ID has %d bytes, expected %d", size, RequestIDSize))
 	}
@@ -73,11 +82,18 @@ func (c *Client) Sign(
 	}
 	ctx, cancel := context.WithTimeout(ctx, authorizationLifetime)
 	defer cancel()
+	if cached, isCached := c.keys.Get(vaultID); isCached && cached.Scheme != input.scheme.String() {
+		// Only a fresh read justifies the refusal, since a recovery may have lost the cached key.
+		if _, err := c.GetKey(ctx, vaultID); err != nil {
+			return nil, err
+		}
+	}
 	parent, err := c.getSigningKey(ctx, vaultID, len(path) > 0)
 	if err != nil {
 		return nil, err
 	}
-	job, err := newSigningJob(parent, signingInput{message, path, options.Taproot, options.MerkleRoot})
+	input.path, input.isTaproot, input.merkleRoot = path, options.Taproot, options.MerkleRoot
+	job, err := newSigningJob(parent, input)
 	if err != nil {
 		return nil, newArgumentError(fmt.Errorf("vault %q: %w", vaultID, err))
 	}
@@ -159,7 +175,7 @@ func (c *Client) AuthorizeExport(ctx context.Context, vaultID string, credential
 	return time.UnixMilli(int64(authorization.Expiry)), err
 }
 
-// getAnyGeneration returns a key that the caller must not modify. Only its curve and public key are current.
+// getAnyGeneration returns a key that the caller must not modify. Only its type and public key are current.
 func (c *Client) getAnyGeneration(ctx context.Context, vaultID string) (*Key, error) {
 	if err := c.reloadChains(); err != nil {
 		return nil, err

@@ -30,7 +30,9 @@ type signingJob struct {
 
 // signingInput selects a message, and the key under which it is signed.
 type signingInput struct {
+	// message is the digest for protocol.SchemeECDSA.
 	message []byte
+	scheme  protocol.Scheme
 	path    bip32.Path
 	// isTaproot and merkleRoot are those of SignOptions.
 	isTaproot  bool
@@ -40,8 +42,11 @@ type signingInput struct {
 // newSigningJob returns a job without a salt and a request ID. It needs parent.ChainCode only for a path.
 func newSigningJob(parent *ExtendedKey, input signingInput) (*signingJob, error) {
 	key := parent.Key
+	if err := checkScheme(key, input); err != nil {
+		return nil, err
+	}
 	job := &signingJob{key: key, group: group.Ed25519Group, message: input.message,
-		authorization: protocol.Authorization{Purpose: protocol.PurposeSign, PublicKey: key.PublicKey}}
+		authorization: protocol.Authorization{Purpose: input.scheme.GetSigningPurpose(), PublicKey: key.PublicKey}}
 	if key.Curve == Secp256k1 {
 		job.group = group.Secp256k1Group
 	}
@@ -65,6 +70,10 @@ func newSigningJob(parent *ExtendedKey, input signingInput) (*signingJob, error)
 		}
 		tweaks, job.hiddenTweaks = &job.hiddenTweaks, []frost.Tweak{child.Tweak}
 	}
+	if input.scheme == protocol.SchemeECDSA {
+		job.verificationKey = internalKey.AppendPublic(nil)
+		return job, protocol.ValidateECDSAInput(job.message, job.hiddenTweaks)
+	}
 	if input.isTaproot {
 		*tweaks = append(*tweaks, frost.ComputeTaprootTweak(internalKey, input.merkleRoot))
 	}
@@ -80,20 +89,41 @@ func (j *signingJob) setSalt(salt protocol.Digest) {
 	j.salt, j.authorization.MessageDigest = salt, protocol.ComputeMessageDigest(salt, j.message, j.hiddenTweaks...)
 }
 
+func (j *signingJob) newRequest(authorization *keyforgev1.Authorization) *keyforgev1.SignRequest {
+	request := &keyforgev1.SignRequest{Authorization: authorization, Salt: j.salt[:],
+		HiddenTweaks: convertTweaks(j.hiddenTweaks)}
+	if j.authorization.Purpose == protocol.PurposeSignECDSA {
+		request.Digest = j.message
+	} else {
+		request.Message = j.message
+	}
+	return request
+}
+
+// verifyResponse returns nil values for a valid Schnorr signature.
+func (j *signingJob) verifyResponse(response *keyforgev1.SignResponse) (*ECDSAValues, error) {
+	if j.authorization.Purpose == protocol.PurposeSignECDSA {
+		return verifyECDSAResponse(response, j.verificationKey, j.message)
+	}
+	if !frost.VerifySignature(j.group, j.verificationKey, j.message, response.GetSignature()) {
+		return nil, errors.New("it does not match the public key and the message")
+	}
+	return nil, nil
+}
+
 // runSigningJob returns the verified signature of job.
 func (c *Client) runSigningJob(ctx context.Context, job *signingJob, credential crypto.Signer) (*Signature, error) {
 	authorization, auditSalt := job.authorization, protocol.DeriveAuditSalt(job.salt, job.hiddenTweaks)
 	result, err := invokeAuthorized(ctx, c, credential, &authorization,
 		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
-			response, err := service.Sign(ctx, &keyforgev1.SignRequest{Authorization: encoded, Message: job.message,
-				Salt: job.salt[:], HiddenTweaks: convertTweaks(job.hiddenTweaks)})
+			response, err := service.Sign(ctx, job.newRequest(encoded))
 			if err != nil {
 				return nil, err
 			}
 			signed := &Signature{Signature: response.GetSignature(), PublicKey: job.verificationKey, Curve: job.key.Curve,
-				RequestID: authorization.RequestID[:], Salt: auditSalt[:]}
-			if !frost.VerifySignature(job.group, signed.PublicKey, job.message, signed.Signature) {
-				return nil, newVerificationError("the signature for vault %q is invalid", job.key.VaultID)
+				Scheme: job.key.Scheme, RequestID: authorization.RequestID[:], Salt: auditSalt[:]}
+			if signed.ECDSAValues, err = job.verifyResponse(response); err != nil {
+				return nil, newVerificationError("the signature for vault %q is invalid: %w", job.key.VaultID, err)
 			}
 			if signed.LedgerIndex, err = c.verifyRequestRecord(response.GetCertifiedRecord(), authorization); err != nil {
 				return nil, newVerificationError("the record of the signature for vault %q: %w", job.key.VaultID, err)

@@ -216,13 +216,16 @@ func (x *Authorization) GetSignature() *SpendingSignature {
 type SignRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Authorization *Authorization         `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
-	// At most 16384 bytes.
+	// For a Schnorr key. At most 16384 bytes.
 	Message []byte `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// 32 unpredictable bytes that hide the message from the readers of the ledger.
 	Salt []byte `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
 	// Replaces authorization.tweaks, which must then be empty. The message digest covers these, so the ledger does not
 	// show which child key signed.
-	HiddenTweaks  []*Tweak `protobuf:"bytes,4,rep,name=hidden_tweaks,json=hiddenTweaks,proto3" json:"hidden_tweaks,omitempty"`
+	HiddenTweaks []*Tweak `protobuf:"bytes,4,rep,name=hidden_tweaks,json=hiddenTweaks,proto3" json:"hidden_tweaks,omitempty"`
+	// Replaces message for an ECDSA key: 32 bytes, which are not hashed again. The authorization then has purpose 3 and
+	// no tweaks, and hidden_tweaks has at most one, which is not x-only.
+	Digest        []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,18 +288,29 @@ func (x *SignRequest) GetHiddenTweaks() []*Tweak {
 	return nil
 }
 
+func (x *SignRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type SignResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 64 bytes: RFC 8032 on Ed25519, BIP 340 on secp256k1. Never ECDSA.
+	// 64 bytes: RFC 8032 on Ed25519, BIP 340 on secp256k1, or r and a low s of ECDSA.
 	Signature []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
-	// 32 bytes: the tweaked key that verifies signature, x-only on secp256k1.
+	// The tweaked key that verifies signature: 32 bytes, x-only for BIP 340, or 33 compressed bytes for ECDSA.
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Index of the record that authorized the signature.
 	LedgerIndex uint64 `protobuf:"varint,3,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
 	// Canonical encoding of that record with a certified checkpoint and its inclusion proof.
 	CertifiedRecord []byte `protobuf:"bytes,4,opt,name=certified_record,json=certifiedRecord,proto3" json:"certified_record,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For ECDSA: the parity of the nonce point's y, 0 or 1.
+	RecoveryId uint32 `protobuf:"varint,5,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	// For ECDSA: signature in ASN.1 DER.
+	Der           []byte `protobuf:"bytes,6,opt,name=der,proto3" json:"der,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignResponse) Reset() {
@@ -353,6 +367,20 @@ func (x *SignResponse) GetLedgerIndex() uint64 {
 func (x *SignResponse) GetCertifiedRecord() []byte {
 	if x != nil {
 		return x.CertifiedRecord
+	}
+	return nil
+}
+
+func (x *SignResponse) GetRecoveryId() uint32 {
+	if x != nil {
+		return x.RecoveryId
+	}
+	return 0
+}
+
+func (x *SignResponse) GetDer() []byte {
+	if x != nil {
+		return x.Der
 	}
 	return nil
 }
@@ -1068,18 +1096,22 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1b\n" +
 	"\texpiry_ms\x18\x04 \x01(\x04R\bexpiryMs\x12<\n" +
-	"\tsignature\x18\x05 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\tsignature\"\xb6\x01\n" +
+	"\tsignature\x18\x05 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\tsignature\"\xce\x01\n" +
 	"\vSignRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
 	"\x04salt\x18\x03 \x01(\fR\x04salt\x127\n" +
-	"\rhidden_tweaks\x18\x04 \x03(\v2\x12.keyforge.v1.TweakR\fhiddenTweaks\"\x99\x01\n" +
+	"\rhidden_tweaks\x18\x04 \x03(\v2\x12.keyforge.v1.TweakR\fhiddenTweaks\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"\xcc\x01\n" +
 	"\fSignResponse\x12\x1c\n" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12!\n" +
 	"\fledger_index\x18\x03 \x01(\x04R\vledgerIndex\x12)\n" +
-	"\x10certified_record\x18\x04 \x01(\fR\x0fcertifiedRecord\"Z\n" +
+	"\x10certified_record\x18\x04 \x01(\fR\x0fcertifiedRecord\x12\x1f\n" +
+	"\vrecovery_id\x18\x05 \x01(\rR\n" +
+	"recoveryId\x12\x10\n" +
+	"\x03der\x18\x06 \x01(\fR\x03der\"Z\n" +
 	"\x16AuthorizeExportRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\"<\n" +
 	"\x17AuthorizeExportResponse\x12!\n" +

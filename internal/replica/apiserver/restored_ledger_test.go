@@ -108,6 +108,11 @@ func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
 			"Sign": func() error {
 				return selectError(c.Sign(ctx, vaultID, []byte("message"), spendingKey, client.SignOptions{}))
 			},
+			"GetExtendedKey": func() error { return selectError(c.GetExtendedKey(ctx, vaultID)) },
+			"SignDigest": func() error {
+				return selectError(c.SignDigest(ctx, vaultID, make([]byte, 32), spendingKey, client.SignOptions{}))
+			},
+			"OpenEthereumAccount": func() error { return selectError(c.OpenEthereumAccount(ctx, vaultID, "", spendingKey)) },
 			"GrantExport": func() error {
 				return selectError(c.GrantExport(ctx, vaultID, recoveryKey, client.GrantOptions{}))
 			},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -98,34 +99,57 @@ func (s *server) parseSpendingRequest(
 	return s.Backend.GetView().PlanSpendingRequest(tenant, parsed)
 }
 
+// selectSignedBytes returns the request's message, or its digest for ECDSA.
+func selectSignedBytes(request *keyforgev1.SignRequest, hiddenTweaks []frost.Tweak) (protocol.Purpose, []byte, error) {
+	message, digest, authorization := request.GetMessage(), request.GetDigest(), request.GetAuthorization()
+	switch hasTweaks := len(authorization.GetTweaks()) > 0; {
+	case hasTweaks && len(hiddenTweaks) > 0:
+		return 0, nil, errors.New("hidden_tweaks and authorization.tweaks are both set")
+	case len(digest) == 0:
+		return protocol.PurposeSign, message, protocol.ValidateMessage(message)
+	case len(message) > 0:
+		return 0, nil, errors.New("message and digest are both set, expected digest only for an ECDSA key")
+	case hasTweaks:
+		return 0, nil, errors.New("digest and authorization.tweaks are both set; an ECDSA key takes only hidden_tweaks")
+	}
+	err := protocol.ValidateECDSAInput(digest, hiddenTweaks)
+	if err == nil && len(hiddenTweaks) > 0 {
+		_, err = dkls.TweakPublicKey(authorization.GetPublicKey(), hiddenTweaks[0].Value)
+	}
+	return protocol.PurposeSignECDSA, digest, err
+}
+
 // Sign implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*keyforgev1.SignResponse, error) {
 	var salt protocol.Digest
 	if err := copyFixedField(salt[:], request.GetSalt(), "salt"); err != nil {
 		return nil, err
 	}
-	if err := protocol.ValidateMessage(request.GetMessage()); err != nil {
-		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
-	}
 	hiddenTweaks, err := parseTweaks(request.GetHiddenTweaks())
 	if err != nil {
 		return nil, err
-	} else if len(hiddenTweaks) > 0 && len(request.GetAuthorization().GetTweaks()) > 0 {
-		return nil, refusal.New(refusal.InvalidArgument, "hidden_tweaks and authorization.tweaks are both set")
+	}
+	purpose, message, err := selectSignedBytes(request, hiddenTweaks)
+	if err != nil {
+		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
 	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.SignResponse, error) {
-		body, err := s.parseSpendingRequest(ctx, request.GetAuthorization(), protocol.PurposeSign)
+		body, err := s.parseSpendingRequest(ctx, request.GetAuthorization(), purpose)
 		if err != nil {
 			return nil, err
 		}
-		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, request.GetMessage(), hiddenTweaks...)
+		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, message, hiddenTweaks...)
 		signed, err := s.Backend.SignMessage(ctx, &signingservice.SignRequest{TenantKey: getCaller(ctx).key, Record: body,
-			Message: request.GetMessage(), HiddenTweaks: hiddenTweaks, Salt: salt})
+			Message: message, HiddenTweaks: hiddenTweaks, Salt: salt})
 		if err != nil {
 			return nil, err
 		}
-		return &keyforgev1.SignResponse{Signature: signed.Value, PublicKey: signed.PublicKey,
-			LedgerIndex: signed.Record.Index, CertifiedRecord: wire.Encode(signed.Record)}, nil
+		response := &keyforgev1.SignResponse{Signature: signed.Value, PublicKey: signed.PublicKey,
+			LedgerIndex: signed.Record.Index, CertifiedRecord: wire.Encode(signed.Record)}
+		if purpose == protocol.PurposeSignECDSA {
+			response.RecoveryId, response.Der = uint32(signed.RecoveryID), dkls.EncodeDER([64]byte(signed.Value))
+		}
+		return response, nil
 	}, serviceClient.Sign)
 }
 

@@ -36,6 +36,9 @@ type Link struct {
 
 // Pool is a set of interchangeable workers for one kind of task. A worker is identified by its index.
 type Pool struct {
+	// MinTimeout is the least timeout of a task, for tasks that take much longer than a session.
+	MinTimeout time.Duration
+
 	loop    eventloop.Loop
 	load    Load
 	getLink func(worker int) Link
@@ -136,7 +139,7 @@ func (p *Pool) computeTimeout(worker, hedgeCount int) time.Duration {
 		timeout = minBusyTimeout
 	}
 	timeout += 2*delayPerTask*time.Duration(p.workers[worker].taskCount) + timeoutFactor*p.load.GetDistance()
-	timeout = max(timeout, timeoutFactor*p.answerDelays.FindLowerQuartile())
+	timeout = max(timeout, p.MinTimeout, timeoutFactor*p.answerDelays.FindLowerQuartile())
 	return min(timeout<<min(hedgeCount, 8), maxTimeout)
 }
 

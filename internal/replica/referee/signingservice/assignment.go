@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -20,51 +19,57 @@ var replacementsMetric = machine.NewMetric("referee_signing_reassignments_total"
 
 // run is one assignment of a job. A stalled run continues beside its replacement, and the first result wins.
 type run struct {
-	id      message.RunID
-	job     *job
-	session *protocol.SigningSession
-	task    *scheduler.Task
+	id  message.RunID
+	job *job
+	*runInput
+	task *scheduler.Task
 }
 
-// loadSigningSession returns the session and the members for the current generation of a request's key.
-func loadSigningSession(view Ledger, j *job) (*protocol.SigningSession, []record.EpochID, error) {
+// runInput describes a request under the current generation of its key.
+type runInput struct {
+	scheme       protocol.Scheme
+	context      protocol.SigningContext
+	members      []record.EpochID
+	verifyResult resultVerifier
+}
+
+func loadRunInput(view Ledger, j *job) (*runInput, error) {
 	var entry record.Record // A repeated request may have another expiry than its record.
 	if err := wire.Decode(j.certified.Entry, &entry); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	request := entry.Body.(*record.SpendingRequest)
 	authorization, clusterID := &request.Authorization, view.GetGenesis().ClusterID
 	vault, err := view.FindVaultByPublicKey(authorization.PublicKey)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	key, err := view.GetKey(vault.GetCurrentGeneration())
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	session, err := protocol.NewSigningSession(&protocol.SigningContext{
+	input := &runInput{scheme: key.Session.Scheme, members: key.Session.Members, context: protocol.SigningContext{
 		ClusterID: clusterID, SessionID: key.Session.ID, Curve: key.Session.Curve, Commitments: key.Record.Commitments,
 		AuthorizationDigest: authorization.ComputeDigest(clusterID), Message: j.Message,
 		Tweaks: slices.Concat(j.HiddenTweaks, authorization.Tweaks),
-	})
-	if err != nil {
-		return nil, nil, refusal.New(refusal.InvalidArgument, "%v", err)
+	}}
+	if input.verifyResult, err = newResultVerifier(input.scheme, key.Record.PublicKey, &input.context); err != nil {
+		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
-	return session, key.Session.Members, nil
+	return input, nil
 }
 
 // assignJob starts a run with the generation that is current now, so that a request survives a reshare.
 func (d *dispatcher) assignJob(j *job) {
 	view := d.GetView()
-	var session *protocol.SigningSession
-	var members []record.EpochID
+	var input *runInput
 	var err error
-	d.Offload(func() { session, members, err = loadSigningSession(view, j) }, func() {
+	d.Offload(func() { input, err = loadRunInput(view, j) }, func() {
 		if j.isFinished {
 			return
 		}
 		if err == nil {
-			err = d.startRun(j, session, members)
+			err = d.startRun(j, input)
 		}
 		if err != nil {
 			d.finishJob(j, Signature{}, err)
@@ -95,29 +100,35 @@ func (d *dispatcher) listHolders(members []record.EpochID) ([]signature.PublicKe
 
 // chooseCoordinator prefers one that j has not used.
 func (d *dispatcher) chooseCoordinator(j *job) (coordinator int, found bool) {
-	coordinator, found = d.coordinators.ChooseWorker(func(candidate int) bool {
+	coordinator, found = j.queue.coordinators.ChooseWorker(func(candidate int) bool {
 		return !slices.ContainsFunc(j.runs, func(r *run) bool { return r.task.Worker == candidate })
 	})
 	if !found {
-		return d.coordinators.ChooseWorker(func(int) bool { return true })
+		return j.queue.coordinators.ChooseWorker(func(int) bool { return true })
 	}
 	return coordinator, true
 }
 
-func (d *dispatcher) startRun(j *job, session *protocol.SigningSession, members []record.EpochID) error {
+func (d *dispatcher) startRun(j *job, input *runInput) error {
 	coordinator, found := d.chooseCoordinator(j)
 	if !found {
 		return refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
 			"no coordinator is connected, and a signature needs one; start the coordinators")
 	}
-	r := &run{job: j, session: session}
-	holders, err := d.listHolders(members)
+	r := &run{job: j, runInput: input}
+	holders, err := d.listHolders(input.members)
 	if err := cmp.Or(err, d.ReadRandom(r.id[:])); err != nil {
 		return err
 	}
-	d.Send(d.Genesis.Coordinators[coordinator].Key, &message.SigningAssignment{Holders: holders,
-		Request: message.NonceRequest{RunID: r.id, Request: *j.certified, Salt: j.Salt, Context: *session.SigningContext}})
-	r.task = d.coordinators.StartTask(coordinator, len(j.runs), func() {
+	assignment := &message.SigningAssignment{Holders: holders, Coordinator: d.Genesis.Coordinators[coordinator].Key,
+		Request: message.NonceRequest{RunID: r.id, Request: *j.certified, Salt: j.Salt, Context: input.context}}
+	if input.scheme == protocol.SchemeECDSA {
+		for _, member := range input.members {
+			assignment.Committee = append(assignment.Committee, d.GetView().GetRegistry().Operators[member.Operator].SigningKey)
+		}
+	}
+	d.Send(assignment.Coordinator, assignment)
+	r.task = j.queue.coordinators.StartTask(coordinator, len(j.runs), func() {
 		d.RecordMetric(replacementsMetric, 1)
 		d.assignJob(j)
 	})
@@ -131,13 +142,13 @@ func (d *dispatcher) handleResult(from machine.Peer, result *message.SigningResu
 		return
 	}
 	delete(d.runs, r.id)
-	signed, isValid := Signature{Value: result.Signature[:], PublicKey: r.session.Key.GetPublicKey()}, false
-	d.Offload(func() {
-		isValid = frost.VerifySignature(r.session.Group, signed.PublicKey, r.session.Message, signed.Value)
-	}, func() {
-		if !isValid {
-			d.Logger.Warn("a coordinator returned an invalid signature", "coordinator", d.Genesis.Coordinators[from.Index].Name)
-			d.coordinators.SuspectWorker(from.Index)
+	var signed Signature
+	var err error
+	d.Offload(func() { signed, err = r.verifyResult(result) }, func() {
+		if err != nil {
+			d.Logger.Warn("a coordinator returned an invalid signature", "coordinator", d.Genesis.Coordinators[from.Index].Name,
+				"error", err)
+			r.job.queue.coordinators.SuspectWorker(from.Index)
 			return
 		}
 		r.task.SampleAnswer()

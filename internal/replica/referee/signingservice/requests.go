@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -21,19 +20,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
-
-const (
-	// maxJobCount keeps concurrent signatures well below the runs that a coordinator holds. It does not apply to
-	// a tenant's first job, which only the limiter delays.
-	maxJobCount = 256
-	// maxJobsPerFreeJob limits a tenant's jobs by those that remain free: one tenant leaves 16 to the others.
-	maxJobsPerFreeJob = 15
-	// requestTimeout is the time from a request's admission to its refusal.
-	requestTimeout = 10 * time.Second
-)
-
-// jobCost covers the commit, its certification and two signing rounds.
-var jobCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
 
 var signaturesMetric = machine.NewMetric("referee_signatures_total", "Signatures that this replica obtained as leader.")
 
@@ -53,6 +39,8 @@ type SignRequest struct {
 // Signature is a signature with the tweaked public key that verifies it.
 type Signature struct {
 	Value, PublicKey []byte
+	// RecoveryID is that of an ECDSA signature.
+	RecoveryID uint8
 	// Record is the certified record that authorized the signature.
 	Record *record.CertifiedEntry
 }
@@ -67,20 +55,20 @@ type dispatcher struct {
 	*Context
 	reachability machine.Reachability
 	limiter      *scheduler.Limiter
-	coordinators *scheduler.Pool
+	queues       map[protocol.Scheme]*schemeQueue
 	jobs         map[*SignRequest]*job
 	runs         map[message.RunID]*run
 	// signingJobs and signatures hold the running and the recent signatures, by the ledger index of their record.
 	signingJobs map[uint64]*job
 	signatures  *simplelru.LRU[uint64, Signature]
-	// requestCount numbers the jobs, and admittedCount counts those that are neither queued nor finished.
-	requestCount, admittedCount int
-	admittedByTenant            map[string]int
+	// requestCount numbers the jobs.
+	requestCount int
 }
 
 // job is an accepted request.
 type job struct {
 	*SignRequest
+	queue     *schemeQueue
 	sequence  int
 	permit    *scheduler.Permit
 	certified *record.CertifiedEntry
@@ -95,9 +83,8 @@ type job struct {
 // StartDispatcher starts the leader's machine that serves SignRequested.
 func StartDispatcher(c *Context, limiter *scheduler.Limiter) {
 	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: limiter,
-		coordinators: scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
-		jobs:         make(map[*SignRequest]*job), runs: make(map[message.RunID]*run),
-		signingJobs: make(map[uint64]*job), admittedByTenant: make(map[string]int)}
+		queues: newSchemeQueues(c), jobs: make(map[*SignRequest]*job), runs: make(map[message.RunID]*run),
+		signingJobs: make(map[uint64]*job)}
 	d.signatures, _ = simplelru.NewLRU[uint64, Signature](maxCachedSignatureCount, nil) // Fails only for a size below 1.
 	machine.HandleEvent(c, d.handleRequest)
 	machine.HandleEvent(c, func(event SignCanceled) {
@@ -126,7 +113,8 @@ func (d *dispatcher) refuseRequest(request *SignRequest, err error) {
 
 func (d *dispatcher) handleRequest(event SignRequested) {
 	certificateErr := machine.CheckCertificate(d.GetView().GetRegistry(), event.TenantKey)
-	switch request, flow := event.SignRequest, "signatures/"+event.Record.Tenant; {
+	queue := d.queues[event.Record.Authorization.Purpose.GetScheme()]
+	switch request, flow := event.SignRequest, queue.flowPrefix+event.Record.Tenant; {
 	case certificateErr != nil:
 		d.refuseRequest(request, certificateErr)
 	case d.IsDiskLow():
@@ -139,28 +127,23 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 			"too many signature requests are queued"))
 	default:
 		d.requestCount++
-		j := &job{SignRequest: request, sequence: d.requestCount}
-		work := scheduler.Work{Flow: flow, Cost: jobCost, CanStart: func() bool { return d.canStartJob(j) }}
+		j := &job{SignRequest: request, queue: queue, sequence: d.requestCount}
+		work := scheduler.Work{Flow: flow, Cost: queue.cost,
+			CanStart: func() bool { return queue.canAdmitJob(request.Record.Tenant) }}
 		d.jobs[request], j.permit = j, d.limiter.EnqueueWork(work, scheduler.PriorityLive, func() { d.startJob(j) })
 	}
-}
-
-func (d *dispatcher) canStartJob(j *job) bool {
-	ownCount, freeCount := d.admittedByTenant[j.Record.Tenant], maxJobCount-d.admittedCount
-	return ownCount < maxJobsPerFreeJob*freeCount || ownCount == 0
 }
 
 func (d *dispatcher) startJob(j *job) {
 	if j.isFinished { // The limiter defers this call.
 		return
 	}
-	d.admittedCount++
-	d.admittedByTenant[j.Record.Tenant]++
-	j.deadlineTimer = d.Schedule(requestTimeout, func() {
+	j.queue.addJobs(j.Record.Tenant, 1)
+	j.deadlineTimer = d.Schedule(j.queue.requestTimeout, func() {
 		d.finishJob(j, Signature{}, refusal.New(refusal.InProgress,
 			"no coordinator obtained %d partial signatures within %v; see `keyforge key check` and `keyforge status`. "+
 				"A holder logs a refusal, such as for its clock, its enrollment_delay or the key's pin",
-			d.Genesis.Threshold, requestTimeout))
+			d.Genesis.Threshold, j.queue.requestTimeout))
 	})
 	d.commitRequest(j.SignRequest, func(index uint64, err error) {
 		if err != nil {
@@ -185,8 +168,7 @@ func (d *dispatcher) finishJob(j *job, result Signature, err error) {
 	j.isFinished = true
 	if j.deadlineTimer != nil {
 		j.deadlineTimer.Stop()
-		d.admittedCount--
-		d.admittedByTenant[j.Record.Tenant]--
+		j.queue.addJobs(j.Record.Tenant, -1)
 	}
 	for _, r := range j.runs {
 		r.task.Finish()
