@@ -16,23 +16,21 @@ A rotation requires the registered epoch plus one, whatever the age of that secr
 
 ## Fix
 
-The operator remembers a secret that an earlier process has created, or that is unregistered after a second. If a rotation requires that epoch, it creates another, and registers only that one. A secret that it has created because of a rotation is exempt. One from an earlier process waits 500 ms, so that the replicas' statuses arrive first: they now send an unmet requirement as soon as the operator connects. No clock is compared.
+The operator signs, with its registration, the digest of the rotation that it knew when it created the secret. From protocol version 6, the ledger rejects any other registration until the latest rotation is satisfied. A first epoch is admitted without that, and must be replaced.
 
-From protocol version 6, a rotation also requires epoch 2 of an active operator that has registered none.
-
-**Open:** replicas send no status while they require nothing, so the operator cannot wait for a definite response.
-
-- If it registers the secret before a majority's statuses arrive, it replaces it afterwards. Keys with three reshares that have moved to it meanwhile stay for `repair.min_generation_age`. If it restarts in between, it does not replace the secret.
-- Two rotations with no registration between them require the same epoch, so a secret that was created for the first satisfies the second.
-
-A wait of 3 s was tried, and missed the limit of `TestRestartRegistersSameUnregisteredEpoch`.
-
-A further `rotate-pool` repairs both cases. A ledger rule would close them: require one more than both the next epoch and the previous requirement, and let operators skip to that number. It was not built, because it changes every epoch number that users see.
+| option | result |
+|---|---|
+| The operator replaces a secret that is unregistered after a second, and waits 500 ms after a start for the replicas' statuses | Built first, and removed. Replicas send no status while they require nothing, so a late status still let the old secret in. Two rotations with no registration between them also required the same epoch. A wait of 3 s missed the limit of `TestRestartRegistersSameUnregisteredEpoch` |
+| Require one more than both the next epoch and the previous requirement | Needs no new record. But it skips a number at every rotation, and assumes that a key file is at most one epoch ahead of the ledger. After a last resort it can be any number ahead |
+| Name the rotation by its ledger index | A recovery can lose an uncertified rotation, and give that index to another one |
+| Admit every registration, and raise the requirement past one without the claim | Reshares for a rotation are exempt from the limit per key, so a faulty operator could repeat them |
+| Reject first epochs too | Built, and undone. Followers refuse draws that skip a first epoch which they have verified, so they had to track rotations. No erasure covered the skipped first secret |
+| **Name the rotation by its digest** | Chosen. The signature keeps a compromised leader from attaching the digest to an earlier registration |
 
 ## Test
 
-`TestPoolRotationReplacesAnUnregisteredSecret` and `TestPoolRotationReplacesAnUnregisteredFirstSecret` fail without the fix, and the four seeds pass at 624e7889 with it. `TestKnownIssueLateEpochStatusLeavesAKeyOnAnEarlierSecret` and `TestKnownIssueSecondRotationAcceptsTheUnregisteredSecretOfTheFirst` are expected failures for the open cases.
+`TestPendingRotationAcceptsOnlyAnEpochThatNamesIt`, `TestEarlierSecretIsNotRegisteredWhileTheEpochStatusIsLate`, `TestSecondRotationReplacesTheUnregisteredSecretOfTheFirst` and `TestPoolRotationReplacesAnUnregisteredFirstSecret`. The simulation now requires every key to leave the secrets that were in a key file before a rotation, registered or not.
 
 ## Cost
 
-A registration that a restart has interrupted is 500 ms late. If the secret was created for a rotation of the pool, the operator replaces it needlessly, and skips an epoch number. An operator that was admitted before a rotation, and first starts after it, rotates at once.
+The key file does not say for which rotation a secret was created, so a restart before its registration skips an epoch number. While a rotation is pending, an operator registers nothing until it reaches three replicas. One that was admitted before a rotation, and first starts after it, rotates at once.

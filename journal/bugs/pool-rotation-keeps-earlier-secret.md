@@ -16,7 +16,7 @@ Such an operator registered its earlier secret again, and [replaced it](recovery
 
 It replaces the secret first, and registers only the new one. The ledger accepts the gap, and its erasure covers the unregistered epoch. After a recovery, an operator waits 3 s for the replicas' requirement before it registers a secret that may precede a rotation.
 
-**Open:** one that learns of the rotation later has registered the earlier secret by then. It cannot wait for a definite answer, because replicas send no status while they require nothing. Exempting one more epoch from the limit was rejected on paper: with scheduled rotations, every holder would then reshare each key. A second `rotate-pool` moves the keys.
+**Left open, until [a ledger rule](pool-rotation-accepts-unregistered-secret.md) replaced the wait:** one that learns of the rotation later has registered the earlier secret by then. It cannot wait for a definite answer, because replicas send no status while they require nothing. Exempting one more epoch from the limit was rejected on paper: with scheduled rotations, every holder would then reshare each key. A second `rotate-pool` moves the keys.
 
 A model that tested the fix showed a second case. A paused or partitioned operator does not wait, because its secret follows every rotation that it has copied. Tried and undone: every repeated registration waits. The finder's script then passed, but that delays the whole pool after a recovery, and `TestBackupFromBeforeARotationStaysUsable` no longer found its key's shares at generation 1.
 

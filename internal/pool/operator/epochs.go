@@ -102,7 +102,7 @@ type epochManager struct {
 	timer            eventloop.Timer
 	// hasNewSecret is set if this process has created a secret since the registered epoch last changed.
 	hasNewSecret bool
-	guard        poolRotationGuard
+	rotated      rotatedSecret
 }
 
 func (m *epochManager) handleRegistration(registration message.Registration) {
@@ -148,7 +148,7 @@ func (m *epochManager) requestRotation() (uint32, error) {
 }
 
 func (m *epochManager) isRotationDue() bool {
-	if max(m.requestedEpoch, m.node.erasure.getRequiredEpoch()) > m.registration.Epoch {
+	if m.requestedEpoch > m.registration.Epoch {
 		return true
 	}
 	interval := m.node.options.RotationInterval
@@ -166,9 +166,6 @@ func (m *epochManager) reconcileEpochs() {
 	eventloop.StopTimer(m.timer)
 	isActive := m.registration.Membership == message.MembershipActive
 	unregistered := m.set.findUnregistered(m.registration.Epoch)
-	if unregistered != nil {
-		m.trackUnregistered(unregistered.getNumber())
-	}
 	isMissing := m.registration.Epoch == 0 || !m.hasRegisteredEpoch()
 	mayCreate := isActive && unregistered == nil
 	mustReplace := mayCreate && isMissing && m.node.loop.Now() >= m.nextReplacement
@@ -176,15 +173,13 @@ func (m *epochManager) reconcileEpochs() {
 	mustReload := (isMissing || unregistered != nil) && m.reloadedFor != m.registration
 	erasable := m.listErasableEpochs()
 	isStale := unregistered != nil && unregistered.getNumber() <= m.node.recoveries.staleEpoch
-	mustRotate := mayCreate && m.isRotationDue() || isActive && (isStale || m.mayPrecedePoolRotation())
+	mustRotate := mayCreate && m.isRotationDue() || isActive && (isStale || m.needsRotatedSecret())
 	switch {
 	case mustReplace || mustRotate || mustReload || len(erasable) > 0:
 		m.updateKeyFile(erasable, mustReplace, mustRotate)
 	case !isActive:
-	case unregistered != nil && m.getRegistrationDelay(unregistered.getNumber()) > 0:
-		m.timer = m.node.loop.Schedule(m.getRegistrationDelay(unregistered.getNumber()), m.reconcileEpochs)
 	case unregistered != nil:
-		m.sendRegistration(&message.EpochRegistration{Keys: unregistered.keyring.GetEpochKeys()})
+		m.sendRegistration(m.buildRegistration(unregistered))
 		m.timer = m.node.loop.Schedule(registrationRetryInterval, m.reconcileEpochs)
 	case isMissing:
 		m.timer = m.node.loop.Schedule(m.nextReplacement-m.node.loop.Now(), m.reconcileEpochs)
@@ -217,7 +212,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 	}
 	// No share may be encrypted under these secrets while they are being erased.
 	m.set = slices.DeleteFunc(slices.Clone(set), func(e *epoch) bool { return slices.Contains(erasable, e.getNumber()) })
-	followsPoolRotation := m.node.erasure.getRequiredEpoch() > registration.Epoch || m.mayPrecedePoolRotation()
+	rotationID, followsPoolRotation := m.findPendingRotation()
 	var isCreated, isReplacement bool
 	update := func(keys *identity.KeyFile) error {
 		if keys.SigningKey.GetPublicKey() != options.Keys.SigningKey.GetPublicKey() {
@@ -261,11 +256,8 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		}
 		m.set, m.reloadedFor, m.isUpdating, m.erasing = set, registration, false, nil
 		m.hasNewSecret = m.hasNewSecret || isCreated && registration.Epoch == m.registration.Epoch
-		if isCreated {
-			m.guard.creationTime = m.node.loop.Now()
-		}
 		if isCreated && followsPoolRotation {
-			m.guard.rotatedEpoch = next.Epoch
+			m.rotated = rotatedSecret{rotationID, next.Epoch}
 		}
 		if len(erasable) > 0 {
 			m.node.logger.Info("erased the secrets of retired epochs", "epochs", erasable)

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -43,16 +42,6 @@ func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {
 
 // isFinal reports whether a certified record allows the erasure of every epoch.
 func (e *erasureState) isFinal() bool { return e.erasableEpoch == record.FinalEpoch }
-
-// getRequiredEpoch returns the highest epoch that a majority of the replicas require.
-func (e *erasureState) getRequiredEpoch() uint32 {
-	var required [protocol.RefereeCount]uint32
-	for replica := range required {
-		required[replica] = e.statuses[replica].RequiredEpoch
-	}
-	slices.Sort(required[:])
-	return required[protocol.RefereeCount/2]
-}
 
 // listErasableEpochs returns the epochs that a certified record allows to erase, and for which the outcome stream has
 // also shown that no share remains. The latest secret stays while unrecorded shares need it.

@@ -1,47 +1,45 @@
 package operator
 
-import "time"
+import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
 
-// epochStatusDelay is how long a secret that precedes the process stays unregistered, so that the replicas' statuses
-// arrive first. Replicas send none while they require no epoch, so the operator cannot wait for a definite response.
-const epochStatusDelay = 500 * time.Millisecond
-
-// poolRotationGuard keeps an earlier secret from satisfying a rotation of the pool. A rotation requires only the epoch
-// after the registered one, and the key file may have held that since long before.
-type poolRotationGuard struct {
-	// creationTime is when this process last created a secret.
-	creationTime time.Duration
-	// rotatedEpoch is the latest secret that this process has created because of a rotation.
-	rotatedEpoch uint32
-	// delayedEpoch is the latest other secret that was not registered at once, or 0. baseEpoch was registered meanwhile.
-	delayedEpoch, baseEpoch uint32
-	// registrationTime is the earliest time at which delayedEpoch is registered.
-	registrationTime time.Duration
+// rotatedSecret identifies a secret that this process has created after it learned of a rotation of the pool. It is not
+// stored, so a restart before the registration costs one more secret.
+type rotatedSecret struct {
+	rotationID protocol.Digest
+	epoch      uint32
 }
 
-// trackUnregistered records the unregistered secret if an earlier process has created it, or its registration is late.
-func (m *epochManager) trackUnregistered(number uint32) {
-	guard, now := &m.guard, m.node.loop.Now()
-	isRecent := m.hasNewSecret && now-guard.creationTime < registrationRetryInterval
-	if isRecent || m.registration.Epoch == 0 || number == guard.rotatedEpoch || number == guard.delayedEpoch {
-		return
+// findPendingRotation returns the rotation that a majority of the replicas name, if the registered epoch precedes it.
+// A first epoch satisfies none, whenever its secret was created.
+func (m *epochManager) findPendingRotation() (rotationID protocol.Digest, isPending bool) {
+	counts := make(map[protocol.Digest]int)
+	for _, status := range m.node.erasure.statuses {
+		if m.registration.Epoch > 0 && status.RequiredEpoch > m.registration.Epoch {
+			if counts[status.RotationID]++; counts[status.RotationID] > protocol.RefereeCount/2 {
+				return status.RotationID, true
+			}
+		}
 	}
-	guard.delayedEpoch, guard.baseEpoch = number, m.registration.Epoch
-	if !m.hasNewSecret {
-		guard.registrationTime = now + epochStatusDelay
-	}
+	return protocol.Digest{}, false
 }
 
-// getRegistrationDelay returns how long the registration of the secret of that epoch must still wait.
-func (m *epochManager) getRegistrationDelay(number uint32) time.Duration {
-	if number != m.guard.delayedEpoch {
-		return 0
-	}
-	return max(m.guard.registrationTime-m.node.loop.Now(), 0)
+// needsRotatedSecret reports whether the ledger would reject every secret of the key file.
+func (m *epochManager) needsRotatedSecret() bool {
+	rotationID, isPending := m.findPendingRotation()
+	return isPending &&
+		(m.rotated.epoch <= m.registration.Epoch || m.rotated != rotatedSecret{rotationID, m.getLatestEpoch()})
 }
 
-// mayPrecedePoolRotation reports whether the ledger has recorded a rotation while the latest secret was unregistered.
-func (m *epochManager) mayPrecedePoolRotation() bool {
-	required := m.node.erasure.getRequiredEpoch()
-	return m.getLatestEpoch() == m.guard.delayedEpoch && m.guard.baseEpoch < required && required <= m.guard.delayedEpoch
+func (m *epochManager) buildRegistration(unregistered *epoch) *message.EpochRegistration {
+	options := &m.node.options
+	registration := &message.EpochRegistration{Keys: unregistered.keyring.GetEpochKeys()}
+	if m.rotated.epoch == unregistered.getNumber() {
+		registration.Rotation = record.SignRotationClaim(options.Genesis.ClusterID, options.Keys.SigningKey,
+			m.rotated.rotationID, &registration.Keys)
+	}
+	return registration
 }

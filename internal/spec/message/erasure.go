@@ -48,6 +48,8 @@ func (m *SignedConfirmation) Transcode(c *wire.Codec) {
 type EpochStatus struct {
 	// RequiredEpoch is the lowest epoch that satisfies the administrators' latest rotation of the pool.
 	RequiredEpoch uint32
+	// RotationID is what the record.RotationClaim of that epoch must name.
+	RotationID protocol.Digest
 	// NeedsBackup and UnconfirmedKeyCount say what the erasure of the next retired epoch waits for.
 	NeedsBackup         bool
 	UnconfirmedKeyCount uint64
@@ -58,6 +60,7 @@ type EpochStatus struct {
 // Transcode implements wire.Value.
 func (m *EpochStatus) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.RequiredEpoch)
+	c.Fixed(m.RotationID[:])
 	c.Bool(&m.NeedsBackup)
 	wire.Uint(c, &m.UnconfirmedKeyCount)
 	wire.Optional(c, &m.Erasure)

@@ -143,7 +143,12 @@ func (m *Registration) Transcode(c *wire.Codec) {
 // reshares keys off the earlier epochs and retires them.
 type EpochRegistration struct {
 	Keys protocol.EpochKeys
+	// Rotation is set for a secret that was created for a rotation of the pool.
+	Rotation *record.RotationClaim
 }
 
 // Transcode implements wire.Value.
-func (m *EpochRegistration) Transcode(c *wire.Codec) { m.Keys.Transcode(c) }
+func (m *EpochRegistration) Transcode(c *wire.Codec) {
+	m.Keys.Transcode(c)
+	wire.Optional(c, &m.Rotation)
+}

@@ -48,6 +48,8 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	60: (*AcceptLoss)(nil),
 	61: (*limitedBackup)(nil),
 	62: (*SignedResumption)(nil),
+
+	70: (*rotatedEpoch)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes. boundActionKinds adds 63.

@@ -59,9 +59,11 @@ func (r *CompleteRetirement) Transcode(c *wire.Codec) {
 type RegisterEpoch struct {
 	Operator protocol.OperatorID
 	Keys     protocol.EpochKeys
+	// Rotation is required from protocol version 6 while the operator has not satisfied the latest RotatePool.
+	Rotation *RotationClaim
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits Rotation.
 func (r *RegisterEpoch) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.Operator)
 	r.Keys.Transcode(c)

@@ -19,6 +19,8 @@ func selectVariant(body Body) Body {
 		return chooseBody(len(body.Verifications) > 0, (*verifiedIssue)(body), body)
 	case *Admit:
 		return chooseBody(body.TicketProof != nil, (*provedAdmit)(body), body)
+	case *RegisterEpoch:
+		return chooseBody(body.Rotation != nil, (*rotatedEpoch)(body), body)
 	case *Open:
 		if body.Scheme == protocol.SchemeECDSA {
 			return (*ecdsaOpen)(body)

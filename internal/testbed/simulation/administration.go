@@ -3,12 +3,15 @@ package simulation
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -110,13 +113,15 @@ func (s *simulation) retireCheater() {
 
 // rotatePool takes a backup afterwards, which allows the erasure of the retired epochs.
 func (s *simulation) rotatePool() {
-	operators := s.history.view.Registry.Operators
-	s.commitAction(new(record.RotatePool), func() {
-		for _, operator := range operators {
-			if operator.IsDrawable() {
-				s.rotatedEpochs[operator.SigningKey] = operator.GetCurrentEpoch().Keys.Epoch
-			}
+	latestEpochs := make(map[signature.PublicKey]uint32)
+	for _, n := range s.operators {
+		operator := s.history.view.Registry.FindOperatorByKey(n.key)
+		if epochs := n.readKeyFile().Epochs; operator != nil && operator.Status == state.StatusActive && len(epochs) > 0 {
+			latestEpochs[n.key] = epochs[len(epochs)-1].Epoch
 		}
+	}
+	s.commitAction(new(record.RotatePool), func() {
+		maps.Copy(s.rotatedEpochs, latestEpochs)
 		s.delayStep(4*time.Second, s.takeBackup)
 	})
 }

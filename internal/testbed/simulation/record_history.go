@@ -31,7 +31,7 @@ type recordHistory struct {
 	finallyErasedOperators map[signature.PublicKey]bool
 	// abandonedEpochs holds those that no restorable branch has registered, and that a recorded erasure covers.
 	abandonedEpochs map[operatorEpoch]bool
-	// rotatedEpochs holds each operator's current epoch at the latest rotation of the pool.
+	// rotatedEpochs holds each operator's latest secret, registered or not, before the latest rotation of the pool.
 	rotatedEpochs map[signature.PublicKey]uint32
 	sessions      map[string]*sessionHistory
 	vaultHashKey  protocol.Secret

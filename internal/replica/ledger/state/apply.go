@@ -85,7 +85,7 @@ func prepareAction(view *View, signed *record.SignedAction, command *Command) (m
 	case *record.RevokeTenantKey:
 		return prepareRevokeTenantKey(view, action)
 	case *record.RotatePool:
-		return prepareRotatePool(view, action)
+		return prepareRotatePool(view, signed)
 	case *record.ChooseBranch:
 		return prepareChooseBranch(view, action)
 	case *record.SetAddress:

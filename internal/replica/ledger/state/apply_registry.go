@@ -60,6 +60,10 @@ func prepareRegisterEpoch(view *View, r *record.RegisterEpoch) (mutation, error)
 		return nil, newRejection(ErrEpochInUse, "operator %s has %d epochs that are not retired, which is the limit",
 			operator.Name, len(operator.Epochs))
 	}
+	updateRotationProgress, err := prepareRotationProgress(view, r, operator)
+	if err != nil {
+		return nil, err
+	}
 	canonicalKeys, err := checkEpochKeys(r, view, operator)
 	if err != nil {
 		return nil, err
@@ -71,6 +75,7 @@ func prepareRegisterEpoch(view *View, r *record.RegisterEpoch) (mutation, error)
 			t.insertIndexRow(table.EpochKeys.NewKey(key), t.index)
 		}
 		t.writeRow(newEpochKey(record.EpochID{Operator: r.Operator, Epoch: r.Keys.Epoch}), &epochRow{RegisterEpoch: *r})
+		updateRotationProgress(t)
 		t.putOperator(&updated)
 	}, nil
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
@@ -45,6 +44,8 @@ func requireErasureRules(view *View, body any) error {
 type EpochState struct {
 	// RequiredEpoch is the lowest epoch that satisfies the latest RotatePool, or 0.
 	RequiredEpoch uint32
+	// RotationID is the result of View.GetRotationID, or zero if RequiredEpoch is.
+	RotationID protocol.Digest
 	// EraseIndex is the ledger index of the operator's latest EraseEpoch, or 0.
 	EraseIndex uint64
 	// NextErasedEpoch is the Epoch of the next EraseEpoch, or 0 if none is due. It can be record.FinalEpoch.
@@ -71,6 +72,10 @@ func (v *View) ListEpochStates(operators ...*Operator) ([]EpochState, error) {
 
 // ListEpochStatesAt is ListEpochStates for a backup of backupSize entries.
 func (v *View) ListEpochStatesAt(backupSize uint64, operators []*Operator) ([]EpochState, error) {
+	rotationID, err := v.GetRotationID()
+	if err != nil {
+		return nil, err
+	}
 	states, retired := make([]EpochState, len(operators)), make(map[record.EpochID]*EpochState)
 	for index, operator := range operators {
 		progress, err := v.readEpochProgress(operator.ID)
@@ -79,6 +84,9 @@ func (v *View) ListEpochStatesAt(backupSize uint64, operators []*Operator) ([]Ep
 		}
 		state, id := &states[index], record.EpochID{Operator: operator.ID}
 		state.RequiredEpoch, state.EraseIndex = progress.requiredEpoch, progress.eraseIndex
+		if state.RequiredEpoch > 0 {
+			state.RotationID = rotationID
+		}
 		if id.Epoch, state.NextErasedEpoch, err = v.findRetiredRange(operator, progress.erasedEpoch); err != nil {
 			return nil, err
 		} else if id.Epoch == 0 {
@@ -153,32 +161,6 @@ func prepareEraseEpoch(view *View, r *record.EraseEpoch) (mutation, error) {
 	return func(t *transaction) {
 		progress.erasedEpoch, progress.eraseIndex = r.Epoch, t.index
 		t.writeRow(table.EpochProgress.NewIndexKey(uint64(operator.ID)), &progress)
-	}, nil
-}
-
-func prepareRotatePool(view *View, r *record.RotatePool) (mutation, error) {
-	if err := requireErasureRules(view, r); err != nil {
-		return nil, err
-	}
-	operators := slices.DeleteFunc(slices.Clone(view.Registry.Operators), func(o *Operator) bool {
-		return o.Status != StatusActive || len(o.Epochs) == 0 && !view.Rules.RotatesFirstEpochs
-	})
-	rows := make([]epochProgress, len(operators))
-	for index, operator := range operators {
-		var err error
-		if rows[index], err = view.readEpochProgress(operator.ID); err != nil {
-			return nil, err
-		}
-		replacedEpoch := uint32(1) // The secret of a first epoch may exist long before its registration.
-		if current := operator.GetCurrentEpoch(); current != nil {
-			replacedEpoch = current.Keys.Epoch
-		}
-		rows[index].requiredEpoch = replacedEpoch + 1
-	}
-	return func(t *transaction) {
-		for index, operator := range operators {
-			t.writeRow(table.EpochProgress.NewIndexKey(uint64(operator.ID)), &rows[index])
-		}
 	}, nil
 }
 

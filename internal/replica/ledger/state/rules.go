@@ -105,8 +105,9 @@ type Rules struct {
 	SuspendsTenants bool
 	// MarksReturnedLinks accepts record.ExtendChain.IsReturned.
 	MarksReturnedLinks bool
-	// RotatesFirstEpochs extends a record.RotatePool to the active operators that have registered no epoch.
-	RotatesFirstEpochs bool
+	// BindsEpochsToRotation requires a record.RotationClaim with each active operator's next epoch after a
+	// record.RotatePool. An operator without an epoch must replace its first one.
+	BindsEpochsToRotation bool
 	// HasECDSAKeys accepts protocol.SchemeECDSA.
 	HasECDSAKeys bool
 }
@@ -164,11 +165,11 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			ReopeningWinsTie: since(protocol.Version6),
 			WitnessesEntries: since(protocol.Version6),
 
-			ReplacesFutureTimes: since(protocol.Version6),
-			SuspendsTenants:     since(protocol.Version6),
-			MarksReturnedLinks:  since(protocol.Version6),
-			RotatesFirstEpochs:  since(protocol.Version6),
-			HasECDSAKeys:        since(protocol.Version6),
+			ReplacesFutureTimes:   since(protocol.Version6),
+			SuspendsTenants:       since(protocol.Version6),
+			MarksReturnedLinks:    since(protocol.Version6),
+			BindsEpochsToRotation: since(protocol.Version6),
+			HasECDSAKeys:          since(protocol.Version6),
 		}
 	}
 	return rules

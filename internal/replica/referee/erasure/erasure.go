@@ -36,25 +36,11 @@ type notifier struct {
 // Start starts the machine of every replica.
 func Start(c *Context) {
 	n := &notifier{Context: c, sent: make(map[signature.PublicKey]state.EpochState)}
-	machine.HandleEvent(c, n.handleConnected)
+	machine.HandleEvent(c, func(peer machine.Connected) { delete(n.sent, peer.Key) })
 	machine.HandleEvent(c, func(machine.LeadershipChanged) { clear(n.sent) })
 	machine.HandleEvent(c, n.addProblems)
 	c.Schedule(refreshInterval, n.refreshStates)
 	startArchiveMonitor(c)
-}
-
-// handleConnected sends an unmet requirement at once, because the operator may be about to register an earlier secret.
-func (n *notifier) handleConnected(peer machine.Connected) {
-	delete(n.sent, peer.Key)
-	if _, hasLeader := n.GetLeader(); !hasLeader {
-		return
-	}
-	for id, operator := range n.operators {
-		if operator.SigningKey == peer.Key && operator.IsDrawable() &&
-			operator.GetCurrentEpoch().Keys.Epoch < n.states[id].RequiredEpoch {
-			n.sendStatus(peer.Key, n.states[id])
-		}
-	}
 }
 
 func (n *notifier) refreshStates() {
@@ -91,8 +77,8 @@ func (n *notifier) refreshStates() {
 
 func (n *notifier) sendStatus(operator signature.PublicKey, state state.EpochState) {
 	n.sent[operator] = state
-	status := &message.EpochStatus{RequiredEpoch: state.RequiredEpoch, NeedsBackup: state.NeedsBackup,
-		UnconfirmedKeyCount: state.UnconfirmedKeyCount}
+	status := &message.EpochStatus{RequiredEpoch: state.RequiredEpoch, RotationID: state.RotationID,
+		NeedsBackup: state.NeedsBackup, UnconfirmedKeyCount: state.UnconfirmedKeyCount}
 	if state.EraseIndex == 0 || !n.IsLeader(n.ReplicaIndex) {
 		n.Send(operator, status)
 		return

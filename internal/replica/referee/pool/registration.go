@@ -7,7 +7,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -30,19 +29,20 @@ func newRegistration(operator *state.Operator) message.Registration {
 }
 
 func (p *monitor) handleEpochRegistration(from machine.Peer, registration *message.EpochRegistration) {
-	p.registerEpoch(from.Operator, registration.Keys, &p.operators[from.Operator.ID].isRegistering)
+	body := &record.RegisterEpoch{Operator: from.Operator.ID, Keys: registration.Keys, Rotation: registration.Rotation}
+	p.registerEpoch(from.Operator, body, &p.operators[from.Operator.ID].isRegistering)
 }
 
 // registerEpoch verifies the keys outside the loop, so that invalid ones never reach the Raft log.
-func (p *monitor) registerEpoch(operator *state.Operator, keys protocol.EpochKeys, isInProgress *bool) {
+func (p *monitor) registerEpoch(operator *state.Operator, body *record.RegisterEpoch, isInProgress *bool) {
 	if *isInProgress {
 		return
 	}
 	*isInProgress = true
-	p.CheckAndPropose(p.NewCommand(&record.RegisterEpoch{Operator: operator.ID, Keys: keys}), func(_ uint64, err error) {
+	p.CheckAndPropose(p.NewCommand(body), func(_ uint64, err error) {
 		*isInProgress = false
 		if _, isRejection := errors.AsType[*state.Rejection](err); isRejection && !errors.Is(err, state.ErrAlreadyApplied) {
-			p.Logger.Warn("refused an epoch", "operator", operator.Name, "epoch", keys.Epoch, "error", err)
+			p.Logger.Warn("refused an epoch", "operator", operator.Name, "epoch", body.Keys.Epoch, "error", err)
 		}
 	})
 }

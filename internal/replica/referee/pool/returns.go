@@ -56,7 +56,7 @@ func (p *monitor) handleReturnReport(replica int, report *message.ReturnReport) 
 	p.returnReports[replica] = receivedReport{*report, p.Now() + reportValidity}
 	for _, forwarded := range report.Registrations {
 		if operator := p.registry.FindOperator(forwarded.Operator); needsFirstEpoch(operator) {
-			p.registerEpoch(operator, forwarded.Keys, &p.operators[operator.ID].isForwarding[replica])
+			p.registerEpoch(operator, &forwarded, &p.operators[operator.ID].isForwarding[replica])
 		}
 	}
 	for _, openIndex := range report.RefusedOpenIndices {

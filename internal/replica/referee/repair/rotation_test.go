@@ -77,7 +77,9 @@ func TestPoolRotationMovesKeysWhateverTheEpochNumbers(t *testing.T) {
 		operator := f.Operators[id]
 		operator.Keyring = protocol.NewKeyring(f.Genesis.ClusterID, operator.SigningKey, epoch, operator.Secret)
 		operator.Credential.EpochKeys = operator.Keyring.GetEpochKeys()
-		f.CommitBody(&record.RegisterEpoch{Operator: id, Keys: operator.Keyring.GetEpochKeys()})
+		keys := &operator.Credential.EpochKeys
+		f.CommitBody(&record.RegisterEpoch{Operator: id, Keys: *keys, Rotation: record.SignRotationClaim(f.Genesis.ClusterID,
+			operator.SigningKey, protocoltest.Require(f.GetView().GetRotationID()), keys)})
 	}
 	closed := &state.ClosedSession{Members: []record.EpochID{{Operator: 0, Epoch: 1}}}
 	for range unrestrictedGenerationCount + 1 {

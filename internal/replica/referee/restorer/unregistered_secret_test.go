@@ -2,6 +2,7 @@ package restorer_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // startWithUnregisteredSecret returns a cluster with one key, whose first operator holds an unregistered epoch 2 and
@@ -89,29 +89,23 @@ func TestRestartKeepsAnUnregisteredSecretWithoutAPoolRotation(t *testing.T) {
 	f.RequireEqual("the registered epoch", f.getFirstOperatorsEpoch(), 2)
 }
 
-// The operator registers epoch 2 before it learns of the rotation, and replaces it only then.
-func TestKnownIssueLateEpochStatusLeavesAKeyOnAnEarlierSecret(t *testing.T) {
+// The operator offers epoch 2 before it learns of the rotation.
+func TestEarlierSecretIsNotRegisteredWhileTheEpochStatusIsLate(t *testing.T) {
 	f, _ := startWithUnregisteredSecret(t)
 	f.commitAction(new(record.RotatePool))
 	f.Intercept = func(m *refereetest.Message) {
 		m.IsDropped = m.To == f.Genesis.Operators[0].SigningKey && refereetest.HasType[*message.EpochStatus](m)
 	}
 	f.Loop.Advance(2 * time.Minute)
-	f.RequireEqual("the epoch before the status", f.getFirstOperatorsEpoch(), 2)
-	epochs := f.completeRotation()
-	f.RequireEqual("the epoch after the status", f.getFirstOperatorsEpoch(), 3)
-	f.commitAction(new(record.RotatePool))
-	f.RequireEqual("the epoch count after a second rotation", len(f.completeRotation()), 1)
-	knownissue.Bug{Name: "pool-rotation-accepts-unregistered-secret"}.ExpectFailure(t, func() error {
-		if len(epochs) != 1 {
-			return fmt.Errorf("the key file holds the epochs %v after the first rotation, expected only 3", epochs)
-		}
-		return nil
-	})
+	f.RequireEqual("the epoch before the status", f.getFirstOperatorsEpoch(), 1)
+	f.RestartOperator(0)
+	if epochs := f.completeRotation(); !slices.Equal(epochs, []uint32{3}) {
+		t.Fatalf("the key file holds the epochs %v, expected only 3", epochs)
+	}
 }
 
 // Both rotations require epoch 2, whose secret the operator has created between them.
-func TestKnownIssueSecondRotationAcceptsTheUnregisteredSecretOfTheFirst(t *testing.T) {
+func TestSecondRotationReplacesTheUnregisteredSecretOfTheFirst(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	f.createKey("vault")
 	f.Intercept = func(m *refereetest.Message) {
@@ -122,13 +116,18 @@ func TestKnownIssueSecondRotationAcceptsTheUnregisteredSecretOfTheFirst(t *testi
 	f.RequireEqual("the registered epoch", f.getFirstOperatorsEpoch(), 1)
 	f.RequireEqual("the epoch count of the key file", len(f.KeyFiles[f.Genesis.Operators[0].Name].Epochs), 2)
 	f.commitAction(new(record.RotatePool))
-	epochs := f.completeRotation()
-	knownissue.Bug{Name: "pool-rotation-accepts-unregistered-secret"}.ExpectFailure(t, func() error {
-		if epochs[0] <= 2 {
-			return fmt.Errorf("the key file holds the epochs %v after the second rotation, expected none below 3", epochs)
-		}
-		return nil
-	})
+	if epochs := f.completeRotation(); !slices.Equal(epochs, []uint32{3}) {
+		t.Fatalf("the key file holds the epochs %v after the second rotation, expected only 3", epochs)
+	}
+}
+
+func TestPoolRotationsSkipNoEpochNumber(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	for expected := 2; expected <= 4; expected++ {
+		f.commitAction(new(record.RotatePool))
+		f.Loop.Advance(5 * time.Second)
+		f.RequireEqual("the registered epoch", f.getFirstOperatorsEpoch(), expected)
+	}
 }
 
 func TestRotationRequestIsNotSatisfiedByASecretOfAnEarlierProcess(t *testing.T) {

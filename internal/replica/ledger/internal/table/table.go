@@ -28,6 +28,7 @@ const (
 	MoveTimes         Table = 'M' // Node name: proposal time of its address. Absent before protocol version 3.
 	Retention         Table = 'N' // retentionState.
 	Operators         Table = 'O' // Operator ID: Operator. Absent for an unchanged genesis operator.
+	PoolRotation      Table = 'P' // Action digest of the latest RotatePool, from protocol version 6.
 	Tickets           Table = 'Q' // Operator ID: its ticket. Absent for an admission before protocol version 3.
 	Retirements       Table = 'R' // Operator ID, epoch: ledger index of the RetireEpoch.
 	Summary           Table = 'S' // summary.
