@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/load"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
@@ -83,7 +84,8 @@ func (r *loadRun) reportLoad(isCheater func(operator, sessionID string) bool, ou
 		len(r.result.ReadLatencies), r.result.FailedReadCount
 	r.report.HonestSeats = total.exclusions.DrawnCount
 	r.reportRates(issued, byPhase)
-	r.reportSignatures()
+	r.reportSignatures(client.Schnorr, &r.report.SignatureFigures)
+	r.reportSignatures(client.ECDSA, &r.report.ECDSA)
 }
 
 func (r *loadRun) reportError(err error) {
@@ -136,7 +138,8 @@ func reportResources(output *report.Report, c *localcluster.Cluster, first, last
 		megabytes := float64(last.UsageByNode[node.Name].PeakRSSBytes) / 1e6
 		combineByRole(&output.CPUPerKey, node.Role, getCPUPerKey(node.Name), add)
 		cpuTime := report.ToMilliseconds(last.UsageByNode[node.Name].CPUTime - first.UsageByNode[node.Name].CPUTime)
-		combineByRole(&output.CPUPerSignature, node.Role, report.ComputeRatio(cpuTime, output.SignatureCount), add)
+		combineByRole(&output.CPUPerSignature, node.Role,
+			report.ComputeRatio(cpuTime, output.SignatureCount+output.ECDSA.SignatureCount), add)
 		combineByRole(&output.PeakRSS, node.Role, megabytes, add)
 		combineByRole(&output.PeakNodeRSS, node.Role, megabytes, math.Max)
 		combineByRole(&output.PrivateNodeRSS, node.Role, float64(last.UsageByNode[node.Name].PrivateRSSBytes)/1e6, math.Max)

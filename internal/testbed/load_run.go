@@ -58,7 +58,7 @@ func newLoadRun(
 		return nil, err
 	}
 	for index := range clients.tenants {
-		if s.HasSignatures() {
+		if s.NeedsEnrollment() {
 			if err := enrollTenant(&clients.tenants[index], tenantProfiles[index]); err != nil {
 				clients.closeAll()
 				return nil, err

@@ -49,6 +49,14 @@ func enrollTenant(tenant *load.Tenant, profile string) error {
 		tenant.Service = enrolledClient{connection, credential}
 	}
 	tenant.SignMessage = func(ctx context.Context, key *client.Key, message []byte) error {
+		if key.Scheme == client.ECDSA {
+			var options client.SignOptions
+			if message[0]%2 == 1 { // The message is random.
+				options.Path = fmt.Sprint("m/0/", message[1])
+			}
+			_, err := connection.SignDigest(ctx, key.VaultID, message, credential, options)
+			return err
+		}
 		_, err := connection.Sign(ctx, key.VaultID, message, credential,
 			client.SignOptions{Taproot: key.Curve == client.Secp256k1})
 		return err
@@ -68,13 +76,14 @@ func (c enrolledClient) ReshareKey(ctx context.Context, vaultID string) (*client
 }
 
 // reportSignatures measures as reportRates does: a benchmark's window is that of its CPU measurement.
-func (r *loadRun) reportSignatures() {
+func (r *loadRun) reportSignatures(scheme string, figures *report.SignatureFigures) {
 	var latencies []time.Duration
 	end := r.scenario.GetDuration().ToDuration()
 	for _, signed := range r.result.Signatures {
 		switch {
+		case signed.Scheme != scheme:
 		case signed.Err != nil:
-			r.report.FailedSignatureCount++
+			figures.FailedSignatureCount++
 			r.reportError(signed.Err)
 			if errors.Is(signed.Err, client.ErrVerification) {
 				r.report.AddViolations(signed.Err.Error())
@@ -82,11 +91,11 @@ func (r *loadRun) reportSignatures() {
 		case signed.Completed >= r.options.Warmup:
 			latencies = append(latencies, signed.Completed-signed.Scheduled)
 			if signed.Completed < end || !r.options.isBenchmark() {
-				r.report.SignatureCount++
+				figures.SignatureCount++
 				end = max(end, signed.Completed)
 			}
 		}
 	}
-	r.report.SignatureLatency = report.ComputePercentiles(latencies)
-	r.report.SignaturesPerSecond = report.ComputeRatio(r.report.SignatureCount, (end - r.options.Warmup).Seconds())
+	figures.SignatureLatency = report.ComputePercentiles(latencies)
+	figures.SignaturesPerSecond = report.ComputeRatio(figures.SignatureCount, (end - r.options.Warmup).Seconds())
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
@@ -24,8 +25,9 @@ const (
 
 // The load of --sign.
 const (
-	signingKeyCount      = 100
-	signatureConcurrency = 128
+	signingKeyCount           = 100
+	signatureConcurrency      = 128
+	ecdsaSignatureConcurrency = 32
 )
 
 const curveFlagUsage = "ed25519, secp256k1, or mixed (70% secp256k1)"
@@ -33,7 +35,7 @@ const curveFlagUsage = "ed25519, secp256k1, or mixed (70% secp256k1)"
 type benchFlags struct {
 	localFlags
 	duration, warmup                             time.Duration
-	curve                                        string
+	curve, scheme                                string
 	faultModes                                   []string
 	operatorCount, coordinatorCount, concurrency int
 	faultyMemberCount, faultyOperatorCount       int
@@ -71,6 +73,7 @@ With --sign it is: signatures_per_s=N p99_ms=N cpu_ms_per_signature=N`,
 	set.DurationVar(&flags.duration, "duration", 30*time.Second, "length of the measurement")
 	set.DurationVar(&flags.warmup, "warmup", 5*time.Second, "length of the load before the measurement")
 	set.StringVar(&flags.curve, "curve", "ed25519", curveFlagUsage)
+	set.StringVar(&flags.scheme, "scheme", client.Schnorr, "schnorr, or ecdsa, which makes every key secp256k1")
 	set.IntVar(&flags.operatorCount, "operators", cluster.DefaultOperatorCount, "number of operators")
 	set.IntVar(&flags.coordinatorCount, "coordinators", 0, "number of coordinators (default: as in \"keyforge dev\")")
 	set.IntVar(&flags.concurrency, "concurrency", 0, "number of outstanding creates (default: scaled to the cores)")
@@ -116,6 +119,28 @@ func (f *benchFlags) buildAdversaries() (adversaries []scenario.Adversary, err e
 	return adversaries, nil
 }
 
+// addSignatures sets the signatures of the only phase of s, and the keys that they need.
+func (f *benchFlags) addSignatures(s *scenario.Scenario) {
+	phase := &s.Phases[0]
+	rate, concurrency := &phase.SignaturesPerSecond, &phase.SignatureConcurrency
+	defaultConcurrency, countField := signatureConcurrency, "signatures"
+	if f.scheme == client.ECDSA {
+		s.Curves = map[string]float64{scenario.ECDSAKeys: 1}
+		rate, concurrency = &phase.ECDSASignaturesPerSecond, &phase.ECDSASignatureConcurrency
+		defaultConcurrency, countField = ecdsaSignatureConcurrency, "ecdsa.signatures"
+	}
+	*rate = f.signaturesPerSecond
+	if !f.isSigning {
+		return
+	}
+	if f.signaturesPerSecond == 0 {
+		*concurrency = cmp.Or(f.concurrency, defaultConcurrency)
+	}
+	s.Name, phase.Concurrency, phase.Burst = report.SigningBenchmarkName, 0, signingKeyCount
+	s.Expect[countField] = s.Expect["keys_issued"]
+	delete(s.Expect, "keys_issued")
+}
+
 func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	adversaries, err := f.buildAdversaries()
 	switch {
@@ -125,6 +150,8 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 		return nil, command.NewUsageError("--creates-per-second excludes --concurrency and --reshare")
 	case f.isSigning && (f.isReshare || f.createsPerSecond != 0):
 		return nil, command.NewUsageError("--sign excludes --reshare and --creates-per-second")
+	case f.scheme != client.Schnorr && f.scheme != client.ECDSA:
+		return nil, command.NewUsageError("--scheme is %q, expected schnorr or ecdsa", f.scheme)
 	case f.duration <= 0 || f.warmup <= 0:
 		return nil, command.NewUsageError("--duration is %v and --warmup is %v, expected positive durations", f.duration,
 			f.warmup)
@@ -132,7 +159,7 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	s := scenario.NewBenchmark("bench", f.curve)
 	s.Cluster.Operators, s.Cluster.Coordinators = f.operatorCount, f.coordinatorCount
 	s.Expect = map[string]scenario.Range{"keys_issued": {Min: new(1.0)}, "keys_not_issued": {Max: new(0.0)},
-		"reads_failed": {Max: new(0.0)}, "signatures_failed": {Max: new(0.0)}}
+		"reads_failed": {Max: new(0.0)}, "signatures_failed": {Max: new(0.0)}, "ecdsa.signatures_failed": {Max: new(0.0)}}
 	concurrencyPerCore := honestConcurrencyPerCore
 	if len(adversaries) > 0 {
 		concurrencyPerCore, s.Adversaries = faultyConcurrencyPerCore, adversaries
@@ -143,16 +170,7 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	if f.createsPerSecond != 0 {
 		s.Phases[0].Concurrency, s.Phases[0].CreatesPerSecond = 0, f.createsPerSecond
 	}
-	s.Phases[0].SignaturesPerSecond = f.signaturesPerSecond
-	if f.isSigning {
-		phase := &s.Phases[0]
-		if f.signaturesPerSecond == 0 {
-			phase.SignatureConcurrency = cmp.Or(f.concurrency, signatureConcurrency)
-		}
-		s.Name, phase.Concurrency, phase.Burst = report.SigningBenchmarkName, 0, signingKeyCount
-		s.Expect["signatures"] = s.Expect["keys_issued"]
-		delete(s.Expect, "keys_issued")
-	}
+	f.addSignatures(s)
 	if f.isReshare {
 		creates, reshares := s.Phases[0], s.Phases[0]
 		creates.Duration = scenario.Seconds(f.warmup.Seconds() / 2)

@@ -62,7 +62,7 @@ type Operation struct {
 // SetKey records key as the result of the operation.
 func (o *Operation) SetKey(key *client.Key) {
 	encoded := make([]byte, 0, 2<<10)
-	for _, text := range append([]string{key.VaultID, key.Curve, key.SessionID, key.State,
+	for _, text := range append([]string{key.VaultID, key.Curve, key.Scheme, key.SessionID, key.State,
 		strconv.FormatBool(key.Disputed), strconv.FormatBool(key.Pinned)}, key.Committee...) {
 		encoded = appendField(encoded, text)
 	}

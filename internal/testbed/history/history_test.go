@@ -12,7 +12,7 @@ func TestFingerprintCoversEveryFieldOfAKey(t *testing.T) {
 	key := client.Key{VaultID: "v", Curve: "c", PublicKey: client.Hex{1}, Threshold: 1, Committee: []string{"o"},
 		Qualified:   []int{1},
 		Commitments: []client.Hex{{1}}, LedgerIndex: 1, Generation: 1, SessionID: "s", Disputed: true, State: "s",
-		Pinned: true}
+		Pinned: true, Scheme: "s"}
 	var original, changed Operation
 	original.SetKey(&key)
 	for _, field := range reflect.VisibleFields(reflect.TypeOf(key)) {

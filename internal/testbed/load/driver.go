@@ -40,6 +40,7 @@ type Tenant struct {
 // Request is the creation or a reshare of one vault's key. Times are those of the recorder.
 type Request struct {
 	Vault history.Vault
+	// Curve is a name in scenario.Scenario.Curves.
 	Curve string
 	// Phase is the index of the phase that scheduled the request.
 	Phase     int
@@ -78,7 +79,9 @@ type Driver struct {
 	// vaultCounts is per tenant, so that tenants use equal vault IDs.
 	vaultCounts []int
 	issued      []*Request
-	result      Result
+	// issuedByScheme divides issued.
+	issuedByScheme map[string][]*Request
+	result         Result
 	// resharedCount is the number of leading elements of issued whose reshare has been requested.
 	resharedCount int
 }
@@ -87,7 +90,8 @@ type Driver struct {
 // tenant is the busiest.
 func NewDriver(s *scenario.Scenario, tenants []Tenant, recorder *history.Recorder) *Driver {
 	return &Driver{scenario: s, tenants: tenants, recorder: recorder,
-		vaultPrefix: "vault-" + strings.ToLower(cryptorand.Text()[:8]) + "-", vaultCounts: make([]int, len(tenants))}
+		vaultPrefix: "vault-" + strings.ToLower(cryptorand.Text()[:8]) + "-", vaultCounts: make([]int, len(tenants)),
+		issuedByScheme: make(map[string][]*Request)}
 }
 
 // Run sends the load of every phase, calls onPhasesEnd, and waits for the outstanding requests
@@ -140,7 +144,9 @@ func (d *Driver) runPhase(ctx context.Context, index int, start, end time.Durati
 				return func() error { _, err := d.ReadVerdicts(ctx, service); return err }
 			})
 	})
-	generators.Go(func() { d.scheduleSignatures(ctx, newRandom, phase, start, end) })
+	for _, load := range listSignatureLoads(phase) {
+		generators.Go(func() { d.scheduleSignatures(ctx, newRandom, load, start, end) })
+	}
 	generators.Wait()
 	d.recorder.SleepUntil(ctx, end)
 	if phase.Concurrency > 0 {
@@ -235,11 +241,15 @@ func (d *Driver) scheduleReads(ctx context.Context, arrivals iter.Seq[time.Durat
 func (d *Driver) selectIssuedRequest(random *rand.Rand, exponent float64) *Request {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	return drawRequest(random, exponent, d.issued)
+}
+
+func drawRequest(random *rand.Rand, exponent float64, issued []*Request) *Request {
 	switch {
-	case len(d.issued) == 0:
+	case len(issued) == 0:
 		return nil
 	case random.Float64() < latestKeyReadFraction:
-		return d.issued[len(d.issued)-1]
+		return issued[len(issued)-1]
 	}
-	return d.issued[drawZipfRank(random, exponent, len(d.issued))]
+	return issued[drawZipfRank(random, exponent, len(issued))]
 }

@@ -60,7 +60,7 @@ func (r *fakeReferee) CreateKey(
 		r.verdicts = append(r.verdicts, client.Verdict{LedgerIndex: r.ledgerSize})
 		r.ledgerSize++
 	}
-	key := &client.Key{VaultID: vaultID, Curve: options.Curve, LedgerIndex: r.ledgerSize}
+	key := &client.Key{VaultID: vaultID, Curve: options.Curve, Scheme: options.Scheme, LedgerIndex: r.ledgerSize}
 	r.keys = append(r.keys, key)
 	switch {
 	case len(r.keys) != 3*keysPerVerdict:

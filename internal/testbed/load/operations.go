@@ -10,6 +10,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/history"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 )
 
 const (
@@ -31,14 +32,18 @@ func (d *Driver) recordCall(kind history.Kind, vault history.Vault, call func(*h
 
 func (d *Driver) createKey(ctx context.Context, request *Request) error {
 	var key *client.Key
+	options := client.CreateOptions{Curve: request.Curve, Scheme: client.Schnorr}
+	if request.Curve == scenario.ECDSAKeys {
+		options = client.CreateOptions{Curve: client.Secp256k1, Scheme: client.ECDSA}
+	}
 	err := d.recordCall(history.CreateKey, request.Vault, func(operation *history.Operation) (err error) {
-		key, err = request.service.CreateKey(ctx, request.Vault.VaultID, client.CreateOptions{Curve: request.Curve})
+		key, err = request.service.CreateKey(ctx, request.Vault.VaultID, options)
 		if err != nil {
 			return err
 		}
-		if key.VaultID != request.Vault.VaultID || key.Curve != request.Curve {
-			return fmt.Errorf("%w: received the %s key of vault %s, expected curve %s", client.ErrVerification, key.Curve,
-				key.VaultID, request.Curve)
+		if key.VaultID != request.Vault.VaultID || key.Curve != options.Curve || key.Scheme != options.Scheme {
+			return fmt.Errorf("%w: received the %s %s key of vault %s, expected %s %s", client.ErrVerification, key.Curve,
+				key.Scheme, key.VaultID, options.Curve, options.Scheme)
 		}
 		operation.SetKey(key)
 		return nil
@@ -55,6 +60,7 @@ func (d *Driver) completeRequest(request *Request, key *client.Key, err error) e
 	} else if request.Key == nil {
 		request.Key, request.Completed = key, d.recorder.GetElapsed()
 		d.issued = append(d.issued, request)
+		d.issuedByScheme[key.Scheme] = append(d.issuedByScheme[key.Scheme], request)
 	}
 	return err
 }

@@ -18,6 +18,14 @@ import (
 // maxViolationCount limits Report.Violations, because one bug can break a promise for every key.
 const maxViolationCount = 200
 
+// SignatureFigures describes the signatures of one scheme.
+type SignatureFigures struct {
+	SignatureCount       int         `json:"signatures"`
+	FailedSignatureCount int         `json:"signatures_failed"`
+	SignaturesPerSecond  float64     `json:"signatures_per_s"`
+	SignatureLatency     Percentiles `json:"signature_latency_ms"`
+}
+
 // SigningBenchmarkName is the name of a run whose summary describes signatures instead of keys.
 const SigningBenchmarkName = "bench-sign"
 
@@ -40,10 +48,9 @@ type Report struct {
 	FailedReadCount int                    `json:"reads_failed"`
 	Phases          []Phase                `json:"phases"`
 
-	SignatureCount       int         `json:"signatures"`
-	FailedSignatureCount int         `json:"signatures_failed"`
-	SignaturesPerSecond  float64     `json:"signatures_per_s"`
-	SignatureLatency     Percentiles `json:"signature_latency_ms"`
+	// SignatureFigures describes the Schnorr signatures.
+	SignatureFigures
+	ECDSA SignatureFigures `json:"ecdsa"`
 	// CPUPerSignature, like CPUPerKey, divides all CPU time of the measurement.
 	CPUPerSignature ByRole `json:"cpu_ms_per_signature"`
 
@@ -215,8 +222,12 @@ func findField(node any, path string) any {
 // FormatSummary returns the last line of the testbed's output.
 func (r *Report) FormatSummary() string {
 	if r.Name == SigningBenchmarkName {
-		return fmt.Sprintf("signatures_per_s=%.1f p99_ms=%.0f cpu_ms_per_signature=%.2f", r.SignaturesPerSecond,
-			math.Ceil(r.SignatureLatency.P99), r.CPUPerSignature.Total)
+		figures := r.SignatureFigures
+		if r.ECDSA.SignatureCount > 0 {
+			figures = r.ECDSA
+		}
+		return fmt.Sprintf("signatures_per_s=%.1f p99_ms=%.0f cpu_ms_per_signature=%.2f", figures.SignaturesPerSecond,
+			math.Ceil(figures.SignatureLatency.P99), r.CPUPerSignature.Total)
 	}
 	return fmt.Sprintf("keys_per_hour=%.0f p99_ms=%.0f cpu_ms_per_key=%.2f", r.KeysPerHour, math.Ceil(r.Latency.P99),
 		r.CPUPerKey.Total)

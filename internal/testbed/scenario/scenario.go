@@ -34,7 +34,7 @@ type Scenario struct {
 	// Seed fixes arrivals, fault targets and the cheaters' choices.
 	Seed    uint64  `json:"seed"`
 	Cluster Cluster `json:"cluster"`
-	// Curves maps a curve name to its share of the creates.
+	// Curves maps a curve name, or ECDSAKeys, to its share of the creates.
 	Curves       map[string]float64 `json:"curves"`
 	Tenants      Tenants            `json:"tenants"`
 	Phases       []Phase            `json:"phases"`
@@ -95,9 +95,12 @@ type Phase struct {
 	ReadsPerSecond        float64 `json:"reads_per_s"`
 	ReadZipf              float64 `json:"read_zipf"`
 	VerdictReadsPerSecond float64 `json:"verdict_reads_per_s"`
-	// SignaturesPerSecond and SignatureConcurrency sign with the issued keys, in an open and a closed loop.
+	// SignaturesPerSecond and SignatureConcurrency sign with the issued Schnorr keys, in an open and a closed loop.
 	SignaturesPerSecond  float64 `json:"signatures_per_s,omitempty"`
 	SignatureConcurrency int     `json:"signature_concurrency,omitempty"`
+	// ECDSASignaturesPerSecond and ECDSASignatureConcurrency do so with the ECDSA keys.
+	ECDSASignaturesPerSecond  float64 `json:"ecdsa_signatures_per_s,omitempty"`
+	ECDSASignatureConcurrency int     `json:"ecdsa_signature_concurrency,omitempty"`
 }
 
 // Adversary is a group of cheaters. It sets exactly one of Operators, PerCommittee, Coordinators and Referees.
@@ -138,6 +141,9 @@ func NewDefault() *Scenario {
 		DrainTimeout: 60,
 	}
 }
+
+// ECDSAKeys stands in Scenario.Curves for secp256k1 keys with that scheme.
+const ECDSAKeys = "ecdsa"
 
 // NewBenchmark returns a scenario without phases for four unevenly busy tenants. The curve "mixed" is 70% secp256k1.
 func NewBenchmark(name, curve string) *Scenario {
@@ -214,9 +220,9 @@ func (s *Scenario) GetDuration() Seconds {
 	return total
 }
 
-// HasSignatures reports whether any phase signs.
-func (s *Scenario) HasSignatures() bool {
-	return slices.ContainsFunc(s.Phases, func(p Phase) bool {
+// NeedsEnrollment reports whether any phase signs, or any key must be pinned.
+func (s *Scenario) NeedsEnrollment() bool {
+	return s.Curves[ECDSAKeys] > 0 || slices.ContainsFunc(s.Phases, func(p Phase) bool {
 		return p.SignaturesPerSecond > 0 || p.SignatureConcurrency > 0
 	})
 }
