@@ -35,8 +35,8 @@ func (k *Key) DeriveAddress(chain string) (string, error) {
 
 // DeriveNetworkAddress is DeriveAddress for any network.
 func (k *Key) DeriveNetworkAddress(chain, network string) (string, error) {
-	if k.State == StateClosing || k.State == StateClosed {
-		return "", newConflictError("vault %q is %s: %v", k.VaultID, k.State, address.ErrVaultNotOpen)
+	if err := k.checkOpen(); err != nil {
+		return "", err
 	}
 	keyType, typeErr := protocol.ParseKeyType(k.Curve, k.Scheme)
 	derived, err := address.DeriveAddress(address.Chain(chain), address.Network(network), keyType, k.PublicKey)
@@ -85,4 +85,11 @@ func (c *Client) FindKeyByAddress(ctx context.Context, depositAddress string) (*
 			"no vault has address %q; it encodes the key of vault %q in another way", depositAddress, key.VaultID)}
 	}
 	return key, nil
+}
+
+func (k *Key) checkOpen() error {
+	if k.State == StateClosing || k.State == StateClosed {
+		return newConflictError("vault %q is %s: %v", k.VaultID, k.State, address.ErrVaultNotOpen)
+	}
+	return nil
 }

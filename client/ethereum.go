@@ -38,7 +38,7 @@ func (c *Client) OpenEthereumAccount(
 		return nil, newArgumentError(fmt.Errorf("vault %q has a key with scheme %s, and an Ethereum account needs %s",
 			vaultID, key.Scheme, ECDSA))
 	}
-	parent, err := c.extendKey(ctx, key)
+	parent, err := c.ExtendKey(ctx, key)
 	if err != nil {
 		return nil, err
 	}

@@ -23,10 +23,11 @@ func (c *Client) GetExtendedKey(ctx context.Context, vaultID string) (*ExtendedK
 	if err != nil {
 		return nil, err
 	}
-	return c.extendKey(ctx, key)
+	return c.ExtendKey(ctx, key)
 }
 
-func (c *Client) extendKey(ctx context.Context, key *Key) (*ExtendedKey, error) {
+// ExtendKey is GetExtendedKey for a key that the caller has. With a TrustedChain, it needs no referee.
+func (c *Client) ExtendKey(ctx context.Context, key *Key) (*ExtendedKey, error) {
 	if key.Curve != Secp256k1 {
 		return nil, newArgumentError(fmt.Errorf("vault %q has a key on %s, and only one on %s has BIP 32 children; "+
 			"create a vault for each address", key.VaultID, key.Curve, Secp256k1))

@@ -73,8 +73,9 @@ func (c *Client) Sign(
 func (c *Client) signInput(
 	ctx context.Context, vaultID string, input signingInput, credential crypto.Signer, options SignOptions,
 ) (*Signature, error) {
-	if size := len(options.RequestID); size != 0 && size != RequestIDSize {
-		return nil, newArgumentError(fmt.Errorf("the request ID has %d bytes, expected %d", size, RequestIDSize))
+	requestID, err := selectRequestID(options.RequestID)
+	if err != nil {
+		return nil, err
 	}
 	path, err := bip32.ParsePath(options.Path)
 	if err != nil {
@@ -97,14 +98,14 @@ func (c *Client) signInput(
 	if err != nil {
 		return nil, newArgumentError(fmt.Errorf("vault %q: %w", vaultID, err))
 	}
-	rand.Read(job.authorization.RequestID[:])
-	copy(job.authorization.RequestID[:], options.RequestID)
-	salt, err := c.deriveMessageSalt(ctx, job.authorization.RequestID)
+	job.authorization.RequestID = requestID
+	salt, err := c.deriveMessageSalt(ctx, requestID)
 	if err != nil {
 		return nil, err
 	}
 	job.setSalt(salt)
-	return c.runSigningJob(ctx, job, credential)
+	signed, err := c.runSigningJob(ctx, job, credential)
+	return signed, addRetryAdvice(ctx, err, requestID)
 }
 
 // getSigningKey is getAnyGeneration. The chain code is zero unless needsChainCode is set.
@@ -113,7 +114,7 @@ func (c *Client) getSigningKey(ctx context.Context, vaultID string, needsChainCo
 	if err != nil || !needsChainCode {
 		return &ExtendedKey{Key: key}, err
 	}
-	return c.extendKey(ctx, key)
+	return c.ExtendKey(ctx, key)
 }
 
 // deriveMessageSalt returns the same salt on all of the tenant's hosts.

@@ -114,7 +114,7 @@ func (j *signingJob) verifyResponse(response *keyforgev1.SignResponse) (*ECDSAVa
 // runSigningJob returns the verified signature of job.
 func (c *Client) runSigningJob(ctx context.Context, job *signingJob, credential crypto.Signer) (*Signature, error) {
 	authorization, auditSalt := job.authorization, protocol.DeriveAuditSalt(job.salt, job.hiddenTweaks)
-	result, err := invokeAuthorized(ctx, c, credential, &authorization,
+	return invokeAuthorized(ctx, c, credential, &authorization,
 		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
 			response, err := service.Sign(ctx, job.newRequest(encoded))
 			if err != nil {
@@ -130,11 +130,14 @@ func (c *Client) runSigningJob(ctx context.Context, job *signingJob, credential 
 			}
 			return signed, nil
 		})
+}
+
+func addRetryAdvice(ctx context.Context, err error, requestID protocol.RequestID) error {
 	if errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) ||
 		err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("%w; a retry with request ID %x adds no second record", err, authorization.RequestID)
+		return fmt.Errorf("%w; a retry with request ID %x adds no second record", err, requestID)
 	}
-	return result, err
+	return err
 }
 
 func convertTweaks(tweaks []frost.Tweak) (converted []*keyforgev1.Tweak) {

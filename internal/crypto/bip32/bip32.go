@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/btcsuite/btcd/address/v2"
@@ -50,6 +51,20 @@ func NewExtendedKey(publicKey []byte, chainCode [ChainCodeSize]byte) (*ExtendedK
 		return nil, fmt.Errorf("BIP 32 derivation needs a secp256k1 key: %w", err)
 	}
 	return &ExtendedKey{point: point, publicKey: point.AppendPublic(nil), chainCode: chainCode}, nil
+}
+
+// ParseExtendedKey is the inverse of EncodePublic.
+func ParseExtendedKey(text string) (*ExtendedKey, error) {
+	const textLength, size, chainCodeOffset, keyOffset, keyEnd = 111, 82, 13, 45, 78
+	if len(text) == textLength {
+		if decoded := base58.Decode(text); len(decoded) == size {
+			key, err := NewExtendedKey(decoded[keyOffset:keyEnd], [ChainCodeSize]byte(decoded[chainCodeOffset:]))
+			if err == nil && key.EncodePublic(text[0] == 'x') == text {
+				return key, nil
+			}
+		}
+	}
+	return nil, errors.New("expected an xpub or a tpub of depth 0, with a valid checksum")
 }
 
 // DeriveChild returns the key at path.

@@ -28,7 +28,12 @@ func decodeExtendedKey(text string) (key []byte, chainCode [ChainCodeSize]byte) 
 
 func TestDerivationMatchesThePublishedVector(t *testing.T) {
 	g := group.Secp256k1Group
-	master, err := NewExtendedKey(decodeExtendedKey(masterPublic))
+	for _, invalid := range []string{"", childPublic, masterPrivate, strings.Replace(masterPublic, "uduB", "uduC", 1)} {
+		if _, err := ParseExtendedKey(invalid); err == nil {
+			t.Errorf("%q was parsed", invalid)
+		}
+	}
+	master, err := ParseExtendedKey(masterPublic)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +64,9 @@ func TestDerivationMatchesThePublishedVector(t *testing.T) {
 }
 
 func TestParsePath(t *testing.T) {
-	for text, expected := range map[string]string{"": "m", "m": "m", "0/5": "m/0/5", " M/1/2147483647\r\n": "m/1/2147483647"} {
+	for text, expected := range map[string]string{
+		"": "m", "m": "m", "0/5": "m/0/5", " M/1/2147483647\r\n": "m/1/2147483647",
+	} {
 		if path, err := ParsePath(text); err != nil || path.String() != expected {
 			t.Errorf("ParsePath(%q) = %s, %v, expected %s", text, path, err, expected)
 		}

@@ -8,7 +8,7 @@ import (
 
 const (
 	// MaxDepth limits the number of indices in a Path.
-	MaxDepth = 32
+	MaxDepth = 10
 	// MaxIndex is the highest non-hardened child index.
 	MaxIndex = 1<<31 - 1
 

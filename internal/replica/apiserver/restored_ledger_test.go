@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,11 +29,14 @@ func findFirstError[T any](sequence iter.Seq2[T, error]) error {
 	return nil
 }
 
+// minimalPSBT has one input and one output, without any field.
+var minimalPSBT = "70736274ff01003c0200000001" + strings.Repeat("11", 36) + "00ffffffff01" + strings.Repeat("00", 16)
+
 // methodsWithoutCheckpoint names each method of client.Client that must not refuse a restored ledger, with the reason.
 var methodsWithoutCheckpoint = map[string]string{
 	"Close": "local", "GetEndpointCount": "local", "GetLinkCount": "local", "GetPinnedSize": "local",
 	"GetTrustedChain": "local", "ListAuthorityChanges": "local", "Format": "local", "LogValue": "local",
-	"CheckAuthorityConflict": "local", "GetPinnedCheckpoint": "local",
+	"CheckAuthorityConflict": "local", "GetPinnedCheckpoint": "local", "ExtendKey": "local with a trusted chain",
 
 	"ResetCheckpoint": "recovery", "RecoverReplica": "recovery",
 	"ValidateRecovery":            "recovery",
@@ -113,6 +117,9 @@ func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
 				return selectError(c.SignDigest(ctx, vaultID, make([]byte, 32), spendingKey, client.SignOptions{}))
 			},
 			"OpenEthereumAccount": func() error { return selectError(c.OpenEthereumAccount(ctx, vaultID, "", spendingKey)) },
+			"SignPSBT": func() error {
+				return selectError(c.SignPSBT(ctx, vaultID, []byte(minimalPSBT), spendingKey, client.PSBTOptions{}))
+			},
 			"GrantExport": func() error {
 				return selectError(c.GrantExport(ctx, vaultID, recoveryKey, client.GrantOptions{}))
 			},

@@ -23,7 +23,7 @@ func newKeyCommand() *cobra.Command {
 	return newCommandGroup("key", "Create, read, check, reshare and close vault keys",
 		newKeyCreateCommand(), newKeyGetCommand(), newKeyListCommand(), newKeyCheckCommand(), newKeyReshareCommand(),
 		newKeyExportCommand(), newKeyAddressCommand(), newKeyCloseCommand(), newKeyReopenCommand(),
-		newKeyReconcileCommand())
+		newKeyReconcileCommand(), newKeyDescriptorCommand())
 }
 
 func newKeyCreateCommand() *cobra.Command {

@@ -11,13 +11,12 @@ import (
 	"os"
 	"slices"
 
-	"github.com/btcsuite/btcd/address/v2/base58"
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -32,12 +31,16 @@ func newShareCombineCommand() *cobra.Command {
 Whoever reads the new file can spend, so run this on a machine without a network.
 
 The result is always checked against the public key. With --key, or a tenant's profile, each share is also checked
-against the key's commitments, and invalid ones are named and left out.`,
+against the key's commitments, and invalid ones are named and left out.
+
+The addresses of a secp256k1 key's children need the extended private key. The file has that with --descriptor, or
+with the tenant's profile.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(cmd, readTimeout)
 	keyPath := cmd.Flags().String("key", "", "`FILE` with the output of \"keyforge key get --json\"")
 	publicKeyText := cmd.Flags().String("public-key", "", "the key's `HEX`, if the files have shares of several keys")
+	descriptorPath := cmd.Flags().String("descriptor", "", "`FILE` with the output of \"keyforge key descriptor\"")
 	outputPath := cmd.Flags().String("output", "", "the new `FILE` (default: private-key-PUBLIC_KEY.json)")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		publicKey, err := parseHexFlag("public-key", *publicKeyText)
@@ -53,6 +56,12 @@ against the key's commitments, and invalid ones are named and left out.`,
 				publicKey = key.PublicKey
 			}
 		}
+		var extended *bip32.ExtendedKey
+		if *descriptorPath != "" {
+			if extended, err = readDescriptorFile(*descriptorPath); err != nil {
+				return err
+			}
+		}
 		shares, err := readShares(paths, publicKey, cmd.ErrOrStderr())
 		if err != nil {
 			return err
@@ -60,7 +69,8 @@ against the key's commitments, and invalid ones are named and left out.`,
 		if len(publicKey) == 0 {
 			publicKey = shares[0].PublicKey // All files name this key.
 		}
-		if profilePath := cmp.Or(flags.profile, os.Getenv(profileVariable)); key == nil && profilePath != "" {
+		profilePath := cmp.Or(flags.profile, os.Getenv(profileVariable))
+		if key == nil && profilePath != "" {
 			// The referee may be lost, or lack the key after a restore.
 			if key, err = fetchKey(cmd.Context(), profilePath, flags, publicKey); err != nil {
 				cmd.PrintErrln("warning: cannot read the key's commitments:", err)
@@ -83,8 +93,17 @@ against the key's commitments, and invalid ones are named and left out.`,
 			return err
 		}
 		path := cmp.Or(*outputPath, fmt.Sprintf("private-key-%x.json", publicKey))
-		if err := writePrivateKey(path, publicKey, result); err != nil {
+		isExtensible := result.Curve.String() == client.Secp256k1
+		if isExtensible && extended == nil && key != nil && profilePath != "" {
+			if extended, err = fetchExtendedKey(cmd.Context(), profilePath, flags, key); err != nil {
+				cmd.PrintErrln("warning: cannot read the key's chain code:", err)
+			}
+		}
+		if err := writePrivateKey(path, publicKey, result, extended); err != nil {
 			return err
+		}
+		if isExtensible && extended == nil {
+			cmd.PrintErrln("note: if the vault has derived addresses, pass --descriptor to obtain their extended private key")
 		}
 		if flags.json {
 			return printJSONLine(cmd.OutOrStdout(), map[string]any{"file": path, "public_key": client.Hex(publicKey),
@@ -176,17 +195,4 @@ func fetchKey(ctx context.Context, profilePath string, flags *clientFlags, publi
 	ctx, cancel := context.WithTimeout(ctx, flags.timeout)
 	defer cancel()
 	return connection.FindKey(ctx, publicKey)
-}
-
-func writePrivateKey(path string, publicKey client.Hex, result *rescue.Result) error {
-	const mainnetWIFVersion, compressedKeyMarker = 0x80, 1
-	fields := map[string]any{"curve": result.Curve, "public_key": publicKey, "private_key": client.Hex(result.PrivateKey)}
-	if result.Curve == group.Secp256k1 {
-		fields["wif"] = base58.CheckEncode(append(result.PrivateKey, compressedKeyMarker), mainnetWIFVersion)
-	}
-	content, err := json.MarshalIndent(fields, "", "  ")
-	if err != nil {
-		return err
-	}
-	return fileio.CreateFile(path, append(content, '\n'), 0o600)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/chain/bitcoin"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -56,60 +57,122 @@ func parseHexFlag(name, text string) ([]byte, error) {
 	return decoded, nil
 }
 
+// signFlags holds the flags of `sign`.
+type signFlags struct {
+	cmd                                                           *cobra.Command
+	message, digest, merkleRoot, requestID, psbt, network, maxFee string
+	isExtracted                                                   bool
+	options                                                       client.SignOptions
+}
+
 func newSignCommand() *cobra.Command {
-	var messageText, digestText, merkleRootText, requestIDText string
-	var options client.SignOptions
-	cmd := &cobra.Command{
-		Use:   "sign VAULT_ID {--message HEX | --digest HEX} --spending-key FILE",
-		Short: "Have a key's holders sign a message, and verify the signature",
+	f := &signFlags{cmd: &cobra.Command{
+		Use:   "sign VAULT_ID {--message HEX | --digest HEX | --psbt FILE} --spending-key FILE",
+		Short: "Have a key's holders sign a message or a Bitcoin transaction, and verify the signatures",
 		Long: `Have a key's holders sign a message, and verify the signature. No share leaves its operator.
 
 A Schnorr key signs --message, by RFC 8032 on ed25519 and by BIP 340 on secp256k1. An ECDSA key signs --digest,
 and the output adds the recovery ID and the DER encoding. One request can yield several valid ECDSA
 signatures, so track a payment by its nonce or outpoints, never by its transaction ID.
 
-The spending key signs once, and the ledger gains one record, which "keyforge signature list" shows. To retry
-after a failure without a second record, pass the same --request-id and message within five minutes.`,
+With --psbt, the command shows the transaction's payments, change and fee on standard error, signs each of the vault's
+inputs, and prints the PSBT in base64.
+
+For each signature, the spending key signs once, and the ledger gains one record, which "keyforge signature list" shows.
+To retry after a failure without a second record, pass the same --request-id and message within five minutes.`,
 		Args: cobra.ExactArgs(1),
+	}}
+	cmd, flags := newClientCommand(f.cmd, sessionTimeout, f.runSign), f.cmd.Flags()
+	addSpendingKeyFlag(cmd)
+	cobra.CheckErr(cmd.MarkFlagRequired("spending-key"))
+	flags.StringVar(&f.message, "message", "", "the message in `HEX`, at most 16384 bytes; 0x for zero bytes")
+	flags.StringVar(&f.digest, "digest", "", "for an ECDSA key, the 32-byte hash in `HEX`")
+	flags.StringVar(&f.options.Path, "path", "", "sign under the BIP 32 child at `PATH`, such as m/0/5")
+	flags.BoolVar(&f.options.Taproot, "taproot", false, "sign under the Taproot output key (BIP 86)")
+	flags.StringVar(&f.merkleRoot, "merkle-root", "", "with --taproot, the root of a script tree in `HEX`")
+	flags.StringVar(&f.psbt, "psbt", "", "`FILE` with a PSBT in base64, hex or binary (- for standard input)")
+	flags.StringVar(&f.maxFee, "max-fee", "0.1", "with --psbt, refuse a fee above this `AMOUNT` of bitcoins")
+	addBitcoinNetworkFlag(cmd, &f.network)
+	addExtractFlag(cmd, &f.isExtracted)
+	addRequestIDFlag(cmd, &f.requestID)
+	cmd.MarkFlagsOneRequired("message", "digest", "psbt")
+	cmd.MarkFlagsMutuallyExclusive("message", "digest", "psbt")
+	for _, name := range []string{"path", "taproot", "merkle-root"} {
+		cmd.MarkFlagsMutuallyExclusive(name, "psbt")
 	}
-	newAuthorizedCommand(cmd, true, func(ctx context.Context, call *clientInvocation, credential crypto.Signer) error {
-		sign, name, text := call.client.Sign, "message", messageText
-		if cmd.Flags().Changed("digest") {
-			sign, name, text = call.client.SignDigest, "digest", digestText
-		}
-		message, err := parseHexFlag(name, text)
-		if err != nil {
-			return err
-		}
-		if options.MerkleRoot, err = parseHexFlag("merkle-root", merkleRootText); err != nil {
-			return err
-		}
-		if options.RequestID, err = parseHexFlag("request-id", strings.ReplaceAll(requestIDText, "-", "")); err != nil {
-			return err
-		}
-		if size := len(options.RequestID); cmd.Flags().Changed("request-id") && size != client.RequestIDSize {
-			return command.NewUsageError("--request-id has %d bytes, expected %d", size, client.RequestIDSize)
-		}
-		signed, err := sign(ctx, call.arguments[0], message, credential, options)
-		if err != nil {
-			return err
-		}
-		if signed.Curve == client.Secp256k1 && signed.Scheme == client.Schnorr && !options.Taproot {
-			fmt.Fprintln(call.stderr, "note: this signature is under the internal key, which no address of `keyforge key "+
-				"address` uses; to spend from such an address, pass --taproot")
-		}
-		return call.printSignature(signed)
-	})
-	cmd.Flags().StringVar(&messageText, "message", "", "the message in `HEX`, at most 16384 bytes; 0x for zero bytes")
-	cmd.Flags().StringVar(&digestText, "digest", "", "for an ECDSA key, the 32-byte hash in `HEX`")
-	cmd.Flags().StringVar(&options.Path, "path", "", "sign under the BIP 32 child at `PATH`, such as m/0/5")
-	cmd.Flags().BoolVar(&options.Taproot, "taproot", false, "sign under the Taproot output key (BIP 86)")
-	cmd.Flags().StringVar(&merkleRootText, "merkle-root", "", "with --taproot, the root of a script tree in `HEX`")
-	cmd.Flags().StringVar(&requestIDText, "request-id", "",
-		"16 bytes in `HEX`, or a UUID, that identify the request (default: random)")
-	cmd.MarkFlagsOneRequired("message", "digest")
-	cmd.MarkFlagsMutuallyExclusive("message", "digest")
+	for _, name := range []string{"max-fee", "network", "extract"} {
+		cmd.MarkFlagsMutuallyExclusive(name, "message", "digest")
+	}
 	return cmd
+}
+
+func addRequestIDFlag(cmd *cobra.Command, text *string) {
+	cmd.Flags().StringVar(text, "request-id", "",
+		"16 bytes in `HEX`, or a UUID, that identify the request (default: random)")
+}
+
+func parseRequestIDFlag(text string) ([]byte, error) {
+	id, err := parseHexFlag("request-id", strings.ReplaceAll(text, "-", ""))
+	if err == nil && text != "" && len(id) != client.RequestIDSize {
+		return nil, command.NewUsageError("--request-id has %d bytes, expected %d", len(id), client.RequestIDSize)
+	}
+	return id, err
+}
+
+// runSign applies --timeout to each signature.
+func (f *signFlags) runSign(ctx context.Context, call *clientInvocation) error {
+	credential, err := readSpendingKeyFlag(f.cmd)
+	if err != nil {
+		return err
+	}
+	if f.options.RequestID, err = parseRequestIDFlag(f.requestID); err != nil {
+		return err
+	}
+	if f.psbt != "" {
+		return f.signPSBT(ctx, call, credential)
+	}
+	sign, name, text := call.client.Sign, "message", f.message
+	if f.digest != "" {
+		sign, name, text = call.client.SignDigest, "digest", f.digest
+	}
+	message, err := parseHexFlag(name, text)
+	if err != nil {
+		return err
+	}
+	if f.options.MerkleRoot, err = parseHexFlag("merkle-root", f.merkleRoot); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, call.timeout)
+	defer cancel()
+	signed, err := sign(ctx, call.arguments[0], message, credential, f.options)
+	if err != nil {
+		return err
+	}
+	if signed.Curve == client.Secp256k1 && signed.Scheme == client.Schnorr && !f.options.Taproot {
+		fmt.Fprintln(call.stderr, "note: this signature is under the internal key, which no address of `keyforge key "+
+			"address` uses; to spend from such an address, pass --taproot")
+	}
+	return call.printSignature(signed)
+}
+
+func (f *signFlags) signPSBT(ctx context.Context, call *clientInvocation, credential crypto.Signer) error {
+	maxFee, err := bitcoin.ParseAmount(f.maxFee)
+	if err != nil || maxFee == 0 {
+		return command.NewUsageError("--max-fee is %.40q, expected a positive amount of bitcoins, such as 0.001", f.maxFee)
+	}
+	content, err := readPSBTFile(f.cmd, f.psbt)
+	if err != nil {
+		return err
+	}
+	ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
+	defer cancel()
+	signed, err := call.client.SignPSBT(ctx, call.arguments[0], content, credential, client.PSBTOptions{
+		Network: f.network, MaxFee: maxFee, RequestID: f.options.RequestID,
+		OnReview: call.newReviewPrinter(f.isExtracted), OnProgress: progress.restartTimeout})
+	if err != nil {
+		return err
+	}
+	return call.printSignedPSBT(signed, f.isExtracted)
 }
 
 func (c *clientInvocation) printSignature(signed *client.Signature) error {

@@ -1,0 +1,254 @@
+package bitcoin
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
+)
+
+// maxChangeDistance is how far the index of change may exceed the highest index among the inputs. No wallet would find
+// an output far beyond them, so its creator could demand a ransom for the path.
+const maxChangeDistance = 100_000
+
+// Review describes what the signatures of a PSBT allow. They are invalid unless all of it is true.
+type Review struct {
+	// TransactionID changes if a later signer adds a signature script.
+	TransactionID string          `json:"transaction_id"`
+	Network       address.Network `json:"network"`
+	Inputs        []Input         `json:"inputs"`
+	Outputs       []Output        `json:"outputs"`
+	// PaymentAmount sums the outputs that are not change.
+	PaymentAmount Amount `json:"payment_satoshis"`
+	Fee           Amount `json:"fee_satoshis"`
+	// VirtualSize is that of the signed transaction, or 0 if another party signs an input.
+	VirtualSize int    `json:"virtual_size,omitempty"`
+	LockTime    uint32 `json:"lock_time"`
+	// IsComplete is set if the transaction needs no further signature after those of the vault.
+	IsComplete bool `json:"complete"`
+}
+
+// Input is a spent output.
+type Input struct {
+	Outpoint string `json:"outpoint"`
+	Amount   Amount `json:"satoshis"`
+	Address  string `json:"address,omitempty"`
+	// Path is empty unless the vault signs the input.
+	Path string `json:"path,omitempty"`
+	// RelativeLock is the input's sequence, if that delays the transaction (BIP 68).
+	RelativeLock uint32 `json:"relative_lock,omitempty"`
+}
+
+// Output is a created output.
+type Output struct {
+	Amount Amount `json:"satoshis"`
+	// Address is empty for a script that has none.
+	Address string `json:"address,omitempty"`
+	Script  string `json:"script"`
+	// ChangePath is empty unless the vault's key alone can spend the output, from a path that wallets scan.
+	ChangePath string `json:"change_path,omitempty"`
+}
+
+// InputRequest is a signature that a PSBT needs from the vault.
+type InputRequest struct {
+	Index   int
+	Sighash []byte
+	Path    bip32.Path
+	// MerkleRoot is that of a Taproot output with scripts.
+	MerkleRoot []byte
+
+	publicKey   []byte
+	sighashType txscript.SigHashType
+}
+
+// ReviewPSBT returns the description of p, and the signatures that the vault contributes. It refuses a PSBT whose
+// fee or outputs could differ from that description.
+func (w *Wallet) ReviewPSBT(p *PSBT) (*Review, []InputRequest, error) {
+	review := &Review{TransactionID: p.transaction.TxID(), Network: w.Network, LockTime: p.transaction.LockTime,
+		IsComplete: true}
+	spentOutputs := make(map[wire.OutPoint]*wire.TxOut)
+	var requests []InputRequest
+	var inputAmount Amount
+	for index, input := range p.transaction.TxIn {
+		spent, err := w.readSpentOutput(p, index)
+		if err == nil {
+			err = addAmount(&inputAmount, spent.Value)
+		}
+		if err == nil && spentOutputs[input.PreviousOutPoint] != nil {
+			err = errors.New("an earlier input spends the same output")
+		}
+		var request *InputRequest
+		if err == nil {
+			request, err = w.findInputRequest(p.inputs[index], spent.PkScript)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("input %d: %w", index, err)
+		}
+		spentOutputs[input.PreviousOutPoint] = spent
+		described := Input{Outpoint: input.PreviousOutPoint.String(), Amount: Amount(spent.Value),
+			Address: formatAddress(spent.PkScript, w.Network), RelativeLock: getRelativeLock(p.transaction, input)}
+		if request != nil {
+			request.Index, described.Path = index, request.Path.String()
+			requests = append(requests, *request)
+		} else if !copyFinalFields(new(wire.TxIn), p.inputs[index]) {
+			review.IsComplete = false
+		}
+		review.Inputs = append(review.Inputs, described)
+	}
+	if len(requests) == 0 {
+		return nil, nil, fmt.Errorf("none of the PSBT's unfinalized inputs belongs to the vault, whose descriptor is %s; "+
+			"an input from a derived address needs its BIP 32 derivation", w.FormatDescriptor(ReceiveBranch))
+	}
+	if err := w.reviewOutputs(p, requests, inputAmount, review); err != nil {
+		return nil, nil, err
+	}
+	if len(requests) == len(p.inputs) {
+		review.VirtualSize = w.estimateVirtualSize(p.transaction)
+	}
+	return review, requests, w.computeSighashes(p.transaction, spentOutputs, requests)
+}
+
+func getRelativeLock(transaction *wire.MsgTx, input *wire.TxIn) uint32 {
+	if uint32(transaction.Version) < 2 || input.Sequence&wire.SequenceLockTimeDisabled != 0 ||
+		input.Sequence&wire.SequenceLockTimeMask == 0 {
+		return 0
+	}
+	return input.Sequence
+}
+
+// readSpentOutput returns an output whose amount is proved, or is covered by every signature of the vault.
+func (w *Wallet) readSpentOutput(p *PSBT, index int) (*wire.TxOut, error) {
+	fields, outpoint := p.inputs[index], p.transaction.TxIn[index].PreviousOutPoint
+	if outpoint.Hash == (chainhash.Hash{}) {
+		return nil, errors.New("it spends no transaction")
+	}
+	var claimed *wire.TxOut
+	if encoded, found := fields.findValue(inputWitnessUTXO); found {
+		var err error
+		if claimed, err = decodeOutput(encoded); err != nil {
+			return nil, err
+		}
+	}
+	encoded, hasPrevious := fields.findValue(inputPreviousTransaction)
+	switch {
+	case !hasPrevious && claimed == nil:
+		return nil, errors.New("it has neither witness_utxo nor non_witness_utxo, so the fee is unknown")
+	case !hasPrevious && w.IsECDSA && len(p.inputs) > 1:
+		return nil, errors.New("it lacks its previous transaction (non_witness_utxo); a P2WPKH signature covers only " +
+			"its own input's amount, so the fee could be higher than shown")
+	case !hasPrevious:
+		return claimed, nil
+	}
+	previous, err := decodeTransaction(encoded)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("non_witness_utxo: %w", err)
+	case previous.TxHash() != outpoint.Hash || uint64(outpoint.Index) >= uint64(len(previous.TxOut)):
+		return nil, fmt.Errorf("its non_witness_utxo does not create outpoint %s", outpoint)
+	}
+	proved := previous.TxOut[outpoint.Index]
+	if claimed != nil && (claimed.Value != proved.Value || !bytes.Equal(claimed.PkScript, proved.PkScript)) {
+		return nil, errors.New("its witness_utxo contradicts its non_witness_utxo")
+	}
+	return proved, nil
+}
+
+// findInputRequest returns nil for an input that is finalized, or is not the vault's.
+func (w *Wallet) findInputRequest(fields fieldMap, script []byte) (*InputRequest, error) {
+	merkleRoot, _ := fields.findValue(inputTaprootMerkleRoot)
+	if w.IsECDSA || len(merkleRoot) != chainhash.HashSize {
+		merkleRoot = nil
+	}
+	key, found := w.findKey(script, merkleRoot, fields, w.selectType(inputTypes))
+	if !found || isFinalized(fields) {
+		return nil, nil
+	}
+	value, hasType, err := fields.readUint32(inputSighashType)
+	sighashType := txscript.SigHashType(value)
+	if !hasType && w.IsECDSA {
+		sighashType = txscript.SigHashAll
+	}
+	if err == nil && sighashType != txscript.SigHashAll && (w.IsECDSA || sighashType != txscript.SigHashDefault) {
+		err = fmt.Errorf("its sighash type is %#02x, expected ALL or Taproot's DEFAULT; with another, the inputs or "+
+			"outputs could change after the signature", value)
+	}
+	return &InputRequest{Path: key.path, MerkleRoot: merkleRoot, publicKey: key.publicKey, sighashType: sighashType}, err
+}
+
+func (w *Wallet) reviewOutputs(p *PSBT, requests []InputRequest, inputAmount Amount, review *Review) error {
+	var outputAmount Amount
+	isChangePath := w.newChangeFilter(requests)
+	for index, output := range p.transaction.TxOut {
+		if err := addAmount(&outputAmount, output.Value); err != nil {
+			return fmt.Errorf("output %d: %w", index, err)
+		}
+		described := Output{Amount: Amount(output.Value), Address: formatAddress(output.PkScript, w.Network),
+			Script: hex.EncodeToString(output.PkScript)}
+		// An output with a script tree is never change, since a script could let another party spend it.
+		key, found := w.findKey(output.PkScript, nil, p.outputs[index], w.selectType(outputTypes))
+		if found && isChangePath(key.path) {
+			described.ChangePath = key.path.String()
+		} else {
+			review.PaymentAmount += described.Amount
+		}
+		review.Outputs = append(review.Outputs, described)
+	}
+	if review.Fee = inputAmount - outputAmount; review.Fee < 0 {
+		return fmt.Errorf("the outputs sum to %s, and the inputs to only %s", outputAmount, inputAmount)
+	}
+	return nil
+}
+
+func (w *Wallet) newChangeFilter(requests []InputRequest) func(bip32.Path) bool {
+	isScanned := func(path bip32.Path) bool { return len(path) == 2 && path[0] <= ChangeBranch }
+	var maxIndex uint32
+	for _, request := range requests {
+		if isScanned(request.Path) {
+			maxIndex = max(maxIndex, request.Path[1])
+		}
+	}
+	// Under a forged chain code, no signature spends from a real child address. It can spend from the vault's own.
+	spendsOwnKey := slices.ContainsFunc(requests, func(r InputRequest) bool { return len(r.Path) == 0 })
+	trustsChildren := !w.IsChainCodeUnverified || !spendsOwnKey
+	return func(path bip32.Path) bool {
+		return len(path) == 0 || trustsChildren && isScanned(path) && path[1] <= maxIndex+maxChangeDistance
+	}
+}
+
+func (w *Wallet) computeSighashes(
+	transaction *wire.MsgTx, spentOutputs map[wire.OutPoint]*wire.TxOut, requests []InputRequest,
+) (err error) {
+	fetcher := txscript.NewMultiPrevOutFetcher(spentOutputs)
+	hashes := txscript.NewTxSigHashes(transaction, fetcher)
+	for offset := range requests {
+		r := &requests[offset]
+		if spent := spentOutputs[transaction.TxIn[r.Index].PreviousOutPoint]; w.IsECDSA {
+			r.Sighash, err = txscript.CalcWitnessSigHash(spent.PkScript, hashes, r.sighashType, transaction, r.Index,
+				spent.Value)
+		} else {
+			r.Sighash, err = txscript.CalcTaprootSignatureHash(hashes, r.sighashType, transaction, r.Index, fetcher)
+		}
+		if err != nil {
+			return fmt.Errorf("input %d: %w", r.Index, err)
+		}
+	}
+	return nil
+}
+
+// estimateVirtualSize assumes that the vault signs all inputs of an unsigned transaction.
+func (w *Wallet) estimateVirtualSize(transaction *wire.MsgTx) int {
+	const scaleFactor, markerSize, taprootWitnessSize, ecdsaWitnessSize = 4, 2, 66, 108
+	witnessSize := taprootWitnessSize
+	if w.IsECDSA {
+		witnessSize = ecdsaWitnessSize
+	}
+	return transaction.SerializeSizeStripped() + (markerSize+witnessSize*len(transaction.TxIn)+scaleFactor-1)/scaleFactor
+}
