@@ -25,8 +25,9 @@ import (
 )
 
 // maxOperatorCallCount limits the concurrent handler calls for operators' links. A handler that serializes its calls
-// would otherwise take one message of a replica per message of every operator. See journal/large-pools.md.
-const maxOperatorCallCount = 16
+// would otherwise take one message of a replica per message of every operator. With two, one waits while the other
+// runs. See journal/bugs/starved-cluster-makes-no-progress.md.
+const maxOperatorCallCount = 2
 
 var (
 	errNoLink       = errors.New("no link has been established yet")

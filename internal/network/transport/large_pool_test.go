@@ -14,7 +14,7 @@ func TestOperatorsCannotQueueAheadOfAReplica(t *testing.T) {
 	server, release := startNode(t, 1), make(chan struct{})
 	var callCount atomic.Int32
 	var callers sync.WaitGroup
-	for range 4 * maxOperatorCallCount {
+	for range 64 {
 		callers.Go(func() {
 			server.callHandler(&peerState{role: RoleOperator}, func() {
 				callCount.Add(1)
@@ -24,8 +24,8 @@ func TestOperatorsCannotQueueAheadOfAReplica(t *testing.T) {
 	}
 	waitUntil(t, "the operators' calls reach the limit", func() bool { return callCount.Load() >= maxOperatorCallCount })
 	server.callHandler(&peerState{role: RoleReferee}, func() {
-		if count := callCount.Load(); count != maxOperatorCallCount {
-			t.Errorf("%d calls for operators precede the replica's, expected %d", count, maxOperatorCallCount)
+		if count := callCount.Load(); count > 2 {
+			t.Errorf("%d calls for operators precede the replica's, expected at most 2", count)
 		}
 	})
 	close(release)

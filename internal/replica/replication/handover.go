@@ -98,9 +98,11 @@ func (n *Node) tickHandover() {
 	}
 }
 
+func (n *Node) isSaturated() bool { return n.config.IsSaturated != nil && n.config.IsSaturated() }
+
 // computeTolerance covers the latency of a saturated cluster, and that which the load has caused on a recent leader.
 func (n *Node) computeTolerance() time.Duration {
-	if n.config.IsSaturated != nil && n.config.IsSaturated() {
+	if n.isSaturated() {
 		return maxTolerance
 	}
 	loadLatency := n.handover.loadLatency

@@ -26,6 +26,9 @@ const (
 	// The score rises while the samples are slow and falls otherwise, by at most maxScoreStep per sample. A replica is
 	// slow from slowScore until 0. slowScore exceeds the time for which one outlier stays in a mean.
 	maxScoreStep, slowScore, maxScore = 300 * time.Millisecond, 1400 * time.Millisecond, 3 * time.Second
+	// saturatedScoreDivisor slows the rise of the score while the load explains a slow round trip. The next leader would
+	// be as slow, so only a lasting one may cause a handover.
+	saturatedScoreDivisor = 40
 	// minTolerance and maxTolerance bound the excess latency that is not a fault.
 	minTolerance, maxTolerance = 25 * time.Millisecond, 500 * time.Millisecond
 )
@@ -281,6 +284,8 @@ func (n *Node) judgeHealth() {
 	switch {
 	case cause == 0:
 		step = -step
+	case cause == CauseRoundTrip && n.isSaturated():
+		step /= saturatedScoreDivisor
 	case cause < CauseOperators && latest < h.getCommitLatency()/2: // Only earlier samples raise the mean.
 		step /= 2
 	case latest > 4*n.computeTolerance():

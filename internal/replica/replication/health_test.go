@@ -109,6 +109,40 @@ func TestLoadOfLeadingCausesOneHandover(t *testing.T) {
 	}
 }
 
+// Whichever replica leads handles its peers' messages 1.2 s late, which exceeds every tolerance.
+func TestStarvedClusterKeepsItsLeaderAndCommits(t *testing.T) {
+	t.Parallel()
+	c, ids := startCluster(t, 1, Limits{})
+	for _, r := range c.replicas {
+		r.node.config.IsSaturated = func() bool { return true }
+	}
+	var delay time.Duration
+	c.modelLinks(func(_, to ReplicaID) (time.Duration, float64) {
+		if c.getReplica(to).node.isLeader() {
+			return delay, 0
+		}
+		return time.Millisecond, 0
+	})
+	termCount := len(c.leaders)
+	for end := c.clock.Now() + 45*time.Second; c.clock.Now() < end && len(c.leaders) == termCount; {
+		delay = min(delay+300*time.Millisecond, 1200*time.Millisecond)
+		c.commitCommands(ids[0], 1)
+	}
+	if len(c.leaders) != termCount {
+		t.Fatalf("leaders by term are %v at %v, expected no change", c.leaders, c.clock.Now())
+	}
+	c.waitUntil("a delay that lasts causes a handover", time.Minute, func() bool { return c.findLeader(ids[1:]...) != 0 })
+}
+
+func TestHungLeaderOfASaturatedClusterHandsOver(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	for _, r := range c.replicas {
+		r.node.config.IsSaturated = func() bool { return true }
+	}
+	c.getReplica(ids[0]).syncDelay = time.Hour
+	c.waitUntil("a peer leads", 4*time.Second, func() bool { return c.findLeader(ids[1:]...) != 0 })
+}
+
 func TestThreeSitesSeeNoElection(t *testing.T) {
 	t.Parallel()
 	siteByID := [ReplicaCount + 1]int{1: 0, 2: 0, 3: 1, 4: 1, 5: 2}

@@ -13,9 +13,9 @@ import (
 const (
 	// maxLateHeaders bounds a member's memory. Beyond it, the oldest unsettled header is dropped.
 	maxLateHeaders = 4096
-	// Every lateHeaderInterval, a member resends up to lateHeaderResendCount headers, which is below the leader's limit.
-	lateHeaderInterval    = time.Second
-	lateHeaderResendCount = 16
+	// Every lateHeaderInterval, a member resends up to maxResendCount headers, which is below the leader's limit.
+	lateHeaderInterval = time.Second
+	maxResendCount     = 16
 )
 
 // compareHeader remembers header and reports whether its dealer is free of accusations afterwards.
@@ -98,6 +98,9 @@ type lateHeaderQueue struct {
 	store             HeaderStore
 	unsettled         []*message.LateHeader
 	isResendScheduled bool
+	// resendCount halves in each interval, down to 1, and rises with each new or settled header. A fixed count would keep
+	// a slow leader too busy to settle any. See journal/bugs/starved-cluster-makes-no-progress.md.
+	resendCount int
 }
 
 func (q *lateHeaderQueue) addHeader(late *message.LateHeader) {
@@ -107,12 +110,14 @@ func (q *lateHeaderQueue) addHeader(late *message.LateHeader) {
 	q.store.PutLateHeader(late)
 	q.unsettled = append(q.unsettled, late)
 	q.host.SendToLeader(late)
+	q.resendCount = maxResendCount
 	q.scheduleResend()
 }
 
 func (q *lateHeaderQueue) removeHeader(id message.HeaderID) {
 	q.unsettled = slices.DeleteFunc(q.unsettled, func(late *message.LateHeader) bool { return late.GetHeaderID() == id })
 	q.store.DeleteLateHeader(id)
+	q.resendCount = min(q.resendCount+2, maxResendCount)
 }
 
 func (q *lateHeaderQueue) scheduleResend() {
@@ -121,7 +126,8 @@ func (q *lateHeaderQueue) scheduleResend() {
 	}
 	q.isResendScheduled = true
 	q.loop.Schedule(lateHeaderInterval, func() {
-		count := min(len(q.unsettled), lateHeaderResendCount)
+		count := min(len(q.unsettled), max(q.resendCount, 1))
+		q.resendCount /= 2
 		for _, late := range q.unsettled[:count] {
 			q.host.SendToLeader(late)
 		}
