@@ -76,6 +76,7 @@ Each file records one design decision: the problem, the options with their figur
 | [machine-generations](machine-generations.md) | A replaced machine that starts a new process | [one-running-version](one-running-version.md) |
 | [handover-cascade](handover-cascade.md) | Saturated leaders that handed over in turn, and load reports that never counted | |
 | [leader-health](leader-health.md) | Replacing an impaired leader | |
+| [leader-placement](leader-placement.md) | Moving the leader to the best site, and away from slow links to the pool | |
 | [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | [waiting-sessions](waiting-sessions.md) |
 | [waiting-sessions](waiting-sessions.md) | Speculation, and sessions that wait for a slow member | |
 | [separate-machines](separate-machines.md) | The scheduler and cheaper disputes with 2-core replicas | |

@@ -44,4 +44,4 @@ Single runs on a shared machine, with 40 operators and 5 keys a second. The p99 
 
 In virtual time a handover follows each of six faults after 1.1 to 2.1 s. 100 operators with 128 concurrent creates on four shared cores caused no election in 30 s.
 
-Not measured by the rule: links to operators that are slow but open, while the links between replicas are fast.
+Slow links to the pool, and a distant site, are the subject of [leader-placement](leader-placement.md).

@@ -239,6 +239,10 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		if l.IsLeader(from) && l.options.WallClock != nil {
 			l.SendToLeader(&message.ClockSample{Time: record.NewTimestamp(l.options.WallClock())})
 		}
+	case *message.Ping:
+		if l.FindReplica(from) >= 0 {
+			l.options.Sender.Send(from, (*message.Pong)(m))
+		}
 	case *message.LoadRequest:
 		if l.IsLeader(from) {
 			l.SendToLeader(m.NewReport(l.options.MeasureLoad()))

@@ -106,6 +106,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	signingservice.StartExportServer(c.spending)
 	signingservice.StartJudge(c.spending)
 	closing.StartMonitor(c.closing)
+	startPoolDistanceMeter(n, scope)
 }
 
 // startLeaderMachines starts those that run for one term in which the replica leads.

@@ -35,6 +35,7 @@ func (n *Node) ReshareKey(
 
 func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
 	request.VaultHash = n.computeVaultHash(request.Owner)
+	n.replica.RecordClientRequest()
 	switch {
 	case n.isStopped || n.isUpgradePending():
 		request.Done(refusal.ErrNotLeader)

@@ -28,7 +28,7 @@ type handoverState struct {
 	loadLatency time.Duration
 }
 
-// TransferLeadership starts to make target the leader, or the peer with the lowest commit latency if target is zero,
+// TransferLeadership starts to make target the leader, or the peer that would serve best if target is zero,
 // and returns that replica. Proposals wait meanwhile. If the transfer takes over 1.5 s, this replica keeps leading.
 func (n *Node) TransferLeadership(target ReplicaID) (ReplicaID, error) {
 	p := n.getPeer(target)
@@ -65,11 +65,12 @@ func (n *Node) startHandover(p *peer) {
 	}
 }
 
-// findSuccessor returns the healthy peer with the lowest commit latency, other than skipped, or nil.
+// findSuccessor returns the healthy peer with the lowest sum of commit latency and transit time, other than skipped, or nil.
 func (n *Node) findSuccessor(skipped *peer) (best *peer) {
+	computeLatency := func(p *peer) time.Duration { return p.health.report.getCommitLatency() + p.health.report.transitTime }
 	for _, p := range n.peers {
 		if p != skipped && n.hasCurrentReport(p) && !p.health.report.isSlow &&
-			(best == nil || p.health.report.getCommitLatency() < best.health.report.getCommitLatency()) {
+			(best == nil || computeLatency(p) < computeLatency(best)) {
 			best = p
 		}
 	}
@@ -88,7 +89,7 @@ func (n *Node) tickHandover() {
 		if elapsedTicks <= reliefTicks && n.findCause() == 0 {
 			h.loadLatency = h.lastLatency
 		}
-	case !n.health.isDiskLow && (!n.health.isSlow || n.findCause() == 0), status.LeadTransferee != raft.None:
+	case !n.health.isDiskLow && (n.health.Cause == 0 || n.findCause() == 0), status.LeadTransferee != raft.None:
 	case h.lastTarget == nil || elapsedTicks >= handoverRetryTicks:
 		h.lastTarget = n.findSuccessor(h.lastTarget)
 		if h.lastTarget != nil {

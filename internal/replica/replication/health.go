@@ -24,7 +24,7 @@ const (
 	// minOutage separates an outage from a slow round trip.
 	minOutage = time.Second
 	// The score rises while the samples are slow and falls otherwise, by at most maxScoreStep per sample. A replica is
-	// slow from slowScore until 0. slowScore exceeds the time for which one outlier stays in a mean.
+	// impaired from slowScore until 0. slowScore exceeds the time for which one outlier stays in a mean.
 	maxScoreStep, slowScore, maxScore = 300 * time.Millisecond, 1400 * time.Millisecond, 3 * time.Second
 	// saturatedScoreDivisor slows the rise of the score while the load explains a slow round trip. The next leader would
 	// be as slow, so only a lasting one may cause a handover.
@@ -76,9 +76,7 @@ type healthState struct {
 	Health
 	syncLatencies     scheduler.Window
 	score, sampleTime time.Duration
-	// isSlow is also set for a replica at a distant site, which should not lead but is not impaired.
-	isSlow     bool
-	isImpaired atomic.Bool
+	isImpaired        atomic.Bool
 	// hasWrongClock and isDiskLow come from the replica's owner.
 	hasWrongClock, isDiskLow bool
 }
@@ -135,7 +133,8 @@ func (n *Node) hasCurrentReport(p *peer) bool {
 func (n *Node) sendProbe(p *peer) {
 	now := n.getUptime()
 	n.sendMessage(p, &probe{sendTime: now, Health: n.health.Health, isSlow: n.health.score > 0 || n.health.isDiskLow,
-		loadLatency: n.handover.loadLatency, exclusion: n.promiseExclusion(p, now), applied: n.applied})
+		loadLatency: n.handover.loadLatency, transitTime: n.estimateTransitTime(), demand: n.placement.demand,
+		exclusion: n.promiseExclusion(p, now), applied: n.applied})
 }
 
 // getUptime returns the time since Start. Its results increase strictly, so they also order the probes.
@@ -173,6 +172,7 @@ func (n *Node) tickHealth() {
 		n.measureHealth()
 		n.judgeHealth()
 		n.callRaft(n.tickHandover)
+		n.callRaft(n.tickPlacement)
 	}
 	n.sendProbes()
 }
@@ -240,11 +240,6 @@ func (n *Node) GetQuorumRoundTrip() time.Duration {
 	return n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.FindMinimum(windowSize) })
 }
 
-// isMoreDistant needs less margin than isSlower, because a minimum has no noise. A key takes three such round trips.
-func (n *Node) isMoreDistant(baseRoundTrip, reference time.Duration) bool {
-	return baseRoundTrip > reference+reference/4+n.computeTolerance()
-}
-
 // lacksOperators reports whether the replica reaches too few operators for a session, unlike a peer with peerCount, or
 // a quarter fewer. The latter ignores a shortfall that faulty operators can cause at every leader.
 func (n *Node) lacksOperators(peerCount uint32) bool {
@@ -266,7 +261,7 @@ func (n *Node) findCause() Cause {
 		return CauseClock
 	case n.lacksOperators(counts[len(counts)-2]):
 		return CauseOperators
-	case !n.isSlower(h.getCommitLatency(), max(latency, base)) && !n.isMoreDistant(base, latency):
+	case !n.isSlower(h.getCommitLatency(), max(latency, base)):
 		return 0
 	case 4*(h.SyncLatency-syncLatency) > 3*(h.getCommitLatency()-latency): // A starved CPU raises both parts.
 		return CauseDisk
@@ -292,11 +287,9 @@ func (n *Node) judgeHealth() {
 		step *= 2
 	}
 	h.score = min(max(h.score+step, 0), maxScore)
-	h.isSlow = h.score >= slowScore || h.isSlow && h.score > 0
-	switch {
-	case !h.isSlow, cause == CauseRoundTrip && !n.isSlower(h.getCommitLatency(), n.computeBaseRoundTrip()):
+	if h.score == 0 {
 		h.Cause = 0
-	case cause != 0:
+	} else if cause != 0 && (h.score >= slowScore || h.Cause != 0) {
 		h.Cause = cause
 	}
 	switch isImpaired := h.Cause != 0; {

@@ -83,6 +83,7 @@ type Node struct {
 	exclusion     exclusion
 	health        healthState
 	handover      handoverState
+	placement     placementState
 
 	// raft is nil except in phaseRunning.
 	raft       *raft.RawNode

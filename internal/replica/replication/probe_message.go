@@ -24,6 +24,9 @@ type probe struct {
 	// isSlow means that the sender should not lead.
 	isSlow      bool
 	loadLatency time.Duration
+	// transitTime is the result of estimateTransitTime, and demand is that of placementState.
+	transitTime time.Duration
+	demand      uint32
 	exclusion   exclusion
 	applied     EntryID
 }
@@ -38,6 +41,8 @@ func (m *probe) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Cause)
 	c.Bool(&m.isSlow)
 	transcodeDuration(c, &m.loadLatency, 2*maxSample)
+	transcodeDuration(c, &m.transitTime, maxTransitTime)
+	wire.Uint(c, &m.demand)
 	m.exclusion.Transcode(c)
 	m.applied.Transcode(c)
 }

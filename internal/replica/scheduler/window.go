@@ -42,11 +42,14 @@ func (w *Window) ComputeMean() time.Duration {
 }
 
 // FindLowerQuartile returns 0 if the window is empty.
-func (w *Window) FindLowerQuartile() time.Duration {
+func (w *Window) FindLowerQuartile() time.Duration { return w.findRankedSample(len(w.samples) / 4) }
+
+// FindMedian returns the lower median, or 0 if the window is empty.
+func (w *Window) FindMedian() time.Duration { return w.findRankedSample((len(w.samples) - 1) / 2) }
+
+func (w *Window) findRankedSample(rank int) time.Duration {
 	if len(w.samples) == 0 {
 		return 0
 	}
-	sorted := slices.Clone(w.samples)
-	slices.Sort(sorted)
-	return sorted[len(sorted)/4]
+	return slices.Sorted(slices.Values(w.samples))[rank]
 }

@@ -144,6 +144,8 @@ var prototypes = map[byte]Message{
 	138: (*LoadRequest)(nil),
 	139: (*LoadReport)(nil),
 	143: (*TunnelFrame)(nil),
+	240: (*Ping)(nil),
+	241: (*Pong)(nil),
 
 	112: (*ObservationRequest)(nil),
 	113: (*ObservationResponse)(nil),

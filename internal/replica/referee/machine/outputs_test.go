@@ -28,7 +28,7 @@ var messageClasses = map[string]string{
 	"carries what the administrators have signed": `AuthorityChanges Directory FenceRequest RestoredAddress`,
 
 	"asks for something, or makes its receiver more cautious": `ClockSample ConfirmationRequest ConsistencyProof
-		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice
+		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice Ping
 		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece`,
 
 	"stays among the replicas, whose own outputs wait": `AnswerNotice ApprovalRequest CheckpointRequest
@@ -41,7 +41,7 @@ var messageClasses = map[string]string{
 		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice
 		DealingRejection DealProbeResponse DealResponse DelayReport DisputeRequest Endorsement EpochRegistration
 		EvidenceSubmission ExportQuery FenceResponse ForkNotice HeaderList HeadReport Heartbeat
-		BackupNotice HostNotice JointProposal
+		BackupNotice Pong HostNotice JointProposal
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof ProposedCertificate Refusal
 		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation
