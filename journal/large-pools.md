@@ -1,5 +1,7 @@
 # Cost of a large pool
 
+> **Superseded in part** by [idle-pool](idle-pool.md): the keepalives, the heartbeat interval and the scans of the registry.
+
 ## Problem
 
 A key has 31 members whatever the pool's size, so its CPU should not depend on that size. The target for 3,000 operators is 1.5 times the CPU per key of 300. The first run, on 32 Zen 3 cores after a 5 s warm-up, took 259 ms against 65 to 71: 3.7 to 4 times.

@@ -217,20 +217,6 @@ func TestPeerThatDoesNotReadLosesOnlyItsOwnLink(t *testing.T) {
 	server.waitForEvents(t, 2, 1)
 }
 
-func TestSilentLinkClosesAndIdleOrBlockedLinkStays(t *testing.T) {
-	server, client := startPair(t, func(o *Options) { o.KeepaliveInterval = 250 * time.Millisecond })
-	// One more message than the server's handler can buffer blocks its reader.
-	for sequence := range uint64(cap(server.messages) + 1) {
-		client.Send(server.key, newTestMessage(sequence, 0))
-	}
-	for count := 1; count <= 2; count++ {
-		dialRaw(t, server, 3)
-		server.waitForEvents(t, 1+count, count)
-	}
-	server.waitForLog(t, "the peer sent nothing for 1.25s")
-	client.waitForEvents(t, 1, 0)
-}
-
 func TestIdleConnectionsCannotOccupyAllHandshakeSlots(t *testing.T) {
 	server := startNode(t, 1)
 	for range MaxHandshakeCount {

@@ -2,19 +2,30 @@ package transport
 
 import (
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
+// Links between replicas and coordinators carry a keepalive in every interval. The links of operators grow with the
+// pool, so they are silent while idle, and are probed on demand. See journal/idle-pool.md.
 const (
 	// maxSilentTicks is the number of consecutive keepalive intervals without input that close a
 	// link. A live peer sends at least once in every two. Counting ticks instead of elapsed time
 	// keeps a process that was itself paused from closing its links as idle.
 	maxSilentTicks = 4
-	// An idle link of an operator sends only in every second interval, because those links grow with the pool. One more
-	// tick lets it survive as long a stall.
-	maxOperatorSilentTicks = maxSilentTicks + 1
+	// On an operator's link, input gets a keepalive in reply if nothing was sent for replyTicks intervals. So an end that
+	// sends after that long without input can expect a reply. It probes in each interval, and closes the link after
+	// maxProbeCount probes.
+	replyTicks    = 2
+	maxProbeCount = 3
+	// An end with nothing to send starts to probe after idleTicks. The accepting end waits replyTicks longer, so that it
+	// usually only replies. This finds a paused peer, and a dead one behind a proxy.
+	idleTicks = 20
+	// The dialer's kernel sends a TCP keepalive after replyTicks, which wakes no process. It finds a restarted host at
+	// once, and closes the link after maxKernelProbeCount probes without a reply.
+	maxKernelProbeCount = 4
 	// Each group of peers has its own offset in the keepalive interval, because other messages queue behind a burst of
 	// thousands of keepalives. An operator's peers fit one group, so it has one timer wake-up per interval.
 	keepaliveGroupCount   = 64
@@ -56,25 +67,52 @@ func (e *Endpoint) listGroupLinks(group int) (links []*link, hasPeers bool) {
 
 // checkLiveness runs once per keepalive interval.
 func (l *link) checkLiveness() {
-	hasOperator, maxTicks := l.peer.role == RoleOperator || l.endpoint.options.IsOperator, maxSilentTicks
-	if hasOperator {
-		maxTicks = maxOperatorSilentTicks
+	// A reader that is throttled or inside the handler cannot tell whether the peer is silent, and replies to no probe.
+	isBlocked := !l.socket.isReading.Load()
+	if l.silentTicks++; l.hasReceived.Swap(false) || isBlocked {
+		l.silentTicks, l.probeCount = 0, 0
 	}
 	l.mutex.Lock()
-	isIdle := !l.hasSent && l.queue == nil
-	if isIdle {
+	hasSent := l.hasSent
+	isProbing := l.isProbedOnDemand && l.isProbeDue(hasSent)
+	if (!l.isProbedOnDemand || isProbing || isBlocked) && !hasSent && l.queue == nil {
 		l.enqueueEmptyFrame()
 	}
-	l.hasSent = isIdle && hasOperator
+	l.hasSent = false
 	l.mutex.Unlock()
 
-	// A reader that is throttled or inside the handler cannot tell whether the peer is silent.
-	if l.hasReceived.Swap(false) || !l.socket.isReading.Load() {
-		l.silentTicks = 0
+	if isProbing {
+		l.probeCount++
+	}
+	if l.probeCount > maxProbeCount || !l.isProbedOnDemand && l.silentTicks >= maxSilentTicks {
+		l.abortLink(fmt.Errorf("the peer sent nothing for %s",
+			time.Duration(l.silentTicks)*l.endpoint.options.KeepaliveInterval))
+	}
+}
+
+// isProbeDue reports whether the peer owes a reply. hasSent is set if a message was queued in the last interval.
+func (l *link) isProbeDue(hasSent bool) bool {
+	return l.probeCount > 0 || hasSent && l.silentTicks >= replyTicks || l.isDialed && l.silentTicks >= idleTicks ||
+		l.silentTicks >= idleTicks+replyTicks
+}
+
+// replyToInput follows each read from the socket. A response of the handler usually shares the keepalive's write.
+func (l *link) replyToInput() {
+	if !l.isProbedOnDemand {
 		return
 	}
-	l.silentTicks++
-	if l.silentTicks >= maxTicks {
-		l.abortLink(fmt.Errorf("the peer sent nothing for %s", time.Duration(maxTicks)*l.endpoint.options.KeepaliveInterval))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queue == nil && time.Since(l.lastWriteTime) >= replyTicks*l.endpoint.options.KeepaliveInterval {
+		l.enqueueEmptyFrame()
+	}
+}
+
+// enableKernelKeepalives ignores a failure, after which the probes of idleTicks still close a dead link.
+func (l *link) enableKernelKeepalives() {
+	if conn, isTCP := l.socket.Conn.(*net.TCPConn); isTCP {
+		interval := l.endpoint.options.KeepaliveInterval
+		_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: replyTicks * interval, Interval: interval,
+			Count: maxKernelProbeCount})
 	}
 }

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,37 +47,5 @@ func TestKeepalivesOfALargePoolUseEveryGroup(t *testing.T) {
 	}
 	if totalCount != peerCount {
 		t.Errorf("the groups have %d peers, expected %d", totalCount, peerCount)
-	}
-}
-
-func TestSilentLinkClosesAfterItsIntervalCount(t *testing.T) {
-	for role, expectedCount := range map[Role]int{RoleOperator: 5, RoleReferee: 4} {
-		conn, _ := net.Pipe()
-		l := &link{endpoint: new(Endpoint), peer: &peerState{role: role}, socket: &socket{Conn: conn}}
-		l.ctx, l.cancel = context.WithCancelCause(t.Context())
-		l.socket.isReading.Store(true)
-		intervalCount := 0
-		for ; l.ctx.Err() == nil && intervalCount <= expectedCount; intervalCount++ {
-			l.checkLiveness()
-		}
-		if intervalCount != expectedCount {
-			t.Errorf("a link to a peer with role %s lasted %d intervals, expected %d", role, intervalCount, expectedCount)
-		}
-	}
-}
-
-func TestIdleLinkOfAnOperatorSendsInEverySecondInterval(t *testing.T) {
-	for role, expectedCount := range map[Role]int{RoleOperator: 3, RoleReferee: 6} {
-		l := &link{endpoint: new(Endpoint), peer: &peerState{role: role}, socket: new(socket)}
-		keepaliveCount := 0
-		for range 6 {
-			l.checkLiveness()
-			if l.queue != nil {
-				keepaliveCount, l.queue = keepaliveCount+1, nil
-			}
-		}
-		if keepaliveCount != expectedCount {
-			t.Errorf("a link to a peer with role %s sent %d keepalives, expected %d", role, keepaliveCount, expectedCount)
-		}
 	}
 }

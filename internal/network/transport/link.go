@@ -37,13 +37,17 @@ type link struct {
 
 	readCount   atomic.Uint64
 	hasReceived atomic.Bool // since the last tick
-	silentTicks int         // used only by checkLiveness
+	// Only checkLiveness uses these two.
+	silentTicks, probeCount int
+	// isProbedOnDemand is set if either end is an operator.
+	isProbedOnDemand bool
 
-	mutex        sync.Mutex
-	writerWakeUp sync.Cond
-	queue        *[]byte // frames that the writer has not taken yet, or nil
-	inFlightSize int     // size of the batch that the writer has taken
-	hasSent      bool    // since the last tick
+	mutex         sync.Mutex
+	writerWakeUp  sync.Cond
+	queue         *[]byte   // frames that the writer has not taken yet, or nil
+	inFlightSize  int       // size of the batch that the writer has taken
+	hasSent       bool      // since the last tick
+	lastWriteTime time.Time // when the writer last took a batch
 
 	getMinRoundTrip func() time.Duration
 	needsLossProbes bool
@@ -64,6 +68,10 @@ func (e *Endpoint) newLink(peer *peerState, conn *tls.Conn, socket *socket, remo
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.writerWakeUp.L = &l.mutex
 	l.getMinRoundTrip, l.needsLossProbes = socket.getMinRoundTrip, true
+	l.isProbedOnDemand, l.lastWriteTime = peer.role == RoleOperator || e.options.IsOperator, time.Now()
+	if l.isProbedOnDemand && isDialed {
+		l.enableKernelKeepalives()
+	}
 	socket.afterRead = l.chargeBytes
 	socket.isBuffering = true
 	return l
@@ -123,6 +131,7 @@ func (e *Endpoint) IsReceiving(key signature.PublicKey) bool {
 // chargeBytes accounts for ciphertext, so that TLS padding counts against the rate limit too.
 func (l *link) chargeBytes(count int) {
 	l.hasReceived.Store(true)
+	l.replyToInput()
 	l.readCount.Add(1)
 	l.peer.readCount.Add(1)
 	l.endpoint.metrics.receivedBytes.Add(float64(count))

@@ -81,7 +81,8 @@ type Options struct {
 	// HandleProbe, if set, receives the key of an authorized peer that has called ProbeReplica, and returns the protocol
 	// version of the local ledger. It is called concurrently.
 	HandleProbe func(signature.PublicKey) protocol.Version
-	// IsOperator limits the rate of links from replicas, which then carry no replication, and halves the keepalives.
+	// IsOperator limits the rate of links from replicas, which then carry no replication, and makes idle
+	// links silent. It must be set if the peers assign this node RoleOperator.
 	IsOperator bool
 	// IsReplica dials a peer again once it has been silent for restartCheckInterval, to detect its restart.
 	IsReplica bool

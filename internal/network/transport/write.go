@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
@@ -88,7 +89,7 @@ func (l *link) waitForBatch() *[]byte {
 	defer l.mutex.Unlock()
 	for l.inFlightSize = 0; l.ctx.Err() == nil; l.writerWakeUp.Wait() {
 		if batch := l.queue; batch != nil {
-			l.queue, l.inFlightSize = nil, len(*batch)
+			l.queue, l.inFlightSize, l.lastWriteTime = nil, len(*batch), time.Now()
 			return batch
 		}
 	}

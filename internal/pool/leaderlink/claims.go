@@ -15,6 +15,7 @@ const minQueryInterval = message.AnnouncementInterval / 2
 // claim is a replica's latest announcement.
 type claim struct {
 	term                  uint64
+	poolSize              uint32
 	expiry, nextQueryTime time.Duration
 }
 
@@ -74,7 +75,8 @@ func (l *Link) followLeader(replica signature.PublicKey, term uint64) {
 	l.leader, l.hasLeader, l.term, l.lastAnnouncement = replica, true, term, l.options.Loop.Now()
 	if !isUnchanged {
 		maps.DeleteFunc(l.reportedLeaders, func(_, leader signature.PublicKey) bool { return leader != replica })
-		l.sendHeartbeat(message.HeartbeatInterval - l.options.HeartbeatOffset)
+		interval := l.getHeartbeatInterval()
+		l.sendHeartbeat(interval - message.ComputeOffset(l.options.OffsetKey, interval))
 		l.options.OnLeader()
 	}
 }

@@ -24,9 +24,9 @@ type Options struct {
 	Referees []protocol.Party
 	// Authority receives the authority changes that replicas announce.
 	Authority *protocol.AuthorityTracker
-	// HeartbeatOffset, which is below message.HeartbeatInterval, shortens the interval after the first heartbeat to a
-	// leader. That announces itself to all nodes at once, so their heartbeats would otherwise stay synchronized.
-	HeartbeatOffset time.Duration
+	// OffsetKey selects by how much the interval after the first heartbeat to a leader is shortened. That announces
+	// itself to all nodes at once, so their heartbeats would otherwise stay synchronized.
+	OffsetKey signature.PublicKey
 	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
 	MeasureLoad func() int
 	// WallClock, if set, supplies the response to the leader's message.ClockSample.
@@ -214,6 +214,7 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 	switch m := m.(type) {
 	case *message.LeaderAnnouncement:
 		if l.FindReplica(from) >= 0 {
+			l.claims[l.FindReplica(from)].poolSize = m.PoolSize
 			l.handleAnnouncement(from, m.Term)
 		}
 	case *message.LeaderReport:
@@ -270,10 +271,22 @@ func (l *Link) shareAuthority(newIndex int) {
 	l.sharedNumber = authority.Number
 }
 
+// GetPoolSize returns the message.LeaderAnnouncement.PoolSize of the current or last leader, or 0.
+func (l *Link) GetPoolSize() uint32 {
+	if index := l.FindReplica(l.leader); index >= 0 {
+		return l.claims[index].poolSize
+	}
+	return 0
+}
+
+func (l *Link) getHeartbeatInterval() time.Duration {
+	return message.ComputeHeartbeatInterval(l.GetPoolSize())
+}
+
 func (l *Link) sendHeartbeat(nextDelay time.Duration) {
 	if !l.isSuspended {
 		l.SendToLeader(new(l.heartbeat))
 	}
 	eventloop.StopTimer(l.heartbeatTimer)
-	l.heartbeatTimer = l.options.Loop.Schedule(nextDelay, func() { l.sendHeartbeat(message.HeartbeatInterval) })
+	l.heartbeatTimer = l.options.Loop.Schedule(nextDelay, func() { l.sendHeartbeat(l.getHeartbeatInterval()) })
 }

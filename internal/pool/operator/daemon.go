@@ -28,7 +28,6 @@ func RunWithMiddleware(
 	ctx context.Context, settings *config.Operator, t *telemetry.Telemetry, middleware daemon.Middleware,
 ) (err error) {
 	unmapStartupPages()
-	go tuneGarbageCollector(ctx)
 	process, err := daemon.Open(daemon.Options{
 		Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Coordinators: settings.Coordinators,
 		Middleware: middleware, DataDirectory: settings.DataDirectory,
@@ -88,6 +87,7 @@ func RunWithMiddleware(
 	pve.PrepareProver(group.Ed25519Group)
 	debug.FreeOSMemory() // The genesis of a large pool leaves megabytes of garbage.
 	unmapStartupPages()
+	tuneGarbageCollector()
 	process.Run(ctx, node)
 	return <-served
 }

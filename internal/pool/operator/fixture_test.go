@@ -23,7 +23,9 @@ import (
 )
 
 const (
-	networkDelay  = time.Millisecond
+	networkDelay = time.Millisecond
+	// pollTimeout is how long an operator of a small pool waits for a batch.
+	pollTimeout   = message.OutcomePollTimeout + pollMargin
 	testBatchSize = 2
 )
 

@@ -137,7 +137,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees,
 		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
 		OnRecovery:  n.handleRecovery,
-		MeasureLoad: options.MeasureLoad, HeartbeatOffset: message.ComputeOffset(n.signingKey, message.HeartbeatInterval),
+		MeasureLoad: options.MeasureLoad, OffsetKey: n.signingKey,
 		WallClock: options.WallClock,
 	})
 	n.member = member.New(member.Config{

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// pollTimeout is how long a replica has to start its answer. The loss of its link ends the wait at once.
-	pollTimeout = message.OutcomePollTimeout + time.Second
+	// pollMargin is how long after a request's poll timeout a replica has to start its answer. The loss of its link ends
+	// the wait at once.
+	pollMargin = time.Second
 	// minPollInterval makes a busy operator receive several outcomes per batch.
 	minPollInterval = 50 * time.Millisecond
 	// preferredRetryDelay is how long the stream avoids its preferred replica after a timeout.
@@ -56,6 +57,8 @@ type outcomeStream struct {
 	requestTime  time.Duration
 	isProcessing bool
 	isCaughtUp   bool
+	// wasBatchEmpty is set if the last batch had no outcome.
+	wasBatchEmpty bool
 	// isStalled makes the next request leave the current replica.
 	isStalled bool
 	// needsFullOutcomes is set from an abbreviated outcome that the member cannot expand until the stream has caught up.
@@ -190,9 +193,12 @@ func (s *outcomeStream) sendRequest() {
 	s.sentRequests[replica] = s.request
 	_, s.hadLeader = n.link.GetLeader()
 	s.requestTime = n.loop.Now()
-	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key,
-		&message.CertifiedOutcomeRequest{OutcomeRequest: *s.request})
-	s.transfer.scheduleTimeout(n, &s.timer, replica, pollTimeout, s.switchReplica)
+	request := &message.CertifiedOutcomeRequest{OutcomeRequest: *s.request}
+	if s.isCaughtUp && s.wasBatchEmpty && n.member.GetSessionCount() == 0 {
+		request.IdlePoolSize = n.link.GetPoolSize()
+	}
+	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, request)
+	s.transfer.scheduleTimeout(n, &s.timer, replica, request.ComputePollTimeout()+pollMargin, s.switchReplica)
 }
 
 // leaveStalledReplica switches to the next replica, but first lets a batch finish that is arriving or being processed.
@@ -335,7 +341,7 @@ func (s *outcomeStream) commitBatch(
 	if len(confirmed) > 0 {
 		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})
 	}
-	s.request, s.isCaughtUp = nil, !batch.HasMore()
+	s.request, s.isCaughtUp, s.wasBatchEmpty = nil, !batch.HasMore(), len(batch.Claims) == 0
 	clear(s.sentRequests[:])
 	if s.isCaughtUp {
 		s.transfer = transferTimeout{}

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -11,12 +13,21 @@ type CertifiedOutcomeRequest struct {
 	OutcomeRequest
 	// Audit, if set, asks at once for the outcomes that another replica has omitted.
 	Audit *OutcomeAudit
+	// IdlePoolSize is the argument of ComputePollTimeout. It is 0 while the operator expects an outcome.
+	IdlePoolSize uint32
 }
 
 // Transcode implements wire.Value.
 func (m *CertifiedOutcomeRequest) Transcode(c *wire.Codec) {
 	m.OutcomeRequest.Transcode(c)
 	wire.Optional(c, &m.Audit)
+	wire.Uint(c, &m.IdlePoolSize)
+}
+
+// ComputePollTimeout returns how long a replica holds the request before it sends an empty batch. That limits an idle
+// pool to 50 polls a second, as far as maxOutcomePollTimeout allows.
+func (m *CertifiedOutcomeRequest) ComputePollTimeout() time.Duration {
+	return min(max(time.Duration(m.IdlePoolSize)*20*time.Millisecond, OutcomePollTimeout), maxOutcomePollTimeout)
 }
 
 // OutcomeAudit restricts a batch to the ledger indices up to Limit that are not in KnownIndices.

@@ -9,9 +9,10 @@ import (
 
 // Limits of the outcome stream.
 const (
-	// OutcomePollTimeout is how long a replica holds an OutcomeRequest before it sends an empty batch.
+	// OutcomePollTimeout is the least result of CertifiedOutcomeRequest.ComputePollTimeout.
 	// A replica that has no leader, or has not applied the requested index, does not respond.
-	OutcomePollTimeout = 2 * time.Second
+	OutcomePollTimeout    = 2 * time.Second
+	maxOutcomePollTimeout = 8 * time.Second
 	// MaxOutcomeBatchCount is the most outcomes in one CertifiedOutcomeBatch.
 	MaxOutcomeBatchCount = 64
 	// MaxConfirmationCount is the most sessions in one ShareConfirmation.

@@ -11,8 +11,10 @@ import (
 
 // Intervals that referees and their peers agree on.
 const (
-	// HeartbeatInterval is how often an operator or coordinator sends a Heartbeat to the leader.
+	// HeartbeatInterval is how often a coordinator, or an operator of a small pool, sends a Heartbeat to the leader.
 	HeartbeatInterval = 300 * time.Millisecond
+	// MaxHeartbeatInterval is that of an operator of a large pool.
+	MaxHeartbeatInterval = time.Second
 	// AnnouncementInterval is how often the leader repeats its LeaderAnnouncement.
 	AnnouncementInterval = time.Second
 )
@@ -23,10 +25,21 @@ const maxEndpointCount = 10_000
 // term, unless LeaderReports contradict it, and send a Heartbeat at once when it increases.
 type LeaderAnnouncement struct {
 	Term uint64
+	// PoolSize is the argument of ComputeHeartbeatInterval for the receiver. It is 0 unless that is an operator.
+	PoolSize uint32
 }
 
 // Transcode implements wire.Value.
-func (m *LeaderAnnouncement) Transcode(c *wire.Codec) { wire.Uint(c, &m.Term) }
+func (m *LeaderAnnouncement) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Term)
+	wire.Uint(c, &m.PoolSize)
+}
+
+// ComputeHeartbeatInterval limits a pool to 500 heartbeats a second, as far as MaxHeartbeatInterval allows. A failed
+// operator is found later in a larger pool, but is also in fewer of the committees that are drawn meanwhile.
+func ComputeHeartbeatInterval(poolSize uint32) time.Duration {
+	return min(max(time.Duration(poolSize)*2*time.Millisecond, HeartbeatInterval), MaxHeartbeatInterval)
+}
 
 // LeaderQuery asks a replica for its leader. An operator or coordinator sends it if two replicas announce themselves.
 type LeaderQuery struct{}

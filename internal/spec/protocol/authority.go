@@ -82,7 +82,9 @@ func (a *Authority) FindByNumber(number uint32) *Authority {
 // Extends reports whether earlier equals a or one of its predecessors.
 func (a *Authority) Extends(earlier *Authority) bool {
 	a = a.FindByNumber(earlier.Number)
-	return a != nil && a.ComputeDigest() == earlier.ComputeDigest()
+	// The digest of a genesis takes time in proportion to the pool.
+	return a != nil && (a.Genesis == earlier.Genesis && a.digest == earlier.digest ||
+		a.ComputeDigest() == earlier.ComputeDigest())
 }
 
 // FindConflictNumber returns the lowest number for which a and other hold different changes, or 0.

@@ -7,11 +7,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 )
 
-// maxPairKeyCount covers every peer in a pool of several thousand operators.
-const maxPairKeyCount = 8192
+// maxPairKeyCount covers a pool of 16,000 operators during a rotation, in about 4 MB.
+const maxPairKeyCount = 1 << 15
 
-// pairKeyCache remembers pair keys by the peer's exchange key. It is emptied when it is full: an
-// eviction list would cost more in cache misses and garbage collection than recomputing does.
+// pairKeyCache remembers pair keys by the peer's exchange key. When it is full, a new key replaces an arbitrary one:
+// committees are uniformly random, so an eviction list would gain nothing.
 type pairKeyCache struct {
 	mutex sync.Mutex
 	keys  map[[32]byte]Secret
@@ -42,10 +42,21 @@ func (c *pairKeyCache) getPairKey(secret group.Scalar, peer *Member) (Secret, er
 	if err != nil {
 		return Secret{}, err
 	}
-	if c.keys == nil || len(c.keys) >= maxPairKeyCount {
+	pairKey := derivePairKey(point.Multiply(secret, point))
+	c.addPairKey([32]byte(peer.ExchangeKey), pairKey)
+	return pairKey, nil
+}
+
+// addPairKey requires c.mutex.
+func (c *pairKeyCache) addPairKey(exchangeKey [32]byte, pairKey Secret) {
+	if c.keys == nil {
 		c.keys = make(map[[32]byte]Secret)
 	}
-	pairKey := derivePairKey(point.Multiply(secret, point))
-	c.keys[[32]byte(peer.ExchangeKey)] = pairKey
-	return pairKey, nil
+	if len(c.keys) >= maxPairKeyCount {
+		for evicted := range c.keys { // The iteration starts at a random entry.
+			delete(c.keys, evicted)
+			break
+		}
+	}
+	c.keys[exchangeKey] = pairKey
 }

@@ -33,7 +33,7 @@ func TestPairKeyCacheIsCorrectAndBounded(t *testing.T) {
 		binary.BigEndian.PutUint32(key[:], uint32(len(cache.keys)))
 		cache.keys[key] = Secret{}
 	}
-	requirePairKeys(peers, 2)
+	requirePairKeys(peers, maxPairKeyCount) // Each of the two new keys evicts one.
 	for _, invalid := range [][]byte{nil, g.NewPoint().Append(nil)} {
 		peers[7].ExchangeKey = invalid
 		if _, err := cache.getPairKey(secrets[0], &peers[7]); !errors.Is(err, group.ErrInvalidPoint) ||

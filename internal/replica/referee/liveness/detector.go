@@ -3,6 +3,7 @@
 package liveness
 
 import (
+	"container/list"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -14,7 +15,8 @@ const (
 	TickInterval = 50 * time.Millisecond
 	// ElectionGrace is how long after an election an operator that has sent nothing is Unknown.
 	ElectionGrace = 1500 * time.Millisecond
-	// MinSilenceTimeout is the least silence after which an operator is Offline.
+	// MinSilenceTimeout is the least silence after which an operator is Offline. It grows by as much as the interval of
+	// its heartbeats exceeds message.HeartbeatInterval.
 	MinSilenceTimeout = time.Second
 	// MaxSilenceTimeout caps the silence that an operator with late heartbeats is allowed.
 	MaxSilenceTimeout = 5 * time.Second
@@ -45,7 +47,12 @@ const (
 // reflects a starved machine, and with the operator's own recent peak, which prevents flapping.
 type Detector struct {
 	operators []operatorState // By ID.
-	lastTick  time.Duration
+	// recent lists the IDs of the operators that TakeLateOperators has not returned since their last heartbeat, the
+	// latest heartbeat last.
+	recent list.List
+	// interval is the one at which operators send heartbeats.
+	interval time.Duration
+	lastTick time.Duration
 	// clock is the running time up to lastTick.
 	clock        time.Duration
 	meanLateness time.Duration
@@ -56,10 +63,19 @@ type operatorState struct {
 	link          State
 	lastHeartbeat time.Duration // On Detector.clock.
 	peakLateness  time.Duration
+	// element is the operator's in Detector.recent, or nil.
+	element *list.Element
 }
 
 // NewDetector returns a detector for a term that starts at now.
-func NewDetector(now time.Duration) *Detector { return &Detector{lastTick: now} }
+func NewDetector(now time.Duration) *Detector {
+	return &Detector{lastTick: now, interval: message.HeartbeatInterval}
+}
+
+// SetPoolSize sets the message.LeaderAnnouncement.PoolSize that the operators receive.
+func (d *Detector) SetPoolSize(poolSize uint32) {
+	d.interval = message.ComputeHeartbeatInterval(poolSize)
+}
 
 // Tick advances the detector's clock by the time since the last call, but by at most two intervals.
 func (d *Detector) Tick(now time.Duration) {
@@ -79,12 +95,38 @@ func (d *Detector) RecordHeartbeat(id protocol.OperatorID) {
 	operator := d.getOperator(id)
 	gap := d.clock - operator.lastHeartbeat
 	// A short gap is not sampled, so that a flood of heartbeats cannot shorten the timeout of others.
-	if operator.link == Online && gap >= message.HeartbeatInterval/2 && gap <= MaxSilenceTimeout {
-		lateness := max(gap-message.HeartbeatInterval-TickInterval, 0)
+	if operator.link == Online && gap >= d.interval/2 && gap <= MaxSilenceTimeout {
+		lateness := max(gap-d.interval-TickInterval, 0)
 		d.meanLateness += (min(lateness, MinSilenceTimeout) - d.meanLateness) / poolLatenessWeight
 		operator.peakLateness = max(lateness, operator.peakLateness-operator.peakLateness/peakLatenessDecay)
 	}
 	operator.link, operator.lastHeartbeat = Online, d.clock
+	if operator.element == nil {
+		operator.element = d.recent.PushBack(id)
+	} else {
+		d.recent.MoveToBack(operator.element)
+	}
+}
+
+// TakeLateOperators returns each operator once whose silence since its last heartbeat could make it overdue. Its cost
+// does not depend on the number of other operators.
+func (d *Detector) TakeLateOperators() (ids []protocol.OperatorID) {
+	for d.recent.Len() > 0 {
+		id := d.recent.Front().Value.(protocol.OperatorID)
+		operator := d.getOperator(id)
+		if d.clock-operator.lastHeartbeat <= d.getMinTimeout()-overdueMargin {
+			break
+		}
+		d.recent.Remove(operator.element)
+		operator.element, ids = nil, append(ids, id)
+	}
+	return ids
+}
+
+// IsPunctual reports whether an operator is Online, and stays so until RecordDisconnect or TakeLateOperators names it.
+func (d *Detector) IsPunctual(id protocol.OperatorID) bool {
+	operator := d.getOperator(id)
+	return operator.link == Online && operator.element != nil
 }
 
 // RecordDisconnect records that the last link of an operator has closed.
@@ -110,6 +152,10 @@ func (d *Detector) IsOverdue(id protocol.OperatorID) bool {
 		operator.link == Online && d.clock-operator.lastHeartbeat > d.computeTimeout(operator)-overdueMargin
 }
 
+func (d *Detector) getMinTimeout() time.Duration {
+	return MinSilenceTimeout + d.interval - message.HeartbeatInterval
+}
+
 func (d *Detector) computeTimeout(operator *operatorState) time.Duration {
-	return min(MinSilenceTimeout+max(poolLatenessFactor*d.meanLateness, operator.peakLateness), MaxSilenceTimeout)
+	return min(d.getMinTimeout()+max(poolLatenessFactor*d.meanLateness, operator.peakLateness), MaxSilenceTimeout)
 }

@@ -80,3 +80,33 @@ func TestStarvedPoolDoesNotFlap(t *testing.T) {
 	tickFor(d, MaxSilenceTimeout+TickInterval)
 	requireState(t, d, Offline)
 }
+
+func TestLargePoolHasALongerTimeout(t *testing.T) {
+	d := NewDetector(0)
+	d.SetPoolSize(3000)
+	d.RecordHeartbeat(7)
+	tickFor(d, MinSilenceTimeout+message.MaxHeartbeatInterval-message.HeartbeatInterval)
+	requireState(t, d, Online)
+	tickFor(d, TickInterval)
+	requireState(t, d, Offline)
+}
+
+func TestNoPunctualOperatorIsOverdue(t *testing.T) {
+	const operatorCount = 50
+	random, d, lateCount := rand.New(rand.NewPCG(1, 2)), NewDetector(0), 0
+	for range 1000 {
+		tickFor(d, TickInterval)
+		lateCount += len(d.TakeLateOperators())
+		for id := range protocol.OperatorID(operatorCount) {
+			if d.IsPunctual(id) && (d.IsOverdue(id) || d.GetState(id) != Online) {
+				t.Fatalf("operator %d is punctual at %v, but overdue or not online", id, d.lastTick)
+			}
+			if random.IntN(5) == 0 {
+				d.RecordHeartbeat(id)
+			}
+		}
+	}
+	if lateCount == 0 || lateCount > 1000*operatorCount/20 {
+		t.Errorf("TakeLateOperators returned %d operators, expected one per long gap", lateCount)
+	}
+}

@@ -71,9 +71,10 @@ type stream struct {
 	// request is nil once it is being answered.
 	request  *message.CertifiedOutcomeRequest
 	deadline time.Duration
-	// offset shortens the first wait for an outcome, so that streams which start together do not poll together.
-	offset time.Duration
-	timer  eventloop.Timer
+	// pollTimeout is the longest so far. The first wait with a longer one is shortened by an offset, so
+	// that streams which start together do not poll together.
+	pollTimeout time.Duration
+	timer       eventloop.Timer
 	// dueTime is that of the timer, or 0.
 	dueTime       time.Duration
 	isStarted     bool
@@ -146,7 +147,7 @@ func (s *stream) adjustBatchSize(now time.Duration) {
 func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutcomeRequest) {
 	sub := o.getSubscriber(from.Operator.ID)
 	sub.key = from.Key
-	s := &stream{id: request.StreamID, offset: message.ComputeOffset(from.Key, message.OutcomePollTimeout)}
+	s := &stream{id: request.StreamID}
 	if index := slices.IndexFunc(sub.streams, func(s *stream) bool { return s.id == request.StreamID }); index >= 0 {
 		s = sub.streams[index]
 		sub.streams = slices.Delete(sub.streams, index, index+1)
@@ -155,11 +156,11 @@ func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutc
 		sub.streams = slices.Delete(sub.streams, 0, 1)
 	}
 	sub.streams = append(sub.streams, s)
-	s.request, s.deadline = request, o.Now()+message.OutcomePollTimeout
+	s.request, s.deadline = request, o.Now()+request.ComputePollTimeout()
 	s.adjustBatchSize(o.Now())
 	s.isStarted = s.isStarted && request.Audit == nil
-	if s.isStarted {
-		s.deadline, s.offset = s.deadline-s.offset, 0
+	if timeout := request.ComputePollTimeout(); s.isStarted && timeout > s.pollTimeout {
+		s.deadline, s.pollTimeout = s.deadline-message.ComputeOffset(from.Key, timeout), timeout
 	}
 	o.serveStreams(sub)
 }

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -23,8 +25,14 @@ var availabilityTransitionsMetric = machine.NewMetric("referee_availability_tran
 
 func (p *monitor) handleTick(machine.Tick) {
 	p.detector.Tick(p.Now())
-	for _, operator := range p.registry.Operators {
+	for _, id := range p.detector.TakeLateOperators() {
+		p.watchOperator(id)
+	}
+	for _, operator := range p.listWatchedOperators() {
 		p.publishReachability(operator.ID)
+		if !p.needsWatching(operator) {
+			delete(p.watched, operator.ID)
+		}
 	}
 	p.publishCondition()
 	p.updateAvailability()
@@ -32,14 +40,32 @@ func (p *monitor) handleTick(machine.Tick) {
 		message.AnnouncementInterval))
 }
 
+// listWatchedOperators returns the watched operators of the registry in ascending order.
+func (p *monitor) listWatchedOperators() (operators []*state.Operator) {
+	for _, id := range slices.Sorted(maps.Keys(p.watched)) {
+		if operator := p.registry.FindOperator(id); operator != nil {
+			operators = append(operators, operator)
+		}
+	}
+	return operators
+}
+
+// needsWatching reports whether time alone can change the operator's reachability, or require a transition.
+func (p *monitor) needsWatching(operator *state.Operator) bool {
+	if operator.IsRemoved() {
+		return !p.detector.IsPunctual(operator.ID) && p.detector.GetState(operator.ID) != liveness.Offline
+	}
+	return !p.detector.IsPunctual(operator.ID) || operator.Availability != record.AvailabilityOnline ||
+		p.isReturnReported(operator.ID) || p.computeAvailability(operator) != record.AvailabilityOnline
+}
+
 func (p *monitor) handlePossessionChange(event machine.PossessionChanged) {
-	p.operators[event.Operator].possession = event.Status
+	p.watchOperator(event.Operator).possession = event.Status
 }
 
 // handleDealerChange may precede the first registry of the term.
 func (p *monitor) handleDealerChange(event dealerChanged) {
-	p.addOperators(int(event.operator) + 1)
-	p.operators[event.operator].isDealerBlocked = event.isBlocked
+	p.watchOperator(event.operator).isDealerBlocked = event.isBlocked
 }
 
 // publishReachability publishes the operator's state if it has changed, and reports whether it has.
@@ -48,9 +74,9 @@ func (p *monitor) publishReachability(id protocol.OperatorID) bool {
 	if state == p.operators[id].reachability {
 		return false
 	}
-	p.reachableCount -= p.countReachable(id)
+	p.adjustCounts(p.registry.Operators[id], -1)
 	p.operators[id].reachability, p.operators[id].reachabilityTime, p.reachabilityChangeTime = state, p.Now(), p.Now()
-	p.reachableCount += p.countReachable(id)
+	p.adjustCounts(p.registry.Operators[id], 1)
 	p.Publish(machine.ReachabilityChanged{Operator: id, State: state})
 	return true
 }
@@ -77,20 +103,11 @@ func (p *monitor) isSettled() bool {
 		100*p.reachableCount >= percent*p.onlineCount
 }
 
-// countReachable returns the operator's contribution to reachableCount.
-func (p *monitor) countReachable(id protocol.OperatorID) int {
-	operator := p.registry.Operators[id]
-	if p.operators[id].reachability == liveness.Online && operator.IsDrawable() && !operator.IsUnavailable() {
-		return 1
-	}
-	return 0
-}
-
 // updateAvailability proposes one record with every operator whose availability in the ledger is out of date.
 func (p *monitor) updateAvailability() {
 	view := p.GetView()
 	var transitions, suspected []record.Transition
-	for _, operator := range p.registry.Operators {
+	for _, operator := range p.listWatchedOperators() {
 		if operator.IsRemoved() || max(len(transitions), len(suspected)) == record.MaxBatchSize {
 			continue
 		}

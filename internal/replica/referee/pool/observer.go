@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -133,7 +135,7 @@ func (o *observer) probeSubjects() {
 	o.Schedule(probeInterval, o.probeSubjects)
 	o.clock += probeInterval
 	view := o.GetView()
-	for _, operator := range view.GetRegistry().Operators {
+	for _, operator := range o.listProbedOperators(view.GetRegistry()) {
 		o.probeDealer(operator)
 		s := o.subjects[operator.ID]
 		if s == nil {
@@ -148,6 +150,19 @@ func (o *observer) probeSubjects() {
 	}
 	o.reportReturns()
 	o.judgeDraws()
+}
+
+// listProbedOperators returns the subjects and the operators with a deal probe, in ascending order. Every operator that
+// the ledger shows absent is a subject.
+func (o *observer) listProbedOperators(registry *state.Registry) (operators []*state.Operator) {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(o.subjects)), maps.Keys(o.dealProbes))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if operator := registry.FindOperator(id); operator != nil {
+			operators = append(operators, operator)
+		}
+	}
+	return operators
 }
 
 func (o *observer) probeSubject(operator *state.Operator, s *subject) {
@@ -299,7 +314,7 @@ func (o *observer) observeAvailability(operator *state.Operator, s *subject) rec
 
 func (o *observer) addStatus(replica *status.Replica) {
 	var names []string
-	for _, operator := range o.GetView().GetRegistry().Operators {
+	for _, operator := range o.listProbedOperators(o.GetView().GetRegistry()) {
 		if s := o.subjects[operator.ID]; s != nil && s.skippedDuration > returnTimeout {
 			names = append(names, operator.Name)
 		}

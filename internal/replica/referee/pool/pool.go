@@ -20,18 +20,22 @@ type monitor struct {
 	term     uint64
 	detector *liveness.Detector
 
-	// registry is the one that the next four fields describe.
+	// registry is the one that the next five fields describe.
 	registry                                *state.Registry
 	operatorDirectory, coordinatorDirectory *message.Directory
 	// onlineCount counts the drawable operators that are online, and reachableCount those of them that reach this leader.
 	onlineCount, reachableCount int
+	// poolSize counts the operators that are not removed.
+	poolSize int
 
 	// A round of announcements started at announcementTime, and has reached the operators below announcedCount.
 	announcementTime time.Duration
 	announcedCount   int
 
 	// operators is indexed by operator ID.
-	operators   []*operatorState
+	operators []*operatorState
+	// watched holds the operators that each tick examines. The others are removed, or online and punctual.
+	watched     map[protocol.OperatorID]bool
 	isProposing bool
 	// suspected is the last list of absences that the followers were asked to confirm.
 	suspected                  []record.Transition
@@ -73,15 +77,18 @@ type operatorState struct {
 
 // Start starts the leader's machine.
 func Start(c *Context) {
-	p := &monitor{Context: c, detector: liveness.NewDetector(c.Now()), abortingSessions: make(map[uint64]bool)}
+	p := &monitor{Context: c, detector: liveness.NewDetector(c.Now()), abortingSessions: make(map[uint64]bool),
+		watched: make(map[protocol.OperatorID]bool)}
 	machine.HandleEvent(c, p.startTerm)
 	machine.HandleEvent(c, p.handleTick)
 	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceLeadership() })
 	machine.HandleEvent(c, func(machine.Committed) { p.handleRegistry(p.GetView().GetRegistry()) })
-	machine.HandleEvent(c, func(peer machine.Connected) { p.sendAnnouncement(peer.Key) })
+	machine.HandleEvent(c, func(peer machine.Connected) {
+		p.sendAnnouncement(peer.Key, peer.Role == machine.RoleOperator)
+	})
 	machine.HandleEvent(c, p.handleDisconnect)
 	machine.HandleEvent(c, p.handlePossessionChange)
-	machine.HandleEvent(c, func(event machine.OperatorExpired) { p.operators[event.Operator].isExpired = true })
+	machine.HandleEvent(c, func(event machine.OperatorExpired) { p.watchOperator(event.Operator).isExpired = true })
 	machine.HandleEvent(c, p.handleDealerChange)
 	machine.HandleEvent(c, p.recordAborts)
 	machine.HandleEvent(c, p.addStatus)
@@ -135,7 +142,7 @@ func (p *monitor) recordMissingLinks() {
 // message.AnnouncementInterval share a round's operators, because other messages would queue behind one burst.
 func (p *monitor) announceLeadership() {
 	for _, party := range slices.Concat(p.Genesis.Referees, p.Genesis.Coordinators) {
-		p.sendAnnouncement(party.Key)
+		p.sendAnnouncement(party.Key, false)
 	}
 	p.announceToOperators(len(p.registry.Operators))
 	p.announcementTime, p.announcedCount = p.Now(), 0
@@ -144,13 +151,17 @@ func (p *monitor) announceLeadership() {
 // announceToOperators continues the round up to the operator ID endID.
 func (p *monitor) announceToOperators(endID int) {
 	for ; p.announcedCount < min(endID, len(p.registry.Operators)); p.announcedCount++ {
-		p.sendAnnouncement(p.registry.Operators[p.announcedCount].SigningKey)
+		p.sendAnnouncement(p.registry.Operators[p.announcedCount].SigningKey, true)
 	}
 }
 
-func (p *monitor) sendAnnouncement(peer signature.PublicKey) {
+func (p *monitor) sendAnnouncement(peer signature.PublicKey, isOperator bool) {
+	announcement := &message.LeaderAnnouncement{Term: p.term}
+	if isOperator {
+		announcement.PoolSize = uint32(p.poolSize)
+	}
 	if p.IsConnected(peer) {
-		p.Send(peer, &message.LeaderAnnouncement{Term: p.term})
+		p.Send(peer, announcement)
 	}
 }
 
@@ -160,35 +171,70 @@ func (p *monitor) addOperators(operatorCount int) {
 	}
 }
 
-// handleRegistry updates the derived state, and sends peers the changes that concern them.
+// watchOperator must accompany each change that can affect the operator's availability.
+func (p *monitor) watchOperator(id protocol.OperatorID) *operatorState {
+	p.addOperators(int(id) + 1)
+	p.watched[id] = true
+	return p.operators[id]
+}
+
+// handleRegistry updates the derived state, and sends peers the changes that concern them. A registry shares the
+// operators that are unchanged with its predecessor.
 func (p *monitor) handleRegistry(registry *state.Registry) {
-	previous, previousDirectory := p.registry, p.coordinatorDirectory
+	previous := p.registry
 	if registry == previous {
 		return
 	}
-	p.registry, p.onlineCount, p.reachableCount = registry, 0, 0
-	p.operatorDirectory, p.coordinatorDirectory = NewDirectory(p.Genesis, registry, false),
-		NewDirectory(p.Genesis, registry, true)
-	p.addOperators(len(registry.Operators))
-	for _, operator := range registry.Operators {
-		if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline {
-			p.onlineCount++
+	p.registry = registry
+	hasNewDirectory := previous == nil || !slices.Equal(previous.Addresses, registry.Addresses)
+	for id, after := range registry.Operators {
+		var before *state.Operator
+		if previous != nil && id < len(previous.Operators) {
+			before = previous.Operators[id]
 		}
-		p.reachableCount += p.countReachable(operator.ID)
-		p.publishReachability(operator.ID)
+		if after != before {
+			hasNewDirectory = hasNewDirectory || before == nil || before.IsRemoved() != after.IsRemoved()
+			p.handleOperatorChange(before, after)
+		}
 	}
+	p.detector.SetPoolSize(uint32(p.poolSize))
 	p.publishCondition()
-	if previous == nil {
-		return
+	if hasNewDirectory {
+		p.updateDirectories()
 	}
-	for id, before := range previous.Operators {
-		if after := registry.Operators[id]; after != before {
-			if registration := newRegistration(after); registration != newRegistration(before) {
-				p.Send(after.SigningKey, &registration)
-			}
+}
+
+// handleOperatorChange takes a nil before for an operator that is new to the monitor.
+func (p *monitor) handleOperatorChange(before, after *state.Operator) {
+	p.watchOperator(after.ID)
+	if before != nil {
+		p.adjustCounts(before, -1)
+		if registration := newRegistration(after); registration != newRegistration(before) {
+			p.Send(after.SigningKey, &registration)
 		}
 	}
-	if p.coordinatorDirectory.Revision != previousDirectory.Revision {
+	p.adjustCounts(after, 1)
+	p.publishReachability(after.ID)
+}
+
+// adjustCounts adds delta to each count that includes operator.
+func (p *monitor) adjustCounts(operator *state.Operator, delta int) {
+	if !operator.IsRemoved() {
+		p.poolSize += delta
+	}
+	if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline {
+		p.onlineCount += delta
+		if p.operators[operator.ID].reachability == liveness.Online {
+			p.reachableCount += delta
+		}
+	}
+}
+
+func (p *monitor) updateDirectories() {
+	previous := p.coordinatorDirectory
+	p.operatorDirectory, p.coordinatorDirectory = NewDirectory(p.Genesis, p.registry, false),
+		NewDirectory(p.Genesis, p.registry, true)
+	if previous != nil && p.coordinatorDirectory.Revision != previous.Revision {
 		for _, coordinator := range p.Genesis.Coordinators {
 			p.Send(coordinator.Key, p.coordinatorDirectory)
 		}
@@ -219,6 +265,7 @@ func (p *monitor) handleCoordinatorHeartbeat(from machine.Peer, heartbeat *messa
 func (p *monitor) handleDisconnect(peer machine.Disconnected) {
 	if peer.Role == machine.RoleOperator {
 		p.detector.RecordDisconnect(peer.Operator.ID)
+		p.watchOperator(peer.Operator.ID)
 		p.publishReachability(peer.Operator.ID)
 	}
 }

@@ -10,12 +10,17 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
+// maxStepOperatorCount bounds the operators that one step of the maintenance examines.
+const maxStepOperatorCount = 500
+
 // sampler runs the leader's checks.
 type sampler struct {
 	*checker
 	// published holds the last status that was published for each operator.
 	published      map[protocol.OperatorID]machine.PossessionStatus
 	nextSampleTime time.Duration
+	// nextOperatorID starts the next step of sampleKeys.
+	nextOperatorID int
 }
 
 // Start starts the leader's machine.
@@ -57,8 +62,13 @@ func (p *sampler) sampleKeys(machine.MaintenanceDue) {
 		p.nextSampleTime = now + p.Settings.SampleInterval
 		p.checkRandomKey()
 	}
-	probeCount := 0
-	for _, operator := range p.GetView().GetRegistry().Operators {
+	operators, probeCount := p.GetView().GetRegistry().Operators, 0
+	start := p.nextOperatorID
+	if start >= len(operators) {
+		start = 0
+	}
+	p.nextOperatorID = min(start+maxStepOperatorCount, len(operators))
+	for _, operator := range operators[start:p.nextOperatorID] {
 		if operator.IsRemoved() || p.getReachability(operator) != liveness.Online {
 			continue
 		}

@@ -1,0 +1,36 @@
+package referee_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func TestPoolWithLongHeartbeatIntervalsIsQuietAndFollowsItsOperators(t *testing.T) {
+	const poolSize, idleDuration = 200, 4 * time.Second
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: poolSize})
+	c.Loop.Advance(6 * time.Second)
+	c.Sent = nil
+	c.Loop.Advance(idleDuration)
+	interval := message.ComputeHeartbeatInterval(poolSize)
+	c.RequireEqual("the number of probes", len(refereetest.ListSent[*message.HeartbeatRequest](c)), 0)
+	count, limit := len(refereetest.ListSent[*message.Heartbeat](c)), (poolSize+10)*int(idleDuration/interval)
+	if interval <= message.HeartbeatInterval || count > limit {
+		t.Errorf("%d heartbeats were sent at an interval of %v, expected at most %d", count, interval, limit)
+	}
+
+	// The polls last 4 s, and each operator audits a second replica every 10 s.
+	if count := len(refereetest.ListSent[*message.CertifiedOutcomeBatch](c)); count > poolSize*5/4 {
+		t.Errorf("%d outcome batches were sent within %v, expected about one per operator", count, idleDuration)
+	}
+
+	operatorKey := c.Genesis.Operators[7].SigningKey
+	isOnline := func() bool { return c.Leader.GetView().Registry.Operators[7].Availability == record.AvailabilityOnline }
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == operatorKey }
+	c.WaitUntil("the silent operator is offline", interval+time.Second, func() bool { return !isOnline() })
+	c.Intercept = nil
+	c.WaitUntil("the operator is online", 250*time.Millisecond, isOnline)
+}

@@ -1,0 +1,50 @@
+# An idle pool
+
+## Problem
+
+300 idle operators took 0.8 to 2 cores with their replicas and coordinators, depending on the machine, and 3,000 did not leave room for keys. An idle operator's work is waking up: a message costs it 50 to 100 µs with cold caches, and a Go timer three or four thread wake-ups. So only fewer events help.
+
+| per operator and second, with 300 and with 3,000 | before | after |
+|---|---|---|
+| Keepalives sent and received, on 7 or 9 idle links | 7; 9 | 0.7; 0.9 |
+| Heartbeats | 3.3 | 1.7; 1 |
+| The leader's announcement | 1 | 1 |
+| Empty outcome polls | 0.5 | 0.17; 0.13 |
+| Timers without a message: links, collector, host | 1.7 | 1.2 |
+
+## Links
+
+Keepalives served three needs: finding a dead or paused peer that one is talking to, finding a restarted host behind an idle link, and keeping a NAT's mapping.
+
+| option | outcome |
+|---|---|
+| A longer interval | Delays every detection by as much. Not built |
+| Only TCP keepalives | They wake no process, but miss a paused peer, and end at a proxy. Not enough |
+| A ping after each unanswered message | A reader that is throttled, or behind a long transfer, answers late and loses a healthy link. Not built |
+| **Any input gets a reply after 2 s without a write; a sender without input probes** | Kept, with TCP keepalives at the dialer and a probe every 20 s |
+
+The reply needs no frame type: an empty frame is input too, and the reply to it ends the exchange because its receiver has just written. An end whose reader is blocked sends in every interval, as before. A link in use closes as early as before. Only an idle link to a paused peer, or to a dead one behind a proxy, lasts up to 25 s, and its first use closes it within 4 s.
+
+Links between replicas and coordinators are few, and are unchanged.
+
+## Heartbeats and polls
+
+The leader announces the pool's size, and the interval is 2 ms per operator, between 300 ms and 1 s. The timeout stays 700 ms above it. So an operator that fails *without closing its links* is offline after 1.3 s instead of 1 s in a pool of 300, and after 1.7 s in a larger one. Its sessions need justifications meanwhile. A closed link, and a return, still take effect at once.
+
+- **Longer than 1 s** would break the limit of 3 s per request when a failure domain loses power.
+- **Heartbeats as replies to announcements** would save the operator's timer, but the leader's writes would grow. [Replies](large-pools.md#idle-traffic) had already cost more than they saved. Not built.
+
+An operator without an open session, whose last batch was empty, asks for a poll of 20 ms per operator, between 2 and 8 s. An outcome still ends the poll at once.
+
+## Scans
+
+| scan | before | now |
+|---|---|---|
+| The leader's availabilities, every 50 ms | All operators, twice | Those that are late, absent or have changed. Heartbeats keep a list in the order of their arrival |
+| Every replica's probes, every 100 ms | All operators | The probed ones |
+| The directory, after each change of an operator | Two encodings and hashes of the pool, so a rotation was quadratic | Only after an admission, a removal or a move |
+| The status, every second | A hash of the genesis: 0.5 ms with 1,500 operators | A comparison of pointers |
+| Possession probes, every 250 ms | All operators, with three lookups each | 500 of them |
+| A full cache of pair keys | Emptied at 8,192 | One key is evicted, at 32,768 |
+
+The status and the repair planner still pass over the registry's slice, once and four times a second. With 1,500 operators in virtual time, that took 0.2 ms a second on a replica.
