@@ -143,6 +143,7 @@ Each file records one design decision: the problem, the options with their figur
 | [dispute-verification](dispute-verification.md) | What a disputed key costs the replicas, and the options that remain | |
 | [reads](reads.md) | Linearizable reads | |
 | [operator-storage](operator-storage.md) | The header log, and commits that never wait for the disk | |
+| [light-operators](light-operators.md) | The profile and the roofline of an operator | |
 | [large-pools](large-pools.md) | 3,000 operators | [idle-pool](idle-pool.md) |
 | [idle-pool](idle-pool.md) | Silent links, and periodic work that does not grow with the pool | |
 | [deal-probes](deal-probes.md) | Operators that send heartbeats but cannot deal | |

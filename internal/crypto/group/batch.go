@@ -68,8 +68,11 @@ func AppendPublicPoints(dst []byte, points []Point) []byte {
 	return AppendPoints(dst, points)
 }
 
-// MultiplyBaseEach returns each scalar times the generator.
+// MultiplyBaseEach returns each scalar times the generator, in constant time.
 func MultiplyBaseEach(g Group, scalars []Scalar) []Point {
+	if g.GetID() == Secp256k1 {
+		return multiplySecpBaseEach(scalars)
+	}
 	products := make([]Point, len(scalars))
 	for i, s := range scalars {
 		products[i] = g.NewPoint().MultiplyBase(s)

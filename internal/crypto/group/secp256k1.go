@@ -188,9 +188,10 @@ func (v *secpPoint) Multiply(s Scalar, p Point) Point {
 }
 
 func (v *secpPoint) MultiplyBase(s Scalar) Point {
-	var padded multiplier
-	s.(*secpScalar).AppendLittleEndian(padded[:1]) // The concrete type keeps padded on the stack.
-	getSecpBaseTable().multiplyInto(&v.value, &padded, 8*ScalarSize)
+	var terms [baseWindowCount]normalizedPoint
+	getSecpBaseTable().selectTerms(terms[:], s)
+	v.setSum(terms[:])
+	clear(terms[:])
 	return v
 }
 

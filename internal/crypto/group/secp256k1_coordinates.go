@@ -3,7 +3,6 @@ package group
 import (
 	"crypto/subtle"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"gitlab.com/yawning/secp256k1-voi"
@@ -79,13 +78,6 @@ const (
 // the identity.
 type secpWindowTable struct{ xs, ys []secpElement }
 
-// getSecpBaseTable needs 43 additions for a product, and the library's table 64.
-var getSecpBaseTable = sync.OnceValue(func() *secpWindowTable {
-	generator := new(secpPoint)
-	generator.value.Generator()
-	return newSecpWindowTable(generator, 8*ScalarSize)
-})
-
 // secpOne is the z of an affine point.
 var secpOne = getSecpCoordinates(secp256k1.NewGeneratorPoint()).z
 
@@ -100,24 +92,14 @@ func newSecpWindowTable(p Point, maxBits int) *secpWindowTable {
 	return table
 }
 
-func (t *secpWindowTable) addMultiple(sum Point, value *multiplier, bitCount int) {
-	if len(t.xs) > 0 {
-		t.addWindows(getSecpCoordinates(getSecpPoint(sum)), value, 0, countWindows(bitCount, secpDigitBits))
+// addMultiple computes a sum for a zero digit too, and discards it, as the library does with its own table.
+func (t *secpWindowTable) addMultiple(point Point, value *multiplier, bitCount int) {
+	if len(t.xs) == 0 {
+		return
 	}
-}
-
-// multiplyInto saves the first addition of addMultiple. The table must not be empty.
-func (t *secpWindowTable) multiplyInto(product *secp256k1.Point, value *multiplier, bitCount int) {
-	first := secpCoordinates{z: secpOne}
-	total := getSecpCoordinates(product.Identity())
-	total.assignIf(t.selectMultiple(&first, value, 0), &first)
-	t.addWindows(total, value, 1, countWindows(bitCount, secpDigitBits))
-}
-
-// addWindows computes a sum for a zero digit too, and discards it, as the library does with its own table.
-func (t *secpWindowTable) addWindows(total *secpCoordinates, value *multiplier, start, end int) {
+	total := getSecpCoordinates(getSecpPoint(point))
 	var multiple, sum secpCoordinates
-	for window := start; window < end; window++ {
+	for window := range countWindows(bitCount, secpDigitBits) {
 		isNonZero := t.selectMultiple(&multiple, value, window)
 		addAffinePoint(&sum, total, &multiple.x, &multiple.y)
 		total.assignIf(isNonZero, &sum)

@@ -61,12 +61,22 @@ func TestSecpBaseTableMatchesTheLibrary(t *testing.T) {
 		}
 		unit.Multiply(unit, g.NewScalar().SetUint64(1<<secpDigitBits))
 	}
-	publicProducts := MultiplyBaseEachPublic(g, scalars)
+	// These scalars have the earlier ones as their recodings, and so reach every table entry beside extreme digits.
+	table := getSecpBaseTable()
+	for _, s := range scalars[:len(scalars):len(scalars)] {
+		scalars = append(scalars, g.NewScalar().Subtract(g.NewScalar().Add(s, s), &table.offset))
+	}
+	publicProducts, secretProducts := MultiplyBaseEachPublic(g, scalars), make([]Point, 0, len(scalars))
+	for size := 0; len(secretProducts) < len(scalars); size = (size + 1) % (2*maxBaseBatchSize + 2) {
+		remaining := scalars[len(secretProducts):]
+		secretProducts = append(secretProducts, MultiplyBaseEach(g, remaining[:min(size, len(remaining))])...)
+	}
 	for i, s := range scalars {
 		expected := new(secpPoint)
 		expected.value.ScalarBaseMult(getSecpScalar(s))
 		if !bytes.Equal(g.NewPoint().MultiplyBase(s).Append(nil), expected.Append(nil)) ||
-			!bytes.Equal(publicProducts[i].Append(nil), expected.Append(nil)) {
+			!bytes.Equal(publicProducts[i].Append(nil), expected.Append(nil)) ||
+			!bytes.Equal(secretProducts[i].Append(nil), expected.Append(nil)) {
 			t.Fatalf("the product for the scalar %x differs from the library's", s.Append(nil))
 		}
 	}
