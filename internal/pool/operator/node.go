@@ -20,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/leaderlink"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/pool/pads"
 	"github.com/fuller-keyforge/keyforge/internal/pool/witness"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/member"
 	"github.com/fuller-keyforge/keyforge/internal/session/signing"
@@ -92,6 +93,9 @@ type Node struct {
 
 	witness *witness.Witness
 
+	padInventory *pads.Inventory
+	padCommitter *pads.Committer
+
 	erasure    erasureState
 	retention  retention
 	links      linkReporter
@@ -140,10 +144,11 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		MeasureLoad: options.MeasureLoad, OffsetKey: n.signingKey,
 		WallClock: options.WallClock,
 	})
+	n.startPads()
 	n.member = member.New(member.Config{
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey,
 		Loop: n.loop, Sender: options.Sender, Host: &n.host, HeaderStore: &n.headers, Random: options.Random,
-		Logger: n.logger,
+		Pads: n.padInventory, Logger: n.logger,
 	})
 	n.signer = n.newSigner()
 	var err error
@@ -212,6 +217,15 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		return
 	case *message.CertifiedAction, *message.RestoredAddress, *message.AuthorityChanges, *message.HeartbeatRequest:
 		n.link.HandleMessage(from, received)
+		return
+	case *message.PadCommitmentRequest:
+		n.padCommitter.HandleRequest(replica, received)
+		return
+	case *message.PadRecipientList:
+		n.padInventory.HandleRecipientList(received)
+		return
+	case *message.PadDelivery:
+		n.padInventory.HandleDelivery(replica, received)
 		return
 	case *message.DealProbe:
 		n.handleDealProbe(from, received)

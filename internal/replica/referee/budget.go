@@ -20,6 +20,7 @@ var requestLimits = fairshare.Limits{TotalRate: 0.5, PeerRate: 0.1, Burst: 200 *
 // The processor time that is charged for a request.
 const (
 	confirmationCost = 25 * time.Microsecond // Per share.
+	padOrderCost     = time.Microsecond
 	signatureCost    = 100 * time.Microsecond
 	queryCost        = 200 * time.Microsecond
 	// responseByteCost is added to queryCost once the size of the response is known.
@@ -97,6 +98,10 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 			return abuseFactor * queryCost
 		}
 		return queryCost
+	case *message.PadRecipientQuery:
+		return signatureCost
+	case *message.PadOrders:
+		return time.Duration(len(received.Orders)) * padOrderCost
 	case *message.ShareConfirmation:
 		return time.Duration(len(received.Sessions)) * confirmationCost
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/erasure"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/outcomes"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/padrelay"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/pool"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/possession"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/relay"
@@ -89,6 +90,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	pool.StartHostMonitor(c.pool)
 	pool.StartConfirmer(c.pool)
 	pool.StartObserver(c.pool)
+	padrelay.Start(padrelay.NewContext(scope))
 	possession.StartObserver(c.possession)
 	sessions.StartApprover(c.sessions)
 	sessions.StartConfirmer(c.sessions)

@@ -171,6 +171,13 @@ var prototypes = map[byte]Message{
 	192: (*PieceRequest)(nil),
 	193: (*PieceChunk)(nil),
 	194: (*BackupNotice)(nil),
+
+	220: (*PadRecipientQuery)(nil),
+	221: (*PadRecipientList)(nil),
+	222: (*PadOrders)(nil),
+	223: (*PadCommitmentRequest)(nil),
+	224: (*PadCommitmentResponse)(nil),
+	225: (*PadDelivery)(nil),
 }
 
 var kinds = wire.NewUnion(prototypes)

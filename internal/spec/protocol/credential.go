@@ -137,6 +137,9 @@ func (k *EpochKeys) Verify(clusterID ClusterID, signingKey signature.PublicKey) 
 	return nil
 }
 
+// GetExchangeKey returns the Diffie-Hellman key.
+func (k *EpochKeys) GetExchangeKey() []byte { return k.Keys[purposeExchange] }
+
 // ListCanonicalKeys returns the keys in an encoding that is unique per group element, for duplicate detection.
 func (k *EpochKeys) ListCanonicalKeys() ([][]byte, error) {
 	keys := make([][]byte, purposeCount)

@@ -25,6 +25,9 @@ var messageClasses = map[string]string{
 	"belongs to a session, whose only result is a record": `Assignment Release DealRequest EarlyDealRequest
 		DisputeUpdate VerifierAssignment SignedDealings SessionConfirmation DealingAuditRequest`,
 
+	"supplies signed pads, which depend on no record": `PadCommitmentRequest PadCommitmentResponse PadDelivery PadOrders
+		PadRecipientList PadRecipientQuery`,
+
 	"carries what the administrators have signed": `AuthorityChanges Directory FenceRequest RestoredAddress`,
 
 	"asks for something, or makes its receiver more cautious": `ClockSample ConfirmationRequest ConsistencyProof

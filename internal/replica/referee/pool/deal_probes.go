@@ -21,6 +21,8 @@ type dealProbe struct {
 	// nextStartTime is when a missed session may start probes again, after an answer.
 	nextStartTime time.Duration
 	hasAnswered   bool
+	// owesPads is the last value of machine.PadsOverdue. It counts as silence, whatever else the operator answers.
+	owesPads bool
 	// isBlocked is the last value that was published.
 	isBlocked bool
 }
@@ -72,13 +74,13 @@ func (o *observer) hasAnswered(operator *state.Operator, s *subject) bool {
 		return s.hasAnswered
 	}
 	probe := o.dealProbes[operator.ID]
-	return s.hasAnswered && probe != nil && probe.hasAnswered
+	return s.hasAnswered && probe != nil && probe.hasAnswered && !probe.owesPads
 }
 
-// isDealerSilent reports whether the operator has left deal probes unanswered for at least timeout.
+// isDealerSilent reports whether the operator has left deal probes unanswered for at least timeout, or owes pads.
 func (o *observer) isDealerSilent(id protocol.OperatorID, timeout time.Duration) bool {
 	probe := o.dealProbes[id]
-	return probe != nil && o.clock-probe.silenceStart >= timeout
+	return probe != nil && (o.clock-probe.silenceStart >= timeout || probe.owesPads)
 }
 
 // probeDealer runs one round for an operator. Probes continue until an answer, and for as long as draws may skip it.
@@ -100,7 +102,7 @@ func (o *observer) probeDealer(operator *state.Operator) {
 	case isSkipped || !probe.hasAnswered:
 		o.sendDealProbe(operator)
 	default:
-		probe.silenceStart, isFinished = o.clock+probeInterval, o.clock >= probe.nextStartTime
+		probe.silenceStart, isFinished = o.clock+probeInterval, o.clock >= probe.nextStartTime && !probe.owesPads
 	}
 	if isFinished {
 		o.publishDealer(operator.ID, probe, false)
@@ -119,6 +121,14 @@ func (o *observer) handleDealProbeResponse(from machine.Peer, _ *message.DealPro
 	if probe := o.dealProbes[from.Operator.ID]; probe != nil {
 		probe.silenceStart, probe.nextStartTime, probe.hasAnswered = o.clock+probeInterval, o.clock+dealProbeTimeout, true
 		o.updateDealer(from.Operator, probe)
+	}
+}
+
+func (o *observer) handleOverduePads(event machine.PadsOverdue) {
+	if operator := o.GetView().GetRegistry().FindOperator(event.Operator); operator != nil {
+		o.startDealProbes(operator.ID)
+		o.dealProbes[operator.ID].owesPads = event.IsOverdue
+		o.updateDealer(operator, o.dealProbes[operator.ID])
 	}
 }
 

@@ -92,6 +92,7 @@ func StartObserver(c *Context) {
 	machine.HandleMessage(c, machine.RoleOperator, o.handleEpochRegistration)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleDealProbeResponse)
 	machine.HandleEvent(c, o.probeAbsentMembers)
+	machine.HandleEvent(c, o.handleOverduePads)
 	machine.HandleEvent(c, o.handleConnect)
 	machine.HandleEvent(c, o.handleProposal)
 	machine.HandleEvent(c, o.handlePossession)

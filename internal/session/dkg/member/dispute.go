@@ -76,41 +76,6 @@ func (m *Member) handleSessionConfirmation(from signature.PublicKey, confirmatio
 	}
 }
 
-// sendJustification answers the pending request, if there is one and the session is known to be open.
-func (m *Member) sendJustification(s *session) {
-	request := s.requested
-	if request == nil || !m.isKnownOpen(s, request.runner) || !m.prepareDealing(s) {
-		return
-	}
-	s.requested = nil
-	// Replicas that forge records can use a recipient as a decryption oracle, so they must never hold encryptions of more
-	// than f shares of this dealing. The earlier recipients tell an honest runner what it can still request.
-	if request.recipients&^s.GetAllIndices() == 0 {
-		request.recipients = m.config.Host.ReserveRecipients(s.Session, request.recipients)
-	}
-	if request.recipients == 0 {
-		return
-	}
-	if s.justification == nil || s.justification.Receipt.Recipients != request.recipients ||
-		!request.allowUnsigned && !s.justification.IsSigned() {
-		if !m.chargeBudget(s, request.runner) {
-			return
-		}
-		createJustification := s.dealer.CreateJustification
-		if request.allowUnsigned {
-			createJustification = s.dealer.CreateUnsignedJustification
-		}
-		justification, err := createJustification(s.dealing, request.recipients, m.config.Random)
-		if err != nil {
-			m.config.Logger.Error("cannot justify", "session", s.SessionID, "error", err)
-			return
-		}
-		s.justification = justification
-	}
-	submission := &message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.justification}
-	m.config.Host.RequestSync(func() { m.config.Sender.Send(request.runner, submission) })
-}
-
 // acceptHeaders replaces the combination of state with that of headers, and returns their dealers.
 func (m *Member) acceptHeaders(s *session, state *acceptance, headers []protocol.Header) (offered protocol.IndexSet) {
 	state.dropCombination()

@@ -47,6 +47,10 @@ func (m *Member) reportEvidence(s *session, evidence *protocol.Evidence) {
 		s.evidence = make(map[protocol.Index]*message.EvidenceSubmission)
 	}
 	s.evidence[evidence.Header.Dealer] = submission
+	m.submitEvidence(s, submission)
+}
+
+func (m *Member) submitEvidence(s *session, submission *message.EvidenceSubmission) {
 	if s.quota.admitCulprit(submission.Culprit) {
 		m.config.Host.ReportEvidence(submission)
 	} else {

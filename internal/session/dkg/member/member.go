@@ -50,6 +50,8 @@ type Config struct {
 	Host       Host
 	// HeaderStore is nil for a member without a disk.
 	HeaderStore HeaderStore
+	// Pads is nil for a dealer that justifies only with verifiable encryptions.
+	Pads PadInventory
 	// Random must be cryptographically secure. Justifications use it.
 	Random io.Reader
 	Logger *slog.Logger
@@ -102,6 +104,8 @@ type session struct {
 	// evidence holds what this member has found against each dealer. It is nil until there is any.
 	evidence      map[protocol.Index]*message.EvidenceSubmission
 	justification *protocol.Justification
+	// pads holds the signed pad that the session has taken for each recipient.
+	pads map[protocol.Index]protocol.SignedPad
 	// requested is the unanswered request for a justification, and confirmedBy a replica that has confirmed that the
 	// session is open. Each may be nil.
 	requested     *justificationRequest

@@ -1,0 +1,185 @@
+package pads
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// flushDelay lets orders share a message.
+	flushDelay = 300 * time.Millisecond
+	// queryInterval separates the queries for one scope.
+	queryInterval = 200 * time.Millisecond
+	// relayTimeout is how long an order waits for one replica. All then receive it, so that three can find its recipient
+	// silent.
+	relayTimeout = 2 * time.Second
+	// distrustDuration is how long the deliveries of a replica are ignored after an invalid one.
+	distrustDuration = time.Minute
+)
+
+// order is the state of a stream's order for the batch at its end. The zero value means that there is none.
+type order struct {
+	isOpen, isUnsent bool
+	// isBroadcast is set once the order goes to all replicas.
+	isBroadcast bool
+	sendTime    time.Duration
+	// demand counts the justifications that have needed the stream since the order was opened.
+	demand uint32
+}
+
+type sentOrder struct {
+	stream *stream
+	time   time.Duration
+}
+
+// recordDemand raises the reserve to twice what one order's delay has needed, whether the load or a slow recipient is
+// the cause. It repeats an overdue order only here, so that an unused stream causes no traffic.
+func (v *Inventory) recordDemand(s *stream) {
+	if !s.order.isOpen {
+		v.replenishStream(s)
+		return
+	}
+	s.order.demand++
+	s.reserve = min(max(s.reserve, 2*s.order.demand+1), protocol.MaxPadBatchSize-1)
+	if !s.order.isUnsent && v.config.Loop.Now() >= s.order.sendTime+relayTimeout {
+		v.broadcastOrder(s)
+	}
+}
+
+func (v *Inventory) replenishStream(s *stream) {
+	if !s.order.isOpen && s.countPads() <= s.reserve {
+		s.order.isOpen = true
+		v.enqueueOrder(s)
+	}
+}
+
+func (v *Inventory) broadcastOrder(s *stream) {
+	s.order.isBroadcast = true
+	v.enqueueOrder(s)
+}
+
+func (v *Inventory) enqueueOrder(s *stream) {
+	s.order.isUnsent, v.unsent = true, append(v.unsent, s)
+	v.scheduleFlush()
+}
+
+func (v *Inventory) scheduleFlush() {
+	if !v.isFlushScheduled {
+		v.isFlushScheduled = true
+		v.config.Loop.Schedule(flushDelay, v.flushOrders)
+	}
+}
+
+func (v *Inventory) flushOrders() {
+	now := v.config.Loop.Now()
+	for ; len(v.sent) > 0 && now >= v.sent[0].time+relayTimeout; v.sent = v.sent[1:] {
+		if s := v.sent[0].stream; s.order.isOpen && !s.order.isUnsent && s.order.sendTime == v.sent[0].time {
+			v.broadcastOrder(s)
+		}
+	}
+	var first, repeated []message.PadOrder
+	for _, s := range v.unsent {
+		if !s.order.isUnsent { // The batch has arrived meanwhile, or the stream was evicted.
+			continue
+		}
+		s.order.isUnsent, s.order.sendTime = false, now
+		order := message.PadOrder{Scope: s.scope.PadScope, Recipient: s.recipient.Operator,
+			RecipientEpoch: s.recipient.Epoch, Start: s.end, Count: s.reserve + 1}
+		if s.order.isBroadcast {
+			repeated = append(repeated, order)
+		} else {
+			first, v.sent = append(first, order), append(v.sent, sentOrder{s, now})
+		}
+	}
+	relay := v.findRelay()
+	for index, replica := range v.config.Genesis.Referees {
+		orders := repeated
+		if index == relay {
+			orders = slices.Concat(repeated, first)
+		}
+		for chunk := range slices.Chunk(orders, message.MaxPadListLength) {
+			v.config.Sender.Send(replica.Key, &message.PadOrders{Nonce: v.nonce, Orders: chunk})
+		}
+	}
+	v.unsent, v.isFlushScheduled = nil, false
+	if len(v.sent) > 0 {
+		v.scheduleFlush()
+	}
+}
+
+// findRelay returns the index of the last usable follower, or else of any replica. Most dealers thus choose the same one,
+// which lets a recipient sign their batches together.
+func (v *Inventory) findRelay() (relay int) {
+	for index, replica := range slices.Backward(v.config.Genesis.Referees) {
+		if !v.config.Links.IsConnected(index) || v.config.Loop.Now() < v.distrustEnd[index] {
+			continue
+		}
+		if relay = index; !v.config.Links.IsLeader(replica.Key) {
+			break
+		}
+	}
+	return relay
+}
+
+// queryRecipients asks for the recipients that other dealers have met, so that this one need not miss a pad for each.
+func (v *Inventory) queryRecipients(scope *scope) {
+	if now := v.config.Loop.Now(); now >= scope.nextQueryTime {
+		scope.nextQueryTime = now + queryInterval
+		v.config.Sender.Send(v.config.Genesis.Referees[v.findRelay()].Key,
+			&message.PadRecipientQuery{Scope: scope.PadScope, StartIndex: scope.listIndex})
+		scope.isListAwaited = true
+	}
+}
+
+// HandleRecipientList orders a first batch for each recipient, if the list answers a query.
+func (v *Inventory) HandleRecipientList(list *message.PadRecipientList) {
+	scope := v.scopes[list.Next.Scope]
+	if scope == nil || !scope.isListAwaited {
+		return
+	}
+	scope.listIndex, scope.isListAwaited = list.Next.StartIndex, false
+	for index := range list.Recipients {
+		v.replenishStream(v.openStream(scope, &list.Recipients[index]))
+	}
+}
+
+// HandleDelivery stores the batches that continue streams with open orders, if all of those are authentic.
+func (v *Inventory) HandleDelivery(replica int, delivery *message.PadDelivery) {
+	if v.config.Loop.Now() < v.distrustEnd[replica] {
+		return
+	}
+	var streams []*stream
+	var batches []*protocol.ParsedPadBatch
+	var signatures signature.Batch
+	isValid, isListed := true, make(map[*stream]bool)
+	for index := range delivery.Batches {
+		batch := &delivery.Batches[index]
+		s, found := v.streams.Peek(batch.Stream)
+		if !found || !s.order.isOpen || batch.Start != s.end || isListed[s] {
+			continue
+		}
+		parsed, err := batch.Parse(s.scope.group)
+		if isValid = err == nil; !isValid {
+			break
+		}
+		streams, batches, isListed[s] = append(streams, s), append(batches, parsed), true
+		signatures.Add(s.recipient.SigningKey, parsed.SignedDigest, batch.Signature)
+	}
+	if !isValid || !signatures.Verify() {
+		v.distrustEnd[replica] = v.config.Loop.Now() + distrustDuration
+		v.config.Logger.Warn("a replica delivered invalid pads", "replica", v.config.Genesis.Referees[replica].Name)
+		return
+	}
+	for index, s := range streams {
+		v.padCount += int(batches[index].GetEnd() - s.end)
+		s.batches, s.end, s.order = append(s.batches, batches[index]), batches[index].GetEnd(), order{}
+		v.replenishStream(s)
+	}
+	for v.padCount > maxPadCount {
+		v.streams.RemoveOldest()
+	}
+}
