@@ -90,6 +90,7 @@ print_summary() {
 			"sessions=\(.sessions | join_values)",
 			"steal=\(100 * ($after.steal - $before.steal) / ($after.total - $before.total) | round)%",
 			(select(.honest_exclusion_fraction > 0) | "excluded=\((.honest_exclusion_fraction * 1e5 | round) / 1e3)%"),
+			(select(.encrypted_justification_fraction > 0) | "encrypted=\((.encrypted_justification_fraction * 1e4 | round) / 100)%"),
 			(select($workload | startswith("reads")) | "reads=\(.reads) failed=\(.reads_failed) read_ms=\(.read_latency_ms | join_values)"),
 			(select(.phases | length > 1) | "phases=\([.phases[] | "\(.keys_per_hour / 3600 | round)/s:\(.latency_ms.p99 | round)ms"] | join(","))"),
 			(select(.tenant_latency_ms | length == 2) | "small_tenant_ms=\(.phases[-1].tenant_latency_ms["tenant-2"] // {} | join_values)"),

@@ -19,6 +19,8 @@ const maxErrorKinds = 20
 const (
 	accusationsMetric    = "keyforge_referee_accusations_total"
 	justificationsMetric = "keyforge_referee_justifications_total"
+	padsMetric           = "keyforge_referee_pad_justifications_total"
+	encryptionsMetric    = "keyforge_referee_encrypted_justifications_total"
 	abortsMetric         = "keyforge_referee_sessions_aborted_total"
 	peakSessionsMetric   = "keyforge_referee_open_sessions_peak"
 	appliedIndexMetric   = "keyforge_raft_applied_index"
@@ -150,6 +152,8 @@ func reportResources(output *report.Report, c *localcluster.Cluster, first, last
 		return report.ComputeRatio(last.MetricMaxima[metric]-first.MetricMaxima[metric], output.KeysIssued)
 	}
 	output.Accusations, output.Justifications = getIncrease(accusationsMetric), getIncrease(justificationsMetric)
+	output.EncryptedFraction = report.ComputeRatio(float64(getIncrease(encryptionsMetric)),
+		getIncrease(encryptionsMetric)+getIncrease(padsMetric))
 	output.Sessions.Aborted, output.Sessions.PeakConcurrent = getIncrease(abortsMetric),
 		int(last.MetricMaxima[peakSessionsMetric])
 	output.RaftEntriesPerKey, output.LedgerBytesPerKey = getGrowthPerKey(appliedIndexMetric),

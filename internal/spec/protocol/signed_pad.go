@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -117,7 +118,6 @@ func (k *Keyring) CommitPads(ranges []PadRange) (*PadCommitments, error) {
 	}
 	recipient := &Member{SigningKey: k.signingKey.GetPublicKey(), ExchangeKey: k.public.Keys[purposeExchange]}
 	pointsByCurve := make(map[group.ID][]group.Point)
-	streams := make([]PadStream, len(ranges))
 	for index := range ranges {
 		r := &ranges[index]
 		g, rangeErr := r.Validate()
@@ -125,18 +125,18 @@ func (k *Keyring) CommitPads(ranges []PadRange) (*PadCommitments, error) {
 		if err := errors.Join(rangeErr, keyErr); err != nil {
 			return nil, err
 		}
-		streams[index] = ComputePadStream(k.clusterID, r.Curve, &r.Dealer, recipient, r.Nonce)
+		stream := ComputePadStream(k.clusterID, r.Curve, &r.Dealer, recipient, r.Nonce)
 		for offset := range r.Count {
-			pad := streams[index].derivePad(g, &pairKey, r.Start+offset)
+			pad := stream.derivePad(g, &pairKey, r.Start+offset)
 			pointsByCurve[r.Curve] = append(pointsByCurve[r.Curve], g.NewPoint().MultiplyBase(pad))
 		}
 	}
 	result := encodePadCommitments(ranges, pointsByCurve)
-	_, tree, err := result.buildTrees(ranges, streams)
+	digest, err := result.ComputeDigest(k.clusterID, recipient, ranges)
 	if err != nil {
 		return nil, err
 	}
-	result.Signature = k.signingKey.Sign(computePadRootDigest(tree.getRoot()))
+	result.Signature = k.signingKey.Sign(digest)
 	return result, nil
 }
 
@@ -169,13 +169,13 @@ func (p *PadCommitments) takeRange(r *PadRange) (commitments, hints []byte) {
 	return commitments, hints
 }
 
-// buildTrees returns a batch without a path for each range, and the tree whose leaves are the batches' roots.
-func (p *PadCommitments) buildTrees(ranges []PadRange, streams []PadStream) ([]PadBatch, padTree, error) {
+// buildTree returns a batch without a path for each valid range, and the tree whose leaves are the batches' roots.
+func (p *PadCommitments) buildTree(clusterID ClusterID, recipient *Member, ranges []PadRange) ([]PadBatch, padTree, error) {
 	batches, remaining := make([]PadBatch, len(ranges)), *p
 	for index := range ranges {
-		batch := &batches[index]
-		*batch = PadBatch{Stream: streams[index], Start: ranges[index].Start}
-		if batch.Commitments, batch.Hints = remaining.takeRange(&ranges[index]); batch.Commitments == nil {
+		r, batch := &ranges[index], &batches[index]
+		*batch = PadBatch{Stream: ComputePadStream(clusterID, r.Curve, &r.Dealer, recipient, r.Nonce), Start: r.Start}
+		if batch.Commitments, batch.Hints = remaining.takeRange(r); batch.Commitments == nil {
 			return nil, nil, fmt.Errorf("the commitments or their hints end in range %d of %d", index+1, len(ranges))
 		}
 	}
@@ -184,19 +184,23 @@ func (p *PadCommitments) buildTrees(ranges []PadRange, streams []PadStream) ([]P
 	}
 	return batches, newPadTree(len(ranges), func(index int) Digest {
 		g, _ := group.Get(ranges[index].Curve)
-		return streams[index].newTree(g, ranges[index].Start, batches[index].Commitments).getRoot()
+		return batches[index].Stream.newTree(g, ranges[index].Start, batches[index].Commitments).getRoot()
 	}), nil
+}
+
+// ComputeDigest returns what recipient signs for one or more valid ranges.
+func (p *PadCommitments) ComputeDigest(clusterID ClusterID, recipient *Member, ranges []PadRange) (Digest, error) {
+	_, tree, err := p.buildTree(clusterID, recipient, ranges)
+	if err != nil {
+		return Digest{}, err
+	}
+	return computePadRootDigest(tree.getRoot()), nil
 }
 
 // SplitBatches verifies recipient's signature, and returns one batch for each of one or more valid ranges. Only the
 // dealer of a batch can tell whether its commitments are correct.
 func (p *PadCommitments) SplitBatches(clusterID ClusterID, recipient *Member, ranges []PadRange) ([]PadBatch, error) {
-	streams := make([]PadStream, len(ranges))
-	for index := range ranges {
-		r := &ranges[index]
-		streams[index] = ComputePadStream(clusterID, r.Curve, &r.Dealer, recipient, r.Nonce)
-	}
-	batches, tree, err := p.buildTrees(ranges, streams)
+	batches, tree, err := p.buildTree(clusterID, recipient, ranges)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +208,8 @@ func (p *PadCommitments) SplitBatches(clusterID ClusterID, recipient *Member, ra
 		return nil, fmt.Errorf("the pad commitments of operator %d have an invalid signature", recipient.Operator)
 	}
 	for index := range batches {
-		batches[index].Path, batches[index].Signature = tree.appendPath(nil, index), p.Signature
+		batches[index].Path = tree.appendPath(make([]byte, 0, bits.Len(uint(len(ranges)))*len(Digest{})), index)
+		batches[index].Signature = p.Signature
 	}
 	return batches, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
@@ -20,7 +21,7 @@ func (o *operator) substituteDealing(s *operatorSession, honest *protocol.Dealin
 		return s.dealing
 	}
 	behavior := s.group.Behavior
-	s.victims = o.selectShareVictims(s)
+	s.victims, s.honestDealing = o.selectShareVictims(s), honest
 	if s.victims == 0 && behavior != cheat.MalformedDealing && behavior != cheat.RogueKey &&
 		behavior != cheat.WrongConstant {
 		s.dealing = honest
@@ -88,9 +89,11 @@ func (o *operator) substituteJustification(s *operatorSession, honest *protocol.
 			return nil
 		}
 	case behavior == cheat.InvalidJustification && s.dealing != nil:
-		if justification, err = o.corruptJustification(s, *honest); err == nil {
+		if justification, err = o.corruptJustification(s, *honest); justification != nil {
 			o.reportStage(s, cheat.StageDelivered)
 		}
+	case s.victims != 0 && honest.Receipt.UsesPads():
+		justification = o.signJustification(s, protocoltest.AdaptPadJustification(s.Session, honest, s.honestDealing, s.dealing))
 	case s.victims != 0 && s.IsReshare():
 		return nil // The polynomial depends on the previous share, which only the node holds.
 	case s.victims != 0:
@@ -115,18 +118,18 @@ func (o *operator) justifySubstitute(
 	return dealer.CreateJustification(s.dealing, recipients, s.newStream("justification"))
 }
 
-// corruptJustification signs a correct proof about wrong shares, a damaged proof, or a wrong pad tag.
+// corruptJustification signs a valid encryption of wrong shares, a damaged one, or a wrong pad tag.
 func (o *operator) corruptJustification(
 	s *operatorSession, justification protocol.Justification,
-) (*protocol.Justification, error) {
-	keys, err := o.Coalition.LoadKeys(o.Name)
-	if err != nil {
-		return nil, err
-	}
-	switch s.drawVariant(3) {
-	case 0:
+) (_ *protocol.Justification, err error) {
+	switch variant := s.drawVariant(3); {
+	case variant == 0 && justification.Receipt.UsesPads():
+		content := protocoltest.Require(s.DecodePadJustification(&justification))
+		content.Uses[0].Difference[1] ^= 1
+		justification = *s.EncodePadJustification(s.dealer, justification.Receipt.Recipients, content)
+	case variant == 0:
 		justification.Encryption, err = encryptZeroShares(s, &justification.Receipt)
-	case 1:
+	case variant == 1:
 		justification.Encryption = flipFirstBit(justification.Encryption)
 	default:
 		justification.Receipt.PadTags = flipFirstBit(justification.Receipt.PadTags)
@@ -134,10 +137,18 @@ func (o *operator) corruptJustification(
 	if err != nil {
 		return nil, err
 	}
-	justification.Receipt.Signature = keys.SigningKey.Sign(s.ComputeReceiptDigest(&s.dealing.Header,
-		&justification.Receipt))
-	justification.Signature = keys.SigningKey.Sign(s.ComputeJustificationDigest(&s.dealing.Header, &justification))
-	return &justification, nil
+	return o.signJustification(s, &justification), nil
+}
+
+// signJustification adds both signatures, for the dealing that the operator has sent. It returns nil without a key.
+func (o *operator) signJustification(s *operatorSession, justification *protocol.Justification) *protocol.Justification {
+	key := o.loadSigningKey(o.Name)
+	if key == nil {
+		return nil
+	}
+	justification.Receipt.Signature = key.Sign(s.ComputeReceiptDigest(&s.dealing.Header, &justification.Receipt))
+	justification.Signature = key.Sign(s.ComputeJustificationDigest(&s.dealing.Header, justification))
+	return justification
 }
 
 func encryptZeroShares(s *operatorSession, receipt *protocol.Receipt) ([]byte, error) {

@@ -76,6 +76,8 @@ type Report struct {
 	Faults         []Fault        `json:"faults"`
 	Accusations    int            `json:"accusations"`
 	Justifications int            `json:"justifications"`
+	// EncryptedFraction is the share of the recorded justifications that lacked a signed pad.
+	EncryptedFraction float64 `json:"encrypted_justification_fraction"`
 
 	EjectedHonest           int         `json:"ejected_honest"`
 	EjectedCheaters         int         `json:"ejected_cheaters"`

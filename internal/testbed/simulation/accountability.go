@@ -17,6 +17,8 @@ type accountability struct {
 	invalidBodies []protocol.Digest
 	// isNextDealingInvalid is set from a cheater's report of such a dealing until it sends the dealing.
 	isNextDealingInvalid bool
+	// padDifferences maps the commitment of each signed pad that an honest dealer has used to the revealed difference.
+	padDifferences map[string]string
 }
 
 // accusation is evidence that an honest operator holds.
@@ -54,6 +56,8 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 		if s.isNextDealingInvalid {
 			s.invalidBodies, s.isNextDealingInvalid = append(s.invalidBodies, m.Dealing.Header.BodyDigest), false
 		}
+	case *message.JustificationSubmission:
+		s.observePadUses(sender, &m.Justification)
 	case *message.EvidenceSubmission:
 		isKnown := slices.ContainsFunc(s.accusations, func(a accusation) bool {
 			return a.accuser == sender && a.culprit == m.Culprit

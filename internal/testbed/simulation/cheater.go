@@ -31,6 +31,9 @@ const witnessRestartDelay = 5 * time.Millisecond
 // isRecoverySeed reports whether the run makes a member recover its share from recovery data.
 func isRecoverySeed(seed uint64) bool { return seed%5 == 1 }
 
+// isPadSeed reports whether the run's cheating operators, if it has any, attack the supply of signed pads.
+func isPadSeed(seed uint64) bool { return seed%11 == 3 || seed%11 == 7 }
+
 func (s *simulation) drawCheater() {
 	c := &s.coalition
 	c.simulation, c.plan = s, cheat.Plan{Seed: s.result.Seed, StartTime: startTime}
@@ -59,6 +62,9 @@ func (s *simulation) drawCheater() {
 	c.mutationRate = drawElement(s, []float64{0, 0, 0.3})
 	group := cheat.Group{Behavior: drawElement(s, behaviors), StartSeconds: s.drawDuration(faultDuration / 2).Seconds(),
 		Probability: drawElement(s, []float64{0.5, 1}), VictimCount: s.random.IntN(2)}
+	if seed := s.result.Seed; isPadSeed(seed) && !c.crashesVictim && candidates[0].role == roleOperator {
+		group.Behavior, group.StartSeconds = cheat.ListPadBehaviors()[seed/11%4], 0
+	}
 	for _, index := range s.random.Perm(len(candidates))[:s.genesis.CommitteeSize-s.genesis.Threshold] {
 		candidates[index].isCheater, group.Nodes = true, append(group.Nodes, candidates[index].name)
 	}
@@ -171,12 +177,14 @@ func (c *coalition) ReportEvent(event cheat.Event) {
 	c.simulation.logger.Info("cheat", "stage", event.Stage, "session", event.SessionID, "victims", event.Victims)
 }
 
-// failsProbes reports whether the operator answers no probe or mutates its proofs, so that draws may skip it.
+// failsProbes reports whether the operator answers no probe, withholds pads or mutates its proofs, so that draws may
+// skip it.
 func (s *simulation) failsProbes(n *node) bool {
 	if n.isCheater && s.coalition.mutationRate > 0 {
 		return true
 	}
 	return slices.ContainsFunc(s.coalition.plan.Groups, func(group cheat.Group) bool {
-		return group.Behavior == cheat.Silent && slices.Contains(group.Nodes, n.name)
+		return slices.Contains([]cheat.Behavior{cheat.Silent, cheat.RefusePads, cheat.DelayPads}, group.Behavior) &&
+			slices.Contains(group.Nodes, n.name)
 	})
 }

@@ -48,6 +48,8 @@ type Counters struct {
 	// Signatures counts those that clients received, and Partials the partial signatures of honest operators.
 	Signatures, Partials            uint64
 	Relayed, Delegated, Abbreviated uint64
+	// Pads counts the signed pads that honest dealers have used.
+	Pads uint64
 	// Recoveries counts the decryptions of recovery data, Erasures the erased epoch secrets, and Attacks those of lying
 	// replicas.
 	Recoveries, Erasures, AuthorityChanges, Attacks uint64

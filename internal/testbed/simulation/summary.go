@@ -47,6 +47,7 @@ func (s *Summary) AddResult(result Result) {
 	s.Returns += result.Returns
 	s.RescuedKeys += result.RescuedKeys
 	s.Forks += result.Forks
+	s.Pads += result.Pads
 	s.Relayed += result.Relayed
 	s.Delegated += result.Delegated
 	s.Abbreviated += result.Abbreviated

@@ -16,6 +16,9 @@ func TestKeysAreIssuedAlthoughAnAssignedFollowerUsesUpRecipients(t *testing.T) {
 	dropAnswers, faulty := delayAnswers(c, silent), c.Followers[0].GetIdentityKey()
 	c.Intercept = func(m *refereetest.Message) {
 		dropAnswers(m)
+		if refereetest.HasType[*message.PadDelivery](m) { // Signed pads have no limit of recipients.
+			m.IsDropped = true
+		}
 		assignment, isAssignment := m.Content.(*message.DisputeAssignment)
 		if !isAssignment || m.To != faulty {
 			return

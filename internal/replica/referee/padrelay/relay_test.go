@@ -1,0 +1,158 @@
+package padrelay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// cluster has an operator that acknowledges no dealing, and so is the recipient of every key.
+type cluster struct {
+	*refereetest.Cluster
+	recipient signature.PublicKey
+	// interceptAnswer, if set, receives the recipient's answers to requests for pads.
+	interceptAnswer func(*refereetest.Message)
+}
+
+func startCluster(t *testing.T, operatorCount int) *cluster {
+	c := &cluster{Cluster: refereetest.StartCluster(t, refereetest.Options{OperatorCount: operatorCount})}
+	c.recipient = c.Genesis.Operators[0].SigningKey
+	c.Intercept = func(m *refereetest.Message) {
+		switch m.Content.(type) {
+		case *message.DealResponse, *message.AcknowledgementSubmission:
+			m.IsDropped = m.From == c.recipient
+		case *message.PadCommitmentResponse:
+			if m.From == c.recipient && c.interceptAnswer != nil {
+				c.interceptAnswer(m)
+			}
+		}
+	}
+	return c
+}
+
+// createKeys creates one key after another, and returns the number of their dealers that lacked a pad.
+func (c *cluster) createKeys(keyCount int) (encryptionCount int) {
+	const metric = "referee_encrypted_justifications_total"
+	before := c.GetMetric(c.Leader, metric)
+	for range keyCount {
+		c.CreateKeys(c.Leader, 1)
+		c.Loop.Advance(200 * time.Millisecond)
+	}
+	return c.GetMetric(c.Leader, metric) - before
+}
+
+func (c *cluster) isRecipientOffline() bool {
+	return c.Leader.GetView().Registry.Operators[0].IsUnavailable()
+}
+
+func (c *cluster) requireRecipientWasNeverSkipped() {
+	c.Helper()
+	c.RequireEqual("the index of the recipient's transition",
+		int(c.Leader.GetView().Registry.Operators[0].AvailabilityIndex), 0)
+}
+
+func TestOnlyTheFirstKeysOfARecipientNeedEncryptions(t *testing.T) {
+	c := startCluster(t, 4)
+	c.RequireEqual("the first key's encryptions", c.createKeys(1), 3)
+	c.Loop.Advance(time.Second)
+	c.RequireEqual("the later keys' encryptions", c.createKeys(20), 0)
+	c.RequireEqual("the justifications with pads", c.GetMetric(c.Leader, "referee_pad_justifications_total"), 60)
+	c.requireRecipientWasNeverSkipped()
+
+	c.Loop.Advance(5 * time.Second)
+	c.Sent = nil
+	c.Loop.Advance(time.Minute)
+	c.RequireEqual("an idle cluster's orders", len(refereetest.ListSent[*message.PadOrders](c.Cluster)), 0)
+}
+
+func TestRecipientThatRefusesPadsIsOfflineUntilItAnswers(t *testing.T) {
+	for name, refuse := range map[string]func(*refereetest.Message){
+		"silence": func(m *refereetest.Message) { m.IsDropped = true },
+		"invalid signatures": func(m *refereetest.Message) {
+			m.Content.(*message.PadCommitmentResponse).Commitments.Signature[0] ^= 1
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 5)
+			c.interceptAnswer = refuse
+			for c.createKeys(1) == 0 {
+			}
+			c.Loop.Advance(4 * time.Second)
+			c.requireRecipientWasNeverSkipped()
+			c.WaitUntil("the recipient is offline", 3*time.Second, c.isRecipientOffline)
+			c.Loop.Advance(20 * time.Second)
+			c.RequireEqual("the encryptions of keys without it", c.createKeys(5), 0)
+			if abortCount := c.Leader.GetView().Counters.AbortedSessions; !c.isRecipientOffline() || abortCount > 0 {
+				t.Fatalf("the recipient has returned, or %d sessions were aborted", abortCount)
+			}
+			c.interceptAnswer = nil
+			c.WaitUntil("the recipient is online", 1500*time.Millisecond, func() bool { return !c.isRecipientOffline() })
+		})
+	}
+}
+
+func TestSlowOrSelectiveRecipientStaysOnlineAndCannotForceEncryptions(t *testing.T) {
+	const delay = 2900 * time.Millisecond
+	for name, intercept := range map[string]func(*cluster, *refereetest.Message){
+		"slow": func(_ *cluster, m *refereetest.Message) { m.Delay = delay },
+		"slow, and silent to all but the leader": func(c *cluster, m *refereetest.Message) {
+			m.Delay, m.IsDropped = delay, m.To != c.Leader.GetIdentityKey()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 4)
+			c.interceptAnswer = func(m *refereetest.Message) { intercept(c, m) }
+			for c.Loop.Now() < 20*time.Second {
+				c.createKeys(1)
+			}
+			c.RequireEqual("the encryptions after the warm-up", c.createKeys(40), 0)
+			c.requireRecipientWasNeverSkipped()
+		})
+	}
+}
+
+func TestDealersCreditBoundsItsOrdersAndDelaysNoOtherDealer(t *testing.T) {
+	c := startCluster(t, 4)
+	orders := new(message.PadOrders)
+	for recipient := range protocol.OperatorID(4) {
+		for range 8 {
+			orders.Orders = append(orders.Orders, message.PadOrder{Scope: message.PadScope{Epoch: 1, Curve: group.Ed25519},
+				Recipient: recipient, RecipientEpoch: 1, Count: protocol.MaxPadBatchSize})
+		}
+	}
+	relay := c.Followers[len(c.Followers)-1]
+	for round := range 12 {
+		c.SendMessage(c.recipient, relay.GetIdentityKey(), orders)
+		if encryptionCount := c.createKeys(1); round > 3 && encryptionCount > 0 {
+			t.Errorf("key %d needed %d encryptions", round, encryptionCount)
+		}
+	}
+	// The largest credit is 8,320 pads, and the orders were for 98,304.
+	if padCount := c.GetMetric(relay, "referee_relayed_pads_total"); padCount < 8000 || padCount > 8600 {
+		t.Errorf("%d pads were relayed, expected about 8,320", padCount)
+	}
+	c.requireRecipientWasNeverSkipped()
+}
+
+// A request that an honest recipient cannot answer would make draws skip it.
+func TestMalformedOrdersReachNoRecipient(t *testing.T) {
+	c := startCluster(t, 4)
+	scope := message.PadScope{Epoch: 1, Curve: group.Ed25519}
+	for _, replica := range c.Genesis.Referees {
+		c.SendMessage(c.Genesis.Operators[1].SigningKey, replica.Key, &message.PadOrders{Orders: []message.PadOrder{
+			{Scope: scope, RecipientEpoch: 1},
+			{Scope: scope, RecipientEpoch: 1, Count: protocol.MaxPadBatchSize + 1},
+			{Scope: scope, RecipientEpoch: 1, Start: 1<<32 - 1, Count: 1},
+			{Scope: scope, RecipientEpoch: 2, Count: 1},
+			{Scope: scope, Recipient: 99, RecipientEpoch: 1, Count: 1},
+			{Scope: message.PadScope{Epoch: 1, Curve: 9}, RecipientEpoch: 1, Count: 1},
+			{Scope: message.PadScope{Epoch: 2, Curve: group.Ed25519}, RecipientEpoch: 1, Count: 1}}})
+	}
+	c.Loop.Advance(5 * time.Second)
+	c.RequireEqual("the requests", len(refereetest.ListSent[*message.PadCommitmentRequest](c.Cluster)), 0)
+}
