@@ -108,6 +108,7 @@ func (n *Node) storeDerivation(transaction *sharestore.Transaction, d *derivatio
 	if d.outcome.Record == nil {
 		return nil
 	}
+	n.rememberCommittee(d.outcome)
 	if err := transaction.PinEarlierGenerations(d.outcome.Record.PublicKey, &d.outcome.Descriptor); err != nil {
 		return err
 	}

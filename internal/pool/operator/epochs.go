@@ -259,6 +259,9 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		if isCreated && followsPoolRotation {
 			m.rotated = rotatedSecret{rotationID, next.Epoch}
 		}
+		if isCreated || len(erasable) > 0 {
+			m.node.signer.EraseECDSASetups()
+		}
 		if len(erasable) > 0 {
 			m.node.logger.Info("erased the secrets of retired epochs", "epochs", erasable)
 			m.node.reviewUnrecorded()

@@ -105,8 +105,9 @@ type Node struct {
 	statements        [protocol.RefereeCount][]pendingStatement
 	statementLimiters [protocol.RefereeCount]*rate.Limiter
 
-	signer  *signing.Signer
-	exports *exportGuard
+	signer     *signing.Signer
+	committees *committeeCache
+	exports    *exportGuard
 	// reportedDelays holds the sorted content of each replica's latest DelayNotice.
 	reportedDelays [protocol.RefereeCount][]record.Timestamp
 	// uptimeOffset is the difference of getUptime and the loop's time. latestDelayUptime is the highest stored
@@ -150,7 +151,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		Loop: n.loop, Sender: options.Sender, Host: &n.host, HeaderStore: &n.headers, Random: options.Random,
 		Pads: n.padInventory, Logger: n.logger,
 	})
-	n.signer = n.newSigner()
+	n.signer, n.committees = n.newSigner(), newCommitteeCache()
 	var err error
 	if n.exports, err = loadExportGuard(n); err != nil {
 		return nil, err

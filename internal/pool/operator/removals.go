@@ -95,6 +95,11 @@ func (r *retention) addRemoval(body record.Body, ledgerIndex uint64) {
 	}
 }
 
+// isEjected reports whether the ledger that the operator follows has a verdict against signingKey.
+func (n *Node) isEjected(signingKey signature.PublicKey) bool {
+	return slices.ContainsFunc(n.retention.removed.removals, func(r removal) bool { return r.signingKey == signingKey })
+}
+
 // CheckRecipients implements member.Host.
 func (h *memberHost) CheckRecipients(reshare *protocol.SignedDescriptor) error {
 	for _, removed := range h.node.retention.removed.removals {

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/cpuload"
 	"github.com/fuller-keyforge/keyforge/internal/session/signing"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -16,8 +17,21 @@ func (n *Node) newSpendingPolicy() signing.Policy {
 func (n *Node) newSigner() *signing.Signer {
 	return signing.NewSigner(signing.SignerConfig{
 		Policy: n.newSpendingPolicy(), SigningKey: n.options.Keys.SigningKey, Loop: n.loop, Sender: n.options.Sender,
-		Random: n.options.Random, Logger: n.logger, FindShare: n.findSigningShare,
+		Random: n.options.Random, Logger: n.logger, FindShare: n.findSigningShare, FindCommittee: n.findCommittee,
+		IsEjected: n.isEjected, IsBusy: n.isBusy,
 	})
+}
+
+// maxIdleLoad is the CPU utilization, in percent, up to which the operator creates ECDSA setups in advance.
+const maxIdleLoad = 60
+
+// isBusy implements signing.SignerConfig.IsBusy.
+func (n *Node) isBusy() bool {
+	if n.options.MeasureLoad == nil {
+		return false
+	}
+	load := n.options.MeasureLoad()
+	return load == cpuload.Unknown || load > maxIdleLoad
 }
 
 // findSigningShare implements signing.SignerConfig.FindShare.

@@ -17,7 +17,7 @@ func (s *snapshot) buildVerdicts() g.Node {
 	t := newTable(5, "Ejected operator", "Time", "Offense", "Meaning", "Evidence")
 	for _, v := range slices.Backward(s.Registry.Verdicts) {
 		download := g.Group{buildEvidenceLink(v.LedgerIndex, "Download")}
-		if v.Offense == protocol.OffenseInvalidPartialSignature {
+		if v.Offense.IsInSignature() {
 			download = append(download, buildEmphasis("caution", " (holds the message)"))
 		}
 		t.addRow(v.LedgerIndex, buildName(buildLink(formatVerdictURL(v.LedgerIndex), s.Registry.Operators[v.Operator].Name)),
@@ -44,11 +44,13 @@ func buildVerdictPage(s *snapshot, query url.Values) (page, error) {
 	}
 	v := s.Registry.ListVerdicts(index-1, 1)[0]
 	culprit := s.Registry.Operators[v.Operator]
-	signing, isSigning := evidence.(*protocol.SigningEvidence)
 	var subject g.Node
-	if isSigning {
-		subject = s.buildSignatureRequest(&signing.Context)
-	} else {
+	switch evidence := evidence.(type) {
+	case *protocol.SigningEvidence:
+		subject = s.buildSignatureRequest(v.SessionID, len(evidence.Context.Message))
+	case *protocol.ECDSAEvidence:
+		subject = s.buildSignatureRequest(v.SessionID, protocol.ECDSADigestSize)
+	default:
 		subject = s.buildSession(v.SessionID)
 	}
 	return newPage(fmt.Sprintf("%s was ejected for %s", culprit.Name, v.Offense),
@@ -63,17 +65,17 @@ func buildVerdictPage(s *snapshot, query url.Values) (page, error) {
 					buildLink("keys?operator="+url.QueryEscape(culprit.Name), formatCount(culprit.CountKeys(), "key"))))),
 		subject,
 		buildSection("Evidence", buildHeading("Verify it yourself", nil),
-			g.If(isSigning, h.P(buildEmphasis("caution", "This evidence holds the tenant's message in plain text. "+
-				"Ask the tenant before you pass it on."))),
+			g.If(v.Offense.IsInSignature(), h.P(buildEmphasis("caution",
+				"This evidence holds the tenant's message in plain text. Ask the tenant before you pass it on."))),
 			h.P(buildEvidenceLink(index, "Download the evidence"),
 				g.Text(". It holds no vault ID, and checking it needs only the genesis file:")),
 			h.Pre(g.Textf("keyforge-verify evidence %s --genesis genesis.json", formatEvidenceFileName(index))))), nil
 }
 
 // buildSignatureRequest omits a key that the ledger lacks. The evidence names it by the session that generated it.
-func (s *snapshot) buildSignatureRequest(context *protocol.SigningContext) g.Node {
-	fields := g.Group{buildField("Message", g.Text(formatCount(len(context.Message), "byte")+", in the evidence"))}
-	if generation, err := s.FindSession(context.SessionID); err == nil && generation.State.IsIssued() {
+func (s *snapshot) buildSignatureRequest(sessionID protocol.SessionID, messageSize int) g.Node {
+	fields := g.Group{buildField("Message", g.Text(formatCount(messageSize, "byte")+", in the evidence"))}
+	if generation, err := s.FindSession(sessionID); err == nil && generation.State.IsIssued() {
 		fields = append(fields, buildField("Key", buildLink(formatKeyURL(generation.CloseIndex),
 			fmt.Sprintf("Generation %d, issued at ledger index %d", generation.Generation, generation.CloseIndex))))
 	}
@@ -89,5 +91,9 @@ func explainOffense(offense protocol.Offense) string {
 		protocol.OffenseInvalidJustification:    "It signed a justification that fails public verification.",
 		protocol.OffenseInvalidPad:              "It signed a commitment that is not that of a pad which it shares with a dealer.",
 		protocol.OffenseInvalidPartialSignature: "It signed a partial signature that does not match its share.",
+
+		protocol.OffenseInvalidExtension:             "It signed an ECDSA OT extension that fails its consistency check.",
+		protocol.OffenseInvalidProduct:               "It signed an ECDSA product that does not match its nonce and share.",
+		protocol.OffenseInvalidECDSAPartialSignature: "It signed an ECDSA partial signature whose proof is invalid.",
 	}[offense]
 }

@@ -30,6 +30,8 @@ const (
 	evidenceCost = time.Millisecond
 	// proofCost is that of a justification for the largest committee.
 	proofCost = 10 * time.Millisecond
+	// ecdsaEvidenceCost is that of an invalid product, whose verifier repeats 128 base OTs.
+	ecdsaEvidenceCost = 25 * time.Millisecond
 	// abuseFactor multiplies the cost of a request that no honest member of the pool sends.
 	abuseFactor = 100
 )
@@ -81,6 +83,11 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 		return n.estimateEvidenceCost(peer, received)
 	case *message.SigningEvidenceSubmission:
 		return proofCost
+	case *message.ECDSAEvidenceSubmission:
+		if n.GetView().Registry.IsEjected(received.GetAccusedKey()) {
+			return queryCost
+		}
+		return ecdsaEvidenceCost
 	case *message.AuthorityChanges, *message.LinkReport, *message.RelayedCheckpoint:
 		return evidenceCost
 	case *message.LateHeader:

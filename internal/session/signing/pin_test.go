@@ -89,7 +89,7 @@ func TestPinnedShareRefusesAWrongPinChainOrLink(t *testing.T) {
 			c.change(f)
 			f.requestSignedBy(c.signer)
 			f.requireLog(c.expectedText, 0)
-			f.requireResult(f.signPartial(f.genesis.Coordinators[0].Key, &message.PartialRequest{RunID: f.request.RunID}),
+			f.requireResult(f.continueRun(f.genesis.Coordinators[0].Key, &message.PartialRequest{RunID: f.request.RunID}),
 				"is unknown", 0)
 		})
 	}

@@ -1,11 +1,12 @@
-// Package signing is the holders' and the coordinators' part in a threshold signature. It runs ROAST (Ruffing, Ronge,
-// Jin, Schneider-Bensch and Schröder, 2022) over package frost. It is deterministic and keeps no durable state.
+// Package signing is the holders' and the coordinators' part in a threshold signature. Signer and Coordinator authorize
+// and route the runs of both schemes. A Schnorr run is ROAST (Ruffing, Ronge, Jin, Schneider-Bensch and Schröder, 2022)
+// over package frost, and an ECDSA run is a series of attempts of package dkls. The package is deterministic and keeps
+// no durable state.
 package signing
 
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha3"
 	"errors"
 	"fmt"
 	"io"
@@ -15,17 +16,19 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 const (
-	// runTimeout is the time after which holders and coordinators discard a run.
+	// runTimeout is the time after which holders and coordinators discard a Schnorr run. A holder discards an ECDSA run
+	// that long after its latest step.
 	runTimeout = 10 * time.Second
 	// maxRunCount limits the runs of one coordinator, there and on each holder. A further one evicts the oldest.
 	maxRunCount = 1024
@@ -48,6 +51,13 @@ type SignerConfig struct {
 	Logger *slog.Logger
 	// FindShare calls done, inside the loop, if the operator has a share of publicKey from that session.
 	FindShare func(publicKey []byte, session protocol.SessionID, done func(Share))
+	// FindCommittee calls done inside the loop, with the members' signing keys if a certified record of the session has
+	// issued the commitments, and otherwise with nil.
+	FindCommittee func(session *protocol.SigningSession, done func([]signature.PublicKey))
+	// IsEjected reports whether the operator knows of a verdict against a signing key.
+	IsEjected func(signature.PublicKey) bool
+	// IsBusy, if set, reports whether the machine lacks idle processor time for setups that no signature needs yet.
+	IsBusy func() bool
 }
 
 // Share is a holder's share of one generation of a key.
@@ -63,32 +73,52 @@ type Signer struct {
 	config            SignerConfig
 	runsByCoordinator map[signature.PublicKey]*coordinatorRuns
 	warningLimiter    *rate.Limiter
+
+	// The remaining fields serve ECDSA.
+	setups    *dkls.SetupCache
+	exchanger *setupExchanger
+	accuser   *accuser
+	workMeter *fairshare.Meter
 }
 
 type coordinatorRuns struct {
 	*simplelru.LRU[message.RunID, *signerRun]
 	countByAuthorization map[protocol.Digest]int
+	// startedJoins lists the ECDSA joins that are in an attempt, oldest first.
+	startedJoins []*ecdsaJoin
 }
 
+// schemeSigner is a holder's part in the protocol of one authorized run.
+type schemeSigner interface {
+	// handleMessage takes the message.JoinRequest, its repetitions and every later message of the run.
+	handleMessage(message.RunMessage) error
+	eraseSecrets()
+}
+
+// signerRun is an authorized run.
 type signerRun struct {
+	*Signer
 	*protocol.SigningSession
-	id           message.RunID
-	coordinator  signature.PublicKey
-	grant        *protocol.Grant
-	timer        eventloop.Timer
-	attemptCount int
-	hasSigned    bool
+	id          message.RunID
+	coordinator signature.PublicKey
+	grant       *protocol.Grant
+	timer       eventloop.Timer
+	hasSigned   bool
 
 	// The remaining fields are set once the share is found, if its pin admits the grant.
-	share       *Share
-	secretNonce frost.SecretNonce
-	publicNonce frost.PublicNonce
+	share  Share
+	scheme schemeSigner
 }
 
 // NewSigner returns a signer without runs.
 func NewSigner(config SignerConfig) *Signer {
-	s := &Signer{config, make(map[signature.PublicKey]*coordinatorRuns), rate.NewLimiter(warningsPerSecond, warningBurst)}
-	for _, coordinator := range config.Authority.GetAuthority().Genesis.Coordinators {
+	genesis := config.Authority.GetAuthority().Genesis
+	s := &Signer{config: config, runsByCoordinator: make(map[signature.PublicKey]*coordinatorRuns),
+		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), setups: dkls.NewSetupCache(config.SigningKey),
+		accuser:   newAccuser(genesis, config.Loop, config.Sender, config.Logger, config.IsEjected),
+		workMeter: fairshare.NewMeter(ecdsaWorkLimits)}
+	s.exchanger = newSetupExchanger(s)
+	for _, coordinator := range genesis.Coordinators {
 		runs := &coordinatorRuns{countByAuthorization: make(map[protocol.Digest]int)}
 		runs.LRU, _ = simplelru.NewLRU(maxRunCount, runs.discardRun) // NewLRU fails only for a size below 1.
 		s.runsByCoordinator[coordinator.Key] = runs
@@ -98,7 +128,9 @@ func NewSigner(config SignerConfig) *Signer {
 
 func (r *coordinatorRuns) discardRun(_ message.RunID, run *signerRun) {
 	run.timer.Stop()
-	run.secretNonce.EraseSecret()
+	if run.scheme != nil {
+		run.scheme.eraseSecrets()
+	}
 	r.countByAuthorization[run.AuthorizationDigest]--
 	if r.countByAuthorization[run.AuthorizationDigest] == 0 {
 		delete(r.countByAuthorization, run.AuthorizationDigest)
@@ -111,30 +143,37 @@ func (s *Signer) logRefusal(coordinator signature.PublicKey, context *protocol.S
 	}
 }
 
+// logIgnoredMessage logs what is routine after a restart or a reconnection.
+func (s *Signer) logIgnoredMessage(coordinator signature.PublicKey, err error) {
+	s.config.Logger.Debug("ignored a signing message", "coordinator", coordinator, "error", err)
+}
+
 // HandleMessage reports whether received is of a type that a signer consumes, and from a coordinator.
 func (s *Signer) HandleMessage(from signature.PublicKey, received message.Message) bool {
 	if s.runsByCoordinator[from] == nil {
 		return false
 	}
 	switch received := received.(type) {
-	case *message.NonceRequest:
+	case message.JoinRequest:
 		if err := s.joinRun(from, received); err != nil {
-			s.logRefusal(from, &received.Context, err)
+			s.logRefusal(from, &received.GetSigningRequest().Context, err)
 		}
-	case *message.PartialRequest:
-		if err := s.signPartial(from, received); err != nil { // Routine after a restart or a reconnection.
-			s.config.Logger.Debug("refused a partial signature", "coordinator", from, "error", err)
+	case message.RunMessage:
+		if err := s.continueRun(from, received); err != nil {
+			s.logIgnoredMessage(from, err)
 		}
+	case *message.SetupExchange:
+		s.exchanger.handleExchange(from, received)
 	default:
 		return false
 	}
 	return true
 }
 
-// verifyRequest checks everything but the pin and the generation. The coordinator chooses that, which is safe: under
-// commitments that the share does not match, frost.Session.SignPartial returns nothing.
-func (s *Signer) verifyRequest(request *message.NonceRequest) (*signerRun, error) {
-	grant, err := s.config.VerifyRequest(&request.Request, protocol.PurposeSign)
+// verifyRequest checks everything but the pin and the generation. The coordinator chooses that, which is safe: neither
+// scheme answers under commitments that the share does not match.
+func (s *Signer) verifyRequest(request *message.NonceRequest, scheme protocol.Scheme) (*signerRun, error) {
+	grant, err := s.config.VerifyRequest(&request.Request, scheme.GetSigningPurpose())
 	if err != nil {
 		return nil, err
 	}
@@ -153,87 +192,92 @@ func (s *Signer) verifyRequest(request *message.NonceRequest) (*signerRun, error
 	if err := authorization.CheckSigningContext(request.Salt, &request.Context); err != nil {
 		return nil, err
 	}
-	return &signerRun{SigningSession: session, id: request.RunID, grant: grant}, nil
+	return &signerRun{Signer: s, SigningSession: session, id: request.RunID, grant: grant}, nil
 }
 
-func (s *Signer) joinRun(coordinator signature.PublicKey, request *message.NonceRequest) error {
-	runs := s.runsByCoordinator[coordinator]
+func (s *Signer) joinRun(coordinator signature.PublicKey, join message.JoinRequest) error {
+	runs, request := s.runsByCoordinator[coordinator], join.GetSigningRequest()
 	if run, isJoined := runs.Peek(request.RunID); isJoined {
-		if run.share != nil {
-			s.config.Sender.Send(coordinator, &message.NonceResponse{RunID: run.id, Nonce: run.publicNonce})
+		if run.scheme == nil {
+			return nil
 		}
-		return nil
+		return run.scheme.handleMessage(join)
 	}
 	if runs.countByAuthorization[request.Context.AuthorizationDigest] == maxRunsPerAuthorization {
 		return fmt.Errorf("the coordinator already has %d runs with this authorization", maxRunsPerAuthorization)
 	}
-	run, err := s.verifyRequest(request)
+	run, err := s.verifyRequest(request, join.GetScheme())
 	if err != nil {
 		return err
 	}
-	run.coordinator, run.timer = coordinator, s.config.Loop.Schedule(runTimeout, func() { runs.Remove(run.id) })
+	run.coordinator = coordinator
+	run.restartTimer()
 	runs.Add(run.id, run)
 	runs.countByAuthorization[run.AuthorizationDigest]++
 	s.config.FindShare(run.PublicKey, run.SessionID, func(share Share) {
-		if current, _ := runs.Peek(run.id); current != run {
+		if !run.isCurrent() {
 			return
 		}
-		if err := s.config.VerifyPin(run.grant, share.Pin); err != nil {
+		if err := run.startScheme(join, share); err != nil {
 			s.logRefusal(coordinator, run.SigningContext, err)
-			return
 		}
-		run.share = &share
-		s.config.Sender.Send(coordinator, new(s.generateNonce(run)))
 	})
 	return nil
 }
 
-// generateNonce hashes the run into the randomness, so that a cloned machine does not use a nonce for two requests.
-func (s *Signer) generateNonce(run *signerRun) message.NonceResponse {
-	binding := protocol.ComputeDigest("nonce", run.coordinator[:], run.id[:], []byte{byte(run.attemptCount)},
-		run.SessionID[:], run.AuthorizationDigest[:])
-	var random [64]byte
-	defer clear(random[:])
-	if _, err := io.ReadFull(s.config.Random, random[:]); err != nil {
-		panic(fmt.Errorf("read the randomness of a nonce: %w", err)) // Like crypto/rand.Read.
+// startScheme lets the run use share, if its pin admits the grant. The pin's domain is the key's scheme.
+func (r *signerRun) startScheme(join message.JoinRequest, share Share) error {
+	if err := r.config.VerifyPin(r.grant, share.Pin); err != nil {
+		return err
 	}
-	source := sha3.NewCSHAKE256(nil, binding[:])
-	defer source.Reset()
-	_, _ = source.Write(random[:]) // Never fails.
-	run.secretNonce, run.publicNonce = frost.GenerateNonce(source, run.Group, run.share.Value)
-	return message.NonceResponse{RunID: run.id, Nonce: run.publicNonce}
+	r.share = share
+	if join.GetScheme() == protocol.SchemeECDSA {
+		r.scheme = &ecdsaSigner{signerRun: r}
+	} else {
+		r.scheme = newFROSTSigner(r)
+	}
+	return r.scheme.handleMessage(join)
 }
 
-func (s *Signer) signPartial(coordinator signature.PublicKey, request *message.PartialRequest) error {
-	run, isJoined := s.runsByCoordinator[coordinator].Peek(request.RunID)
-	if !isJoined || run.share == nil {
-		return fmt.Errorf("run %x is unknown", request.RunID)
+func (s *Signer) continueRun(coordinator signature.PublicKey, received message.RunMessage) error {
+	run, isJoined := s.runsByCoordinator[coordinator].Peek(received.GetRunID())
+	if !isJoined || run.scheme == nil {
+		return fmt.Errorf("run %x is unknown", received.GetRunID())
 	}
-	faultLimit := int(s.config.Authority.GetAuthority().Genesis.CommitteeSize) - run.Threshold
-	run.attemptCount++
-	if run.attemptCount > faultLimit+1 {
-		return fmt.Errorf("run %x exceeds the %d attempts that ROAST can need", run.id, faultLimit+1)
+	return run.scheme.handleMessage(received)
+}
+
+// readRandom fills destination. Like crypto/rand.Read, it panics if the source fails.
+func (s *Signer) readRandom(destination []byte) {
+	if _, err := io.ReadFull(s.config.Random, destination); err != nil {
+		panic(fmt.Errorf("read the randomness of a signature: %w", err))
 	}
-	if err := cmp.Or(s.config.CheckBranch(), s.config.checkRevocation(run.grant)); err != nil {
-		return err
-	}
-	attempt, err := run.DecodeAttempt(&request.Attempt, request.Hints)
-	if err != nil {
-		return err
-	}
-	value, err := attempt.SignPartial(int(run.share.Index), run.share.Value, run.secretNonce)
-	if err != nil {
-		return err
-	}
-	partial := protocol.PartialSignature{Value: [group.ScalarSize]byte(value)}
-	digest := run.ComputePartialDigest(&request.Attempt, run.share.Index, partial.Value)
-	partial.Signature = s.config.SigningKey.Sign(digest)
-	if authorization := &run.grant.Authorization; !run.hasSigned {
-		s.config.Logger.Info("signed", "public_key", wire.Hex(run.PublicKey), "request_id",
+}
+
+func (r *signerRun) restartTimer() {
+	eventloop.StopTimer(r.timer)
+	r.timer = r.config.Loop.Schedule(runTimeout, func() { r.runsByCoordinator[r.coordinator].Remove(r.id) })
+}
+
+// isCurrent reports whether the run has not been discarded.
+func (r *signerRun) isCurrent() bool {
+	current, _ := r.runsByCoordinator[r.coordinator].Peek(r.id)
+	return current == r
+}
+
+func (r *signerRun) sendToCoordinator(m message.Message) { r.config.Sender.Send(r.coordinator, m) }
+
+// recheckGrant repeats the checks whose result can have changed. It precedes each partial signature.
+func (r *signerRun) recheckGrant() error {
+	return cmp.Or(r.config.CheckBranch(), r.config.checkRevocation(r.grant))
+}
+
+// logSignature logs the first partial signature of the run.
+func (r *signerRun) logSignature() {
+	if authorization := &r.grant.Authorization; !r.hasSigned {
+		r.config.Logger.Info("signed", "public_key", wire.Hex(r.PublicKey), "request_id",
 			wire.Hex(authorization.RequestID[:]), "spending_key", wire.Hex(authorization.Signature.Key), "pinned",
-			run.share.Pin != protocol.Digest{})
+			r.share.Pin != protocol.Digest{})
 	}
-	run.hasSigned = true
-	s.config.Sender.Send(coordinator, &message.PartialResponse{Partial: partial, Next: s.generateNonce(run)})
-	return nil
+	r.hasSigned = true
 }

@@ -97,7 +97,7 @@ func (f *signerFixture) requestPartial(messageIndex int) error {
 		response = &f.sent[messageIndex].(*message.PartialResponse).Next
 	}
 	_, other := frost.GenerateNonce(rand.Reader, group.Secp256k1Group, group.Secp256k1Group.NewScalar())
-	return f.signPartial(f.genesis.Coordinators[0].Key, &message.PartialRequest{Attempt: protocol.SigningAttempt{
+	return f.continueRun(f.genesis.Coordinators[0].Key, &message.PartialRequest{Attempt: protocol.SigningAttempt{
 		Signers: protocol.NewIndexRange(3), Nonces: slices.Concat(response.Nonce.Points, other.Points, other.Points)}})
 }
 
@@ -177,6 +177,6 @@ func TestSignerRefusesTrailingNonceBytes(t *testing.T) {
 	f.requireResult(f.requestNonce(), "", 1)
 	attempt := protocol.SigningAttempt{Signers: protocol.NewIndexRange(3),
 		Nonces: slices.Repeat(f.sent[0].(*message.NonceResponse).Nonce.Points, 4)}
-	f.requireResult(f.signPartial(f.genesis.Coordinators[0].Key, &message.PartialRequest{Attempt: attempt}),
+	f.requireResult(f.continueRun(f.genesis.Coordinators[0].Key, &message.PartialRequest{Attempt: attempt}),
 		"the nonces have 264 bytes", 1)
 }

@@ -29,6 +29,8 @@ type EvidenceFile struct {
 	*DealingEvidence
 	// SigningEvidence is an encoded protocol.SigningEvidence.
 	SigningEvidence Hex `json:"signing_evidence,omitempty"`
+	// ECDSAEvidence is an encoded protocol.ECDSAEvidence.
+	ECDSAEvidence Hex `json:"ecdsa_evidence,omitempty"`
 }
 
 // DealingEvidence holds the fields of a protocol.Evidence.
@@ -117,6 +119,8 @@ func NewEvidenceFile(
 		file.DealingEvidence = newDealingEvidence(evidence)
 	case *protocol.SigningEvidence:
 		file.SigningEvidence = wire.Encode(evidence)
+	case *protocol.ECDSAEvidence:
+		file.ECDSAEvidence = wire.Encode(evidence)
 	}
 	return file
 }
@@ -138,14 +142,17 @@ func newDealingEvidence(evidence *protocol.Evidence) *DealingEvidence {
 
 // DecodeEvidence returns the file's evidence, if it is within the limits of the canonical encoding.
 func (f *EvidenceFile) DecodeEvidence() (protocol.OffenseProof, error) {
-	if (f.DealingEvidence == nil) == (len(f.SigningEvidence) == 0) {
-		return nil, errors.New("the file must have exactly one of the fields descriptor and signing_evidence")
-	}
-	if f.DealingEvidence != nil {
+	switch [...]bool{f.DealingEvidence != nil, len(f.SigningEvidence) > 0, len(f.ECDSAEvidence) > 0} {
+	case [...]bool{true, false, false}:
 		return f.decodeDealingEvidence()
+	case [...]bool{false, true, false}:
+		evidence := new(protocol.SigningEvidence)
+		return evidence, wire.Decode(f.SigningEvidence, evidence)
+	case [...]bool{false, false, true}:
+		evidence := new(protocol.ECDSAEvidence)
+		return evidence, wire.Decode(f.ECDSAEvidence, evidence)
 	}
-	evidence := new(protocol.SigningEvidence)
-	return evidence, wire.Decode(f.SigningEvidence, evidence)
+	return nil, errors.New("the file must have exactly one of the fields descriptor, signing_evidence and ecdsa_evidence")
 }
 
 func (f *DealingEvidence) decodeDealingEvidence() (_ *protocol.Evidence, err error) {

@@ -114,6 +114,14 @@ var prototypes = map[byte]Message{
 	157: (*LinkReceipt)(nil),
 	159: (*CoordinatorNotice)(nil),
 
+	200: (*ECDSAJoinRequest)(nil),
+	201: (*ECDSAJoinResponse)(nil),
+	202: (*ECDSAParts)(nil),
+	203: (*ECDSARequest)(nil),
+	204: (*ECDSAAnswer)(nil),
+	205: (*ECDSAEvidenceSubmission)(nil),
+	206: (*SetupExchange)(nil),
+
 	164: (*ClosingReport)(nil),
 	165: (*ClosedKeyQuery)(nil),
 	166: (*ClosedKeyProof)(nil),

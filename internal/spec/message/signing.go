@@ -12,7 +12,29 @@ import (
 // RunID is random. It names one coordinator's work on one request.
 type RunID [16]byte
 
-// NonceRequest asks a holder to join a run.
+// RunMessage passes between a coordinator and a holder in one run.
+type RunMessage interface {
+	Message
+	GetRunID() RunID
+}
+
+// JoinRequest asks a holder to join a run.
+type JoinRequest interface {
+	RunMessage
+	GetScheme() protocol.Scheme
+	// GetSigningRequest returns what authorizes the run.
+	GetSigningRequest() *NonceRequest
+}
+
+// SignerAccusation is evidence against a signer, in either scheme.
+type SignerAccusation interface {
+	Message
+	// GetAccusedKey returns the signing key that the evidence convicts, if it is valid.
+	GetAccusedKey() signature.PublicKey
+	BuildConviction() record.Conviction
+}
+
+// NonceRequest asks a holder to join a run of ROAST.
 type NonceRequest struct {
 	RunID RunID
 	// Request holds a record.SpendingRequest.
@@ -29,6 +51,15 @@ func (m *NonceRequest) Transcode(c *wire.Codec) {
 	c.Fixed(m.Salt[:])
 	m.Context.Transcode(c)
 }
+
+// GetRunID implements RunMessage.
+func (m *NonceRequest) GetRunID() RunID { return m.RunID }
+
+// GetScheme implements JoinRequest.
+func (m *NonceRequest) GetScheme() protocol.Scheme { return protocol.SchemeSchnorr }
+
+// GetSigningRequest implements JoinRequest.
+func (m *NonceRequest) GetSigningRequest() *NonceRequest { return m }
 
 // SigningAssignment asks a coordinator for a SigningResult.
 type SigningAssignment struct {
@@ -78,6 +109,9 @@ func (m *NonceResponse) Transcode(c *wire.Codec) {
 	c.Bytes(&m.Nonce.Hints, 2*group.HintSize)
 }
 
+// GetRunID implements RunMessage.
+func (m *NonceResponse) GetRunID() RunID { return m.RunID }
+
 // PartialRequest asks a signer of an attempt for its partial signature.
 type PartialRequest struct {
 	RunID   RunID
@@ -93,6 +127,9 @@ func (m *PartialRequest) Transcode(c *wire.Codec) {
 	c.Bytes(&m.Hints, 2*group.HintSize*protocol.MaxCommitteeSize)
 }
 
+// GetRunID implements RunMessage.
+func (m *PartialRequest) GetRunID() RunID { return m.RunID }
+
 // PartialResponse responds to a PartialRequest.
 type PartialResponse struct {
 	Partial protocol.PartialSignature
@@ -105,6 +142,9 @@ func (m *PartialResponse) Transcode(c *wire.Codec) {
 	m.Next.Transcode(c)
 }
 
+// GetRunID implements RunMessage.
+func (m *PartialResponse) GetRunID() RunID { return m.Next.RunID }
+
 // SigningEvidenceSubmission goes from a coordinator to every replica. Each follower repeats it to the leader. A replica
 // whose ledger has a verdict against the signer responds to a coordinator with EvidenceSettled.
 type SigningEvidenceSubmission struct {
@@ -113,3 +153,11 @@ type SigningEvidenceSubmission struct {
 
 // Transcode implements wire.Value.
 func (m *SigningEvidenceSubmission) Transcode(c *wire.Codec) { m.Evidence.Transcode(c) }
+
+// GetAccusedKey implements SignerAccusation.
+func (m *SigningEvidenceSubmission) GetAccusedKey() signature.PublicKey { return m.Evidence.SigningKey }
+
+// BuildConviction implements SignerAccusation.
+func (m *SigningEvidenceSubmission) BuildConviction() record.Conviction {
+	return &record.ConvictSigner{Evidence: m.Evidence}
+}

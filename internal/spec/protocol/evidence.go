@@ -22,15 +22,24 @@ const (
 	OffenseInvalidJustification
 	OffenseInvalidPartialSignature
 	OffenseInvalidPad
+	OffenseInvalidExtension
+	OffenseInvalidProduct
+	OffenseInvalidECDSAPartialSignature
 )
 
 func (o Offense) String() string {
 	names := [...]string{"equivocation", "malformed-dealing", "invalid-share", "false-complaint", "invalid-justification",
-		"invalid-partial-signature", "invalid-pad"}
+		"invalid-partial-signature", "invalid-pad", "invalid-extension", "invalid-product",
+		"invalid-ecdsa-partial-signature"}
 	if o == 0 || int(o) > len(names) {
 		return fmt.Sprintf("offense(%d)", uint8(o))
 	}
 	return names[o-1]
+}
+
+// IsInSignature reports whether a signer commits the offense. Its evidence then publishes what was being signed.
+func (o Offense) IsInSignature() bool {
+	return o == OffenseInvalidPartialSignature || o >= OffenseInvalidExtension && o <= OffenseInvalidECDSAPartialSignature
 }
 
 // Complaint accuses a dealer of an invalid share, and reveals the pair's Diffie-Hellman secret.

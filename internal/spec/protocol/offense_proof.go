@@ -1,6 +1,6 @@
 package protocol
 
-// OffenseProof is an *Evidence or a *SigningEvidence.
+// OffenseProof is an *Evidence, a *SigningEvidence or an *ECDSAEvidence.
 type OffenseProof interface {
 	// Judge returns whom the proof convicts, or an error if it convicts nobody.
 	Judge() (Verdict, error)

@@ -44,6 +44,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	52: (*approvedClosing)(nil),
 
 	53: (*returnedLink)(nil),
+	55: (*ConvictECDSASigner)(nil),
 	54: (*ecdsaOpen)(nil),
 	60: (*AcceptLoss)(nil),
 	61: (*limitedBackup)(nil),

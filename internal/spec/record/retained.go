@@ -9,7 +9,7 @@ import (
 // 4. The result for a kind never changes, because the rows of stored ledgers depend on it.
 func IsRetained(body Body) bool {
 	switch body := body.(type) {
-	case *SignedAction, *Admit, *Convict, *ConvictSigner, *Enroll, *ExtendChain, *CancelEnrollment, *AdvanceEnrollment:
+	case *SignedAction, *Admit, Conviction, *Enroll, *ExtendChain, *CancelEnrollment, *AdvanceEnrollment:
 		return true
 	case *RegisterEpoch:
 		return body.Keys.Epoch == 1

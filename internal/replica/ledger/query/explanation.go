@@ -31,6 +31,10 @@ func ExplainVerdict(
 	switch evidence := proof.(type) {
 	case *protocol.SigningEvidence:
 		addName("signer", evidence.Signer, evidence.SigningKey)
+	case *protocol.ECDSAEvidence:
+		for offset, key := range evidence.Context.Committee {
+			addName("signer", protocol.Index(offset+1), key)
+		}
 	case *protocol.Evidence:
 		if session, err := protocol.NewSession(&evidence.Descriptor); err == nil {
 			addName("dealer", evidence.Header.Dealer, session.GetDealer(evidence.Header.Dealer).SigningKey)

@@ -65,6 +65,8 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 		return prepareResumeTenant(view, &body.Resumption, &body.Approval)
 	case *record.ConvictSigner:
 		return prepareConvictSigner(view, body, command)
+	case *record.ConvictECDSASigner:
+		return prepareConvictECDSASigner(view, body, command)
 	}
 	return nil, fmt.Errorf("record kind %T has no transition", command.Body)
 }

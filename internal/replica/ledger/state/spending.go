@@ -229,6 +229,15 @@ func (v *View) FindExportRequest(publicKey []byte) (uint64, error) {
 	return index, err
 }
 
+func prepareConvictECDSASigner(view *View, v *record.ConvictECDSASigner, command *Command) (mutation, error) {
+	clusterID, sessionID := v.Evidence.GetSession()
+	if clusterID != view.Genesis.ClusterID || !view.Rules.HasECDSAKeys {
+		return nil, newRejection(ErrInvalid,
+			"the evidence is for cluster %s and protocol version 6, which this ledger has not run", clusterID)
+	}
+	return prepareVerdict(view, v.Evidence.Judge, sessionID, command)
+}
+
 func prepareConvictSigner(view *View, v *record.ConvictSigner, command *Command) (mutation, error) {
 	context := &v.Evidence.Context
 	if context.ClusterID != view.Genesis.ClusterID || !view.Rules.AuthorizesSpending {

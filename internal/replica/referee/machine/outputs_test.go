@@ -28,6 +28,9 @@ var messageClasses = map[string]string{
 	"supplies signed pads, which depend on no record": `PadCommitmentRequest PadCommitmentResponse PadDelivery PadOrders
 		PadRecipientList PadRecipientQuery`,
 
+	"belongs to an ECDSA signature, and originates at an operator or a coordinator": `ECDSAAnswer
+		ECDSAEvidenceSubmission ECDSAJoinRequest ECDSAJoinResponse ECDSAParts ECDSARequest SetupExchange`,
+
 	"carries what the administrators have signed": `AuthorityChanges Directory FenceRequest RestoredAddress`,
 
 	"asks for something, or makes its receiver more cautious": `ClockSample ConfirmationRequest ConsistencyProof

@@ -6,7 +6,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const (
@@ -16,7 +15,7 @@ const (
 	evidenceRetryInterval = time.Second
 )
 
-// judge keeps valid evidence until its verdict is applied, because the coordinator that found it has no disk.
+// judge keeps valid evidence until its verdict is applied, because whoever found it keeps it only in memory.
 type judge struct {
 	*Context
 	pendingCounts map[signature.PublicKey]int
@@ -24,15 +23,20 @@ type judge struct {
 	isHeld map[signature.PublicKey]bool
 }
 
-// StartJudge starts a replica's machine for evidence of invalid partial signatures.
+// StartJudge starts a replica's machine for evidence against signers.
 func StartJudge(c *Context) {
 	j := &judge{c, make(map[signature.PublicKey]int), make(map[signature.PublicKey]bool)}
-	machine.HandleMessage(c, machine.RoleCoordinator, j.handleEvidence)
-	machine.HandleMessage(c, machine.RoleReplica, j.handleEvidence)
+	handleFROSTEvidence := func(from machine.Peer, m *message.SigningEvidenceSubmission) { j.handleEvidence(from, m) }
+	handleECDSAEvidence := func(from machine.Peer, m *message.ECDSAEvidenceSubmission) { j.handleEvidence(from, m) }
+	for _, role := range []machine.Role{machine.RoleCoordinator, machine.RoleReplica} {
+		machine.HandleMessage(c, role, handleFROSTEvidence)
+		machine.HandleMessage(c, role, handleECDSAEvidence)
+	}
+	machine.HandleMessage(c, machine.RoleOperator, handleECDSAEvidence)
 }
 
-func (j *judge) handleEvidence(from machine.Peer, m *message.SigningEvidenceSubmission) {
-	switch culprit := m.Evidence.SigningKey; {
+func (j *judge) handleEvidence(from machine.Peer, m message.SignerAccusation) {
+	switch culprit := m.GetAccusedKey(); {
 	case j.GetView().GetRegistry().IsEjected(culprit):
 		if from.Role == machine.RoleCoordinator {
 			j.Send(from.Key, &message.EvidenceSettled{Culprit: culprit})
@@ -50,30 +54,30 @@ func (j *judge) handleEvidence(from machine.Peer, m *message.SigningEvidenceSubm
 }
 
 // checkEvidence tells done whether the ledger would accept the verdict now.
-func (j *judge) checkEvidence(m *message.SigningEvidenceSubmission, done func(isValid bool)) {
-	view, command := j.GetView(), j.NewCommand(&record.ConvictSigner{Evidence: m.Evidence})
+func (j *judge) checkEvidence(m message.SignerAccusation, done func(isValid bool)) {
+	view, command := j.GetView(), j.NewCommand(m.BuildConviction())
 	var err error
 	j.Offload(func() { err = view.CheckCommand(command) }, func() {
 		if err != nil {
-			j.Logger.Debug("refused evidence", "culprit", m.Evidence.SigningKey, "error", err)
+			j.Logger.Debug("refused evidence", "culprit", m.GetAccusedKey(), "error", err)
 		}
 		done(err == nil)
 	})
 }
 
 // submitEvidence proposes the verdict or sends the leader the evidence, for as long as the verdict is valid.
-func (j *judge) submitEvidence(m *message.SigningEvidenceSubmission) {
+func (j *judge) submitEvidence(m message.SignerAccusation) {
 	retrySubmission := func() {
 		j.checkEvidence(m, func(isValid bool) {
-			if isValid && !j.GetView().GetRegistry().IsEjected(m.Evidence.SigningKey) {
+			if isValid && !j.GetView().GetRegistry().IsEjected(m.GetAccusedKey()) {
 				j.submitEvidence(m)
 			} else {
-				delete(j.isHeld, m.Evidence.SigningKey)
+				delete(j.isHeld, m.GetAccusedKey())
 			}
 		})
 	}
 	if j.IsLeader(j.ReplicaIndex) {
-		j.ProposeRecord(&record.ConvictSigner{Evidence: m.Evidence}, func(error) {})
+		j.ProposeRecord(m.BuildConviction(), func(error) {})
 	} else if leader, isKnown := j.GetLeader(); isKnown {
 		j.Send(j.Genesis.Referees[leader].Key, m)
 	}

@@ -21,9 +21,9 @@ const (
 	latePartialTimeout = 2 * time.Second
 )
 
-// run is one execution of ROAST. A holder signs in one attempt at a time, and is ready for another only after a
+// roastRun is one execution of ROAST. A holder signs in one attempt at a time, and is ready for another only after a
 // valid partial signature. So a faulty holder blocks at most one attempt, and one of the first n-t+1 succeeds.
-type run struct {
+type roastRun struct {
 	*Coordinator
 	*message.SigningAssignment
 	session   *protocol.SigningSession
@@ -36,48 +36,62 @@ type run struct {
 	responsive protocol.IndexSet
 	nonces     map[protocol.Index]frost.PublicNonce
 	// pendingAttempts holds the attempt for which each holder's partial signature is outstanding.
-	pendingAttempts map[protocol.Index]*attempt
+	pendingAttempts map[protocol.Index]*roastAttempt
 
 	expiryTimer, graceTimer             eventloop.Timer
 	hasAttempt, isGraceOver, isFinished bool
 }
 
-type attempt struct {
+type roastAttempt struct {
 	request    *message.PartialRequest
 	getSession func() (*frost.Session, error)
 	// partials has the valid partial signatures in signer order, and nil for the outstanding ones.
 	partials [][]byte
 }
 
-func (c *Coordinator) startRun(leader signature.PublicKey, assignment *message.SigningAssignment) {
-	r := &run{Coordinator: c, SigningAssignment: assignment, leader: leader, startTime: c.config.Loop.Now(),
-		nonces: make(map[protocol.Index]frost.PublicNonce), pendingAttempts: make(map[protocol.Index]*attempt)}
-	var err error
+func (c *Coordinator) startROASTRun(leader signature.PublicKey, assignment *message.SigningAssignment) (err error) {
+	r := &roastRun{Coordinator: c, SigningAssignment: assignment, leader: leader, startTime: c.config.Loop.Now(),
+		nonces: make(map[protocol.Index]frost.PublicNonce), pendingAttempts: make(map[protocol.Index]*roastAttempt)}
 	if r.session, err = protocol.NewSigningSession(&r.Request.Context); err != nil {
-		c.config.Logger.Warn("refused a signing assignment", "error", err)
-		return
+		return err
 	}
 	r.scheduleExpiry(runTimeout)
 	c.runs.Add(r.Request.RunID, r)
-	for offset, holder := range r.Holders {
-		if holder != (signature.PublicKey{}) {
-			r.invited.Add(protocol.Index(offset + 1))
-			c.config.Sender.Send(holder, &r.Request)
-		}
+	r.invited = listPresentHolders(r.Holders)
+	for index := range r.invited.All() {
+		r.repeatRequest(index)
+	}
+	return nil
+}
+
+func (r *roastRun) getHolders() []signature.PublicKey { return r.Holders }
+
+func (r *roastRun) repeatRequest(holder protocol.Index) {
+	if !r.isFinished && r.invited.Contains(holder) {
+		r.config.Sender.Send(r.Holders[holder-1], &r.Request)
 	}
 }
 
-func (r *run) scheduleExpiry(timeout time.Duration) {
+func (r *roastRun) handleMessage(holder protocol.Index, received message.RunMessage) {
+	switch received := received.(type) {
+	case *message.NonceResponse:
+		r.handleNonce(holder, received.Nonce)
+	case *message.PartialResponse:
+		r.handlePartial(holder, received)
+	}
+}
+
+func (r *roastRun) scheduleExpiry(timeout time.Duration) {
 	r.expiryTimer = r.config.Loop.Schedule(timeout, func() { r.runs.Remove(r.Request.RunID) })
 }
 
-func (r *run) stopRun() {
+func (r *roastRun) stopRun() {
 	r.isFinished = true
 	r.expiryTimer.Stop()
 	eventloop.StopTimer(r.graceTimer)
 }
 
-func (r *run) handleNonce(index protocol.Index, nonce frost.PublicNonce) {
+func (r *roastRun) handleNonce(index protocol.Index, nonce frost.PublicNonce) {
 	if r.invited.Contains(index) {
 		r.invited.Remove(index)
 		r.addNonce(index, nonce)
@@ -85,7 +99,7 @@ func (r *run) handleNonce(index protocol.Index, nonce frost.PublicNonce) {
 }
 
 // addNonce leaves a holder with a malformed nonce out of the run: no signer would accept an attempt that lists it.
-func (r *run) addNonce(index protocol.Index, nonce frost.PublicNonce) {
+func (r *roastRun) addNonce(index protocol.Index, nonce frost.PublicNonce) {
 	// Some platforms compute no hints. Zeros keep those of the other nonces aligned, and a decoder ignores wrong ones.
 	if len(nonce.Hints) != 2*group.HintSize {
 		nonce.Hints = make([]byte, 2*group.HintSize)
@@ -97,7 +111,7 @@ func (r *run) addNonce(index protocol.Index, nonce frost.PublicNonce) {
 	}
 }
 
-func (r *run) advanceRun() {
+func (r *roastRun) advanceRun() {
 	switch {
 	case r.isFinished || r.ready.Count() < r.session.Threshold:
 	case !r.hasAttempt || r.isGraceOver:
@@ -108,12 +122,12 @@ func (r *run) advanceRun() {
 	}
 }
 
-func (r *run) endGracePeriod() {
+func (r *roastRun) endGracePeriod() {
 	r.isGraceOver = true
 	r.advanceRun()
 }
 
-func (r *run) startAttempt() {
+func (r *roastRun) startAttempt() {
 	request := &message.PartialRequest{RunID: r.Request.RunID}
 	candidates := append((r.ready & r.responsive).ListIndices(), (r.ready &^ r.responsive).ListIndices()...)
 	for _, index := range candidates[:r.session.Threshold] {
@@ -123,7 +137,7 @@ func (r *run) startAttempt() {
 		request.Attempt.Nonces = append(request.Attempt.Nonces, r.nonces[index].Points...)
 		request.Hints = append(request.Hints, r.nonces[index].Hints...)
 	}
-	started := &attempt{request: request, partials: make([][]byte, r.session.Threshold),
+	started := &roastAttempt{request: request, partials: make([][]byte, r.session.Threshold),
 		getSession: sync.OnceValues(func() (*frost.Session, error) {
 			return r.session.DecodeAttempt(&request.Attempt, request.Hints)
 		})}
@@ -134,7 +148,7 @@ func (r *run) startAttempt() {
 	}
 }
 
-func (r *run) handlePartial(index protocol.Index, response *message.PartialResponse) {
+func (r *roastRun) handlePartial(index protocol.Index, response *message.PartialResponse) {
 	pending := r.pendingAttempts[index]
 	if pending == nil {
 		return
@@ -152,7 +166,7 @@ func (r *run) handlePartial(index protocol.Index, response *message.PartialRespo
 		}
 	}, func() {
 		if evidence != nil {
-			r.reportEvidence(evidence)
+			r.reportEvidence(&message.SigningEvidenceSubmission{Evidence: *evidence})
 		}
 		if err != nil {
 			r.endGracePeriod()
@@ -168,8 +182,8 @@ func (r *run) handlePartial(index protocol.Index, response *message.PartialRespo
 }
 
 // buildEvidence returns nil unless the holder signed its invalid partial signature. It is safe outside the loop.
-func (r *run) buildEvidence(
-	failed *attempt, index protocol.Index, partial protocol.PartialSignature,
+func (r *roastRun) buildEvidence(
+	failed *roastAttempt, index protocol.Index, partial protocol.PartialSignature,
 ) *protocol.SigningEvidence {
 	evidence := &protocol.SigningEvidence{Context: r.Request.Context, Attempt: failed.request.Attempt, Signer: index,
 		SigningKey: r.Holders[index-1], Partial: partial}
@@ -179,7 +193,7 @@ func (r *run) buildEvidence(
 	return evidence
 }
 
-func (r *run) finishRun(session *frost.Session, partials [][]byte) {
+func (r *roastRun) finishRun(session *frost.Session, partials [][]byte) {
 	r.stopRun()
 	if len(r.pendingAttempts) > 0 {
 		r.scheduleExpiry(latePartialTimeout)

@@ -1,0 +1,315 @@
+package signing
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// freshPartTimeouts extend a round's timeout for each part of a signer in the fresh pass, where signers can differ
+// twentyfold in their work.
+var freshPartTimeouts = [dkls.RoundSign + 1]time.Duration{dkls.RoundSetup: 12 * time.Millisecond,
+	dkls.RoundExtend: 35 * time.Millisecond, dkls.RoundMultiply: 8 * time.Millisecond, dkls.RoundAccept: 2 * time.Millisecond}
+
+// ecdsaAttempt verifies and forwards the rounds of one attempt. Its lists are indexed by offset.
+type ecdsaAttempt struct {
+	*ecdsaRun
+	number     message.AttemptNumber
+	transcript *dkls.Transcript
+	signers    protocol.IndexSet
+	// penalized signers have slowed this attempt down.
+	penalized protocol.IndexSet
+	// missingSetupCounts has each signer's number of pairs that the joins did not report as cached.
+	missingSetupCounts []int
+	forwardSlot        slot
+	round              *ecdsaRound
+}
+
+// ecdsaRound is the state of the transcript's current step.
+type ecdsaRound struct {
+	step, previousStep dkls.Step
+	requests           []*dkls.Request
+	// parts is indexed by the author's offset, and then the recipient's.
+	parts   [][][]byte
+	answers []*dkls.VerifiedAnswer
+	// pending signers have been sent their request, and their answer has not arrived.
+	pending protocol.IndexSet
+	// The round's timeout starts at middleTime, with the answer number getMinHonestCount.
+	startTime, middleTime, timeout time.Duration
+	timer                          eventloop.Timer
+	// isJudged is set once the partial signatures are being combined or judged.
+	isJudged bool
+}
+
+func newECDSAAttempt(
+	run *ecdsaRun, bound *dkls.BoundAttempt, signers protocol.IndexSet, joins *joinCollection,
+) *ecdsaAttempt {
+	a := &ecdsaAttempt{ecdsaRun: run, signers: signers,
+		number: message.AttemptNumber{RunID: run.session.RunID, Sequence: run.joinRequest.Sequence}}
+	for index := range signers.All() {
+		a.missingSetupCounts = append(a.missingSetupCounts, joins.countMissingSetups(index, signers))
+	}
+	firstPass := dkls.PassCached
+	if slices.Min(a.missingSetupCounts) == 2*(bound.Threshold-1) {
+		firstPass = dkls.PassFresh
+	}
+	var request *dkls.Request
+	a.transcript, request = dkls.NewTranscript(bound, firstPass)
+	a.prepareRound(dkls.Step{}, slices.Repeat([]*dkls.Request{request}, bound.Threshold))
+	return a
+}
+
+func (a *ecdsaAttempt) isCurrent() bool { return a.attempt == a }
+
+func (a *ecdsaAttempt) getIndex(offset int) protocol.Index {
+	return protocol.Index(a.transcript.Joins[offset].Index)
+}
+
+func (a *ecdsaAttempt) prepareRound(previousStep dkls.Step, requests []*dkls.Request) {
+	count := len(requests)
+	a.round = &ecdsaRound{step: a.transcript.GetStep(), previousStep: previousStep, requests: requests,
+		parts: slices.Collect(slices.Chunk(make([][]byte, count*count), count)), answers: make([]*dkls.VerifiedAnswer, count)}
+}
+
+func (a *ecdsaAttempt) sendRequests() {
+	a.round.pending = a.signers
+	for index := range a.signers.All() {
+		a.repeatRequest(index)
+	}
+	a.round.startTime, a.round.timer = a.config.Loop.Now(), a.config.Loop.Schedule(runTimeout, a.handleTimeout)
+}
+
+func (a *ecdsaAttempt) repeatRequest(holder protocol.Index) {
+	if !a.round.pending.Contains(holder) {
+		return
+	}
+	request := a.round.requests[a.signers.CountBelow(holder)]
+	for _, parts := range splitParts(a.number, request.Step, request.Parts) {
+		a.sendToHolder(holder, parts)
+	}
+	a.sendToHolder(holder, &message.ECDSARequest{AttemptNumber: a.number, Step: request.Step, Attempt: request.Attempt,
+		Envelopes: request.Envelopes})
+}
+
+func (a *ecdsaAttempt) handleMessage(holder protocol.Index, received message.RunMessage) {
+	round, offset := a.round, a.signers.CountBelow(holder)
+	if !round.pending.Contains(holder) {
+		return
+	}
+	switch received := received.(type) {
+	case *message.ECDSAParts:
+		if received.AttemptNumber == a.number && received.Step == round.step {
+			addParts(round.parts[offset], received)
+		}
+	case *message.ECDSAAnswer:
+		if received.AttemptNumber == a.number && received.Step == round.step &&
+			(received.Envelope == nil || !lacksPart(received.Envelope, round.parts[offset])) {
+			a.recordArrival(holder)
+			a.judgeAnswer(offset, received)
+		}
+	}
+}
+
+// recordArrival starts and stops the round's timeout, which so excludes the coordinator's own verification.
+func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
+	round, now := a.round, a.config.Loop.Now()
+	round.pending.Remove(holder)
+	if a.signers.Count()-round.pending.Count() == a.getMinHonestCount() {
+		round.middleTime, round.timeout = now, a.computeStragglerTimeout(now-round.startTime)
+		if round.step.Pass == dkls.PassFresh {
+			partCount := 0
+			for index := range round.pending.All() {
+				partCount = max(partCount, a.transcript.CountParts(a.signers.CountBelow(index)))
+			}
+			round.timeout += time.Duration(partCount) * freshPartTimeouts[round.step.Round] << a.doublingCount
+		}
+		round.timer.Stop()
+		round.timer = a.config.Loop.Schedule(min(round.timeout, round.startTime+runTimeout-now), a.handleTimeout)
+	}
+	if round.timeout > 0 && now-round.middleTime > round.timeout/2 {
+		a.penalizeSigner(holder)
+	}
+	if round.pending == 0 {
+		round.timer.Stop()
+		a.forwardSlot.releaseSlot()
+		if round.step.Pass == dkls.PassCached {
+			a.sampleStragglerDelay(now - round.middleTime)
+		}
+	}
+}
+
+func (a *ecdsaAttempt) penalizeSigner(holder protocol.Index) {
+	a.penalized.Add(holder)
+	a.addPenalty(a.session.Committee[holder-1])
+}
+
+func (a *ecdsaAttempt) handleTimeout() {
+	a.config.Logger.Debug("signers missed the timeout of an ECDSA round", "step", a.round.step, "indices",
+		a.round.pending.ListIndices(), "timeout", a.round.timeout)
+	a.late |= a.round.pending
+	for index := range a.round.pending.All() {
+		a.penalizeSigner(index)
+	}
+	a.collectJoins()
+}
+
+// fault names a signer that has sent what no honest one sends. evidence is set if others can verify that.
+type fault struct {
+	offset   int
+	cause    error
+	evidence *dkls.Evidence
+}
+
+// judgeAnswer also records the fault in an answer whose attempt has ended meanwhile.
+func (a *ecdsaAttempt) judgeAnswer(offset int, received *message.ECDSAAnswer) {
+	round := a.round
+	var verified *dkls.VerifiedAnswer
+	found := fault{offset: offset}
+	a.config.Loop.Offload(func() {
+		if received.Envelope != nil {
+			verified, found.cause = a.transcript.VerifyAnswer(offset, received.Envelope, round.parts[offset])
+		} else {
+			found = a.judgeAccusation(round, offset, received)
+		}
+	}, func() {
+		if found.cause != nil {
+			a.recordFaults(found)
+			return
+		}
+		round.answers[offset] = verified
+		switch isSign := round.step.Round == dkls.RoundSign; {
+		case isSign && !a.isCurrent():
+			a.judgePartials([]*dkls.VerifiedAnswer{verified}, []int{offset})
+		case !a.isCurrent() || slices.Contains(round.answers, nil):
+		case isSign:
+			a.combinePartials()
+		default:
+			a.advanceRound()
+		}
+	})
+}
+
+// judgeAccusation returns the fault of the accused, or else that of the accuser. It is safe outside the loop.
+func (a *ecdsaAttempt) judgeAccusation(round *ecdsaRound, accuser int, received *message.ECDSAAnswer) fault {
+	if evidence := received.Evidence; evidence != nil {
+		culprit := a.transcript.FindOffset(uint8(slices.Index(a.session.Committee, evidence.GetAccusedKey()) + 1))
+		if culprit < 0 || evidence.Context.ClusterID != a.session.ClusterID {
+			return fault{accuser, errors.New("its evidence is against no signer of the attempt"), nil}
+		}
+		if err := evidence.Verify(); err != nil {
+			return fault{accuser, fmt.Errorf("its evidence convicts nobody: %w", err), nil}
+		}
+		return fault{culprit, fmt.Errorf("it cheated in step %v", evidence.Envelope.Step), evidence}
+	}
+	author, parts := a.transcript.FindOffset(received.UndecodableAuthor), round.requests[accuser].Parts
+	if author >= 0 && author < len(parts) {
+		if err := dkls.CheckPartEncoding(round.previousStep, parts[author]); err != nil {
+			return fault{author, err, nil}
+		}
+	}
+	return fault{accuser, errors.New("it abandoned the attempt without a cause"), nil}
+}
+
+// recordFaults makes suspects, and starts another attempt if this one is current.
+func (a *ecdsaAttempt) recordFaults(faults ...fault) {
+	for _, found := range faults {
+		index := a.getIndex(found.offset)
+		if !a.faulty.Contains(index) {
+			a.config.Logger.Warn("a signer sent a faulty ECDSA message", "signer", a.session.Committee[index-1], "error",
+				found.cause)
+		}
+		a.faulty.Add(index)
+		a.penalizeSigner(index)
+		if found.evidence != nil {
+			a.convictSigner(found.evidence)
+		}
+	}
+	if a.isCurrent() {
+		a.collectJoins()
+	}
+}
+
+func (a *ecdsaAttempt) advanceRound() {
+	previousStep := a.round.step
+	requests, err := a.transcript.Advance(a.round.answers)
+	if err != nil { // Nobody is at fault.
+		a.collectJoins()
+		return
+	}
+	a.prepareRound(previousStep, requests)
+	if a.round.step.Round == dkls.RoundSetup {
+		a.penalizeResets()
+	}
+	if previousStep.Round == dkls.RoundMultiply {
+		a.forwardSlots.requestSlot(&a.forwardSlot, a.sendRequests)
+	} else {
+		a.sendRequests()
+	}
+}
+
+// penalizeResets penalizes the signers that need more unexpected setups than the faulty members alone can cause.
+func (a *ecdsaAttempt) penalizeResets() {
+	for offset, missingCount := range a.missingSetupCounts {
+		if a.transcript.CountParts(offset)-missingCount > len(a.session.Committee)-a.session.Threshold {
+			a.penalizeSigner(a.getIndex(offset))
+		}
+	}
+}
+
+func (a *ecdsaAttempt) combinePartials() {
+	var signed dkls.Signature
+	var err error
+	a.round.isJudged = true
+	a.config.Loop.Offload(func() { signed, err = a.transcript.CombinePartials(a.round.answers) }, func() {
+		if err != nil {
+			a.judgeArrivedPartials()
+			return
+		}
+		for index := range (a.signers &^ a.penalized).All() {
+			delete(a.penalties, a.session.Committee[index-1])
+		}
+		if a.run == a.ecdsaRun {
+			a.finishRun(signed)
+		}
+	})
+}
+
+// abandonAttempt still judges the partial signatures that have arrived, so that a silent signer cannot hide a cheater.
+func (a *ecdsaAttempt) abandonAttempt() {
+	eventloop.StopTimer(a.round.timer)
+	a.forwardSlot.releaseSlot()
+	if a.round.step.Round == dkls.RoundSign && !a.round.isJudged {
+		a.judgeArrivedPartials()
+	}
+}
+
+func (a *ecdsaAttempt) judgeArrivedPartials() {
+	var answers []*dkls.VerifiedAnswer
+	var offsets []int
+	for offset, answer := range a.round.answers {
+		if answer != nil {
+			answers, offsets = append(answers, answer), append(offsets, offset)
+		}
+	}
+	a.round.isJudged = true
+	a.judgePartials(answers, offsets)
+}
+
+func (a *ecdsaAttempt) judgePartials(answers []*dkls.VerifiedAnswer, offsets []int) {
+	faults := make([]fault, len(answers))
+	a.config.Loop.Offload(func() {
+		parallel.RunEach(len(answers), func(position int) {
+			evidence, err := a.transcript.JudgePartial(answers[position])
+			faults[position] = fault{offsets[position], err, evidence}
+		})
+	}, func() {
+		a.recordFaults(slices.DeleteFunc(faults, func(found fault) bool { return found.cause == nil })...)
+	})
+}

@@ -1,0 +1,106 @@
+package signing
+
+import (
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// maxAttemptCount limits a coordinator's concurrent ECDSA attempts, each of which holds up to 35 MB.
+	maxAttemptCount = 16
+	// maxForwardCount limits those that forward their Multiply parts. The transport closes links beyond 128 MiB unsent.
+	maxForwardCount = 4
+
+	// minStragglerTimeout and maxStragglerTimeout bound how long a run first waits for the slower half of a round.
+	minStragglerTimeout = 50 * time.Millisecond
+	maxStragglerTimeout = time.Second
+	// penaltyDuration is how long a delay or a fault makes a holder a last choice.
+	penaltyDuration = 10 * time.Minute
+
+	// relaysPerSecond and relayBurst limit an operator's setup exchanges, of which it starts ten a second.
+	relaysPerSecond = 50
+	relayBurst      = 100
+)
+
+// ecdsaCoordinator holds what a coordinator's ECDSA runs share.
+type ecdsaCoordinator struct {
+	*Coordinator
+	// jobs outlive their runs, so that a repeated assignment neither readmits the suspects nor shortens the timeout.
+	jobs                       *simplelru.LRU[protocol.Digest, *ecdsaJob]
+	attemptSlots, forwardSlots slotQueue
+	// meanStragglerDelay averages the time between the middle and the last answer of the completed rounds.
+	meanStragglerDelay time.Duration
+	// The maps hold only operators of the pool.
+	penalties     map[signature.PublicKey]penalty
+	isConvicted   map[signature.PublicKey]bool
+	relayLimiters map[signature.PublicKey]*rate.Limiter
+}
+
+// ecdsaJob is the state of one authorization with one generation of its key.
+type ecdsaJob struct {
+	// run is nil between runs.
+	run *ecdsaRun
+	// faulty holders have sent something that no honest one sends, and late ones have missed a timeout.
+	faulty, late  protocol.IndexSet
+	doublingCount int
+}
+
+// penalty orders a holder after the others. It never excludes one.
+type penalty struct {
+	count   int
+	endTime time.Duration
+}
+
+func newECDSACoordinator(c *Coordinator) *ecdsaCoordinator {
+	jobs, _ := simplelru.NewLRU[protocol.Digest, *ecdsaJob](maxRunCount, nil) // NewLRU fails only for a size below 1.
+	return &ecdsaCoordinator{Coordinator: c, jobs: jobs, attemptSlots: slotQueue{freeCount: maxAttemptCount},
+		forwardSlots: slotQueue{freeCount: maxForwardCount}, penalties: make(map[signature.PublicKey]penalty),
+		isConvicted: make(map[signature.PublicKey]bool), relayLimiters: make(map[signature.PublicKey]*rate.Limiter)}
+}
+
+// estimateStragglerTimeout grows with the recent delays and with the concurrent attempts, which queue at the members.
+func (c *ecdsaCoordinator) estimateStragglerTimeout() time.Duration {
+	attemptCount := time.Duration(max(maxAttemptCount-c.attemptSlots.freeCount, 1))
+	return min(attemptCount*minStragglerTimeout+4*c.meanStragglerDelay, maxStragglerTimeout)
+}
+
+func (c *ecdsaCoordinator) sampleStragglerDelay(delay time.Duration) {
+	c.meanStragglerDelay += (min(delay, maxStragglerTimeout) - c.meanStragglerDelay) / 16
+}
+
+func (c *ecdsaCoordinator) getPenalty(holder signature.PublicKey) int {
+	if p := c.penalties[holder]; c.config.Loop.Now() < p.endTime {
+		return p.count
+	}
+	return 0
+}
+
+func (c *ecdsaCoordinator) addPenalty(holder signature.PublicKey) {
+	c.penalties[holder] = penalty{c.getPenalty(holder) + 1, c.config.Loop.Now() + penaltyDuration}
+}
+
+// convictSigner takes verified evidence.
+func (c *ecdsaCoordinator) convictSigner(evidence *dkls.Evidence) {
+	c.isConvicted[evidence.GetAccusedKey()] = true
+	c.reportEvidence(&message.ECDSAEvidenceSubmission{Evidence: protocol.ECDSAEvidence{Evidence: *evidence}})
+}
+
+func (c *ecdsaCoordinator) relayExchange(from signature.PublicKey, received *message.SetupExchange) {
+	if c.relayLimiters[from] == nil {
+		c.relayLimiters[from] = rate.NewLimiter(relaysPerSecond, relayBurst)
+	}
+	if protocol.FindParty(c.config.Genesis.Referees, received.Peer) < 0 &&
+		c.relayLimiters[from].AllowN(eventloop.ConvertLoopTime(c.config.Loop.Now()), 1) {
+		relayed := *received
+		relayed.Peer = from
+		c.config.Sender.Send(received.Peer, &relayed)
+	}
+}

@@ -1,0 +1,305 @@
+package signing
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const (
+	// ecdsaRunTimeout is the time from a run's latest assignment to its end.
+	ecdsaRunTimeout = 30 * time.Second
+	// joinRepeatInterval separates the requests to a holder that has not joined.
+	joinRepeatInterval = time.Second
+	// maxDoublingCount lets the timeout grow from minStragglerTimeout beyond runTimeout.
+	maxDoublingCount = 8
+	// maxRequesterCount limits the assignments that wait for one run. A further one replaces the oldest.
+	maxRequesterCount = 8
+)
+
+// ecdsaRun makes one attempt at a time, each with new joins of holders that are not suspects. A failed attempt adds a
+// suspect, so n-t faulty holders force at most n-t+1 attempts under a timeout that honest holders meet.
+type ecdsaRun struct {
+	*ecdsaCoordinator
+	*ecdsaJob
+	session *dkls.Session
+	// joinRequest has the sequence number of the current joins and attempt.
+	joinRequest *message.ECDSAJoinRequest
+	holders     []signature.PublicKey
+	requesters  []requester
+	expiryTimer eventloop.Timer
+	attemptSlot slot
+
+	// Either collection or attempt is set, until the run stops.
+	collection *joinCollection
+	attempt    *ecdsaAttempt
+}
+
+// requester is an assignment that waits for the signature.
+type requester struct {
+	leader signature.PublicKey
+	runID  message.RunID
+}
+
+// joinCollection is the first round of an attempt.
+type joinCollection struct {
+	invited, joined protocol.IndexSet
+	joins           map[protocol.Index]*message.ECDSAJoinResponse
+	startTime       time.Duration
+	// isOverdue ends the wait for better signers.
+	isOverdue                   bool
+	stragglerTimer, repeatTimer eventloop.Timer
+}
+
+// startRun starts a run, or adds the assignment to one with the same context.
+func (c *ecdsaCoordinator) startRun(leader signature.PublicKey, assignment *message.SigningAssignment) error {
+	request := assignment.Request
+	session, err := protocol.NewECDSASession(&request.Context, assignment.Committee, assignment.Coordinator, request.RunID)
+	if err != nil {
+		return err
+	}
+	if len(assignment.Holders) != len(assignment.Committee) {
+		return fmt.Errorf("the assignment has %d holders and %d members", len(assignment.Holders), len(assignment.Committee))
+	}
+	context := *session.Context
+	context.RunID = message.RunID{}
+	jobID := protocol.ComputeDigest("ecdsa-job", wire.Encode(&context))
+	job, exists := c.jobs.Get(jobID)
+	if !exists {
+		job = new(ecdsaJob)
+		c.jobs.Add(jobID, job)
+	}
+	if job.run == nil {
+		job.run = &ecdsaRun{ecdsaCoordinator: c, ecdsaJob: job, session: session, joinRequest: new(message.ECDSAJoinRequest)}
+		c.runs.Add(request.RunID, job.run)
+	}
+	job.run.addAssignment(leader, assignment)
+	return nil
+}
+
+func (r *ecdsaRun) addAssignment(leader signature.PublicKey, assignment *message.SigningAssignment) {
+	r.requesters = append(r.requesters, requester{leader, assignment.Request.RunID})
+	r.requesters = r.requesters[max(len(r.requesters)-maxRequesterCount, 0):]
+	r.joinRequest = &message.ECDSAJoinRequest{NonceRequest: assignment.Request, Sequence: r.joinRequest.Sequence}
+	r.joinRequest.RunID, r.holders = r.session.RunID, assignment.Holders
+	eventloop.StopTimer(r.expiryTimer)
+	r.expiryTimer = r.config.Loop.Schedule(ecdsaRunTimeout, r.endRun)
+	// Members refuse an attempt with a holder whose ejection they know.
+	if r.collection == nil && (r.attempt == nil || r.attempt.signers&^listPresentHolders(r.holders) != 0) {
+		r.collectJoins()
+	}
+}
+
+func (r *ecdsaRun) getHolders() []signature.PublicKey { return r.holders }
+
+func (r *ecdsaRun) endRun() { r.runs.Remove(r.session.RunID) }
+
+func (r *ecdsaRun) stopRun() {
+	r.run = nil
+	eventloop.StopTimer(r.expiryTimer)
+	r.stopAttempt()
+}
+
+// stopAttempt ends the current joins or attempt.
+func (r *ecdsaRun) stopAttempt() {
+	r.stopCollection()
+	if attempt := r.attempt; attempt != nil {
+		r.attempt = nil
+		attempt.abandonAttempt()
+	}
+	r.attemptSlot.releaseSlot()
+}
+
+func (r *ecdsaRun) stopCollection() {
+	if r.collection != nil {
+		eventloop.StopTimer(r.collection.stragglerTimer)
+		eventloop.StopTimer(r.collection.repeatTimer)
+	}
+	r.collection = nil
+}
+
+func (r *ecdsaRun) finishRun(signed dkls.Signature) {
+	for _, waiting := range r.requesters {
+		r.config.Sender.Send(waiting.leader,
+			&message.SigningResult{RunID: waiting.runID, Signature: signed.Value, RecoveryID: signed.RecoveryID})
+	}
+	r.endRun()
+}
+
+func (r *ecdsaRun) sendToHolder(holder protocol.Index, m message.Message) {
+	r.config.Sender.Send(r.session.Committee[holder-1], m)
+}
+
+// listCandidates returns the holders that are not suspects.
+func (r *ecdsaRun) listCandidates() protocol.IndexSet {
+	candidates := listPresentHolders(r.holders) &^ r.faulty &^ r.late
+	for index := range candidates.All() {
+		if r.isConvicted[r.holders[index-1]] {
+			candidates.Remove(index)
+		}
+	}
+	return candidates
+}
+
+// getMinHonestCount returns how many signers of an attempt are honest at least. Their answers start a round's timeout,
+// so that it covers only the difference between members, not the network or a load that slows all of them.
+func (r *ecdsaRun) getMinHonestCount() int {
+	return max(2*r.session.Threshold-len(r.session.Committee), 1)
+}
+
+// computeStragglerTimeout returns T for a round in which getMinHonestCount answers have taken elapsed.
+func (r *ecdsaRun) computeStragglerTimeout(elapsed time.Duration) time.Duration {
+	return max(r.estimateStragglerTimeout(), elapsed) << r.doublingCount
+}
+
+// readmitLateHolders ends the suspicions that rest on the timeout alone, and doubles it.
+func (r *ecdsaRun) readmitLateHolders() {
+	if r.late != 0 {
+		r.late, r.doublingCount = 0, min(r.doublingCount+1, maxDoublingCount)
+	}
+}
+
+// collectJoins abandons the current attempt, and asks for the joins of the next.
+func (r *ecdsaRun) collectJoins() {
+	r.stopAttempt()
+	if r.listCandidates().Count() < r.session.Threshold {
+		r.readmitLateHolders()
+	}
+	r.joinRequest = &message.ECDSAJoinRequest{NonceRequest: r.joinRequest.NonceRequest, Sequence: r.joinRequest.Sequence + 1}
+	r.collection = &joinCollection{joins: make(map[protocol.Index]*message.ECDSAJoinResponse),
+		startTime: r.config.Loop.Now()}
+	r.repeatJoinRequests()
+}
+
+// repeatJoinRequests asks each candidate that has not joined, now and after each joinRepeatInterval.
+func (r *ecdsaRun) repeatJoinRequests() {
+	r.inviteHolders(r.listCandidates() &^ r.collection.joined)
+	r.collection.repeatTimer = r.config.Loop.Schedule(joinRepeatInterval, func() {
+		if r.handleJoinTimeout(); r.collection != nil {
+			r.repeatJoinRequests()
+		}
+	})
+}
+
+func (r *ecdsaRun) inviteHolders(holders protocol.IndexSet) {
+	r.collection.invited |= holders
+	for index := range holders.All() {
+		r.sendToHolder(index, r.joinRequest)
+	}
+}
+
+// handleJoinTimeout starts the attempt with the joins so far, or asks the late holders if those are too few.
+func (r *ecdsaRun) handleJoinTimeout() {
+	r.collection.isOverdue = true
+	if (r.collection.joined & r.listCandidates()).Count() < r.session.Threshold {
+		r.readmitLateHolders()
+		r.inviteHolders(r.listCandidates() &^ r.collection.invited)
+	}
+	r.reviewJoins()
+}
+
+func (r *ecdsaRun) handleMessage(holder protocol.Index, received message.RunMessage) {
+	if join, isJoin := received.(*message.ECDSAJoinResponse); isJoin {
+		r.handleJoin(holder, join)
+	} else if r.attempt != nil {
+		r.attempt.handleMessage(holder, received)
+	}
+}
+
+func (r *ecdsaRun) repeatRequest(holder protocol.Index) {
+	if r.attempt != nil {
+		r.attempt.repeatRequest(holder)
+	} else if (r.collection.invited &^ r.collection.joined).Contains(holder) {
+		r.sendToHolder(holder, r.joinRequest)
+	}
+}
+
+// handleJoin keeps a holder's first join. If the holder runs twice, the other process stays silent in the attempt.
+func (r *ecdsaRun) handleJoin(holder protocol.Index, join *message.ECDSAJoinResponse) {
+	c := r.collection
+	if c == nil || join.Sequence != r.joinRequest.Sequence || !(c.invited &^ c.joined).Contains(holder) {
+		return
+	}
+	c.joins[holder] = join
+	if c.joined.Add(holder); c.joined.Count() == r.getMinHonestCount() {
+		c.stragglerTimer = r.config.Loop.Schedule(r.computeStragglerTimeout(r.config.Loop.Now()-c.startTime),
+			r.handleJoinTimeout)
+	}
+	r.reviewJoins()
+}
+
+// reviewJoins starts the attempt, unless a holder that may still join could improve the choice of signers.
+func (r *ecdsaRun) reviewJoins() {
+	c := r.collection
+	if r.attemptSlot.isRequested() || (c.joined&r.listCandidates()).Count() < r.session.Threshold {
+		return
+	}
+	if _, isIdeal := r.chooseSigners(); isIdeal || c.isOverdue || c.joined == c.invited {
+		r.attemptSlots.requestSlot(&r.attemptSlot, r.startAttempt)
+	}
+}
+
+// countMissingSetups returns the number of the holder's pairs with signers that lack a cached setup at either end.
+func (c *joinCollection) countMissingSetups(holder protocol.Index, signers protocol.IndexSet) (count int) {
+	isCached := func(sender, receiver protocol.Index) bool {
+		return c.joins[sender].CanSendTo.Contains(receiver) && c.joins[receiver].CanReceiveFrom.Contains(sender)
+	}
+	for peer := range signers.All() {
+		if peer != holder && !isCached(holder, peer) {
+			count++
+		}
+		if peer != holder && !isCached(peer, holder) {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseSigners drops the joined candidates with the highest penalties, and then those that lack the most setups, until
+// a threshold remains. isIdeal means that none of those has a penalty or lacks a setup.
+func (r *ecdsaRun) chooseSigners() (signers protocol.IndexSet, isIdeal bool) {
+	type rank struct {
+		index                 protocol.Index
+		penalty, missingCount int
+	}
+	for signers = r.collection.joined & r.listCandidates(); signers != 0; {
+		var ranks []rank
+		for index := range signers.All() {
+			ranks = append(ranks, rank{index, r.getPenalty(r.holders[index-1]), r.collection.countMissingSetups(index, signers)})
+		}
+		// The rotation by the run ID spreads the work over holders that rank equally.
+		start := int(r.session.RunID[0]) % len(ranks)
+		worst := slices.MaxFunc(slices.Concat(ranks[start:], ranks[:start]), func(a, b rank) int {
+			return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(a.missingCount, b.missingCount))
+		})
+		if signers.Count() <= r.session.Threshold {
+			return signers, worst.penalty == 0 && worst.missingCount == 0
+		}
+		signers.Remove(worst.index)
+	}
+	return 0, false
+}
+
+func (r *ecdsaRun) startAttempt() {
+	collection, attempt := r.collection, new(dkls.Attempt)
+	signers, _ := r.chooseSigners()
+	for index := range signers.All() {
+		attempt.Joins = append(attempt.Joins, dkls.Join{Index: uint8(index), Commitment: collection.joins[index].Commitment})
+	}
+	bound, err := r.session.BindAttempt(attempt)
+	if err != nil { // A signer became a suspect while the run waited for its slot.
+		r.collectJoins()
+		return
+	}
+	r.stopCollection()
+	r.attempt = newECDSAAttempt(r, bound, signers, collection)
+	r.attempt.sendRequests()
+}

@@ -1,0 +1,282 @@
+package signing
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// maxStartedJoinCount limits the attempts of one coordinator on a holder, each of which holds up to 3 MB. A further
+	// one ends the oldest.
+	maxStartedJoinCount = 2 * maxAttemptCount
+
+	// A coordinator is charged processor time for the work beyond one cached attempt per run: for each further join, for
+	// each peer in each of its steps, and for each fresh setup.
+	joinCost          = 200 * time.Microsecond
+	peerStepCost      = 500 * time.Microsecond
+	senderSetupCost   = 9 * time.Millisecond
+	receiverSetupCost = 18 * time.Millisecond
+)
+
+// ecdsaWorkLimits bound that work. The burst covers eleven attempts without any cached setup.
+var ecdsaWorkLimits = fairshare.Limits{TotalRate: 0.6, PeerRate: 0.5, Burst: 10 * time.Second}
+
+// ecdsaSigner is a holder's part in an ECDSA run. It has at most one join.
+type ecdsaSigner struct {
+	*signerRun
+	// session is nil until the committee is known.
+	session            *dkls.Session
+	isFindingCommittee bool
+	// sequence is the highest that the coordinator has requested.
+	sequence uint32
+	join     *ecdsaJoin
+}
+
+// ecdsaJoin is a holder's state for one attempt.
+type ecdsaJoin struct {
+	member   *dkls.Member
+	response *message.ECDSAJoinResponse
+	runs     *coordinatorRuns
+	isFirst  bool
+	// signers is empty until the member has answered in an attempt.
+	signers []signature.PublicKey
+	// parts holds those that have arrived for the request of partsStep.
+	parts     [][]byte
+	partsStep dkls.Step
+	// isAnswering is set while the member computes outside the loop.
+	isAnswering, isEnded bool
+}
+
+func (s *ecdsaSigner) eraseSecrets() {
+	if s.join != nil {
+		s.join.endJoin()
+	}
+}
+
+func (j *ecdsaJoin) endJoin() {
+	j.isEnded = true
+	j.releaseAttempt()
+	if !j.isAnswering { // Otherwise the loop would wait for the answer.
+		j.member.EraseSecrets()
+	}
+}
+
+// releaseAttempt stops counting the join as started.
+func (j *ecdsaJoin) releaseAttempt() {
+	j.parts, j.signers = nil, nil
+	j.runs.startedJoins = slices.DeleteFunc(j.runs.startedJoins, func(other *ecdsaJoin) bool { return other == j })
+}
+
+func (s *ecdsaSigner) handleMessage(received message.RunMessage) error {
+	switch received := received.(type) {
+	case *message.ECDSAJoinRequest:
+		return s.handleJoinRequest(received.Sequence)
+	case *message.ECDSAParts:
+		join, err := s.findJoin(received.Sequence)
+		if err == nil && len(join.signers) > 0 {
+			addParts(join.getParts(received.Step), received)
+		}
+		return err
+	case *message.ECDSARequest:
+		return s.handleRequest(received)
+	}
+	return fmt.Errorf("an ECDSA run takes no %T", received)
+}
+
+func (s *ecdsaSigner) findJoin(sequence uint32) (*ecdsaJoin, error) {
+	if s.join == nil || s.join.isEnded || s.join.response.Sequence != sequence {
+		return nil, fmt.Errorf("run %x has no join %d", s.id, sequence)
+	}
+	return s.join, nil
+}
+
+// getParts returns the parts for the request of step, and drops those of another.
+func (j *ecdsaJoin) getParts(step dkls.Step) [][]byte {
+	if j.parts == nil || j.partsStep != step {
+		j.parts, j.partsStep = make([][]byte, len(j.signers)), step
+	}
+	return j.parts
+}
+
+func (s *ecdsaSigner) handleJoinRequest(sequence uint32) error {
+	s.sequence = max(s.sequence, sequence)
+	if s.session != nil {
+		return s.sendJoin()
+	}
+	if !s.isFindingCommittee {
+		s.isFindingCommittee = true
+		s.config.FindCommittee(s.SigningSession, func(committee []signature.PublicKey) {
+			if s.isFindingCommittee = false; !s.isCurrent() {
+				return
+			}
+			if err := s.startSession(committee); err != nil {
+				s.logRefusal(s.coordinator, s.SigningContext, err)
+			}
+		})
+	}
+	return nil
+}
+
+// startSession takes the committee from the ledger, never from the coordinator, which could otherwise play the peers.
+func (s *ecdsaSigner) startSession(committee []signature.PublicKey) (err error) {
+	if committee == nil {
+		return errors.New("no replica has sent a certified record of the key with this session and these commitments")
+	}
+	if s.session, err = protocol.NewECDSASession(s.SigningContext, committee, s.coordinator, s.id); err != nil {
+		return err
+	}
+	s.AddECDSACommittee(committee)
+	return s.sendJoin()
+}
+
+func (s *ecdsaSigner) sendJoin() error {
+	if s.join != nil && s.join.response.Sequence == s.sequence {
+		s.sendToCoordinator(s.join.response)
+		return nil
+	}
+	isFirst := s.join == nil
+	if !s.workMeter.HasCredit(s.coordinator, s.config.Loop.Now()) {
+		return errors.New("the coordinator has used up its processor time for ECDSA setups and repeated attempts")
+	}
+	if err := s.recheckGrant(); err != nil {
+		return err
+	}
+	if !isFirst {
+		s.chargeWork(joinCost)
+		s.join.endJoin()
+	}
+	member, err := dkls.NewMember(s.session, uint8(s.share.Index), s.share.Value, s.setups, s.drawSeed())
+	if err != nil {
+		return err
+	}
+	response := &message.ECDSAJoinResponse{AttemptNumber: message.AttemptNumber{RunID: s.id, Sequence: s.sequence},
+		Commitment: member.GetJoin().Commitment}
+	for offset, peer := range s.session.Committee {
+		status := s.setups.GetPeerStatus(peer)
+		if status.CanSend {
+			response.CanSendTo.Add(protocol.Index(offset + 1))
+		}
+		if status.CanReceive {
+			response.CanReceiveFrom.Add(protocol.Index(offset + 1))
+		}
+	}
+	s.join = &ecdsaJoin{member: member, response: response, runs: s.runsByCoordinator[s.coordinator], isFirst: isFirst}
+	s.restartTimer()
+	s.sendToCoordinator(response)
+	return nil
+}
+
+func (s *Signer) drawSeed() (seed dkls.Seed) {
+	s.readRandom(seed[:])
+	return seed
+}
+
+func (s *ecdsaSigner) chargeWork(cost time.Duration) {
+	s.workMeter.ChargeWork(s.coordinator, cost, s.config.Loop.Now())
+}
+
+// listSigners returns the signing keys of the valid indices in attempt.
+func (s *ecdsaSigner) listSigners(attempt *dkls.Attempt) (signers []signature.PublicKey) {
+	for offset, key := range s.session.Committee {
+		if attempt.FindOffset(uint8(offset+1)) >= 0 {
+			signers = append(signers, key)
+		}
+	}
+	return signers
+}
+
+func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
+	join, err := s.findJoin(received.Sequence)
+	if err != nil || join.isAnswering {
+		return err
+	}
+	signers := join.signers
+	if len(signers) == 0 && received.Attempt != nil {
+		signers = s.listSigners(received.Attempt)
+	}
+	if position := slices.IndexFunc(signers, s.config.IsEjected); position >= 0 {
+		return fmt.Errorf("the attempt includes signing key %s, which has been ejected", signers[position])
+	}
+	if received.Step.Round == dkls.RoundSign {
+		if err := s.recheckGrant(); err != nil {
+			return err
+		}
+	}
+	request := &dkls.Request{Step: received.Step, Attempt: received.Attempt, Envelopes: received.Envelopes,
+		Parts: join.getParts(received.Step)}
+	seed := s.drawSeed()
+	var answer *dkls.Answer
+	join.isAnswering, join.parts = true, nil
+	s.config.Loop.Offload(func() {
+		answer, err = join.member.AnswerRequest(request, seed)
+		clear(seed[:])
+	}, func() {
+		join.isAnswering = false
+		if err == nil && answer.Evidence != nil {
+			s.accuser.reportEvidence(&message.ECDSAEvidenceSubmission{
+				Evidence: protocol.ECDSAEvidence{Evidence: *answer.Evidence}})
+		}
+		s.chargeStep(join, request, answer)
+		switch {
+		case join.isEnded:
+			join.member.EraseSecrets()
+		case err != nil:
+			s.logIgnoredMessage(s.coordinator, err)
+		default:
+			s.recordAnswer(join, signers, answer)
+			s.sendAnswer(received, answer)
+		}
+	})
+	return nil
+}
+
+// chargeStep charges the coordinator for a request. answer is nil if the member has ignored it.
+func (s *ecdsaSigner) chargeStep(join *ecdsaJoin, request *dkls.Request, answer *dkls.Answer) {
+	if !join.isFirst || answer == nil || request.Step.Pass == dkls.PassFresh {
+		s.chargeWork(time.Duration(s.Threshold-1) * peerStepCost)
+	}
+	if answer == nil || request.Step.Pass != dkls.PassFresh {
+		return
+	}
+	for _, part := range answer.Parts {
+		switch {
+		case part != nil && request.Step.Round == dkls.RoundSetup:
+			s.chargeWork(senderSetupCost)
+		case part != nil && request.Step.Round == dkls.RoundExtend:
+			s.chargeWork(receiverSetupCost)
+		}
+	}
+}
+
+// recordAnswer counts the join as started from its first answer until its last.
+func (s *ecdsaSigner) recordAnswer(join *ecdsaJoin, signers []signature.PublicKey, answer *dkls.Answer) {
+	s.restartTimer()
+	switch runs := join.runs; {
+	case answer.Envelope == nil:
+		join.releaseAttempt()
+	case answer.Envelope.Step.Round == dkls.RoundSign:
+		join.releaseAttempt()
+		s.logSignature()
+	case len(join.signers) == 0:
+		if len(runs.startedJoins) == maxStartedJoinCount {
+			runs.startedJoins[0].endJoin()
+		}
+		join.signers, runs.startedJoins = signers, append(runs.startedJoins, join)
+	}
+}
+
+func (s *ecdsaSigner) sendAnswer(request *message.ECDSARequest, answer *dkls.Answer) {
+	for _, parts := range splitParts(request.AttemptNumber, request.Step, answer.Parts) {
+		s.sendToCoordinator(parts)
+	}
+	s.sendToCoordinator(&message.ECDSAAnswer{AttemptNumber: request.AttemptNumber, Step: request.Step,
+		Envelope: answer.Envelope, Evidence: answer.Evidence, UndecodableAuthor: answer.UndecodableAuthor})
+}
