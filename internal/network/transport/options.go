@@ -56,6 +56,9 @@ const (
 	replicaMessagesPerSecond = 5_000
 )
 
+// signerBytesPerSecond is the rate limit of an operator at a coordinator. An ECDSA signer uploads 1.6 MB per attempt.
+const signerBytesPerSecond = 128 << 20
+
 // Peer is a node that an endpoint dials.
 type Peer struct {
 	Name    string
@@ -84,6 +87,8 @@ type Options struct {
 	// IsOperator limits the rate of links from replicas, which then carry no replication, and makes idle
 	// links silent. It must be set if the peers assign this node RoleOperator.
 	IsOperator bool
+	// IsCoordinator raises the rate limit of links from operators.
+	IsCoordinator bool
 	// IsReplica dials a peer again once it has been silent for restartCheckInterval, to detect its restart.
 	IsReplica bool
 	// DialRelay, if set, connects to the link port of a peer through another node. It is used while direct dials fail.

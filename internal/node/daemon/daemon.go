@@ -150,7 +150,8 @@ func Open(options Options) (*Process, error) {
 		KeepaliveInterval: time.Second, IsOperator: options.Listen == "", DialRelay: dialRelay,
 		MaxHandshakeCount: s.Host.PlanDescriptors().HandshakeCount,
 		RelayListener:     s.relayListener, OnDialed: s.handleDialedLink, IsReplica: options.ConnectAPI != nil,
-		HandleProbe: s.translateProbes(options.HandleProbe),
+		IsCoordinator: options.Listen != "" && options.ConnectAPI == nil,
+		HandleProbe:   s.translateProbes(options.HandleProbe),
 	})
 	if err != nil {
 		return nil, err

@@ -106,9 +106,6 @@ func (s *server) createKey(
 		return nil, err
 	}
 	keyType, err := protocol.ParseKeyType(request.GetCurve(), request.GetScheme())
-	if err == nil && keyType.Scheme == protocol.SchemeECDSA {
-		err = errors.New("this build cannot sign with an ECDSA key, so it creates none")
-	}
 	if err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}

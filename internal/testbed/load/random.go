@@ -56,8 +56,12 @@ func drawZipfRank(random *rand.Rand, exponent float64, count int) int {
 
 // drawCurve returns a curve with probability proportional to its share.
 func drawCurve(random *rand.Rand, shares map[string]float64) string {
-	if random.Float64()*(shares["ed25519"]+shares["secp256k1"]) < shares["ed25519"] {
+	schnorrShare := shares["ed25519"] + shares["secp256k1"]
+	switch drawn := random.Float64() * (schnorrShare + shares[scenario.ECDSAKeys]); {
+	case drawn < shares["ed25519"]:
 		return "ed25519"
+	case drawn < schnorrShare:
+		return "secp256k1"
 	}
-	return "secp256k1"
+	return scenario.ECDSAKeys
 }
