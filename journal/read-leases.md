@@ -31,7 +31,8 @@ The first plan put the check into the read barrier. That misses a repeated write
 
 - **From the request.** A report's lease counts from the first transmission of its nonce. Nonces start at a random value, so a report to an earlier process matches none.
 - **Every unwitnessed set.** A restore can end at any entry from the witnessed size on, so the lease needs a quorum of each set in that range. The earlier list had only the first and the last.
-- **Two peers.** A replica that has just restarted, or that a firewall separates from the operators, used to serve. It now takes the lease of two peers, through three integers in the announcement that they send every second anyway. The duration counts from an echoed timestamp of the receiver, so no clocks are compared.
+- **Two peers.** A replica that has just restarted, or that a firewall separates from the operators, used to serve. It now takes the lease of two peers, through four integers in the announcement that they send every second anyway. The duration counts from an echoed timestamp of the receiver, so no clocks are compared.
+- **Every election.** Three disks that were rolled back within 5 s of a partition looked like an election, and served stale reads. Checking the heads after each election had been rejected because reads then depend on witnesses, which they now do anyway. It costs one round trip to the witnesses per election.
 - **The upgrade.** A ledger without a witness set needs no lease. Each change of the set asks the new members at once.
 
 ## Cost
@@ -46,4 +47,4 @@ A last resort from a ledger with another witness set fences the lost machines' s
 
 ## Checks
 
-`witnessmodel` visits every state of a model with a set change, delayed reports and restarts, and finds a stale read without any one of four rules. The simulation had exempted lost machines that never stopped from its check of linearizability. That exemption is gone.
+`witnessmodel` visits every state of a model with a set change, delayed reports and restarts, and finds a stale read without any one of four rules. The simulation had exempted lost machines that never stopped from its check of linearizability. That exemption is gone. We expected a seed to catch a lease that never expires, and none of 1,000 reported a stale read. Simulated lost machines are paused while the new ones run, which probably makes them repeat the check after their starts. Five mutants of the lease therefore name deterministic tests.

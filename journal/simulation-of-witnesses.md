@@ -44,7 +44,7 @@ The first run accepted any violation, and reported 14 of 14. Two of those were f
 - Lost machines learned of the fence from the witnesses before they had elected a leader, so the check after a start never mattered. They now lack links to the pool in two of five returns.
 - No closing step fell into the milliseconds before a disaster. A closing can now be the request that precedes it.
 
-Three waits have no mutant. The API's gate is not simulated. The simulated tenants have no check that would notice a reshare's approval before its enrollment is certified. Storing the witnessed size before signing a set change affects only availability after the old set has left.
+No seed can catch three waits, so their mutants must fail a deterministic test instead. The API's gate is not simulated. The simulated tenants have no check that would notice a reshare's approval before its enrollment is certified. Storing the witnessed size before signing a set change affects only availability after the old set has left.
 
 ## What the seeds found
 

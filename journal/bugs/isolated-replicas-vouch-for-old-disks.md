@@ -22,7 +22,7 @@ A replica that has had no leader for 5 s, or was paused that long, repeats the c
 | Repeat it when links to three peers close | The witnesses confirm the ledger at once, before the others commit what it will lack |
 | Refuse reads once f + 1 witnesses report a head that the ledger lacks | A follower's ledger normally lacks the heads, and they are polled only every 5 s |
 
-Three disks that are rolled back and running again within 5 s of the isolation still pass.
+Three disks that are rolled back and running again within 5 s of the isolation still pass that check. They get no [read lease](../read-leases.md), which is renewed after every election (`TestImmediateRollbackOfThreeDisksServesNoRead`).
 
 ## Test
 

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -22,10 +21,7 @@ func TestPendingRotationAcceptsOnlyAnEpochThatNamesIt(t *testing.T) {
 	f.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 	var rotationIDs [2]protocol.Digest
 	for index := range rotationIDs {
-		rotation := f.SignAction(new(record.RotatePool))
-		rotation.Nonce[0] += byte(index)
-		rotation.Approvals = ledgertest.SignAsQuorum(f.Genesis, rotation.ComputeDigest(f.Genesis.ClusterID))
-		f.CommitBody(rotation)
+		f.CommitBody(f.SignAction(new(record.RotatePool)))
 		rotationIDs[index] = protocoltest.Require(f.GetView().GetRotationID())
 	}
 	f.requireRejection(t, f.newRegistration(0, 2), state.ErrStale)

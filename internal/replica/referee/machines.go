@@ -156,7 +156,7 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 		n.options.OnLeadershipChange(leadership)
 	}
 	n.publishAddresses() // A restored replica may have rejoined.
-	n.router.DeliverEvent(machine.LeadershipChanged{})
+	n.router.DeliverEvent(machine.LeadershipChanged{Term: leadership.Term})
 	n.startTerm()
 }
 

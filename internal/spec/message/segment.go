@@ -36,8 +36,8 @@ type WitnessedPrefix struct {
 	RequiredSize uint64
 	// Timestamp is opaque to the receiver. ReceivedTimestamp is the receiver's latest one on this link, or 0.
 	Timestamp, ReceivedTimestamp uint64
-	// LeaseNanoseconds is the remainder of the sender's read lease.
-	LeaseNanoseconds uint64
+	// LeaseNanoseconds is the remainder of the sender's read lease, which holds in RaftTerm.
+	LeaseNanoseconds, RaftTerm uint64
 }
 
 // Transcode implements wire.Value.
@@ -50,4 +50,5 @@ func (m *WitnessedPrefix) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Timestamp)
 	wire.Uint(c, &m.ReceivedTimestamp)
 	wire.Uint(c, &m.LeaseNanoseconds)
+	wire.Uint(c, &m.RaftTerm)
 }

@@ -30,19 +30,33 @@ func TestEachMutantFailsASeed(t *testing.T) {
 			}
 			isDetected := false
 			for !isDetected && lines.Scan() {
-				isDetected = strings.HasPrefix(lines.Text(), "violation: ") && strings.Contains(lines.Text(), m.violation)
+				if strings.HasPrefix(lines.Text(), "violation: ") {
+					isDetected = strings.Contains(lines.Text(), m.violation)
+					t.Log(lines.Text())
+				}
 			}
 			cancel()
 			if err := simulate.Wait(); !isDetected {
 				t.Fatalf("%s seeds ended with error %v, expected a violation with %q", mutantSeedCount, err, m.violation)
 			}
-			t.Log(lines.Text())
 		})
 	}
 }
 
-// buildProgram returns the path of keyforge-testbed with the mutation.
-func (m mutant) buildProgram(t *testing.T) string {
+func TestEachMutantFailsItsTest(t *testing.T) {
+	for name, m := range testedMutants {
+		t.Run(name, func(t *testing.T) {
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.getMutation().writeOverlay(t),
+				"-run", "^"+m.testName+"$", "../../"+m.testPackage).CombinedOutput()
+			if !strings.Contains(string(output), "--- FAIL: "+m.testName) {
+				t.Fatalf("%s does not fail:\n%s", m.testName, output)
+			}
+		})
+	}
+}
+
+// writeOverlay returns the path of a file for the -overlay flag of go.
+func (m mutant) writeOverlay(t *testing.T) string {
 	directory := t.TempDir()
 	writeFile := func(name string, content []byte) string {
 		path := filepath.Join(directory, name)
@@ -51,10 +65,14 @@ func (m mutant) buildProgram(t *testing.T) string {
 	}
 	path, content := m.applyToSource(t)
 	overlay := map[string]map[string]string{"Replace": {path: writeFile("mutant.go", []byte(content))}}
-	program := filepath.Join(directory, "keyforge-testbed")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay",
-		writeFile("overlay.json", protocoltest.Require(json.Marshal(overlay))), "-o", program,
-		"../../../cmd/keyforge-testbed").CombinedOutput(); err != nil {
+	return writeFile("overlay.json", protocoltest.Require(json.Marshal(overlay)))
+}
+
+// buildProgram returns the path of keyforge-testbed with the mutation.
+func (m mutant) buildProgram(t *testing.T) string {
+	program := filepath.Join(t.TempDir(), "keyforge-testbed")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", m.writeOverlay(t),
+		"-o", program, "../../../cmd/keyforge-testbed").CombinedOutput(); err != nil {
 		t.Fatalf("the build failed with %v:\n%s", err, output)
 	}
 	return program

@@ -39,10 +39,6 @@ var mutants = map[string]mutant{
 		"if vouchesForLedger(m) {", "if false {", "--disaster", lostOutput},
 	"restored entries count as witnessed": {writerDirectory + "writer.go",
 		"view.GetLatestRecovery().CertifiedSize", "view.GetLatestRecovery().Index", "--disaster", needlessRefusal},
-	"replica needs no lease": {"replica/referee/machine/witnessing.go",
-		"if now < c.LeaseExpiry {", "if true {", "--disaster", "linearizable read"},
-	"witness does not wait for leases": {witnessDirectory + "segments.go",
-		"w.isAwaitingLeases() {", "false {", "--disaster", "linearizable read"},
 	"witness acknowledges before its sync": {witnessDirectory + "segments.go", "w.segments.addRecentSegment(header)",
 		"w.segments.addRecentSegment(header); w.acknowledgePiece(piece)", "--disaster", lostOutput},
 	"witness accepts a fenced term": {witnessDirectory + "segments.go",
@@ -61,6 +57,42 @@ var mutants = map[string]mutant{
 		"const requiredMarkerCount = 2", "const requiredMarkerCount = 1", "--disaster", lostOutput},
 }
 
+// testedMutant removes a wait whose absence no seed can notice, so that a deterministic test must.
+type testedMutant struct {
+	path, original, replacement string
+	// testPackage is relative to the directory internal.
+	testPackage, testName string
+}
+
+var testedMutants = map[string]testedMutant{
+	"API responds before the certification": {"replica/apiserver/outputs.go",
+		"if class != recordOutput || handlerErr != nil {", "if false {",
+		"replica/apiserver", "TestOtherResponsesAndRefusalsWaitForTheWholeLedger"},
+	"API responds without a lease": {"replica/apiserver/outputs.go",
+		"cmp.Or(g.Backend.CheckReadLease(), handlerErr)", "cmp.Or(handlerErr)",
+		"replica/apiserver", "TestOnlyExportsBackupsAndTheStatusNeedNoReadLease"},
+	"reshare is approved before its enrollment is certified": {"replica/referee/sessions/approval.go",
+		"a.SendWhenCertified(requiredSize,", "a.SendWhenCertified(min(requiredSize, 1),",
+		"replica/referee/signingservice", "TestReshareWaitsForTheCertificationOfTheActivation"},
+	"set change is signed before it is stored": {writerDirectory + "writer.go",
+		"size = min(w.witnessed.Size, w.findStorageLimit())", "size = w.witnessed.Size",
+		writerDirectory, "TestPreviousSetWitnessesItsChangeWhichIsStoredBeforeItIsSigned"},
+	"lease never expires": {"replica/referee/machine/witnessing.go", "if now < c.LeaseExpiry {", "if true {",
+		writerDirectory, "TestReplicasThatNoWitnessReachesLoseTheirLeaseBeforeAFenceTakesEffect"},
+	"lease outlasts an election": {writerDirectory + "lease.go",
+		"!hasLeader || raftTerm == w.raftTerm {", "!hasLeader || true {",
+		"replica/referee/refereetest", "TestImmediateRollbackOfThreeDisksServesNoRead"},
+	"lease counts from the report": {writerDirectory + "heads.go",
+		"h.firstRequestTime+segment.LeaseDuration", "w.Now()+segment.LeaseDuration",
+		writerDirectory, "TestDelayedAndReplayedMessagesExtendNoLease"},
+	"witness does not wait for leases": {witnessDirectory + "segments.go", "w.isAwaitingLeases() {", "false {",
+		writerDirectory, "TestRecoveryIsNotWitnessedWithinTheLeaseOfLostMachines"},
+}
+
+func (m testedMutant) getMutation() mutant {
+	return mutant{path: m.path, original: m.original, replacement: m.replacement}
+}
+
 // applyToSource returns the path of the mutant's file, and its mutated content.
 func (m mutant) applyToSource(t *testing.T) (path, content string) {
 	t.Helper()
@@ -72,9 +104,12 @@ func (m mutant) applyToSource(t *testing.T) (path, content string) {
 	return path, strings.Replace(content, m.original, m.replacement, 1)
 }
 
-// TestEachMutantFailsASeed has the build tag mutants, because it takes minutes.
+// The tests that build the mutants have the build tag mutants, because they take minutes.
 func TestEachMutantMatchesTheSource(t *testing.T) {
 	for name, m := range mutants {
 		t.Run(name, func(t *testing.T) { m.applyToSource(t) })
+	}
+	for name, m := range testedMutants {
+		t.Run(name, func(t *testing.T) { m.getMutation().applyToSource(t) })
 	}
 }

@@ -19,7 +19,7 @@ type Connected struct{ Peer }
 type Disconnected struct{ Peer }
 
 // LeadershipChanged reports a new result of Host.GetLeader, or a new term.
-type LeadershipChanged struct{}
+type LeadershipChanged struct{ Term uint64 }
 
 // TermStarted is the first event of the leader's machines.
 type TermStarted struct{ Term uint64 }

@@ -14,7 +14,8 @@ import (
 
 // rollBackQuorum issues a key on three replicas, of which one runs on a new machine. Then that replica's old machine
 // and two old disks take their places. The other two replicas have missed the key, and restart if restartsAll is set.
-func rollBackQuorum(c *Cluster, restartsAll bool) (publicKey []byte) {
+// They stay partitioned for delay after the key.
+func rollBackQuorum(c *Cluster, restartsAll bool, delay time.Duration) (publicKey []byte) {
 	quorum := []int{slices.Index(c.Replicas, c.Leader), slices.Index(c.Replicas, c.Followers[0]),
 		slices.Index(c.Replicas, c.Followers[1])}
 	c.Loop.Advance(time.Second)
@@ -30,7 +31,7 @@ func rollBackQuorum(c *Cluster, restartsAll bool) (publicKey []byte) {
 		m.IsDropped = from >= 0 && to >= 0 && slices.Contains(quorum, from) != slices.Contains(quorum, to)
 	}
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 10*time.Second))
-	c.Loop.Advance(10 * time.Second)
+	c.Loop.Advance(delay)
 	publicKey = c.GetKey(c.Leader, "vault").Record.PublicKey
 
 	for offset, index := range quorum {
@@ -45,17 +46,40 @@ func rollBackQuorum(c *Cluster, restartsAll bool) (publicKey []byte) {
 			c.startReplicaOn(index, c.storages[index])
 		}
 	}
-	c.Loop.Advance(5 * time.Second)
-	c.WaitForLeader()
-	c.RequireEqual("the key count after the rollback", int(c.Leader.GetView().Counters.Keys), 0)
 	return publicKey
+}
+
+// The other two replicas see only an election, and so do not repeat the check after their starts.
+func TestImmediateRollbackOfThreeDisksServesNoRead(t *testing.T) {
+	c := StartCluster(t, Options{})
+	rollBackQuorum(c, false, 200*time.Millisecond)
+	passedCount := 0
+	for range 1500 {
+		for index, n := range c.Replicas {
+			n.RequestReadBarrier(func(err error) {
+				if err != nil {
+					return
+				}
+				if passedCount++; n.CheckReadLease() == nil {
+					t.Fatalf("replica %d serves a read from a ledger with %d keys", index, n.GetView().Counters.Keys)
+				}
+			})
+		}
+		c.Loop.Advance(10 * time.Millisecond)
+	}
+	if passedCount == 0 {
+		t.Fatal("no read barrier has passed, so the test does not reach the lease")
+	}
 }
 
 func TestOldMachineBesideTwoOldDisksServesNothingAndLosesNoKey(t *testing.T) {
 	for name, restartsAll := range map[string]bool{"two replicas were down": true, "two were partitioned": false} {
 		t.Run(name, func(t *testing.T) {
 			c := StartCluster(t, Options{})
-			publicKey := rollBackQuorum(c, restartsAll)
+			publicKey := rollBackQuorum(c, restartsAll, 10*time.Second)
+			c.Loop.Advance(5 * time.Second)
+			c.WaitForLeader()
+			c.RequireEqual("the key count after the rollback", int(c.Leader.GetView().Counters.Keys), 0)
 			for index, n := range c.Replicas {
 				if waitForReadBarrier(c, n) == nil {
 					t.Errorf("replica %d serves reads from a ledger without the key", index)

@@ -56,9 +56,12 @@ func (w *writer) getLeaseWait() time.Duration {
 }
 
 func (w *writer) publishCondition() {
-	condition := w.computeCondition()
+	condition, hadLease := w.computeCondition(), w.hasLease()
 	w.leaseExpiry = condition.LeaseExpiry
 	w.Publish(condition)
+	if !hadLease && w.hasLease() { // A peer may depend on it.
+		w.announcePrefix()
+	}
 }
 
 func (w *writer) computeCondition() (condition machine.WitnessCondition) {

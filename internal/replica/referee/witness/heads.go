@@ -71,7 +71,7 @@ func (w *writer) requestHeadOnConnect(peer machine.Peer) {
 
 func (w *writer) pollHeads() {
 	interval := headInterval
-	if !w.isCurrent || w.getStallDuration() >= urgentHeadInterval {
+	if !w.isCurrent || !w.hasLease() || w.getStallDuration() >= urgentHeadInterval {
 		interval = urgentHeadInterval
 	}
 	for _, set := range w.listSets() {

@@ -23,6 +23,10 @@ type leaseState struct {
 	leaseExpiry time.Duration
 	// leaseSetIndex is the StartIndex of the latest set at the last commit.
 	leaseSetIndex uint64
+	// raftTerm is that of the latest known leader. isRaftTermChecked is set once the ledger has contained the heads that
+	// a quorum has reported since. Three replicas that return on old disks elect a leader without acknowledged entries.
+	raftTerm          uint64
+	isRaftTermChecked bool
 }
 
 func generateTimestampOrigin(random io.Reader) uint64 {
@@ -39,6 +43,10 @@ func (w *writer) hasLease() bool { return w.Now() < w.leaseExpiry }
 
 // computeLeaseExpiry needs a quorum of each of sets, because a restore can end at any unwitnessed entry.
 func (w *writer) computeLeaseExpiry(sets []*witnessSet) time.Duration {
+	w.isRaftTermChecked = w.isRaftTermChecked || w.hasConsistentHeads()
+	if !w.isRaftTermChecked && len(sets) > 0 {
+		return w.findPeerLeaseExpiry()
+	}
 	expiry := time.Duration(math.MaxInt64)
 	for _, set := range sets {
 		expiries := make([]time.Duration, len(set.members))
@@ -60,8 +68,8 @@ func (w *writer) findPeerLeaseExpiry() time.Duration {
 	latestSetIndex := w.getLatestSetIndex()
 	for index, peer := range w.peers {
 		// The peer has computed the duration after it received that timestamp.
-		if prefix := &peer.verified; prefix.End.Size >= latestSetIndex && prefix.ReceivedTimestamp >= w.timestampOrigin &&
-			prefix.ReceivedTimestamp <= w.getTimestamp() {
+		if prefix := &peer.verified; prefix.RaftTerm == w.raftTerm && prefix.End.Size >= latestSetIndex &&
+			prefix.ReceivedTimestamp >= w.timestampOrigin && prefix.ReceivedTimestamp <= w.getTimestamp() {
 			expiries[index] = time.Duration(prefix.ReceivedTimestamp-w.timestampOrigin) +
 				time.Duration(min(prefix.LeaseNanoseconds, uint64(segment.LeaseDuration)))
 		}
@@ -73,6 +81,7 @@ func (w *writer) findPeerLeaseExpiry() time.Duration {
 // describeLease sets the fields of prefix from which the peer at replicaIndex derives a lease.
 func (w *writer) describeLease(prefix *message.WitnessedPrefix, replicaIndex int) {
 	prefix.Timestamp, prefix.ReceivedTimestamp = w.getTimestamp(), w.peers[replicaIndex].timestamp
+	prefix.RaftTerm = w.raftTerm
 	prefix.LeaseNanoseconds = uint64(min(max(w.leaseExpiry-w.Now(), 0), segment.LeaseDuration))
 }
 
@@ -83,6 +92,19 @@ func (w *writer) getLatestSetIndex() uint64 {
 		return set.StartIndex
 	}
 	return 0
+}
+
+// renewLeaseForNewLeader must follow each change of the leader, and precede the read barriers that it confirms.
+func (w *writer) renewLeaseForNewLeader(raftTerm uint64) {
+	if _, hasLeader := w.GetLeader(); !hasLeader || raftTerm == w.raftTerm {
+		return
+	}
+	w.raftTerm, w.isRaftTermChecked = raftTerm, false
+	clear(w.heads)
+	w.publishCondition()
+	if w.isReadable() {
+		w.pollHeads()
+	}
 }
 
 // renewLeaseForNewSet must follow each commit, and precede the read barriers that the commit completes.

@@ -67,9 +67,10 @@ func Start(context *Context, stored Prefix) {
 		w.syncedSize = event.Size
 		w.scheduleStorage()
 	})
-	machine.HandleEvent(w, func(machine.LeadershipChanged) {
+	machine.HandleEvent(w, func(event machine.LeadershipChanged) {
 		w.proposer, w.queue, w.progressTime = nil, nil, w.Now()
 		w.checkIsolation()
+		w.renewLeaseForNewLeader(event.Term)
 		w.announcePrefix()
 	})
 	machine.HandleEvent(w, func(machine.TermStarted) {
@@ -139,7 +140,7 @@ func (w *writer) handleReplacement(event machine.LedgerReplaced) {
 
 // resetTermState forgets what was true of an earlier ledger or term.
 func (w *writer) resetTermState() {
-	w.isCurrent, w.progressTime = false, w.Now()
+	w.isCurrent, w.isRaftTermChecked, w.progressTime = false, false, w.Now()
 	w.discardSegments()
 	for index := range w.peers {
 		w.peers[index].verified = message.WitnessedPrefix{}
