@@ -19,6 +19,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export/exporttest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -62,7 +63,7 @@ func (l *pinnedLedger) exportKey() *export.KeyFile {
 	var buffer bytes.Buffer
 	protocoltest.Require(l, export.WriteKey(&buffer, l.GetView(), l.GetVault("vault"), ledgertest.DeriveSalt("vault"),
 		ledgertest.CertifyView(l.GetView(), record.CertificationQuorum).GetSigned()))
-	return protocoltest.Require(export.ReadKey(&buffer))
+	return protocoltest.Require(exporttest.ReadKey(&buffer))
 }
 
 func (l *pinnedLedger) changeOpening(change func(*protocol.PinOpening)) *export.KeyFile {

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export/exporttest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -19,7 +20,7 @@ import (
 
 func TestKeyFileCannotNameAnotherCurve(t *testing.T) {
 	h := getHistory()
-	file := protocoltest.Require(export.ReadKey(bytes.NewReader(h.keyFile)))
+	file := protocoltest.Require(exporttest.ReadKey(bytes.NewReader(h.keyFile)))
 	file.Curve = group.Secp256k1
 	_, err := h.checker.VerifyKey(bytes.NewReader(protocoltest.Require(json.Marshal(file))))
 	requireError(t, err, "another generation, vault ID or curve")
@@ -27,7 +28,7 @@ func TestKeyFileCannotNameAnotherCurve(t *testing.T) {
 
 func TestKeyFileCannotCombineTheRecordsOfTwoSessions(t *testing.T) {
 	h := getHistory()
-	file := protocoltest.Require(export.ReadKey(bytes.NewReader(h.keyFile)))
+	file := protocoltest.Require(exporttest.ReadKey(bytes.NewReader(h.keyFile)))
 	file.Generations[0].Issue = file.Generations[1].Issue
 	_, err := h.checker.VerifyKey(bytes.NewReader(protocoltest.Require(json.Marshal(file))))
 	requireError(t, err, "the issuing record is for another session")

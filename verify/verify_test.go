@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export/exporttest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -206,7 +207,7 @@ func TestIncompleteOrForeignFilesAreRefused(t *testing.T) {
 	_, err = h.checker.VerifyLedger(ctx, bytes.NewReader(h.ledgerFile), "")
 	requireError(t, err, context.Canceled.Error())
 
-	file := protocoltest.Require(export.ReadKey(bytes.NewReader(h.keyFile)))
+	file := protocoltest.Require(exporttest.ReadKey(bytes.NewReader(h.keyFile)))
 	file.Generations = slices.Delete(file.Generations, 1, 2)
 	_, err = h.checker.VerifyKey(bytes.NewReader(protocoltest.Require(json.Marshal(file))))
 	requireError(t, err, "generation 1: the opening record is for another generation")

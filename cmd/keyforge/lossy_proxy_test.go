@@ -26,6 +26,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
@@ -93,7 +94,7 @@ func (p *lossyProxy) newHandler(directory, endpoint string, replicaKey signature
 		prefix := filepath.Join(directory, request.TLS.PeerCertificates[0].Subject.CommonName)
 		credentials := protocoltest.Require(identity.LoadClientCredentials(prefix+".crt", prefix+".key"))
 		transport := &http.Transport{ForceAttemptHTTP2: true, DisableKeepAlives: true,
-			TLSClientConfig: identity.NewClientConfig(credentials.Certificate, []signature.PublicKey{replicaKey})}
+			TLSClientConfig: identitytest.NewClientConfig(credentials.Certificate, []signature.PublicKey{replicaKey})}
 		forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: endpoint})
 		forwarder.Transport, forwarder.ErrorLog = transport, log.New(io.Discard, "", 0)
 		forwarder.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }

@@ -32,7 +32,7 @@ var getProverTables = cachePerGroup(func(g group.Group) *proverTables {
 func PrepareProver(keyGroup group.Group) { getProverTables(keyGroup) }
 
 // Encrypt returns the ciphertext of shares, one per recipient, followed by the
-// proof. It does not compare the shares with the commitments: call Verify
+// proof. It does not compare the shares with the commitments: call VerifyHinted
 // before signing the result.
 func Encrypt(s *Statement, shares []group.Scalar, random io.Reader) ([]byte, error) {
 	encoded, _, err := EncryptHinted(s, shares, random)

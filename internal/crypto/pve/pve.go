@@ -52,7 +52,7 @@ var (
 	// ErrInvalidStatement is wrapped by errors in the caller's Statement, which
 	// say nothing about the prover.
 	ErrInvalidStatement = errors.New("invalid encryption statement")
-	// ErrInvalidProof is wrapped by every error that Verify finds in the encoding.
+	// ErrInvalidProof is wrapped by every error that VerifyHinted finds in the encoding.
 	ErrInvalidProof = errors.New("invalid verifiable encryption")
 )
 

@@ -82,7 +82,7 @@ func (f *fixture) encryptShares(t testing.TB) []byte {
 
 func (f *fixture) requireValid(t testing.TB, encoded []byte) *Ciphertext {
 	t.Helper()
-	ciphertext, err := Verify(f.statement, encoded)
+	ciphertext, err := verifyProof(f.statement, encoded)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,7 +91,7 @@ func (f *fixture) requireValid(t testing.TB, encoded []byte) *Ciphertext {
 
 func requireInvalidProof(t *testing.T, description string, s *Statement, encoded []byte) {
 	t.Helper()
-	if _, err := Verify(s, encoded); !errors.Is(err, ErrInvalidProof) {
+	if _, err := verifyProof(s, encoded); !errors.Is(err, ErrInvalidProof) {
 		t.Fatalf("%s: Verify returned %v, expected ErrInvalidProof", description, err)
 	}
 }
@@ -173,7 +173,7 @@ func TestSumOverDealersDecrypts(t *testing.T) {
 func TestHonestProofAlwaysVerifies(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		f := newFixture(edwardsScheme, rapid.Byte().Draw(rt, "seed"), rapid.IntRange(1, 4).Draw(rt, "recipientCount"))
-		if _, err := Verify(f.statement, f.encryptShares(t)); err != nil {
+		if _, err := verifyProof(f.statement, f.encryptShares(t)); err != nil {
 			rt.Fatal(err)
 		}
 	})
@@ -248,7 +248,7 @@ func TestInvalidStatementIsNotAnInvalidProof(t *testing.T) {
 		f := newFixture(edwardsScheme, 1, 2)
 		mutate(f.statement)
 		_, encryptErr := Encrypt(f.statement, f.shares, f.random)
-		_, verifyErr := Verify(f.statement, nil)
+		_, verifyErr := verifyProof(f.statement, nil)
 		if !errors.Is(encryptErr, ErrInvalidStatement) || !errors.Is(verifyErr, ErrInvalidStatement) {
 			t.Errorf("%s: received %v and %v, expected ErrInvalidStatement", description, encryptErr, verifyErr)
 		}
@@ -288,7 +288,7 @@ func FuzzVerify(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for i := range fixtures {
-			if _, err := Verify(fixtures[i].statement, encoded); (err == nil) != bytes.Equal(encoded, valid[i]) {
+			if _, err := verifyProof(fixtures[i].statement, encoded); (err == nil) != bytes.Equal(encoded, valid[i]) {
 				t.Fatalf("Verify returned %v for %x", err, encoded)
 			}
 		}
@@ -319,4 +319,8 @@ func BenchmarkJustification(b *testing.B) {
 			}
 		}
 	}
+}
+
+func verifyProof(s *Statement, encoded []byte) (*Ciphertext, error) {
+	return VerifyHinted(s, encoded, nil)
 }

@@ -27,13 +27,8 @@ type proof struct {
 	equationWeights []group.Scalar // lambda
 }
 
-// Verify checks the output of Encrypt against the statement and returns its
-// ciphertext. The result is a deterministic function of the arguments.
-func Verify(s *Statement, encoded []byte) (*Ciphertext, error) {
-	return VerifyHinted(s, encoded, nil)
-}
-
-// VerifyHinted returns what Verify returns, whatever hints holds. The hints of EncryptHinted make it faster.
+// VerifyHinted checks the output of Encrypt against the statement and returns its ciphertext. The result is a
+// deterministic function of s and encoded, whatever hints holds. The hints of EncryptHinted make it faster.
 func VerifyHinted(s *Statement, encoded, hints []byte) (*Ciphertext, error) {
 	claim, err := DecodeClaim(s, encoded, hints)
 	if err != nil {

@@ -34,13 +34,6 @@ func (i *Identity) NewDialConfig(serverKey signature.PublicKey) *tls.Config {
 	return newPinnedConfig(i.getLeaf, i.authority, listKeys, i.now)
 }
 
-// NewClientConfig returns a TLS 1.3 client configuration that presents certificate and accepts
-// only servers whose identity key is in serverKeys.
-func NewClientConfig(certificate tls.Certificate, serverKeys []signature.PublicKey) *tls.Config {
-	return newPinnedConfig(func() (*tls.Certificate, error) { return &certificate, nil }, nil,
-		func() []signature.PublicKey { return serverKeys }, time.Now)
-}
-
 // newPinnedConfig calls listServerKeys after tracker, unless that is nil, has learned the server's changes.
 func newPinnedConfig(
 	getCertificate func() (*tls.Certificate, error), tracker *protocol.AuthorityTracker,

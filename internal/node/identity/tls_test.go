@@ -97,7 +97,7 @@ func TestWrongCertificatesAreRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	presentChain := func(chain ...[]byte) *tls.Config {
-		return NewClientConfig(tls.Certificate{Certificate: chain, PrivateKey: ownLeaf.PrivateKey},
+		return newClientConfig(tls.Certificate{Certificate: chain, PrivateKey: ownLeaf.PrivateKey},
 			[]signature.PublicKey{listener.GetPublicKey()})
 	}
 	oldVersion := victim.NewDialConfig(listener.GetPublicKey())
@@ -108,7 +108,7 @@ func TestWrongCertificatesAreRefused(t *testing.T) {
 		"invalid signature":              presentChain(victim.root.Raw),
 		"the chain has 3 certificates":   presentChain(ownLeaf.Certificate[0], ownLeaf.Certificate[1], victim.root.Raw),
 		"didn't provide a certificate":   presentChain(),
-		"check both clocks":              NewClientConfig(*expiredLeaf, []signature.PublicKey{listener.GetPublicKey()}),
+		"check both clocks":              newClientConfig(*expiredLeaf, []signature.PublicKey{listener.GetPublicKey()}),
 		"unsupported versions":           oldVersion,
 	} {
 		if _, _, err := connectPeers(t, clientConfig, listener.NewServerConfig()); err == nil ||
@@ -161,4 +161,11 @@ func TestClientCredentialFiles(t *testing.T) {
 			t.Errorf("received %v, expected %q", err, expected)
 		}
 	}
+}
+
+// newClientConfig returns a TLS 1.3 client configuration that presents certificate and accepts
+// only servers whose identity key is in serverKeys.
+func newClientConfig(certificate tls.Certificate, serverKeys []signature.PublicKey) *tls.Config {
+	return newPinnedConfig(func() (*tls.Certificate, error) { return &certificate, nil }, nil,
+		func() []signature.PublicKey { return serverKeys }, time.Now)
 }

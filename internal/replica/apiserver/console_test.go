@@ -6,6 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/console"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
@@ -17,7 +18,7 @@ func TestConsoleIsForAdministratorsOnly(t *testing.T) {
 	for name, expectedStatus := range map[string]int{genesis.Administrators[0].Name: http.StatusNotFound,
 		"alice": http.StatusForbidden, "unknown": http.StatusUnauthorized} {
 		certificate := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
-		transport := &http.Transport{TLSClientConfig: identity.NewClientConfig(certificate,
+		transport := &http.Transport{TLSClientConfig: identitytest.NewClientConfig(certificate,
 			[]signature.PublicKey{genesis.Referees[0].Key}), DisableKeepAlives: true}
 		response, err := transport.RoundTrip(protocoltest.Require(http.NewRequest(http.MethodGet, "https://"+s.endpoints[0]+
 			console.Path+"evidence?index=1", nil)))

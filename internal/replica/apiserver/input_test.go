@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
@@ -50,7 +51,7 @@ func TestOversizeRequestIsRefusedPermanently(t *testing.T) {
 	credentials := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice")))
 	serverKeys := []signature.PublicKey{s.fixture.Genesis.Referees[0].Key}
 	transport := &http.Transport{
-		TLSClientConfig: identity.NewClientConfig(credentials.Certificate, serverKeys),
+		TLSClientConfig: identitytest.NewClientConfig(credentials.Certificate, serverKeys),
 	}
 	defer transport.CloseIdleConnections()
 	newBody := func(size int) io.Reader {

@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export/exporttest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
@@ -100,7 +101,7 @@ func TestKeyFileIsTheSameInEveryForm(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		s.issueGenerations("alice", 9)
 		streamed := protocoltest.Require(s.connectClient(t, "alice", s.endpoints...).ExportKey(t.Context(), "v"))
-		file := protocoltest.Require(export.ReadKey(bytes.NewReader(streamed)))
+		file := protocoltest.Require(exporttest.ReadKey(bytes.NewReader(streamed)))
 		var expected bytes.Buffer
 		if err := export.WriteJSON(&expected, file); err != nil || len(file.Generations) != 9 {
 			t.Fatalf("the file has %d generations and error %v, expected 9", len(file.Generations), err)

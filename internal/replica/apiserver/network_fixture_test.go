@@ -23,6 +23,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
@@ -185,7 +186,7 @@ func (s *virtualService) connectClient(t *testing.T, name string, endpoints ...s
 func (s *virtualService) newHTTPClient(name string, useHTTP2 bool) *http.Client {
 	certificate := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
 	return &http.Client{Transport: &http.Transport{DialContext: s.dialAddress, ForceAttemptHTTP2: useHTTP2,
-		TLSClientConfig: identity.NewClientConfig(certificate, []signature.PublicKey{s.fixture.Genesis.Referees[0].Key})}}
+		TLSClientConfig: identitytest.NewClientConfig(certificate, []signature.PublicKey{s.fixture.Genesis.Referees[0].Key})}}
 }
 
 func (s *virtualService) setConditions(conditions nettest.Conditions) {

@@ -19,6 +19,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -28,7 +29,7 @@ import (
 // openService returns a client without the SDK's retries and checks, for a follower.
 func (s *service) openService(t *testing.T, name string) keyforgev1.KeyforgeServiceClient {
 	certificate := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
-	link := apilink.New(apilink.Options{Address: s.endpoints[1], TLS: identity.NewClientConfig(certificate,
+	link := apilink.New(apilink.Options{Address: s.endpoints[1], TLS: identitytest.NewClientConfig(certificate,
 		[]signature.PublicKey{s.fixture.Genesis.Referees[1].Key})})
 	t.Cleanup(link.Close)
 	for !link.IsConnected() {
@@ -200,7 +201,7 @@ func TestOnlyAuthenticatedConnectionsStayOpen(t *testing.T) {
 	}
 	openConnection := func(name string) *tls.Conn {
 		certificate := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
-		connection := protocoltest.Require(tls.Dial("tcp", s.endpoints[1], identity.NewClientConfig(certificate,
+		connection := protocoltest.Require(tls.Dial("tcp", s.endpoints[1], identitytest.NewClientConfig(certificate,
 			[]signature.PublicKey{s.fixture.Genesis.Referees[1].Key})))
 		t.Cleanup(func() { _ = connection.Close() })
 		if err := errors.Join(connection.SetDeadline(time.Now().Add(time.Minute)), sendRequest(connection)); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -38,7 +39,7 @@ func TestRevocationBetweenHeadersAndBodyRefusesTheCall(t *testing.T) {
 	s := startService(t)
 	credentials := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice")))
 	// The server sends 100 Continue once it has authenticated the call, and only then does the client read the body.
-	transport := &http.Transport{ExpectContinueTimeout: time.Hour, TLSClientConfig: identity.NewClientConfig(
+	transport := &http.Transport{ExpectContinueTimeout: time.Hour, TLSClientConfig: identitytest.NewClientConfig(
 		credentials.Certificate, []signature.PublicKey{s.fixture.Genesis.Referees[0].Key})}
 	defer transport.CloseIdleConnections()
 	const content = `{"authorization":{"request_id":"AAAAAAAAAAAAAAAAAAAAAA=="}}`
@@ -109,7 +110,7 @@ func TestRemovalOfAnAdministratorLeavesItsRightsAsATenant(t *testing.T) {
 		f.CommitBody(f.SignAction(&record.AddTenant{Party: administrator}))
 		credentials := protocoltest.Require(
 			identity.NewClientCredentials(administrator.Name, protocoltest.NewKey(administrator.Name)))
-		transport := &http.Transport{ExpectContinueTimeout: time.Hour, TLSClientConfig: identity.NewClientConfig(
+		transport := &http.Transport{ExpectContinueTimeout: time.Hour, TLSClientConfig: identitytest.NewClientConfig(
 			credentials.Certificate, []signature.PublicKey{f.Genesis.Referees[0].Key})}
 		defer transport.CloseIdleConnections()
 		body := &delayedBody{strings.NewReader("{}"),

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
@@ -20,7 +21,7 @@ func TestUndecodableRequestsAreRefusedWithADetail(t *testing.T) {
 	s := startService(t)
 	certificate := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice"))).Certificate
 	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true,
-		TLSClientConfig: identity.NewClientConfig(certificate, []signature.PublicKey{s.fixture.Genesis.Referees[0].Key})}}
+		TLSClientConfig: identitytest.NewClientConfig(certificate, []signature.PublicKey{s.fixture.Genesis.Referees[0].Key})}}
 	for _, test := range []struct{ mediaType, method, body, expected string }{
 		{"json", "CreateKey", `{"vault_id":"v","curv":"ed25519"}`, "curv"},
 		{"json", "ListKeys", `{"page_size":-1}`, "-1"},

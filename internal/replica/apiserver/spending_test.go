@@ -10,6 +10,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -33,7 +34,7 @@ func (s *service) requireResponse(t *testing.T, method, requestBody, expectedTex
 func (s *service) requireResponseAs(t *testing.T, keyName, method, requestBody, expectedText string) string {
 	t.Helper()
 	credentials := protocoltest.Require(identity.NewClientCredentials(keyName, protocoltest.NewKey(keyName)))
-	transport := &http.Transport{TLSClientConfig: identity.NewClientConfig(credentials.Certificate,
+	transport := &http.Transport{TLSClientConfig: identitytest.NewClientConfig(credentials.Certificate,
 		[]signature.PublicKey{s.fixture.Genesis.Referees[0].Key})}
 	defer transport.CloseIdleConnections()
 	request := protocoltest.Require(http.NewRequestWithContext(t.Context(), http.MethodPost,

@@ -66,19 +66,6 @@ type ProvedEntry struct {
 	Proof Hex    `json:"proof"`
 }
 
-// ReadKey parses a key file, and keeps all of its generations.
-func ReadKey(input io.Reader) (*KeyFile, error) {
-	generations := []KeyGeneration{}
-	file, err := ScanKey(input, func(_ *KeyFile, generation *KeyGeneration) error {
-		generations = append(generations, *generation)
-		return nil
-	})
-	if err == nil {
-		file.Generations = generations
-	}
-	return file, err
-}
-
 // WriteKey writes the file of a vault of view. view must extend checkpoint, and salt be the vault's.
 // It holds one generation at a time, and returns ledger.ErrNotFound if the vault has no key.
 func WriteKey(

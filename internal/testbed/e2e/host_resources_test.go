@@ -20,7 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
@@ -46,7 +46,7 @@ func TestIdleConnectionsLeaveAReplicaTheDescriptorsOfItsStorage(t *testing.T) {
 	waitUntilSuccess(t, ctx, func() error { return node.CheckReadiness(ctx) })
 	waitForOutput(t, ctx, c, "the limit on open files is too low on "+node.Name, "status")
 
-	settings := identity.NewClientConfig(
+	settings := identitytest.NewClientConfig(
 		protocoltest.Require(client.LoadProfile(c.GetProfilePath())).Certificate.GetTLSCertificate(),
 		[]signature.PublicKey{c.Genesis.Referees[0].Key})
 	settings.NextProtos = nil

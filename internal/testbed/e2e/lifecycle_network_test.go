@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
@@ -25,7 +26,7 @@ func (l *lifecycle) readCertificateKey(node *cluster.Node, address string) strin
 	l.Helper()
 	certificate := protocoltest.Require(client.LoadProfile(l.GetProfilePath())).Certificate
 	serverKey := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).SigningKey.GetPublicKey()
-	dialer := tls.Dialer{Config: identity.NewClientConfig(
+	dialer := tls.Dialer{Config: identitytest.NewClientConfig(
 		certificate.GetTLSCertificate(), []signature.PublicKey{serverKey})}
 	connection, err := dialer.DialContext(l.ctx, "tcp", address)
 	requireNoError(l.T, err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export/exporttest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/alloctest"
 	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
@@ -18,7 +19,7 @@ func discardValue[T any](_ T, err error) error { return err }
 var parserByListField = map[string]func([]byte) error{
 	"operators":   func(content []byte) error { return discardValue(protocol.ParseGenesis(content)) },
 	"epochs":      func(content []byte) error { return discardValue(identity.DecodeKeyFile(content)) },
-	"generations": func(content []byte) error { return discardValue(export.ReadKey(bytes.NewReader(content))) },
+	"generations": func(content []byte) error { return discardValue(exporttest.ReadKey(bytes.NewReader(content))) },
 	"recipients": func(content []byte) error {
 		return discardValue(export.ReadEvidence(bytes.NewReader(content)))
 	},
