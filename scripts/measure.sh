@@ -11,6 +11,8 @@
 #   BEHAVIOR                    closed loop, 10 faulty members in every committee
 #   COUNT-BEHAVIOR              closed loop, COUNT faulty operators of 300, as in 9-silent
 #   peak-honest, peak-BEHAVIOR  4,000 keys an hour, with 10 faulty members in every committee
+#   sign, ecdsa                 closed loop of Schnorr or ECDSA signatures
+#   ecdsa-idle[-BEHAVIOR]       2 ECDSA signatures a second, with 10 faulty operators of 31 or none
 #   reads, pool-3000, reshare, peak-round-trip, or the name of a file in scenarios/
 # CURVE (mixed) is the curve of the closed-loop workloads with faulty members.
 # DURATION (15) and PEAK_DURATION (300) are the lengths in seconds of closed-loop and peak workloads.
@@ -52,6 +54,13 @@ run_workload() {
 	case $name in
 	ed25519 | mixed) run_bench --concurrency "${concurrency:-256}" --curve "$name" ;;
 	secp256k1) run_bench --concurrency "${concurrency:-128}" --curve secp256k1 ;;
+	sign) run_bench --sign --curve mixed --concurrency "${concurrency:-128}" ;;
+	ecdsa) run_bench --sign --scheme ecdsa --concurrency "${concurrency:-32}" --warmup 30s ;;
+	ecdsa-idle) run_bench --sign --scheme ecdsa --signatures-per-second 2 --operators 31 --warmup 10s ;;
+	ecdsa-idle-*)
+		run_bench --sign --scheme ecdsa --signatures-per-second 2 --operators 31 --warmup 10s --faulty-operators 10 \
+			--fault-mode "${name#ecdsa-idle-}"
+		;;
 	reads) run_bench --concurrency "${concurrency:-256}" --reads-per-second 20000 ;;
 	pool-3000) run_bench --concurrency "${concurrency:-256}" --operators 3000 --warmup 60s ;;
 	reshare) run_bench --concurrency "${concurrency:-64}" --reshare --warmup 12s ;;
@@ -95,6 +104,8 @@ print_summary() {
 			(select(.phases | length > 1) | "phases=\([.phases[] | "\(.keys_per_hour / 3600 | round)/s:\(.latency_ms.p99 | round)ms"] | join(","))"),
 			(select(.tenant_latency_ms | length == 2) | "small_tenant_ms=\(.phases[-1].tenant_latency_ms["tenant-2"] // {} | join_values)"),
 			(select(.signatures > 0) | "signatures=\(.signatures) sign_ms=\(.signature_latency_ms | join_values)"),
+			(select(.signatures + .ecdsa.signatures > 0) | "signatures/s=\(.signatures_per_s + .ecdsa.signatures_per_s | round_value) cpu_per_signature=\(.cpu_ms_per_signature | join_values)"),
+			(.ecdsa | select(.signatures > 0) | "ecdsa=\(.signatures) ecdsa_ms=\(.signature_latency_ms | join_values)"),
 			(select(.ejected_cheaters > 0) | "ejection_ms=\(.ejection_latency_ms | join_values)"),
 			(select(.keys_not_issued > 0) | "not_issued=\(.keys_not_issued)"),
 			((.violations // [])[:3][] | "VIOLATION: \(.[:120])")

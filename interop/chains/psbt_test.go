@@ -68,7 +68,8 @@ func TestRegtestNodeConfirmsAWithdrawalFromTwelveDerivedAddresses(t *testing.T) 
 	const inputCount, depositAmount, paymentAmount, fee = 12, 1_000_000, 7_000_000, 5000
 	node, c := startRegtestNode(t), startCluster(t)
 	c.runShell(t, "keyforge spending-key create spending.pem && keyforge spending-key enroll spending.pem")
-	for scheme, chain := range map[string]string{client.Schnorr: client.BitcoinTaproot} {
+	for scheme, chain := range map[string]string{client.Schnorr: client.BitcoinTaproot,
+		client.ECDSA: client.BitcoinSegwit} {
 		runShell := func(script string) string { return c.runShell(t, strings.ReplaceAll(script, "VAULT", scheme)) }
 		runShell("keyforge key create VAULT --curve secp256k1 --scheme " + scheme)
 		descriptor := decodeJSON[client.Descriptor](t,

@@ -1,14 +1,17 @@
 // Independent libraries build transactions, a running cluster signs them, and the libraries verify the result.
 import assert from 'node:assert/strict';
 import { createPublicKey, generateKeyPairSync, randomBytes, verify } from 'node:crypto';
-import { writeFileSync } from 'node:fs';
+import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, describe, test } from 'node:test';
-import { schnorr } from '@noble/curves/secp256k1.js';
+import { schnorr, secp256k1 } from '@noble/curves/secp256k1.js';
 import { bytesToHex, hexToBytes } from '@noble/curves/utils.js';
-import { SigHash, Transaction, p2tr, p2tr_pk } from '@scure/btc-signer';
+import { keccak_256 } from '@noble/hashes/sha3.js';
+import { SigHash, Transaction, p2tr, p2tr_pk, p2wpkh } from '@scure/btc-signer';
 import * as solana from 'micro-sol-signer';
 import { verifySchnorr } from 'tiny-secp256k1';
+import { parseGenesis } from '../checker/files.ts';
+import { verifyPins } from '../checker/pins.ts';
 import { DevCluster } from '../cluster/dev-cluster.ts';
 
 const OPERATOR_COUNT = 40;
@@ -65,6 +68,36 @@ describe('the cluster signs transactions', { timeout: 900_000 }, () => {
     await checkTaprootSpend('bitcoin', p2tr(internalKey));
     const output = p2tr(internalKey, { script: p2tr_pk(schnorr.keygen().publicKey).script });
     await checkTaprootSpend('bitcoin', output, '--merkle-root', bytesToHex(output.tapMerkleRoot));
+  });
+
+  test('ECDSA signatures of a vault and of its child', async () => {
+    await cluster.runClientCommand<unknown>('key', 'create', 'ethereum', '--scheme', 'ecdsa');
+    for (const flags of [[], ['--path', '0/17']]) {
+      const digest = randomBytes(32);
+      const signed = await cluster.runClientCommand<{ r: string; s: string; recovery_id: number; der: string; public_key: string }>(
+        'sign', 'ethereum', '--digest', bytesToHex(digest), '--spending-key', spendingKeyFile, ...flags);
+      const [compact, publicKey] = [hexToBytes(signed.r + signed.s), hexToBytes(signed.public_key)];
+      const options = { prehash: false, lowS: true };
+      assert.ok(secp256k1.verify(compact, digest, publicKey, options));
+      assert.ok(secp256k1.verify(hexToBytes(signed.der), digest, publicKey, { ...options, format: 'der' }));
+      assert.equal(secp256k1.verify(compact, randomBytes(32), publicKey, options), false);
+
+      const recovered = secp256k1.recoverPublicKey(Uint8Array.of(signed.recovery_id, ...compact), digest, { prehash: false });
+      const keyHash = keccak_256(secp256k1.Point.fromBytes(recovered).toBytes(false).subarray(1)).subarray(12);
+      const readAddress = async (chain: string) =>
+        (await cluster.runClientCommand<{ address: string }>('key', 'address', 'ethereum', '--chain', chain, ...flags)).address;
+      assert.equal((await readAddress('ethereum')).toLowerCase(), `0x${bytesToHex(keyHash)}`);
+      assert.equal(await readAddress('bitcoin-segwit'), p2wpkh(recovered).address);
+    }
+  });
+
+  test("the independent checker opens an ECDSA key's pin only under that scheme", async () => {
+    await cluster.runClientCommand<unknown>('key', 'create', 'pinned', '--scheme', 'ecdsa');
+    await cluster.runClientCommand<unknown>('key', 'reshare', 'pinned', '--spending-key', spendingKeyFile);
+    const file = await cluster.runClientCommand<object>('key', 'export', 'pinned');
+    const genesis = parseGenesis(readFileSync(join(cluster.clusterDirectory, 'genesis.json')));
+    assert.equal(verifyPins(genesis, Buffer.from(JSON.stringify(file))).scheme, 'ecdsa');
+    assert.throws(() => verifyPins(genesis, Buffer.from(JSON.stringify({ ...file, scheme: undefined }))), /another scheme/);
   });
 
   test('a Solana transfer', async () => {

@@ -34,18 +34,25 @@ The result is always checked against the public key. With --key, or a tenant's p
 against the key's commitments, and invalid ones are named and left out.
 
 The addresses of a secp256k1 key's children need the extended private key. The file has that with --descriptor, or
-with the tenant's profile.`,
+with the tenant's profile. Ethereum wallets import one private key per address, which --path adds.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(cmd, readTimeout)
 	keyPath := cmd.Flags().String("key", "", "`FILE` with the output of \"keyforge key get --json\"")
 	publicKeyText := cmd.Flags().String("public-key", "", "the key's `HEX`, if the files have shares of several keys")
 	descriptorPath := cmd.Flags().String("descriptor", "", "`FILE` with the output of \"keyforge key descriptor\"")
+	pathTexts := cmd.Flags().StringSlice("path", nil, "add the private keys of the BIP 32 children at these `PATHS`")
 	outputPath := cmd.Flags().String("output", "", "the new `FILE` (default: private-key-PUBLIC_KEY.json)")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		publicKey, err := parseHexFlag("public-key", *publicKeyText)
 		if err != nil {
 			return err
+		}
+		childPaths := make([]bip32.Path, len(*pathTexts))
+		for index, text := range *pathTexts {
+			if childPaths[index], err = bip32.ParsePath(text); err != nil {
+				return command.NewUsageError("--path: %w", err)
+			}
 		}
 		var key *client.Key
 		if *keyPath != "" {
@@ -99,7 +106,8 @@ with the tenant's profile.`,
 				cmd.PrintErrln("warning: cannot read the key's chain code:", err)
 			}
 		}
-		if err := writePrivateKey(path, publicKey, result, extended); err != nil {
+		file := &privateKeyFile{Result: result, publicKey: publicKey, extended: extended, paths: childPaths}
+		if err := file.writeFile(path); err != nil {
 			return err
 		}
 		if isExtensible && extended == nil {

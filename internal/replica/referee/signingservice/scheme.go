@@ -51,7 +51,7 @@ func newSchemeQueues(c *Context) map[protocol.Scheme]*schemeQueue {
 		protocol.SchemeSchnorr: {flowPrefix: "signatures/", cost: jobCost, maxJobCount: maxSchnorrJobCount,
 			requestTimeout: 10 * time.Second},
 		protocol.SchemeECDSA: {flowPrefix: "ecdsa/", cost: ecdsaJobCost,
-			maxJobCount: maxECDSAJobsPerCoordinator * coordinatorCount, requestTimeout: time.Minute},
+			maxJobCount: maxECDSAJobsPerCoordinator * coordinatorCount, requestTimeout: 25 * time.Second},
 	}
 	for _, queue := range queues {
 		queue.coordinators = scheduler.NewPool(c, c, coordinatorCount, c.GetCoordinatorLink)
