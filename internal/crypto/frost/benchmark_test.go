@@ -61,6 +61,7 @@ func BenchmarkRoles(b *testing.B) {
 			requireValue(f.signPartial(10))
 		})
 		runRole("verify-partial", func() { requireValue(0, session.VerifyPartial(indices[12], partials[12])) })
+		runRole("verify-batch", func() { session.VerifyPartials(partials) })
 		runRole("aggregate", func() { requireValue(session.AggregatePartials(partials)) })
 		runRole("signature", func() { signMessage(decodeKey, true) })
 		runRole("signature-without-hints", func() { signMessage(decodeKey, false) })
