@@ -5,6 +5,8 @@ package validity
 import (
 	"fmt"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -13,16 +15,30 @@ import (
 // Checkpoint is a checkpoint that a replica of the cluster has signed. The zero value is that of an empty ledger.
 type Checkpoint struct{ signed record.Checkpoint }
 
+type checkpointInput struct {
+	authority *protocol.Authority
+	encoded   string
+}
+
+// verifiedCheckpoints saves three signature checks for each further record under one checkpoint, as in a burst of
+// signature requests. It changes no result, because an authority is immutable. lru.New fails only for a size below 1.
+var verifiedCheckpoints, _ = lru.New[checkpointInput, struct{}](16)
+
 // VerifyCheckpoint checks that at least one replica signed the checkpoint, and that no signature is invalid.
 func VerifyCheckpoint(source protocol.AuthoritySource, signed *record.Checkpoint) (*Checkpoint, error) {
 	if signed.Size == 0 || signed.Size > record.MaxLedgerSize {
 		return nil, fmt.Errorf("checkpoint size is %d, expected 1 to 2^56", signed.Size)
 	}
 	authority := source.GetAuthority()
+	input := checkpointInput{authority, string(wire.Encode(signed))}
+	if verifiedCheckpoints.Contains(input) {
+		return &Checkpoint{*signed}, nil
+	}
 	digest := signed.ComputeDigest(authority.Genesis.ClusterID)
 	if err := authority.VerifyReplicaApprovals(1, digest, signed.Approvals); err != nil {
 		return nil, fmt.Errorf("checkpoint of size %d: %w", signed.Size, err)
 	}
+	verifiedCheckpoints.Add(input, struct{}{})
 	return &Checkpoint{*signed}, nil
 }
 
