@@ -19,3 +19,15 @@ A quarter of an operator's time was the 22 constant-time products of a secp256k1
 An [earlier estimate](disputed-key-arithmetic.md) had rejected affine batches, because it assumed a slower constant-time field than the one that we now link to. Odd digits exclude the identity, and sums of adjacent windows exclude equal and opposite points, so the code has no exceptional case and no fallback. Welch's t between zero and random scalars, over 30,000 timings of 8 products, was -1.0; the variable-time control gave -575.
 
 Our own field would halve the multiplications, which are now half of the time. It has no proof, and secrets stay on the library's.
+
+## What operators download
+
+**Retained records.** Every operator still copied each admission, first epoch, canceled enrollment and closed vault from two replicas, with a proof and a sync, and discarded it. That was quadratic in the pool, and linear in the closed vaults. Protocol version 6 indexes only administrators' actions, verdicts, credential links and backups. *Wrong guess:* that enrollments and activations were unused too. They make operators return lost links at once, so they stay.
+
+**Superseded generations.** A wiped operator derived every generation of its keys. It now names the ledger size of its first batch, and replicas omit the generations that a reshare below that size has replaced. Three things limit this:
+
+- The audit must omit the same outcomes, or it would rewind the stream. So the size is fixed and stored, instead of "whatever is superseded now".
+- The reshare that removed the operator is still sent, because it carries the pin that governs the earlier shares.
+- A generation in which the operator was a justification's recipient is still sent, because only it can convict those dealers.
+
+An operator with an old disk, a replay and a reset still read everything. With three reshares of every key, a wiped operator receives a quarter of the outcomes after its first batch (`TestWipedOperatorSkipsSupersededGenerations`).

@@ -132,7 +132,8 @@ func (a *outcomeAudit) sendRequest() {
 	}
 	a.requestTime = s.node.loop.Now()
 	// The stream's ID is odd.
-	a.request = &message.OutcomeRequest{StreamID: s.streamID &^ 1, After: after, PinnedSize: a.pin.Size}
+	a.request = &message.OutcomeRequest{StreamID: s.streamID &^ 1, After: after, PinnedSize: a.pin.Size,
+		HistorySize: uint64(s.historySize)}
 	s.node.options.Sender.Send(s.node.options.Genesis.Referees[replica].Key,
 		&message.CertifiedOutcomeRequest{OutcomeRequest: *a.request, Audit: audit})
 }

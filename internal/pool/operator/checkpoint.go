@@ -17,6 +17,9 @@ func (s *outcomeStream) loadCertification() error {
 	if err != nil {
 		return err
 	}
+	if _, err := s.node.readRow(historySizeKey, &s.historySize); err != nil {
+		return err
+	}
 	progress := s.node.shares.GetProgress()
 	s.audit = outcomeAudit{stream: s, auditedIndex: min(stored.AuditedIndex, progress.Cursor)}
 	if stored.Pinned.Size == progress.PinnedSize && stored.Pinned.Root == progress.PinnedRoot {

@@ -50,6 +50,8 @@ type outcomeStream struct {
 	// pinned is the checkpoint of the stored progress, or nil if the operator lacks its signatures.
 	pinned *validity.CertifiedCheckpoint
 	audit  outcomeAudit
+
+	historySize historySize
 	// request is the one that is awaited or whose batch is being processed, or nil.
 	request *message.OutcomeRequest
 	// sentRequests holds each replica's last request since the last commit or rewind, unless its batch has arrived.
@@ -189,7 +191,7 @@ func (s *outcomeStream) sendRequest() {
 	}
 	progress := n.shares.GetProgress()
 	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: progress.Cursor, PinnedSize: progress.PinnedSize,
-		AcceptsAbbreviated: !s.needsFullOutcomes}
+		AcceptsAbbreviated: !s.needsFullOutcomes, HistorySize: uint64(s.historySize)}
 	s.sentRequests[replica] = s.request
 	_, s.hadLeader = n.link.GetLeader()
 	s.requestTime = n.loop.Now()
@@ -313,6 +315,9 @@ func (s *outcomeStream) commitBatch(
 	s.pinned, s.failureCount, s.refusals[s.replica] = checkpoint, 0, refusal{}
 	// The pinned ledger lacks the followed recovery after a later one at protocol version 3, which left no record.
 	n.link.RequireRecovery(min(n.retention.restartTerm, n.link.GetRestartTerm(s.replica)))
+	if !s.startHistory(batch) {
+		return
+	}
 	s.audit.recordBatch(batch, derivations)
 	// Evidence is written before the cursor passes its outcome, so that a crash cannot lose only the evidence.
 	var confirmed []protocol.SessionID
@@ -393,10 +398,12 @@ func (s *outcomeStream) pauseStream() {
 	eventloop.StopTimer(s.timer)
 	s.request, s.isProcessing, s.isCaughtUp, s.failureCount = nil, false, false, 0
 	clear(s.sentRequests[:])
+	s.setHistorySize(0) // Another branch may follow.
 }
 
 // ReplayOutcomes reads the whole outcome stream again, and keeps the stored shares meanwhile.
 func (n *Node) ReplayOutcomes() {
 	clear(n.stream.refusals[:])
+	n.stream.setHistorySize(0)
 	n.stream.rewindStream(func(t *sharestore.Transaction) { t.Progress.Cursor = 0 })
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -22,4 +23,18 @@ func TestFirstEpochOfAGenesisOperatorIsRetainedOnlyAfterTheFirstKey(t *testing.T
 	cluster.Operators = operators
 	firstIndex := f.CommitBody(f.newRegistration(4, 1)).Index
 	requireEqual(t, "the end index after the fifth", f.GetView().GetRetentionEndIndex(), firstIndex+1)
+}
+
+func TestOperatorsCopyNoFirstEpochButEachAction(t *testing.T) {
+	cluster := ledgertest.NewCluster(5, 4, 3)
+	cluster.Genesis.ProtocolVersion = protocol.LatestVersion
+	operators := cluster.Operators
+	cluster.Operators = operators[:4]
+	f := fixture{ledgertest.NewFixture(cluster, kvtest.NewMemory())}
+	f.IssueKey("vault", group.Ed25519)
+	cluster.Operators = operators
+	f.CommitBody(f.newRegistration(4, 1))
+	requireEqual(t, "the end index after a first epoch", f.GetView().GetRetentionEndIndex(), 0)
+	actionIndex := f.CommitBody(f.SignAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")})).Index
+	requireEqual(t, "the end index after an action", f.GetView().GetRetentionEndIndex(), actionIndex+1)
 }

@@ -34,6 +34,10 @@ type OutcomeRequest struct {
 	PinnedSize uint64
 	// AcceptsAbbreviated allows claims with a record.OmittedTranscript.
 	AcceptsAbbreviated bool
+	// HistorySize is the ledger size at which the operator started with an empty disk, or 0. The batch omits each
+	// generation that a reshare below that size has superseded, if the operator was a member and no justification's
+	// recipient. The operator is a dealer of that reshare, so it learns the key's pin from a later outcome.
+	HistorySize uint64
 }
 
 // Transcode implements wire.Value.
@@ -42,6 +46,7 @@ func (m *OutcomeRequest) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.After)
 	wire.Uint(c, &m.PinnedSize)
 	c.Bool(&m.AcceptsAbbreviated)
+	wire.Uint(c, &m.HistorySize)
 }
 
 // OutcomeQuery asks any replica for the current generation of a key. The read is linearizable.

@@ -5,8 +5,18 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 )
 
-// IsRetained reports whether the ledger lists body among the rare records that operators copy, from protocol version
-// 4. The result for a kind never changes, because the rows of stored ledgers depend on it.
+// IsCopiedByOperators reports whether body is among the rare records that every operator enforces or reports itself.
+// After an enrollment or its activation, operators return the credential links that a last resort has lost.
+func IsCopiedByOperators(body Body) bool {
+	switch body.(type) {
+	case *SignedAction, Conviction, *Enroll, *ExtendChain, *AdvanceEnrollment, *Backup:
+		return true
+	}
+	return false
+}
+
+// IsRetained reports whether the ledger lists body among the records that operators copied in protocol versions 4
+// and 5. The result for a kind never changes, because the rows of stored ledgers depend on it.
 func IsRetained(body Body) bool {
 	switch body := body.(type) {
 	case *SignedAction, *Admit, Conviction, *Enroll, *ExtendChain, *CancelEnrollment, *AdvanceEnrollment:

@@ -51,6 +51,9 @@ func (o *Operator) IsQuorumMember(genesis *protocol.Genesis) bool {
 }
 
 func (v *View) isRetained(body record.Body) bool {
+	if v.Rules.RetainsOnlyCopiedRecords {
+		return record.IsCopiedByOperators(body)
+	}
 	// Every operator would store the first epoch of every other one. Any backup with a key holds those before that key.
 	if registration, isRegistration := body.(*record.RegisterEpoch); isRegistration &&
 		int(registration.Operator) < len(v.Genesis.Operators) && v.Counters.Keys == 0 {

@@ -58,6 +58,8 @@ type Rules struct {
 	IndexesVaultChanges bool
 	// RetainsRecords writes table.Retained.
 	RetainsRecords bool
+	// RetainsOnlyCopiedRecords limits that table to record.IsCopiedByOperators.
+	RetainsOnlyCopiedRecords bool
 	// RecordsLossyRecoveries accepts record.RecoverReferee.
 	RecordsLossyRecoveries bool
 	// BindsExemptionsToRoot replaces record.ExemptKeys with record.ExemptBranchKeys.
@@ -143,6 +145,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			IndexesAuditEvents:           since(protocol.Version4),
 			IndexesVaultChanges:          since(protocol.Version6),
 			RetainsRecords:               since(protocol.Version4),
+			RetainsOnlyCopiedRecords:     since(protocol.Version6),
 			RecordsLossyRecoveries:       between(protocol.Version4, protocol.Version5),
 			BindsExemptionsToRoot:        since(protocol.Version4),
 

@@ -4,6 +4,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -45,8 +46,14 @@ func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int,
 			return err
 		}
 		for _, closed := range page.ClosedSessions {
-			r.closedSessions = append(r.closedSessions, listedOutcome{openIndex: closed.OpenIndex,
-				closeIndex: closed.CloseIndex})
+			isObsolete, err := r.isObsolete(closed)
+			if err != nil {
+				return err
+			}
+			if !isObsolete {
+				r.closedSessions = append(r.closedSessions, listedOutcome{openIndex: closed.OpenIndex,
+					closeIndex: closed.CloseIndex})
+			}
 		}
 		r.through = min(r.through, page.NextIndex-1)
 	}
@@ -67,6 +74,30 @@ func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int,
 	}
 	r.isTruncated = r.through < limit
 	return nil
+}
+
+// isObsolete reports whether message.OutcomeRequest.HistorySize omits the session.
+func (r *batchRead) isObsolete(closed *state.ClosedSession) (bool, error) {
+	member := state.FindMember(closed.Members, r.operator)
+	if member == 0 || closed.SupersededIndex == 0 || closed.SupersededIndex >= r.request.HistorySize {
+		return false, nil
+	}
+	// The closing of a vault supersedes a generation too.
+	successors, err := r.view.ListOperatorClosedSessions(r.operator, closed.SupersededIndex, 1)
+	if err != nil || len(successors.ClosedSessions) == 0 ||
+		successors.ClosedSessions[0].CloseIndex != closed.SupersededIndex {
+		return false, err
+	}
+	if closed.State == state.SessionUnanimous {
+		return true, nil
+	}
+	// Only a recipient can convict a dealer that has justified its share falsely.
+	outcome, err := r.view.GetOutcome(closed.OpenIndex)
+	if err != nil {
+		return false, err
+	}
+	dispute := outcome.Record.Dispute
+	return dispute == nil || !dispute.GetRecipients().Contains(member), nil
 }
 
 // readClaim returns the encoded record.OutcomeClaim of a closed session.

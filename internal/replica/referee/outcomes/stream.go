@@ -214,8 +214,10 @@ func (sub *subscriber) hasClosedSessionAfter(index uint64) bool {
 	return len(sub.recent) > 0 && sub.recent[len(sub.recent)-1].closeIndex > index
 }
 
-// needsScan reports whether outcomes after index may be missing from recent.
-func (sub *subscriber) needsScan(index uint64) bool { return index < max(sub.recentStart, 1)-1 }
+// needsScan reports whether the request's outcomes may be missing from recent, or may have to be omitted.
+func (sub *subscriber) needsScan(request *message.CertifiedOutcomeRequest) bool {
+	return request.After < max(sub.recentStart, request.HistorySize, 1)-1
+}
 
 func isAhead(request *message.CertifiedOutcomeRequest, view Ledger) bool {
 	return request.After >= view.GetSize() || request.PinnedSize > view.GetSize()
@@ -229,7 +231,7 @@ func (o *server) serveStreams(sub *subscriber) {
 			continue
 		}
 		dueTime := s.deadline
-		if !s.isStarted || sub.needsScan(s.request.After) || sub.hasClosedSessionAfter(s.request.After) {
+		if !s.isStarted || sub.needsScan(s.request) || sub.hasClosedSessionAfter(s.request.After) {
 			dueTime = min(dueTime, max(sub.readyTime, s.nextBatchTime))
 		}
 		if dueTime <= now {
@@ -285,7 +287,7 @@ func (o *server) newRead(
 	sub *subscriber, request *message.CertifiedOutcomeRequest, log *ledger.CertifiedLog,
 ) *batchRead {
 	read := &batchRead{view: o.GetView(), cache: o.cache, operator: sub.id, request: request.OutcomeRequest,
-		log: log, audit: request.Audit, needsScan: sub.needsScan(request.After)}
+		log: log, audit: request.Audit, needsScan: sub.needsScan(request)}
 	if start := slices.IndexFunc(sub.recent, func(c listedOutcome) bool {
 		return c.closeIndex > request.After
 	}); start >= 0 && !read.needsScan {

@@ -25,6 +25,13 @@ func (c *Cluster) RestartOperator(id protocol.OperatorID) {
 	})
 }
 
+// EmptyDataDirectory restarts an operator of the genesis with only its key file and its witness store.
+func (c *Cluster) EmptyDataDirectory(id protocol.OperatorID) {
+	name := c.Genesis.Operators[id].Name
+	c.operatorDisks[name], c.headerDisks[name] = kvtest.NewMemory(), kvtest.NewMemory()
+	c.RestartOperator(id)
+}
+
 // DeleteOperatorRow deletes the row with key from the disk of an operator of the genesis.
 func (c *Cluster) DeleteOperatorRow(id protocol.OperatorID, key string) {
 	batch := c.operatorDisks[c.Genesis.Operators[id].Name].NewBatch()
