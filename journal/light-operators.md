@@ -20,6 +20,18 @@ An [earlier estimate](disputed-key-arithmetic.md) had rejected affine batches, b
 
 Our own field would halve the multiplications, which are now half of the time. It has no proof, and secrets stay on the library's.
 
+## Replicas' signatures
+
+Verifying the five replicas' signatures was 9% of an operator's time for a key, 16% for a reshare and 22% for a Schnorr signature: descriptors, segment headers and checkpoints. A batch gains nothing below four signatures. But the keys are fixed, so after 64 uses each gets a table of multiples, as the generator has, and a verification needs no doubling.
+
+| option | µs, three runs |
+|---|---|
+| The library, with an expanded key | 53; 50; 55 |
+| **Variable-time tables with 6-bit digits, 180 KB each** | **26; 30; 29** |
+| The library's constant-time tables | About 35 (computed). Not built |
+
+Only a success is final: any other signature goes to the library, so the accepted set is still that of ZIP 215. A busy operator holds 1 MB more.
+
 ## What operators download
 
 **Retained records.** Every operator still copied each admission, first epoch, canceled enrollment and closed vault from two replicas, with a proof and a sync, and discarded it. That was quadratic in the pool, and linear in the closed vaults. Protocol version 6 indexes only administrators' actions, verdicts, credential links and backups. *Wrong guess:* that enrollments and activations were unused too. They make operators return lost links at once, so they stay.

@@ -31,6 +31,14 @@ func TestTableProductsMatchIndependentLibraries(t *testing.T) {
 			requireLogarithm(t, g, "MultiplyBaseEach", products[j], s)
 			requireLogarithm(t, g, "MultiplyEach", tableProducts[j], g.NewScalar().Multiply(s, logarithms[0]))
 		}
+		if g.GetID() == Ed25519 {
+			table := NewPublicTable(points[0])
+			for j, s := range scalars {
+				sum, expected := g.NewPoint().Set(sums[j]), g.NewScalar().Multiply(s, logarithms[0])
+				table.AddMultiple(sum, s)
+				requireLogarithm(t, g, "PublicTable.AddMultiple", sum, expected.Add(expected, s))
+			}
+		}
 		bitCount := rapid.IntRange(1, 64).Draw(t, "bitCount")
 		values := rapid.SliceOfN(rapid.Uint64Max(1<<bitCount-1), len(sums), len(sums)).Draw(t, "values")
 		NewShortTable(g, points[0], 64).AddMultiples(sums, values, bitCount)

@@ -28,16 +28,24 @@ func (n *nielsPoint) getBlocks() *[4]limbBlock { return (*[4]limbBlock)(unsafe.P
 // edwardsWindowTable holds the nielsPoints of listWindowMultiples, in one slice for each of their blocks.
 type edwardsWindowTable [4][]limbBlock
 
-func newEdwardsWindowTable(p Point, maxBits int) windowTable {
-	g, table := edwardsGroup{}, new(edwardsWindowTable)
-	// Multiply removes a torsion component, through which the encoding of a
-	// product would reveal the low bits of the multiplier.
-	base := g.NewPoint().Multiply(g.NewScalar().SetUint64(1), p)
-	for _, affine := range convertToAffine(listWindowMultiples(g, base, maxBits, edwardsDigitBits)) {
-		var n nielsPoint
+// listNielsPoints returns listWindowMultiples of p without its torsion component, through which the encoding of a
+// product would reveal the low bits of the multiplier.
+func listNielsPoints(p Point, maxBits, digitBits int) []nielsPoint {
+	g := edwardsGroup{}
+	multiples := listWindowMultiples(g, g.NewPoint().Multiply(g.NewScalar().SetUint64(1), p), maxBits, digitBits)
+	points := make([]nielsPoint, len(multiples))
+	for index, affine := range convertToAffine(multiples) {
+		n := &points[index]
 		n.sum.Add(&affine.y, &affine.x)
 		n.difference.Subtract(&affine.y, &affine.x)
 		n.product.Multiply(&affine.x, &affine.y).Multiply(&n.product, edwardsD).Add(&n.product, &n.product)
+	}
+	return points
+}
+
+func newEdwardsWindowTable(p Point, maxBits int) windowTable {
+	table := new(edwardsWindowTable)
+	for _, n := range listNielsPoints(p, maxBits, edwardsDigitBits) {
 		for part, block := range n.getBlocks() {
 			table[part] = append(table[part], block)
 		}
@@ -45,32 +53,82 @@ func newEdwardsWindowTable(p Point, maxBits int) windowTable {
 	return table
 }
 
-// addMultiple uses the complete mixed addition of Hisil, Wong, Carter and Dawson (ePrint 2008/522, section 3.1),
-// with the paper's variable names.
 func (t *edwardsWindowTable) addMultiple(sum Point, value *multiplier, bitCount int) {
-	p := getEdwardsCoordinates(sum)
-	for _, coordinate := range [...]*field.Element{&p.x, &p.y, &p.z, &p.t} {
-		reduceLimbs(coordinate, coordinate)
-	}
+	p := getReducedCoordinates(sum)
 	var selected nielsPoint
-	var a, b, c, d, e, f, g, h field.Element
 	for window := range countWindows(bitCount, edwardsDigitBits) {
 		magnitude, isNegative := value.getBoothDigit(window, edwardsDigitBits)
 		for part, blocks := range t {
 			selectBlock(&selected.getBlocks()[part], blocks[window*edwardsWindowSize:][:edwardsWindowSize], int(magnitude))
 		}
-		// Negating x swaps y + x with y - x, and negates c, which swaps f with g.
+		// Negating x swaps y + x with y - x, and negates 2dxy.
+		var negated field.Element
 		selected.sum.Swap(&selected.difference, int(isNegative))
-		a.Subtract(&p.y, &p.x).Multiply(&a, &selected.difference)
-		b.Add(&p.y, &p.x).Multiply(&b, &selected.sum)
-		c.Multiply(&p.t, &selected.product)
-		d.Add(&p.z, &p.z)
-		e.Subtract(&b, &a)
-		f.Subtract(&d, &c).Swap(g.Add(&d, &c), int(isNegative))
-		h.Add(&b, &a)
-		p.x.Multiply(&e, &f)
-		p.y.Multiply(&g, &h)
-		p.z.Multiply(&f, &g)
-		p.t.Multiply(&e, &h)
+		selected.product.Select(negated.Negate(&selected.product), &selected.product, int(isNegative))
+		p.addNielsPoint(&selected)
+	}
+}
+
+// getReducedCoordinates prepares p for addNielsPoint.
+func getReducedCoordinates(p Point) *edwardsCoordinates {
+	c := getEdwardsCoordinates(p)
+	for _, coordinate := range [...]*field.Element{&c.x, &c.y, &c.z, &c.t} {
+		reduceLimbs(coordinate, coordinate)
+	}
+	return c
+}
+
+// addNielsPoint is the complete mixed addition of Hisil, Wong, Carter and Dawson (ePrint 2008/522, section 3.1), with
+// the paper's variable names.
+func (p *edwardsCoordinates) addNielsPoint(n *nielsPoint) {
+	var a, b, c, d, e, f, g, h field.Element
+	a.Subtract(&p.y, &p.x).Multiply(&a, &n.difference)
+	b.Add(&p.y, &p.x).Multiply(&b, &n.sum)
+	c.Multiply(&p.t, &n.product)
+	d.Add(&p.z, &p.z)
+	e.Subtract(&b, &a)
+	f.Subtract(&d, &c)
+	g.Add(&d, &c)
+	h.Add(&b, &a)
+	p.x.Multiply(&e, &f)
+	p.y.Multiply(&g, &h)
+	p.z.Multiply(&f, &g)
+	p.t.Multiply(&e, &h)
+}
+
+const (
+	// publicDigitBits gives a PublicTable 180 KB.
+	publicDigitBits  = 6
+	publicWindowSize = 1<<(publicDigitBits-1) + 1
+	// edwardsScalarBits is the length of the group's order.
+	edwardsScalarBits = 253
+)
+
+// PublicTable multiplies one fixed Ed25519 point by public scalars, in variable time. It is safe for concurrent use.
+type PublicTable struct{ multiples []nielsPoint }
+
+// NewPublicTable prepares the Ed25519 point p, at the cost of about 100 products.
+func NewPublicTable(p Point) *PublicTable {
+	return &PublicTable{listNielsPoints(p, edwardsScalarBits, publicDigitBits)}
+}
+
+// AddMultiple adds s times the table's point to sum.
+func (t *PublicTable) AddMultiple(sum Point, s Scalar) {
+	var value multiplier
+	copy(value[1:], getEdwardsScalar(s).Bytes())
+	// The table is rarely in the cache, and the loads of a separate loop overlap.
+	var selected [edwardsScalarBits/publicDigitBits + 1]nielsPoint
+	for window := range selected {
+		magnitude, _ := value.getBoothDigit(window, publicDigitBits)
+		selected[window] = t.multiples[window*publicWindowSize+int(magnitude)]
+	}
+	p := getReducedCoordinates(sum)
+	for window := range selected {
+		n := &selected[window]
+		if _, isNegative := value.getBoothDigit(window, publicDigitBits); isNegative == 1 {
+			n.sum, n.difference = n.difference, n.sum
+			n.product.Negate(&n.product)
+		}
+		p.addNielsPoint(n)
 	}
 }

@@ -48,6 +48,11 @@ type batchEntry struct {
 	signature Signature
 }
 
+func (e *batchEntry) computeChallenge() group.Scalar {
+	hashed := slices.Concat(e.signature.GetNoncePoint(), e.key[:], e.digest[:])
+	return group.Ed25519Group.ReduceScalar(new(sha512.Sum512(hashed)))
+}
+
 // Add appends a signature to the batch.
 func (b *Batch) Add(key PublicKey, digest [32]byte, s Signature) {
 	if entry := (batchEntry{key, digest, s}); !b.verified.containsEntry(entry) {
@@ -138,8 +143,7 @@ func (s *equationSum) addEntry(entry *batchEntry, noncePoint group.Point, weight
 	s.baseFactor.Add(s.baseFactor, response.Multiply(response, weight))
 	s.factors, s.points = append(s.factors, weight), append(s.points, noncePoint)
 
-	hashed := slices.Concat(entry.signature.GetNoncePoint(), entry.key[:], entry.digest[:])
-	challenge := g.ReduceScalar(new(sha512.Sum512(hashed)))
+	challenge := entry.computeChallenge()
 	challenge.Multiply(challenge, weight)
 	if factor, found := s.keyFactors[entry.key]; found {
 		factor.Add(factor, challenge)

@@ -18,12 +18,13 @@ func BenchmarkOperations(b *testing.B) {
 		certificate.Add(signer.GetPublicKey(), [32]byte{number}, signer.Sign([32]byte{number}))
 	}
 	for name, operation := range map[string]func(){
-		"Sign":          func() { key.Sign(digest) },
-		"Verify":        func() { Verify(public, digest, s) },
-		"VerifyBatch62": func() { certificate.Verify() },
-		"ProveVRF":      func() { key.ProveVRF(digest[:]) },
-		"VerifyVRF":     func() { VerifyVRF(public, digest[:], proof) },
-		"ComputeOutput": func() { _, _ = proof.ComputeOutput() },
+		"Sign":           func() { key.Sign(digest) },
+		"Verify":         func() { Verify(public, digest, s) },
+		"VerifyFrequent": func() { VerifyFrequent(public, digest, s) },
+		"VerifyBatch62":  func() { certificate.Verify() },
+		"ProveVRF":       func() { key.ProveVRF(digest[:]) },
+		"VerifyVRF":      func() { VerifyVRF(public, digest[:], proof) },
+		"ComputeOutput":  func() { _, _ = proof.ComputeOutput() },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -60,7 +60,8 @@ func verifyReference(key PublicKey, digest [32]byte, s Signature) bool {
 	return sum.Subtract(sum, nonce).MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
-// requireVerdict checks Verify, a batch of one, and a batch with valid signatures around s.
+// requireVerdict checks Verify, a batch of one, a batch with valid signatures around s, and VerifyFrequent with a
+// table.
 func requireVerdict(t rapid.TB, key PublicKey, digest [32]byte, s Signature, expected bool) {
 	t.Helper()
 	var single, mixed Batch
@@ -69,10 +70,14 @@ func requireVerdict(t rapid.TB, key PublicKey, digest [32]byte, s Signature, exp
 	mixed.Add(other.GetPublicKey(), digest, other.Sign(digest))
 	mixed.Add(key, digest, s)
 	mixed.Add(other.GetPublicKey(), [32]byte{}, other.Sign([32]byte{}))
-	verdicts := []bool{Verify(key, digest, s), single.Verify(), mixed.Verify(), verifyReference(key, digest, s)}
+	for range minTableUseCount {
+		findTable(key)
+	}
+	verdicts := []bool{Verify(key, digest, s), single.Verify(), mixed.Verify(), VerifyFrequent(key, digest, s),
+		verifyReference(key, digest, s)}
 	if slices.Contains(verdicts, !expected) {
-		t.Fatalf("key %s, signature %s: single, batched, mixed and reference verdicts are %v, expected %t", key, s, verdicts,
-			expected)
+		t.Fatalf("key %s, signature %s: single, batched, mixed, frequent and reference verdicts are %v, expected %t",
+			key, s, verdicts, expected)
 	}
 }
 
@@ -86,6 +91,9 @@ func TestSignaturesMatchStandardLibrary(t *testing.T) {
 			t.Fatal("the key or signature differs from crypto/ed25519")
 		}
 		requireVerdict(t, key.GetPublicKey(), digest, s, true)
+		if entry := (batchEntry{key.GetPublicKey(), digest, s}); !entry.satisfiesEquation(findTable(entry.key)) {
+			t.Fatal("the key's table does not accept a valid signature")
+		}
 		bit := rapid.IntRange(0, 511).Draw(t, "bit")
 		s[bit/8] ^= 1 << (bit % 8)
 		requireVerdict(t, key.GetPublicKey(), digest, s, false)

@@ -27,7 +27,8 @@ func TestTwoOperatorsCannotShareAWitnessDirectory(t *testing.T) {
 	if _, err := openStorage(second, logger); err == nil || !strings.Contains(err.Error(), "witness_directory") {
 		t.Errorf("the error of the second operator is %v, expected one that names witness_directory", err)
 	}
-	if err := errors.Join(storage.closeStorage(), protocoltest.Require(openStorage(second, logger)).closeStorage()); err != nil {
+	closeErr := storage.closeStorage()
+	if err := errors.Join(closeErr, protocoltest.Require(openStorage(second, logger)).closeStorage()); err != nil {
 		t.Error(err)
 	}
 }
@@ -45,7 +46,7 @@ func TestHeadersStayInTheLogUntilTheirLateHeaderIsDurable(t *testing.T) {
 		log, _, err := headerlog.Open(filedirtest.NewDirectory(headerDisk.Clone()), new(eventloop.Virtual), nil)
 		f.requireSuccess(err)
 		if _, err := p.database.CloneDurable().Get(buildLateHeaderKey(late.GetHeaderID())); err != nil &&
-			!(log.HasEntry(context) && p.headers.log.HasEntry(context)) {
+			(!log.HasEntry(context) || !p.headers.log.HasEntry(context)) {
 			t.Fatalf("a power loss at %v loses both copies of the header", p.Now())
 		}
 	}

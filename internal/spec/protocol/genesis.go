@@ -201,7 +201,7 @@ func VerifyApprovals(signers []Party, quorum int, digest Digest, approvals []App
 		if int(approval.Signer) >= len(signers) || index > 0 && approval.Signer <= approvals[index-1].Signer {
 			return fmt.Errorf("signer %d is unknown, repeated or not in ascending order", approval.Signer)
 		}
-		if signer := signers[approval.Signer]; !signature.Verify(signer.Key, digest, approval.Signature) {
+		if signer := signers[approval.Signer]; !signature.VerifyFrequent(signer.Key, digest, approval.Signature) {
 			return fmt.Errorf("the signature of %s is invalid", signer.Name)
 		}
 	}

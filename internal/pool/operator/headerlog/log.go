@@ -1,8 +1,8 @@
 // Package headerlog keeps the dealers' headers of an operator's open sessions in an append-only log with group commit.
 //
 // A write starts at once, outside the event loop, so the end of the process loses nothing that the kernel has received.
-// A power loss can lose the entries of the last SyncInterval. Damage loses only the entries that it touches, and convicts
-// nobody, because evidence needs the dealer's signature. See journal/operator-storage.md.
+// A power loss can lose the entries of the last SyncInterval. Damage loses only the entries that it touches, and
+// convicts nobody, because evidence needs the dealer's signature. See journal/operator-storage.md.
 package headerlog
 
 import (
@@ -54,7 +54,7 @@ type Log struct {
 	syncTimer, deletionTimer eventloop.Timer
 }
 
-// Open reads the log, and returns its live entries. onFailure receives the first error of a write, which ends all writes.
+// Open reads the log, and returns its live entries. onFailure receives the error that ends all writes.
 func Open(directory filedir.Directory, loop eventloop.Loop, onFailure func(error)) (*Log, []*Entry, error) {
 	l := &Log{directory: directory, loop: loop, onFailure: onFailure, frames: make(map[protocol.Digest][]byte),
 		needsCompaction: true}

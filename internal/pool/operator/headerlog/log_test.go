@@ -112,7 +112,8 @@ func TestBusyLogHasFewSyncsAndABoundedSize(t *testing.T) {
 	if size := sizes[formatFileName(f.sequences[0])]; len(sizes) != 1 || size > minCompactionSize {
 		t.Errorf("the files have the sizes %v, expected one of at most %d", sizes, minCompactionSize)
 	}
-	if restored := openFixture(t, directory).restored; len(restored) != openCount || restored[0] != sessionCount-openCount {
+	restored := openFixture(t, directory).restored
+	if len(restored) != openCount || restored[0] != sessionCount-openCount {
 		t.Errorf("the log holds the sessions %v, expected the last %d", restored, openCount)
 	}
 }

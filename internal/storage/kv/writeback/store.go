@@ -1,4 +1,4 @@
-// Package writeback puts a write-back cache before a kv.Store, so that a commit with kv.NoSync never waits for the disk.
+// Package writeback puts a cache before a kv.Store, so that a commit with kv.NoSync never waits for the disk.
 // Pebble alone syncs several files within such a commit when its memtable is full. See journal/operator-storage.md.
 package writeback
 

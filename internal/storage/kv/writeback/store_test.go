@@ -92,7 +92,8 @@ func TestFailedFlushFailsEveryLaterWrite(t *testing.T) {
 	}
 	store.flusher.Wait()
 	base.FailAfter(100)
-	for name, err := range map[string]error{"Commit": commitRow(store, 1, 1), "Sync": store.Sync(), "Close": store.Close()} {
+	results := map[string]error{"Commit": commitRow(store, 1, 1), "Sync": store.Sync(), "Close": store.Close()}
+	for name, err := range results {
 		if !errors.Is(err, kvtest.ErrWriteFailed) {
 			t.Errorf("%s returned %v, expected %v", name, err, kvtest.ErrWriteFailed)
 		}
