@@ -66,14 +66,15 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 	}
 	err := workers.Wait()
 	fmt.Fprintf(cmd.OutOrStdout(), "seeds=%d violations=%d faults=%d messages=%d reads=%d keys=%d reshares=%d "+
-		"disputed=%d aborted=%d ejected=%d shares_verified=%d signatures=%d partials=%d "+
+		"disputed=%d aborted=%d ejected=%d shares_verified=%d signatures=%d ecdsa=%d partials=%d "+
 		"pads=%d relayed=%d delegated=%d abbreviated=%d recoveries=%d erasures=%d authority_changes=%d attacks=%d "+
 		"actions=%d retirements=%d outputs=%d lying_replicas=%d lying_witnesses=%d disasters=%d repeated_disasters=%d "+
 		"restores=%d refusals=%d forged_markers=%d returns=%d last_resorts=%d rescued_keys=%d forks=%d "+
 		"max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
-		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures, summary.Partials,
+		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures,
+		summary.ECDSASignatures, summary.Partials,
 		summary.Pads, summary.Relayed, summary.Delegated,
 		summary.Abbreviated, summary.Recoveries, summary.Erasures, summary.AuthorityChanges, summary.Attacks,
 		summary.Actions, summary.Retirements, summary.Outputs, summary.LyingReplicas, summary.LyingWitnesses,

@@ -28,8 +28,9 @@ const (
 
 // request is a client's call, which it retries until a referee acknowledges it.
 type request struct {
-	owner log.Owner
-	curve group.ID
+	owner  log.Owner
+	curve  group.ID
+	scheme protocol.Scheme
 	// minGeneration is 0 for a create. A reshare requests that generation.
 	minGeneration uint32
 	// recoveryCount is that of the ledger whose key a reshare names. Its client stops after the next recovery.
@@ -45,6 +46,9 @@ func (s *simulation) scheduleClients() {
 		s.pendingRequestCount++
 		s.clock.Schedule(start, func() { s.attemptRequest(r) })
 	}
+	if isECDSASeed(s.result.Seed) {
+		s.scheduleECDSAKey()
+	}
 	for range readCount {
 		s.clock.Schedule(s.drawDuration(faultDuration), s.readLedger)
 	}
@@ -57,6 +61,7 @@ func (s *simulation) startRequest(r request) {
 
 func (s *simulation) attemptRequest(r request) {
 	if getVaultState(s.history.view, r.owner) == state.VaultClosed ||
+		r.scheme == protocol.SchemeECDSA && getEnrollment(s.history.view, s.findTenant(r.owner.Tenant)).Chain == nil ||
 		r.minGeneration > 0 && r.recoveryCount != s.recoveryCount {
 		s.pendingRequestCount--
 		return
@@ -100,8 +105,7 @@ func (s *simulation) attemptRequest(r request) {
 	p.Schedule(0, func() {
 		if r.minGeneration == 0 {
 			cancel = p.referee.CreateKey(s.findTenant(r.owner.Tenant).getCertificate().GetPublicKey(), r.owner,
-				protocol.KeyType{Curve: r.curve},
-				scheduler.PriorityLive, done)
+				protocol.KeyType{Curve: r.curve, Scheme: r.scheme}, scheduler.PriorityLive, done)
 		} else {
 			cancel = s.requestReshare(r, p, done)
 		}
@@ -132,6 +136,9 @@ func (s *simulation) finishRequest(r request, replica *node, view *ledger.View) 
 	s.reportViolation(s.history.acknowledgeKey(view, r.owner, r.minGeneration))
 	if keys := s.history.acknowledged.keys; len(keys) > 0 {
 		s.scheduleSignatures(keys[len(keys)-1])
+	}
+	if r.scheme == protocol.SchemeECDSA && r.minGeneration == 0 {
+		s.scheduleECDSASignatures(r.owner)
 	}
 	s.onAcknowledgement.fireOnce(replica)
 	s.readLedger()

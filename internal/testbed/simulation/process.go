@@ -82,6 +82,12 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 	if response, isPartial := m.(*message.PartialResponse); isPartial && !p.node.isCheater && p.isRunning() {
 		s.reportViolation(s.checkPartial(p.node, response))
 	}
+	if join, isJoin := m.(*message.ECDSAJoinResponse); isJoin {
+		p.signingInbox.ecdsaJoins[join.AttemptNumber] = join.Commitment
+	}
+	if answer, isAnswer := m.(*message.ECDSAAnswer); isAnswer && !p.node.isCheater && p.isRunning() {
+		s.reportViolation(s.checkECDSAAnswer(p.node, answer))
+	}
 	if response, isObservation := m.(*message.ObservationResponse); isObservation && !p.node.isCheater && p.isRunning() {
 		s.reportViolation(s.checkObservation(p.node, &response.Observation))
 	}

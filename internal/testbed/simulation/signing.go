@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -82,12 +83,12 @@ func (s *simulation) authorizeRequest(
 		Expiry: uint64(s.coalition.GetTime().Add(time.Minute).UnixMilli())}
 	binary.BigEndian.PutUint64(authorization.RequestID[:], s.random.Uint64())
 	if signed != nil {
-		authorization.Purpose = protocol.PurposeSign
+		authorization.Purpose = protocoltest.Require(view.FindVaultByPublicKey(publicKey)).Scheme.GetSigningPurpose()
 		authorization.MessageDigest = protocol.ComputeMessageDigest(protocol.Digest{}, signed)
 	}
 	authorization = ledgertest.SignAuthorization(s.genesis.ClusterID, key, authorization)
 	s.signingHistory.requests[authorization.ComputeDigest(s.genesis.ClusterID)] = &signingRequest{publicKey: publicKey,
-		message: signed, tenant: tenant, isRevoked: key.isRevoked}
+		purpose: authorization.Purpose, message: signed, tenant: tenant, isRevoked: key.isRevoked}
 	return protocoltest.Require(view.PlanSpendingRequest(tenant, authorization))
 }
 
@@ -98,7 +99,7 @@ func (s *simulation) requestSignature(leader *process, owner log.Owner, key *spe
 		done(err)
 		return
 	}
-	signed := fmt.Append(nil, "message-", s.random.Uint64())
+	signed := fmt.Appendf(nil, "message-%024d", s.random.Uint64()) // It has the size of an ECDSA digest.
 	body := s.authorizeRequest(leader.getView(), owner.Tenant, key, publicKey, signed)
 	leader.referee.SignMessage(&signingservice.SignRequest{Record: body, Message: signed, Done: func(
 		result signingservice.Signature,
@@ -107,18 +108,25 @@ func (s *simulation) requestSignature(leader *process, owner log.Owner, key *spe
 		if err == nil {
 			s.result.Signatures++
 			s.recordOutput(outputSignature, leader.node, leader.getView(), result.Record.Index+1)
-			s.reportViolation(checkSignature(publicKey, signed, result.Value))
+			s.reportViolation(s.checkSignature(&body.Authorization, signed, result))
 		}
 		done(err)
 	}})
 }
 
-func checkSignature(publicKey, signed, signature []byte) error {
-	g := group.Ed25519Group
+func (s *simulation) checkSignature(
+	authorization *protocol.Authorization, signed []byte, result signingservice.Signature,
+) error {
+	g, publicKey := group.Ed25519Group, authorization.PublicKey
+	if authorization.Purpose == protocol.PurposeSignECDSA {
+		s.result.ECDSASignatures++
+		return dkls.VerifySignature(publicKey, [32]byte(signed),
+			dkls.Signature{Value: [64]byte(result.Value), RecoveryID: result.RecoveryID})
+	}
 	if len(publicKey) == group.Secp256k1Group.GetPointSize() {
 		g, publicKey = group.Secp256k1Group, publicKey[1:]
 	}
-	if !frost.VerifySignature(g, publicKey, signed, signature) {
+	if !frost.VerifySignature(g, publicKey, signed, result.Value) {
 		return fmt.Errorf("the referee returned an invalid signature of %q", signed)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -18,12 +19,15 @@ type signingHistory struct {
 	// requests is keyed by the digest of the authorization.
 	requests   map[protocol.Digest]*signingRequest
 	usedNonces map[string]bool
+	// ecdsaPartials is keyed by the commitment to the nonce.
+	ecdsaPartials map[dkls.Digest][]byte
 	// scannedCount is the number of ledger entries that were searched for authorizations.
 	scannedCount int
 }
 
 type signingRequest struct {
 	publicKey, message []byte
+	purpose            protocol.Purpose
 	isInLedger         bool
 	// ledgerIndex is that of the latest record of the request.
 	ledgerIndex uint64
@@ -37,17 +41,21 @@ type signingInbox struct {
 	message.Handler
 	contexts map[message.RunID][]*protocol.SigningContext
 	attempts map[message.RunID][]*protocol.SigningAttempt
+	// ecdsaJoins holds the commitments that the process has sent.
+	ecdsaJoins map[message.AttemptNumber]dkls.Digest
 }
 
 func newSigningInbox(operator message.Handler) *signingInbox {
 	return &signingInbox{operator, make(map[message.RunID][]*protocol.SigningContext),
-		make(map[message.RunID][]*protocol.SigningAttempt)}
+		make(map[message.RunID][]*protocol.SigningAttempt), make(map[message.AttemptNumber]dkls.Digest)}
 }
 
 // HandleMessage implements message.Handler.
 func (i *signingInbox) HandleMessage(from signature.PublicKey, received message.Message) {
 	switch m := received.(type) {
 	case *message.NonceRequest:
+		i.contexts[m.RunID] = append(i.contexts[m.RunID], &m.Context)
+	case *message.ECDSAJoinRequest:
 		i.contexts[m.RunID] = append(i.contexts[m.RunID], &m.Context)
 	case *message.PartialRequest:
 		i.attempts[m.RunID] = append(i.attempts[m.RunID], &m.Attempt)
@@ -88,14 +96,21 @@ func (s *simulation) checkPartial(signer *node, response *message.PartialRespons
 		return fmt.Errorf("%s used nonce %x twice", signer.name, nonce)
 	}
 	h.usedNonces[string(nonce)] = true
+	return s.checkAuthorization(signer, session, protocol.SchemeSchnorr)
+}
+
+// checkAuthorization checks a partial signature with scheme that an honest operator has made in session.
+func (s *simulation) checkAuthorization(signer *node, session *protocol.SigningSession, scheme protocol.Scheme) error {
 	s.result.Partials++
 	s.scanAuthorizations()
-	request := h.requests[session.AuthorizationDigest]
+	request := s.signingHistory.requests[session.AuthorizationDigest]
 	switch {
 	case request == nil || !request.isInLedger || !bytes.Equal(request.publicKey, session.PublicKey) ||
 		!bytes.Equal(request.message, session.Message) || len(session.Tweaks) > 0:
 		return fmt.Errorf("%s signed %q with key %x without an authorization in the ledger", signer.name, session.Message,
 			session.PublicKey)
+	case request.purpose != scheme.GetSigningPurpose():
+		return fmt.Errorf("%s signed by %s for purpose %d", signer.name, scheme, request.purpose)
 	case request.isRevoked:
 		return fmt.Errorf("%s signed for a revoked spending key", signer.name)
 	case s.findTenant(request.tenant).hasUnacceptedLoss:

@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
@@ -46,7 +47,9 @@ type Counters struct {
 	Faults, Messages, Reads, Keys, Reshares, Disputed, Aborted, Verdicts, Shares uint64
 	// These count relayed key requests, certificates that followers accepted, and abbreviated outcomes.
 	// Signatures counts those that clients received, and Partials the partial signatures of honest operators.
-	Signatures, Partials            uint64
+	Signatures, Partials uint64
+	// ECDSASignatures is part of Signatures.
+	ECDSASignatures                 uint64
 	Relayed, Delegated, Abbreviated uint64
 	// Pads counts the signed pads that honest dealers have used.
 	Pads uint64
@@ -164,7 +167,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 		result: Result{Seed: seed}, attackCounts: make(map[string]int), earliestConvergence: faultDuration}
 	s.logger = s.newLogger(options.LogOutput)
 	s.signingHistory = signingHistory{requests: make(map[protocol.Digest]*signingRequest),
-		usedNonces: make(map[string]bool)}
+		usedNonces: make(map[string]bool), ecdsaPartials: make(map[dkls.Digest][]byte)}
 	s.keyHistory = keyHistory{closedKeys: make(map[string]bool), dealtConstants: make(map[string]int)}
 	if options.HasDisaster {
 		s.planDisaster()

@@ -16,6 +16,7 @@ func TestSeedsKeepPromises(t *testing.T) {
 	var summary Summary
 	t.Cleanup(func() {
 		if summary.SeedCount == 12 && slices.Contains([]uint64{summary.Recoveries, summary.Attacks, summary.Signatures,
+			summary.ECDSASignatures,
 			summary.Actions, summary.Disasters, summary.Restores, summary.LyingWitnesses, summary.Forks}, 0) {
 			t.Errorf("the totals are %+v, expected recoveries, attacks, signatures, actions, disasters, "+
 				"restores, lying witnesses and forks", summary)

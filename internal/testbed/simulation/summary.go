@@ -28,6 +28,7 @@ func (s *Summary) AddResult(result Result) {
 	s.Verdicts += result.Verdicts
 	s.Shares += result.Shares
 	s.Signatures += result.Signatures
+	s.ECDSASignatures += result.ECDSASignatures
 	s.Partials += result.Partials
 	s.Recoveries += result.Recoveries
 	s.Erasures += result.Erasures
