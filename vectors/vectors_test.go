@@ -89,6 +89,7 @@ var getSuite = sync.OnceValue(func() *suite {
 		full.addRejected("valid-justification", evidence, protocol.OffenseInvalidJustification, "is valid")
 	}
 	s.addEncryptionSchemeCases(operatorCount)
+	s.addECDSACases(operatorCount)
 	slices.SortFunc(s.vectors, func(a, b vector) int { return cmp.Compare(a.File, b.File) })
 	s.files["manifest.json"] = encodeFile(s.vectors)
 	return s

@@ -1,0 +1,35 @@
+// docs/ecdsa-protocol.md, section "Hashes".
+import { createCipheriv, createHash } from 'node:crypto';
+import { mod } from '@noble/curves/abstract/modular.js';
+import { bytesToNumberBE, bytesToNumberLE, numberToBytesBE, numberToBytesLE } from '@noble/curves/utils.js';
+import { sha512 } from '@noble/hashes/sha2.js';
+import { concatBytes } from '@noble/hashes/utils.js';
+import { scalarSize, secp256k1Curve } from '../curves.ts';
+import { encodeField, hashFields } from '../encoding.ts';
+
+export const reduceScalar = (value: bigint) => mod(value, secp256k1Curve.order);
+export const readScalar = (bytes: Uint8Array) => reduceScalar(bytesToNumberBE(bytes));
+export const encodeScalar = (value: bigint) => numberToBytesBE(reduceScalar(value), scalarSize);
+
+/** Computes E(tag, fields...). */
+export const computeDigest = (tag: string, ...fields: Uint8Array[]) => hashFields(`ecdsa-${tag}`, ...fields);
+
+/** Computes W(tag, fields...). */
+export function computeWideDigest(tag: string, ...fields: Uint8Array[]): Uint8Array {
+  return sha512(concatBytes(...[`keyforge/v1/ecdsa-${tag}`, ...fields].map(encodeField)));
+}
+
+export function expandDigest(digest: Uint8Array, size: number): Uint8Array {
+  return createCipheriv('aes-256-ctr', digest, new Uint8Array(16)).update(new Uint8Array(size));
+}
+
+/** Reads a row or a key: bit n of the result is that of column n. */
+export const readBlock = (bytes: Uint8Array) => bytesToNumberLE(bytes.subarray(0, 16));
+export const encodeBlock = (block: bigint) => numberToBytesLE(block, 16);
+export const getBit = (bits: bigint, index: number) => (bits >> BigInt(index)) & 1n;
+
+/** Computes B(prefix, index, block, counter) for the first `count` counters. */
+export function hashBlock(prefix: Uint8Array, index: number, block: bigint, count: number): Uint8Array[] {
+  const input = concatBytes(prefix, numberToBytesBE(index, 2), encodeBlock(block));
+  return Array.from({ length: count }, (_, counter) => createHash('sha256').update(input).update(Uint8Array.of(counter)).digest());
+}
