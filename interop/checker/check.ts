@@ -12,6 +12,9 @@ const offenseDescriptions: Record<Offense, string> = {
   'false-complaint': 'signed a false complaint',
   'invalid-justification': 'signed an invalid justification',
   'invalid-partial-signature': 'signed an invalid partial signature',
+  'invalid-extension': 'signed an invalid ECDSA OT extension',
+  'invalid-product': 'signed an invalid ECDSA product',
+  'invalid-ecdsa-partial-signature': 'signed an invalid ECDSA partial signature',
 };
 
 await runChecker('check.ts EVIDENCE_FILE', maximumEvidenceSize, (genesis, evidence) => {

@@ -61,7 +61,7 @@ for (const { file, accepted, operator, offense } of vectors) {
     const conviction = verifyEvidence(genesis, readVector(file));
     assert.deepEqual([conviction.operator, conviction.offense], [operator, offense]);
     const mutations = [...generateMutations(file, readVector(file).toString())];
-    const fieldCount = offense === 'invalid-partial-signature' ? 8 : 12;
+    const fieldCount = offense === 'invalid-partial-signature' || file.includes('/ecdsa-') ? 8 : 12;
     assert.ok(mutations.length >= fieldCount, `only ${mutations.length} fields were mutated`);
     for (const { offset, mutated } of mutations) {
       assert.throws(() => verifyEvidence(genesis, mutated), RefusalError, `MUTATION_SEED=${mutationSeed}, offset ${offset}`);

@@ -3,6 +3,7 @@ import { bytesToHex, equalBytes } from '@noble/curves/utils.js';
 import { listAdministratorSets, requireQuorum } from './authority.ts';
 import { isValidSigningKey } from './curves.ts';
 import { decodeDescriptor } from './descriptor.ts';
+import { judgeEcdsaEvidence } from './ecdsa/evidence.ts';
 import { hashFields } from './encoding.ts';
 import { type Admission, type DealingEvidence, type Genesis, parseEvidenceFile } from './files.ts';
 import { requireSignature } from './messages.ts';
@@ -11,6 +12,7 @@ import { refuseUnless } from './refusal.ts';
 import { type Offense, judgeEvidence } from './verdicts.ts';
 
 const namePattern = /^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/;
+const signerJudges = { signing_evidence: judgeSigningEvidence, ecdsa_evidence: judgeEcdsaEvidence };
 
 export interface Conviction {
   operator: string;
@@ -47,7 +49,7 @@ function judgeDealingEvidence(evidence: DealingEvidence) {
 export function verifyEvidence(genesis: Genesis, bytes: Uint8Array): Conviction {
   const evidence = parseEvidenceFile(bytes);
   const { admission, proof } = evidence;
-  const judged = proof instanceof Uint8Array ? judgeSigningEvidence(proof) : judgeDealingEvidence(proof);
+  const judged = 'encoded' in proof ? signerJudges[proof.field](proof.encoded) : judgeDealingEvidence(proof);
   const sessionId = bytesToHex(judged.sessionId);
   refuseUnless(equalBytes(judged.clusterId, genesis.clusterId), `the evidence's cluster ID ${bytesToHex(judged.clusterId)} differs from the genesis`);
   refuseUnless(equalBytes(judged.sessionId, evidence.sessionId), `session_id differs from the evidence's ${sessionId}`);

@@ -143,24 +143,27 @@ function parseDealingEvidence(document: JsonValue) {
   };
 }
 
-function parseSigningEvidence(document: JsonValue): Uint8Array {
-  const fields = document.readObject([...commonFields, 'signing_evidence'], ['authority']);
-  return fields.signing_evidence.readHex(maximumEvidenceSize);
+/** The fields that hold the encoded evidence against a signer. */
+const signerFields = ['signing_evidence', 'ecdsa_evidence'] as const;
+
+function parseSignerEvidence(document: JsonValue, field: (typeof signerFields)[number]) {
+  return { field, encoded: document.readObject([...commonFields, field], ['authority'])[field].readHex(maximumEvidenceSize) };
 }
 
 export function parseEvidenceFile(bytes: Uint8Array) {
   refuseUnless(bytes.length <= maximumEvidenceSize, `evidence exceeds the limit of ${maximumEvidenceSize} bytes`);
   const document = JsonValue.parseDocument(bytes, 'evidence');
   const fields = document.readObject(
-    [...commonFields], ['authority', 'signing_evidence', ...dealingFields, ...optionalDealingFields]);
+    [...commonFields], ['authority', ...signerFields, ...dealingFields, ...optionalDealingFields]);
   const format = fields.format.readString();
   refuseUnless(format === evidenceFormat, `evidence.format is ${JSON.stringify(format)}, expected "${evidenceFormat}"`);
+  const signerField = signerFields.find((field) => fields[field]);
   return {
     offense: fields.offense.readString(),
     operator: fields.operator.readString(),
     sessionId: fields.session_id.readFixedHex(16),
     admission: parseAdmission(fields.admission),
     authority: fields.authority?.readArray().map((change) => change.readHex(maximumEvidenceSize)) ?? [],
-    proof: fields.signing_evidence ? parseSigningEvidence(document) : parseDealingEvidence(document),
+    proof: signerField ? parseSignerEvidence(document, signerField) : parseDealingEvidence(document),
   };
 }

@@ -13,6 +13,7 @@ import { verifySharedSecret } from './proofs.ts';
 import { RefusalError, refuseUnless } from './refusal.ts';
 
 export type Offense = 'equivocation' | 'malformed-dealing' | 'invalid-share' | 'false-complaint' | 'invalid-justification'
+  | 'invalid-extension' | 'invalid-product' | 'invalid-ecdsa-partial-signature'
   | 'invalid-partial-signature';
 
 export interface Verdict {
