@@ -17,12 +17,17 @@ const (
 	// MinGracePeriod is the least time for which the second attempt waits for the first. Without it, ROAST would start
 	// a second attempt in every run, as soon as 2t-n signers of the first have responded.
 	MinGracePeriod = 20 * time.Millisecond
+	// spareDelay is how long each round of a run with spare holders waits for the others.
+	spareDelay = 200 * time.Millisecond
 	// latePartialTimeout is how long a finished run still judges outstanding partial signatures.
 	latePartialTimeout = 2 * time.Second
 )
 
 // roastRun is one execution of ROAST. A holder signs in one attempt at a time, and is ready for another only after a
 // valid partial signature. So a faulty holder blocks at most one attempt, and one of the first n-t+1 succeeds.
+//
+// A run with spare holders saves processor time at the cost of latency: it asks only the other holders for nonces, and
+// verifies their partial signatures in one batch. After spareDelay in either round, it continues like any other.
 type roastRun struct {
 	*Coordinator
 	*message.SigningAssignment
@@ -32,13 +37,18 @@ type roastRun struct {
 
 	// invited holders have not sent their first nonce, and ready ones have an unused nonce.
 	invited, ready protocol.IndexSet
+	// spares have not been invited.
+	spares protocol.IndexSet
 	// responsive holders have sent a valid partial signature.
 	responsive protocol.IndexSet
 	nonces     map[protocol.Index]frost.PublicNonce
 	// pendingAttempts holds the attempt for which each holder's partial signature is outstanding.
 	pendingAttempts map[protocol.Index]*roastAttempt
 
-	expiryTimer, graceTimer             eventloop.Timer
+	// batch is the first attempt of a run with spares, until its responses are verified.
+	batch *roastAttempt
+
+	expiryTimer, graceTimer, spareTimer eventloop.Timer
 	hasAttempt, isGraceOver, isFinished bool
 }
 
@@ -47,6 +57,8 @@ type roastAttempt struct {
 	getSession func() (*frost.Session, error)
 	// partials has the valid partial signatures in signer order, and nil for the outstanding ones.
 	partials [][]byte
+	// batchResponses holds the unverified responses of a batch, by signer.
+	batchResponses map[protocol.Index]*message.PartialResponse
 }
 
 func (c *Coordinator) startROASTRun(leader signature.PublicKey, assignment *message.SigningAssignment) (err error) {
@@ -57,12 +69,23 @@ func (c *Coordinator) startROASTRun(leader signature.PublicKey, assignment *mess
 	}
 	r.scheduleExpiry(runTimeout)
 	c.runs.Add(r.Request.RunID, r)
-	r.invited = listPresentHolders(r.Holders)
-	for index := range r.invited.All() {
-		r.repeatRequest(index)
+	present := listPresentHolders(r.Holders)
+	r.spares = present & r.Spares
+	if r.spares != 0 {
+		r.spareTimer = c.config.Loop.Schedule(spareDelay, r.inviteSpares)
 	}
+	r.inviteHolders(present &^ r.spares)
 	return nil
 }
+
+func (r *roastRun) inviteHolders(holders protocol.IndexSet) {
+	r.invited, r.spares = r.invited|holders, r.spares&^holders
+	for index := range holders.All() {
+		r.repeatRequest(index)
+	}
+}
+
+func (r *roastRun) inviteSpares() { r.inviteHolders(r.spares) }
 
 func (r *roastRun) getHolders() []signature.PublicKey { return r.Holders }
 
@@ -89,6 +112,7 @@ func (r *roastRun) stopRun() {
 	r.isFinished = true
 	r.expiryTimer.Stop()
 	eventloop.StopTimer(r.graceTimer)
+	eventloop.StopTimer(r.spareTimer)
 }
 
 func (r *roastRun) handleNonce(index protocol.Index, nonce frost.PublicNonce) {
@@ -124,6 +148,8 @@ func (r *roastRun) advanceRun() {
 
 func (r *roastRun) endGracePeriod() {
 	r.isGraceOver = true
+	r.inviteSpares()
+	r.verifyBatch()
 	r.advanceRun()
 }
 
@@ -141,6 +167,11 @@ func (r *roastRun) startAttempt() {
 		getSession: sync.OnceValues(func() (*frost.Session, error) {
 			return r.session.DecodeAttempt(&request.Attempt, request.Hints)
 		})}
+	if r.Spares != 0 && !r.hasAttempt {
+		r.batch, started.batchResponses = started, make(map[protocol.Index]*message.PartialResponse)
+		eventloop.StopTimer(r.spareTimer)
+		r.spareTimer = r.config.Loop.Schedule(spareDelay, r.endGracePeriod)
+	}
 	r.hasAttempt, r.ready = true, r.ready&^request.Attempt.Signers
 	for index := range request.Attempt.Signers.All() {
 		r.pendingAttempts[index] = started
@@ -154,6 +185,52 @@ func (r *roastRun) handlePartial(index protocol.Index, response *message.Partial
 		return
 	}
 	delete(r.pendingAttempts, index)
+	if pending != r.batch {
+		r.verifyResponse(pending, index, response)
+		return
+	}
+	pending.batchResponses[index] = response
+	if len(pending.batchResponses) == r.session.Threshold {
+		eventloop.StopTimer(r.spareTimer)
+		r.verifyBatch()
+	}
+}
+
+// verifyBatch ends the batch, if there is one. Later responses to its attempt are verified one by one.
+func (r *roastRun) verifyBatch() {
+	batch := r.batch
+	if batch == nil {
+		return
+	}
+	r.batch = nil
+	signers, partials := batch.request.Attempt.Signers, make([][]byte, r.session.Threshold)
+	for index, response := range batch.batchResponses {
+		partials[signers.CountBelow(index)] = response.Partial.Value[:]
+	}
+	var session *frost.Session
+	var isValid bool
+	r.config.Loop.Offload(func() {
+		var err error
+		session, err = batch.getSession()
+		isValid = err == nil && session.VerifyPartials(partials)
+	}, func() {
+		if isValid && len(batch.batchResponses) == len(partials) && !r.isFinished {
+			r.finishRun(session, partials)
+			return
+		}
+		for index := range signers.All() {
+			switch response := batch.batchResponses[index]; {
+			case response == nil:
+			case isValid:
+				r.acceptResponse(batch, session, index, response)
+			default:
+				r.verifyResponse(batch, index, response)
+			}
+		}
+	})
+}
+
+func (r *roastRun) verifyResponse(pending *roastAttempt, index protocol.Index, response *message.PartialResponse) {
 	var session *frost.Session
 	var evidence *protocol.SigningEvidence
 	var err error
@@ -170,15 +247,22 @@ func (r *roastRun) handlePartial(index protocol.Index, response *message.Partial
 		}
 		if err != nil {
 			r.endGracePeriod()
-			return
+		} else {
+			r.acceptResponse(pending, session, index, response)
 		}
-		r.responsive.Add(index)
-		pending.partials[pending.request.Attempt.Signers.CountBelow(index)] = response.Partial.Value[:]
-		if !r.isFinished && !slices.ContainsFunc(pending.partials, func(partial []byte) bool { return partial == nil }) {
-			r.finishRun(session, pending.partials)
-		}
-		r.addNonce(index, response.Next.Nonce)
 	})
+}
+
+// acceptResponse takes a valid partial signature.
+func (r *roastRun) acceptResponse(
+	pending *roastAttempt, session *frost.Session, index protocol.Index, response *message.PartialResponse,
+) {
+	r.responsive.Add(index)
+	pending.partials[pending.request.Attempt.Signers.CountBelow(index)] = response.Partial.Value[:]
+	if !r.isFinished && !slices.ContainsFunc(pending.partials, func(partial []byte) bool { return partial == nil }) {
+		r.finishRun(session, pending.partials)
+	}
+	r.addNonce(index, response.Next.Nonce)
 }
 
 // buildEvidence returns nil unless the holder signed its invalid partial signature. It is safe outside the loop.

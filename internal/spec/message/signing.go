@@ -70,6 +70,8 @@ type SigningAssignment struct {
 	Committee []signature.PublicKey
 	// Coordinator is the recipient's key in the genesis.
 	Coordinator signature.PublicKey
+	// Spares is empty unless the cluster is busy. A Schnorr run asks these holders only once another one is late.
+	Spares protocol.IndexSet
 }
 
 // Transcode implements wire.Value.
@@ -79,6 +81,7 @@ func (m *SigningAssignment) Transcode(c *wire.Codec) {
 		wire.ListFunc(c, keys, protocol.MaxCommitteeSize, func(key *signature.PublicKey, c *wire.Codec) { c.Fixed(key[:]) })
 	}
 	c.Fixed(m.Coordinator[:])
+	wire.Uint(c, &m.Spares)
 }
 
 // SigningResult is the signature of a run.

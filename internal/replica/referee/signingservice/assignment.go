@@ -2,6 +2,7 @@ package signingservice
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -98,6 +99,18 @@ func (d *dispatcher) listHolders(members []record.EpochID) ([]signature.PublicKe
 	return holders, nil
 }
 
+// chooseSpares returns all members but a threshold of reachable ones. The random run ID spreads the work.
+func (d *dispatcher) chooseSpares(members []record.EpochID, id message.RunID) protocol.IndexSet {
+	spares, first := protocol.NewIndexRange(len(members)), int(binary.BigEndian.Uint16(id[:]))
+	for count := 0; count < len(members) && len(members)-spares.Count() < int(d.Genesis.Threshold); count++ {
+		offset := (first + count) % len(members)
+		if !d.reachability.IsUnreachable(d.GetView().GetRegistry().Operators[members[offset].Operator]) {
+			spares.Remove(protocol.Index(offset + 1))
+		}
+	}
+	return spares
+}
+
 // chooseCoordinator prefers one that j has not used.
 func (d *dispatcher) chooseCoordinator(j *job) (coordinator int, found bool) {
 	coordinator, found = j.queue.coordinators.ChooseWorker(func(candidate int) bool {
@@ -126,6 +139,8 @@ func (d *dispatcher) startRun(j *job, input *runInput) error {
 		for _, member := range input.members {
 			assignment.Committee = append(assignment.Committee, d.GetView().GetRegistry().Operators[member.Operator].SigningKey)
 		}
+	} else if d.IsBusy() && len(j.runs) == 0 {
+		assignment.Spares = d.chooseSpares(input.members, r.id)
 	}
 	d.Send(assignment.Coordinator, assignment)
 	r.task = j.queue.coordinators.StartTask(coordinator, len(j.runs), func() {

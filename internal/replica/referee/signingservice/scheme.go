@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxSchnorrJobCount keeps concurrent signatures well below the runs that a coordinator holds.
-	maxSchnorrJobCount = 256
+	// maxSchnorrJobCount keeps concurrent signatures below the runs that a coordinator holds. At a round trip of 80 ms,
+	// it allows about 1,000 a second.
+	maxSchnorrJobCount = 512
 	// maxECDSAJobsPerCoordinator bounds a coordinator's memory: it relays 35 MB per signature.
 	maxECDSAJobsPerCoordinator = 12
 	// maxJobsPerFreeJob limits a tenant's jobs by those that remain free: one tenant leaves a sixteenth to the others.
