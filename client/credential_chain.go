@@ -12,6 +12,7 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
@@ -228,7 +229,8 @@ func (c *Client) trustActiveChain(status *SpendingKeyStatus, spendingKey, recove
 // verifyHighestLink returns trusted with the link that names the active key in status.
 func (c *Client) verifyHighestLink(status *SpendingKeyStatus, trusted *TrustedChain) (protocol.CredentialChain, error) {
 	chain := protocol.CredentialChain{Root: *trusted.getRoot()}
-	if status.GetLinkSequence() > 0 || status.GetActiveKey() != trusted.FirstSpendingKey.String() {
+	if status.GetLinkSequence() > 0 || status.GetActiveKey() != trusted.FirstSpendingKey.String() ||
+		status.GetApprovalPolicy() != nil {
 		chain.Latest = new(convertHighestLink(status))
 	}
 	if err := chain.VerifyLink(c.getClusterID()); err != nil {
@@ -242,6 +244,7 @@ func convertHighestLink(status *SpendingKeyStatus) protocol.ChainLink {
 	link := protocol.ChainLink{Sequence: status.GetLinkSequence()}
 	link.SpendingKey, _ = hex.DecodeString(status.GetActiveKey())
 	link.Signature, _ = hex.DecodeString(status.GetLinkSignature())
+	link.Policy, _ = apilink.ParseApprovalPolicy(status.GetApprovalPolicy())
 	return link
 }
 
@@ -250,18 +253,28 @@ func (c *Client) submitLink(ctx context.Context, link protocol.ChainLink) (prece
 	response, err := invokeWithRetry(ctx, c.replicas,
 		func(service serviceClient) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
 			return service.ReplaceSpendingKey(ctx, &keyforgev1.ReplaceSpendingKeyRequest{Sequence: link.Sequence,
-				SpendingKey: link.SpendingKey, Signature: link.Signature})
+				SpendingKey: link.SpendingKey, Signature: link.Signature,
+				ApprovalPolicy: apilink.EncodeApprovalPolicy(link.Policy)})
 		})
 	return response.GetPrecedesRecovery(), err
 }
 
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
 // may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
+// It keeps the tenant's approvers, which only EnrollApprovers changes.
 // After ErrIncomplete, repeat the call: the key may be replaced, but the witnesses have not stored that.
 // If spendingKey is active already, the call confirms that, without a signature or a record. Only the first such call
 // after a recovery with a loss signs a link, which outranks any that the recovery has lost.
 func (c *Client) ReplaceSpendingKey(
 	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
+) (*SpendingKeyStatus, error) {
+	return c.extendChain(ctx, spendingKey, recoveryKey, keepPolicy)
+}
+
+// extendChain is ReplaceSpendingKey with the policy that selectPolicy returns for the current link.
+func (c *Client) extendChain(
+	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
+	selectPolicy func(*TrustedChain, protocol.ChainLink) (*protocol.ApprovalPolicy, error),
 ) (*SpendingKeyStatus, error) {
 	key, keyErr := protocol.NewSpendingKey(spendingKey)
 	signerKey, signerErr := protocol.NewSpendingKey(recoveryKey.Public())
@@ -280,19 +293,27 @@ func (c *Client) ReplaceSpendingKey(
 	if err != nil {
 		return nil, err
 	}
-	if status.GetActiveKey() == hex.EncodeToString(key) {
+	link := protocol.ChainLink{Sequence: status.GetLinkSequence(), SpendingKey: key}
+	if link.Policy, err = selectPolicy(trusted, chain.GetHighestLink()); err != nil {
+		return nil, err
+	}
+	// isActive reports whether status shows the key and the policy of link, under any sequence.
+	isActive := func(status *SpendingKeyStatus) bool {
+		active := convertHighestLink(status)
+		active.Sequence = link.Sequence
+		return active.HasSameStatement(&link)
+	}
+	if isActive(status) && link.Sequence >= trusted.PolicySequence {
 		// After a rejection the status may be stale, which must not keep a leaked key active.
 		if precedesRecovery, err := c.submitLink(ctx, chain.GetHighestLink()); err == nil && !precedesRecovery {
-			_ = c.pinLedger(ctx) // The key is active, even if that cannot be pinned.
-			logUnsavedChain(c.chains.saveChain(trusted))
+			c.saveActiveLink(ctx, trusted, &link)
 			return status, nil
 		} else if err != nil && !errors.Is(err, ErrConflict) {
 			return nil, err
 		}
 	}
 	// The time outranks any link that the tenant signed earlier, also one that this ledger has lost or never received.
-	link := protocol.ChainLink{SpendingKey: key,
-		Sequence: max(status.GetLinkSequence()+1, uint64(max(time.Now().UnixMilli(), 0)))}
+	link.Sequence = max(link.Sequence+1, uint64(max(time.Now().UnixMilli(), 0)))
 	signed, err := c.signStatement(ctx, recoveryKey, &linkStatement{Chain: chain, Link: link})
 	if err != nil {
 		return nil, err
@@ -306,14 +327,22 @@ func (c *Client) ReplaceSpendingKey(
 	if status, err = c.readSpendingKey(ctx); err != nil {
 		return nil, err
 	}
-	if status.GetLinkSequence() > link.Sequence && status.GetActiveKey() != hex.EncodeToString(key) {
-		return nil, newConflictError("a later link has made %s the spending key", status.GetActiveKey())
+	if status.GetLinkSequence() > link.Sequence && !isActive(status) {
+		return nil, newConflictError("a later link has made %s the spending key, with its own approvers",
+			status.GetActiveKey())
 	}
-	if status.GetLinkSequence() < link.Sequence || status.GetActiveKey() != hex.EncodeToString(key) {
+	if status.GetLinkSequence() < link.Sequence || !isActive(status) {
 		return nil, cmp.Or(submitErr, newVerificationError(
 			"a replica confirmed the new spending key, but two others show key %s", status.GetActiveKey()))
 	}
-	_ = c.pinLedger(ctx) // The key is replaced, even if that cannot be pinned.
-	logUnsavedChain(c.chains.saveChain(trusted))
+	c.saveActiveLink(ctx, trusted, &link)
 	return status, nil
+}
+
+func (c *Client) saveActiveLink(ctx context.Context, trusted *TrustedChain, link *protocol.ChainLink) {
+	_ = c.pinLedger(ctx) // The link is active, even if that cannot be pinned.
+	if link.Policy != nil {
+		trusted.PolicySequence = link.Sequence
+	}
+	logUnsavedChain(c.chains.saveChain(trusted))
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -36,8 +37,8 @@ func (s *OfflineSigner) Public() crypto.PublicKey { return s.PublicKey }
 
 // Sign implements crypto.Signer. It fails, because the key's holder could not tell what a digest authorizes.
 func (*OfflineSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
-	return nil, errors.New("an offline signer signs only for ReplaceSpendingKey, GrantExport, CloseKeyWithSigner and " +
-		"AcceptLoss")
+	return nil, errors.New("an offline signer signs only for ReplaceSpendingKey, EnrollApprovers, GrantExport, " +
+		"CloseKeyWithSigner and AcceptLoss")
 }
 
 // computeExpiry returns the time after lifetime, or after offlineLifetime for an offline signer.
@@ -95,8 +96,15 @@ func (s *linkStatement) checkSequence(clusterID protocol.ClusterID) error {
 }
 
 func (s *linkStatement) describeEffect() string {
-	return fmt.Sprintf("make %x the spending key of tenant %q instead of %x", s.Link.SpendingKey, s.Chain.Root.Tenant,
-		s.Chain.GetHighestLink().SpendingKey)
+	current := s.Chain.GetHighestLink()
+	text := fmt.Sprintf("make %x the spending key of tenant %q instead of %x", s.Link.SpendingKey, s.Chain.Root.Tenant,
+		current.SpendingKey)
+	// The request may hide the current approvers by presenting an earlier link, so this also reports their absence.
+	text += fmt.Sprintf(", with signatures that need %s", auditlog.DescribePolicy(s.Link.Policy))
+	if current.Policy != nil && s.Link.Policy == nil {
+		text += ", which REMOVES the current approvers"
+	}
+	return text
 }
 
 func (s *exportStatement) Transcode(c *wire.Codec) {

@@ -116,10 +116,14 @@ func (c *Client) preparePSBT(
 		return nil, nil, newArgumentError(fmt.Errorf("the fee is %s, which exceeds the maximum of %s; if it is "+
 			"intended, raise --max-fee", plan.review.Fee, maxFee))
 	}
-	if options.OnReview != nil {
-		err = options.OnReview(plan.review)
+	return key, plan, options.reviewTransaction(plan.review)
+}
+
+func (o *PSBTOptions) reviewTransaction(review *TransactionReview) error {
+	if o.OnReview == nil {
+		return nil
 	}
-	return key, plan, err
+	return o.OnReview(review)
 }
 
 // SignPSBT signs every input of a Bitcoin transaction that belongs to the vault: Taproot key spends for a Schnorr key,

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/rand"
@@ -83,7 +84,7 @@ func (c *Client) signInput(
 	}
 	ctx, cancel := context.WithTimeout(ctx, authorizationLifetime)
 	defer cancel()
-	if cached, isCached := c.keys.Get(vaultID); isCached && cached.Scheme != input.scheme.String() {
+	if cached, isCached := c.keys.Get(vaultID); isCached && cmp.Or(cached.Scheme, Schnorr) != input.scheme.String() {
 		// Only a fresh read justifies the refusal, since a recovery may have lost the cached key.
 		if _, err := c.GetKey(ctx, vaultID); err != nil {
 			return nil, err
@@ -187,12 +188,16 @@ func (c *Client) getAnyGeneration(ctx context.Context, vaultID string) (*Key, er
 	return c.GetKey(ctx, vaultID)
 }
 
-// invokeAuthorized has credential sign authorization, and repeats call with it until it expires.
+// invokeAuthorized has credential sign authorization, and repeats call with it until it expires. It keeps an
+// Expiry that is set, if that is earlier than its own.
 func invokeAuthorized[Response any](
 	ctx context.Context, c *Client, credential crypto.Signer, authorization *protocol.Authorization,
 	call func(context.Context, serviceClient, *keyforgev1.Authorization) (Response, error),
 ) (response Response, err error) {
 	expiry := time.Now().Add(authorizationLifetime)
+	if authorization.Expiry != 0 && authorization.Expiry < uint64(expiry.UnixMilli()) {
+		expiry = time.UnixMilli(int64(authorization.Expiry))
+	}
 	authorization.Expiry = uint64(expiry.UnixMilli())
 	ctx, cancel := context.WithDeadline(ctx, expiry)
 	defer cancel()

@@ -26,6 +26,8 @@ type signingJob struct {
 	salt         protocol.Digest
 	// verificationKey is the tweaked key, as in Signature.PublicKey.
 	verificationKey []byte
+	// approvals is nil unless the tenant has approvers.
+	approvals *protocol.SpendingApprovals
 }
 
 // signingInput selects a message, and the key under which it is signed.
@@ -91,7 +93,7 @@ func (j *signingJob) setSalt(salt protocol.Digest) {
 
 func (j *signingJob) newRequest(authorization *keyforgev1.Authorization) *keyforgev1.SignRequest {
 	request := &keyforgev1.SignRequest{Authorization: authorization, Salt: j.salt[:],
-		HiddenTweaks: convertTweaks(j.hiddenTweaks)}
+		HiddenTweaks: convertTweaks(j.hiddenTweaks), Approvals: convertApprovals(j.approvals)}
 	if j.authorization.Purpose == protocol.PurposeSignECDSA {
 		request.Digest = j.message
 	} else {
@@ -114,6 +116,9 @@ func (j *signingJob) verifyResponse(response *keyforgev1.SignResponse) (*ECDSAVa
 // runSigningJob returns the verified signature of job.
 func (c *Client) runSigningJob(ctx context.Context, job *signingJob, credential crypto.Signer) (*Signature, error) {
 	authorization, auditSalt := job.authorization, protocol.DeriveAuditSalt(job.salt, job.hiddenTweaks)
+	if job.approvals != nil {
+		authorization.Expiry = job.approvals.Expiry
+	}
 	return invokeAuthorized(ctx, c, credential, &authorization,
 		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
 			response, err := service.Sign(ctx, job.newRequest(encoded))

@@ -49,6 +49,7 @@ Each file records one design decision: the problem, the options with their figur
 | [spending-credentials](spending-credentials.md) | Who may spend | [credential-chains](credential-chains.md) |
 | [audit-log](audit-log.md) | Listing authorizations, and retries without a second record | |
 | [credential-chains](credential-chains.md) | Pins, and the recovery key | |
+| [approvals](approvals.md) | Approvers that holders count | |
 | [derived-addresses](derived-addresses.md) | BIP 32 chain codes, hidden tweaks, and what a PSBT may call change | |
 | [closing-vaults](closing-vaults.md) | Closing a vault | |
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -18,14 +19,20 @@ type PinReport struct {
 	// SpendingKey is that of the link with LinkSequence. The recovery key may have signed a later link.
 	SpendingKey  string `json:"spending_key"`
 	LinkSequence uint64 `json:"link_sequence"`
+	// ApprovalPolicy is that of the same link, or nil.
+	ApprovalPolicy *auditlog.ApprovalPolicy `json:"approval_policy,omitempty"`
 }
 
 func (r *PinReport) String() string {
 	if r == nil {
 		return "The key is not pinned to a recovery key."
 	}
-	return fmt.Sprintf("From generation %d, the key is pinned to recovery key %s of tenant %q. "+
+	text := fmt.Sprintf("From generation %d, the key is pinned to recovery key %s of tenant %q. "+
 		"Link %d names spending key %s.", r.Generation, r.RecoveryKey, r.Tenant, r.LinkSequence, r.SpendingKey)
+	if r.ApprovalPolicy != nil {
+		text += fmt.Sprintf(" Its signatures need %s.", r.ApprovalPolicy)
+	}
+	return text
 }
 
 // followPin requires that a generation keeps the pin of its predecessor.
@@ -59,5 +66,6 @@ func (k *keyChain) verifyPin() (*PinReport, error) {
 		return nil, err
 	}
 	return &PinReport{Tenant: root.Tenant, Generation: k.firstPinnedGeneration, LinkSequence: link.Sequence,
-		RecoveryKey: hex.EncodeToString(root.RecoveryKey), SpendingKey: hex.EncodeToString(link.SpendingKey)}, nil
+		RecoveryKey: hex.EncodeToString(root.RecoveryKey), SpendingKey: hex.EncodeToString(link.SpendingKey),
+		ApprovalPolicy: auditlog.DescribePolicy(link.Policy)}, nil
 }

@@ -18,6 +18,8 @@ const unpinnedOpenKind = 8;
 const ecdsaOpenKind = 54;
 const pinDomains = { schnorr: 'credential-pin', ecdsa: 'credential-pin-ecdsa' };
 type Scheme = keyof typeof pinDomains;
+const linkWithPolicy = 2;
+const maximumApproverCount = 16;
 const sizes = { name: 64, key: 65, signature: 72 };
 
 interface Checkpoint {
@@ -76,6 +78,16 @@ function requireRecoverySignature(key: Uint8Array, digest: Uint8Array, signature
   refuseUnless(isValid, 'the link has an invalid signature');
 }
 
+/** Returns the encoding of a policy: the quorum, the approvers and the required approvers. */
+function readPolicy(reader: ByteReader, encoded: Uint8Array): Uint8Array {
+  const start = reader.getOffset();
+  reader.readUint(limits.uint32);
+  for (let listIndex = 0; listIndex < 2; listIndex++) {
+    for (let count = reader.readUint(maximumApproverCount); count > 0; count--) reader.readBytes(sizes.key);
+  }
+  return encoded.subarray(start, reader.getOffset());
+}
+
 function verifyOpening(genesis: Genesis, encoded: Uint8Array, pin: Uint8Array, scheme: Scheme) {
   const reader = new ByteReader(encoded, 'pin_opening');
   const salt = reader.readFixed(32);
@@ -85,12 +97,16 @@ function verifyOpening(genesis: Genesis, encoded: Uint8Array, pin: Uint8Array, s
   const rootDigest = hashFields('credential-root', genesis.clusterId, encoded.subarray(salt.length, reader.getOffset()));
   refuseUnless(equalBytes(hashFields(pinDomains[scheme], salt, rootDigest), pin), "the key's pin is not that of the credential chain");
   let linkSequence = 0n;
-  if (reader.readUint(1) === 1) {
+  const linkKind = reader.readUint(linkWithPolicy);
+  if (linkKind > 0) {
     linkSequence = reader.readUint64();
     spendingKey = reader.readBytes(sizes.key);
     refuseUnless(linkSequence > 0n, 'the sequence of a later link is 0');
-    const digest = hashFields('credential-link', rootDigest, linkSequence, spendingKey);
-    requireRecoverySignature(recoveryKey, digest, reader.readBytes(sizes.signature));
+    const signature = reader.readBytes(sizes.signature);
+    const digest = linkKind === linkWithPolicy
+      ? hashFields('approver-link', rootDigest, linkSequence, spendingKey, readPolicy(reader, encoded))
+      : hashFields('credential-link', rootDigest, linkSequence, spendingKey);
+    requireRecoverySignature(recoveryKey, digest, signature);
   }
   reader.requireEnd();
   return { tenant, recoveryKey: bytesToHex(recoveryKey), spendingKey: bytesToHex(spendingKey), linkSequence };

@@ -251,9 +251,13 @@ type AuditEvent struct {
 	// The enrollment takes effect only with an activation.
 	Delayed bool `protobuf:"varint,15,opt,name=delayed,proto3" json:"delayed,omitempty"`
 	// Replaces every field except ledger_index if Pin.certified is set.
-	Proof         *ProvedEntry `protobuf:"bytes,16,opt,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proof *ProvedEntry `protobuf:"bytes,16,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The approvers that signed a "sign".
+	ApprovedBy []string `protobuf:"bytes,17,rep,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
+	// That of a "replacement", if it has one.
+	ApprovalPolicy *ApprovalPolicy `protobuf:"bytes,18,opt,name=approval_policy,json=approvalPolicy,proto3" json:"approval_policy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuditEvent) Reset() {
@@ -398,6 +402,20 @@ func (x *AuditEvent) GetProof() *ProvedEntry {
 	return nil
 }
 
+func (x *AuditEvent) GetApprovedBy() []string {
+	if x != nil {
+		return x.ApprovedBy
+	}
+	return nil
+}
+
+func (x *AuditEvent) GetApprovalPolicy() *ApprovalPolicy {
+	if x != nil {
+		return x.ApprovalPolicy
+	}
+	return nil
+}
+
 var File_keyforge_v1_audit_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_audit_proto_rawDesc = "" +
@@ -423,7 +441,7 @@ const file_keyforge_v1_audit_proto_rawDesc = "" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x05 \x01(\tR\tpublicKey\x120\n" +
-	"\x06ledger\x18\x06 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\x8a\x04\n" +
+	"\x06ledger\x18\x06 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\xf1\x04\n" +
 	"\n" +
 	"AuditEvent\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
@@ -445,7 +463,10 @@ const file_keyforge_v1_audit_proto_rawDesc = "" +
 	"\vendorsed_by\x18\x0e \x01(\tR\n" +
 	"endorsedBy\x12\x18\n" +
 	"\adelayed\x18\x0f \x01(\bR\adelayed\x12.\n" +
-	"\x05proof\x18\x10 \x01(\v2\x18.keyforge.v1.ProvedEntryR\x05proofB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
+	"\x05proof\x18\x10 \x01(\v2\x18.keyforge.v1.ProvedEntryR\x05proof\x12\x1f\n" +
+	"\vapproved_by\x18\x11 \x03(\tR\n" +
+	"approvedBy\x12D\n" +
+	"\x0fapproval_policy\x18\x12 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicyB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
 	file_keyforge_v1_audit_proto_rawDescOnce sync.Once
@@ -468,6 +489,7 @@ var file_keyforge_v1_audit_proto_goTypes = []any{
 	(*LedgerProof)(nil),             // 4: keyforge.v1.LedgerProof
 	(*Tweak)(nil),                   // 5: keyforge.v1.Tweak
 	(*ProvedEntry)(nil),             // 6: keyforge.v1.ProvedEntry
+	(*ApprovalPolicy)(nil),          // 7: keyforge.v1.ApprovalPolicy
 }
 var file_keyforge_v1_audit_proto_depIdxs = []int32{
 	3, // 0: keyforge.v1.ListAuditEventsRequest.pin:type_name -> keyforge.v1.Pin
@@ -475,11 +497,12 @@ var file_keyforge_v1_audit_proto_depIdxs = []int32{
 	4, // 2: keyforge.v1.ListAuditEventsResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	5, // 3: keyforge.v1.AuditEvent.tweaks:type_name -> keyforge.v1.Tweak
 	6, // 4: keyforge.v1.AuditEvent.proof:type_name -> keyforge.v1.ProvedEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: keyforge.v1.AuditEvent.approval_policy:type_name -> keyforge.v1.ApprovalPolicy
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_audit_proto_init() }

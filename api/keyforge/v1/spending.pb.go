@@ -213,6 +213,133 @@ func (x *Authorization) GetSignature() *SpendingSignature {
 	return nil
 }
 
+// ApprovalPolicy names the keys that must approve each signature, besides the spending key: at most 16, in hex.
+type ApprovalPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of approvers that must approve.
+	Quorum    uint32   `protobuf:"varint,1,opt,name=quorum,proto3" json:"quorum,omitempty"`
+	Approvers []string `protobuf:"bytes,2,rep,name=approvers,proto3" json:"approvers,omitempty"`
+	// All of these must approve. They do not count toward the quorum.
+	RequiredApprovers []string `protobuf:"bytes,3,rep,name=required_approvers,json=requiredApprovers,proto3" json:"required_approvers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ApprovalPolicy) Reset() {
+	*x = ApprovalPolicy{}
+	mi := &file_keyforge_v1_spending_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApprovalPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApprovalPolicy) ProtoMessage() {}
+
+func (x *ApprovalPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_spending_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApprovalPolicy.ProtoReflect.Descriptor instead.
+func (*ApprovalPolicy) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ApprovalPolicy) GetQuorum() uint32 {
+	if x != nil {
+		return x.Quorum
+	}
+	return 0
+}
+
+func (x *ApprovalPolicy) GetApprovers() []string {
+	if x != nil {
+		return x.Approvers
+	}
+	return nil
+}
+
+func (x *ApprovalPolicy) GetRequiredApprovers() []string {
+	if x != nil {
+		return x.RequiredApprovers
+	}
+	return nil
+}
+
+// Approvals satisfies an ApprovalPolicy for one authorization.
+type Approvals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Milliseconds since the Unix epoch: from the authorization's expiry to 24 hours later.
+	ExpiryMs uint64 `protobuf:"varint,1,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	// At most 12 siblings, from the authorization's leaf to the root that the approvers signed. Empty for one leaf.
+	Proof [][]byte `protobuf:"bytes,2,rep,name=proof,proto3" json:"proof,omitempty"`
+	// Of the approval digest, by distinct approvers.
+	Signatures    []*SpendingSignature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Approvals) Reset() {
+	*x = Approvals{}
+	mi := &file_keyforge_v1_spending_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Approvals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Approvals) ProtoMessage() {}
+
+func (x *Approvals) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_spending_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Approvals.ProtoReflect.Descriptor instead.
+func (*Approvals) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Approvals) GetExpiryMs() uint64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
+}
+
+func (x *Approvals) GetProof() [][]byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *Approvals) GetSignatures() []*SpendingSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 type SignRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Authorization *Authorization         `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
@@ -225,14 +352,16 @@ type SignRequest struct {
 	HiddenTweaks []*Tweak `protobuf:"bytes,4,rep,name=hidden_tweaks,json=hiddenTweaks,proto3" json:"hidden_tweaks,omitempty"`
 	// Replaces message for an ECDSA key: 32 bytes, which are not hashed again. The authorization then has purpose 3 and
 	// no tweaks, and hidden_tweaks has at most one, which is not x-only.
-	Digest        []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Required exactly if the tenant has an approval policy.
+	Approvals     *Approvals `protobuf:"bytes,6,opt,name=approvals,proto3" json:"approvals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignRequest) Reset() {
 	*x = SignRequest{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[3]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +373,7 @@ func (x *SignRequest) String() string {
 func (*SignRequest) ProtoMessage() {}
 
 func (x *SignRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[3]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +386,7 @@ func (x *SignRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignRequest.ProtoReflect.Descriptor instead.
 func (*SignRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{3}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SignRequest) GetAuthorization() *Authorization {
@@ -295,6 +424,13 @@ func (x *SignRequest) GetDigest() []byte {
 	return nil
 }
 
+func (x *SignRequest) GetApprovals() *Approvals {
+	if x != nil {
+		return x.Approvals
+	}
+	return nil
+}
+
 type SignResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 64 bytes: RFC 8032 on Ed25519, BIP 340 on secp256k1, or r and a low s of ECDSA.
@@ -315,7 +451,7 @@ type SignResponse struct {
 
 func (x *SignResponse) Reset() {
 	*x = SignResponse{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[4]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +463,7 @@ func (x *SignResponse) String() string {
 func (*SignResponse) ProtoMessage() {}
 
 func (x *SignResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[4]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +476,7 @@ func (x *SignResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignResponse.ProtoReflect.Descriptor instead.
 func (*SignResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{4}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SignResponse) GetSignature() []byte {
@@ -394,7 +530,7 @@ type AuthorizeExportRequest struct {
 
 func (x *AuthorizeExportRequest) Reset() {
 	*x = AuthorizeExportRequest{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[5]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +542,7 @@ func (x *AuthorizeExportRequest) String() string {
 func (*AuthorizeExportRequest) ProtoMessage() {}
 
 func (x *AuthorizeExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[5]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +555,7 @@ func (x *AuthorizeExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeExportRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeExportRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{5}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuthorizeExportRequest) GetAuthorization() *Authorization {
@@ -438,7 +574,7 @@ type AuthorizeExportResponse struct {
 
 func (x *AuthorizeExportResponse) Reset() {
 	*x = AuthorizeExportResponse{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[6]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +586,7 @@ func (x *AuthorizeExportResponse) String() string {
 func (*AuthorizeExportResponse) ProtoMessage() {}
 
 func (x *AuthorizeExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[6]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +599,7 @@ func (x *AuthorizeExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeExportResponse.ProtoReflect.Descriptor instead.
 func (*AuthorizeExportResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{6}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuthorizeExportResponse) GetLedgerIndex() uint64 {
@@ -485,7 +621,7 @@ type GetSpendingKeyRequest struct {
 
 func (x *GetSpendingKeyRequest) Reset() {
 	*x = GetSpendingKeyRequest{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[7]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +633,7 @@ func (x *GetSpendingKeyRequest) String() string {
 func (*GetSpendingKeyRequest) ProtoMessage() {}
 
 func (x *GetSpendingKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[7]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +646,7 @@ func (x *GetSpendingKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSpendingKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetSpendingKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{7}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetSpendingKeyRequest) GetIncludeActivation() bool {
@@ -564,13 +700,15 @@ type GetSpendingKeyResponse struct {
 	// Valid until the tenant's next CancelEnrollment with an unrevoked certificate, or the next change of the leader.
 	// Set only with only_enrollment_token.
 	EnrollmentToken string `protobuf:"bytes,18,opt,name=enrollment_token,json=enrollmentToken,proto3" json:"enrollment_token,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the link that names active_key. Absent if the spending key alone authorizes a signature.
+	ApprovalPolicy *ApprovalPolicy `protobuf:"bytes,19,opt,name=approval_policy,json=approvalPolicy,proto3" json:"approval_policy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyResponse) Reset() {
 	*x = GetSpendingKeyResponse{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[8]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +720,7 @@ func (x *GetSpendingKeyResponse) String() string {
 func (*GetSpendingKeyResponse) ProtoMessage() {}
 
 func (x *GetSpendingKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[8]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +733,7 @@ func (x *GetSpendingKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSpendingKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetSpendingKeyResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{8}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetSpendingKeyResponse) GetTenant() string {
@@ -724,6 +862,13 @@ func (x *GetSpendingKeyResponse) GetEnrollmentToken() string {
 	return ""
 }
 
+func (x *GetSpendingKeyResponse) GetApprovalPolicy() *ApprovalPolicy {
+	if x != nil {
+		return x.ApprovalPolicy
+	}
+	return nil
+}
+
 type EnrollSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// GetSpendingKeyResponse.sequence plus 1. That sequence itself repeats the latest enrollment: the request then
@@ -748,7 +893,7 @@ type EnrollSpendingKeyRequest struct {
 
 func (x *EnrollSpendingKeyRequest) Reset() {
 	*x = EnrollSpendingKeyRequest{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[9]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +905,7 @@ func (x *EnrollSpendingKeyRequest) String() string {
 func (*EnrollSpendingKeyRequest) ProtoMessage() {}
 
 func (x *EnrollSpendingKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[9]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +918,7 @@ func (x *EnrollSpendingKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollSpendingKeyRequest.ProtoReflect.Descriptor instead.
 func (*EnrollSpendingKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{9}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EnrollSpendingKeyRequest) GetSequence() uint64 {
@@ -827,7 +972,7 @@ type EnrollSpendingKeyResponse struct {
 
 func (x *EnrollSpendingKeyResponse) Reset() {
 	*x = EnrollSpendingKeyResponse{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[10]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +984,7 @@ func (x *EnrollSpendingKeyResponse) String() string {
 func (*EnrollSpendingKeyResponse) ProtoMessage() {}
 
 func (x *EnrollSpendingKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[10]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +997,7 @@ func (x *EnrollSpendingKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollSpendingKeyResponse.ProtoReflect.Descriptor instead.
 func (*EnrollSpendingKeyResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{10}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EnrollSpendingKeyResponse) GetLedgerIndex() uint64 {
@@ -869,14 +1014,16 @@ type ReplaceSpendingKeyRequest struct {
 	// 32 bytes for Ed25519, or an uncompressed P-256 point.
 	SpendingKey []byte `protobuf:"bytes,2,opt,name=spending_key,json=spendingKey,proto3" json:"spending_key,omitempty"`
 	// The recovery key's signature of the link digest.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Part of the link. Without it, the link removes the tenant's approvers.
+	ApprovalPolicy *ApprovalPolicy `protobuf:"bytes,4,opt,name=approval_policy,json=approvalPolicy,proto3" json:"approval_policy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplaceSpendingKeyRequest) Reset() {
 	*x = ReplaceSpendingKeyRequest{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[11]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1035,7 @@ func (x *ReplaceSpendingKeyRequest) String() string {
 func (*ReplaceSpendingKeyRequest) ProtoMessage() {}
 
 func (x *ReplaceSpendingKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[11]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1048,7 @@ func (x *ReplaceSpendingKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSpendingKeyRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceSpendingKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{11}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplaceSpendingKeyRequest) GetSequence() uint64 {
@@ -925,6 +1072,13 @@ func (x *ReplaceSpendingKeyRequest) GetSignature() []byte {
 	return nil
 }
 
+func (x *ReplaceSpendingKeyRequest) GetApprovalPolicy() *ApprovalPolicy {
+	if x != nil {
+		return x.ApprovalPolicy
+	}
+	return nil
+}
+
 type ReplaceSpendingKeyResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	LedgerIndex uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
@@ -937,7 +1091,7 @@ type ReplaceSpendingKeyResponse struct {
 
 func (x *ReplaceSpendingKeyResponse) Reset() {
 	*x = ReplaceSpendingKeyResponse{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[12]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1103,7 @@ func (x *ReplaceSpendingKeyResponse) String() string {
 func (*ReplaceSpendingKeyResponse) ProtoMessage() {}
 
 func (x *ReplaceSpendingKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[12]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1116,7 @@ func (x *ReplaceSpendingKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSpendingKeyResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceSpendingKeyResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{12}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplaceSpendingKeyResponse) GetLedgerIndex() uint64 {
@@ -992,7 +1146,7 @@ type CancelEnrollmentRequest struct {
 
 func (x *CancelEnrollmentRequest) Reset() {
 	*x = CancelEnrollmentRequest{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[13]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1158,7 @@ func (x *CancelEnrollmentRequest) String() string {
 func (*CancelEnrollmentRequest) ProtoMessage() {}
 
 func (x *CancelEnrollmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[13]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1171,7 @@ func (x *CancelEnrollmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelEnrollmentRequest.ProtoReflect.Descriptor instead.
 func (*CancelEnrollmentRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{13}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelEnrollmentRequest) GetSequence() uint64 {
@@ -1043,7 +1197,7 @@ type CancelEnrollmentResponse struct {
 
 func (x *CancelEnrollmentResponse) Reset() {
 	*x = CancelEnrollmentResponse{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[14]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1209,7 @@ func (x *CancelEnrollmentResponse) String() string {
 func (*CancelEnrollmentResponse) ProtoMessage() {}
 
 func (x *CancelEnrollmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[14]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1222,7 @@ func (x *CancelEnrollmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelEnrollmentResponse.ProtoReflect.Descriptor instead.
 func (*CancelEnrollmentResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{14}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelEnrollmentResponse) GetLedgerIndex() uint64 {
@@ -1096,13 +1250,24 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1b\n" +
 	"\texpiry_ms\x18\x04 \x01(\x04R\bexpiryMs\x12<\n" +
-	"\tsignature\x18\x05 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\tsignature\"\xce\x01\n" +
+	"\tsignature\x18\x05 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\tsignature\"u\n" +
+	"\x0eApprovalPolicy\x12\x16\n" +
+	"\x06quorum\x18\x01 \x01(\rR\x06quorum\x12\x1c\n" +
+	"\tapprovers\x18\x02 \x03(\tR\tapprovers\x12-\n" +
+	"\x12required_approvers\x18\x03 \x03(\tR\x11requiredApprovers\"~\n" +
+	"\tApprovals\x12\x1b\n" +
+	"\texpiry_ms\x18\x01 \x01(\x04R\bexpiryMs\x12\x14\n" +
+	"\x05proof\x18\x02 \x03(\fR\x05proof\x12>\n" +
+	"\n" +
+	"signatures\x18\x03 \x03(\v2\x1e.keyforge.v1.SpendingSignatureR\n" +
+	"signatures\"\x84\x02\n" +
 	"\vSignRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
 	"\x04salt\x18\x03 \x01(\fR\x04salt\x127\n" +
 	"\rhidden_tweaks\x18\x04 \x03(\v2\x12.keyforge.v1.TweakR\fhiddenTweaks\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"\xcc\x01\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x124\n" +
+	"\tapprovals\x18\x06 \x01(\v2\x16.keyforge.v1.ApprovalsR\tapprovals\"\xcc\x01\n" +
 	"\fSignResponse\x12\x1c\n" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
@@ -1118,7 +1283,7 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"z\n" +
 	"\x15GetSpendingKeyRequest\x12-\n" +
 	"\x12include_activation\x18\x01 \x01(\bR\x11includeActivation\x122\n" +
-	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\"\xe3\x05\n" +
+	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\"\xa9\x06\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1141,7 +1306,8 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x10pending_endorsed\x18\x0f \x01(\bR\x0fpendingEndorsed\x12\x1f\n" +
 	"\vtenant_salt\x18\x10 \x01(\tR\n" +
 	"tenantSalt\x12)\n" +
-	"\x10enrollment_token\x18\x12 \x01(\tR\x0fenrollmentToken\"\xc2\x02\n" +
+	"\x10enrollment_token\x18\x12 \x01(\tR\x0fenrollmentToken\x12D\n" +
+	"\x0fapproval_policy\x18\x13 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\"\xc2\x02\n" +
 	"\x18EnrollSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bidentity\x12>\n" +
@@ -1152,11 +1318,12 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\frecovery_key\x18\x05 \x01(\fR\vrecoveryKey\x12)\n" +
 	"\x10enrollment_token\x18\x06 \x01(\tR\x0fenrollmentToken\">\n" +
 	"\x19EnrollSpendingKeyResponse\x12!\n" +
-	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"x\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"\xbe\x01\n" +
 	"\x19ReplaceSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fspending_key\x18\x02 \x01(\fR\vspendingKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"l\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12D\n" +
+	"\x0fapproval_policy\x18\x04 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\"l\n" +
 	"\x1aReplaceSpendingKeyResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12+\n" +
 	"\x11precedes_recovery\x18\x02 \x01(\bR\x10precedesRecovery\"s\n" +
@@ -1178,39 +1345,45 @@ func file_keyforge_v1_spending_proto_rawDescGZIP() []byte {
 	return file_keyforge_v1_spending_proto_rawDescData
 }
 
-var file_keyforge_v1_spending_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_keyforge_v1_spending_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_keyforge_v1_spending_proto_goTypes = []any{
 	(*SpendingSignature)(nil),          // 0: keyforge.v1.SpendingSignature
 	(*Tweak)(nil),                      // 1: keyforge.v1.Tweak
 	(*Authorization)(nil),              // 2: keyforge.v1.Authorization
-	(*SignRequest)(nil),                // 3: keyforge.v1.SignRequest
-	(*SignResponse)(nil),               // 4: keyforge.v1.SignResponse
-	(*AuthorizeExportRequest)(nil),     // 5: keyforge.v1.AuthorizeExportRequest
-	(*AuthorizeExportResponse)(nil),    // 6: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyRequest)(nil),      // 7: keyforge.v1.GetSpendingKeyRequest
-	(*GetSpendingKeyResponse)(nil),     // 8: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyRequest)(nil),   // 9: keyforge.v1.EnrollSpendingKeyRequest
-	(*EnrollSpendingKeyResponse)(nil),  // 10: keyforge.v1.EnrollSpendingKeyResponse
-	(*ReplaceSpendingKeyRequest)(nil),  // 11: keyforge.v1.ReplaceSpendingKeyRequest
-	(*ReplaceSpendingKeyResponse)(nil), // 12: keyforge.v1.ReplaceSpendingKeyResponse
-	(*CancelEnrollmentRequest)(nil),    // 13: keyforge.v1.CancelEnrollmentRequest
-	(*CancelEnrollmentResponse)(nil),   // 14: keyforge.v1.CancelEnrollmentResponse
+	(*ApprovalPolicy)(nil),             // 3: keyforge.v1.ApprovalPolicy
+	(*Approvals)(nil),                  // 4: keyforge.v1.Approvals
+	(*SignRequest)(nil),                // 5: keyforge.v1.SignRequest
+	(*SignResponse)(nil),               // 6: keyforge.v1.SignResponse
+	(*AuthorizeExportRequest)(nil),     // 7: keyforge.v1.AuthorizeExportRequest
+	(*AuthorizeExportResponse)(nil),    // 8: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyRequest)(nil),      // 9: keyforge.v1.GetSpendingKeyRequest
+	(*GetSpendingKeyResponse)(nil),     // 10: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyRequest)(nil),   // 11: keyforge.v1.EnrollSpendingKeyRequest
+	(*EnrollSpendingKeyResponse)(nil),  // 12: keyforge.v1.EnrollSpendingKeyResponse
+	(*ReplaceSpendingKeyRequest)(nil),  // 13: keyforge.v1.ReplaceSpendingKeyRequest
+	(*ReplaceSpendingKeyResponse)(nil), // 14: keyforge.v1.ReplaceSpendingKeyResponse
+	(*CancelEnrollmentRequest)(nil),    // 15: keyforge.v1.CancelEnrollmentRequest
+	(*CancelEnrollmentResponse)(nil),   // 16: keyforge.v1.CancelEnrollmentResponse
 }
 var file_keyforge_v1_spending_proto_depIdxs = []int32{
-	1, // 0: keyforge.v1.Authorization.tweaks:type_name -> keyforge.v1.Tweak
-	0, // 1: keyforge.v1.Authorization.signature:type_name -> keyforge.v1.SpendingSignature
-	2, // 2: keyforge.v1.SignRequest.authorization:type_name -> keyforge.v1.Authorization
-	1, // 3: keyforge.v1.SignRequest.hidden_tweaks:type_name -> keyforge.v1.Tweak
-	2, // 4: keyforge.v1.AuthorizeExportRequest.authorization:type_name -> keyforge.v1.Authorization
-	0, // 5: keyforge.v1.EnrollSpendingKeyRequest.identity:type_name -> keyforge.v1.SpendingSignature
-	0, // 6: keyforge.v1.EnrollSpendingKeyRequest.credential:type_name -> keyforge.v1.SpendingSignature
-	0, // 7: keyforge.v1.EnrollSpendingKeyRequest.predecessor:type_name -> keyforge.v1.SpendingSignature
-	0, // 8: keyforge.v1.CancelEnrollmentRequest.signature:type_name -> keyforge.v1.SpendingSignature
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: keyforge.v1.Authorization.tweaks:type_name -> keyforge.v1.Tweak
+	0,  // 1: keyforge.v1.Authorization.signature:type_name -> keyforge.v1.SpendingSignature
+	0,  // 2: keyforge.v1.Approvals.signatures:type_name -> keyforge.v1.SpendingSignature
+	2,  // 3: keyforge.v1.SignRequest.authorization:type_name -> keyforge.v1.Authorization
+	1,  // 4: keyforge.v1.SignRequest.hidden_tweaks:type_name -> keyforge.v1.Tweak
+	4,  // 5: keyforge.v1.SignRequest.approvals:type_name -> keyforge.v1.Approvals
+	2,  // 6: keyforge.v1.AuthorizeExportRequest.authorization:type_name -> keyforge.v1.Authorization
+	3,  // 7: keyforge.v1.GetSpendingKeyResponse.approval_policy:type_name -> keyforge.v1.ApprovalPolicy
+	0,  // 8: keyforge.v1.EnrollSpendingKeyRequest.identity:type_name -> keyforge.v1.SpendingSignature
+	0,  // 9: keyforge.v1.EnrollSpendingKeyRequest.credential:type_name -> keyforge.v1.SpendingSignature
+	0,  // 10: keyforge.v1.EnrollSpendingKeyRequest.predecessor:type_name -> keyforge.v1.SpendingSignature
+	3,  // 11: keyforge.v1.ReplaceSpendingKeyRequest.approval_policy:type_name -> keyforge.v1.ApprovalPolicy
+	0,  // 12: keyforge.v1.CancelEnrollmentRequest.signature:type_name -> keyforge.v1.SpendingSignature
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_spending_proto_init() }
@@ -1224,7 +1397,7 @@ func file_keyforge_v1_spending_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_spending_proto_rawDesc), len(file_keyforge_v1_spending_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -132,6 +132,11 @@ func convertEvent(event *auditlog.Event) *keyforgev1.AuditEvent {
 	if event.IsAuthorization() {
 		converted.Expiry = record.NewTimestamp(event.Expiry).String()
 	}
+	converted.ApprovedBy = encodeKeys(event.ApprovedBy)
+	if policy := event.ApprovalPolicy; policy != nil {
+		converted.ApprovalPolicy = &keyforgev1.ApprovalPolicy{Quorum: policy.Quorum, Approvers: encodeKeys(policy.Approvers),
+			RequiredApprovers: encodeKeys(policy.RequiredApprovers)}
+	}
 	for _, tweak := range event.Tweaks {
 		converted.Tweaks = append(converted.Tweaks, &keyforgev1.Tweak{Value: tweak.Value, XOnly: tweak.IsXOnly})
 	}

@@ -7,6 +7,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -23,7 +24,7 @@ func describeChain(response *keyforgev1.GetSpendingKeyResponse, view *ledger.Vie
 		response.RecoveryKey = hex.EncodeToString(chain.Root.RecoveryKey)
 		response.FirstSpendingKey = hex.EncodeToString(chain.Root.SpendingKey)
 		response.LinkSequence, response.LinkSignature = link.Sequence, hex.EncodeToString(link.Signature)
-		response.ChainStartIndex = enrollment.ChainIndex
+		response.ChainStartIndex, response.ApprovalPolicy = enrollment.ChainIndex, apilink.EncodeApprovalPolicy(link.Policy)
 	}
 }
 
@@ -50,6 +51,10 @@ func (s *server) ReplaceSpendingKey(
 		if err != nil {
 			return nil, err
 		}
+		policy, err := apilink.ParseApprovalPolicy(request.GetApprovalPolicy())
+		if err != nil {
+			return nil, refusal.New(refusal.InvalidArgument, "approval_policy: %v", err)
+		}
 		if err := s.waitForReadBarrier(ctx); err != nil {
 			return nil, err
 		}
@@ -61,8 +66,9 @@ func (s *server) ReplaceSpendingKey(
 			return nil, refusal.New(refusal.Rejected, "tenant %s has no recovery key; call EnrollSpendingKey", tenant)
 		}
 		body := &record.ExtendChain{Chain: protocol.CredentialChain{
-			Root:   enrollment.Chain.Root,
-			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value}}}
+			Root: enrollment.Chain.Root,
+			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value,
+				Policy: policy}}}
 		response := new(keyforgev1.ReplaceSpendingKeyResponse)
 		response.LedgerIndex, err = s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
 		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Rejected {

@@ -47,7 +47,7 @@ var methodsWithoutCheckpoint = map[string]string{
 	"TransferLeader": "no ledger",
 
 	"SubmitAdminAction": "revocation", "SubmitAdminActionWithOverride": "revocation",
-	"ReplaceSpendingKey": "revocation", "CancelEnrollment": "revocation",
+	"EnrollApprovers": "revocation", "ReplaceSpendingKey": "revocation", "CancelEnrollment": "revocation",
 }
 
 func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
@@ -64,6 +64,7 @@ func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
 	enrollChain()
 	lost := protocoltest.Require(c.CreateKey(ctx, "lost", client.CreateOptions{}))
 	address := protocoltest.Require(lost.DeriveAddress(client.Solana))
+	request := protocoltest.Require(c.CreateSignatureRequest(ctx, "lost", client.RequestContent{}))
 	saving := s.openProcess(t, client.Config{})
 	requireSuccess(t, errors.Join(selectError(saving.GetKey(ctx, "lost")), saving.Close()))
 	s.restoreLedger(t)
@@ -119,6 +120,13 @@ func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
 			"OpenEthereumAccount": func() error { return selectError(c.OpenEthereumAccount(ctx, vaultID, "", spendingKey)) },
 			"SignPSBT": func() error {
 				return selectError(c.SignPSBT(ctx, vaultID, []byte(minimalPSBT), spendingKey, client.PSBTOptions{}))
+			},
+			"CreateSignatureRequest": func() error {
+				return selectError(c.CreateSignatureRequest(ctx, vaultID, client.RequestContent{}))
+			},
+			"VerifySignatureRequest": func() error { return c.VerifySignatureRequest(ctx, request) },
+			"SubmitSignatureRequest": func() error {
+				return selectError(c.SubmitSignatureRequest(ctx, request, spendingKey, client.PSBTOptions{}))
 			},
 			"GrantExport": func() error {
 				return selectError(c.GrantExport(ctx, vaultID, recoveryKey, client.GrantOptions{}))

@@ -129,6 +129,10 @@ func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*ke
 	if err != nil {
 		return nil, err
 	}
+	approvals, err := parseApprovals(request.GetApprovals())
+	if err != nil {
+		return nil, err
+	}
 	purpose, message, err := selectSignedBytes(request, hiddenTweaks)
 	if err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
@@ -138,6 +142,7 @@ func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*ke
 		if err != nil {
 			return nil, err
 		}
+		body.Approvals = approvals
 		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, message, hiddenTweaks...)
 		signed, err := s.Backend.SignMessage(ctx, &signingservice.SignRequest{TenantKey: getCaller(ctx).key, Record: body,
 			Message: message, HiddenTweaks: hiddenTweaks, Salt: salt})

@@ -71,6 +71,8 @@ type Event struct {
 	MessageDigest wire.Hex  `json:"message_digest,omitempty"`
 	Tweaks        []Tweak   `json:"tweaks,omitempty"`
 	Expiry        time.Time `json:"expiry,omitzero"`
+	// ApprovedBy lists the approvers that signed beside AuthorizedBy.
+	ApprovedBy []wire.Hex `json:"approved_by,omitempty"`
 
 	// Sequence is that of the enrollment, or of the link.
 	Sequence    uint64   `json:"sequence,omitempty"`
@@ -80,6 +82,46 @@ type Event struct {
 	// key of a closing, or the spending key of a redraw.
 	EndorsedBy wire.Hex `json:"endorsed_by,omitempty"`
 	IsDelayed  bool     `json:"delayed,omitempty"`
+	// ApprovalPolicy is that of the link, if it has one.
+	ApprovalPolicy *ApprovalPolicy `json:"approval_policy,omitempty"`
+}
+
+// ApprovalPolicy is the JSON form of protocol.ApprovalPolicy.
+type ApprovalPolicy struct {
+	Quorum            uint32     `json:"quorum"`
+	Approvers         []wire.Hex `json:"approvers"`
+	RequiredApprovers []wire.Hex `json:"required_approvers"`
+}
+
+// DescribePolicy maps nil to nil.
+func DescribePolicy(policy *protocol.ApprovalPolicy) *ApprovalPolicy {
+	if policy == nil {
+		return nil
+	}
+	convertKeys := func(keys []protocol.SpendingKey) []wire.Hex {
+		converted := make([]wire.Hex, len(keys))
+		for index, key := range keys {
+			converted[index] = wire.Hex(key)
+		}
+		return converted
+	}
+	return &ApprovalPolicy{policy.Quorum, convertKeys(policy.Approvers), convertKeys(policy.RequiredApprovers)}
+}
+
+// String returns a phrase with all keys.
+func (p *ApprovalPolicy) String() string {
+	if p == nil {
+		return "no approver"
+	}
+	quorum, required := fmt.Sprintf("%d of the approvers %s", p.Quorum, p.Approvers),
+		fmt.Sprintf("all of the approvers %s", p.RequiredApprovers)
+	switch {
+	case len(p.RequiredApprovers) == 0:
+		return quorum
+	case len(p.Approvers) == 0:
+		return required
+	}
+	return quorum + " and " + required
 }
 
 // NewEvent describes the record at index, or returns nil for a record of another kind. The result aliases body.
@@ -106,7 +148,8 @@ func NewEvent(index uint64, recordTime record.Timestamp, body record.Body) *Even
 	case *record.ExtendChain:
 		link := body.Chain.GetHighestLink()
 		event = &Event{Kind: KindReplacement, Tenant: body.Chain.Root.Tenant, Sequence: link.Sequence,
-			AuthorizedBy: wire.Hex(body.Chain.Root.RecoveryKey), SpendingKey: wire.Hex(link.SpendingKey)}
+			AuthorizedBy: wire.Hex(body.Chain.Root.RecoveryKey), SpendingKey: wire.Hex(link.SpendingKey),
+			ApprovalPolicy: DescribePolicy(link.Policy)}
 	case *record.RequestClosing:
 		event = describeVaultRequest(KindClosing, body.PublicKey, body.TenantKey, body.Approval)
 		if body.IsReopening {
@@ -140,6 +183,11 @@ func describeRequest(request *record.SpendingRequest) *Event {
 		Expiry: record.Timestamp(authorization.Expiry).ToTime().UTC()}
 	if authorization.Purpose.IsSigning() {
 		event.Kind, event.MessageDigest = KindSign, authorization.MessageDigest[:]
+	}
+	if request.Approvals != nil {
+		for _, signed := range request.Approvals.Signatures {
+			event.ApprovedBy = append(event.ApprovedBy, wire.Hex(signed.Key))
+		}
 	}
 	for index := range authorization.Tweaks {
 		tweak := &authorization.Tweaks[index]
@@ -189,7 +237,11 @@ func (e *Event) Describe() string {
 	case KindCancellation:
 		return fmt.Sprintf("key %s canceled enrollment %d of tenant %s", e.AuthorizedBy, e.Sequence, e.Tenant)
 	case KindReplacement:
-		return fmt.Sprintf("recovery key %s of tenant %s named spending key %s", e.AuthorizedBy, e.Tenant, e.SpendingKey)
+		text := fmt.Sprintf("recovery key %s of tenant %s named spending key %s", e.AuthorizedBy, e.Tenant, e.SpendingKey)
+		if e.ApprovalPolicy != nil {
+			text += fmt.Sprintf(", whose signatures need %s", e.ApprovalPolicy)
+		}
+		return text
 	case KindClosing:
 		return e.describeVaultRequest("the closing")
 	case KindClosed:

@@ -51,12 +51,13 @@ func (p *Policy) VerifyRequest(claim *record.CertifiedEntry, purpose protocol.Pu
 	if err := p.CheckBranch(); err != nil {
 		return nil, err
 	}
-	grant := &protocol.Grant{Authorization: request.Authorization, Opening: request.Opening}
+	grant := &protocol.Grant{Authorization: request.Authorization, Opening: request.Opening,
+		Approvals: request.Approvals}
 	return grant, p.VerifyGrant(grant, purpose)
 }
 
-// VerifyGrant checks that grant is for purpose, in force, and signed by the key that its own chain names. It trusts no
-// replica. Only VerifyPin shows that the chain is that of the key's tenant.
+// VerifyGrant checks that grant is for purpose, in force, and signed by the keys that its own chain names. It trusts
+// no replica. Only VerifyPin shows that the chain is that of the key's tenant.
 func (p *Policy) VerifyGrant(grant *protocol.Grant, purpose protocol.Purpose) error {
 	authorization := &grant.Authorization
 	if authorization.Purpose != purpose {
@@ -69,7 +70,9 @@ func (p *Policy) VerifyGrant(grant *protocol.Grant, purpose protocol.Purpose) er
 		return err
 	}
 	if grant.Opening != nil {
-		if err := grant.Opening.Chain.CheckSigner(authorization); err != nil {
+		chain := &grant.Opening.Chain
+		if err := cmp.Or(chain.CheckSigner(authorization),
+			chain.VerifyApprovals(p.getClusterID(), authorization, grant.Approvals)); err != nil {
 			return err
 		}
 	}
@@ -119,9 +122,9 @@ func (p *Policy) RememberChain(chain *protocol.CredentialChain) error {
 		return p.StoreLink(rootDigest, &link)
 	case known.Sequence == 0: // Only link 0 may claim that sequence.
 		return chain.VerifyLink(p.getClusterID())
-	case link.Sequence < known.Sequence || !bytes.Equal(link.SpendingKey, known.SpendingKey):
-		return fmt.Errorf("link %d of tenant %q has replaced spending key %x", known.Sequence, chain.Root.Tenant,
-			link.SpendingKey)
+	case link.Sequence < known.Sequence || !link.HasSameStatement(&known):
+		return fmt.Errorf("link %d of tenant %q has replaced spending key %x or its approvers", known.Sequence,
+			chain.Root.Tenant, link.SpendingKey)
 	case !bytes.Equal(link.Signature, known.Signature):
 		return chain.VerifyLink(p.getClusterID())
 	}

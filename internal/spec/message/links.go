@@ -17,7 +17,12 @@ type ReportedLink struct {
 // Transcode implements wire.Value.
 func (l *ReportedLink) Transcode(c *wire.Codec) {
 	c.Fixed(l.RootDigest[:])
-	l.Link.Transcode(c)
+	link := &l.Link
+	if protocol.TranscodeLink(c, &link); link == nil {
+		c.Fail("the reported link is absent")
+	} else if c.IsDecoding() {
+		l.Link = *link
+	}
 }
 
 // LinkReport passes an operator's links to the leader of a restored ledger, which may lack them.

@@ -38,18 +38,60 @@ type ChainLink struct {
 	SpendingKey SpendingKey
 	// Signature is the recovery key's, of ComputeDigest.
 	Signature []byte
+	// Policy is nil if the spending key alone authorizes a signature. It exists from Version6.
+	Policy *ApprovalPolicy
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value, for a link that no other field follows. Elsewhere, use TranscodeLink.
 func (l *ChainLink) Transcode(c *wire.Codec) {
+	l.transcodeWithoutPolicy(c)
+	if c.HasSuffix(l.Policy != nil) {
+		wire.Pointee(c, &l.Policy)
+	}
+}
+
+func (l *ChainLink) transcodeWithoutPolicy(c *wire.Codec) {
 	wire.Uint(c, &l.Sequence)
 	l.SpendingKey.Transcode(c)
 	c.Bytes(&l.Signature, maxSpendingSignatureSize)
 }
 
+// TranscodeLink transcodes 0 for nil, 1 and a link without a policy, or 2, a link and its policy.
+func TranscodeLink(c *wire.Codec, link **ChainLink) {
+	const absentLink, plainLink, linkWithPolicy uint8 = 0, 1, 2
+	kind := absentLink
+	if *link != nil {
+		if kind = plainLink; (*link).Policy != nil {
+			kind = linkWithPolicy
+		}
+	}
+	if wire.Uint(c, &kind); kind > linkWithPolicy {
+		c.Fail("the kind of the link is %d, expected 0, 1 or 2", kind)
+	}
+	if c.IsDecoding() {
+		if *link = nil; kind != absentLink {
+			*link = new(ChainLink)
+		}
+	}
+	if kind != absentLink {
+		(*link).transcodeWithoutPolicy(c)
+	}
+	if kind == linkWithPolicy {
+		wire.Pointee(c, &(*link).Policy)
+	}
+}
+
 // ComputeDigest returns what the recovery key signs. rootDigest is the result of ChainRoot.ComputeDigest.
 func (l *ChainLink) ComputeDigest(rootDigest Digest) Digest {
+	if l.Policy != nil {
+		return computeValueDigest("approver-link", l.Policy, rootDigest[:], encodeInteger(l.Sequence), l.SpendingKey)
+	}
 	return ComputeDigest("credential-link", rootDigest[:], encodeInteger(l.Sequence), l.SpendingKey)
+}
+
+// HasSameStatement reports whether other differs at most in its signature.
+func (l *ChainLink) HasSameStatement(other *ChainLink) bool {
+	return l.ComputeDigest(Digest{}) == other.ComputeDigest(Digest{})
 }
 
 // CredentialChain is a tenant's link 0 and its highest link. The links between them decide nothing.
@@ -62,7 +104,7 @@ type CredentialChain struct {
 // Transcode implements wire.Value.
 func (h *CredentialChain) Transcode(c *wire.Codec) {
 	h.Root.Transcode(c)
-	wire.Optional(c, &h.Latest)
+	TranscodeLink(c, &h.Latest)
 }
 
 // GetHighestLink returns Latest, or link 0 as an unsigned link.
@@ -193,9 +235,11 @@ type Grant struct {
 	Authorization Authorization
 	// Opening is nil if the tenant has no credential chain.
 	Opening *PinOpening
+	// Approvals belongs only to a signature, whose grant is never encoded.
+	Approvals *SpendingApprovals
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits Approvals.
 func (g *Grant) Transcode(c *wire.Codec) {
 	g.Authorization.Transcode(c)
 	wire.Optional(c, &g.Opening)

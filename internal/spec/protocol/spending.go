@@ -31,6 +31,8 @@ const (
 	MaxClockLag = 5 * time.Minute
 	// DefaultEnrollmentDelay is the default of the enrollment_delay setting of replicas and operators.
 	DefaultEnrollmentDelay = 7 * 24 * time.Hour
+	// MaxSpendingKeySize is that of a P-256 key.
+	MaxSpendingKeySize = p256KeySize
 
 	p256KeySize              = 65
 	maxSpendingSignatureSize = 72

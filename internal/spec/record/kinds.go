@@ -46,6 +46,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	53: (*returnedLink)(nil),
 	55: (*ConvictECDSASigner)(nil),
 	54: (*ecdsaOpen)(nil),
+	56: (*approvedRequest)(nil),
 	60: (*AcceptLoss)(nil),
 	61: (*limitedBackup)(nil),
 	62: (*SignedResumption)(nil),

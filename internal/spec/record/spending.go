@@ -145,9 +145,11 @@ type SpendingRequest struct {
 	Authorization protocol.Authorization
 	// Opening is set if the tenant has a credential chain. The ledger sets it when it applies the record.
 	Opening *protocol.PinOpening
+	// Approvals is set for a signature of a tenant with approvers.
+	Approvals *protocol.SpendingApprovals
 }
 
-// Transcode implements wire.Value. It omits Opening.
+// Transcode implements wire.Value. It omits Opening and Approvals.
 func (r *SpendingRequest) Transcode(c *wire.Codec) {
 	c.String(&r.Tenant, protocol.MaxNameSize)
 	wire.Uint(c, &r.DelayStart)

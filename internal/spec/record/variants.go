@@ -29,6 +29,9 @@ func selectVariant(body Body) Body {
 	case *Enroll:
 		return chooseBody(len(body.RecoveryKey) > 0, (*chainEnroll)(body), body)
 	case *SpendingRequest:
+		if body.Approvals != nil {
+			return (*approvedRequest)(body)
+		}
 		return chooseBody(body.Opening != nil, (*openedRequest)(body), body)
 	case *RequestClosing:
 		return chooseBody(body.Approval != nil, (*approvedClosing)(body), body)
@@ -62,6 +65,7 @@ type (
 	ecdsaOpen       Open
 	chainEnroll     Enroll
 	openedRequest   SpendingRequest
+	approvedRequest SpendingRequest
 	approvedClosing RequestClosing
 	approvedRedraw  RequestRedraw
 	limitedBackup   Backup
@@ -74,6 +78,7 @@ func (o *pinnedOpen) getBase() Body      { return (*Open)(o) }
 func (o *ecdsaOpen) getBase() Body       { return (*Open)(o) }
 func (e *chainEnroll) getBase() Body     { return (*Enroll)(e) }
 func (r *openedRequest) getBase() Body   { return (*SpendingRequest)(r) }
+func (r *approvedRequest) getBase() Body { return (*SpendingRequest)(r) }
 func (r *approvedClosing) getBase() Body { return (*RequestClosing)(r) }
 func (r *approvedRedraw) getBase() Body  { return (*RequestRedraw)(r) }
 func (b *limitedBackup) getBase() Body   { return (*Backup)(b) }
@@ -110,6 +115,13 @@ func (e *chainEnroll) Transcode(c *wire.Codec) {
 func (r *openedRequest) Transcode(c *wire.Codec) {
 	r.getBase().Transcode(c)
 	transcodeRequired(c, &r.Opening)
+}
+
+// Transcode implements wire.Value. The opening is absent in a proposal.
+func (r *approvedRequest) Transcode(c *wire.Codec) {
+	r.getBase().Transcode(c)
+	wire.Optional(c, &r.Opening)
+	wire.Pointee(c, &r.Approvals)
 }
 
 // Transcode implements wire.Value.

@@ -77,7 +77,7 @@ func newPSBTCommand() *cobra.Command {
 
 The file holds the raw transactions of the deposits in hex, one per line, as a node's getrawtransaction prints them.
 The PSBT spends all of their outputs that belong to the vault, except those that one of them spends. Keyforge knows no
-blockchain: for coin selection, import "keyforge key descriptor" into a watch-only wallet, and let that create the PSBT.`,
+blockchain: for coin selection, let a watch-only wallet with "keyforge key descriptor" create the PSBT.`,
 		Args: cobra.ExactArgs(1),
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) (err error) {
 		if withdrawal.Payments, err = parsePayments(payments); err != nil {

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"encoding/hex"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -61,13 +63,15 @@ func parseHexFlag(name, text string) ([]byte, error) {
 type signFlags struct {
 	cmd                                                           *cobra.Command
 	message, digest, merkleRoot, requestID, psbt, network, maxFee string
+	output                                                        string
+	lifetime                                                      time.Duration
 	isExtracted                                                   bool
 	options                                                       client.SignOptions
 }
 
 func newSignCommand() *cobra.Command {
 	f := &signFlags{cmd: &cobra.Command{
-		Use:   "sign VAULT_ID {--message HEX | --digest HEX | --psbt FILE} --spending-key FILE",
+		Use:   "sign VAULT_ID {--message HEX | --digest HEX | --psbt FILE} {--spending-key FILE | --output FILE}",
 		Short: "Have a key's holders sign a message or a Bitcoin transaction, and verify the signatures",
 		Long: `Have a key's holders sign a message, and verify the signature. No share leaves its operator.
 
@@ -78,13 +82,17 @@ signatures, so track a payment by its nonce or outpoints, never by its transacti
 With --psbt, the command shows the transaction's payments, change and fee on standard error, signs each of the vault's
 inputs, and prints the PSBT in base64.
 
+A tenant with approvers passes --output instead of --spending-key, and continues with "keyforge signature approve".
+
 For each signature, the spending key signs once, and the ledger gains one record, which "keyforge signature list" shows.
 To retry after a failure without a second record, pass the same --request-id and message within five minutes.`,
 		Args: cobra.ExactArgs(1),
 	}}
 	cmd, flags := newClientCommand(f.cmd, sessionTimeout, f.runSign), f.cmd.Flags()
 	addSpendingKeyFlag(cmd)
-	cobra.CheckErr(cmd.MarkFlagRequired("spending-key"))
+	flags.StringVar(&f.output, "output", "", "sign nothing yet, and write a request for the approvers to the new `FILE`")
+	flags.DurationVar(&f.lifetime, "expires-in", client.MaxRequestLifetime,
+		"with --output, the time for approving and submitting the request")
 	flags.StringVar(&f.message, "message", "", "the message in `HEX`, at most 16384 bytes; 0x for zero bytes")
 	flags.StringVar(&f.digest, "digest", "", "for an ECDSA key, the 32-byte hash in `HEX`")
 	flags.StringVar(&f.options.Path, "path", "", "sign under the BIP 32 child at `PATH`, such as m/0/5")
@@ -95,6 +103,11 @@ To retry after a failure without a second record, pass the same --request-id and
 	addBitcoinNetworkFlag(cmd, &f.network)
 	addExtractFlag(cmd, &f.isExtracted)
 	addRequestIDFlag(cmd, &f.requestID)
+	cmd.MarkFlagsOneRequired("spending-key", "output")
+	for _, name := range []string{"spending-key", "extract", "request-id"} {
+		cmd.MarkFlagsMutuallyExclusive(name, "output")
+	}
+	cmd.MarkFlagsMutuallyExclusive("expires-in", "spending-key")
 	cmd.MarkFlagsOneRequired("message", "digest", "psbt")
 	cmd.MarkFlagsMutuallyExclusive("message", "digest", "psbt")
 	for _, name := range []string{"path", "taproot", "merkle-root"} {
@@ -119,29 +132,54 @@ func parseRequestIDFlag(text string) ([]byte, error) {
 	return id, err
 }
 
+func (f *signFlags) readContent() (content client.RequestContent, err error) {
+	content = client.RequestContent{Path: f.options.Path, Taproot: f.options.Taproot, Lifetime: f.lifetime}
+	if content.MerkleRoot, err = parseHexFlag("merkle-root", f.merkleRoot); err != nil {
+		return content, err
+	}
+	if content.MaxFee, err = bitcoin.ParseAmount(f.maxFee); err != nil || content.MaxFee == 0 {
+		return content, command.NewUsageError("--max-fee is %.40q, expected a positive amount of bitcoins, such as 0.001",
+			f.maxFee)
+	}
+	switch {
+	case f.lifetime <= 0:
+		err = command.NewUsageError("--expires-in is %v, expected a positive duration such as 2h", f.lifetime)
+	case f.psbt != "":
+		content.PSBT, err = readPSBTFile(f.cmd, f.psbt)
+	case f.digest != "":
+		content.Digest, err = parseHexFlag("digest", f.digest)
+	default:
+		content.Message, err = parseHexFlag("message", f.message)
+	}
+	return content, err
+}
+
 // runSign applies --timeout to each signature.
 func (f *signFlags) runSign(ctx context.Context, call *clientInvocation) error {
-	credential, err := readSpendingKeyFlag(f.cmd)
-	if err != nil {
+	credential, keyErr := readSpendingKeyFlag(f.cmd)
+	requestID, idErr := parseRequestIDFlag(f.requestID)
+	content, err := f.readContent()
+	if err := cmp.Or(keyErr, err, idErr); err != nil {
 		return err
-	}
-	if f.options.RequestID, err = parseRequestIDFlag(f.requestID); err != nil {
-		return err
+	} else if f.output != "" {
+		return call.writeSignatureRequest(ctx, f.output, f.network, content)
 	}
 	if f.psbt != "" {
-		return f.signPSBT(ctx, call, credential)
+		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
+		defer cancel()
+		signed, err := call.client.SignPSBT(ctx, call.arguments[0], content.PSBT, credential, client.PSBTOptions{
+			Network: f.network, MaxFee: content.MaxFee, RequestID: requestID,
+			OnReview: call.newReviewPrinter(f.isExtracted), OnProgress: progress.restartTimeout})
+		if err != nil {
+			return err
+		}
+		return call.printSignedPSBT(signed, f.isExtracted)
 	}
-	sign, name, text := call.client.Sign, "message", f.message
+	sign, message := call.client.Sign, content.Message
 	if f.digest != "" {
-		sign, name, text = call.client.SignDigest, "digest", f.digest
+		sign, message = call.client.SignDigest, content.Digest
 	}
-	message, err := parseHexFlag(name, text)
-	if err != nil {
-		return err
-	}
-	if f.options.MerkleRoot, err = parseHexFlag("merkle-root", f.merkleRoot); err != nil {
-		return err
-	}
+	f.options.MerkleRoot, f.options.RequestID = content.MerkleRoot, requestID
 	ctx, cancel := context.WithTimeout(ctx, call.timeout)
 	defer cancel()
 	signed, err := sign(ctx, call.arguments[0], message, credential, f.options)
@@ -153,26 +191,6 @@ func (f *signFlags) runSign(ctx context.Context, call *clientInvocation) error {
 			"address` uses; to spend from such an address, pass --taproot")
 	}
 	return call.printSignature(signed)
-}
-
-func (f *signFlags) signPSBT(ctx context.Context, call *clientInvocation, credential crypto.Signer) error {
-	maxFee, err := bitcoin.ParseAmount(f.maxFee)
-	if err != nil || maxFee == 0 {
-		return command.NewUsageError("--max-fee is %.40q, expected a positive amount of bitcoins, such as 0.001", f.maxFee)
-	}
-	content, err := readPSBTFile(f.cmd, f.psbt)
-	if err != nil {
-		return err
-	}
-	ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
-	defer cancel()
-	signed, err := call.client.SignPSBT(ctx, call.arguments[0], content, credential, client.PSBTOptions{
-		Network: f.network, MaxFee: maxFee, RequestID: f.options.RequestID,
-		OnReview: call.newReviewPrinter(f.isExtracted), OnProgress: progress.restartTimeout})
-	if err != nil {
-		return err
-	}
-	return call.printSignedPSBT(signed, f.isExtracted)
 }
 
 func (c *clientInvocation) printSignature(signed *client.Signature) error {

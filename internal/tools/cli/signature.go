@@ -45,7 +45,8 @@ only the matching record is printed, and the exit status is 4 if there is none.`
 	list.Flags().StringVar(&f.message, "message", "", "print only the record of this message in `HEX`")
 	list.Flags().StringVar(&f.salt, "salt", "", "the salt of that message in `HEX`")
 	list.MarkFlagsRequiredTogether("message", "salt")
-	return newCommandGroup("signature", "Read what keys were authorized to sign", list)
+	return newCommandGroup("signature", "Approve signatures, and read what keys were authorized to sign", list,
+		newSignatureShowCommand(), newSignatureApproveCommand(), newSignatureSubmitCommand())
 }
 
 func parseSinceFlag(text string, now time.Time) (time.Time, error) {
@@ -109,6 +110,8 @@ func (c *clientInvocation) printEvent(event *client.AuditEvent) error {
 	details := fmt.Sprintf("request %s  key %s  by %s", event.RequestID, event.PublicKey, event.AuthorizedBy)
 	if !event.IsAuthorization() {
 		details = event.Describe()
+	} else if len(event.ApprovedBy) > 0 {
+		details += fmt.Sprintf("  approved by %s", event.ApprovedBy)
 	}
 	_, err := fmt.Fprintf(c.stdout, "%-8d  %s  %-6s  %s\n", event.LedgerIndex, event.Time.Format(time.RFC3339),
 		event.Kind, details)

@@ -44,7 +44,7 @@ func newSpendingKeyCreateCommand() *cobra.Command {
 	var useJSON bool
 	cmd := &cobra.Command{
 		Use:   "create FILE",
-		Short: "Generate a spending key or a recovery key in FILE, and write its public key to FILE.pub",
+		Short: "Generate a spending, recovery or approver key in FILE, and write its public key to FILE.pub",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			key, err := generateSpendingKey(algorithm)
@@ -58,9 +58,10 @@ func newSpendingKeyCreateCommand() *cobra.Command {
 			if useJSON {
 				return printJSONLine(cmd.OutOrStdout(), map[string]client.Hex{"public_key": client.Hex(publicKey)})
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Created key %x.\n"+
-				"Keep %s secret, back it up, and pass it to `keyforge spending-key enroll`.\n"+
-				"If it is your recovery key, keep it offline, and pass %[2]s.pub in --recovery-key.\n", publicKey, arguments[0])
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Created key %x.\nKeep %s secret, and back it up.\n"+
+				"`keyforge spending-key enroll` takes a spending key as its argument. For a recovery key or an approver's key,\n"+
+				"pass %[2]s.pub in --recovery-key or --approver, and keep the private key off the back-end hosts.\n",
+				publicKey, arguments[0])
 			return err
 		},
 	}
@@ -175,6 +176,7 @@ func (c *clientInvocation) printSpendingKeyStatus(status *client.SpendingKeyStat
 		if key := status.GetRecoveryKey(); key != "" {
 			text += fmt.Sprintf("recovery %s\n", key)
 		}
+		text += formatApprovalPolicy(status.GetApprovalPolicy())
 		if status.GetSuspended() {
 			text += "         suspended until it is enrolled again with the tenant's new certificate\n"
 		}

@@ -19,8 +19,9 @@ import (
 
 func newSpendingKeyEnrollCommand() *cobra.Command {
 	var abandonLostChain bool
+	var approvers approverFlags
 	command := newRecoveryCommand(&cobra.Command{
-		Use:   "enroll FILE [--recovery-key FILE]",
+		Use:   "enroll FILE [--recovery-key FILE] [--approver FILE... --quorum NUMBER]",
 		Short: "Make the key in FILE the tenant's spending key",
 		Long: `Make the key in FILE the tenant's spending key.
 
@@ -29,32 +30,39 @@ the command writes a new one to FILE.recovery. If the tenant already has a vault
 enrollment delay, seven days by default. Pass a spending key that an earlier release enrolled as FILE or in
 --spending-key, or its next signature cancels the enrollment.
 
-Every later enrollment needs a signature by the recovery key, and takes effect at once.
+Every later enrollment needs a signature by the recovery key, and takes effect at once. FILE can then be a public key.
+
+With --approver and --quorum, the recovery key also names approvers, and the holders sign nothing without them. Such an
+enrollment replaces all earlier approvers. One without these flags keeps them.
 
 Repeat the command on each of the tenant's hosts. From then on that host refuses keys that pin other credentials.`,
 		Args: cobra.ExactArgs(1),
 	}, true, func(ctx context.Context, call *clientInvocation, keys tenantKeys) error {
+		if approvers.isSet() {
+			return call.printSpendingKeyStatus(call.enrollApprovers(ctx, call.arguments[0], keys, &approvers))
+		}
 		return call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys, abandonLostChain))
 	})
 	command.Flags().BoolVar(&abandonLostChain, "abandon-lost-chain", false,
 		"allow other keys than those whose activation a recovery lost")
+	approvers.addFlags(command)
 	return command
 }
 
 func (c *clientInvocation) enrollSpendingKey(
 	ctx context.Context, path string, keys tenantKeys, abandonLostChain bool,
 ) (*client.SpendingKeyStatus, error) {
-	spendingKey, err := identity.ReadSpendingKey(path)
+	spendingKey, publicKey, err := identity.ReadKeyOrPublicKey(path)
 	if err != nil {
 		return nil, err
 	}
-	encodedKey, err := protocol.NewSpendingKey(spendingKey.Public())
+	encodedKey, err := protocol.NewSpendingKey(publicKey)
 	if err != nil {
 		return nil, err
 	}
 	status, err := c.client.GetSpendingKey(ctx)
 	if errors.Is(err, client.ErrLedgerDiverged) && keys.recovery != nil { // A leak cannot wait for `key reconcile`.
-		replaced, replaceErr := c.client.ReplaceSpendingKey(ctx, spendingKey.Public(), keys.recovery)
+		replaced, replaceErr := c.client.ReplaceSpendingKey(ctx, publicKey, keys.recovery)
 		if errors.Is(replaceErr, client.ErrConflict) || errors.Is(replaceErr, client.ErrVerification) {
 			return nil, errors.Join(err, replaceErr)
 		}
@@ -77,9 +85,14 @@ func (c *clientInvocation) enrollSpendingKey(
 	case keys.recovery == nil && isReplacement:
 		return nil, fmt.Errorf("tenant %s has recovery key %s, which alone replaces its spending key; pass it in "+
 			"--recovery-key", status.GetTenant(), status.GetRecoveryKey())
-	case isReplacement, status.GetRecoveryKey() != "" && keys.recovery != nil && !isOffline:
+	case isReplacement, status.GetRecoveryKey() != "" && keys.recovery != nil && (!isOffline || spendingKey == nil):
 		// If the status is stale, this signs a link, so that a leaked key does not stay active.
-		return c.client.ReplaceSpendingKey(ctx, spendingKey.Public(), keys.recovery)
+		return c.client.ReplaceSpendingKey(ctx, publicKey, keys.recovery)
+	case spendingKey == nil && status.GetRecoveryKey() != "":
+		return nil, fmt.Errorf("%s holds only a public key, so the command needs --recovery-key", path)
+	case spendingKey == nil:
+		return nil, fmt.Errorf("%s holds only a public key, and a first enrollment needs a signature by the spending key; "+
+			"pass its private key", path)
 	case keys.recovery != nil:
 		enrollment.RecoveryKey = keys.recovery.Public()
 	default:

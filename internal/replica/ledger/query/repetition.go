@@ -16,7 +16,7 @@ func (v *View) IsRepeatedLink(e *record.ExtendChain) (bool, error) {
 		return false, err
 	}
 	link, current := e.Chain.GetHighestLink(), enrollment.Chain.GetHighestLink()
-	return link.Sequence == current.Sequence && bytes.Equal(link.SpendingKey, current.SpendingKey) &&
+	return link.HasSameStatement(&current) &&
 		(bytes.Equal(link.Signature, current.Signature) || e.Chain.VerifyLink(v.Genesis.ClusterID) == nil), nil
 }
 

@@ -56,6 +56,13 @@ func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
 		return nil, newRejection(ErrStale, "the link's sequence is %d, expected more than %d", link.Sequence,
 			current.Sequence)
 	}
+	if link.Policy != nil {
+		if !view.Rules.CountsApprovals {
+			return nil, newRejection(ErrInvalid, "approvers need protocol version 6")
+		} else if err := link.Policy.ValidatePolicy(link.SpendingKey, root.RecoveryKey); err != nil {
+			return nil, newRejection(ErrInvalid, "%v", err)
+		}
+	}
 	enrollment.Chain, enrollment.Active.Key = &e.Chain, link.SpendingKey
 	err = checkSpendingKey(view, root.Tenant, link.SpendingKey, root.RecoveryKey)
 	if !view.Rules.IgnoresRecoveryKeyCertificate {

@@ -105,6 +105,8 @@ type Rules struct {
 	ReplacesFutureTimes bool
 	// SuspendsTenants replaces record.AcceptLoss with record.ResumeTenant.
 	SuspendsTenants bool
+	// CountsApprovals accepts a link that names approvers.
+	CountsApprovals bool
 	// MarksReturnedLinks accepts record.ExtendChain.IsReturned.
 	MarksReturnedLinks bool
 	// BindsEpochsToRotation requires a record.RotationClaim with each active operator's next epoch after a
@@ -170,6 +172,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 
 			ReplacesFutureTimes:   since(protocol.Version6),
 			SuspendsTenants:       since(protocol.Version6),
+			CountsApprovals:       since(protocol.Version6),
 			MarksReturnedLinks:    since(protocol.Version6),
 			BindsEpochsToRotation: since(protocol.Version6),
 			HasECDSAKeys:          since(protocol.Version6),

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
@@ -58,6 +59,19 @@ func (e *Enrollment) CheckSigner(authorization *protocol.Authorization) error {
 	}
 }
 
+// CheckApprovers returns a rejection if the tenant has approvers, and the keys that approved r do not suffice.
+// It verifies no signature.
+func (e *Enrollment) CheckApprovers(r *record.SpendingRequest) error {
+	if e.Chain == nil || e.Chain.GetHighestLink().Policy == nil {
+		return nil
+	}
+	approvals := cmp.Or(r.Approvals, new(protocol.SpendingApprovals))
+	if err := e.Chain.Latest.Policy.CheckQuorum(approvals.Signatures); err != nil {
+		return newRejection(ErrInvalid, "the tenant's approvers have changed: %v", err)
+	}
+	return nil
+}
+
 func checkSpendingCredential(view *View, r *record.SpendingRequest, enrollment *Enrollment) error {
 	if err := enrollment.CheckSigner(&r.Authorization); err != nil {
 		return err
@@ -74,6 +88,10 @@ func checkSpendingCredential(view *View, r *record.SpendingRequest, enrollment *
 	}
 	if err := signed.VerifyDigest(r.Authorization.ComputeDigest(view.Genesis.ClusterID)); err != nil {
 		return newRejection(ErrInvalid, "authorization: %v", err)
+	}
+	chain := cmp.Or(enrollment.Chain, new(protocol.CredentialChain))
+	if err := chain.VerifyApprovals(view.Genesis.ClusterID, &r.Authorization, r.Approvals); err != nil {
+		return newRejection(ErrInvalid, "%v", err)
 	}
 	return view.checkSpendingAllowed(r.Tenant)
 }

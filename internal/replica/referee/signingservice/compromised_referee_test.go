@@ -48,7 +48,7 @@ func (f *fixture) newGrant(
 // certifyGrant returns the record of grant as the only entry of a log.
 func (f *fixture) certifyGrant(grant *protocol.Grant) *record.CertifiedEntry {
 	entry := wire.Encode(&record.Record{Body: &record.SpendingRequest{Tenant: f.Genesis.Tenants[0].Name,
-		Authorization: grant.Authorization, Opening: grant.Opening}})
+		Authorization: grant.Authorization, Opening: grant.Opening, Approvals: grant.Approvals}})
 	checkpoint := record.Checkpoint{Size: 1, Root: protocol.Digest(tlog.RecordHash(entry))}
 	checkpoint.Approvals = ledgertest.SignAsReplicas(f.Genesis, checkpoint.ComputeDigest(f.Genesis.ClusterID),
 		protocol.RefereeCount)
@@ -59,7 +59,13 @@ func (f *fixture) certifyGrant(grant *protocol.Grant) *record.CertifiedEntry {
 // then produce a valid signature.
 func (f *fixture) signOutsideLedger(key *query.Key, signer crypto.Signer, opening *protocol.PinOpening) bool {
 	f.Helper()
-	grant, clusterID := f.newGrant(protocol.PurposeSign, signer, opening), f.Genesis.ClusterID
+	return f.submitOutsideLedger(key, f.newGrant(protocol.PurposeSign, signer, opening))
+}
+
+// submitOutsideLedger is signOutsideLedger for a grant.
+func (f *fixture) submitOutsideLedger(key *query.Key, grant *protocol.Grant) bool {
+	f.Helper()
+	clusterID := f.Genesis.ClusterID
 	assignment := &message.SigningAssignment{Request: message.NonceRequest{Request: *f.certifyGrant(grant),
 		Context: protocol.SigningContext{ClusterID: clusterID, SessionID: key.Session.ID, Curve: key.Session.Curve,
 			Commitments: key.Record.Commitments, AuthorizationDigest: grant.Authorization.ComputeDigest(clusterID),

@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 )
 
-// endRevokedJobs refuses the queued and running jobs whose certificate or spending key the commit has invalidated.
+// endRevokedJobs refuses the queued and running jobs whose certificate, spending key or approvals a commit voids.
 func (d *dispatcher) endRevokedJobs(event machine.Committed) {
 	changesEnrollment := func(result state.Result) bool { return result.ChangesEnrollment }
 	if !event.HasRevocation() && !slices.ContainsFunc(event.Results, changesEnrollment) {
@@ -26,7 +26,8 @@ func (d *dispatcher) endRevokedJobs(event machine.Committed) {
 			enrollments[j.Record.Tenant] = enrollment
 		}
 		if err = cmp.Or(machine.CheckCertificate(view.GetRegistry(), j.TenantKey),
-			machine.ConvertRejection(enrollment.CheckSigner(&j.Record.Authorization))); err == nil {
+			machine.ConvertRejection(enrollment.CheckSigner(&j.Record.Authorization)),
+			machine.ConvertRejection(enrollment.CheckApprovers(j.Record))); err == nil {
 			continue
 		}
 		repeats := j.repeats // These can have another certificate.

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// ApprovalPolicy names the Ed25519 or P-256 keys that must approve each signature, besides the spending key. The zero
+// value names none.
+type ApprovalPolicy struct {
+	// Quorum is the number of Approvers that must approve.
+	Quorum    uint32
+	Approvers []crypto.PublicKey
+	// RequiredApprovers must all approve, and do not count toward Quorum.
+	RequiredApprovers []crypto.PublicKey
+}
+
+// encodePolicy returns nil for the zero value. It sorts the keys, so that their order changes no link.
+func (p ApprovalPolicy) encodePolicy(tenantKeys ...crypto.PublicKey) (_ *protocol.ApprovalPolicy, err error) {
+	if p.Quorum == 0 && len(p.Approvers) == 0 && len(p.RequiredApprovers) == 0 {
+		return nil, nil
+	}
+	encodeKeys := func(publicKeys []crypto.PublicKey) (keys []protocol.SpendingKey) {
+		for _, publicKey := range publicKeys {
+			key, keyErr := protocol.NewSpendingKey(publicKey)
+			keys, err = append(keys, key), cmp.Or(err, keyErr)
+		}
+		slices.SortFunc(keys, func(a, b protocol.SpendingKey) int { return bytes.Compare(a, b) })
+		return keys
+	}
+	policy := &protocol.ApprovalPolicy{Quorum: p.Quorum, Approvers: encodeKeys(p.Approvers),
+		RequiredApprovers: encodeKeys(p.RequiredApprovers)}
+	policyErr := policy.ValidatePolicy(encodeKeys(tenantKeys)...)
+	if err := cmp.Or(err, policyErr); err != nil {
+		return nil, newArgumentError(err)
+	}
+	return policy, nil
+}
+
+// EnrollApprovers is ReplaceSpendingKey that also replaces the tenant's approvers. From then on Sign and SignPSBT fail,
+// and each signature needs a SignatureRequest. The zero policy removes all approvers.
+//
+// Pass a new spendingKey and destroy the earlier ones. Otherwise three replicas could present an earlier link, with its
+// approvers, to holders that lack this one. For a tenant without a vault or an enrollment, the call is also the first
+// enrollment, and names a discarded key in link 0.
+func (c *Client) EnrollApprovers(
+	ctx context.Context, spendingKey crypto.PublicKey, policy ApprovalPolicy, recoveryKey crypto.Signer,
+) (*SpendingKeyStatus, error) {
+	encoded, err := policy.encodePolicy(spendingKey, recoveryKey.Public())
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.readSpendingKey(ctx)
+	if err == nil && status.GetRecoveryKey() == "" {
+		err = c.enrollDiscardedKey(ctx, status, recoveryKey.Public())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.extendChain(ctx, spendingKey, recoveryKey,
+		func(*TrustedChain, protocol.ChainLink) (*protocol.ApprovalPolicy, error) { return encoded, nil })
+}
+
+func (c *Client) enrollDiscardedKey(
+	ctx context.Context, status *SpendingKeyStatus, recoveryKey crypto.PublicKey,
+) error {
+	needsDelay := status.GetActiveKey() != "" || status.GetPendingKey() != ""
+	for _, err := range c.ListKeys(ctx, "") {
+		if err != nil {
+			return err
+		}
+		needsDelay = true
+		break
+	}
+	if !needsDelay {
+		_, discardedKey, err := ed25519.GenerateKey(nil)
+		if err != nil {
+			return err
+		}
+		defer clear(discardedKey)
+		status, err = c.EnrollCredentials(ctx,
+			Enrollment{SpendingKey: NewPrivateKey(discardedKey), RecoveryKey: recoveryKey, KeepPending: true})
+		if err != nil || status.GetRecoveryKey() != "" {
+			return err
+		}
+	}
+	if status.GetPendingRecoveryKey() != "" {
+		return newConflictError("the recovery key of tenant %s is pending; name the approvers again once the enrollment "+
+			"delay has ended", status.GetTenant())
+	}
+	return newConflictError("tenant %s has a vault or a spending key, but no recovery key; enroll without approvers "+
+		"first, and name them once the enrollment delay has ended", status.GetTenant())
+}
+
+// keepPolicy returns the policy of current, unless the client knows of a later one.
+func keepPolicy(trusted *TrustedChain, current protocol.ChainLink) (*protocol.ApprovalPolicy, error) {
+	if current.Sequence < trusted.PolicySequence {
+		return nil, newConflictError("the referee lacks link %d, with which this host enrolled approvers; name the "+
+			"approvers again", trusted.PolicySequence)
+	}
+	return current.Policy, nil
+}

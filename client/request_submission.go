@@ -1,0 +1,204 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// RequestContent says what a SignatureRequest asks for. PSBT replaces Message, Digest and the options of those.
+type RequestContent struct {
+	// Message is that of Sign, and Digest that of SignDigest.
+	Message, Digest []byte
+	// Path, Taproot and MerkleRoot are those of SignOptions.
+	Path       string
+	Taproot    bool
+	MerkleRoot []byte
+	// PSBT and MaxFee are those of SignPSBT.
+	PSBT   []byte
+	MaxFee Satoshis
+	// Lifetime is the time for collecting approvals and submitting the request. The default is MaxRequestLifetime.
+	Lifetime time.Duration
+}
+
+// CreateSignatureRequest returns a request without approvals. It needs no spending key, and adds no record.
+func (c *Client) CreateSignatureRequest(
+	ctx context.Context, vaultID string, content RequestContent,
+) (*SignatureRequest, error) {
+	lifetime := cmp.Or(content.Lifetime, MaxRequestLifetime)
+	path, err := bip32.ParsePath(content.Path)
+	switch {
+	case err != nil:
+		return nil, newArgumentError(err)
+	case lifetime < time.Second || lifetime > MaxRequestLifetime:
+		return nil, newArgumentError(fmt.Errorf("the lifetime is %v, expected 1s to %v", lifetime, MaxRequestLifetime))
+	}
+	r := &SignatureRequest{isVerified: true, file: requestFile{Format: requestFormat, ClusterID: c.getClusterID(),
+		VaultID: vaultID, Message: slices.Concat(content.Message, content.Digest), Path: content.Path,
+		Taproot: content.Taproot, MerkleRoot: bytes.Clone(content.MerkleRoot), Approvals: []fileApproval{},
+		Expiry: time.Now().Add(lifetime).UTC().Truncate(time.Second)}}
+	rand.Read(r.file.Salt[:])
+	var key *ExtendedKey
+	if content.PSBT != nil {
+		var plan *psbtPlan
+		if key, plan, err = c.preparePSBT(ctx, vaultID, content.PSBT, &PSBTOptions{MaxFee: content.MaxFee}); err == nil {
+			r.file.PSBT = plan.psbt.String()
+		}
+	} else if key, err = c.getCurrentKey(ctx, vaultID, len(path) > 0); err == nil {
+		err = content.checkScheme(key.Key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.file.Curve, r.file.Scheme, r.file.PublicKey = key.Key.Curve, key.Key.Scheme, key.Key.PublicKey
+	if content.PSBT != nil || len(path) > 0 {
+		r.file.ChainCode = key.ChainCode[:]
+	}
+	if _, err := r.buildPlan(Mainnet); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (content *RequestContent) checkScheme(key *Key) error {
+	input := signingInput{isTaproot: content.Taproot}
+	if content.Digest != nil {
+		input.scheme = protocol.SchemeECDSA
+	}
+	err := checkScheme(key, input)
+	if content.Digest != nil && len(content.Message) > 0 {
+		err = errors.New("both a message and a digest are set")
+	}
+	if err != nil {
+		return newArgumentError(fmt.Errorf("vault %q: %w", key.VaultID, err))
+	}
+	return nil
+}
+
+// getCurrentKey is getSigningKey without its cache.
+func (c *Client) getCurrentKey(ctx context.Context, vaultID string, needsChainCode bool) (*ExtendedKey, error) {
+	if needsChainCode {
+		return c.GetExtendedKey(ctx, vaultID)
+	}
+	key, err := c.GetKey(ctx, vaultID)
+	return &ExtendedKey{Key: key}, err
+}
+
+// VerifySignatureRequest checks that the request's key and chain code are those of the tenant's vault that it names.
+// Its later reviews then have IsVerified.
+func (c *Client) VerifySignatureRequest(ctx context.Context, r *SignatureRequest) error {
+	f := &r.file
+	if f.ClusterID != c.getClusterID() {
+		return newConflictError("the request is for cluster %s, and the profile for %s", f.ClusterID, c.getClusterID())
+	}
+	key, err := c.getCurrentKey(ctx, f.VaultID, len(f.ChainCode) > 0)
+	switch {
+	case err != nil:
+		return err
+	case !bytes.Equal(key.Key.PublicKey, f.PublicKey) || key.Key.Curve != f.Curve || key.Key.Scheme != f.Scheme:
+		return newVerificationError("the request names vault %q, but does not have its key, %s", f.VaultID,
+			key.Key.PublicKey)
+	case len(f.ChainCode) > 0 && !bytes.Equal(key.ChainCode[:], f.ChainCode):
+		return newVerificationError("the request does not have the chain code of vault %q", f.VaultID)
+	}
+	r.isVerified = true
+	return nil
+}
+
+// SignedRequest is the result of SubmitSignatureRequest. One of its fields is set.
+type SignedRequest struct {
+	Signature *Signature
+	PSBT      *SignedPSBT
+}
+
+// SubmitSignatureRequest is Sign, SignDigest or SignPSBT for an approved request. It fails with ErrConflict, before
+// any record, unless the approvals satisfy the tenant's current policy. It ignores options.MaxFee, because the
+// approvers have seen the fee. After any failure, the request can be submitted again until it expires.
+func (c *Client) SubmitSignatureRequest(
+	ctx context.Context, r *SignatureRequest, credential crypto.Signer, options PSBTOptions,
+) (*SignedRequest, error) {
+	requestID, err := selectRequestID(options.RequestID)
+	if err := cmp.Or(err, r.CheckExpiry()); err != nil {
+		return nil, err
+	}
+	if err := c.VerifySignatureRequest(ctx, r); err != nil {
+		return nil, err
+	}
+	plan, err := r.buildPlan(options.Network)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.attachApprovals(ctx, plan, r.listSignatures()); err != nil {
+		return nil, err
+	}
+	signed := new(SignedRequest)
+	if plan.psbt == nil {
+		plan.jobs[0].authorization.RequestID = requestID
+		signed.Signature, err = c.runSigningJob(ctx, plan.jobs[0], credential)
+	} else if err = options.reviewTransaction(plan.psbt.review); err == nil {
+		plan.psbt.setRequestIDs(requestID)
+		signed.PSBT, err = c.runPSBTPlan(ctx, plan.psbt, credential, options.OnProgress)
+	}
+	if err != nil {
+		return nil, addRetryAdvice(ctx, err, requestID)
+	}
+	return signed, nil
+}
+
+// attachApprovals gives each job those of signatures whose keys are the tenant's current approvers.
+func (c *Client) attachApprovals(
+	ctx context.Context, plan *requestPlan, signatures []protocol.SpendingSignature,
+) error {
+	status, err := c.readSpendingKey(ctx)
+	if err != nil {
+		return err
+	}
+	policy, err := apilink.ParseApprovalPolicy(status.GetApprovalPolicy())
+	if err != nil {
+		return newVerificationError("the spending key's status: %w", err)
+	} else if policy == nil {
+		for _, job := range plan.jobs {
+			job.approvals = nil
+		}
+		return nil
+	}
+	var advice string
+	signatures = slices.DeleteFunc(signatures, func(signed protocol.SpendingSignature) bool {
+		if !policy.HasApprover(signed.Key) {
+			advice += fmt.Sprintf("; key %x is not an approver", signed.Key)
+		}
+		return !policy.HasApprover(signed.Key)
+	})
+	if err := policy.CheckQuorum(signatures); err != nil {
+		return newConflictError("%v%s; `keyforge spending-key status` lists the approvers", err, advice)
+	}
+	for _, job := range plan.jobs {
+		job.approvals.Signatures = signatures
+	}
+	return nil
+}
+
+func convertApprovals(approvals *protocol.SpendingApprovals) *keyforgev1.Approvals {
+	if approvals == nil {
+		return nil
+	}
+	converted := &keyforgev1.Approvals{ExpiryMs: approvals.Expiry}
+	for _, sibling := range approvals.Proof {
+		converted.Proof = append(converted.Proof, sibling[:])
+	}
+	for _, signed := range approvals.Signatures {
+		converted.Signatures = append(converted.Signatures, convertSpendingSignature(signed))
+	}
+	return converted
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"crypto"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+// approverFlags holds the flags of `spending-key enroll` that replace the tenant's approvers.
+type approverFlags struct {
+	cmd                  *cobra.Command
+	paths, requiredPaths []string
+	quorum               uint32
+	removesApprovers     bool
+}
+
+var approverFlagNames = []string{"approver", "quorum", "required-approver"}
+
+func (f *approverFlags) addFlags(cmd *cobra.Command) {
+	f.cmd = cmd
+	cmd.Flags().StringArrayVar(&f.paths, "approver", nil, "`FILE` with an approver's public key; repeatable")
+	cmd.Flags().Uint32Var(&f.quorum, "quorum", 0, "the `NUMBER` of --approver keys that must approve each signature")
+	cmd.Flags().StringArrayVar(&f.requiredPaths, "required-approver", nil,
+		"`FILE` with a public key that must approve each signature, besides the quorum; repeatable")
+	cmd.Flags().BoolVar(&f.removesApprovers, "no-approvers", false, "remove all approvers")
+	cmd.MarkFlagsRequiredTogether("approver", "quorum")
+	for _, name := range approverFlagNames {
+		cmd.MarkFlagsMutuallyExclusive(name, "no-approvers")
+	}
+}
+
+func (f *approverFlags) isSet() bool {
+	return f.removesApprovers || slices.ContainsFunc(approverFlagNames, f.cmd.Flags().Changed)
+}
+
+func readPublicKeys(paths ...string) (keys []crypto.PublicKey, _ error) {
+	for _, path := range paths {
+		_, key, err := identity.ReadKeyOrPublicKey(path)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+func (f *approverFlags) readPolicy() (policy client.ApprovalPolicy, err error) {
+	policy.Quorum = f.quorum
+	if policy.Approvers, err = readPublicKeys(f.paths...); err == nil {
+		policy.RequiredApprovers, err = readPublicKeys(f.requiredPaths...)
+	}
+	return policy, err
+}
+
+// enrollApprovers is enrollSpendingKey with approvers. It needs only the public key in path.
+func (c *clientInvocation) enrollApprovers(
+	ctx context.Context, path string, keys tenantKeys, flags *approverFlags,
+) (*client.SpendingKeyStatus, error) {
+	policy, err := flags.readPolicy()
+	if err != nil {
+		return nil, err
+	}
+	_, spendingKey, err := identity.ReadKeyOrPublicKey(path)
+	if err != nil {
+		return nil, err
+	}
+	encodedKey, err := protocol.NewSpendingKey(spendingKey)
+	if err != nil {
+		return nil, err
+	}
+	if keys.recovery == nil {
+		return nil, command.NewUsageError("only the recovery key names approvers; pass it in --recovery-key, or create " +
+			"one with `keyforge spending-key create recovery.pem` if the tenant has none")
+	}
+	previous, err := c.client.GetSpendingKey(ctx)
+	if err == nil && previous.GetRecoveryKey() == "" {
+		err = c.checkChainLocation()
+	}
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.client.EnrollApprovers(ctx, spendingKey, policy, keys.recovery)
+	isReused := slices.Contains([]string{previous.GetActiveKey(), previous.GetFirstSpendingKey()},
+		hex.EncodeToString(encodedKey))
+	if err == nil && isReused && !flags.removesApprovers && status.GetLinkSequence() != previous.GetLinkSequence() {
+		fmt.Fprintln(c.stderr, "note: an earlier link names the same spending key without these approvers, and three "+
+			"replicas could present it to holders that lack the new link. To exclude that, repeat the command with a new "+
+			"spending key, and destroy this one")
+	}
+	return status, err
+}
+
+func formatApprovalPolicy(policy *keyforgev1.ApprovalPolicy) (text string) {
+	if count := len(policy.GetApprovers()); count > 0 {
+		text = fmt.Sprintf("quorum   %d of %d approvers\n", policy.GetQuorum(), count)
+	}
+	for _, key := range policy.GetApprovers() {
+		text += fmt.Sprintf("approver %s\n", key)
+	}
+	for _, key := range policy.GetRequiredApprovers() {
+		text += fmt.Sprintf("required %s\n", key)
+	}
+	return text
+}
