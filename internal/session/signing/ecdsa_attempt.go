@@ -30,6 +30,8 @@ type ecdsaAttempt struct {
 	missingSetupCounts []int
 	forwardSlot        slot
 	round              *ecdsaRound
+	// endCallbacks run after the attempt has ended.
+	endCallbacks []func()
 }
 
 // ecdsaRound is the state of the transcript's current step.
@@ -67,6 +69,26 @@ func newECDSAAttempt(
 }
 
 func (a *ecdsaAttempt) isCurrent() bool { return a.attempt == a }
+
+// isCold reports whether the attempt needs more setups than one restarted signer does.
+func (a *ecdsaAttempt) isCold() bool {
+	endCount := 0
+	for _, count := range a.missingSetupCounts {
+		endCount += count
+	}
+	return endCount/2 > 2*(a.session.Threshold-1)
+}
+
+func (a *ecdsaAttempt) sharesMostSigners(other *ecdsaAttempt) bool {
+	sharedCount := 0
+	for index := range a.signers.All() {
+		if offset := slices.Index(other.session.Committee, a.session.Committee[index-1]); offset >= 0 &&
+			other.signers.Contains(protocol.Index(offset+1)) {
+			sharedCount++
+		}
+	}
+	return 2*sharedCount > a.session.Threshold
+}
 
 func (a *ecdsaAttempt) getIndex(offset int) protocol.Index {
 	return protocol.Index(a.transcript.Joins[offset].Index)
@@ -285,6 +307,10 @@ func (a *ecdsaAttempt) combinePartials() {
 func (a *ecdsaAttempt) abandonAttempt() {
 	eventloop.StopTimer(a.round.timer)
 	a.forwardSlot.releaseSlot()
+	a.coldAttempts = slices.DeleteFunc(a.coldAttempts, func(other *ecdsaAttempt) bool { return other == a })
+	for _, callback := range a.endCallbacks {
+		callback()
+	}
 	if a.round.step.Round == dkls.RoundSign && !a.round.isJudged {
 		a.judgeArrivedPartials()
 	}

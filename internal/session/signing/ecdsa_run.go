@@ -23,6 +23,8 @@ const (
 	maxDoublingCount = 8
 	// maxRequesterCount limits the assignments that wait for one run. A further one replaces the oldest.
 	maxRequesterCount = 8
+	// maxSetupWaitCount limits how often a run waits for the setups of another.
+	maxSetupWaitCount = 2
 )
 
 // ecdsaRun makes one attempt at a time, each with new joins of holders that are not suspects. A failed attempt adds a
@@ -37,6 +39,8 @@ type ecdsaRun struct {
 	requesters  []requester
 	expiryTimer eventloop.Timer
 	attemptSlot slot
+	// setupWaitCount counts the attempts of other runs whose setups this one has waited for.
+	setupWaitCount int
 
 	// Either collection or attempt is set, until the run stops.
 	collection *joinCollection
@@ -52,10 +56,13 @@ type requester struct {
 // joinCollection is the first round of an attempt.
 type joinCollection struct {
 	invited, joined protocol.IndexSet
-	joins           map[protocol.Index]*message.ECDSAJoinResponse
-	startTime       time.Duration
+	// joins is indexed by the holder's index.
+	joins     [protocol.MaxCommitteeSize + 1]*message.ECDSAJoinResponse
+	startTime time.Duration
 	// isOverdue ends the wait for better signers.
-	isOverdue                   bool
+	isOverdue bool
+	// isWaitingForSetups is set while another run's attempt creates those that the joins lack.
+	isWaitingForSetups          bool
 	stragglerTimer, repeatTimer eventloop.Timer
 }
 
@@ -174,8 +181,7 @@ func (r *ecdsaRun) collectJoins() {
 		r.readmitLateHolders()
 	}
 	r.joinRequest = &message.ECDSAJoinRequest{NonceRequest: r.joinRequest.NonceRequest, Sequence: r.joinRequest.Sequence + 1}
-	r.collection = &joinCollection{joins: make(map[protocol.Index]*message.ECDSAJoinResponse),
-		startTime: r.config.Loop.Now()}
+	r.collection = &joinCollection{startTime: r.config.Loop.Now()}
 	r.repeatJoinRequests()
 }
 
@@ -239,7 +245,7 @@ func (r *ecdsaRun) handleJoin(holder protocol.Index, join *message.ECDSAJoinResp
 // reviewJoins starts the attempt, unless a holder that may still join could improve the choice of signers.
 func (r *ecdsaRun) reviewJoins() {
 	c := r.collection
-	if r.attemptSlot.isRequested() || (c.joined&r.listCandidates()).Count() < r.session.Threshold {
+	if r.attemptSlot.isRequested() || c.isWaitingForSetups || (c.joined&r.listCandidates()).Count() < r.session.Threshold {
 		return
 	}
 	if _, isIdeal := r.chooseSigners(); isIdeal || c.isOverdue || c.joined == c.invited {
@@ -299,7 +305,30 @@ func (r *ecdsaRun) startAttempt() {
 		r.collectJoins()
 		return
 	}
+	started := newECDSAAttempt(r, bound, signers, collection)
+	if started.isCold() {
+		if position := slices.IndexFunc(r.coldAttempts, started.sharesMostSigners); position >= 0 &&
+			r.setupWaitCount < maxSetupWaitCount {
+			r.waitForSetups(r.coldAttempts[position])
+			return
+		}
+		r.coldAttempts = append(r.coldAttempts, started)
+	}
 	r.stopCollection()
-	r.attempt = newECDSAAttempt(r, bound, signers, collection)
-	r.attempt.sendRequests()
+	r.attempt = started
+	started.sendRequests()
+}
+
+// waitForSetups asks for new joins once other has ended. Otherwise a burst of requests for a new key would create the
+// same setups in each of its attempts, at fourteen times the cost of a signature.
+func (r *ecdsaRun) waitForSetups(other *ecdsaAttempt) {
+	collection := r.collection
+	collection.isWaitingForSetups = true
+	r.setupWaitCount++
+	other.endCallbacks = append(other.endCallbacks, func() {
+		if r.collection == collection {
+			r.collectJoins()
+		}
+	})
+	r.attemptSlot.releaseSlot()
 }
