@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"crypto/sha512"
+	"encoding"
 	"encoding/binary"
 	"hash"
 )
@@ -54,16 +55,30 @@ func expandDigest(output []byte, digest Digest) {
 }
 
 // blockHasher computes SHA-256(prefix ‖ 16-bit index ‖ block ‖ 8-bit counter), which is one compression. The prefix is
-// a digest that holds the domain. These hashes are half of a signature's cost.
+// a digest that holds the domain.
+//
+// These hashes are the largest part of a signature's cost, and hash.Hash.Sum takes longer than the compression. So the
+// input is padded once, and each digest is read from the marshaled state, whose format Go keeps compatible.
 type blockHasher struct {
-	state  hash.Hash
-	input  [sha256.Size + 2 + blockSize + 1]byte
-	output [4 * sha256.Size]byte
+	state   hash.Hash
+	encoder encoding.BinaryAppender
+	input   [sha256.BlockSize]byte
+	// marshaled has room for the whole state, whose first bytes name the algorithm.
+	marshaled [2 * sha256.BlockSize]byte
+	output    [4 * sha256.Size]byte
 }
+
+const (
+	counterOffset     = sha256.Size + 2 + blockSize
+	algorithmNameSize = 4
+)
 
 func newBlockHasher(prefix Digest) *blockHasher {
 	hasher := &blockHasher{state: sha256.New()}
+	hasher.encoder = hasher.state.(encoding.BinaryAppender)
 	copy(hasher.input[:], prefix[:])
+	hasher.input[counterOffset+1] = 0x80
+	binary.BigEndian.PutUint64(hasher.input[sha256.BlockSize-8:], 8*(counterOffset+1))
 	return hasher
 }
 
@@ -72,15 +87,19 @@ func (h *blockHasher) hashBlock(index int, value block, count int) []byte {
 	binary.BigEndian.PutUint16(h.input[sha256.Size:], uint16(index))
 	value.storeBytes(h.input[sha256.Size+2:])
 	for counter := range count {
-		h.input[len(h.input)-1] = byte(counter)
+		h.input[counterOffset] = byte(counter)
 		h.state.Reset()
 		h.state.Write(h.input[:])
-		h.state.Sum(h.output[:counter*sha256.Size])
+		marshaled, err := h.encoder.AppendBinary(h.marshaled[:0])
+		if err != nil {
+			panic(err) // crypto/sha256 documents that its state can be marshaled.
+		}
+		*(*Digest)(h.output[counter*sha256.Size:]) = Digest(marshaled[algorithmNameSize:])
 	}
 	return h.output[:count*sha256.Size]
 }
 
-// eraseSecrets also overwrites the hash's buffer and state.
+// eraseSecrets also overwrites the hash's state.
 func (h *blockHasher) eraseSecrets() {
 	h.hashBlock(0, block{}, 1)
 	clear(h.output[:])
