@@ -27,6 +27,8 @@ The reply needs no frame type: an empty frame is input too, and the reply to it 
 
 Links between replicas and coordinators are few, and are unchanged.
 
+Redialing one dead replica every 100 to 200 ms cost [more than everything else](large-pools.md#losing-the-leader-and-a-tenth-of-the-pool). An operator that has three other replicas now slows to 1 s within 2 s. One that is cut off itself does not, so it still returns at once.
+
 ## Heartbeats and polls
 
 The leader announces the pool's size, and the interval is 2 ms per operator, between 300 ms and 1 s. The timeout stays 700 ms above it. So an operator that fails *without closing its links* is offline after 1.3 s instead of 1 s in a pool of 300, and after 1.7 s in a larger one. Its sessions need justifications meanwhile. A closed link, and a return, still take effect at once.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/network/netdial"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"golang.org/x/time/rate"
 )
 
@@ -19,6 +20,9 @@ const (
 	minRedialDelay = 20 * time.Millisecond
 	// maxRedialDelay applies while the peer is unreachable, when an attempt costs one TCP segment.
 	maxRedialDelay = 200 * time.Millisecond
+	// maxOperatorRedialDelay replaces it, gradually, at an operator with links to most replicas: a large pool would
+	// otherwise spend more on a dead peer than on all live ones. A restarted replica allows operators 1.5 s to connect.
+	maxOperatorRedialDelay = time.Second
 	// maxRefusedRedialDelay applies while attempts fail after the costly TLS handshake.
 	maxRefusedRedialDelay = 2 * time.Second
 	// minStableDuration is the lifetime after which a link's closing resets the backoff.
@@ -52,6 +56,7 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 	mayRelay := e.options.DialRelay != nil && target.FallbackAddress == "" // Otherwise the fallback's loop does.
 	var fallback fallbackDialer
 	defer fallback.stopDialing()
+	lastLinkTime := time.Now()
 	for delay := minRedialDelay; ; delay *= 2 {
 		l, err := e.dialLink(ctx, target, peer, nil)
 		if err == nil {
@@ -72,7 +77,7 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 			if err = e.serveDialedLink(ctx, target, l); ctx.Err() == nil {
 				logger.Info("link closed", "cause", err)
 			}
-			relayTime = time.Now().Add(relayDelay)
+			relayTime, lastLinkTime = time.Now().Add(relayDelay), time.Now()
 			if time.Since(start) >= minStableDuration {
 				delay, failureLog = minRedialDelay, &rate.Sometimes{Interval: dialFailureLogInterval}
 			}
@@ -82,15 +87,35 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 			peer.lastError = fmt.Errorf("%s at %s: %w", target.Name, target.Address, err)
 			e.mutex.Unlock()
 			failureLog.Do(func() { logger.Warn("cannot establish a link; retrying", "error", err) })
-			if errors.Is(err, ErrRefused) {
-				maxDelay = maxRefusedRedialDelay
-			}
+			maxDelay = e.computeMaxRedialDelay(err, time.Since(lastLinkTime))
 		}
 		delay = min(delay, maxDelay)
 		if !eventloop.SleepUnlessDone(ctx, delay/2+rand.N(delay/2)) {
 			return
 		}
 	}
+}
+
+// computeMaxRedialDelay follows an attempt that has failed with err, for a peer that has had no link for duration.
+func (e *Endpoint) computeMaxRedialDelay(err error, duration time.Duration) time.Duration {
+	switch {
+	case errors.Is(err, ErrRefused):
+		return maxRefusedRedialDelay
+	case e.options.IsOperator && e.countLinkedReplicas() > protocol.RefereeCount/2:
+		return min(max(duration/2, maxRedialDelay), maxOperatorRedialDelay)
+	}
+	return maxRedialDelay
+}
+
+func (e *Endpoint) countLinkedReplicas() (count int) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	for _, peer := range e.peers {
+		if peer.role == RoleReferee && len(peer.links) > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // dialLink returns errSameCertificate if the peer presents excludedLeaf, which may be nil.

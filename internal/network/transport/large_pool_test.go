@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 )
@@ -48,4 +49,22 @@ func TestKeepalivesOfALargePoolUseEveryGroup(t *testing.T) {
 	if totalCount != peerCount {
 		t.Errorf("the groups have %d peers, expected %d", totalCount, peerCount)
 	}
+}
+
+func TestOnlyAConnectedOperatorRedialsADeadPeerSlowly(t *testing.T) {
+	e := &Endpoint{options: Options{IsOperator: true}, peers: make(map[signature.PublicKey]*peerState)}
+	requireDelay := func(duration, expected time.Duration) {
+		t.Helper()
+		if delay := e.computeMaxRedialDelay(errNoLink, duration); delay != expected {
+			t.Errorf("the delay after %v with %d peers is %v, expected %v", duration, len(e.peers), delay, expected)
+		}
+	}
+	for index := range byte(3) {
+		requireDelay(time.Hour, maxRedialDelay)
+		e.getOrCreatePeer(signature.PublicKey{index}, RoleReferee).links = []*link{nil}
+	}
+	requireDelay(0, maxRedialDelay)
+	requireDelay(time.Hour, maxOperatorRedialDelay)
+	e.options.IsOperator = false
+	requireDelay(time.Hour, maxRedialDelay)
 }
