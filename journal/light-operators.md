@@ -32,6 +32,10 @@ Verifying the five replicas' signatures was 9% of an operator's time for a key, 
 
 Only a success is final: any other signature goes to the library, so the accepted set is still that of ZIP 215. A busy operator holds 1 MB more.
 
+## Shares that were checked twice
+
+A reshare's confirmation decoded the 21 commitments and evaluated them again, a second after the derivation had: 6% of an operator's time for a reshare. The operator now remembers a digest of each recent share with the commitments that it has passed. A request with other commitments, or after a restart, gets the full check.
+
 ## What operators download
 
 **Retained records.** Every operator still copied each admission, first epoch, canceled enrollment and closed vault from two replicas, with a proof and a sync, and discarded it. That was quadratic in the pool, and linear in the closed vaults. Protocol version 6 indexes only administrators' actions, verdicts, credential links and backups. *Wrong guess:* that enrollments and activations were unused too. They make operators return lost links at once, so they stay.

@@ -27,7 +27,7 @@ Each member put a session's 31 headers, 4 KB, into Pebble and synced at once. A 
 
 The log is not ordered with the database. So a deletion waits for the syncs of any evidence or late header that precede it. Rows that an earlier release has left in the database are read and deleted as before.
 
-**The write-back cache** merges unsynced commits in memory, and writes them with the next sync or from 128 KiB on. It keeps the contract of `kv.Store`, so no state machine changed, and the files remain those of the previous release. A commit waits only once 16 MiB are queued, about 50,000 shares. Reads still go to the disk inside the loop if the page cache lacks their block.
+**The write-back cache** merges unsynced commits in memory, and writes them with the next sync or from 128 KiB on. It keeps the contract of `kv.Store`, so no state machine changed, and the files remain those of the previous release. A commit waits only once 16 MiB are queued, about 50,000 shares. A signature's share is still read inside the loop.
 
 **Descriptors.** The witness store opened, examined and closed a file for each write. Both logs now keep it open, and compare its inode with the path's before each write, so a deleted or moved directory still fails.
 
@@ -45,3 +45,16 @@ The log is not ordered with the database. So a deletion waits for the syncs of a
 | CPU, ms | 103 | 93 |
 
 The header log's share is 5 syncs per key at this rate (computed), and falls as the rate grows.
+
+## Millions of shares
+
+Short benchmarks never compact, so we filled one store with 2 million random shares, 400 per commit, and measured the last quarter. One run each, on one core:
+
+| Pebble's settings | CPU per share, µs | bytes written per share | lookup of a new key, µs | peak RSS, MB |
+|---|---|---|---|---|
+| Before: the first level holds up to 64 MiB | 112 | 16,957 | 30 | 25 |
+| **8 MiB** | **24** | **3,409** | 37 | 25 |
+| Also twice as many files in level 0 | 19 | 2,540 | 46 | 24 |
+| 8 MiB and Bloom filters | 25 | 3,388 | 24 | 26 |
+
+Keys are random and the memtable is small, so every 2 MiB of shares rewrote the whole first level. That would have been 3.5 ms per key after a few days, which no benchmark of ours showed. The filters were not kept, because those of a larger store's files would exceed the 1 MiB block cache. 30 million shares add one level, and no memory. The stream's offloaded step now reads each key's blocks first, so that the commit inside the loop finds them in the page cache.

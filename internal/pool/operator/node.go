@@ -89,7 +89,8 @@ type Node struct {
 	outbox evidenceOutbox
 	syncer syncer
 
-	headers headerStore
+	headers      headerStore
+	passedChecks shareCheckCache
 
 	witness *witness.Witness
 

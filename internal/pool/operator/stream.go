@@ -275,6 +275,11 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcome
 				derivations = append(derivations, deriveShare(outcome, sessions[index].receiver, n.signingKey, epochs))
 			}
 		}
+		for _, d := range derivations {
+			if d.outcome.Record != nil {
+				n.shares.PrefetchEntry(d.outcome.Record.PublicKey)
+			}
+		}
 	}, func() {
 		if s.request != request {
 			return
@@ -323,6 +328,7 @@ func (s *outcomeStream) commitBatch(
 	var confirmed []protocol.SessionID
 	for _, d := range derivations {
 		n.member.HandleOutcome(d.outcome)
+		n.rememberShareCheck(d)
 		for _, evidence := range d.evidence {
 			culprit := evidence.Descriptor.GetDealers()[evidence.Header.Dealer-1].SigningKey
 			n.outbox.addEvidence(&message.EvidenceSubmission{Culprit: culprit, Evidence: *evidence})

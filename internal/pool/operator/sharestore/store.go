@@ -18,7 +18,7 @@ import (
 
 var metadataKey = []byte{prefixMetadata}
 
-// Store is not safe for concurrent use, except for ScanEntries.
+// Store is not safe for concurrent use, except where a method says so.
 type Store struct {
 	database kv.Store
 	metadata metadata
@@ -72,7 +72,13 @@ func (s *Store) ListEpochUsage() []EpochUsage { return s.metadata.epochs }
 // GetEntry returns the entry of publicKey, or nil if there is none.
 func (s *Store) GetEntry(publicKey []byte) (*Entry, error) { return readEntry(s.database, publicKey) }
 
-// ScanEntries calls visit for each entry in the order of public keys, until visit fails.
+// PrefetchEntry loads the disk blocks that a later access to the entry of publicKey reads. That access reports any
+// error. It is safe for concurrent use.
+func (s *Store) PrefetchEntry(publicKey []byte) {
+	_, _ = s.database.Get(buildKey(prefixEntry, publicKey))
+}
+
+// ScanEntries calls visit for each entry in the order of public keys, until visit fails. It is safe for concurrent use.
 func (s *Store) ScanEntries(visit func(*Entry) error) error {
 	return s.database.Scan([]byte{prefixEntry}, []byte{prefixEntry + 1}, func(key, value []byte) (bool, error) {
 		entry, err := decodeEntry(bytes.Clone(key[1:]), bytes.Clone(value))

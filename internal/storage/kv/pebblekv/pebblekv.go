@@ -124,6 +124,8 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 		// This is the default scheduler without its 100 ms ticker, which only watches for a higher
 		// concurrency limit. The limit here is always 1 (journal/large-pools.md).
 		settings.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+		// Keys are random, so every few memtables rewrite this whole level (journal/operator-storage.md).
+		settings.LBaseMaxBytes = 8 << 20
 		return settings
 	}
 	// Pebble reserves the two memtables from the cache, which leaves 32 MiB for blocks (journal/referee-load.md).
