@@ -155,8 +155,11 @@ func (o auditQuery) verifyPage(
 	return page, nil
 }
 
-// joinPages returns the events of a and b up to the lower of their ends.
+// joinPages returns the events of a and b up to the lower of their ends, or nil if their subjects differ.
 func joinPages(a, b *auditPage) *auditPage {
+	if a.tenant != b.tenant || a.publicKey != b.publicKey {
+		return nil
+	}
 	joined := &auditPage{events: slices.Concat(a.events, b.events), endIndex: min(a.endIndex, b.endIndex)}
 	slices.SortFunc(joined.events, func(a, b *AuditEvent) int { return cmp.Compare(a.LedgerIndex, b.LedgerIndex) })
 	joined.events = slices.CompactFunc(joined.events,
@@ -169,7 +172,11 @@ func joinPages(a, b *auditPage) *auditPage {
 func (c *Client) readAuditPage(ctx context.Context, query *auditQuery) (*auditPage, error) {
 	findPage := func() *auditPage {
 		startTime := time.Now()
-		page := c.findJoinedPage(ctx, *query)
+		current := *query // The calls can outlast the round.
+		page := findJoinedPage(ctx, c, current.requestPage,
+			func(r *keyforgev1.ListAuditEventsResponse, _ uint64, checkpoint *validity.CertifiedCheckpoint) (*auditPage, error) {
+				return current.verifyPage(r, checkpoint)
+			}, joinPages)
 		if page == nil && time.Since(startTime) >= confirmationTimeout {
 			query.pageSize = minKeyPageSize
 		}
@@ -181,56 +188,4 @@ func (c *Client) readAuditPage(ctx context.Context, query *auditQuery) (*auditPa
 				return query.requestPage(ctx, service, pin)
 			}, query.verifyPage)
 	})
-}
-
-// findJoinedPage asks every endpoint once. It joins the first two valid pages with the same subject, or returns nil.
-func (c *Client) findJoinedPage(ctx context.Context, query auditQuery) *auditPage {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	// All of the client's calls wait for this one, so it must hedge, which callEndpoints does not.
-	pinned, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*record.Checkpoint, error) {
-		return c.pin.getPinned(ctx, service)
-	})
-	if err != nil {
-		return nil
-	}
-	var received []*auditPage
-	refusalCount := 0
-	responses := callEndpointsForTwoResults(ctx, c, func(ctx context.Context, service serviceClient) (*auditPage, error) {
-		response, err := query.requestPage(ctx, service, c.pin.newPin(pinned))
-		if err != nil {
-			return nil, err
-		}
-		checkpoint, err := c.pin.advanceCheckpoint(pinned, response.GetLedger())
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
-		}
-		return query.verifyPage(response, checkpoint)
-	})
-	for response := range responses {
-		if page := response.result; response.err == nil {
-			for _, other := range received {
-				if other.tenant == page.tenant && other.publicKey == page.publicKey {
-					return c.confirmJoinedPage(ctx, joinPages(other, page))
-				}
-			}
-			received = append(received, page)
-		} else if response.isFinalRefusal() {
-			refusalCount++
-		}
-		if refusalCount > 1 {
-			break
-		}
-	}
-	return nil
-}
-
-// confirmJoinedPage returns page, or nil if checkpointPin.ensureSavable fails.
-func (c *Client) confirmJoinedPage(ctx context.Context, page *auditPage) *auditPage {
-	if _, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (any, error) {
-		return nil, c.pin.ensureSavable(ctx, service)
-	}); err != nil {
-		return nil
-	}
-	return page
 }

@@ -74,8 +74,7 @@ func (c *Client) WatchVerdictsAndOutages(
 		poll, cancel := context.WithTimeout(context.WithValue(ctx, longPollKey{}, true), watchOutageTimeout)
 		defer cancel()
 		verdicts, hasMore, err := c.readVerdictPage(poll, after, verdictPollTimeout)
-		isOutage := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, apilink.ErrReplacedKey)
-		if isOutage && getContextError(ctx) == nil {
+		if isWatchOutage(ctx, err) {
 			onOutage(err)
 			if verdicts, hasMore, err = c.waitForVerdictPage(ctx, after); err == nil {
 				onOutage(nil)
@@ -83,6 +82,12 @@ func (c *Client) WatchVerdictsAndOutages(
 		}
 		return verdicts, hasMore, err
 	})
+}
+
+// isWatchOutage reports whether the watch with ctx outlasts the error of one poll.
+func isWatchOutage(ctx context.Context, err error) bool {
+	return (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, apilink.ErrReplacedKey)) &&
+		getContextError(ctx) == nil
 }
 
 // waitForVerdictPage is readVerdictPage, but also waits for replicas that have yet to restart with their new keys.

@@ -65,6 +65,9 @@ const (
 	// KeyforgeServiceListAuditEventsProcedure is the fully-qualified name of the KeyforgeService's
 	// ListAuditEvents RPC.
 	KeyforgeServiceListAuditEventsProcedure = "/keyforge.v1.KeyforgeService/ListAuditEvents"
+	// KeyforgeServiceListEventsProcedure is the fully-qualified name of the KeyforgeService's
+	// ListEvents RPC.
+	KeyforgeServiceListEventsProcedure = "/keyforge.v1.KeyforgeService/ListEvents"
 	// KeyforgeServiceGetSpendingKeyProcedure is the fully-qualified name of the KeyforgeService's
 	// GetSpendingKey RPC.
 	KeyforgeServiceGetSpendingKeyProcedure = "/keyforge.v1.KeyforgeService/GetSpendingKey"
@@ -152,6 +155,8 @@ type KeyforgeServiceClient interface {
 	AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error)
 	// Returns one page of the signing and export authorizations of a key or a tenant, in ledger order.
 	ListAuditEvents(context.Context, *ListAuditEventsRequest) (*ListAuditEventsResponse, error)
+	// Returns one page of the events of the tenant's vaults, in ledger order, or waits for the next one.
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// Returns the tenant's current and pending spending credentials. Accepts a revoked certificate.
 	GetSpendingKey(context.Context, *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error)
 	// Enrolls a spending credential, at once or after the enrollment delay.
@@ -277,6 +282,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+KeyforgeServiceListAuditEventsProcedure,
 			connect.WithSchema(keyforgeServiceMethods.ByName("ListAuditEvents")),
+			connect.WithClientOptions(opts...),
+		),
+		listEvents: connect.NewClient[ListEventsRequest, ListEventsResponse](
+			httpClient,
+			baseURL+KeyforgeServiceListEventsProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("ListEvents")),
 			connect.WithClientOptions(opts...),
 		),
 		getSpendingKey: connect.NewClient[GetSpendingKeyRequest, GetSpendingKeyResponse](
@@ -410,6 +421,7 @@ type keyforgeServiceClient struct {
 	sign               *connect.Client[SignRequest, SignResponse]
 	authorizeExport    *connect.Client[AuthorizeExportRequest, AuthorizeExportResponse]
 	listAuditEvents    *connect.Client[ListAuditEventsRequest, ListAuditEventsResponse]
+	listEvents         *connect.Client[ListEventsRequest, ListEventsResponse]
 	getSpendingKey     *connect.Client[GetSpendingKeyRequest, GetSpendingKeyResponse]
 	enrollSpendingKey  *connect.Client[EnrollSpendingKeyRequest, EnrollSpendingKeyResponse]
 	cancelEnrollment   *connect.Client[CancelEnrollmentRequest, CancelEnrollmentResponse]
@@ -533,6 +545,15 @@ func (c *keyforgeServiceClient) AuthorizeExport(ctx context.Context, req *Author
 // ListAuditEvents calls keyforge.v1.KeyforgeService.ListAuditEvents.
 func (c *keyforgeServiceClient) ListAuditEvents(ctx context.Context, req *ListAuditEventsRequest) (*ListAuditEventsResponse, error) {
 	response, err := c.listAuditEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListEvents calls keyforge.v1.KeyforgeService.ListEvents.
+func (c *keyforgeServiceClient) ListEvents(ctx context.Context, req *ListEventsRequest) (*ListEventsResponse, error) {
+	response, err := c.listEvents.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -726,6 +747,8 @@ type KeyforgeServiceHandler interface {
 	AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error)
 	// Returns one page of the signing and export authorizations of a key or a tenant, in ledger order.
 	ListAuditEvents(context.Context, *ListAuditEventsRequest) (*ListAuditEventsResponse, error)
+	// Returns one page of the events of the tenant's vaults, in ledger order, or waits for the next one.
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// Returns the tenant's current and pending spending credentials. Accepts a revoked certificate.
 	GetSpendingKey(context.Context, *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error)
 	// Enrolls a spending credential, at once or after the enrollment delay.
@@ -847,6 +870,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		KeyforgeServiceListAuditEventsProcedure,
 		svc.ListAuditEvents,
 		connect.WithSchema(keyforgeServiceMethods.ByName("ListAuditEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceListEventsHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceListEventsProcedure,
+		svc.ListEvents,
+		connect.WithSchema(keyforgeServiceMethods.ByName("ListEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
 	keyforgeServiceGetSpendingKeyHandler := connect.NewUnaryHandlerSimple(
@@ -989,6 +1018,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceAuthorizeExportHandler.ServeHTTP(w, r)
 		case KeyforgeServiceListAuditEventsProcedure:
 			keyforgeServiceListAuditEventsHandler.ServeHTTP(w, r)
+		case KeyforgeServiceListEventsProcedure:
+			keyforgeServiceListEventsHandler.ServeHTTP(w, r)
 		case KeyforgeServiceGetSpendingKeyProcedure:
 			keyforgeServiceGetSpendingKeyHandler.ServeHTTP(w, r)
 		case KeyforgeServiceEnrollSpendingKeyProcedure:
@@ -1082,6 +1113,10 @@ func (UnimplementedKeyforgeServiceHandler) AuthorizeExport(context.Context, *Aut
 
 func (UnimplementedKeyforgeServiceHandler) ListAuditEvents(context.Context, *ListAuditEventsRequest) (*ListAuditEventsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ListAuditEvents is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ListEvents is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) GetSpendingKey(context.Context, *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error) {

@@ -2683,7 +2683,7 @@ var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x19keyforge/v1/archive.proto\x1a\x17keyforge/v1/audit.proto\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\x95\x03\n" +
+	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x19keyforge/v1/archive.proto\x1a\x17keyforge/v1/audit.proto\x1a\x18keyforge/v1/events.proto\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\x95\x03\n" +
 	"\x03Key\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12\x1d\n" +
@@ -2869,7 +2869,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xcd\x14\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\x9c\x15\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -2884,7 +2884,9 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\bCloseKey\x12\x1c.keyforge.v1.CloseKeyRequest\x1a\x1d.keyforge.v1.CloseKeyResponse\x12;\n" +
 	"\x04Sign\x12\x18.keyforge.v1.SignRequest\x1a\x19.keyforge.v1.SignResponse\x12\\\n" +
 	"\x0fAuthorizeExport\x12#.keyforge.v1.AuthorizeExportRequest\x1a$.keyforge.v1.AuthorizeExportResponse\x12\\\n" +
-	"\x0fListAuditEvents\x12#.keyforge.v1.ListAuditEventsRequest\x1a$.keyforge.v1.ListAuditEventsResponse\x12Y\n" +
+	"\x0fListAuditEvents\x12#.keyforge.v1.ListAuditEventsRequest\x1a$.keyforge.v1.ListAuditEventsResponse\x12M\n" +
+	"\n" +
+	"ListEvents\x12\x1e.keyforge.v1.ListEventsRequest\x1a\x1f.keyforge.v1.ListEventsResponse\x12Y\n" +
 	"\x0eGetSpendingKey\x12\".keyforge.v1.GetSpendingKeyRequest\x1a#.keyforge.v1.GetSpendingKeyResponse\x12b\n" +
 	"\x11EnrollSpendingKey\x12%.keyforge.v1.EnrollSpendingKeyRequest\x1a&.keyforge.v1.EnrollSpendingKeyResponse\x12_\n" +
 	"\x10CancelEnrollment\x12$.keyforge.v1.CancelEnrollmentRequest\x1a%.keyforge.v1.CancelEnrollmentResponse\x12e\n" +
@@ -2978,26 +2980,28 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*SignRequest)(nil),                // 53: keyforge.v1.SignRequest
 	(*AuthorizeExportRequest)(nil),     // 54: keyforge.v1.AuthorizeExportRequest
 	(*ListAuditEventsRequest)(nil),     // 55: keyforge.v1.ListAuditEventsRequest
-	(*GetSpendingKeyRequest)(nil),      // 56: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),   // 57: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),    // 58: keyforge.v1.CancelEnrollmentRequest
-	(*ReplaceSpendingKeyRequest)(nil),  // 59: keyforge.v1.ReplaceSpendingKeyRequest
-	(*GetStatusRequest)(nil),           // 60: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),          // 61: keyforge.v1.GetSessionRequest
-	(*ReadArchivePageRequest)(nil),     // 62: keyforge.v1.ReadArchivePageRequest
-	(*GetVaultResponse)(nil),           // 63: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),         // 64: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),           // 65: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),               // 66: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),    // 67: keyforge.v1.AuthorizeExportResponse
-	(*ListAuditEventsResponse)(nil),    // 68: keyforge.v1.ListAuditEventsResponse
-	(*GetSpendingKeyResponse)(nil),     // 69: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil),  // 70: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),   // 71: keyforge.v1.CancelEnrollmentResponse
-	(*ReplaceSpendingKeyResponse)(nil), // 72: keyforge.v1.ReplaceSpendingKeyResponse
-	(*GetStatusResponse)(nil),          // 73: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),         // 74: keyforge.v1.GetSessionResponse
-	(*ReadArchivePageResponse)(nil),    // 75: keyforge.v1.ReadArchivePageResponse
+	(*ListEventsRequest)(nil),          // 56: keyforge.v1.ListEventsRequest
+	(*GetSpendingKeyRequest)(nil),      // 57: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),   // 58: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),    // 59: keyforge.v1.CancelEnrollmentRequest
+	(*ReplaceSpendingKeyRequest)(nil),  // 60: keyforge.v1.ReplaceSpendingKeyRequest
+	(*GetStatusRequest)(nil),           // 61: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),          // 62: keyforge.v1.GetSessionRequest
+	(*ReadArchivePageRequest)(nil),     // 63: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),           // 64: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),         // 65: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),           // 66: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),               // 67: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),    // 68: keyforge.v1.AuthorizeExportResponse
+	(*ListAuditEventsResponse)(nil),    // 69: keyforge.v1.ListAuditEventsResponse
+	(*ListEventsResponse)(nil),         // 70: keyforge.v1.ListEventsResponse
+	(*GetSpendingKeyResponse)(nil),     // 71: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil),  // 72: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),   // 73: keyforge.v1.CancelEnrollmentResponse
+	(*ReplaceSpendingKeyResponse)(nil), // 74: keyforge.v1.ReplaceSpendingKeyResponse
+	(*GetStatusResponse)(nil),          // 75: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),         // 76: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),    // 77: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
@@ -3058,58 +3062,60 @@ var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	53, // 55: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
 	54, // 56: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
 	55, // 57: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
-	56, // 58: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	57, // 59: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	58, // 60: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	59, // 61: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
-	20, // 62: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 63: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 64: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 65: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 66: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
-	31, // 67: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	60, // 68: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	61, // 69: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	33, // 70: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	35, // 71: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	62, // 72: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
-	37, // 73: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	39, // 74: keyforge.v1.KeyforgeService.ValidateRecovery:input_type -> keyforge.v1.ValidateRecoveryRequest
-	43, // 75: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	41, // 76: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
-	4,  // 77: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 78: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 79: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 80: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 81: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 82: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	63, // 83: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	64, // 84: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	65, // 85: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	66, // 86: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	67, // 87: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	68, // 88: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
-	69, // 89: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	70, // 90: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	71, // 91: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	72, // 92: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
-	21, // 93: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 94: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 95: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 96: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 97: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
-	32, // 98: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	73, // 99: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	74, // 100: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	34, // 101: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	36, // 102: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	75, // 103: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
-	38, // 104: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	40, // 105: keyforge.v1.KeyforgeService.ValidateRecovery:output_type -> keyforge.v1.ValidateRecoveryResponse
-	44, // 106: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	42, // 107: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
-	77, // [77:108] is the sub-list for method output_type
-	46, // [46:77] is the sub-list for method input_type
+	56, // 58: keyforge.v1.KeyforgeService.ListEvents:input_type -> keyforge.v1.ListEventsRequest
+	57, // 59: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	58, // 60: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	59, // 61: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	60, // 62: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
+	20, // 63: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 64: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 65: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 66: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 67: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
+	31, // 68: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	61, // 69: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	62, // 70: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	33, // 71: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	35, // 72: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	63, // 73: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	37, // 74: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	39, // 75: keyforge.v1.KeyforgeService.ValidateRecovery:input_type -> keyforge.v1.ValidateRecoveryRequest
+	43, // 76: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	41, // 77: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
+	4,  // 78: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 79: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 80: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 81: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 82: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 83: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	64, // 84: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	65, // 85: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	66, // 86: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	67, // 87: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	68, // 88: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	69, // 89: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
+	70, // 90: keyforge.v1.KeyforgeService.ListEvents:output_type -> keyforge.v1.ListEventsResponse
+	71, // 91: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	72, // 92: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	73, // 93: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	74, // 94: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
+	21, // 95: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 96: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 97: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 98: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 99: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
+	32, // 100: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	75, // 101: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	76, // 102: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	34, // 103: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	36, // 104: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	77, // 105: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	38, // 106: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	40, // 107: keyforge.v1.KeyforgeService.ValidateRecovery:output_type -> keyforge.v1.ValidateRecoveryResponse
+	44, // 108: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	42, // 109: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
+	78, // [78:110] is the sub-list for method output_type
+	46, // [46:78] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name
@@ -3122,6 +3128,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 	}
 	file_keyforge_v1_archive_proto_init()
 	file_keyforge_v1_audit_proto_init()
+	file_keyforge_v1_events_proto_init()
 	file_keyforge_v1_ledger_proto_init()
 	file_keyforge_v1_spending_proto_init()
 	file_keyforge_v1_status_proto_init()

@@ -51,7 +51,7 @@ func classifyRequest(path string) requestClass {
 		return classSign
 	case keyforgev1.KeyforgeServiceGetKeyProcedure, keyforgev1.KeyforgeServiceGetSessionProcedure, apilink.ProbePath:
 		return classRead
-	case keyforgev1.KeyforgeServiceListVerdictsProcedure:
+	case keyforgev1.KeyforgeServiceListVerdictsProcedure, keyforgev1.KeyforgeServiceListEventsProcedure:
 		return classWatch
 	case keyforgev1.KeyforgeServiceListKeysProcedure, keyforgev1.KeyforgeServiceExportLedgerProcedure,
 		keyforgev1.KeyforgeServiceStreamKeyFileProcedure,

@@ -40,6 +40,7 @@ var outputClasses = map[string]outputClass{
 	keyforgev1.KeyforgeServiceGetSessionProcedure:         wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceGetSpendingKeyProcedure:     wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceListAuditEventsProcedure:    wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceListEventsProcedure:         wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceReplaceSpendingKeyProcedure: wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceSubmitAdminActionProcedure:  wholeLedgerOutput,
 

@@ -65,6 +65,7 @@ func TestOtherResponsesAndRefusalsWaitForTheWholeLedger(t *testing.T) {
 		{"alice", "GetSpendingKey", `{}`, `"tenant":"alice"`},
 		{"alice", "GetSession", `{"vault_id":"a"}`, `"session"`},
 		{"alice", "ListAuditEvents", `{}`, `"events"`},
+		{"alice", "ListEvents", `{}`, `"events"`},
 		{"alice", "GetKey", `{"vault_id":"absent"}`, "REASON_NOT_FOUND"},
 		{"alice", "GetKeys", `{"lookups":[{"vault_id":"absent"}]}`, `"not_found":true`},
 		{"alice", "CreateKey", `{"vault_id":"a","curve":"secp256k1"}`, "REASON_CURVE_CONFLICT"},
@@ -114,7 +115,7 @@ func TestOnlyExportsBackupsAndTheStatusNeedNoReadLease(t *testing.T) {
 	for _, method := range []string{"GetKey", "CreateKey", "GetVault", "CheckKey", "GetSession"} {
 		s.requireResponse(t, method, `{"vault_id":"a"}`, expiredText)
 	}
-	for _, method := range []string{"ListKeys", "ListVerdicts", "ListAuditEvents", "GetSpendingKey"} {
+	for _, method := range []string{"ListKeys", "ListVerdicts", "ListAuditEvents", "ListEvents", "GetSpendingKey"} {
 		s.requireResponse(t, method, `{}`, expiredText)
 	}
 	s.requireResponse(t, "GetKey", `{"vault_id":"absent"}`, expiredText)

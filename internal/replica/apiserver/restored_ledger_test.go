@@ -138,6 +138,8 @@ func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
 			"ListAuditEvents": func() error {
 				return findFirstError(c.ListAuditEvents(ctx, client.AuditOptions{VaultID: vaultID}))
 			},
+			"ListEvents":  func() error { return findFirstError(c.ListEvents(ctx, client.EventOptions{})) },
+			"WatchEvents": func() error { return findFirstError(c.WatchEvents(ctx, client.EventOptions{})) },
 			"WatchVerdictsAndOutages": func() error {
 				return findFirstError(c.WatchVerdictsAndOutages(ctx, 0, func(error) {}))
 			},

@@ -49,13 +49,7 @@ func listVerdicts(ctx context.Context, call *clientInvocation, after uint64, fol
 	if err := printSequence(ctx, call.timeout, list, printVerdict); err != nil || !follow {
 		return err
 	}
-	printOutage := func(cause error) {
-		if now := time.Now().UTC().Format(time.RFC3339); cause != nil {
-			fmt.Fprintf(call.stderr, "%s warning: the watch is interrupted; retrying: %v\n", now, cause)
-		} else {
-			fmt.Fprintf(call.stderr, "%s the watch has resumed after ledger index %d\n", now, record.GetCursorIndex(after))
-		}
-	}
+	printOutage := func(cause error) { call.printOutage(cause, after) }
 	for verdict, err := range call.client.WatchVerdictsAndOutages(ctx, after, printOutage) {
 		if err == nil {
 			err = printVerdict(verdict)
@@ -65,4 +59,13 @@ func listVerdicts(ctx context.Context, call *clientInvocation, after uint64, fol
 		}
 	}
 	return nil
+}
+
+// printOutage reports the start of a watch's outage, or its end if cause is nil.
+func (c *clientInvocation) printOutage(cause error, cursor uint64) {
+	if now := time.Now().UTC().Format(time.RFC3339); cause != nil {
+		fmt.Fprintf(c.stderr, "%s warning: the watch is interrupted; retrying: %v\n", now, cause)
+	} else {
+		fmt.Fprintf(c.stderr, "%s the watch has resumed after ledger index %d\n", now, record.GetCursorIndex(cursor))
+	}
 }

@@ -16,42 +16,62 @@ import (
 func (v *View) ListAuditEvents(
 	filter *auditlog.Filter, startIndex uint64, limit int,
 ) (events []*auditlog.Event, nextIndex uint64, err error) {
-	nextIndex = max(startIndex, 1)
-	if nextIndex < v.getIndexedSize(filter) {
-		var indices []uint64
-		if indices, nextIndex, err = v.searchAuditIndex(filter, nextIndex, limit); err != nil {
+	indices, nextIndex, err := v.listEntryIndices(filter, false, startIndex, limit)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, index := range indices {
+		entry, err := v.GetRecord(index)
+		if err != nil {
 			return nil, 0, err
 		}
-		for _, index := range indices {
-			entry, err := v.GetRecord(index)
-			if err != nil {
-				return nil, 0, err
-			}
-			event, err := v.DescribeEntry(index, entry)
-			if err != nil {
-				return nil, 0, err
-			}
-			events = append(events, event)
+		event, err := v.DescribeEntry(index, entry)
+		if err != nil {
+			return nil, 0, err
+		}
+		events = append(events, event)
+	}
+	return events, nextIndex, nil
+}
+
+// listEntryIndices is ListAuditEvents for ledger indices. includesKeys adds the key records of filter.Tenant, and needs
+// filter.IncludesVaultChanges.
+func (v *View) listEntryIndices(
+	filter *auditlog.Filter, includesKeys bool, startIndex uint64, limit int,
+) (indices []uint64, nextIndex uint64, err error) {
+	nextIndex = max(startIndex, 1)
+	if nextIndex < v.getIndexedSize(filter) {
+		if indices, nextIndex, err = v.searchAuditIndex(filter, includesKeys, nextIndex, limit); err != nil {
+			return nil, 0, err
 		}
 	}
-	if nextIndex < v.getIndexedSize(filter) || nextIndex >= v.Size || len(events) == limit {
-		return events, nextIndex, nil
+	if nextIndex < v.getIndexedSize(filter) || nextIndex >= v.Size || len(indices) == limit {
+		return indices, nextIndex, nil
 	}
 	endIndex := min(nextIndex+auditlog.PageSpan, v.Size)
-	var eventErr error
+	var entryErr error
 	err = table.ScanRows(v.Rows, table.Entries.NewIndexKey(nextIndex), table.Entries.NewIndexKey(endIndex),
 		func(entry *record.Record) bool {
-			var event *auditlog.Event
-			if event, eventErr = v.DescribeEntry(nextIndex, entry); filter.MatchesEvent(event) {
-				events = append(events, event)
+			var isMatch bool
+			if isMatch, entryErr = v.matchesEntry(filter, includesKeys, entry); isMatch {
+				indices = append(indices, nextIndex)
 			}
 			nextIndex++
-			return len(events) < limit && eventErr == nil
+			return len(indices) < limit && entryErr == nil
 		})
-	if err = cmp.Or(err, eventErr); err == nil && nextIndex < endIndex && len(events) < limit {
+	if err = cmp.Or(err, entryErr); err == nil && nextIndex < endIndex && len(indices) < limit {
 		err = table.NewMissingRowError(table.Entries.NewIndexKey(nextIndex))
 	}
-	return events, nextIndex, err
+	return indices, nextIndex, err
+}
+
+func (v *View) matchesEntry(filter *auditlog.Filter, includesKeys bool, entry *record.Record) (bool, error) {
+	if issue, isIssue := entry.Body.(*record.Issue); isIssue && includesKeys {
+		_, vault, err := v.FindIssuedVault(issue)
+		return err == nil && vault.Owner.Tenant == filter.Tenant, err
+	}
+	event, err := v.DescribeEntry(0, entry)
+	return filter.MatchesEvent(event), err
 }
 
 // getIndexedSize returns the number of entries for which table.AuditIndex has all events of filter.
@@ -62,9 +82,9 @@ func (v *View) getIndexedSize(filter *auditlog.Filter) uint64 {
 	return v.AuditIndexSize
 }
 
-// searchAuditIndex is ListAuditEvents for the indexed entries, and returns ledger indices.
+// searchAuditIndex is listEntryIndices for the indexed entries.
 func (v *View) searchAuditIndex(
-	filter *auditlog.Filter, startIndex uint64, limit int,
+	filter *auditlog.Filter, includesKeys bool, startIndex uint64, limit int,
 ) (indices []uint64, nextIndex uint64, err error) {
 	prefixes := [][]byte{table.NewAuditPrefix(table.ScopeTenantRequests, filter.Tenant),
 		table.NewAuditPrefix(table.ScopeRecoveries, "")}
@@ -81,6 +101,9 @@ func (v *View) searchAuditIndex(
 		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeKeyChanges, string(filter.PublicKey)))
 	} else if filter.IncludesVaultChanges {
 		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeTenantChanges, filter.Tenant))
+	}
+	if includesKeys {
+		prefixes = append(prefixes, table.NewAuditPrefix(table.ScopeTenantKeys, filter.Tenant))
 	}
 	nextIndex = v.getIndexedSize(filter)
 	for _, prefix := range prefixes {

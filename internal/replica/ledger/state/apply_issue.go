@@ -59,7 +59,7 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 		storeRecovery(t)
 		session.vault.Generations = append(session.vault.Generations, Generation{OpenIndex: session.OpenIndex,
 			IssueIndex: t.index})
-		session.vault.AbortCount = 0
+		session.vault.AbortCount, t.issuedVault = 0, session.vault
 		if session.Pin != session.vault.Pin {
 			session.vault.Pin = session.Pin
 			counters.PinnedKeys++

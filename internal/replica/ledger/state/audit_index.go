@@ -12,7 +12,7 @@ import (
 
 // From protocol version 4, table.AuditIndex lists the events of a prefix of the entries by scope. Each record indexes
 // a few earlier ones until none is left, and a query reads the entries that the index lacks. Version 6 adds vault
-// changes in the same way, with their own prefix.
+// changes and keys in the same way, with their own prefix.
 
 // maxBackfillCount bounds the entries that one record indexes.
 const maxBackfillCount = 128
@@ -54,8 +54,27 @@ func listAuditPrefixes(entry *record.Record) ([][]byte, error) {
 	}
 }
 
-func (v *View) listVaultChangePrefixes(entry *record.Record) ([][]byte, error) {
-	event, err := v.DescribeEntry(0, entry)
+// FindIssuedVault returns the session and the vault of a recorded key.
+func (v *View) FindIssuedVault(issue *record.Issue) (*Session, *Vault, error) {
+	session, err := v.FindSession(issue.SessionID)
+	if err != nil {
+		return nil, nil, err
+	}
+	vault, err := v.GetVault(session.VaultHash)
+	return session, vault, err
+}
+
+func (t *transaction) listVaultChangePrefixes(entry *record.Record) (_ [][]byte, err error) {
+	if issue, isIssue := entry.Body.(*record.Issue); isIssue {
+		vault := t.issuedVault
+		if t.view.VaultChangeIndexSize < t.index {
+			if _, vault, err = t.view.FindIssuedVault(issue); err != nil {
+				return nil, err
+			}
+		}
+		return [][]byte{table.NewAuditPrefix(table.ScopeTenantKeys, vault.Owner.Tenant)}, nil
+	}
+	event, err := t.view.DescribeEntry(0, entry)
 	if event == nil || !event.IsVaultChange() {
 		return nil, err
 	}
@@ -70,7 +89,7 @@ func (t *transaction) extendAuditIndex(entry *record.Record) (err error) {
 		err = t.extendIndexedPrefix(&view.AuditIndexSize, entry, listAuditPrefixes)
 	}
 	if view.Rules.IndexesVaultChanges && err == nil {
-		err = t.extendIndexedPrefix(&view.VaultChangeIndexSize, entry, view.listVaultChangePrefixes)
+		err = t.extendIndexedPrefix(&view.VaultChangeIndexSize, entry, t.listVaultChangePrefixes)
 	}
 	return err
 }

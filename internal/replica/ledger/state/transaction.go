@@ -20,6 +20,8 @@ type transaction struct {
 	index            uint64
 	result           Result
 	isRegistryCloned bool
+	// issuedVault is that of an Issue.
+	issuedVault *Vault
 	// changesWitnessEligibility is set while the witness set may not reflect the registry.
 	changesWitnessEligibility bool
 }

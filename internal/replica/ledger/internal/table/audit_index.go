@@ -13,6 +13,7 @@ const (
 	ScopeKeyChanges
 	ScopeTenantChanges
 	ScopeRestarts
+	ScopeTenantKeys
 )
 
 // NewAuditPrefix returns the common prefix of the rows of a scope. name has fewer than 256 bytes.
