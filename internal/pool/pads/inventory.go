@@ -21,8 +21,10 @@ const (
 	// maxStreamCount covers both curves for 8,000 recipients. With maxPadCount, it bounds the inventory to about 30 MB.
 	maxStreamCount = 16 << 10
 	maxPadCount    = 128 << 10
-	// minReserve covers the second that an order normally takes, while a pair needs at most one pad in two seconds.
-	minReserve = 3
+	// minReserve covers the half second that an order normally takes, while a stream supplies a pad in three seconds.
+	minReserve = 2
+	// maxGrownBatchSize is the size at which a batch's signature and path cost a twentieth of its pads.
+	maxGrownBatchSize = 32
 )
 
 // Links is the state of the operator's links to the replicas.
@@ -45,8 +47,8 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Inventory holds a dealer's unused signed pads. It never returns a pad twice: the pads depend on a nonce that only this
-// value has, and the indices of a stream only grow.
+// Inventory holds a dealer's unused signed pads. It never returns a pad twice: the pads depend on a nonce that only
+// this value has, and the indices of a stream only grow.
 type Inventory struct {
 	config Config
 	// nonce is drawn with the first scope.
@@ -57,9 +59,10 @@ type Inventory struct {
 	startIndex uint32
 	padCount   int
 
-	// unsent lists the streams whose orders await the next flush, and sent the orders that only the relay has received.
+	// unsent lists the streams whose orders await the next flush. sent and prefetched list the orders that only the relay
+	// has received, for streams with and without demand.
 	unsent           []*stream
-	sent             []sentOrder
+	sent, prefetched []sentOrder
 	isFlushScheduled bool
 	// distrustEnd is, for each replica, the time until which its deliveries are ignored.
 	distrustEnd [protocol.RefereeCount]time.Duration
@@ -86,8 +89,13 @@ type stream struct {
 	next, end uint32
 	// reserve is the number of unused pads at which the next batch is ordered.
 	reserve uint32
-	order   order
+	// demand counts the justifications that have needed the stream.
+	demand uint32
+	order  order
 }
+
+// getBatchSize grows with the stream's use, so that at most a third of the pads that it has ordered can stay unused.
+func (s *stream) getBatchSize() uint32 { return max(s.reserve+1, min(s.demand/2, maxGrownBatchSize)) }
 
 func (s *stream) countPads() uint32 { return s.end - s.next }
 
@@ -109,8 +117,8 @@ func (v *Inventory) CountPads() int { return v.padCount }
 // GetNonce returns the nonce of the pads that TakePads has returned.
 func (v *Inventory) GetNonce() protocol.PadNonce { return v.nonce }
 
-// TakePads removes and returns one pad for each recipient, in index order. If one is missing, it returns nil and removes
-// none. The dealer's keys in the session must be the operator's own.
+// TakePads removes and returns one pad for each recipient, in index order. If one is missing, it returns nil and
+// removes none. The dealer's keys in the session must be the operator's own.
 func (v *Inventory) TakePads(
 	session *protocol.Session, dealer protocol.Index, recipients protocol.IndexSet,
 ) []protocol.SignedPad {

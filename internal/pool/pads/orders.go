@@ -17,6 +17,9 @@ const (
 	// relayTimeout is how long an order waits for one replica. All then receive it, so that three can find its recipient
 	// silent.
 	relayTimeout = 2 * time.Second
+	// prefetchTimeout replaces it for a stream that no justification has needed. Such orders come in bursts, which
+	// would take five times as long if all replicas relayed them.
+	prefetchTimeout = 10 * time.Second
 	// distrustDuration is how long the deliveries of a replica are ignored after an invalid one.
 	distrustDuration = time.Minute
 )
@@ -39,6 +42,7 @@ type sentOrder struct {
 // recordDemand raises the reserve to twice what one order's delay has needed, whether the load or a slow recipient is
 // the cause. It repeats an overdue order only here, so that an unused stream causes no traffic.
 func (v *Inventory) recordDemand(s *stream) {
+	s.demand++
 	if !s.order.isOpen {
 		v.replenishStream(s)
 		return
@@ -76,11 +80,8 @@ func (v *Inventory) scheduleFlush() {
 
 func (v *Inventory) flushOrders() {
 	now := v.config.Loop.Now()
-	for ; len(v.sent) > 0 && now >= v.sent[0].time+relayTimeout; v.sent = v.sent[1:] {
-		if s := v.sent[0].stream; s.order.isOpen && !s.order.isUnsent && s.order.sendTime == v.sent[0].time {
-			v.broadcastOrder(s)
-		}
-	}
+	v.sent = v.broadcastOverdue(v.sent, now-relayTimeout)
+	v.prefetched = v.broadcastOverdue(v.prefetched, now-prefetchTimeout)
 	var first, repeated []message.PadOrder
 	for _, s := range v.unsent {
 		if !s.order.isUnsent { // The batch has arrived meanwhile, or the stream was evicted.
@@ -88,11 +89,14 @@ func (v *Inventory) flushOrders() {
 		}
 		s.order.isUnsent, s.order.sendTime = false, now
 		order := message.PadOrder{Scope: s.scope.PadScope, Recipient: s.recipient.Operator,
-			RecipientEpoch: s.recipient.Epoch, Start: s.end, Count: s.reserve + 1}
-		if s.order.isBroadcast {
+			RecipientEpoch: s.recipient.Epoch, Start: s.end, Count: s.getBatchSize()}
+		switch {
+		case s.order.isBroadcast:
 			repeated = append(repeated, order)
-		} else {
+		case s.demand > 0:
 			first, v.sent = append(first, order), append(v.sent, sentOrder{s, now})
+		default:
+			first, v.prefetched = append(first, order), append(v.prefetched, sentOrder{s, now})
 		}
 	}
 	relay := v.findRelay()
@@ -106,13 +110,27 @@ func (v *Inventory) flushOrders() {
 		}
 	}
 	v.unsent, v.isFlushScheduled = nil, false
-	if len(v.sent) > 0 {
+	if len(v.sent)+len(v.prefetched) > 0 {
 		v.scheduleFlush()
 	}
 }
 
-// findRelay returns the index of the last usable follower, or else of any replica. Most dealers thus choose the same one,
-// which lets a recipient sign their batches together.
+// broadcastOverdue repeats the open orders that were sent by maxSendTime, and returns the later ones.
+func (v *Inventory) broadcastOverdue(orders []sentOrder, maxSendTime time.Duration) []sentOrder {
+	for index, sent := range orders {
+		if o := sent.stream.order; !o.isOpen || o.isUnsent || o.sendTime != sent.time {
+			continue
+		}
+		if sent.time > maxSendTime {
+			return orders[index:]
+		}
+		v.broadcastOrder(sent.stream)
+	}
+	return nil
+}
+
+// findRelay returns the index of the last usable follower, or else of any replica. Most dealers thus choose the same
+// one, which lets a recipient sign their batches together.
 func (v *Inventory) findRelay() (relay int) {
 	for index, replica := range slices.Backward(v.config.Genesis.Referees) {
 		if !v.config.Links.IsConnected(index) || v.config.Loop.Now() < v.distrustEnd[index] {

@@ -34,10 +34,12 @@ func computePadComplaintLabel(stream PadStream, pad *SignedPad) []byte {
 	return label[:]
 }
 
-// CreatePadEvidence returns evidence against the recipient of an authentic pad, or nil if proofs lacks a valid proof for
-// that member: see ExchangeProofs. A reshare needs no proofs, because its dealers verify the members' credentials.
+// CreatePadEvidence returns evidence against the recipient of an authentic pad, or nil if proofs lacks a valid proof
+// for that member: see ExchangeProofs. A reshare needs no proofs, because its dealers verify the members' credentials.
 // header is that of the dealer's own dealing.
-func (d *Dealer) CreatePadEvidence(header *Header, nonce PadNonce, invalid *InvalidPadError, proofs ExchangeProofs) *Evidence {
+func (d *Dealer) CreatePadEvidence(
+	header *Header, nonce PadNonce, invalid *InvalidPadError, proofs ExchangeProofs,
+) *Evidence {
 	s, g, secret := d.Session, group.Ed25519Group, d.keyring.scalars[purposeExchange]
 	if !s.IsReshare() && !s.verifyExchangeProof(invalid.Recipient, proofs) {
 		return nil
@@ -61,7 +63,8 @@ func (s *Session) judgePadComplaint(dealer Index, complaint *PadComplaint) (Verd
 	recipient, pad := s.GetMember(complaint.Recipient), &complaint.Pad
 	stream := s.ComputePadStream(dealer, complaint.Recipient, complaint.Nonce)
 	if !signature.Verify(recipient.SigningKey, pad.ComputeDigest(stream), pad.Signature) {
-		return Verdict{}, fmt.Errorf("pad %d is not signed by member %d for dealer %d", pad.Index, complaint.Recipient, dealer)
+		return Verdict{}, fmt.Errorf("pad %d is not signed by member %d for dealer %d", pad.Index, complaint.Recipient,
+			dealer)
 	}
 	recipientKey, recipientErr := decodeExchangeKey(recipient)
 	dealerKey, dealerErr := decodeExchangeKey(s.GetDealer(dealer))

@@ -16,7 +16,7 @@ func (r *DisputeRecord) GetPadRecipients() (recipients IndexSet) {
 	return recipients
 }
 
-// SumPadDifferences returns the value of KeyRecord.PadDifferences for the valid justifications of some qualified dealers.
+// SumPadDifferences returns KeyRecord.PadDifferences for the valid justifications of some qualified dealers.
 func (s *Session) SumPadDifferences(qualified IndexSet, checks []*JustificationCheck) (encoded []byte) {
 	var recipients IndexSet
 	var weights dealerWeights
@@ -50,7 +50,8 @@ func (s *Session) decodePadDifferences(record *KeyRecord) (sums []group.Scalar, 
 		sums = make([]group.Scalar, record.Dispute.GetPadRecipients().Count())
 	}
 	if len(record.PadDifferences) != len(sums)*group.ScalarSize {
-		return nil, fmt.Errorf("the pad differences have %d bytes, expected %d scalars", len(record.PadDifferences), len(sums))
+		return nil, fmt.Errorf("the pad differences have %d bytes, expected %d scalars", len(record.PadDifferences),
+			len(sums))
 	}
 	for index := range sums {
 		if sums[index], err = s.Group.DecodeScalar(getElement(record.PadDifferences, index, group.ScalarSize)); err != nil {

@@ -80,8 +80,9 @@ func (s *Session) newPadReceipt(dealer Index, recipients IndexSet, content *PadJ
 
 // EncodePadJustification returns the justification of content, without signatures. content has one use per recipient.
 func (s *Session) EncodePadJustification(dealer Index, recipients IndexSet, content *PadJustification) *Justification {
-	justification := &Justification{Receipt: s.newPadReceipt(dealer, recipients, content), Encryption: wire.Encode(content),
-		Hints: make([]byte, 0, len(content.Uses)*group.HintSize)}
+	justification := &Justification{Receipt: s.newPadReceipt(dealer, recipients, content),
+		Encryption: wire.Encode(content),
+		Hints:      make([]byte, 0, len(content.Uses)*group.HintSize)}
 	for index := range content.Uses {
 		justification.Hints = append(justification.Hints, content.Uses[index].Pad.Hint...)
 	}

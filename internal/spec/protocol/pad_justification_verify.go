@@ -118,8 +118,8 @@ func authenticatePads(claims []*padClaim) bool {
 	return true
 }
 
-// findInvalidPadUse returns a recipient i for which (c - difference)·G = F(i) + commitment is false in one of claims, or
-// 0. The claims have the same recipients. One claim is checked exactly, and several under fresh secret weights.
+// findInvalidPadUse returns a recipient i for which (c - difference)·G = F(i) + commitment is false in one of claims,
+// or 0. The claims have the same recipients. One claim is checked exactly, and several under fresh secret weights.
 func (s *Session) findInvalidPadUse(claims []*padClaim) Index {
 	g, recipients := s.Group, claims[0].check.Justification.Receipt.Recipients
 	rows := make([][]group.Point, len(claims))

@@ -45,7 +45,8 @@ func (r *Recovery) ComputeDigest() Digest { return ComputeDigest("recovery", wir
 // NewRecovery sums the verifiable encryptions among valid justifications, which must be in ascending dealer order, and
 // returns nil if there is none. Recipients with the same set of justifying dealers share a group.
 func (s *Session) NewRecovery(checks []*JustificationCheck) *Recovery {
-	checks = slices.DeleteFunc(slices.Clone(checks), func(check *JustificationCheck) bool { return check.Ciphertext == nil })
+	checks = slices.DeleteFunc(slices.Clone(checks),
+		func(check *JustificationCheck) bool { return check.Ciphertext == nil })
 	if len(checks) == 0 {
 		return nil
 	}
@@ -191,7 +192,8 @@ func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup)
 		return nil, err
 	}
 	chunks := points[(index+1)*pve.ChunkCount:][:pve.ChunkCount]
-	correction, err := pve.Decrypt(ctx, scheme, r.keyring.scalars[s.getEncryptionCurve()], points[:pve.ChunkCount], chunks,
+	correction, err := pve.Decrypt(ctx, scheme, r.keyring.scalars[s.getEncryptionCurve()], points[:pve.ChunkCount],
+		chunks,
 		source.Dealers.Count(), s.GetFaultLimit())
 	if err != nil {
 		return nil, err

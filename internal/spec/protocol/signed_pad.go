@@ -78,7 +78,8 @@ func (r *PadRange) Transcode(c *wire.Codec) {
 // Validate checks everything but the dealer's keys, and returns the group of the pads.
 func (r *PadRange) Validate() (group.Group, error) {
 	if r.Count == 0 || r.Count > MaxPadBatchSize || r.Start > math.MaxUint32-r.Count {
-		return nil, fmt.Errorf("the range has %d pads from index %d, expected 1 to %d with 32-bit indices", r.Count, r.Start,
+		return nil, fmt.Errorf("the range has %d pads from index %d, expected 1 to %d with 32-bit indices", r.Count,
+			r.Start,
 			MaxPadBatchSize)
 	}
 	return group.Get(r.Curve)
@@ -117,7 +118,7 @@ func (k *Keyring) CommitPads(ranges []PadRange) (*PadCommitments, error) {
 			MaxPadRangeCount, MaxPadCount)
 	}
 	recipient := &Member{SigningKey: k.signingKey.GetPublicKey(), ExchangeKey: k.public.Keys[purposeExchange]}
-	pointsByCurve := make(map[group.ID][]group.Point)
+	padsByGroup := make(map[group.Group][]group.Scalar)
 	for index := range ranges {
 		r := &ranges[index]
 		g, rangeErr := r.Validate()
@@ -127,11 +128,10 @@ func (k *Keyring) CommitPads(ranges []PadRange) (*PadCommitments, error) {
 		}
 		stream := ComputePadStream(k.clusterID, r.Curve, &r.Dealer, recipient, r.Nonce)
 		for offset := range r.Count {
-			pad := stream.derivePad(g, &pairKey, r.Start+offset)
-			pointsByCurve[r.Curve] = append(pointsByCurve[r.Curve], g.NewPoint().MultiplyBase(pad))
+			padsByGroup[g] = append(padsByGroup[g], stream.derivePad(g, &pairKey, r.Start+offset))
 		}
 	}
-	result := encodePadCommitments(ranges, pointsByCurve)
+	result := computePadCommitments(ranges, padsByGroup)
 	digest, err := result.ComputeDigest(k.clusterID, recipient, ranges)
 	if err != nil {
 		return nil, err
@@ -140,12 +140,12 @@ func (k *Keyring) CommitPads(ranges []PadRange) (*PadCommitments, error) {
 	return result, nil
 }
 
-// encodePadCommitments encodes the points of each curve together, with one field inversion.
-func encodePadCommitments(ranges []PadRange, pointsByCurve map[group.ID][]group.Point) *PadCommitments {
+// computePadCommitments multiplies and encodes the pads of each curve together, which shares field inversions.
+func computePadCommitments(ranges []PadRange, padsByGroup map[group.Group][]group.Scalar) *PadCommitments {
 	remaining := make(map[group.ID]*PadCommitments)
-	for curve, points := range pointsByCurve {
-		remaining[curve] = new(PadCommitments)
-		remaining[curve].Commitments, remaining[curve].Hints = group.AppendHintedPoints(nil, points)
+	for g, pads := range padsByGroup {
+		commitments, hints := group.AppendHintedPoints(nil, group.MultiplyBaseEach(g, pads))
+		remaining[g.GetID()] = &PadCommitments{Commitments: commitments, Hints: hints}
 	}
 	padCount := CountPads(ranges)
 	result := &PadCommitments{Commitments: make([]byte, 0, padCount*maxPointSize),
@@ -170,7 +170,9 @@ func (p *PadCommitments) takeRange(r *PadRange) (commitments, hints []byte) {
 }
 
 // buildTree returns a batch without a path for each valid range, and the tree whose leaves are the batches' roots.
-func (p *PadCommitments) buildTree(clusterID ClusterID, recipient *Member, ranges []PadRange) ([]PadBatch, padTree, error) {
+func (p *PadCommitments) buildTree(
+	clusterID ClusterID, recipient *Member, ranges []PadRange,
+) ([]PadBatch, padTree, error) {
 	batches, remaining := make([]PadBatch, len(ranges)), *p
 	for index := range ranges {
 		r, batch := &ranges[index], &batches[index]

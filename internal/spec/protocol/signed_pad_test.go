@@ -99,10 +99,12 @@ func TestPadsDependOnEveryPartOfTheirStream(t *testing.T) {
 }
 
 func requirePadShare(
-	t *testing.T, s *protocoltest.Session, record *protocol.KeyRecord, member protocol.Index, share group.Scalar, err error,
+	t *testing.T, s *protocoltest.Session, record *protocol.KeyRecord, member protocol.Index, share group.Scalar,
+	err error,
 ) {
 	t.Helper()
-	if err != nil || !protocoltest.Require(s.DecodeCommitments(&record.Transcript)).VerifyShare(s.Group, int(member), share) {
+	if err != nil || !protocoltest.Require(s.DecodeCommitments(&record.Transcript)).VerifyShare(s.Group, int(member),
+		share) {
 		t.Fatalf("member %d has no valid share: %v", member, err)
 	}
 }
@@ -197,12 +199,15 @@ func TestEachInvalidPadJustificationOfABatchIsFound(t *testing.T) {
 			"member 6 does not decrypt": modifyContent(func(c *protocol.PadJustification) {
 				c.Uses[0].Pad = s.NewInvalidPad(2, 6, s.NewPad(1, 6).Commitment)
 			}),
-			"not signed by its recipient": modifyContent(func(c *protocol.PadJustification) { c.Uses[0].Pad = s.NewPad(1, 6) }),
-			"a pad is not signed":         modifyContent(func(c *protocol.PadJustification) { c.Uses[0].Pad.Signature[0] ^= 1 }),
-			"is not signed":               modifyContent(func(c *protocol.PadJustification) { c.Nonce[0] ^= 1 }),
-			"malformed":                   modifyContent(func(c *protocol.PadJustification) { c.Uses[0].Pad.Commitment = nil }),
-			"not those of the pads":       otherTags,
-			"truncated":                   truncated,
+			"not signed by its recipient": modifyContent(func(c *protocol.PadJustification) {
+				c.Uses[0].Pad = s.NewPad(1,
+					6)
+			}),
+			"a pad is not signed":   modifyContent(func(c *protocol.PadJustification) { c.Uses[0].Pad.Signature[0] ^= 1 }),
+			"is not signed":         modifyContent(func(c *protocol.PadJustification) { c.Nonce[0] ^= 1 }),
+			"malformed":             modifyContent(func(c *protocol.PadJustification) { c.Uses[0].Pad.Commitment = nil }),
+			"not those of the pads": otherTags,
+			"truncated":             truncated,
 		} {
 			checks := make([]*protocol.JustificationCheck, 5)
 			for index, justification := range []*protocol.Justification{s.JustifyWithPads(1, recipients),

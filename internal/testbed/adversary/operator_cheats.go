@@ -93,7 +93,8 @@ func (o *operator) substituteJustification(s *operatorSession, honest *protocol.
 			o.reportStage(s, cheat.StageDelivered)
 		}
 	case s.victims != 0 && honest.Receipt.UsesPads():
-		justification = o.signJustification(s, protocoltest.AdaptPadJustification(s.Session, honest, s.honestDealing, s.dealing))
+		justification = o.signJustification(s, protocoltest.AdaptPadJustification(s.Session, honest, s.honestDealing,
+			s.dealing))
 	case s.victims != 0 && s.IsReshare():
 		return nil // The polynomial depends on the previous share, which only the node holds.
 	case s.victims != 0:
@@ -141,7 +142,9 @@ func (o *operator) corruptJustification(
 }
 
 // signJustification adds both signatures, for the dealing that the operator has sent. It returns nil without a key.
-func (o *operator) signJustification(s *operatorSession, justification *protocol.Justification) *protocol.Justification {
+func (o *operator) signJustification(
+	s *operatorSession, justification *protocol.Justification,
+) *protocol.Justification {
 	key := o.loadSigningKey(o.Name)
 	if key == nil {
 		return nil

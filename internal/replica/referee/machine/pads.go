@@ -2,7 +2,7 @@ package machine
 
 import "github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 
-// PadsOverdue reports a change of whether an operator has left this replica's request for signed pads unanswered for 3 s.
+// PadsOverdue reports a change of whether an operator owes this replica signed pads after their timeout.
 type PadsOverdue struct {
 	Operator  protocol.OperatorID
 	IsOverdue bool

@@ -31,7 +31,8 @@ var (
 // demand is what the keys that this process has seen committed say about the need for pads.
 type demand struct {
 	*Context
-	listings map[protocol.OperatorID]listing
+	listings      map[protocol.OperatorID]listing
+	hasListedPool bool
 	// endIndex follows the ledger index of the last key.
 	endIndex uint64
 	// earnedCredit is the credit that keys have added for each operator.
@@ -80,6 +81,9 @@ func (d *demand) recordKey(result *state.Result, dispute *protocol.DisputeRecord
 			d.listings[member.Operator] = listing{member.Epoch, result.Index}
 		}
 	}
+	if !d.hasListedPool && 2*len(d.listings) > d.countOperators() {
+		d.listPool(result.Index)
+	}
 	d.endIndex = result.Index + 1
 	d.earnedCredit += float64(creditPerUse*recipients.Count()*len(members)) / float64(d.countOperators())
 	padCount := 0
@@ -90,6 +94,16 @@ func (d *demand) recordKey(result *state.Result, dispute *protocol.DisputeRecord
 	}
 	d.RecordMetric(padReceiptsMetric, padCount)
 	d.RecordMetric(encryptionReceiptsMetric, len(dispute.Receipts)-padCount)
+}
+
+// listPool lists the other half of the pool too. Otherwise each dealer would miss a pad for each of the last ones.
+func (d *demand) listPool(ledgerIndex uint64) {
+	d.hasListedPool = true
+	for _, operator := range d.GetView().GetRegistry().Operators {
+		if _, found := d.listings[operator.ID]; !found && operator.IsDrawable() {
+			d.listings[operator.ID] = listing{operator.GetCurrentEpoch().Keys.Epoch, ledgerIndex}
+		}
+	}
 }
 
 // countOperators returns the size of the pool, which is at least 1.
