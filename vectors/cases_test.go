@@ -31,13 +31,13 @@ type caseBuilder struct {
 
 func (b *caseBuilder) newFile(evidence *protocol.Evidence, offense protocol.Offense) *export.EvidenceFile {
 	culprit := b.GetDealer(dealer)
-	if offense == protocol.OffenseFalseComplaint {
+	if offense == protocol.OffenseFalseComplaint || offense == protocol.OffenseInvalidPad {
 		culprit = b.GetMember(member)
 	}
 	return export.NewEvidenceFile(evidence, offense, b.suite.cluster.GetOperator(culprit).Credential.Admission)
 }
 
-// addAccepted adds evidence that convicts dealer or, of a false complaint, member.
+// addAccepted adds evidence that convicts dealer or, of a false complaint or an invalid pad, member.
 func (b *caseBuilder) addAccepted(name string, evidence *protocol.Evidence, offense protocol.Offense) {
 	b.suite.addAccepted(b.prefix+name, b.newFile(evidence, offense))
 }

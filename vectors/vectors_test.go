@@ -90,6 +90,7 @@ var getSuite = sync.OnceValue(func() *suite {
 	}
 	s.addEncryptionSchemeCases(operatorCount)
 	s.addECDSACases(operatorCount)
+	s.addPadCases(operatorCount)
 	slices.SortFunc(s.vectors, func(a, b vector) int { return cmp.Compare(a.File, b.File) })
 	s.files["manifest.json"] = encodeFile(s.vectors)
 	return s

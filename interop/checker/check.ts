@@ -10,6 +10,7 @@ const offenseDescriptions: Record<Offense, string> = {
   'malformed-dealing': 'signed a malformed dealing',
   'invalid-share': 'dealt an invalid share',
   'false-complaint': 'signed a false complaint',
+  'invalid-pad': 'signed an invalid commitment to a pad',
   'invalid-justification': 'signed an invalid justification',
   'invalid-partial-signature': 'signed an invalid partial signature',
   'invalid-extension': 'signed an invalid ECDSA OT extension',

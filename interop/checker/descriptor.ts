@@ -18,6 +18,7 @@ export interface Descriptor {
   curve: Curve;
   /** The curve of the members' encryption keys. */
   keyCurve: Curve;
+  hasSignedPads: boolean;
   threshold: number;
   members: Member[];
   dealers: Member[];
@@ -66,7 +67,9 @@ export function decodeDescriptor(encoded: Uint8Array): Descriptor {
   refuseUnless(isReshare === generation > 0, `descriptor has generation ${generation}, but previous is ${isReshare ? 'present' : 'absent'}`);
 
   const keyCurve = version >= 3 ? ed25519Curve : curve;
-  const descriptor: Descriptor = { context: hashFields('context', encoded), clusterId, sessionId, curve, keyCurve, threshold, members, dealers: members };
+  const descriptor: Descriptor = {
+    context: hashFields('context', encoded), clusterId, sessionId, curve, keyCurve, hasSignedPads: version >= 6, threshold, members, dealers: members,
+  };
   if (isReshare) {
     reader.readFixed(32); // record digest
     const commitments = reader.readBytes(limits.previousCommitments);

@@ -128,7 +128,7 @@ function parseJustification(value: JsonValue) {
 
 const commonFields = ['format', 'offense', 'operator', 'session_id', 'admission'] as const;
 const dealingFields = ['descriptor', 'header', 'body'] as const;
-const optionalDealingFields = ['conflicting_header', 'complaint', 'receipt', 'justification'] as const;
+const optionalDealingFields = ['conflicting_header', 'complaint', 'receipt', 'justification', 'pad_complaint'] as const;
 
 function parseDealingEvidence(document: JsonValue) {
   const fields = document.readObject([...commonFields, ...dealingFields], ['authority', ...optionalDealingFields]);
@@ -140,6 +140,7 @@ function parseDealingEvidence(document: JsonValue) {
     complaint: fields.complaint && parseComplaint(fields.complaint),
     receipt: fields.receipt && parseReceipt(fields.receipt),
     justification: fields.justification && parseJustification(fields.justification),
+    padComplaint: fields.pad_complaint?.readHex(maximumEvidenceSize),
   };
 }
 

@@ -3,7 +3,7 @@ import { equalBytes } from '@noble/curves/utils.js';
 import { sha512 } from '@noble/hashes/sha2.js';
 import { concatBytes } from '@noble/hashes/utils.js';
 import {
-  type Point, decodePoint, decodePoints, decodeScalars, ed25519Curve, evaluateCommitments,
+  type Curve, type Point, decodePoint, decodePoints, decodeScalars, ed25519Curve, evaluateCommitments,
   multiplyPoint, reduceDigest, scalarSize, verifySignature,
 } from './curves.ts';
 import type { Descriptor, Member } from './descriptor.ts';
@@ -12,7 +12,7 @@ import type { Header, Receipt } from './files.ts';
 import { verifyPossession } from './proofs.ts';
 import { catchRefusal, getElement, refuseUnless } from './refusal.ts';
 
-const padTagSize = 16;
+export const padTagSize = 16;
 
 /** A header whose signature is valid under `descriptor`. */
 export interface VerifiedHeader extends Header {
@@ -62,12 +62,21 @@ export function decodeDealing(header: VerifiedHeader, body: Uint8Array): Dealing
   });
 }
 
-/** Computes pad(d, member)·G from the Diffie-Hellman point `sharedSecret`. */
-export function derivePadPoint({ descriptor, dealer }: VerifiedHeader, member: number, sharedSecret: Point): Point {
-  const { context, curve } = descriptor;
+/** Computes S(tag, pair key, context, first, second) from the Diffie-Hellman point `sharedSecret`. */
+export function deriveScalar(curve: Curve, tag: string, sharedSecret: Point, context: Uint8Array, first: number, second: number): bigint {
   const pairKey = hashFields('pair-key', ed25519Curve.encodePublic(sharedSecret));
-  const digest = sha512(concatBytes(encodeField('keyforge/v1/pad'), pairKey, context, Uint8Array.of(dealer, member)));
-  return multiplyPoint(curve, curve.generator, reduceDigest(curve, digest));
+  return reduceDigest(curve, sha512(concatBytes(encodeField(`keyforge/v1/${tag}`), pairKey, context, Uint8Array.of(first, second))));
+}
+
+/** Computes pad(d, member). */
+export function derivePad({ descriptor, dealer }: VerifiedHeader, member: number, sharedSecret: Point): bigint {
+  return deriveScalar(descriptor.curve, 'pad', sharedSecret, descriptor.context, dealer, member);
+}
+
+/** Computes pad(d, member)·G. */
+export function derivePadPoint(header: VerifiedHeader, member: number, sharedSecret: Point): Point {
+  const { curve } = header.descriptor;
+  return multiplyPoint(curve, curve.generator, derivePad(header, member, sharedSecret));
 }
 
 /** Computes Q(d, member). */
@@ -84,18 +93,22 @@ export function verifyReceipt(header: VerifiedHeader, receipt: Receipt): Uint8Ar
   return digest;
 }
 
-export function isReceiptWellFormed({ members, threshold }: Descriptor, { recipients, padTags }: Receipt): boolean {
+export function isReceiptWellFormed({ members, threshold }: Descriptor, { recipients, padTags }: Receipt, hasPadSelection: boolean): boolean {
   return (
     recipients.length >= 1 &&
     recipients.length <= members.length - threshold &&
     recipients.every((index) => index <= members.length) &&
-    padTags.length === padTagSize * recipients.length
+    (hasPadSelection || padTags.length === padTagSize * recipients.length)
   );
 }
 
 /** Reports whether the well-formed `receipt` has the tag of `padPoint` for its recipient `member`. */
 export function hasPadTag({ context, curve }: Descriptor, receipt: Receipt, member: number, padPoint: Point): boolean {
   const expected = hashFields('pad-tag', context, receipt.dealer, member, curve.encodePublic(padPoint)).subarray(0, padTagSize);
-  const offset = padTagSize * receipt.recipients.indexOf(member);
-  return equalBytes(receipt.padTags.subarray(offset, offset + padTagSize), expected);
+  return equalBytes(getPadTag(receipt, member), expected);
+}
+
+export function getPadTag({ recipients, padTags }: Receipt, member: number): Uint8Array {
+  const offset = padTagSize * recipients.indexOf(member);
+  return padTags.subarray(offset, offset + padTagSize);
 }

@@ -177,7 +177,7 @@ func (f *DealingEvidence) decodeDealingEvidence() (_ *protocol.Evidence, err err
 		}
 		evidence.Justification = &protocol.Justification{Receipt: *receipt, Encryption: j.Encryption, Signature: j.Signature}
 	}
-	if len(f.PadComplaint) > 0 {
+	if f.PadComplaint != nil {
 		evidence.PadComplaint = new(protocol.PadComplaint)
 		if err := wire.Decode(f.PadComplaint, evidence.PadComplaint); err != nil {
 			return nil, err
