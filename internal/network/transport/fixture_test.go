@@ -33,7 +33,7 @@ func newTestIdentity(t testing.TB, seed int) *identity.Identity {
 
 // newTestMessage returns a message with a sequence number and about size bytes.
 func newTestMessage(sequence uint64, size int) message.Message {
-	m := new(message.DisputeRequest)
+	m := new(message.DisputeUpdate)
 	binary.BigEndian.PutUint64(m.SessionID[:], sequence)
 	for ; size > 0; size -= protocol.MaxBodySize {
 		m.Dealings = append(m.Dealings,
@@ -43,7 +43,7 @@ func newTestMessage(sequence uint64, size int) message.Message {
 }
 
 func getSequence(m message.Message) uint64 {
-	return binary.BigEndian.Uint64(m.(*message.DisputeRequest).SessionID[:])
+	return binary.BigEndian.Uint64(m.(*message.DisputeUpdate).SessionID[:])
 }
 
 // testNode is a running endpoint that records its events and its log.

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
@@ -69,12 +67,6 @@ func RunWithMiddleware(
 		process.Loop.Do(func() { err = node.CheckReadiness() })
 		return err
 	})
-	t.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "keyforge_coordinator_open_sessions", Help: "Sessions that the referee leader has not released.",
-	}, func() (count float64) {
-		process.Loop.Do(func() { count = float64(node.GetSessionCount()) })
-		return count
-	}))
 	process.Run(ctx, node)
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
@@ -50,7 +49,7 @@ func writeSettings(t *testing.T, cluster *protocoltest.Cluster, keyName string) 
 	return settings
 }
 
-func TestDaemonFollowsLeaderAndStartsSessions(t *testing.T) {
+func TestDaemonFollowsLeader(t *testing.T) {
 	cluster := protocoltest.NewCluster(4, 4, 3)
 	observability := telemetry.New(slog.New(slog.DiscardHandler))
 	ctx, stop := context.WithCancel(t.Context())
@@ -61,7 +60,6 @@ func TestDaemonFollowsLeaderAndStartsSessions(t *testing.T) {
 		before := node.(*Node).CheckReadiness()
 		node.HandleConnect(leader)
 		node.HandleMessage(leader, &message.LeaderAnnouncement{Term: 1})
-		node.HandleMessage(leader, &message.Assignment{Signed: cluster.NewSession(group.Ed25519).Signed})
 		if after := node.(*Node).CheckReadiness(); before == nil || after != nil {
 			t.Errorf("readiness is %v without a leader and %v with one", before, after)
 		}
@@ -69,15 +67,8 @@ func TestDaemonFollowsLeaderAndStartsSessions(t *testing.T) {
 	if err := RunWithMiddleware(ctx, writeSettings(t, cluster, "coordinator-1"), observability, middleware); err != nil {
 		t.Fatal(err)
 	}
-	requestCount := 0
-	for _, sent := range middleware.sent {
-		if _, isRequest := sent.(*message.DealRequest); isRequest {
-			requestCount++
-		}
-	}
-	if _, isHeartbeat := middleware.sent[0].(*message.Heartbeat); !isHeartbeat || requestCount != 4 {
-		t.Fatalf("the coordinator sent %T first and %d deal requests, expected a heartbeat and 4", middleware.sent[0],
-			requestCount)
+	if _, isHeartbeat := middleware.sent[0].(*message.Heartbeat); !isHeartbeat {
+		t.Fatalf("the coordinator sent %T first, expected a heartbeat", middleware.sent[0])
 	}
 }
 

@@ -95,7 +95,7 @@ func TestForkStopsDealingOnEitherBranchAndSurvivesARestart(t *testing.T) {
 
 		p = f.startProcess(p.crashProcess(0))
 		session := f.cluster.NewSession(group.Ed25519)
-		f.sendFromCoordinator(&message.DealRequest{Signed: session.Signed})
+		f.sendFromReplica(1, &message.DealRequest{Signed: session.Signed})
 		f.loop.Advance(time.Second)
 		f.requireDealings(session, 0)
 		if status := p.GetStatus(); status.Ready || len(status.Forks) != 1 || p.newSpendingPolicy().CheckBranch() == nil {

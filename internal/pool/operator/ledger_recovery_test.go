@@ -56,7 +56,7 @@ func (p *process) requireHalt(isHalted bool) {
 	f.Helper()
 	f.received = nil
 	session := f.cluster.NewSession(group.Ed25519)
-	f.sendFromCoordinator(&message.DealRequest{Signed: session.Signed})
+	f.sendFromReplica(1, &message.DealRequest{Signed: session.Signed})
 	f.loop.Advance(2 * time.Second)
 	status := p.GetStatus()
 	if actual := []bool{status.NeedsReset, !status.Ready, p.newSpendingPolicy().CheckBranch() != nil,

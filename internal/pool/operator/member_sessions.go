@@ -9,7 +9,7 @@ import (
 type memberSession struct {
 	receiver *protocol.Receiver
 	session  *protocol.Session
-	endorsed *protocol.Transcript
+	headers  []protocol.Header
 }
 
 type memberSessions []memberSession
@@ -20,8 +20,8 @@ func (n *Node) collectMemberSessions(claims []*record.OutcomeClaim) memberSessio
 	for index, claim := range claims {
 		known, descriptor := &sessions[index], claim.Descriptor
 		if claim.Omitted != nil {
-			known.session, known.endorsed = n.member.FindEndorsement(claim.Omitted.SessionID)
-			if known.endorsed == nil {
+			known.session, known.headers = n.member.FindHeaders(claim.Omitted.SessionID)
+			if known.headers == nil {
 				continue
 			}
 			descriptor = known.session.Descriptor
@@ -33,10 +33,10 @@ func (n *Node) collectMemberSessions(claims []*record.OutcomeClaim) memberSessio
 	return sessions
 }
 
-func (s memberSessions) findEndorsement(id protocol.SessionID) (*protocol.Session, *protocol.Transcript) {
+func (s memberSessions) findHeaders(id protocol.SessionID) (*protocol.Session, []protocol.Header) {
 	for _, known := range s {
-		if known.endorsed != nil && known.session.SessionID == id {
-			return known.session, known.endorsed
+		if known.headers != nil && known.session.SessionID == id {
+			return known.session, known.headers
 		}
 	}
 	return nil, nil

@@ -40,7 +40,7 @@ func TestSecondCopyAndDuplicatesAreHarmless(t *testing.T) {
 	copies := []*process{f.startProcess(kvtest.NewMemory()), f.startProcess(kvtest.NewMemory())}
 	session := f.cluster.NewSession(group.Ed25519)
 	for range 2 {
-		f.sendFromCoordinator(&message.DealRequest{Signed: session.Signed})
+		f.sendFromReplica(1, &message.DealRequest{Signed: session.Signed})
 	}
 	f.loop.Advance(time.Second)
 	f.requireDealings(session, 4)
@@ -63,7 +63,7 @@ func TestReshareDealsFromStoredOrFetchedShare(t *testing.T) {
 			f.loop.Advance(time.Second)
 		}
 		reshare := f.cluster.NewReshare(issued.session, issued.record, 1)
-		p.HandleMessage(f.cluster.Genesis.Coordinators[0].Key, &message.DealRequest{Signed: reshare.Signed})
+		p.HandleMessage(f.cluster.Genesis.Referees[1].Key, &message.DealRequest{Signed: reshare.Signed})
 		f.loop.Advance(time.Second)
 		f.requireDealings(reshare, 1)
 		if isFetched := len(listReceived[*message.CertifiedOutcomeQuery](f)) > 0; isFetched == isStored {
@@ -92,7 +92,7 @@ func TestEvidenceIsResentUntilSettled(t *testing.T) {
 	f.isSilent[f.leader] = true
 	session := f.cluster.NewSession(group.Ed25519)
 	culprit := session.GetDealer(3).SigningKey
-	f.sendFromCoordinator(&message.DealRequest{Signed: session.Signed})
+	f.sendFromReplica(1, &message.DealRequest{Signed: session.Signed})
 	f.sendFromReplica(2, &message.DisputeUpdate{Signed: session.Signed,
 		Dealings: []protocol.Dealing{*session.CorruptShares(3, protocol.NewIndexRange(1), 1)}})
 	f.loop.Advance(5 * networkDelay)

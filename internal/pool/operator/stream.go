@@ -269,7 +269,7 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcome
 	s.isProcessing = true
 	n.loop.Offload(func() {
 		var outcomes []*validity.Outcome
-		outcomes, err = validity.VerifyOutcomes(checkpoint, claims, batch.BatchProof, sessions.findEndorsement)
+		outcomes, err = validity.VerifyOutcomes(checkpoint, claims, batch.BatchProof, sessions.findHeaders)
 		for index, outcome := range outcomes {
 			if outcome != nil { // The audit treats the others as omitted.
 				derivations = append(derivations, deriveShare(outcome, sessions[index].receiver, n.signingKey, epochs))

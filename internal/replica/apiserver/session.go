@@ -185,7 +185,7 @@ func describeOpenSession(view *ledger.View, request *status.Request) *keyforgev1
 			}
 			return keyforgev1.MemberState_MEMBER_STATE_PENDING
 		})
-	description.Coordinator, description.ElapsedMs = request.Coordinator, uint64(request.Elapsed.Milliseconds())
+	description.Coordinator, description.ElapsedMs = request.Runner, uint64(request.Elapsed.Milliseconds())
 	description.Reason = keyforgev1.Reason_REASON_IN_PROGRESS
 	description.Problem = &keyforgev1.Problem{Description: fmt.Sprintf("session %s is open", session.ID), Remedy: "wait"}
 	if request.IsDisputed {

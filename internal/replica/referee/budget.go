@@ -92,7 +92,7 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 		return evidenceCost
 	case *message.LateHeader:
 		return headerCost
-	case *message.Refusal, *message.ReopeningNotice:
+	case *message.ReopeningNotice:
 		return signatureCost
 	case *message.ApprovalRequest:
 		if !n.process.IsLeader(peer.Index) {

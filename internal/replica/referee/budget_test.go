@@ -40,7 +40,7 @@ func TestCostlyRequestsOfEveryRoleAreMetered(t *testing.T) {
 		from    signature.PublicKey
 		request message.Message
 	}{
-		{operator, new(message.EvidenceSubmission)}, {operator, new(message.LateHeader)}, {operator, new(message.Refusal)},
+		{operator, new(message.EvidenceSubmission)}, {operator, new(message.LateHeader)},
 		{operator, &message.ShareConfirmation{Sessions: make([]protocol.SessionID, 32)}},
 		{operator, new(message.ConsistencyRequest)}, {operator, new(message.LedgerSizeRequest)},
 		{coordinator, new(message.SigningEvidenceSubmission)},

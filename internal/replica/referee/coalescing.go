@@ -31,13 +31,9 @@ func newCoalescingSender(network message.Sender, loop eventloop.Loop, isBusy fun
 }
 
 func isDeferrable(m message.Message) bool {
-	switch m := m.(type) {
-	case *message.KeyRequest, *message.KeyVerification:
+	switch m.(type) {
+	case *message.KeyRequest, *message.ProgressReport:
 		return true
-	case *message.KeyVerificationRequest:
-		return m.Draft != nil && m.Draft.Dispute == nil
-	case *message.Release:
-		return !m.Disputed
 	}
 	return false
 }

@@ -18,7 +18,7 @@ func TestMessagesAreDeferredOnlyUnderLoadAndKeepTheirOrder(t *testing.T) {
 	var sent recordingSender
 	isBusy := false
 	sender := newCoalescingSender(&sent, &loop, func() bool { return isBusy })
-	peer, deferrable, urgent := signature.PublicKey{1}, &message.Release{}, &message.Release{Disputed: true}
+	peer, deferrable, urgent := signature.PublicKey{1}, new(message.ProgressReport), new(message.SessionResult)
 	requireSent := func(expected ...message.Message) {
 		t.Helper()
 		if !slices.Equal(sent, expected) {

@@ -21,7 +21,7 @@ func startWithSilentMember(
 	c := refereetest.StartCluster(t, options)
 	c.Intercept = func(m *refereetest.Message) {
 		switch m.Content.(type) {
-		case *message.DealResponse, *message.Endorsement, *message.AcknowledgementSubmission:
+		case *message.DealResponse, *message.AcknowledgementSubmission:
 			m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey
 		case *message.DealProbeResponse:
 			m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey && !answersProbe(c, m)

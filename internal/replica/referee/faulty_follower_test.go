@@ -274,9 +274,8 @@ func TestFollowerCannotCommitItsOwnPublicKey(t *testing.T) {
 				descriptor := &content.Signed.Descriptor
 				approvals[descriptor.SessionID] = f.signAlone(
 					protocol.ComputeVerificationDigest(descriptor.ComputeContext(), f.Genesis.VRFKey, &forged))
-			case *message.CertificateSubmission:
-				f.SendMessage(f.identityKey, m.To, &message.DisputeResult{SessionID: content.SessionID, Record: forged,
-					Verifications: approvals[content.SessionID]})
+				f.SendMessage(f.identityKey, m.From, &message.SessionResult{SessionID: descriptor.SessionID, Record: forged,
+					Verifications: approvals[descriptor.SessionID]})
 			case *message.KeyVerification:
 				if m.From == f.identityKey {
 					content.Signature = approvals[content.SessionID][0].Signature

@@ -151,10 +151,10 @@ func TestOwnerResponseWithoutSignaturesIsIgnored(t *testing.T) {
 	c.WaitUntil("another replica approves", 5*time.Second, func() bool { return hasForged && len(approvals) == 1 })
 }
 
-func TestVerifierIgnoresTheEndorsementOfANonMember(t *testing.T) {
+func TestVerifierIgnoresTheAcknowledgementOfANonMember(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
 	c.Intercept = func(m *refereetest.Message) {
-		if !refereetest.HasType[*message.Endorsement](m) {
+		if !refereetest.HasType[*message.AcknowledgementSubmission](m) {
 			return
 		}
 		members := refereetest.ListSent[*message.Assignment](c)[0].Signed.Descriptor.Members

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/closing"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/dealingaudit"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/dispatch"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/erasure"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/outcomes"
@@ -23,10 +24,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/ticker"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/verdicts"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/verification"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // contexts holds the dependencies of each package's machines. A machine has no secret that this does not pass to it.
@@ -45,7 +46,7 @@ type contexts struct {
 	spending      *signingservice.Context
 	verdicts      *verdicts.Context
 	sessions      *sessions.Context
-	verification  *verification.Context
+	dispatch      *dispatch.Context
 	witness       *witness.Context
 }
 
@@ -66,7 +67,7 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		spending:      signingservice.NewContext(scope, signingKey),
 		verdicts:      verdicts.NewContext(scope),
 		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey),
-		verification:  verification.NewContext(scope, signingKey, n.getVRFKey),
+		dispatch:      dispatch.NewContext(scope, signingKey, n.getVRFKey),
 		witness:       witness.NewContext(scope, signingKey, n.options.Keys.DeriveSegmentSecret(), n.options.Storage.Log),
 	}
 }
@@ -94,12 +95,10 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	possession.StartObserver(c.possession)
 	sessions.StartApprover(c.sessions)
 	sessions.StartConfirmer(c.sessions)
-	sessions.StartRunner(c.sessions)
+	dispatch.Start(c.dispatch)
+	dispatch.StartEmbeddedWorker(c.dispatch)
 	verdicts.Start(c.verdicts)
-	verdicts.StartArchive(c.verdicts)
 	dealingaudit.Start(c.dealingAudit)
-	verification.StartCollector(c.verification)
-	verification.StartVerifier(c.verification)
 	restorer.Start(scope, n.options.Authority)
 	retention.Start(scope)
 	certification.StartActionRelay(c.certification, n.isAwaitingRecovery)
@@ -146,6 +145,12 @@ func (h host) GetLeader() (index int, isKnown bool) {
 func (h host) IsConnected(peer signature.PublicKey) bool { return h.connected[peer] }
 
 func (h host) GetWitnessCondition() machine.WitnessCondition { return *h.witnessCondition.Load() }
+
+func (h host) FindReplica(peer signature.PublicKey) int {
+	return protocol.FindParty(h.config.Genesis.Referees, peer)
+}
+
+func (h host) ListWorkers(int) []signature.PublicKey { return nil }
 
 func (h host) IsDiskLow() bool { return h.isDiskLow }
 

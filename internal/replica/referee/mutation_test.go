@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
@@ -52,7 +53,8 @@ func mutateValue(random *rand.Rand, target any) {
 		field.SetUint(values[random.IntN(len(values))])
 	case kind == reflect.Bool:
 		field.SetBool(!field.Bool())
-	case field.Type() == reflect.TypeFor[*protocol.SignedDescriptor]():
+	case (field.Type() == reflect.TypeFor[*protocol.SignedDescriptor]() ||
+		field.Type() == reflect.TypeFor[*protocol.DisputeRecord]()) && !field.IsNil(): // No decoder leaves these nil.
 		field.Elem().SetZero()
 	case kind != reflect.Slice && kind != reflect.Array || field.Len() == 0 || random.IntN(4) == 0:
 		field.SetZero()
@@ -95,7 +97,7 @@ func TestMutatedMessagesStopNoNode(t *testing.T) {
 				return
 			}
 			m.IsDropped = isDisputed && m.To == c.Genesis.Operators[0].SigningKey &&
-				(refereetest.HasType[*message.JointProposal](m) || refereetest.HasType[*message.DisputeUpdate](m))
+				refereetest.HasType[*message.DisputeUpdate](m)
 			isInjecting = true
 			for range 2 {
 				mutant := protocoltest.Require(message.Decode(message.Append(nil, m.Content)))
@@ -138,22 +140,23 @@ func TestMutatedRecordsStopNoNode(t *testing.T) {
 			c.RequireSuccess(c.Leader.GetReplica().Propose(encoded, func(any, error) {}))
 			c.Loop.Advance(30 * time.Millisecond)
 		}
-		var submission *message.CertificateSubmission
+		var submission *message.SessionResult
+		var runner signature.PublicKey
 		c.Intercept = func(m *refereetest.Message) {
-			m.IsDropped = refereetest.HasType[*message.CertificateSubmission](m)
+			m.IsDropped = refereetest.HasType[*message.SessionResult](m)
 			if m.IsDropped {
-				submission = m.Content.(*message.CertificateSubmission)
+				submission, runner = m.Content.(*message.SessionResult), m.From
 			}
 		}
 		const vaultCount = 12
 		for index := range vaultCount {
 			submission = nil
 			c.StartCreate(c.Leader, fmt.Sprint("vault-", index))
-			c.WaitUntil("a certificate is submitted", 5*time.Second, func() bool { return submission != nil })
+			c.WaitUntil("a result is submitted", 5*time.Second, func() bool { return submission != nil })
 			view := c.Leader.GetView()
 			descriptor := protocoltest.Require(view.GetDescriptor(protocoltest.Require(view.FindSession(submission.SessionID))))
-			key := protocoltest.Require(protocoltest.Require(protocol.NewSession(descriptor)).NewKeyRecord(
-				&submission.Certificate, nil, c.KeyFiles["referee-1"].DeriveVRFKey()))
+			key := new(protocol.KeyRecord)
+			c.RequireSuccess(wire.Decode(wire.Encode(&submission.Record), key))
 			var recovery *protocol.Recovery
 			if index%2 == 0 {
 				recovery = &protocol.Recovery{Groups: []protocol.RecoveryGroup{{Dealers: 1, Recipients: 2}}}
@@ -173,6 +176,7 @@ func TestMutatedRecordsStopNoNode(t *testing.T) {
 			command := state.NewCommand(c.ReadWallClock(), &record.Issue{SessionID: descriptor.SessionID, Key: *key})
 			command.Recovery = recovery
 			proposeCommand(wire.Encode(command))
+			c.Leader.HandleMessage(runner, submission) // Otherwise the leader stops assigning sessions to followers.
 		}
 		c.Intercept = nil
 		proposeCommand([]byte{record.FormatVersion + 1})

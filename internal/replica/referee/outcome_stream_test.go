@@ -46,13 +46,13 @@ func TestFollowersSendAbbreviatedOutcomes(t *testing.T) {
 	c.RequireEqual("fullCount after another key", fullCount, 3)
 }
 
-func TestMemberWithAnotherTranscriptFetchesTheRecord(t *testing.T) {
+func TestMemberWithAnotherHeaderFetchesTheRecord(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.Intercept = func(m *refereetest.Message) {
-		// An endorsement does not cover the headers' signatures, so the session remains unanimous.
-		if proposal, isProposal := m.Content.(*message.JointProposal); isProposal &&
+		// An acknowledgement does not cover the headers' signatures, so the session remains unanimous.
+		if update, isUpdate := m.Content.(*message.DisputeUpdate); isUpdate &&
 			m.To == c.Genesis.Operators[0].SigningKey {
-			proposal.Transcript.Headers[1].Signature[0]++
+			update.Headers[1].Signature[0]++
 		}
 	}
 	c.CreateKeys(c.Leader, 1)

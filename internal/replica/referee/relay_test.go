@@ -152,7 +152,7 @@ func TestCreateOnADeposedLeaderReturnsTheLatestGeneration(t *testing.T) {
 		return key == c.Leader.GetIdentityKey() || key == c.Followers[0].GetIdentityKey()
 	}
 	c.StartCreate(c.Leader, "vault")
-	for len(refereetest.ListSent[*message.CertificateSubmission](c)) == 0 {
+	for len(refereetest.ListSent[*message.SessionResult](c)) == 0 {
 		c.Loop.Step(time.Hour)
 	}
 	var partitionTime time.Duration

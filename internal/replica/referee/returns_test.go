@@ -120,15 +120,16 @@ func TestReplicaSignsNoNewKeyBeforeItHasAppliedTheDraw(t *testing.T) {
 		}
 	}
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
-	request := &message.KeyVerificationRequest{Descriptor: *c.GetKey(c.Leader, "vault").Descriptor,
-		Draft: refereetest.ListSent[*message.CertificateSubmission](c)[0].NewDraft()}
-	for expectedCount := range 2 {
-		c.SendMessage(c.Leader.GetIdentityKey(), lagging, request)
-		c.Loop.Advance(100 * time.Millisecond)
-		c.RequireEqual("signatureCount", signatureCount, expectedCount)
-		isLagging = false
-		c.Loop.Advance(2 * time.Second)
-	}
+	request := c.GetLatestDraft()
+	c.SendMessage(c.Leader.GetIdentityKey(), lagging, request)
+	c.Loop.Advance(100 * time.Millisecond)
+	c.RequireEqual("signatureCount while lagging", signatureCount, 0)
+	isLagging = false
+	c.Loop.Advance(2 * time.Second)
+	signatureCount = 0
+	c.SendMessage(c.Leader.GetIdentityKey(), lagging, request)
+	c.Loop.Advance(100 * time.Millisecond)
+	c.RequireEqual("signatureCount afterwards", signatureCount, 1)
 }
 
 func TestDrawThatOmitsALostOperatorsReturnYieldsNoKey(t *testing.T) {

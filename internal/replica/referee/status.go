@@ -61,7 +61,7 @@ func (n *Node) GetStatus() *status.Replica {
 	}
 	if n.term != nil && n.countConnectedCoordinators() == 0 {
 		replica.AddProblem(status.Degraded, "start a coordinator or check the network",
-			"nothing can sign, and every session is a dispute, because no coordinator is connected")
+			"nothing can sign, because no coordinator is connected")
 	}
 	addDisconnected(n.config.Genesis.Referees, "the referee needs 3 of 5")
 	addDisconnected(n.config.Genesis.Coordinators, "signing needs one coordinator")

@@ -32,6 +32,8 @@ type Link struct {
 	// IsImpaired is set if the worker is known to serve worse than the others.
 	IsImpaired bool
 	RoundTrip  time.Duration
+	// MachineCount is the number of separate machines that share the worker's tasks, or 0 if it does them itself.
+	MachineCount int
 }
 
 // Pool is a set of interchangeable workers for one kind of task. A worker is identified by its index.
@@ -66,11 +68,6 @@ func (p *Pool) IsReliable(worker int) bool {
 	return link.IsConnected && !link.IsImpaired && p.loop.Now() >= p.workers[worker].trialTime
 }
 
-// IsDown reports whether worker has answered nothing from a stall until its first trial, and waits for the next one.
-func (p *Pool) IsDown(worker int) bool {
-	return p.workers[worker].trialDelay > minTrialDelay && p.loop.Now() < p.workers[worker].trialTime
-}
-
 // ChooseWorker returns the connected candidate that should answer first, by its round trip and its unfinished tasks.
 // Equal ones take turns. It returns an unreliable one only if there is no other.
 func (p *Pool) ChooseWorker(isCandidate func(worker int) bool) (chosen int, found bool) {
@@ -83,7 +80,7 @@ func (p *Pool) ChooseWorker(isCandidate func(worker int) bool) (chosen int, foun
 		if p.load.IsBusy() {
 			link.RoundTrip = link.RoundTrip.Truncate(busyRoundTripResolution)
 		}
-		rank := [3]int{1, state.taskCount + int((link.RoundTrip+delayPerTask-1)/delayPerTask), state.lastChoice}
+		rank := [3]int{1, p.countTasksPerMachine(worker) + int((link.RoundTrip+delayPerTask-1)/delayPerTask), state.lastChoice}
 		if p.IsReliable(worker) {
 			rank[0] = 0
 		}
@@ -96,6 +93,10 @@ func (p *Pool) ChooseWorker(isCandidate func(worker int) bool) (chosen int, foun
 		p.workers[chosen].lastChoice = p.choiceCount
 	}
 	return chosen, found
+}
+
+func (p *Pool) countTasksPerMachine(worker int) int {
+	return p.workers[worker].taskCount / max(1, p.getLink(worker).MachineCount)
 }
 
 // SuspectWorker makes the pool prefer other workers, until worker answers a trial task.
@@ -111,7 +112,9 @@ type Task struct {
 
 	pool               *Pool
 	startTime, timeout time.Duration
-	timer              eventloop.DeadlineTimer
+	// deadline is that of the hedge. The timer can be earlier.
+	deadline time.Duration
+	timer    eventloop.DeadlineTimer
 	// onStall is nil once the task has stalled, was answered or has finished.
 	onStall                func()
 	isAnswered, isFinished bool
@@ -128,7 +131,9 @@ func (p *Pool) StartTask(worker, hedgeCount int, onStall func()) *Task {
 		state.trialTime = now + state.trialDelay
 	}
 	state.taskCount++
-	t.restartTimer(t.timeout)
+	if t.deadline = now + t.timeout; onStall != nil {
+		t.waitForDeadline()
+	}
 	return t
 }
 
@@ -138,16 +143,17 @@ func (p *Pool) computeTimeout(worker, hedgeCount int) time.Duration {
 	if p.load.IsBusy() {
 		timeout = minBusyTimeout
 	}
-	timeout += 2*delayPerTask*time.Duration(p.workers[worker].taskCount) + timeoutFactor*p.load.GetDistance()
+	timeout += 2*delayPerTask*time.Duration(p.countTasksPerMachine(worker)) + timeoutFactor*p.load.GetDistance()
 	timeout = max(timeout, p.MinTimeout, timeoutFactor*p.answerDelays.FindLowerQuartile())
 	return min(timeout<<min(hedgeCount, 8), maxTimeout)
 }
 
-func (t *Task) restartTimer(timeout time.Duration) {
-	if t.onStall == nil {
-		return
-	}
-	t.timer.RestartTimer(t.pool.loop, timeout, func() {
+func (t *Task) waitForDeadline() {
+	t.timer.RestartTimer(t.pool.loop, t.deadline-t.pool.loop.Now(), func() {
+		if t.pool.loop.Now() < t.deadline {
+			t.waitForDeadline()
+			return
+		}
 		onStall := t.onStall
 		t.onStall = nil
 		t.pool.SuspectWorker(t.Worker)
@@ -157,7 +163,7 @@ func (t *Task) restartTimer(timeout time.Duration) {
 
 // RecordProgress postpones the hedge of a long task whose worker is still running.
 func (t *Task) RecordProgress() {
-	t.restartTimer(min(t.timeout, t.startTime+maxProgressFactor*t.timeout-t.pool.loop.Now()))
+	t.deadline = min(t.pool.loop.Now()+t.timeout, t.startTime+maxProgressFactor*t.timeout)
 }
 
 // RecordAnswer cancels the hedge, and ends any suspicion of the worker. Only the first call has an effect.

@@ -10,14 +10,14 @@ import (
 )
 
 // Dealer 1 sends a valid body under a signed header with another body digest.
-func TestCoordinatorSumsNoValidBodyUnderAnotherHeader(t *testing.T) {
+func TestRunnerServesNoValidBodyUnderAnotherHeader(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		mismatched := *s.CorruptShares(1, 0b100, 1)
 		mismatched.Body, s.Dealings[0] = s.Dealings[0].Body, &mismatched
 		h.filter = func(e *envelope) {
 			substituteDealings(s, e)
-			if _, isProposal := e.Message.(*message.JointProposal); isProposal {
-				t.Fatal("the coordinator sent a proposal")
+			if update, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate && update.Held.Contains(1) {
+				t.Fatal("the runner served the dealing")
 			}
 		}
 		h.requireKey(s, allSeven&^0b1)
@@ -26,7 +26,7 @@ func TestCoordinatorSumsNoValidBodyUnderAnotherHeader(t *testing.T) {
 }
 
 // A body that its dealer has not signed is no evidence, so no member may get a share from it.
-func TestCoordinatorSumsNoBodyThatDiffersFromItsHeader(t *testing.T) {
+func TestRunnerServesNoBodyThatDiffersFromItsHeader(t *testing.T) {
 	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
 	s := h.cluster.NewSession(group.Ed25519)
 	h.filter = func(e *envelope) {
@@ -38,8 +38,10 @@ func TestCoordinatorSumsNoBodyThatDiffersFromItsHeader(t *testing.T) {
 				changed.Dealing.Body[len(changed.Dealing.Body)-group.ScalarSize] ^= 1
 				e.Message = &changed
 			}
-		case *message.JointProposal:
-			t.Error("the coordinator proposed a sum")
+		case *message.DisputeUpdate:
+			if sent.Held.Contains(1) {
+				t.Error("the runner served the dealing")
+			}
 		}
 	}
 	h.requireKey(s, 0b1111110)

@@ -29,13 +29,14 @@ func TestMemberReusesAShareCheckOnlyForTheSameDealing(t *testing.T) {
 			h := newHarness(t, cluster)
 			var accepted []protocol.IndexSet
 			h.filter = func(e *envelope) {
-				if sent, isAcknowledgement := e.Message.(*message.AcknowledgementSubmission); isAcknowledgement {
+				if sent, isAcknowledgement := e.Message.(*message.AcknowledgementSubmission); isAcknowledgement && e.To == h.leader {
 					accepted = append(accepted, sent.Acknowledgement.Accepted)
 				}
 			}
 			leader, member := endpoint{h, h.leader}, s.GetMember(7).SigningKey
 			leader.Send(member, &message.DisputeUpdate{Signed: s.Signed, NeedDealing: true})
-			leader.Send(member, &message.SignedDealings{Signed: s.Signed, Dealings: []protocol.Dealing{test.audited}})
+			endpoint{h, cluster.Genesis.Referees[1].Key}.Send(member,
+				&message.DisputeUpdate{Signed: s.Signed, Dealings: []protocol.Dealing{test.audited}})
 			leader.Send(member, &message.DisputeUpdate{Signed: s.Signed, Held: 0b1, Dealings: []protocol.Dealing{test.offered}})
 			h.loop.Advance(time.Second)
 			if !slices.Equal(accepted, []protocol.IndexSet{test.expected}) {

@@ -9,7 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-func TestBusyRunnerSendsBodiesOnlyToVictimsAndAbsentMembers(t *testing.T) {
+func TestRunnerSendsBodiesOnlyToVictimsAndAbsentMembers(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		s.Dealings[0] = s.CorruptShares(1, 0b0000100, 1)
 		var recipients protocol.IndexSet
@@ -23,9 +23,6 @@ func TestBusyRunnerSendsBodiesOnlyToVictimsAndAbsentMembers(t *testing.T) {
 		h.requireKey(s, 0b0111110)
 		h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
 		expected := protocol.IndexSet(0b1000100)
-		if !h.arbiter.IsBusy {
-			expected = allSeven
-		}
 		if recipients != expected {
 			t.Fatalf("members %v were sent bodies, expected %v", recipients.ListIndices(), expected.ListIndices())
 		}
@@ -45,8 +42,6 @@ func TestRejectedDealingsAreNotSentAgain(t *testing.T) {
 					rejecting.Held, e.Message = 0, &rejecting
 					bodyCount += len(sent.Dealings)
 				}
-			case *message.Endorsement:
-				dropFrom(s, e, flooders)
 			case *message.JustificationSubmission:
 				e.Delay = 2 * time.Second
 			}

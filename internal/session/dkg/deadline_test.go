@@ -143,17 +143,14 @@ func TestDealerOfAPausedVictimQualifiesAndIsEjectedAfterwards(t *testing.T) {
 	}
 }
 
-func TestCoordinatorsCannotMakeAMemberUnresponsive(t *testing.T) {
+func TestOtherRunnersCannotMakeAConnectedMemberUnresponsive(t *testing.T) {
 	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	victim := h.cluster.Genesis.Operators[6].SigningKey
 	for range 8 {
-		s := h.cluster.NewSession(group.Ed25519)
-		h.filter = func(e *envelope) {
-			if e.To != h.leader {
-				dropFrom(s, e, 0b1000000)
-			}
-		}
-		h.requireKey(s, allSeven)
+		h.arbiter.Runner.ObserveMember(victim, false)
+		h.loop.Advance(time.Second)
 	}
+	h.arbiter.IsDisconnected = map[signature.PublicKey]bool{victim: true} // It returns within its window.
 	h.requireSlowVictimDisqualifies(0b1000000, 0)
 }
 
@@ -290,8 +287,6 @@ func runSplitAcknowledgements(t *testing.T, delay time.Duration) (closeTime time
 	h.filter = func(e *envelope) {
 		rewriteAcknowledgements(s, e, faulty, func(member protocol.Index) protocol.IndexSet { return 1 << (9 + member) })
 		switch e.Message.(type) {
-		case *message.Endorsement:
-			dropFrom(s, e, faulty)
 		case *message.AcknowledgementSubmission:
 			if isSentBy(s, e, 1<<30) {
 				e.Delay = delay

@@ -100,6 +100,10 @@ func (h *harness) withholdFromLeader(e *envelope, startTime time.Duration) {
 func TestLateHeadersAreResentUntilRecordedOnce(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		h.filter = func(e *envelope) { h.withholdFromLeader(e, 5*time.Minute) }
+		update := &message.DisputeUpdate{Signed: s.Signed, Headers: s.IssueUnanimous().Headers}
+		for _, member := range s.Members { // An earlier runner has served the headers.
+			h.handlers[member.SigningKey](h.cluster.Genesis.Referees[1].Key, update)
+		}
 		h.startSession(s)
 		h.loop.Advance(6 * time.Minute)
 		settledCount := h.messageCount
@@ -116,7 +120,7 @@ func TestMemberThatIsCutOffForAnHourConvictsAnEquivocator(t *testing.T) {
 		h.cutOff[victim] = true
 		h.filter = func(e *envelope) {
 			showHeader(s, e, 0b1000000, other)
-			if e.From == h.leader && e.To == victim {
+			if update, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate && len(update.Dealings) > 0 && e.To == victim {
 				e.Message = nil
 			}
 		}

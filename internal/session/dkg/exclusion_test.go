@@ -18,8 +18,6 @@ func TestFloodingDealersDoNotStartTheProofTimer(t *testing.T) {
 	h.filter = func(e *envelope) {
 		rewriteAcknowledgements(s, e, flooders, func(protocol.Index) protocol.IndexSet { return flooders })
 		switch sent := e.Message.(type) {
-		case *message.Endorsement:
-			dropFrom(s, e, flooders)
 		case *message.JustificationSubmission:
 			if sent.Justification.Receipt.Dealer == 31 {
 				e.Delay = time.Second
@@ -29,7 +27,7 @@ func TestFloodingDealersDoNotStartTheProofTimer(t *testing.T) {
 	h.requireKey(s, s.GetAllIndices())
 }
 
-// Every answer takes 40 ms, and the coordinator omits the dealing of member 9, which the runner must then request.
+// Every answer takes 40 ms, and the first request to member 9 is lost, which the runner must then repeat.
 func TestDealingThatTheRunnerRequestsIsNotLate(t *testing.T) {
 	cluster := protocoltest.NewCluster(10, 10, 7)
 	h, s := newHarness(t, cluster), cluster.NewSession(protocoltest.Curves[0])
@@ -37,8 +35,8 @@ func TestDealingThatTheRunnerRequestsIsNotLate(t *testing.T) {
 		if isSentBy(s, e, s.GetAllIndices()) {
 			e.Delay = 40 * linkDelay
 		}
-		if protocol.ContainsParty(cluster.Genesis.Coordinators, e.To) {
-			dropFrom(s, e, 1<<8)
+		if _, isRequest := e.Message.(*message.DealRequest); isRequest && e.To == s.GetMember(9).SigningKey {
+			e.Message = nil
 		}
 		dropFrom(s, e, 1<<9)
 	}

@@ -106,25 +106,13 @@ func TestDealerSignsNoInvalidJustification(t *testing.T) {
 }
 
 func TestRunnerTakesADealingOnlyFromItsDealer(t *testing.T) {
-	cluster := protocoltest.NewCluster(4, 4, 3)
-	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
-	var missing protocol.IndexSet
-	h.filter = func(e *envelope) {
-		if progress, isProgress := e.Message.(*message.DisputeProgress); isProgress {
-			missing = progress.MissingDealers
-		}
-		e.Message = nil
-	}
-	runner := dispute.NewRunner(dispute.RunnerConfig{Genesis: cluster.Genesis, Loop: &h.loop,
-		Sender: endpoint{h, h.leader}, GetAuthority: cluster.Genesis.GetAuthority,
-		GetLeader: func() (int, bool) { return 0, true }, IsEjected: h.IsEjected, OnStart: func(*protocol.Session) {}})
-	runner.HandleMessage(h.leader, &message.DisputeAssignment{Signed: s.Signed})
+	h, s, _ := startRecording(t)
+	h.startSession(s)
 	for _, sender := range []protocol.Index{2, 1} {
-		runner.HandleMessage(s.GetDealer(sender).SigningKey,
-			&message.DealResponse{SessionID: s.SessionID, Dealing: *s.Dealings[0]})
+		h.arbiter.HandleMessage(s.GetDealer(sender).SigningKey, newDealResponse(s, 1))
 		h.loop.Advance(100 * time.Millisecond)
-		if missing.Contains(1) != (sender != 1) {
-			t.Errorf("after dealer %d sent dealing 1, the missing dealers are %v", sender, missing.ListIndices())
+		if missing := h.arbiter.Runner.ListProgress()[0].MissingMembers; missing.Contains(1) != (sender != 1) {
+			t.Errorf("after dealer %d sent dealing 1, the missing members are %v", sender, missing.ListIndices())
 		}
 	}
 }

@@ -58,11 +58,12 @@ func TestMemberTakesDisputeMessagesOnlyFromReplicas(t *testing.T) {
 func TestMemberRepeatsOnlyAuthenticLateHeadersUntilAReplicaSettlesThem(t *testing.T) {
 	h, s, sent := startRecording(t)
 	subject, coordinatorKey := h.members[s.GetMember(1).SigningKey], h.cluster.Genesis.Coordinators[0].Key
-	subject.HandleMessage(coordinatorKey, &message.DealRequest{Signed: s.Signed})
+	subject.HandleMessage(h.leader, &message.DealRequest{Signed: s.Signed})
 	// The unsigned header of dealer 2 must not replace the signed one.
 	headers := []protocol.Header{s.Dealings[1].Header, {Dealer: 2}, {Dealer: 3}, {Dealer: 5}}
-	subject.HandleMessage(coordinatorKey,
-		&message.JointProposal{SessionID: s.SessionID, Transcript: protocol.Transcript{Headers: headers}})
+	for _, header := range headers {
+		subject.HandleMessage(h.leader, &message.DisputeUpdate{Signed: s.Signed, Headers: []protocol.Header{header}})
+	}
 	subject.HandleOutcome(&protocol.Outcome{Descriptor: *s.Descriptor})
 	requireSentCount[*message.LateHeader](h, sent, 1)
 	for index, from := range []signature.PublicKey{coordinatorKey, h.leader} {
@@ -72,52 +73,41 @@ func TestMemberRepeatsOnlyAuthenticLateHeadersUntilAReplicaSettlesThem(t *testin
 	}
 }
 
-func TestMemberAnswersABoundedNumberOfProposals(t *testing.T) {
+func TestMemberAnswersABoundedNumberOfDealRequestsAndNoneOfACoordinator(t *testing.T) {
 	const budget = 16
 	h, s, sent := startRecording(t)
-	handleMessage, coordinatorKey := h.handlers[s.GetMember(1).SigningKey], h.cluster.Genesis.Coordinators[0].Key
-	handleMessage(coordinatorKey, &message.DealRequest{Signed: s.Signed})
-	for range budget {
-		handleMessage(coordinatorKey, &message.JointProposal{SessionID: s.SessionID})
+	coordinatorKey := h.cluster.Genesis.Coordinators[0].Key
+	for from, expectedCount := range map[signature.PublicKey]int{h.leader: budget, coordinatorKey: 0} {
+		for range 2 * budget {
+			h.handlers[s.GetMember(1).SigningKey](from, &message.DealRequest{Signed: s.Signed})
+		}
+		requireSentCount[*message.DealResponse](h, sent, expectedCount)
 	}
-	requireSentCount[*message.Refusal](h, sent, budget-1+protocol.RefereeCount) // Each replica gets the first one.
 }
 
-func TestCoordinatorChecksTheSenderOfEachMessage(t *testing.T) {
+func TestUpdateWithoutADescriptorNeedsTheSessionsContext(t *testing.T) {
 	h, s, sent := startRecording(t)
-	subject, memberKey := h.coordinators[h.cluster.Genesis.Coordinators[0].Key], s.GetMember(1).SigningKey
-	for index, from := range []signature.PublicKey{memberKey, h.leader} {
-		subject.HandleMessage(from, &message.Assignment{Signed: s.Signed})
-		requireSentCount[*message.DealRequest](h, sent, index*len(s.Members))
-	}
-	subject.HandleMessage(memberKey, &message.VerifierAssignment{SessionID: s.SessionID, Replica: 1})
-	for dealer := range s.GetAllIndices().All() {
-		subject.HandleMessage(s.GetDealer(dealer).SigningKey, newDealResponse(s, dealer%4+1)) // It must not count.
-		subject.HandleMessage(s.GetDealer(dealer).SigningKey, newDealResponse(s, dealer))
-	}
-	h.loop.Advance(linkDelay)
-	requireSentCount[*message.VerifierAssignment](h, new(slices.Clone(*sent)), 0)
-	for _, m := range *sent {
-		if proposal, isProposal := m.(*message.JointProposal); isProposal &&
-			s.ValidateTranscript(&proposal.Transcript) != nil {
-			t.Fatal("the proposal holds a dealing from another sender than its dealer")
-		}
-	}
-	requireSentCount[*message.JointProposal](h, sent, len(s.Members))
-	for index, from := range []signature.PublicKey{memberKey, h.leader} {
-		subject.HandleMessage(from, &message.Release{SessionID: s.SessionID})
-		if subject.GetSessionCount() != 1-index {
-			t.Fatalf("the session count is %d after release %d", subject.GetSessionCount(), index)
-		}
+	handleMessage, headers := h.handlers[s.GetMember(1).SigningKey], []protocol.Header{s.Dealings[1].Header}
+	handleMessage(h.leader, &message.DealRequest{Signed: s.Signed})
+	for expectedCount, context := range []protocol.Digest{{1}, s.Context} {
+		update := &message.DisputeUpdate{SessionID: s.SessionID, Context: context, Held: 0b10, Headers: headers}
+		handleMessage(h.cluster.Genesis.Coordinators[0].Key, update)
+		handleMessage(h.leader, update)
+		requireSentCount[*message.AcknowledgementSubmission](h, sent, expectedCount)
 	}
 }
 
-func TestOnlyTheLeaderAssignsADispute(t *testing.T) {
-	h, s, _ := startRecording(t)
-	for expectedCount, from := range []signature.PublicKey{h.cluster.Genesis.Referees[1].Key, h.leader} {
-		h.arbiter.HandleMessage(from, &message.DisputeAssignment{Signed: s.Signed})
-		if count := h.arbiter.Runner.GetStatistics().Disputes; int(count) != expectedCount {
-			t.Fatalf("the runner started %d disputes, expected %d", count, expectedCount)
+func TestOnlyItsReplicaAssignsAndReleasesARunner(t *testing.T) {
+	h, s, sent := startRecording(t)
+	senders := []signature.PublicKey{s.GetMember(1).SigningKey, h.cluster.Genesis.Referees[1].Key, h.leader}
+	for index, from := range senders {
+		h.arbiter.Runner.HandleMessage(from, &message.WorkerAssignment{Signed: s.Signed})
+		requireSentCount[*message.DealRequest](h, sent, index/2*len(s.Members))
+	}
+	for _, from := range senders {
+		h.arbiter.Runner.HandleMessage(from, &message.Release{SessionID: s.SessionID})
+		if isRunning := h.arbiter.Runner.HasSession(s.SessionID); isRunning != (from != h.leader) {
+			t.Fatalf("isRunning is %t after the release by %s", isRunning, from)
 		}
 	}
 }

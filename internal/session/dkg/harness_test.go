@@ -10,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg/coordinator"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute/disputetest"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/member"
@@ -28,7 +27,7 @@ type envelope struct {
 	Delay    time.Duration
 }
 
-// harness runs one leader, two coordinators and a pool in virtual time. It is the leader's ledger.
+// harness runs one leader and a pool in virtual time. It is the leader's ledger.
 type harness struct {
 	recipients protocoltest.RecipientLog
 	t          testing.TB
@@ -40,11 +39,10 @@ type harness struct {
 	handlers   map[signature.PublicKey]func(signature.PublicKey, message.Message)
 	filter     func(*envelope)
 
-	coordinators   map[signature.PublicKey]*coordinator.Coordinator
 	previousShares []group.Scalar
 	verdicts       map[signature.PublicKey]protocol.Offense
 	outcomes       map[protocol.SessionID]*protocol.Outcome
-	aborts         map[protocol.SessionID]dispute.Abort
+	aborts         map[protocol.SessionID]message.SessionAbort
 	// cutOff lists the operators that receive no outcomes.
 	cutOff map[signature.PublicKey]bool
 	// undecidedVerdictCount is the number of verdict proposals that fail before one is applied.
@@ -99,14 +97,7 @@ func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 			message.Message){},
 		cutOff:   map[signature.PublicKey]bool{},
 		verdicts: map[signature.PublicKey]protocol.Offense{},
-		outcomes: map[protocol.SessionID]*protocol.Outcome{}, aborts: map[protocol.SessionID]dispute.Abort{}}
-	h.coordinators = make(map[signature.PublicKey]*coordinator.Coordinator)
-	for _, party := range cluster.Genesis.Coordinators {
-		h.coordinators[party.Key] = coordinator.New(coordinator.Config{Genesis: cluster.Genesis, Loop: &h.loop,
-			Sender: endpoint{h, party.Key}, Random: protocoltest.NewRandom(party.Name),
-			Logger: slog.New(slog.DiscardHandler)})
-		h.handlers[party.Key] = h.coordinators[party.Key].HandleMessage
-	}
+		outcomes: map[protocol.SessionID]*protocol.Outcome{}, aborts: map[protocol.SessionID]message.SessionAbort{}}
 	for _, follower := range cluster.Genesis.Referees[1:] {
 		h.handlers[follower.Key] = func(from signature.PublicKey, received message.Message) {
 			if answer := h.arbiter.AnswerQuery(received); answer != nil {
@@ -184,7 +175,7 @@ func (h *harness) ProposeIssue(session *protocol.Session, key *protocol.Verified
 	}, done)
 }
 
-func (h *harness) ProposeAbort(session *protocol.Session, abort dispute.Abort, done func(error)) {
+func (h *harness) ProposeAbort(session *protocol.Session, abort message.SessionAbort, done func(error)) {
 	h.commitRecord(func() error {
 		h.aborts[session.SessionID] = abort
 		h.closeSession(&protocol.Outcome{Descriptor: *session.Descriptor, AbortedHeaders: abort.Headers})
@@ -203,7 +194,7 @@ func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) 
 		}
 		verdict := protocoltest.Require(evidence.Judge())
 		h.verdicts[verdict.Culprit.SigningKey] = verdict.Offense
-		h.arbiter.HandleEjection(verdict.Culprit.SigningKey)
+		h.arbiter.HandleEjection()
 		return nil
 	}, done)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -46,7 +45,7 @@ func TestIdentityJointCommitmentAbortsTheSession(t *testing.T) {
 		}
 		h.startSession(s)
 		h.loop.Advance(time.Minute)
-		if h.aborts[s.SessionID].Reason != dispute.AbortInvalidKey {
+		if h.aborts[s.SessionID].Reason != message.AbortInvalidKey {
 			t.Fatalf("the abort reason is %d, expected AbortInvalidKey", h.aborts[s.SessionID].Reason)
 		}
 		var dealings []*protocol.ParsedDealing
@@ -62,7 +61,7 @@ func TestIdentityJointCommitmentAbortsTheSession(t *testing.T) {
 	})
 }
 
-// rewriteAcknowledgements makes the faulty members force a dispute, and accept only the dealers of selectAccepted.
+// rewriteAcknowledgements makes the faulty members accept only the dealers of selectAccepted.
 func rewriteAcknowledgements(
 	s *protocoltest.Session, e *envelope, faulty protocol.IndexSet, selectAccepted func(protocol.Index) protocol.IndexSet,
 ) {
@@ -70,8 +69,6 @@ func rewriteAcknowledgements(
 		return
 	}
 	switch sent := e.Message.(type) {
-	case *message.Endorsement:
-		e.Message = &message.Refusal{SessionID: s.SessionID}
 	case *message.AcknowledgementSubmission:
 		var digests protocol.HeaderDigests
 		for index, dealing := range s.Dealings {

@@ -102,12 +102,12 @@ func TestReshareDealersWhoseErrorsCancelAreEjected(t *testing.T) {
 	}
 }
 
-func TestReshareMembersRefuseASharingOfAnotherKey(t *testing.T) {
+func TestReshareRunnerRefusesASharingOfAnotherKey(t *testing.T) {
 	runReshareVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		h.shiftDealing(s, 1, s.Group.NewScalar().SetUint64(1))
 		h.filter = func(e *envelope) {
-			if _, isEndorsement := e.Message.(*message.Endorsement); isEndorsement {
-				t.Error("a member endorsed a joint constant term other than the public key")
+			if update, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate && update.Held.Contains(1) {
+				t.Error("the runner served a sharing of another key")
 			}
 			substituteDealings(s, e)
 		}

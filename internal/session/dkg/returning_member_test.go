@@ -11,13 +11,10 @@ import (
 
 func TestReturnOfAnUnresponsiveMemberExcludesNobodyAndRestoresUnanimity(t *testing.T) {
 	h := newHarnessWithUnresponsiveMember(t)
-	for range 4 { // Each coordinator needs three sessions.
-		h.measureSession(0b1000000)
-	}
 	h.filter = func(*envelope) {}
 	for sessionIndex := range 4 {
-		if record := h.requireKey(h.cluster.NewSession(group.Ed25519), allSeven); record.Dispute != nil && sessionIndex >= 2 {
-			t.Fatalf("session %d is disputed, expected at most one dispute per coordinator", sessionIndex)
+		if record := h.requireKey(h.cluster.NewSession(group.Ed25519), allSeven); record.Dispute != nil && sessionIndex >= 1 {
+			t.Fatalf("session %d is disputed, expected at most one dispute", sessionIndex)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package dkg holds what the deterministic state machines of a session share. They are in its subpackages: member
-// runs on an operator, coordinator on a coordinator, and dispute on the referee. They use no goroutines, clock or
+// runs on an operator, and dispute on the referee and its workers. They use no goroutines, clock or
 // I/O beyond the ports in their configurations. Their methods must be called inside the event loop.
 package dkg
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -37,8 +36,8 @@ func runVariants(t *testing.T, test func(*testing.T, *harness, *protocoltest.Ses
 func TestHonestSessionIsUnanimousWithFourMessagesPerMember(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		record := h.requireKey(s, allSeven)
-		if record.Dispute != nil || h.messageCount != 4*7+3 {
-			t.Fatalf("disputed: %t, with %d messages; expected a unanimous session with 31", record.Dispute != nil,
+		if record.Dispute != nil || h.messageCount != 4*7 {
+			t.Fatalf("disputed: %t, with %d messages; expected a unanimous session with 28", record.Dispute != nil,
 				h.messageCount)
 		}
 	})
@@ -49,8 +48,11 @@ func TestSilentMembersAreExcludedButNotEjected(t *testing.T) {
 		h.filter = func(e *envelope) { dropFrom(s, e, 0b0000101) }
 		h.requireKey(s, 0b1111010)
 		h.requireEjected(s, 0, 0)
-		if earliest := dkg.MinGracePeriod + dkg.MinComplaintWindow; h.closeTime < earliest || h.closeTime > earliest+
-			20*linkDelay {
+		earliest := dkg.MinGracePeriod + dkg.MinComplaintWindow
+		if h.arbiter.IsBusy {
+			earliest += 2 * dkg.MinGracePeriod
+		}
+		if h.closeTime < earliest || h.closeTime > earliest+20*linkDelay {
 			t.Fatalf("closed after %v, expected one grace period and one complaint window (%v)", h.closeTime, earliest)
 		}
 	})
@@ -61,7 +63,7 @@ func TestTooManySilentMembersAbortTheSession(t *testing.T) {
 		h.filter = func(e *envelope) { dropFrom(s, e, 0b0000111) }
 		h.startSession(s)
 		h.loop.Advance(time.Minute)
-		if abort := h.aborts[s.SessionID]; abort.Reason != dispute.AbortTooFewDealers || abort.MissingDealers != 0b111 ||
+		if abort := h.aborts[s.SessionID]; abort.Reason != message.AbortTooFewDealers || abort.MissingDealers != 0b111 ||
 			len(abort.Headers) != 4 {
 			t.Fatalf("abort is %+v, expected dealers 1 to 3 missing and 4 headers", abort)
 		}
@@ -82,8 +84,6 @@ func TestAccusationFloodCostsOneJustificationPerDealer(t *testing.T) {
 			return
 		}
 		switch sent := e.Message.(type) {
-		case *message.Endorsement:
-			e.Message = &message.Refusal{SessionID: s.SessionID}
 		case *message.AcknowledgementSubmission:
 			accusation := s.Receivers[sent.Acknowledgement.Member-1].CreateAcknowledgement(flooders, &digests, nil)
 			e.Message = &message.AcknowledgementSubmission{SessionID: s.SessionID, Acknowledgement: accusation}
@@ -185,14 +185,14 @@ func TestInvalidJustificationEjects(t *testing.T) {
 	})
 }
 
-// showHeader makes the coordinator show victims another signed dealing of dealer 1, with valid shares for them.
+// showHeader makes the runner show victims another signed dealing of dealer 1, with valid shares for them.
 func showHeader(s *protocoltest.Session, e *envelope, victims protocol.IndexSet, other *protocol.Dealing) {
 	if !victims.Contains(protocol.FindIndex(s.Members, e.To)) {
 		return
 	}
-	if sent, isProposal := e.Message.(*message.JointProposal); isProposal {
+	if sent, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate && len(sent.Headers) > 0 {
 		split := *sent
-		split.Transcript.Headers = append([]protocol.Header{other.Header}, sent.Transcript.Headers[1:]...)
+		split.Headers = append([]protocol.Header{other.Header}, sent.Headers[1:]...)
 		e.Message = &split
 	}
 }
@@ -211,14 +211,19 @@ func TestSplitViewInAnAbortedSessionIsConvicted(t *testing.T) {
 		other := s.CorruptShares(1, 0b1, 1)
 		h.filter = func(e *envelope) {
 			showHeader(s, e, 0b1110000, other)
-			if _, isLate := e.Message.(*message.LateHeader); e.To == h.leader && !isLate {
+			switch sent := e.Message.(type) {
+			case *message.AcknowledgementSubmission:
 				e.Message = nil
+			case *message.DisputeUpdate:
+				if len(sent.Dealings) > 0 {
+					e.Message = nil
+				}
 			}
 		}
 		h.startSession(s)
 		h.loop.Advance(time.Minute)
-		if abort := h.aborts[s.SessionID]; abort.Reason != dispute.AbortTooFewDealers || len(abort.Headers) != 0 {
-			t.Fatalf("abort is %+v, expected one without headers", abort)
+		if abort := h.aborts[s.SessionID]; abort.Reason != message.AbortTooFewDealers || len(abort.Headers) != 7 {
+			t.Fatalf("abort is %+v, expected one with 7 headers", abort)
 		}
 		h.requireEjected(s, 0b1, protocol.OffenseEquivocation)
 	})
@@ -247,6 +252,7 @@ func TestRestartsAtEveryStepEjectNobody(t *testing.T) {
 					h.startSession(s)
 				} else {
 					h.restartMember(cluster.Operators[0])
+					h.arbiter.HandleConnect(cluster.Operators[0].SigningKey.GetPublicKey())
 				}
 			})
 			h.requireKey(s, 0b0111111)

@@ -5,7 +5,7 @@ import "time"
 const (
 	// MinGracePeriod is the least time that a round waits for the remaining answers once it has t.
 	MinGracePeriod = 25 * time.Millisecond
-	// MaxMemberWait is the longest that a session waits for slow members before its dispute is due.
+	// MaxMemberWait is the longest grace period.
 	MaxMemberWait = 3 * time.Second
 	// MinComplaintWindow is the least time that a member has to complain about a dealing before it can qualify without
 	// that member.

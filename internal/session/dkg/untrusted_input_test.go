@@ -28,7 +28,7 @@ func TestRejectedVerdictDoesNotDiscardOtherEvidenceAgainstTheCulprit(t *testing.
 	h.requireEjected(s, 0b1, protocol.OffenseMalformedDealing)
 }
 
-func TestCoordinatorCannotSuppressAComplaintByRemovingExchangeProofs(t *testing.T) {
+func TestComplaintNeedsNoExchangeProofsInTheDealRequest(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		s.Dealings[0] = s.CorruptShares(1, 0b10, 1)
 		stripped := *s.Signed
@@ -44,10 +44,10 @@ func TestCoordinatorCannotSuppressAComplaintByRemovingExchangeProofs(t *testing.
 	})
 }
 
-// answersDealRequest reports whether member 1 answers a coordinator's request.
-func (h *harness) answersDealRequest(coordinator int, signed *protocol.SignedDescriptor) bool {
+// answersDealRequest reports whether member 1 answers a replica's request.
+func (h *harness) answersDealRequest(replica int, signed *protocol.SignedDescriptor) bool {
 	previousCount := h.messageCount
-	h.members[signed.Descriptor.Members[0].SigningKey].HandleMessage(h.cluster.Genesis.Coordinators[coordinator].Key,
+	h.members[signed.Descriptor.Members[0].SigningKey].HandleMessage(h.cluster.Genesis.Referees[replica].Key,
 		&message.DealRequest{Signed: signed})
 	return h.messageCount > previousCount
 }
@@ -61,7 +61,7 @@ func TestMemberRefusesAReplayedDescriptor(t *testing.T) {
 	}
 }
 
-func TestForgedDescriptorsSuspendOnlyTheirCoordinator(t *testing.T) {
+func TestForgedDescriptorsSuspendOnlyTheirReplica(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
 	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
 	forged := *s.Signed
@@ -72,11 +72,11 @@ func TestForgedDescriptorsSuspendOnlyTheirCoordinator(t *testing.T) {
 		h.answersDealRequest(0, &forged)
 	}
 	if h.answersDealRequest(0, s.Signed) || !h.answersDealRequest(1, s.Signed) {
-		t.Fatal("expected an answer to the second coordinator only")
+		t.Fatal("expected an answer to the second replica only")
 	}
 	h.loop.Advance(time.Second)
 	if !h.answersDealRequest(0, s.Signed) {
-		t.Fatal("the first coordinator is still suspended after 1 s")
+		t.Fatal("the first replica is still suspended after 1 s")
 	}
 }
 
@@ -85,14 +85,14 @@ func TestReplayedDescriptorsCannotEvictSessions(t *testing.T) {
 	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
 	member, nonMember := h.members[s.GetMember(1).SigningKey], h.members[cluster.Genesis.Operators[7].SigningKey]
 	refereeKey := protocoltest.NewKey(cluster.Genesis.Referees[0].Name)
-	// Both coordinators replay valid descriptors, which exceeds the limit of either.
+	member.HandleOutcome(&protocol.Outcome{LedgerIndex: s.OpenIndex})
 	for attempt := range uint32(1100) {
 		replayed := *s.Signed
 		replayed.Descriptor.SessionID = protocol.DeriveSessionID(s.VaultHash, 0, attempt)
 		replayed.Approvals = []protocol.Approval{
 			{Signature: refereeKey.Sign(protocol.ComputeApprovalDigest(replayed.Descriptor.ComputeContext()))}}
-		member.HandleMessage(cluster.Genesis.Coordinators[attempt%2].Key, &message.DealRequest{Signed: &replayed})
-		nonMember.HandleMessage(cluster.Genesis.Coordinators[attempt%2].Key, &message.DealRequest{Signed: &replayed})
+		member.HandleMessage(h.leader, &message.DealRequest{Signed: &replayed})
+		nonMember.HandleMessage(h.leader, &message.DealRequest{Signed: &replayed})
 	}
 	if member.GetSessionCount() != 1024 || nonMember.GetSessionCount() != 0 {
 		t.Fatalf("the member holds %d sessions and the other operator %d, expected half of the limit (1024) and 0",

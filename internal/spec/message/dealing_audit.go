@@ -5,10 +5,26 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// UnusedDealings (from a coordinator) gives a replica dealings that have reached neither a certificate nor a dispute.
+// UncheckedDealing is a dealing that some members may not have checked.
+type UncheckedDealing struct {
+	Dealing *protocol.Dealing
+	// CheckedBy lists the members that have accepted or rejected Dealing.
+	CheckedBy protocol.IndexSet
+}
+
+// Transcode implements wire.Value.
+func (d *UncheckedDealing) Transcode(c *wire.Codec) {
+	if c.IsDecoding() {
+		d.Dealing = new(protocol.Dealing)
+	}
+	transcodeHintedDealing(d.Dealing, c)
+	wire.Uint(c, &d.CheckedBy)
+}
+
+// UnusedDealings (from a runner) gives its replica the unchecked dealings of a session that it has dropped.
 type UnusedDealings struct {
 	SessionID protocol.SessionID
-	Dealings  []protocol.Dealing
+	Dealings  []UncheckedDealing
 }
 
 // Transcode implements wire.Value.

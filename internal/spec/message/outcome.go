@@ -32,7 +32,7 @@ type OutcomeRequest struct {
 	After uint64
 	// PinnedSize is the size of the operator's latest checkpoint, or 0.
 	PinnedSize uint64
-	// AcceptsAbbreviated allows claims with a record.OmittedTranscript.
+	// AcceptsAbbreviated allows claims with a record.OmittedHeaders.
 	AcceptsAbbreviated bool
 	// HistorySize is the ledger size at which the operator started with an empty disk, or 0. The batch omits each
 	// generation that a reshare below that size has superseded, if the operator was a member and no justification's

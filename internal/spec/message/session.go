@@ -6,11 +6,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// Assignment (from the leader) asks a coordinator to run a session.
+// Assignment (from the leader) asks a replica to run a session on one of its workers. A repeated one asks for the
+// result again.
 type Assignment struct {
 	Signed *protocol.SignedDescriptor
-	// SkippedDealers are the dealers of a reshare that are ejected or offline.
+	// SkippedDealers are the dealers of a reshare that are ejected or offline. The runner does not wait for them.
 	SkippedDealers protocol.IndexSet
+	// Approval is the leader's signature of protocol.ComputeRunnerDigest for a follower, or nil.
+	Approval *protocol.Approval
+	// UsesEmbeddedWorker is set if the leader runs the session in its own process, which may then abort it.
+	UsesEmbeddedWorker bool
 }
 
 func transcodeSigned(c *wire.Codec, signed **protocol.SignedDescriptor) {
@@ -24,22 +29,11 @@ func transcodeSigned(c *wire.Codec, signed **protocol.SignedDescriptor) {
 func (m *Assignment) Transcode(c *wire.Codec) {
 	transcodeSigned(c, &m.Signed)
 	wire.Uint(c, &m.SkippedDealers)
+	wire.Optional(c, &m.Approval)
+	c.Bool(&m.UsesEmbeddedWorker)
 }
 
-// Release (from the leader) ends a coordinator's part in a session.
-type Release struct {
-	SessionID protocol.SessionID
-	// Disputed asks the coordinator to hand over its dealings in a DisputeRequest.
-	Disputed bool
-}
-
-// Transcode implements wire.Value.
-func (m *Release) Transcode(c *wire.Codec) {
-	c.Fixed(m.SessionID[:])
-	c.Bool(&m.Disputed)
-}
-
-// DealRequest (from a coordinator) announces a session to its dealers and members.
+// DealRequest (from a runner) announces a session to its dealers and members.
 type DealRequest struct {
 	Signed *protocol.SignedDescriptor
 }
@@ -47,32 +41,16 @@ type DealRequest struct {
 // Transcode implements wire.Value.
 func (m *DealRequest) Transcode(c *wire.Codec) { transcodeSigned(c, &m.Signed) }
 
-// EarlyDealRequest (from the leader) asks a member to send Coordinator its dealing, half a
-// round trip before the coordinator's DealRequest can.
-type EarlyDealRequest struct {
-	DealRequest
-	Coordinator signature.PublicKey
-}
-
-// Transcode implements wire.Value.
-func (m *EarlyDealRequest) Transcode(c *wire.Codec) {
-	m.DealRequest.Transcode(c)
-	c.Fixed(m.Coordinator[:])
-}
-
-// DealResponse carries an operator's dealing to the coordinator or the runner that asked for it.
+// DealResponse carries an operator's dealing to the runner that asked for it.
 type DealResponse struct {
 	SessionID protocol.SessionID
 	Dealing   protocol.Dealing
-	// IsEarly marks the response to an EarlyDealRequest.
-	IsEarly bool
 }
 
 // Transcode implements wire.Value.
 func (m *DealResponse) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	transcodeHintedDealing(&m.Dealing, c)
-	c.Bool(&m.IsEarly)
 }
 
 func transcodeHintedDealing(dealing *protocol.Dealing, c *wire.Codec) {
@@ -80,93 +58,12 @@ func transcodeHintedDealing(dealing *protocol.Dealing, c *wire.Codec) {
 	dealing.Hints.Transcode(c)
 }
 
-// JointProposal (from a coordinator) asks a member to check the sum of all dealings and endorse it.
-type JointProposal struct {
-	SessionID  protocol.SessionID
-	Transcript protocol.Transcript
-	Check      protocol.CombinationCheck
-}
-
-// Transcode implements wire.Value.
-func (m *JointProposal) Transcode(c *wire.Codec) {
-	c.Fixed(m.SessionID[:])
-	m.Transcript.Transcode(c)
-	m.Transcript.Hints.Transcode(c)
-	m.Check.Transcode(c)
-}
-
-// Endorsement is a member's signature of a proposal's joint digest.
-type Endorsement struct {
-	SessionID protocol.SessionID
-	Signature signature.Signature
-	// Basis is the result of protocol.Receiver.SignEndorsementBasis.
-	Basis signature.Signature
-}
-
-// Transcode implements wire.Value.
-func (m *Endorsement) Transcode(c *wire.Codec) {
-	c.Fixed(m.SessionID[:])
-	c.Fixed(m.Signature[:])
-	c.Fixed(m.Basis[:])
-}
-
-// Refusal tells a coordinator that a member does not endorse its proposal. Any node that holds the proposal's
-// dealings answers with SignedDealings.
-type Refusal struct {
-	SessionID protocol.SessionID
-}
-
-// Transcode implements wire.Value.
-func (m *Refusal) Transcode(c *wire.Codec) { c.Fixed(m.SessionID[:]) }
-
-// SignedDealings holds the dealings that a JointProposal sums. The coordinator sends it to one replica before the
-// proposal, and both send it to a member that refuses.
-type SignedDealings struct {
-	Signed   *protocol.SignedDescriptor
-	Dealings []protocol.Dealing
-}
-
-// Transcode implements wire.Value.
-func (m *SignedDealings) Transcode(c *wire.Codec) {
-	transcodeSigned(c, &m.Signed)
-	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
-}
-
-// CertificateSubmission carries a unanimous certificate from a coordinator to the leader.
-type CertificateSubmission struct {
-	SessionID   protocol.SessionID
-	Certificate protocol.Certificate
-	Basis       protocol.CertificateBasis
-}
-
-// Transcode implements wire.Value.
-func (m *CertificateSubmission) Transcode(c *wire.Codec) {
-	c.Fixed(m.SessionID[:])
-	m.Certificate.Transcode(c)
-	m.Certificate.TranscodeHints(c)
-	m.Basis.TranscodeHinted(c)
-}
-
-// NewDraft returns the draft of the certificate's key.
-func (m *CertificateSubmission) NewDraft() *protocol.KeyDraft {
-	return &protocol.KeyDraft{Certificate: &m.Certificate, Basis: m.Basis}
-}
-
-// DisputeRequest hands a session that cannot be unanimous from its coordinator to the leader.
-type DisputeRequest struct {
-	SessionID protocol.SessionID
-	Dealings  []protocol.Dealing
-}
-
-// Transcode implements wire.Value.
-func (m *DisputeRequest) Transcode(c *wire.Codec) {
-	c.Fixed(m.SessionID[:])
-	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
-}
-
-// DisputeUpdate (from a runner) tells an operator what a dispute needs from it. It is self-contained and idempotent.
+// DisputeUpdate (from a runner) tells an operator what a session needs from it. It is idempotent.
 type DisputeUpdate struct {
-	Signed *protocol.SignedDescriptor
+	// Signed is nil in a first request that follows the DealRequest. SessionID and Context then name the session.
+	Signed    *protocol.SignedDescriptor
+	SessionID protocol.SessionID
+	Context   protocol.Digest
 	// NeedDealing asks the operator for its dealing.
 	NeedDealing bool
 	// Held lists the dealers whose dealings the runner serves. An acknowledgement accepts no others.
@@ -182,11 +79,16 @@ type DisputeUpdate struct {
 	// Approval is nil, or another replica's signature of protocol.ComputeRunnerDigest. A dealer
 	// ignores Recipients without it.
 	Approval *protocol.Approval
+	// Verifier, unless zero, is a worker that also gets the acknowledgement.
+	Verifier signature.PublicKey
 }
 
 // Transcode implements wire.Value.
 func (m *DisputeUpdate) Transcode(c *wire.Codec) {
-	transcodeSigned(c, &m.Signed)
+	wire.Optional(c, &m.Signed)
+	c.Fixed(m.SessionID[:])
+	c.Fixed(m.Context[:])
+	c.Fixed(m.Verifier[:])
 	c.Bool(&m.NeedDealing)
 	wire.Uint(c, &m.Held)
 	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
@@ -207,6 +109,19 @@ func (m *AcknowledgementSubmission) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Acknowledgement.Transcode(c)
 	m.Acknowledgement.Basis.Transcode(c)
+}
+
+// DealingRejection follows an acknowledgement that leaves out dealings which the runner has sent. It ends the
+// member's complaint window for them: it has no evidence against their dealers.
+type DealingRejection struct {
+	SessionID protocol.SessionID
+	Dealers   protocol.IndexSet
+}
+
+// Transcode implements wire.Value.
+func (m *DealingRejection) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	wire.Uint(c, &m.Dealers)
 }
 
 // JustificationSubmission carries a dealer's justification to a runner.

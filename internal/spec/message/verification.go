@@ -6,29 +6,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// VerifierAssignment names the replica that verifies a session beside its runner, the replica that closes it.
-// The runner sends it to the coordinator, and that to each member, which copies its Endorsement to the verifier.
-type VerifierAssignment struct {
-	SessionID protocol.SessionID
-	// Replica is an index in the genesis.
-	Replica uint8
-}
-
-// Transcode implements wire.Value.
-func (m *VerifierAssignment) Transcode(c *wire.Codec) {
-	c.Fixed(m.SessionID[:])
-	transcodeReplicaIndex(c, &m.Replica)
-}
-
-// ProposedCertificate (from a coordinator) gives the verifier a certificate that lacks only its members' signatures.
-type ProposedCertificate struct{ CertificateSubmission }
-
-// KeyVerificationRequest (from a session's runner) asks another replica to verify and sign a key record.
+// KeyVerificationRequest (from a session's runner) asks a worker of another replica to verify a draft.
 type KeyVerificationRequest struct {
 	Descriptor protocol.Descriptor
-	// Draft is nil if the coordinator and the members will supply it.
+	// Draft is nil while the members acknowledge Dealings. The verifier then computes their combination in advance.
 	Draft *protocol.KeyDraft
-	// Dealings and Justifications are the inputs of Draft that the runner has not sent to this replica before.
+	// Dealings and Justifications are the inputs of Draft that the runner has not sent to this worker before.
 	Dealings       []protocol.Dealing
 	Justifications []protocol.Justification
 }
@@ -39,17 +22,37 @@ func (m *KeyVerificationRequest) Transcode(c *wire.Codec) {
 	wire.Optional(c, &m.Draft)
 	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
 	wire.ListFunc(c, &m.Justifications, protocol.MaxCommitteeSize, transcodeHintedJustification)
-	if m.Draft != nil && m.Draft.Dispute != nil {
+	if m.Draft != nil {
 		for index := range m.Draft.Dispute.Acknowledgements {
 			m.Draft.Dispute.Acknowledgements[index].Basis.Transcode(c)
 		}
 	}
-	if m.Draft != nil && m.Draft.Certificate != nil {
-		m.Draft.Basis.TranscodeHinted(c)
-	}
 }
 
-// KeyVerification responds to a KeyVerificationRequest.
+// VerifiedDraft (from a runner or a verifier) asks its own replica to add the offset to a key and sign it.
+type VerifiedDraft struct {
+	SessionID   protocol.SessionID
+	DraftDigest protocol.Digest
+	// Runner is the index in the genesis of the runner's replica, which gets the signature.
+	Runner uint8
+	// Descriptor is nil from the runner, and Recovery from the verifier.
+	Descriptor *protocol.Descriptor
+	// Record is the result of protocol.Session.VerifyDraft, or nil if the verifier refuses the draft.
+	Record   *protocol.KeyRecord
+	Recovery *protocol.Recovery
+}
+
+// Transcode implements wire.Value.
+func (m *VerifiedDraft) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	c.Fixed(m.DraftDigest[:])
+	transcodeReplicaIndex(c, &m.Runner)
+	wire.Optional(c, &m.Descriptor)
+	wire.Optional(c, &m.Record)
+	wire.Optional(c, &m.Recovery)
+}
+
+// KeyVerification carries the signature of a verifier's replica to the runner's replica.
 type KeyVerification struct {
 	SessionID   protocol.SessionID
 	DraftDigest protocol.Digest
@@ -62,4 +65,28 @@ func (m *KeyVerification) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	c.Fixed(m.DraftDigest[:])
 	c.Fixed(m.Signature[:])
+}
+
+// DraftReceipt (from a replica) tells its runner whether a KeyVerification has matched the replica's own record.
+type DraftReceipt struct {
+	SessionID   protocol.SessionID
+	DraftDigest protocol.Digest
+	// Verifier is the index in the genesis of the verifier's replica.
+	Verifier uint8
+	IsSigned bool
+}
+
+// Transcode implements wire.Value.
+func (m *DraftReceipt) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	c.Fixed(m.DraftDigest[:])
+	transcodeReplicaIndex(c, &m.Verifier)
+	c.Bool(&m.IsSigned)
+}
+
+func transcodeReplicaIndex(c *wire.Codec, index *uint8) {
+	wire.Uint(c, index)
+	if c.IsDecoding() && *index >= protocol.RefereeCount {
+		c.Fail("replica index is %d, expected 0 to %d", *index, protocol.RefereeCount-1)
+	}
 }

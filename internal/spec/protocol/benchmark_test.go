@@ -13,17 +13,12 @@ func BenchmarkUnanimousSteps(b *testing.B) {
 	self := cluster.Operators[17]
 	for _, curve := range protocoltest.Curves {
 		s := cluster.NewSession(curve)
-		record, weights := s.IssueUnanimous(),
-			protocoltest.Require(protocol.DrawCheckWeights(protocoltest.NewRandom("weights"), 31))
-		combineDealings := func() (protocol.Transcript, []protocol.CombinationCheck) {
-			var parsed []*protocol.ParsedDealing
-			for _, dealing := range s.Dealings {
-				parsed = append(parsed, protocoltest.Require(s.ParseDealing(dealing)))
-			}
-			protocoltest.Require(s.AggregatePossession(parsed))
-			return s.CombineDealings(parsed), s.NewCombinationChecks(parsed, weights)
+		record := s.IssueUnanimous()
+		var digests protocol.HeaderDigests
+		for index, dealing := range s.Dealings {
+			digests[index] = s.ComputeHeaderDigest(&dealing.Header)
 		}
-		transcript, checks := combineDealings()
+		_, parsed := s.ValidateDealings(s.Dealings)
 		runStep := func(name string, step func() error) {
 			b.Run(curve.String()+"/"+name, func(b *testing.B) {
 				for b.Loop() {
@@ -37,12 +32,16 @@ func BenchmarkUnanimousSteps(b *testing.B) {
 			protocoltest.Require(self.Keyring.NewDealer(s.Session, nil)).CreateDealing()
 			return nil
 		})
-		runStep("Combine", func() error { combineDealings(); return nil })
+		runStep("Validate", func() error {
+			protocoltest.Require(protocol.NewSession(s.Descriptor)).ValidateDealings(s.Dealings)
+			return nil
+		})
+		runStep("CombinePads", func() error { s.CombinePads(parsed, nil); return nil })
+		runStep("CombineDealings", func() error { s.CombineDealings(parsed); return nil })
 		runStep("Receive", func() error {
 			receiver := protocoltest.Require(self.Keyring.NewReceiver(s.Session))
-			protocoltest.Require(receiver.EndorseTranscript(&transcript))
-			protocoltest.Require(receiver.DeriveShare(record))
-			return receiver.VerifyCombination(transcript.Headers, &checks[receiver.Index-1])
+			receiver.CreateAcknowledgement(s.GetAllIndices(), &digests, receiver.CombinePads(s.GetAllIndices(), &digests))
+			return getError(receiver.DeriveShare(record))
 		})
 		runStep("VerifyRecord", func() error { return s.VerifyKeyRecord(record, cluster.Genesis.VRFKey) })
 		runStep("NewKeyringAndPairKeys", func() error {

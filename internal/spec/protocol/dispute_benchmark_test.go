@@ -52,7 +52,7 @@ func (d *busyDispute) verifyAsReplica(s *protocol.Session, isRunner bool) *proto
 			inputs.Dealings[index] = protocoltest.Require(s.ParseBody(dealing))
 		}
 	}
-	inputs.Combination = s.CombineDraftPads(&d.KeyDraft, inputs)
+	inputs.Combination = s.CombineInputPads(d.FindCombinedDealers(), inputs)
 	if isRunner {
 		var acknowledgements []*protocol.Acknowledgement
 		for index := range d.Dispute.Acknowledgements {

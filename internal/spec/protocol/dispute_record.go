@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// Acknowledgement is a member's statement, in a dispute, that it holds a valid share from each accepted dealer.
+// Acknowledgement is a member's statement that it holds a valid share from each accepted dealer.
 // Leaving a dealer out is a missing-share complaint, which proves nothing. Signing several is never an offense.
 type Acknowledgement struct {
 	Member    Index

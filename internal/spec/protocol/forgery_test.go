@@ -58,9 +58,8 @@ func TestEndorsementsDoNotValidateAnInconsistentTranscript(t *testing.T) {
 		if commitments != nil {
 			certificate.Commitments = commitments
 		}
-		for member := range s.GetAllIndices().All() {
-			digest := s.ComputeEndorsementDigest(member, s.ComputeJointDigest(&certificate.Transcript))
-			certificate.Endorsements = append(certificate.Endorsements, s.SignAsDealer(member, digest))
+		for index, digest := range s.ListEndorsementDigests(&certificate.Transcript) {
+			certificate.Endorsements = append(certificate.Endorsements, s.SignAsDealer(protocol.Index(index+1), digest))
 		}
 		return certificate
 	}
@@ -224,12 +223,6 @@ func TestComplaintAboutAMalformedDealingConvictsNobody(t *testing.T) {
 	evidence := s.NewDealingEvidence(s.SignDealing(1, s.Dealings[0].Header.Constant, []byte{1}))
 	evidence.Complaint = s.Receivers[1].CreateComplaint(1, s.ComputeHeaderDigest(&evidence.Header))
 	requireError(t, getError(evidence.Judge()), "must be submitted alone")
-}
-
-func TestCombinationCheckNeedsKnownDealers(t *testing.T) {
-	_, s := newSmallSession()
-	err := s.Receivers[0].VerifyCombination([]protocol.Header{{Dealer: 5}}, new(protocol.CombinationCheck))
-	requireError(t, err, "dealer index 5")
 }
 
 // Callers retry after ErrReplacedKey, and do not refuse the sender.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
@@ -16,40 +15,24 @@ import (
 // VerificationQuorum is the number of replicas that verify and sign a key record.
 const VerificationQuorum = 2
 
-// KeyDraft determines a key record, but does not reveal its offset. Exactly one of Certificate and Dispute is set.
+// KeyDraft determines a key record, but does not reveal its offset.
 type KeyDraft struct {
-	Certificate *Certificate
-	// Basis is that of Certificate. It is not part of the encoding, and a message carries it beside that.
-	Basis CertificateBasis
-	// Dispute lacks its RecoveryDigest, and Qualified lists its qualified dealers.
+	// Dispute lacks its RecoveryDigest. The draft of a unanimous key has only its acknowledgements.
 	Dispute   *DisputeRecord
 	Qualified IndexSet
 }
 
 // Transcode implements wire.Value.
 func (d *KeyDraft) Transcode(c *wire.Codec) {
-	(*unhintedDraft)(d).Transcode(c)
-	if d.Certificate != nil {
-		d.Certificate.TranscodeHints(c)
+	if c.IsDecoding() {
+		d.Dispute = new(DisputeRecord)
 	}
-}
-
-type unhintedDraft KeyDraft
-
-func (d *unhintedDraft) Transcode(c *wire.Codec) {
-	wire.Optional(c, &d.Certificate)
-	wire.Optional(c, &d.Dispute)
+	d.Dispute.Transcode(c)
 	wire.Uint(c, &d.Qualified)
 }
 
-// ComputeDigest returns the hash of the draft without its decoding hints.
-func (d *KeyDraft) ComputeDigest() Digest {
-	digest := computeValueDigest("key-draft", (*unhintedDraft)(d))
-	if d.Basis.IsEmpty() {
-		return digest
-	}
-	return ComputeDigest("key-draft-basis", digest[:], wire.Encode(&d.Basis))
-}
+// ComputeDigest returns the hash of the draft.
+func (d *KeyDraft) ComputeDigest() Digest { return computeValueDigest("key-draft", d) }
 
 // DisputeInputs holds what a disputed key record sums, by dealer index - 1.
 type DisputeInputs struct {
@@ -69,88 +52,68 @@ type VerifiedKey struct {
 	Verifications []Approval
 }
 
-// ComputeVerificationDigest returns what a replica signs for a record that its own call of BuildKey returned.
+// ComputeVerificationDigest returns what a replica signs for a record that one of its own workers has verified.
 func ComputeVerificationDigest(context Digest, vrfKey signature.PublicKey, record *KeyRecord) Digest {
 	recordDigest := record.ComputeDigest()
 	return ComputeDigest("key-verification", context[:], vrfKey[:], recordDigest[:])
 }
 
-// KeyBuild holds the arguments and the results of one call of BuildKey.
-type KeyBuild struct {
-	Session *Session
-	Draft   *KeyDraft
-	Inputs  *DisputeInputs
-	VRFKey  *signature.PrivateKey
-	// BuildKeys sets either Key or Err.
-	Key *VerifiedKey
-	Err error
-}
-
-// BuildKey verifies a draft from any source, and returns its key without Verifications. Only a dispute needs inputs.
+// BuildKey is VerifyDraft followed by AddOffset.
 func (s *Session) BuildKey(draft *KeyDraft, inputs *DisputeInputs, vrfKey *signature.PrivateKey) (*VerifiedKey, error) {
-	build := &KeyBuild{Session: s, Draft: draft, Inputs: inputs, VRFKey: vrfKey}
-	BuildKeys([]*KeyBuild{build})
-	return build.Key, build.Err
+	key, err := s.VerifyDraft(draft, inputs)
+	if err == nil {
+		key.Record, err = AddOffset(s.Descriptor, key.Record, vrfKey)
+	}
+	return key, err
 }
 
-// BuildKeys gives each build the result of BuildKey. It verifies the signatures of all unanimous drafts together.
-func BuildKeys(builds []*KeyBuild) {
-	var unanimous []*KeyBuild
-	var batches []*signature.Batch
-	for _, b := range builds {
-		switch {
-		case (b.Draft.Certificate == nil) == (b.Draft.Dispute == nil):
-			b.Err = errors.New("the draft must have either a certificate or a dispute")
-		case b.Draft.Dispute != nil:
-			b.finishBuild(b.Session.buildDisputedKey(b.Draft, b.Inputs, b.VRFKey))
-		default:
-			batch := new(signature.Batch)
-			b.Err = b.Session.prepareUnanimousCertificate(b.Draft.Certificate, batch)
-			if b.Err == nil {
-				unanimous, batches = append(unanimous, b), append(batches, batch)
-			}
-		}
-	}
-	for index, isValid := range signature.VerifyBatches(batches) {
-		b := unanimous[index]
-		if !isValid {
-			b.Err = errCertificateSignature
-			continue
-		}
-		if b.Err = b.Session.verifyCertificateBasis(b.Draft.Certificate, &b.Draft.Basis); b.Err != nil {
-			continue
-		}
-		record, err := b.Session.NewKeyRecord(b.Draft.Certificate, nil, b.VRFKey)
-		b.finishBuild(&VerifiedKey{Record: record}, err)
-	}
-}
-
-func (b *KeyBuild) finishBuild(key *VerifiedKey, err error) {
-	b.Err = err
+// VerifyDraft verifies a draft from any source. It returns the key without its offset and Verifications.
+func (s *Session) VerifyDraft(draft *KeyDraft, inputs *DisputeInputs) (*VerifiedKey, error) {
+	key, err := s.buildDisputedKey(draft, inputs)
 	if err != nil {
-		return
+		return nil, err
 	}
 	// More than f members can make the dealings sum to the identity, which has no valid encoding.
-	if err := b.Session.checkCommitments(key.Record); err != nil {
-		b.Err = fmt.Errorf("joint commitments: %w", err)
-		return
+	record := key.Record
+	commitments, err := vss.DecodeHintedCommitments(s.Group, record.Commitments, record.Hints, int(s.Threshold))
+	if err != nil {
+		return nil, fmt.Errorf("joint commitments: %w", err)
 	}
-	b.Key = key
+	record.PublicKey = commitments[0].AppendPublic(nil)
+	if s.isUnanimous(draft) {
+		for _, acknowledgement := range record.Dispute.Acknowledgements {
+			record.Endorsements = append(record.Endorsements, acknowledgement.Signature)
+		}
+		record.Dispute = nil
+	}
+	return key, nil
 }
 
-// checkCommitments takes a result of NewKeyRecord, whose offset has outdated the first hint.
-func (s *Session) checkCommitments(record *KeyRecord) error {
-	if _, err := s.decodeConstant(record.Commitments); err != nil {
-		return err
-	}
-	_, err := vss.DecodeHintedCommitments(s.Group, record.Commitments[s.Group.GetPointSize():],
-		record.Hints[min(group.HintSize, len(record.Hints)):], int(s.Threshold)-1)
-	return err
+// isUnanimous reports whether every member has accepted exactly the qualified dealers of a valid draft.
+func (s *Session) isUnanimous(draft *KeyDraft) bool {
+	dispute := draft.Dispute
+	return (s.IsReshare() || draft.Qualified == s.GetAllIndices()) && dispute.Ejected == 0 &&
+		len(dispute.ExcludedHeaders)+len(dispute.Receipts) == 0
 }
 
-func (s *Session) buildDisputedKey(
-	draft *KeyDraft, inputs *DisputeInputs, vrfKey *signature.PrivateKey,
-) (*VerifiedKey, error) {
+// AddOffset returns the record that the ledger stores for a result of VerifyDraft, which it does not modify. That
+// record must stay on the replicas until it is committed.
+func AddOffset(descriptor *Descriptor, verified *KeyRecord, vrfKey *signature.PrivateKey) (*KeyRecord, error) {
+	if descriptor.IsReshare() {
+		return verified, nil
+	}
+	session, err := NewSession(descriptor)
+	if err != nil {
+		return nil, err
+	}
+	record, err := session.NewKeyRecord(&verified.Certificate, verified.Dispute, vrfKey)
+	if err == nil {
+		record.PadDifferences = verified.PadDifferences
+	}
+	return record, err
+}
+
+func (s *Session) buildDisputedKey(draft *KeyDraft, inputs *DisputeInputs) (*VerifiedKey, error) {
 	if draft.Qualified.Count() < int(s.Threshold) || draft.Qualified&^s.GetAllIndices() != 0 {
 		return nil, fmt.Errorf("the qualified dealers are %v, expected at least %d of %d", draft.Qualified.ListIndices(),
 			s.Threshold, len(s.Members))
@@ -182,7 +145,7 @@ func (s *Session) buildDisputedKey(
 	var dealerErr error
 	dispute.RecoveryDigest = (Digest{})
 	parallel.RunAll(func() { isValid = signature.VerifyBatches([]*signature.Batch{signatures, bases}) }, func() {
-		// The sum of validated dealings passes by construction. The second replica has validated none, and checks that.
+		// The sum of validated dealings passes by construction. The verifier has validated none, and checks that.
 		if slices.ContainsFunc(dealings, func(dealing *ParsedDealing) bool { return dealing.validatedIn != s }) {
 			dealerErr = s.verifyDealers(certificate)
 		}
@@ -199,10 +162,8 @@ func (s *Session) buildDisputedKey(
 	case !isValid[1]:
 		return nil, errors.New("the basis of an acknowledgement has an invalid signature, or covers an invalid share")
 	}
-	if key.Record, err = s.NewKeyRecord(certificate, &dispute, vrfKey); err != nil {
-		return nil, err
-	}
-	key.Record.PadDifferences = s.SumPadDifferences(draft.Qualified, justified)
+	key.Record = &KeyRecord{Certificate: *certificate, Dispute: &dispute,
+		PadDifferences: s.SumPadDifferences(draft.Qualified, justified)}
 	return key, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -82,6 +83,22 @@ func (s *Session) CombinePads(dealings []*ParsedDealing, cached *PadCombination)
 	return combination
 }
 
+// computeCombinedPadCommitments returns, by member index - 1, the weighted sum of the commitments to the pads under
+// which the member's shares are valid. combined is the weighted sum of the dealings' commitments.
+func (s *Session) computeCombinedPadCommitments(
+	dealings []*ParsedDealing, weights dealerWeights, combined vss.Commitments,
+) []group.Point {
+	ciphertexts := make([]group.Scalar, len(s.Members))
+	for member := range s.GetAllIndices().All() {
+		ciphertexts[member-1] = weights.combineCiphertexts(s, dealings, member)
+	}
+	padCommitments := group.MultiplyBaseEachPublic(s.Group, ciphertexts)
+	for index, publicShare := range combined.ListPublicShares(s.Group, len(s.Members)) {
+		padCommitments[index].Subtract(padCommitments[index], publicShare)
+	}
+	return padCommitments
+}
+
 // SignAcknowledgement returns member's acknowledgement. combination is nil if it has checked every accepted share.
 func (s *Session) SignAcknowledgement(
 	key *signature.PrivateKey, member Index, accepted IndexSet, headerDigests *HeaderDigests, combination *PadCombination,
@@ -138,20 +155,25 @@ func (s *Session) VerifyAcknowledgements(
 	return batch.Verify()
 }
 
-// CombineDraftPads returns the combination that a disputed draft's acknowledgements rest on, or nil if there is none or
-// if inputs lacks one of its dealings. It reuses inputs.Combination if it can.
-func (s *Session) CombineDraftPads(draft *KeyDraft, inputs *DisputeInputs) *PadCombination {
-	acknowledgements := draft.Dispute.Acknowledgements
-	first := slices.IndexFunc(acknowledgements, func(a Acknowledgement) bool { return a.Basis.Combined != 0 })
-	if first < 0 {
-		return nil
-	}
-	var dealings []*ParsedDealing
-	for dealer := range acknowledgements[first].Basis.Combined.All() {
-		if inputs.Dealings[dealer-1] == nil {
-			return nil
+// FindCombinedDealers returns the dealers of the combination that the draft's acknowledgements rest on, if any.
+func (d *KeyDraft) FindCombinedDealers() IndexSet {
+	for index := range d.Dispute.Acknowledgements {
+		if combined := d.Dispute.Acknowledgements[index].Basis.Combined; combined != 0 {
+			return combined
 		}
+	}
+	return 0
+}
+
+// CombineInputPads returns the combination of dealers, or nil if there are none or if inputs lacks one of their
+// dealings. It reuses inputs.Combination if it can.
+func (s *Session) CombineInputPads(dealers IndexSet, inputs *DisputeInputs) *PadCombination {
+	var dealings []*ParsedDealing
+	for dealer := range dealers.All() {
 		dealings = append(dealings, inputs.Dealings[dealer-1])
+	}
+	if dealers == 0 || slices.Contains(dealings, nil) {
+		return nil
 	}
 	return s.CombinePads(dealings, inputs.Combination)
 }
@@ -165,7 +187,7 @@ func (s *Session) prepareBases(
 	for _, header := range slices.Concat(certificate.Headers, draft.Dispute.ExcludedHeaders) {
 		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(&header)
 	}
-	combination := s.CombineDraftPads(draft, inputs)
+	combination := s.CombineInputPads(draft.FindCombinedDealers(), inputs)
 	for index := range draft.Dispute.Acknowledgements {
 		acknowledgement := &draft.Dispute.Acknowledgements[index]
 		digest := s.ComputeAcknowledgementDigest(acknowledgement.Member, acknowledgement.Accepted, &headerDigests)

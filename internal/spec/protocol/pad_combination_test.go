@@ -36,7 +36,7 @@ func TestVerifierBuildsNoKeyFromAnInvalidCombinedShare(t *testing.T) {
 		buildKey := func(d *combinedDraft) error { return getError(s.BuildKey(&d.KeyDraft, &d.inputs, cluster.VRFKey)) }
 		valid := newCombinedDraft(s)
 		requireSuccess(t, buildKey(valid))
-		cached := s.CombineDraftPads(&valid.KeyDraft, &valid.inputs)
+		cached := s.CombineInputPads(valid.FindCombinedDealers(), &valid.inputs)
 
 		// The errors cancel in the sum of all dealings, but not in that of the qualified ones.
 		s.Dealings[0], s.Dealings[3] = s.CorruptShares(1, 0b10, 1), s.CorruptShares(4, 0b10, -1)

@@ -45,9 +45,9 @@ func TestCachedCombinationOfOtherHeadersIsNotUsed(t *testing.T) {
 	s := cluster.NewSession(group.Ed25519)
 	earlier := newCombinedDraft(s)
 	s.Dealings[3] = s.CorruptShares(4, 0b1, 1)
-	later, cached := newCombinedDraft(s), s.CombineDraftPads(&earlier.KeyDraft, &earlier.inputs)
+	later, cached := newCombinedDraft(s), s.CombineInputPads(earlier.FindCombinedDealers(), &earlier.inputs)
 	later.inputs.Combination = cached
-	if s.CombineDraftPads(&later.KeyDraft, &later.inputs) == cached {
+	if s.CombineInputPads(later.FindCombinedDealers(), &later.inputs) == cached {
 		t.Fatal("the combination of another dealing was reused")
 	}
 }

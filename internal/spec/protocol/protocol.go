@@ -63,6 +63,9 @@ func (v Version) HasPin() bool { return v >= Version4 }
 // HasBranch reports whether a descriptor has the field Branch and, for a new key, VRFKey.
 func (v Version) HasBranch() bool { return v >= Version5 }
 
+// endorsesJointDigest reports whether an endorsement signs the joint digest. Later ones are acknowledgements.
+func (v Version) endorsesJointDigest() bool { return v <= Version5 }
+
 // asksAllDealers reports whether a dispute's runner has asked every dealer to justify, and not only a threshold.
 func (v Version) asksAllDealers() bool { return v >= Version5 }
 

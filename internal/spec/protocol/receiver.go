@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 )
 
@@ -22,14 +20,6 @@ var (
 type Receiver struct {
 	participant
 	pads []group.Scalar // By dealer index - 1.
-	// lastEvaluation caches most of the work of an endorsement for the check of the record.
-	lastEvaluation atomic.Pointer[evaluation]
-}
-
-// evaluation is a member's public share without the constant term, which is all that the offset changes.
-type evaluation struct {
-	higherCommitments string
-	value             group.Point
 }
 
 // NewReceiver fails unless the session's members include exactly this keyring's keys.
@@ -99,19 +89,6 @@ func (r *Receiver) CreateAcknowledgement(
 	return r.Session.SignAcknowledgement(r.keyring.signingKey, r.Index, accepted, headerDigests, combination)
 }
 
-// EndorseTranscript signs the joint digest if the transcript gives this member a valid joint share.
-func (r *Receiver) EndorseTranscript(transcript *Transcript) (signature.Signature, error) {
-	share, err := r.decryptJointShare(transcript)
-	if err == nil {
-		err = r.checkShare(transcript, share)
-	}
-	if err != nil {
-		return signature.Signature{}, err
-	}
-	return r.keyring.signingKey.Sign(r.Session.ComputeEndorsementDigest(r.Index,
-		r.Session.ComputeJointDigest(transcript))), nil
-}
-
 // combinePads returns the weighted sum of this member's pads from dealers.
 func (r *Receiver) combinePads(dealers IndexSet, weights dealerWeights) group.Scalar {
 	pads := make([]group.Scalar, 0, dealers.Count())
@@ -156,17 +133,13 @@ func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error 
 		return fmt.Errorf("session %s: the joint constant term is not the public key of generation %d", s.SessionID,
 			s.Generation-1)
 	}
-	encoded, last := transcript.Commitments[s.Group.GetPointSize():], r.lastEvaluation.Load()
-	if last == nil || last.higherCommitments != string(encoded) {
-		hints := transcript.Hints[min(len(transcript.Hints), group.HintSize):]
-		points, err := group.DecodeHintedPoints(s.Group, encoded, hints)
-		if err != nil {
-			return fmt.Errorf("joint commitments: %w", err)
-		}
-		last = &evaluation{higherCommitments: string(encoded), value: group.SumPowers(s.Group, points, int(r.Index))}
-		r.lastEvaluation.Store(last)
+	points, err := group.DecodeHintedPoints(s.Group, transcript.Commitments[s.Group.GetPointSize():],
+		transcript.Hints[min(len(transcript.Hints), group.HintSize):])
+	if err != nil {
+		return fmt.Errorf("joint commitments: %w", err)
 	}
-	if !publicShare.Add(publicShare, last.value).Equal(s.Group.NewPoint().MultiplyBase(share)) {
+	publicShare.Add(publicShare, group.SumPowers(s.Group, points, int(r.Index)))
+	if !publicShare.Equal(s.Group.NewPoint().MultiplyBase(share)) {
 		return fmt.Errorf("session %s, index %d: %w", s.SessionID, r.Index, ErrInvalidShare)
 	}
 	return nil

@@ -69,18 +69,30 @@ func TestProductionSizeRecords(t *testing.T) {
 	}
 }
 
+// From version 6, only the verifying replicas sign the sums of the dealings, as after a dispute.
 func TestEveryByteOfAUnanimousRecordIsVerified(t *testing.T) {
-	runOnCurves(t, func(t *testing.T, cluster *protocoltest.Cluster, s *protocoltest.Session) {
-		encoded := wire.Encode(s.IssueUnanimous())
-		for index := range encoded {
-			changed := slices.Clone(encoded)
-			changed[index] ^= 1 << (index % 8)
-			var record protocol.KeyRecord
-			if wire.Decode(changed, &record) == nil && s.VerifyKeyRecord(&record, cluster.Genesis.VRFKey) == nil {
-				t.Fatalf("accepted a record with byte %d changed", index)
+	for _, version := range []protocol.Version{5, protocol.LatestVersion} {
+		runOnCurves(t, func(t *testing.T, cluster *protocoltest.Cluster, s *protocoltest.Session) {
+			cluster.Genesis.ProtocolVersion = version
+			s = cluster.NewSession(s.Curve)
+			issued, vrfKey := s.IssueUnanimous(), cluster.Genesis.VRFKey
+			encoded, signedDigest := wire.Encode(issued), protocol.ComputeVerificationDigest(s.Context, vrfKey, issued)
+			for index := range encoded {
+				changed := slices.Clone(encoded)
+				changed[index] ^= 1 << (index % 8)
+				var record protocol.KeyRecord
+				if wire.Decode(changed, &record) != nil || s.VerifyKeyRecord(&record, vrfKey) != nil {
+					continue
+				}
+				hasOtherSums := !bytes.Equal(record.Commitments, issued.Commitments) ||
+					!bytes.Equal(record.Ciphertexts, issued.Ciphertexts)
+				if version == 5 || !hasOtherSums ||
+					protocol.ComputeVerificationDigest(s.Context, vrfKey, &record) == signedDigest {
+					t.Fatalf("accepted a record of version %d with byte %d changed", version, index)
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 func TestUnanimousCertificateNeedsEveryMember(t *testing.T) {

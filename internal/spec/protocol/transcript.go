@@ -159,17 +159,31 @@ func (s *Session) concatenateHeaderDigests(headers []Header) []byte {
 	return digests
 }
 
-// ComputeJointDigest returns the digest that members compare. It covers the header list, so equal
-// digests also prove that no dealer equivocated between them.
-func (s *Session) ComputeJointDigest(transcript *Transcript) Digest {
+func (s *Session) computeJointDigest(transcript *Transcript) Digest {
 	return ComputeDigest("joint", s.Context[:], s.concatenateHeaderDigests(transcript.Headers), transcript.Commitments,
 		transcript.Ciphertexts)
 }
 
-// ComputeEndorsementDigest returns what a member signs to endorse a joint digest.
-// An endorsement says nothing about single dealings, and counts only in a unanimous certificate.
-func (s *Session) ComputeEndorsementDigest(member Index, jointDigest Digest) Digest {
-	return s.computeDigest("endorsement", member, jointDigest[:])
+// ListEndorsementDigests returns what each member signs in a unanimous session, by member index - 1. The transcript
+// must have passed ValidateTranscript.
+func (s *Session) ListEndorsementDigests(transcript *Transcript) []Digest {
+	digests := make([]Digest, 0, len(s.Members))
+	if s.Version.endorsesJointDigest() {
+		jointDigest := s.computeJointDigest(transcript)
+		for member := range s.GetAllIndices().All() {
+			digests = append(digests, s.computeDigest("endorsement", member, jointDigest[:]))
+		}
+		return digests
+	}
+	var headerDigests HeaderDigests
+	for index := range transcript.Headers {
+		header := &transcript.Headers[index]
+		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
+	}
+	for member := range s.GetAllIndices().All() {
+		digests = append(digests, s.ComputeAcknowledgementDigest(member, transcript.GetQualified(), &headerDigests))
+	}
+	return digests
 }
 
 // Certificate is a transcript with the proofs that qualify its dealers.
@@ -177,10 +191,8 @@ type Certificate struct {
 	Transcript
 	// Possession is the aggregate of the qualified dealers' proofs of possession.
 	Possession []byte
-	// Endorsements holds every member's signature of the joint digest, in index order. It is empty after a dispute.
+	// Endorsements holds the signatures of ListEndorsementDigests. It is empty after a dispute.
 	Endorsements []signature.Signature
-	// ProofHints are not part of the encoding. A message may carry them beside it.
-	ProofHints ProofHints
 }
 
 // Transcode implements wire.Value.
@@ -192,36 +204,25 @@ func (r *Certificate) Transcode(c *wire.Codec) {
 	})
 }
 
-// VerifyUnanimousCertificate checks a certificate that a coordinator submits.
+// VerifyUnanimousCertificate checks the certificate of a record without a dispute.
 func (s *Session) VerifyUnanimousCertificate(certificate *Certificate) error {
-	var batch signature.Batch
-	err := s.prepareUnanimousCertificate(certificate, &batch)
-	if err == nil && !batch.Verify() {
-		return errCertificateSignature
-	}
-	return err
-}
-
-var errCertificateSignature = errors.New("a header or an endorsement has an invalid signature")
-
-// prepareUnanimousCertificate checks everything but the signatures, which it adds to the empty batch.
-func (s *Session) prepareUnanimousCertificate(certificate *Certificate, batch *signature.Batch) error {
-	batch.NonceHints = certificate.ProofHints.Signatures
 	if err := s.verifyDealers(certificate); err != nil {
 		return err
-	}
-	for index := range certificate.Headers {
-		header := &certificate.Headers[index]
-		batch.Add(s.GetDealer(header.Dealer).SigningKey, s.ComputeHeaderDigest(header), header.Signature)
 	}
 	if len(certificate.Endorsements) != len(s.Members) || !s.IsReshare() && len(certificate.Headers) != len(s.Members) {
 		return fmt.Errorf("%d endorsements and %d dealers, expected all %d members", len(certificate.Endorsements),
 			len(certificate.Headers), len(s.Members))
 	}
-	jointDigest := s.ComputeJointDigest(&certificate.Transcript)
-	for member := range s.GetAllIndices().All() {
-		batch.Add(s.GetMember(member).SigningKey, s.ComputeEndorsementDigest(member, jointDigest),
-			certificate.Endorsements[member-1])
+	var batch signature.Batch
+	for index := range certificate.Headers {
+		header := &certificate.Headers[index]
+		batch.Add(s.GetDealer(header.Dealer).SigningKey, s.ComputeHeaderDigest(header), header.Signature)
+	}
+	for index, digest := range s.ListEndorsementDigests(&certificate.Transcript) {
+		batch.Add(s.Members[index].SigningKey, digest, certificate.Endorsements[index])
+	}
+	if !batch.Verify() {
+		return errors.New("a header or an endorsement has an invalid signature")
 	}
 	return nil
 }
@@ -237,8 +238,7 @@ func (s *Session) verifyDealers(certificate *Certificate) error {
 		labels = append(labels, s.ComputePossessionLabel(header.Dealer))
 		encodedConstants = append(encodedConstants, header.Constant)
 	}
-	constants, isValid := vss.VerifyHintedPossession(s.Group, labels, encodedConstants, certificate.Possession,
-		certificate.ProofHints.Possession)
+	constants, isValid := vss.VerifyHintedPossession(s.Group, labels, encodedConstants, certificate.Possession, nil)
 	if !isValid {
 		return errors.New("the aggregate proof of possession is invalid")
 	}

@@ -53,7 +53,7 @@ func TestOneInvalidBasisFailsItsBatchOfAcknowledgements(t *testing.T) {
 	for index, dealing := range s.Dealings {
 		digests[index] = s.ComputeHeaderDigest(&dealing.Header)
 	}
-	combination, first, second := s.CombineDraftPads(&d.KeyDraft, &d.inputs), &d.Dispute.Acknowledgements[0],
+	combination, first, second := s.CombineInputPads(d.FindCombinedDealers(), &d.inputs), &d.Dispute.Acknowledgements[0],
 		d.Dispute.Acknowledgements[1]
 	for _, second.Basis.Combined = range []protocol.IndexSet{0b1111, 0b0111, 0} {
 		isValid := s.VerifyAcknowledgements(&digests, combination, first, &second)

@@ -20,10 +20,10 @@ func (i *Issue) GetIssue() *Issue { return i }
 // OutcomeClaim is the unverified closing record of a session, with what a member needs beside it.
 type OutcomeClaim struct {
 	Index uint64
-	// Entry is the encoded Record. It lacks the transcript if Omitted is set.
+	// Entry is the encoded Record. It lacks the headers if Omitted is set.
 	Entry []byte
 	// Either Omitted or Descriptor is set.
-	Omitted    *OmittedTranscript
+	Omitted    *OmittedHeaders
 	Descriptor *protocol.Descriptor
 	// Recovery and ExchangeProofs are those of protocol.Outcome.
 	Recovery       *protocol.Recovery
@@ -46,40 +46,38 @@ func (o *OutcomeClaim) Transcode(c *wire.Codec) {
 	o.ExchangeProofs.Transcode(c)
 }
 
-// OmittedTranscript stands for the part of a unanimous key record that every member has endorsed.
-type OmittedTranscript struct {
+// OmittedHeaders stands for the headers of a unanimous key record, which every member has acknowledged.
+type OmittedHeaders struct {
 	SessionID protocol.SessionID
-	// Offset is that of the transcript in the entry.
+	// Offset is that of the list of headers in the entry.
 	Offset uint32
-	// Constant is the record's joint constant term, which differs from the endorsed one.
-	Constant []byte
 }
 
 // Transcode implements wire.Value.
-func (o *OmittedTranscript) Transcode(c *wire.Codec) {
-	const maxPointSize = 33
+func (o *OmittedHeaders) Transcode(c *wire.Codec) {
 	c.Fixed(o.SessionID[:])
 	wire.Uint(c, &o.Offset)
-	c.Bytes(&o.Constant, maxPointSize)
 }
 
-// AbbreviateClaim returns the claim for the unanimous key record at index, without its transcript.
+type headerList []protocol.Header
+
+func (l *headerList) Transcode(c *wire.Codec) {
+	wire.List(c, (*[]protocol.Header)(l), protocol.MaxCommitteeSize)
+}
+
+// AbbreviateClaim returns the claim for the unanimous key record at index, without its headers.
 // The result does not alias issued.
-func AbbreviateClaim(index uint64, issued *Record, threshold int) *OutcomeClaim {
+func AbbreviateClaim(index uint64, issued *Record) *OutcomeClaim {
 	issue := issued.Body.(KeyBody).GetIssue()
-	before, after, _ := bytes.Cut(wire.Encode(issued), wire.Encode(&issue.Key.Transcript))
-	constant := slices.Clone(issue.Key.Commitments[:len(issue.Key.Commitments)/threshold])
+	before, after, _ := bytes.Cut(wire.Encode(issued), wire.Encode((*headerList)(&issue.Key.Headers)))
 	return &OutcomeClaim{Index: index, Entry: slices.Concat(before, after),
-		Omitted: &OmittedTranscript{SessionID: issue.SessionID, Offset: uint32(len(before)), Constant: constant}}
+		Omitted: &OmittedHeaders{SessionID: issue.SessionID, Offset: uint32(len(before))}}
 }
 
-// ExpandEntry returns Entry with the transcript that endorsed yields, and that transcript. It requires Omitted.
-func (o *OutcomeClaim) ExpandEntry(
-	session *protocol.Session, endorsed protocol.Transcript,
-) ([]byte, *protocol.Transcript) {
-	const transcriptBytesPerMember = 200
-	endorsed.Commitments = slices.Concat(o.Omitted.Constant, endorsed.Commitments[session.Group.GetPointSize():])
+// ExpandEntry returns Entry with headers. It requires Omitted.
+func (o *OutcomeClaim) ExpandEntry(headers []protocol.Header) []byte {
+	const maxHeaderSize = 132
 	offset := min(uint64(o.Omitted.Offset), uint64(len(o.Entry)))
-	entry := append(make([]byte, 0, len(o.Entry)+transcriptBytesPerMember*len(session.Members)), o.Entry[:offset]...)
-	return append(wire.Append(entry, &endorsed), o.Entry[offset:]...), &endorsed
+	entry := append(make([]byte, 0, len(o.Entry)+maxHeaderSize*len(headers)), o.Entry[:offset]...)
+	return append(wire.Append(entry, (*headerList)(&headers)), o.Entry[offset:]...)
 }

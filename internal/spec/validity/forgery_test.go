@@ -43,17 +43,17 @@ func TestCertifiedAbortClosesOnlyItsOwnSession(t *testing.T) {
 	}
 }
 
-// Each record has the endorsed transcript's bytes among its endorsements, so the expanded entry is the certified one.
-func TestOmittedTranscriptMustBeThatOfTheRecord(t *testing.T) {
+// Each record has the known headers' bytes among its endorsements, so the expanded entry is the certified one.
+func TestOmittedHeadersMustBeThoseOfTheRecord(t *testing.T) {
 	for name, changeRecord := range map[string]func(*protocol.KeyRecord){
 		"nothing":     func(*protocol.KeyRecord) {},
-		"commitments": func(r *protocol.KeyRecord) { copy(r.Commitments[32:], r.Commitments[:32]) },
-		"ciphertexts": func(r *protocol.KeyRecord) { r.Ciphertexts[0] ^= 1 },
+		"a header":    func(r *protocol.KeyRecord) { r.Headers[1].BodyDigest[0] ^= 1 },
+		"the dealers": func(r *protocol.KeyRecord) { r.Headers = r.Headers[1:] },
 	} {
 		f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
 		session := f.OpenSession("vault", group.Ed25519)
 		endorsed, forged := session.IssueUnanimous().Transcript, session.IssueUnanimous()
-		embedded := wire.Encode(&endorsed)
+		embedded := new(record.OutcomeClaim{Omitted: new(record.OmittedHeaders)}).ExpandEntry(endorsed.Headers)
 		for chunk := range slices.Chunk(embedded, len(signature.Signature{})) {
 			forged.Endorsements = append(forged.Endorsements, signature.Signature{})
 			copy(forged.Endorsements[len(forged.Endorsements)-1][:], chunk)
@@ -64,10 +64,12 @@ func TestOmittedTranscriptMustBeThatOfTheRecord(t *testing.T) {
 		signed.Approvals = ledgertest.SignAsReplicas(f.Genesis, signed.ComputeDigest(f.Genesis.ClusterID), 3)
 		offset := bytes.LastIndex(entry, embedded)
 		claim := &record.OutcomeClaim{Entry: slices.Delete(entry, offset, offset+len(embedded)),
-			Omitted: &record.OmittedTranscript{Offset: uint32(offset), Constant: endorsed.Commitments[:32]}}
+			Omitted: &record.OmittedHeaders{Offset: uint32(offset)}}
 		_, err := validity.VerifyOutcomes(protocoltest.Require(validity.VerifyCertifiedCheckpoint(f.Genesis, signed, 3)),
 			[]*record.OutcomeClaim{claim}, nil,
-			func(protocol.SessionID) (*protocol.Session, *protocol.Transcript) { return session.Session, &endorsed })
+			func(protocol.SessionID) (*protocol.Session, []protocol.Header) {
+				return session.Session, endorsed.Headers
+			})
 		if (err == nil) != (name == "nothing") {
 			t.Errorf("the error after a change of %s is %v", name, err)
 		}

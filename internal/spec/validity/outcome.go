@@ -1,7 +1,6 @@
 package validity
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,16 +17,17 @@ type Outcome struct{ outcome protocol.Outcome }
 // GetOutcome returns the content.
 func (o *Outcome) GetOutcome() *protocol.Outcome { return &o.outcome }
 
-// EndorsementFinder returns the transcript that the caller has checked and endorsed in a session, or nil.
-type EndorsementFinder func(protocol.SessionID) (*protocol.Session, *protocol.Transcript)
+// HeaderFinder returns the headers that the caller has acknowledged in a session, or nil. One of them is the caller's
+// own in that session.
+type HeaderFinder func(protocol.SessionID) (*protocol.Session, []protocol.Header)
 
 // VerifyOutcomes checks that checkpoint contains the closing records of claims, which are in ledger order.
-// findEndorsement may be nil, which refuses claims that omit their transcript.
+// findHeaders may be nil, which refuses claims that omit their headers.
 //
 // An element of the result is nil if no header of the record names the claim's descriptor. That is no error, because
 // before protocol version 3 a faulty leader could commit such a record, and every replica then serves it.
 func VerifyOutcomes(
-	checkpoint *CertifiedCheckpoint, claims []*record.OutcomeClaim, proof record.Proof, findEndorsement EndorsementFinder,
+	checkpoint *CertifiedCheckpoint, claims []*record.OutcomeClaim, proof record.Proof, findHeaders HeaderFinder,
 ) ([]*Outcome, error) {
 	if len(claims) == 0 {
 		return nil, nil
@@ -37,7 +37,7 @@ func VerifyOutcomes(
 		var err error
 		indices[position] = claim.Index
 		if claim.Omitted != nil {
-			outcomes[position], entries[position], err = expandClaim(claim, findEndorsement)
+			outcomes[position], entries[position], err = expandClaim(claim, findHeaders)
 		} else {
 			entries[position] = claim.Entry
 			outcomes[position], err = decodeFullClaim(claim)
@@ -52,24 +52,23 @@ func VerifyOutcomes(
 	return outcomes, nil
 }
 
-// expandClaim needs no signature to bind the descriptor: the member's share in a transcript is valid in one context.
-func expandClaim(claim *record.OutcomeClaim, findEndorsement EndorsementFinder) (*Outcome, []byte, error) {
-	if findEndorsement == nil {
-		return nil, nil, errors.New("the transcript is omitted")
+// expandClaim needs no signature to bind the descriptor: the caller's own header does.
+func expandClaim(claim *record.OutcomeClaim, findHeaders HeaderFinder) (*Outcome, []byte, error) {
+	if findHeaders == nil {
+		return nil, nil, errors.New("the headers are omitted")
 	}
-	session, endorsed := findEndorsement(claim.Omitted.SessionID)
-	if endorsed == nil {
-		return nil, nil, errors.New("the member does not have the omitted transcript")
+	session, headers := findHeaders(claim.Omitted.SessionID)
+	if headers == nil {
+		return nil, nil, errors.New("the member does not have the omitted headers")
 	}
-	entry, transcript := claim.ExpandEntry(session, *endorsed)
+	entry := claim.ExpandEntry(headers)
 	verified, err := decodeOutcome(claim.Index, entry, session.Descriptor)
 	if err != nil {
 		return nil, nil, err
 	}
-	if key := verified.outcome.Record; key == nil || key.Dispute != nil ||
-		key.GetQualified() != transcript.GetQualified() || !bytes.Equal(key.Commitments, transcript.Commitments) ||
-		!bytes.Equal(key.Ciphertexts, transcript.Ciphertexts) {
-		return nil, nil, errors.New("the record does not hold the endorsed transcript")
+	isSame := func(recorded, known protocol.Header) bool { return recorded.HasSameContent(&known) }
+	if key := verified.outcome.Record; key == nil || key.Dispute != nil || !slices.EqualFunc(key.Headers, headers, isSame) {
+		return nil, nil, errors.New("the record does not hold the acknowledged headers")
 	}
 	return verified, entry, nil
 }

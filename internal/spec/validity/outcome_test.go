@@ -79,8 +79,8 @@ func TestOutcomeNeedsItsCertifiedRecordDescriptorAndRecoveryData(t *testing.T) {
 			c.Descriptor.Previous = new(protocol.PreviousGeneration)
 		}),
 		"other recovery data": verifyClaims(func(c *record.OutcomeClaim) { c.Recovery.Groups[0].Points[0]++ }),
-		"an unknown transcript": verifyClaims(func(c *record.OutcomeClaim) {
-			c.Omitted = new(record.OmittedTranscript)
+		"unknown headers": verifyClaims(func(c *record.OutcomeClaim) {
+			c.Omitted = new(record.OmittedHeaders)
 		}),
 	} {
 		if err == nil {

@@ -1,4 +1,4 @@
-// Package adversary turns an honest operator or coordinator into a cheater by
+// Package adversary turns an honest node into a cheater by
 // intercepting its messages. The interceptors are deterministic: they use only
 // their event loop and the plan's seed, so real processes and the simulator
 // share them. Cheaters exchange no messages. Each derives the same decisions
@@ -7,6 +7,7 @@ package adversary
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -52,12 +53,12 @@ type Interceptor interface {
 	WrapHandler(node message.Handler) message.Handler
 }
 
-// cheater holds what the operator and coordinator interceptors have in common.
+// cheater holds what all interceptors have in common.
 // Link events that they do not override reach the embedded node unchanged.
 type cheater struct {
 	message.Handler
 	Options
-	// names covers the operators and coordinators of the genesis. Operators admitted later are honest.
+	// names covers the nodes of the genesis, and the node itself. Operators admitted later are honest.
 	names map[signature.PublicKey]string
 	key   signature.PublicKey
 }
@@ -73,9 +74,10 @@ func newCheater(options Options) cheater {
 	for _, admission := range options.Genesis.Operators {
 		addName(admission.Name, admission.SigningKey)
 	}
-	for _, party := range options.Genesis.Coordinators {
+	for _, party := range slices.Concat(options.Genesis.Referees, options.Genesis.Coordinators) {
 		addName(party.Name, party.Key)
 	}
+	c.names[c.key] = options.Name // A separate worker has the zero key.
 	return c
 }
 

@@ -15,10 +15,7 @@ import (
 )
 
 // In a committee of 7 with threshold 5, operators 2 and 5 cheat and have those indices.
-var (
-	cheaterNames     = []string{"operator-2", "operator-5"}
-	coordinatorNames = []string{"coordinator-1", "coordinator-2"}
-)
+var cheaterNames = []string{"operator-2", "operator-5"}
 
 const (
 	cheaterIndices protocol.IndexSet = 1<<1 | 1<<4
@@ -86,7 +83,7 @@ func TestCheatersCannotBreakAReshare(t *testing.T) {
 			h.previousShares = s.DeriveShares(record)
 			// Operator 2 only deals, and operator 5 also receives.
 			requireEqual(t, "public key", h.requireKey(h.cluster.NewReshare(s, record, 2)).PublicKey, record.PublicKey)
-			// A reshare's dealer may receive no proposal, and so cannot report the delivery of its cheat.
+			// A reshare's dealer may receive no headers, and so cannot report the delivery of its cheat.
 			var expected []string
 			if behavior.IsProvable() {
 				expected = h.listReporters(cheat.StageInjected)
@@ -122,28 +119,6 @@ func TestUnprovableCheatersAreNotEjected(t *testing.T) {
 			}
 			requireEqual(t, "verdict count", len(h.verdicts), 0)
 			requireEqual(t, "injected cheats", h.listReporters(cheat.StageInjected), cheaterNames)
-		})
-	}
-}
-
-func TestCheatingCoordinatorsExcludeAndEjectNobody(t *testing.T) {
-	for _, behavior := range cheat.ListCoordinatorBehaviors() {
-		runVariants(t, behavior, coordinatorNames, 6, func(t *testing.T, h *harness, s *protocoltest.Session) {
-			requireEqual(t, "qualified dealers", h.requireKey(s).GetQualified(), allIndices)
-			requireEqual(t, "verdict count", len(h.verdicts), 0)
-			if len(h.events) == 0 || h.events[0].Behavior != behavior {
-				t.Fatalf("events are %v, expected %s", h.events, behavior)
-			}
-		})
-	}
-}
-
-func TestCheatingCoordinatorsCannotHideInvalidShares(t *testing.T) {
-	for _, behavior := range cheat.ListCoordinatorBehaviors() {
-		runVariants(t, behavior, coordinatorNames, 2, func(t *testing.T, h *harness, s *protocoltest.Session) {
-			h.plan.Groups = append(h.plan.Groups, cheat.Group{Behavior: cheat.InvalidShare, Nodes: cheaterNames, Probability: 1})
-			requireEqual(t, "qualified dealers", h.requireKey(s).GetQualified(), allIndices&^cheaterIndices)
-			h.requireConvictions(protocol.OffenseInvalidShare)
 		})
 	}
 }
@@ -223,7 +198,7 @@ func TestRunsAreDeterministic(t *testing.T) {
 		h := newHarness(t, cluster, 3,
 			cheat.Group{Behavior: cheat.InvalidShare, Nodes: cheaterNames[:1], Probability: 1},
 			cheat.Group{Behavior: cheat.Late, PerCommittee: 1, Probability: 1},
-			cheat.Group{Behavior: cheat.Censor, Nodes: coordinatorNames, Probability: 1})
+			cheat.Group{Behavior: cheat.SplitViews, Runners: []string{"referee-1"}, Probability: 1})
 		digest := h.requireKey(cluster.NewSession(group.Ed25519)).ComputeDigest()
 		return h.events, digest
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -55,6 +56,15 @@ func NewCommand() *cobra.Command {
 }
 
 func runReplica(ctx context.Context, directory string, settings *config.Referee, t *telemetry.Telemetry) error {
+	plan, err := cheat.ReadPlan(directory)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(plan.Groups, func(g cheat.Group) bool { return slices.Contains(g.Nodes, settings.Name) }) {
+		return runProcess(directory, &settings.Node, NewRunner, func(middleware daemon.Middleware) error {
+			return refereed.RunWithMiddleware(ctx, settings, t, middleware)
+		})
+	}
 	listener, err := net.Listen("tcp", settings.APIListen)
 	if err != nil {
 		return fmt.Errorf("api_listen: %w", err)

@@ -118,7 +118,7 @@ func (c *colludingCluster) interceptMessage(m *refereetest.Message) {
 
 func (c *colludingCluster) chargeComputation(m *refereetest.Message) {
 	switch content := m.Content.(type) {
-	case *message.DealResponse, *message.Endorsement:
+	case *message.DealResponse:
 		m.Delay += 3 * time.Millisecond
 	case *message.AcknowledgementSubmission:
 		m.Delay += 8 * time.Millisecond
@@ -129,7 +129,7 @@ func (c *colludingCluster) chargeComputation(m *refereetest.Message) {
 		m.Delay += 25 * time.Millisecond
 		c.cost.proofCount++
 	case *message.KeyVerificationRequest:
-		if content.Draft != nil && content.Draft.Dispute != nil {
+		if content.Draft != nil {
 			m.Delay += time.Duration(5+3*min(len(content.Justifications), 7)) * time.Millisecond
 			m.Delay = max(m.Delay, c.draftArrivalTime-c.Loop.Now())
 			c.draftArrivalTime = c.Loop.Now() + m.Delay
@@ -161,7 +161,8 @@ func drawDelayParameters(random *rand.Rand) delayParameters {
 	const never = int(withheld / time.Millisecond)
 	return delayParameters{
 		dealingDelay: drawDelay(0, 22, 22, 22, 40, 60, never), lateDealingDelay: drawDelay(0, 10, 15, 17, 150, 240),
-		endorsementDelay: drawDelay(0, 5, 12, never), splitsRecipients: random.IntN(2) == 0,
+		forgeryDelay: drawDelay(0, 5, 12, never), splitsRecipients: random.IntN(2) == 0,
+		answerDelay:    drawDelay(0, 0, 22, 200, never),
 		acceptanceTime: drawDelay(180, 240, 246, never, never), acceptanceInterval: drawDelay(0, 0, 5, 9),
 		justificationTime:     drawDelay(0, 160, 180, 184, 230, never),
 		justificationInterval: drawDelay(0, 0, 3, 14, 27), corruptsUnsignedProof: random.IntN(3) == 0,
@@ -238,7 +239,7 @@ func TestColludersCannotExcludeTargetedDealers(t *testing.T) {
 func TestColludersCannotMakeABusyRunnerRepeatItsDraft(t *testing.T) {
 	const maxRequestCount = 3 // The early draft, and each of two drafts that are signed.
 	c := startColludingCluster(t, 10, delayParameters{dealingDelay: 60 * time.Millisecond,
-		lateDealingDelay: 150 * time.Millisecond, endorsementDelay: withheld, splitsRecipients: true,
+		lateDealingDelay: 150 * time.Millisecond, forgeryDelay: withheld, splitsRecipients: true,
 		acceptanceTime: 246 * time.Millisecond, acceptanceInterval: 9 * time.Millisecond,
 		justificationTime: 184 * time.Millisecond, justificationInterval: 14 * time.Millisecond})
 	c.SaturateProcessors()
@@ -249,7 +250,7 @@ func TestColludersCannotMakeABusyRunnerRepeatItsDraft(t *testing.T) {
 
 // One colluder justifies in time, but exceeds the size limit. All then accept each other just before the deadline.
 func TestColludersCannotReplaceASignedDraftAtTheDeadline(t *testing.T) {
-	strategy := delayParameters{endorsementDelay: withheld, splitsRecipients: true, acceptanceTime: withheld,
+	strategy := delayParameters{forgeryDelay: withheld, splitsRecipients: true, acceptanceTime: withheld,
 		justificationTime: 180 * time.Millisecond, justificationInterval: 14 * time.Millisecond}
 	c := startColludingCluster(t, 10, strategy)
 	expected := c.measureSession()
@@ -274,7 +275,7 @@ func TestColludersCannotStretchTheTimeForProofs(t *testing.T) {
 // The colluders accept each other and reject the honest dealers, so t dealers qualify after eleven honest proofs.
 func TestFloodCausesOneDraft(t *testing.T) {
 	const maxRequestCount = 2 // The early draft, and the request to sign it.
-	c := startColludingCluster(t, 10, delayParameters{endorsementDelay: withheld, justificationTime: withheld})
+	c := startColludingCluster(t, 10, delayParameters{forgeryDelay: withheld, justificationTime: withheld})
 	c.Intercept = func(m *refereetest.Message) {
 		c.interceptMessage(m)
 		if sent, isProof := m.Content.(*message.JustificationSubmission); isProof {

@@ -12,8 +12,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	dkgcoordinator "github.com/fuller-keyforge/keyforge/internal/session/dkg/coordinator"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute/disputetest"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/member"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -24,7 +22,7 @@ import (
 
 const linkDelay = time.Millisecond
 
-// harness runs a leader, and intercepted coordinators and members, in virtual
+// harness runs a leader, and members that are intercepted, in virtual
 // time. It is the cheaters' Coalition and the leader's ledger.
 type harness struct {
 	t        *testing.T
@@ -118,19 +116,13 @@ func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups
 			Loop:       &h.loop, Sender: p.interceptor, Host: p,
 			Random: protocoltest.NewRandom(p.key.String()), Logger: logger})})
 	}
-	leader := &port{harness: h, key: genesis.Referees[0].Key}
+	leader := newPort(genesis.Referees[0].Name, NewRunner)
 	h.arbiter = disputetest.NewLeader(disputetest.Config{Genesis: genesis, Loop: &h.loop,
-		Sender: leader, Ledger: h, VRFKey: cluster.VRFKey, Logger: logger})
+		Sender: leader.interceptor, Ledger: h, VRFKey: cluster.VRFKey, Logger: logger})
 	for _, party := range genesis.Referees[1:] {
 		h.handlers[party.Key] = follower{port: &port{harness: h, key: party.Key}}
 	}
-	h.handlers[leader.key] = h.arbiter
-	for _, party := range genesis.Coordinators {
-		p := newPort(party.Name, NewCoordinator)
-		h.handlers[p.key] = p.interceptor.WrapHandler(dkgcoordinator.New(dkgcoordinator.Config{Genesis: genesis,
-			Loop:   &h.loop,
-			Sender: p.interceptor, Random: protocoltest.NewRandom(party.Name), Logger: logger}))
-	}
+	h.handlers[leader.key] = leader.interceptor.WrapHandler(h.arbiter)
 	return h
 }
 
@@ -179,7 +171,7 @@ func (h *harness) ProposeIssue(s *protocol.Session, key *protocol.VerifiedKey, d
 	})
 }
 
-func (h *harness) ProposeAbort(s *protocol.Session, abort dispute.Abort, _ func(error)) {
+func (h *harness) ProposeAbort(s *protocol.Session, abort message.SessionAbort, _ func(error)) {
 	h.t.Fatalf("session %s was aborted: dealers %v and members %v are missing", s.SessionID,
 		abort.MissingDealers.ListIndices(), abort.MissingMembers.ListIndices())
 }
@@ -188,7 +180,7 @@ func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) 
 	h.loop.Schedule(linkDelay, func() {
 		verdict := protocoltest.Require(evidence.Judge())
 		h.verdicts[h.names[verdict.Culprit.SigningKey]] = verdict.Offense
-		h.arbiter.HandleEjection(verdict.Culprit.SigningKey)
+		h.arbiter.HandleEjection()
 		done(nil)
 	})
 }
@@ -231,6 +223,14 @@ func (h *harness) requireKey(s *protocoltest.Session) *protocol.KeyRecord {
 				Evidence: *evidence})
 		}
 	}
+	h.loop.Advance(time.Second)
+	for _, unused := range h.arbiter.UnusedDealings { // A replica validates those before it has them audited.
+		if _, err := s.ValidateDealing(unused.Dealing); err != nil {
+			h.arbiter.ProposeVerdict(s.NewDealingEvidence(unused.Dealing),
+				s.GetDealer(unused.Dealing.Header.Dealer).SigningKey, func() {})
+		}
+	}
+	h.arbiter.UnusedDealings = nil
 	h.loop.Advance(time.Second)
 	return record
 }

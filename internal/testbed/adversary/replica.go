@@ -33,6 +33,8 @@ const (
 // Its own ledger is correct, because it changes only the Raft messages that it sends.
 type Replica struct {
 	cheater
+	// runner stands between the replica and the network.
+	runner Interceptor
 	node   *referee.Node
 	keys   *identity.KeyFile
 	index  uint8
@@ -96,7 +98,9 @@ var attacks = []attack{
 
 // NewReplica returns the interceptor of a referee replica.
 func NewReplica(options Options) *Replica {
-	return &Replica{cheater: newCheater(options), index: uint8(protocol.FindPartyByName(options.Genesis.Referees,
+	runner := NewRunner(options)
+	options.Network = runner
+	return &Replica{cheater: newCheater(options), runner: runner, index: uint8(protocol.FindPartyByName(options.Genesis.Referees,
 		options.Name)),
 		envelopes:     make(map[signature.PublicKey][envelopeSize]byte),
 		withheldUntil: make(map[signature.PublicKey]time.Duration),
@@ -115,7 +119,7 @@ func (r *Replica) WrapHandler(node message.Handler) message.Handler {
 	r.tickCount, r.proposalCount = r.random.IntN(ticksPerAttack*len(attacks)), r.random.IntN(len(recordForgeries))
 	r.batchCount, r.keepsObservations = r.random.IntN(2), r.Coalition.GetPlan().Seed/4%2 == 0
 	r.Loop.Schedule(attackInterval, r.handleTick)
-	return r
+	return r.runner.WrapHandler(r)
 }
 
 func (r *Replica) handleTick() {
@@ -295,7 +299,7 @@ func (r *Replica) forgeMessage(sent message.Message) (attackName string, forged 
 	case *message.KeyVerification:
 		return "false-verification", &message.KeyVerification{SessionID: m.SessionID, DraftDigest: m.DraftDigest,
 			Signature: key.Sign(r.drawDigest())}
-	case *message.DisputeResult:
+	case *message.SessionResult:
 		return "false-result", r.forgeResult(*m)
 	case *message.ApprovalResponse:
 		return "false-approval", &message.ApprovalResponse{SessionID: m.SessionID, Signature: key.Sign(r.drawDigest())}

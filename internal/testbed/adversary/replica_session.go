@@ -115,7 +115,7 @@ func (r *Replica) getVRFKey(view *ledger.View) *signature.PrivateKey {
 }
 
 // forgeResult flips one bit of a key record and signs that, or returns nil.
-func (r *Replica) forgeResult(result message.DisputeResult) message.Message {
+func (r *Replica) forgeResult(result message.SessionResult) message.Message {
 	view := r.node.GetView()
 	session, err := view.FindSession(result.SessionID)
 	if err != nil {

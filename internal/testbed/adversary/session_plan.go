@@ -53,12 +53,12 @@ func (c *cheater) planSession(descriptor *protocol.Descriptor) *sessionPlan {
 			// In a reshare, PerCommittee limits the old and the new committee separately.
 			isDrawn := (dealer&s.honestDealers != 0 || member&s.honestMembers != 0) &&
 				(dealers|dealer).Count() <= group.PerCommittee && (members|member).Count() <= group.PerCommittee
-			if !isDrawn && !slices.Contains(group.Nodes, c.names[key]) {
+			if !isDrawn && !slices.Contains(group.Nodes, c.names[key]) && !slices.Contains(group.Runners, c.names[key]) {
 				continue
 			}
 			dealers, members = dealers|dealer, members|member
 			s.honestDealers, s.honestMembers = s.honestDealers&^dealer, s.honestMembers&^member
-			if isActive {
+			if isActive && group.Behavior != cheat.LyingReplica {
 				s.groups[key] = group
 			}
 		}

@@ -24,9 +24,9 @@ const (
 	signingVariantCount
 )
 
-// signingCoordinator extends a coordinator's cheats to signing.
+// signingCoordinator intercepts a coordinator's messages.
 type signingCoordinator struct {
-	*coordinator
+	cheater
 	runs *simplelru.LRU[message.RunID, *coordinatorRun]
 }
 
@@ -38,14 +38,15 @@ type coordinatorRun struct {
 	attempt protocol.SigningAttempt
 }
 
-func newSigningCoordinator(c *coordinator) Interceptor {
+// NewCoordinator returns the interceptor of a coordinator.
+func NewCoordinator(options Options) Interceptor {
 	runs, _ := simplelru.NewLRU[message.RunID, *coordinatorRun](maxTrackedSessions, nil) // Fails only for a size below 1.
-	return &signingCoordinator{c, runs}
+	return &signingCoordinator{newCheater(options), runs}
 }
 
 // WrapHandler implements Interceptor.
 func (c *signingCoordinator) WrapHandler(node message.Handler) message.Handler {
-	c.coordinator.WrapHandler(node)
+	c.Handler = node
 	return c
 }
 
@@ -72,7 +73,7 @@ func (c *signingCoordinator) HandleMessage(from signature.PublicKey, received me
 			c.frameSigner(run, from, m.Partial)
 		}
 	}
-	c.coordinator.HandleMessage(from, received)
+	c.Handler.HandleMessage(from, received)
 }
 
 // forgeRequest substitutes the message and, for variantOwnAuthorization, a record that the coordinator signs itself.
@@ -123,7 +124,7 @@ func (c *signingCoordinator) Send(to signature.PublicKey, sent message.Message) 
 			sent = &message.SigningResult{RunID: m.RunID}
 		}
 	}
-	c.coordinator.Send(to, sent)
+	c.Network.Send(to, sent)
 }
 
 // repeatOwnNonce returns a request with the same nonce of the signer at index, and another challenge.

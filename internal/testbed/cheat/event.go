@@ -2,6 +2,7 @@ package cheat
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,10 +22,10 @@ const (
 	// StageInjected means that the node deviated from the protocol in the session.
 	StageInjected Stage = "injected"
 	// StageDelivered means that a provable cheat is on its way to those who must detect it: the
-	// dealing is in a proposal or is served by the referee, or the false complaint or the invalid
+	// dealing is served by a runner, or the false complaint or the invalid
 	// justification was sent to the leader.
 	StageDelivered Stage = "delivered"
-	// StageSucceeded means that an honest node accepted a forgery of the lying replica.
+	// StageSucceeded means that an honest node accepted a forgery of the lying replica or of a runner.
 	StageSucceeded Stage = "succeeded"
 )
 
@@ -61,7 +62,7 @@ type Event struct {
 // CheckFailure returns an error if the event reports a successful attack.
 func (e *Event) CheckFailure() error {
 	if e.Stage == StageSucceeded {
-		return fmt.Errorf("the attack %s of %s succeeded", e.Attack, e.Node)
+		return fmt.Errorf("the attack %s of %s succeeded", cmp.Or(e.Attack, string(e.Behavior)), e.Node)
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ type Group struct {
 	Behavior Behavior `json:"behavior"`
 	// Nodes names the operators or coordinators that cheat. It is empty if PerCommittee is set.
 	Nodes []string `json:"nodes,omitempty"`
+	// Runners names the replicas and separate workers whose runners have the behavior.
+	Runners []string `json:"runners,omitempty"`
 	// PerCommittee is the number of members that cheat in every committee. All operators then run
 	// as adversaries, and select the same members from Plan.Seed and the session ID.
 	PerCommittee int `json:"per_committee,omitempty"`

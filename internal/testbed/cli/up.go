@@ -62,14 +62,20 @@ func newBundleSupervisor(bundle *cluster.Cluster, s *scenario.Scenario) (*cluste
 	if err != nil {
 		return nil, err
 	}
-	var operators, coordinators []string
+	var operators, coordinators, referees []string
 	for _, admission := range bundle.Genesis.Operators {
 		operators = append(operators, admission.Name)
 	}
 	for _, party := range bundle.Genesis.Coordinators {
 		coordinators = append(coordinators, party.Name)
 	}
-	plan, adversaries, err := s.PlanCheats(operators, coordinators, nil)
+	for _, party := range bundle.Genesis.Referees {
+		referees = append(referees, party.Name)
+	}
+	if index := slices.IndexFunc(s.Adversaries, func(a scenario.Adversary) bool { return a.Referees > 0 }); index >= 0 {
+		return nil, command.NewUsageError(`adversaries[%d] is a lying replica, which only "run" can start`, index)
+	}
+	plan, adversaries, err := s.PlanCheats(operators, coordinators, referees)
 	if err != nil {
 		return nil, command.WithExitStatus(command.ExitUsage, err)
 	}

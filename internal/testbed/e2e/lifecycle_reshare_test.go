@@ -71,7 +71,7 @@ func newReshareDescriptor(view *ledger.View, key *client.Key, attempt uint32) *p
 		Credentials: protocoltest.Require(view.ListCredentials(session.Members))}
 }
 
-// dealRequester is a coordinator that sends the same requests to every operator, and counts the dealings by session.
+// dealRequester is a replica that sends the same requests to every operator, and counts the dealings by session.
 type dealRequester struct {
 	sender        message.Sender
 	descriptors   []*protocol.SignedDescriptor
@@ -126,9 +126,8 @@ func TestHoldersRefuseAnUnauthorizedReshare(t *testing.T) {
 		requester.descriptors = append(requester.descriptors, signed)
 	}
 
-	coordinators := c.ListNodes(cluster.RoleCoordinator)[:1]
-	requireNoError(t, c.KillNodes(coordinators))
-	settings := protocoltest.Require(config.LoadCoordinator(coordinators[0].Config, nil))
+	requireNoError(t, c.KillNodes(referees[:1]))
+	settings := protocoltest.Require(config.LoadReferee(referees[0].Config, nil))
 	process := protocoltest.Require(daemon.Open(daemon.Options{Node: &settings.Node, Listen: settings.Listen,
 		Telemetry: &telemetry.Telemetry{Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry()},
 		Authorize: func(signature.PublicKey) (transport.Role, error) { return transport.RoleOperator, nil }}))

@@ -33,7 +33,8 @@ func (s *Scenario) PlanCheats(operators, coordinators, referees []string) (cheat
 		case adversary.PerCommittee > 0:
 			addAdversaries(operators)
 		case adversary.Referees > len(referees):
-			return plan, nil, fmt.Errorf(`adversaries[%d] is a lying replica, which only "run" can start`, index)
+			return plan, nil, fmt.Errorf("adversaries[%d].referees is %d, and the cluster has %d", index, adversary.Referees,
+				len(referees))
 		case adversary.Referees > 0:
 			group.Nodes = addAdversaries([]string{referees[s.Seed%uint64(len(referees))]})
 		case adversary.Coordinators > len(coordinators):
@@ -44,11 +45,14 @@ func (s *Scenario) PlanCheats(operators, coordinators, referees []string) (cheat
 				index, adversary.Operators, len(candidates))
 		case adversary.Coordinators > 0:
 			group.Nodes = addAdversaries(coordinators[:adversary.Coordinators])
+			if adversary.Behavior != cheat.CheatSigning {
+				group.Runners = addAdversaries(referees[:min(adversary.Coordinators+1, len(referees))]) // One may lead.
+			}
 		default:
 			group.Nodes, candidates = addAdversaries(candidates[:adversary.Operators]), candidates[adversary.Operators:]
 		}
 		if adversary.Behavior == cheat.Equivocate {
-			addAdversaries(coordinators) // Whichever coordinator carries the session must split the dealings.
+			addAdversaries(referees) // Whichever replica runs the session must split the dealings.
 		}
 		plan.Groups = append(plan.Groups, group)
 	}

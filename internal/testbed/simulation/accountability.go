@@ -32,7 +32,7 @@ type accusation struct {
 // observeMessage sees each message before the network can drop it.
 func (s *simulation) observeMessage(sender *node, sent message.Message) {
 	switch m := sent.(type) {
-	case *message.Assignment:
+	case *message.DealRequest:
 		if s.coalition.crashesVictim {
 			s.crashVictim(&m.Signed.Descriptor)
 		}

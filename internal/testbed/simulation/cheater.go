@@ -49,7 +49,7 @@ func (s *simulation) drawCheater() {
 	case variant == 0:
 		return
 	case variant == 1:
-		candidates, behaviors = s.coordinators, cheat.ListCoordinatorBehaviors()
+		candidates, behaviors = s.coordinators, cheat.ListRunnerBehaviors()
 	case variant == 2: // Only the victim can detect these.
 		behaviors = []cheat.Behavior{cheat.InvalidShare, cheat.PoisonAbsent}
 	}
@@ -75,29 +75,32 @@ func (s *simulation) drawCheater() {
 	if s.ending != endingNone && candidates[0].role == roleCoordinator { // Signing needs an honest coordinator.
 		group.EndSeconds = faultDuration.Seconds()
 	}
-	c.plan.Groups = []cheat.Group{group}
-	if group.Behavior == cheat.Equivocate { // Whichever coordinator carries the session splits the dealings.
-		c.restartsWitness = s.result.Seed%2 == 0
-		for _, n := range s.coordinators {
-			n.isCheater = true
-		}
+	if candidates[0].role == roleCoordinator {
+		group.Runners = s.drawRunners()
 	}
+	c.plan.Groups = []cheat.Group{group}
+	c.restartsWitness = group.Behavior == cheat.Equivocate && s.result.Seed%2 == 0
 	if group.Behavior == cheat.CancelingShares && s.result.Seed%2 == 0 {
-		s.addColludingCoordinators(cheat.ForgeCheck)
+		s.addColludingRunners(cheat.ForgeCheck)
 	}
 	if group.Behavior == cheat.InvalidShare && s.result.Seed%2 == 0 {
-		s.addColludingCoordinators(cheat.WithholdDealings)
+		s.addColludingRunners(cheat.WithholdDealings)
 	}
 	s.logger.Info("cheaters", "nodes", group.Nodes, "behavior", group.Behavior, "mutation_rate", c.mutationRate)
 }
 
-// addColludingCoordinators gives every coordinator behavior.
-func (s *simulation) addColludingCoordinators(behavior cheat.Behavior) {
-	group := cheat.Group{Behavior: behavior, Probability: 1}
-	for _, n := range s.coordinators {
-		n.isCheater, group.Nodes = true, append(group.Nodes, n.name)
+// addColludingRunners gives some runners behavior.
+func (s *simulation) addColludingRunners(behavior cheat.Behavior) {
+	s.coalition.plan.Groups = append(s.coalition.plan.Groups,
+		cheat.Group{Behavior: behavior, Probability: 1, Runners: s.drawRunners()})
+}
+
+// drawRunners returns the names of three replicas. Their runners cheat, and their ledgers and signatures are honest.
+func (s *simulation) drawRunners() (names []string) {
+	for _, index := range s.random.Perm(len(s.referees))[:3] {
+		names = append(names, s.referees[index].name)
 	}
-	s.coalition.plan.Groups = append(s.coalition.plan.Groups, group)
+	return names
 }
 
 // crashVictim makes an honest member absent before the cheaters deal, because random crashes rarely do.
@@ -123,6 +126,8 @@ func (s *simulation) restartWitness(name string) {
 func (c *coalition) newInterceptor(n *node, options adversary.Options) adversary.Interceptor {
 	options.Coalition = c
 	switch {
+	case !n.isCheater && n.role == roleReferee: // Whichever runner has the session delivers an equivocator's dealings.
+		return adversary.NewRunner(options)
 	case !n.isCheater:
 		return nil
 	case n.role == roleReferee:
@@ -151,7 +156,7 @@ func (c *coalition) GetTime() time.Time { return startTime.Add(c.simulation.cloc
 // LoadKeys implements adversary.Coalition.
 func (c *coalition) LoadKeys(name string) (*identity.KeyFile, error) {
 	for _, n := range c.simulation.nodes {
-		if n.name == name && n.isCheater {
+		if n.name == name && (n.isCheater || n.role == roleReferee) {
 			return n.readKeyFile(), nil
 		}
 	}
@@ -164,6 +169,7 @@ func (c *coalition) ReportEvent(event cheat.Event) {
 		c.simulation.recordAttack(event)
 		return
 	}
+	c.simulation.reportViolation(event.CheckFailure())
 	c.simulation.observeCheat(event)
 	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent},
 		event.Behavior)

@@ -20,6 +20,8 @@ const healthMargin = 2 * time.Second
 type sessionHistory struct {
 	openTime   time.Duration
 	complaints []complaint
+	// hasWithheldDealings is set if a cheating runner has kept the bodies from a member, which then cannot complain.
+	hasWithheldDealings bool
 	// qualified and healthyMembers are set at the issue. No fault has affected the latter or the replicas.
 	qualified      []signature.PublicKey
 	healthyMembers []*node
@@ -74,6 +76,9 @@ func (s *simulation) isLatestLeader(p *process) bool {
 // observeCheat counts a cheat that is on its way to its victims as their complaints, because a victim of an
 // equivocation may never obtain evidence.
 func (s *simulation) observeCheat(event cheat.Event) {
+	if event.Behavior == cheat.WithholdDealings {
+		s.getSessionHistory(event.Context).hasWithheldDealings = true
+	}
 	if event.Stage != cheat.StageDelivered || !event.Behavior.IsProvable() {
 		return
 	}
@@ -104,7 +109,7 @@ func (s *simulation) checkQualifiedDealers(
 		return n.isCheater || !s.areLinksHealthy(n, s.referees, start)
 	}) {
 		for _, member := range descriptor.Members {
-			if n := s.findOperator(member.SigningKey); s.areLinksHealthy(n, slices.Concat(s.referees, s.coordinators), start) {
+			if n := s.findOperator(member.SigningKey); s.areLinksHealthy(n, s.referees, start) {
 				session.healthyMembers = append(session.healthyMembers, n)
 			}
 		}
@@ -123,7 +128,8 @@ func (s *simulation) checkQualifiedDealers(
 // checkHealthyAccusers requires that no healthy member has evidence against a qualified dealer, whenever it arrives.
 func (h *sessionHistory) checkHealthyAccusers(id string) error {
 	for _, c := range h.complaints {
-		if slices.Contains(h.qualified, c.culprit) && slices.Contains(h.healthyMembers, c.accuser) {
+		if !h.hasWithheldDealings && slices.Contains(h.qualified, c.culprit) &&
+			slices.Contains(h.healthyMembers, c.accuser) {
 			return fmt.Errorf("dealer %s qualified in session %s, although its cheat reached the healthy member %s", c.culprit,
 				id, c.accuser.name)
 		}

@@ -7,12 +7,13 @@ import (
 )
 
 // addLyingReplica makes one replica lie until the faults end, because it can prevent convergence. In half of the
-// runs all coordinators cheat too.
+// runs all coordinators and some runners cheat too.
 func (s *simulation) addLyingReplica() {
 	s.result.LyingReplicas++
 	s.addCheaters(cheat.LyingReplica, 1, drawElement(s, s.referees))
 	if s.drawBool(0.5) {
-		s.addCheaters(drawElement(s, append(cheat.ListCoordinatorBehaviors(), cheat.CheatSigning)), 0.5, s.coordinators...)
+		s.addCheaters(drawElement(s, append(cheat.ListRunnerBehaviors(), cheat.CheatSigning)), 0.5, s.coordinators...)
+		s.coalition.plan.Groups[len(s.coalition.plan.Groups)-1].Runners = s.drawRunners()
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -19,11 +18,10 @@ import (
 const (
 	// maxSessionAge is the number of ledger entries after a session's closing record within which its dealings count.
 	maxSessionAge = 16384
-	// unknownSessionDelay is the time that the replica has to apply the opening of a session that a coordinator names.
+	// unknownSessionDelay is the time that the replica has to apply the opening of a session that a dealer names.
 	unknownSessionDelay = 2 * time.Second
-	// sessionCost is the processor time that is charged for a peer's message, and dealingCost for each dealing in it.
-	sessionCost = 300 * time.Microsecond
-	dealingCost = 150 * time.Microsecond
+	// lateDealingCost is the processor time that is charged for a dealing that follows its session.
+	lateDealingCost = 450 * time.Microsecond
 )
 
 // peerLimits are separate from those of other requests, so that late dealings delay no evidence.
@@ -42,7 +40,7 @@ type collectedSession struct {
 	// headers holds that of the first authentic dealing of each dealer.
 	headers []protocol.Header
 	// waiting holds those dealings until the session closes.
-	waiting []dispute.UncheckedDealing
+	waiting []message.UncheckedDealing
 }
 
 // Start starts the machine of every replica.
@@ -51,31 +49,27 @@ func Start(context *Context) {
 	// NewLRU fails only for a size below 1.
 	c.sessions, _ = simplelru.NewLRU[protocol.SessionID, *collectedSession](maxSessionAge, nil)
 	machine.HandleEvent(c, c.handleCommit)
-	machine.HandleEvent(c, func(event machine.DealingsUnchecked) { c.addDealings(event.SessionID, event.Dealings, nil) })
 	machine.HandleEvent(c, func(event machine.LateDealingReceived) {
-		c.handlePeerDealings(event.From, event.Response.SessionID, event.Response.Dealing)
+		c.handleLateDealing(event.From, event.Response)
 	})
-	machine.HandleMessage(c, machine.RoleCoordinator, func(from machine.Peer, unused *message.UnusedDealings) {
-		c.handlePeerDealings(from, unused.SessionID, unused.Dealings...)
+	machine.HandleWorkerMessage(c, func(_ machine.Peer, unused *message.UnusedDealings) {
+		c.addDealings(unused.SessionID, unused.Dealings, nil)
 	})
 }
 
-func (c *collector) handlePeerDealings(from machine.Peer, id protocol.SessionID, received ...protocol.Dealing) {
-	if !c.meter.AdmitWork(from.Key, sessionCost+time.Duration(len(received))*dealingCost, c.Now()) {
-		c.RecordMetric(droppedMetric, len(received))
+func (c *collector) handleLateDealing(from machine.Peer, response *message.DealResponse) {
+	if !c.meter.AdmitWork(from.Key, lateDealingCost, c.Now()) {
+		c.RecordMetric(droppedMetric, 1)
 		return
 	}
-	dealings := make([]dispute.UncheckedDealing, len(received))
-	for index := range received {
-		dealings[index].Dealing = &received[index]
-	}
+	id, dealings := response.SessionID, []message.UncheckedDealing{{Dealing: &response.Dealing}}
 	c.addDealings(id, dealings, func() {
 		c.Schedule(unknownSessionDelay, func() { c.addDealings(id, dealings, nil) })
 	})
 }
 
 // addDealings takes dealings from any source. It calls onUnknown, unless that is nil, if the ledger lacks the session.
-func (c *collector) addDealings(id protocol.SessionID, dealings []dispute.UncheckedDealing, onUnknown func()) {
+func (c *collector) addDealings(id protocol.SessionID, dealings []message.UncheckedDealing, onUnknown func()) {
 	if !c.sender.hasLedger {
 		return
 	}
@@ -95,7 +89,7 @@ func (c *collector) addDealings(id protocol.SessionID, dealings []dispute.Unchec
 }
 
 // removeRepeated returns the dealings of result that are their dealers' first in the session.
-func (c *collector) removeRepeated(result *inspection) (first []dispute.UncheckedDealing) {
+func (c *collector) removeRepeated(result *inspection) (first []message.UncheckedDealing) {
 	for _, unchecked := range result.dealings {
 		s, header := c.getSession(result.SessionID), unchecked.Dealing.Header
 		index := slices.IndexFunc(s.headers, func(known protocol.Header) bool { return known.Dealer == header.Dealer })

@@ -25,7 +25,7 @@ func countRequests(c *refereetest.Cluster) int {
 func delayDealings(c *refereetest.Cluster, isDropped func(*refereetest.Message) bool) {
 	c.Intercept = func(m *refereetest.Message) {
 		if m.From == c.Genesis.Operators[0].SigningKey && refereetest.HasType[*message.DealResponse](m) {
-			m.Delay, m.IsDropped = 5*time.Second, protocol.ContainsParty(c.Genesis.Referees, m.To)
+			m.Delay = 5 * time.Second
 		}
 		m.IsDropped = m.IsDropped || isDropped(m)
 	}
@@ -50,19 +50,18 @@ func TestValidLateDealingIsAuditedOnceAndAForgedOneNever(t *testing.T) {
 	c.Loop.Advance(10 * time.Second)
 	c.RequireEqual("the request count", countRequests(c), len(c.Genesis.Operators)-1)
 
+	c.Intercept = nil
 	for _, m := range c.Sent {
-		if unused, isUnused := m.Content.(*message.UnusedDealings); isUnused {
-			c.SendMessage(m.From, m.To, unused)
-			forged := &message.UnusedDealings{SessionID: unused.SessionID, Dealings: []protocol.Dealing{unused.Dealings[0]}}
-			forged.Dealings[0].Body = forged.Dealings[0].Body[1:]
+		if response, isResponse := m.Content.(*message.DealResponse); isResponse && m.Delay > time.Second {
+			c.SendMessage(m.From, m.To, response)
+			forged := *response
+			forged.Dealing.Body = forged.Dealing.Body[1:]
 			for _, replica := range c.Genesis.Referees {
-				c.SendMessage(m.From, replica.Key, forged)
+				c.SendMessage(m.From, replica.Key, &forged)
 			}
 		}
 	}
 	c.Loop.Advance(10 * time.Second)
-	c.RequireEqual("the number of forwarded dealings", len(refereetest.ListSent[*message.UnusedDealings](c)),
-		2+protocol.RefereeCount)
 	c.RequireEqual("the request count after the repetition", countRequests(c), len(c.Genesis.Operators)-1)
 	c.RequireEqual("the verdict count", len(c.Leader.GetView().Registry.Verdicts), 0)
 }
@@ -74,7 +73,7 @@ func TestMemberThatNeverRespondsFillsOnlyItsOwnQueue(t *testing.T) {
 	silent, replica := c.Genesis.Operators[1].SigningKey, c.Followers[0]
 	isSilent := true
 	delayDealings(c, func(m *refereetest.Message) bool {
-		if refereetest.HasType[*message.UnusedDealings](m) {
+		if refereetest.HasType[*message.DealResponse](m) && m.Delay > time.Second {
 			m.To = replica.GetIdentityKey()
 		}
 		return isSilent && m.From == silent && refereetest.HasType[*message.DealingAuditResponse](m)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -17,12 +17,12 @@ type inspection struct {
 	// closeIndex is 0 while the session is open.
 	closeIndex uint64
 	// dealings are authentic, well formed, and in no key.
-	dealings []dispute.UncheckedDealing
+	dealings []message.UncheckedDealing
 	evidence []*protocol.Evidence
 }
 
 // inspectDealings returns nil if view lacks the session with id. It is safe outside the loop.
-func inspectDealings(view Ledger, id protocol.SessionID, dealings []dispute.UncheckedDealing) (*inspection, error) {
+func inspectDealings(view Ledger, id protocol.SessionID, dealings []message.UncheckedDealing) (*inspection, error) {
 	session, err := view.FindSession(id)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, nil
@@ -53,7 +53,7 @@ func inspectDealings(view Ledger, id protocol.SessionID, dealings []dispute.Unch
 }
 
 // applyKeyRecord returns the dealings that key, which may be nil, does not contain. It adds their acknowledgements.
-func applyKeyRecord(dealings []dispute.UncheckedDealing, key *protocol.KeyRecord) (unused []dispute.UncheckedDealing) {
+func applyKeyRecord(dealings []message.UncheckedDealing, key *protocol.KeyRecord) (unused []message.UncheckedDealing) {
 	if key == nil {
 		return dealings
 	}
@@ -76,7 +76,7 @@ func applyKeyRecord(dealings []dispute.UncheckedDealing, key *protocol.KeyRecord
 }
 
 // validateDealings adds each authentic one of dealings to i.dealings or to i.evidence.
-func (i *inspection) validateDealings(view Ledger, session *state.Session, dealings []dispute.UncheckedDealing) error {
+func (i *inspection) validateDealings(view Ledger, session *state.Session, dealings []message.UncheckedDealing) error {
 	copies := make([]*protocol.Dealing, len(dealings))
 	for index, unchecked := range dealings {
 		copies[index] = new(*unchecked.Dealing) // The hints change.
@@ -96,7 +96,7 @@ func (i *inspection) validateDealings(view Ledger, session *state.Session, deali
 			i.evidence = append(i.evidence, i.NewDealingEvidence(dealing))
 		default:
 			parsed[index].RestoreHints()
-			i.dealings = append(i.dealings, dispute.UncheckedDealing{Dealing: dealing, CheckedBy: dealings[index].CheckedBy})
+			i.dealings = append(i.dealings, message.UncheckedDealing{Dealing: dealing, CheckedBy: dealings[index].CheckedBy})
 		}
 	}
 	return nil

@@ -22,8 +22,10 @@ var messageClasses = map[string]string{
 
 	"is acted on only after a StatementConfirmation": `LateHeaderSettled Registration`,
 
-	"belongs to a session, whose only result is a record": `Assignment Release DealRequest EarlyDealRequest
-		DisputeUpdate VerifierAssignment SignedDealings SessionConfirmation DealingAuditRequest`,
+	"belongs to a session, whose only result is a record": `Assignment Release DealRequest
+		WorkerAssignment SessionStatus VerifiedDraft DraftReceipt FinalDraft SessionAbort RunnerEvidence UnusedDealings
+		ProgressReport SessionResult
+		DisputeUpdate SessionConfirmation DealingAuditRequest`,
 
 	"supplies signed pads, which depend on no record": `PadCommitmentRequest PadCommitmentResponse PadDelivery PadOrders
 		PadRecipientList PadRecipientQuery`,
@@ -37,21 +39,21 @@ var messageClasses = map[string]string{
 		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice Ping
 		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece`,
 
-	"stays among the replicas, whose own outputs wait": `AnswerNotice ApprovalRequest CheckpointRequest
-		DisputeAssignment DisputeProgress DisputeResult KeyCancellation KeyRequest KeyResponse KeyVerification
+	"stays among the replicas, whose own outputs wait": `ApprovalRequest CheckpointRequest
+		KeyCancellation KeyRequest KeyResponse KeyVerification
 		KeyVerificationRequest MissingPeers ObservationRequest ObservationResponse OwnerRequest OwnerResponse
 		RecoveryNotice RelayedChallenge RelayedProof ReopeningNotice ReplicaReport Replication ReturnReport
 		RootComparison RunnerApprovalRequest RunnerApprovalResponse SegmentProposal TunnelFrame`,
 
-	"originates at an operator or a coordinator": `AcknowledgementSubmission ActionRequest CertificateSubmission
+	"originates at an operator or a coordinator": `AcknowledgementSubmission ActionRequest
 		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice
-		DealingRejection DealProbeResponse DealResponse DelayReport DisputeRequest Endorsement EpochRegistration
+		DealingRejection DealProbeResponse DealResponse EpochRegistration
 		EvidenceSubmission ExportQuery FenceResponse ForkNotice HeaderList HeadReport Heartbeat
-		BackupNotice Pong HostNotice JointProposal
+		BackupNotice Pong HostNotice
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
-		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof ProposedCertificate Refusal
+		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof
 		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation
-		SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse UnusedDealings`,
+		SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse`,
 }
 
 func TestEveryMessageTypeIsClassified(t *testing.T) {

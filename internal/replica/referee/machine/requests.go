@@ -55,28 +55,7 @@ type CheckResult struct {
 	Proved, Failed protocol.IndexSet
 }
 
-// CoordinatorAssigned reports a session whose verifier should work beside its coordinator, to save a round trip.
-type CoordinatorAssigned struct {
-	Session     *protocol.Session
-	Coordinator signature.PublicKey
-}
-
-// KeyDrafted holds the arguments of dispute.KeyVerifier.PrepareKey.
-type KeyDrafted struct {
-	Session *protocol.Session
-	Draft   *protocol.KeyDraft
-	// Inputs is nil for a unanimous session.
-	Inputs *protocol.DisputeInputs
-}
-
-// VerificationRequested asks for the key of a final draft, with the signatures that the ledger requires.
-type VerificationRequested struct {
-	KeyDrafted
-	// Done receives an error if the draft is invalid. It is not called if the session closes first.
-	Done func(*protocol.VerifiedKey, error)
-}
-
-// VerdictRequested submits evidence that the leader has found and judged itself.
+// VerdictRequested submits evidence that a runner or an audit has found.
 type VerdictRequested struct {
 	Evidence *protocol.Evidence
 	Culprit  signature.PublicKey

@@ -24,13 +24,15 @@ const (
 	RoleReplica
 	RoleCoordinator
 	RoleOperator
+	// RoleWorker is that of a separate worker of any replica.
+	RoleWorker
 )
 
 // Peer is an authenticated node.
 type Peer struct {
 	Key  signature.PublicKey
 	Role Role
-	// Index is that of a replica or coordinator in the genesis.
+	// Index is that of a replica, a worker's replica or a coordinator in the genesis.
 	Index int
 	// Operator is set with RoleOperator.
 	Operator *state.Operator

@@ -58,6 +58,10 @@ type Host interface {
 	// GetReplicaLink and GetCoordinatorLink take an index in the genesis. Only the leader knows coordinators' round trips.
 	GetReplicaLink(index int) scheduler.Link
 	GetCoordinatorLink(index int) scheduler.Link
+	// FindReplica returns the index in the genesis of the replica that peer is, or that has delegated to peer, or -1.
+	FindReplica(peer signature.PublicKey) int
+	// ListWorkers returns the separate workers of the replica at index that take work.
+	ListWorkers(index int) []signature.PublicKey
 }
 
 // Scope is the common lifetime of some state machines, and collects their effects. It implements eventloop.Loop and

@@ -13,7 +13,7 @@ import (
 type Reachability map[protocol.OperatorID]liveness.State
 
 // IsUnreachable reports whether operator is removed, or absent for the ledger as well as for the leader. One that only
-// the leader lacks still works with the coordinators.
+// the leader lacks still works with the other replicas.
 func (r Reachability) IsUnreachable(operator *state.Operator) bool {
 	return operator.IsRemoved() || r[operator.ID] == liveness.Offline && operator.IsUnavailable()
 }

@@ -189,14 +189,14 @@ func (o *server) handleCommit(results []state.Result) {
 }
 
 // abbreviateOutcome uses the record while it is still in memory. It returns nil unless a member has a stream
-// here and all participants have endorsed the transcript, as in a unanimous session that is not a reshare.
+// here and all participants have acknowledged all headers, as in a unanimous session that is not a reshare.
 func (o *server) abbreviateOutcome(result *state.Result) []byte {
 	hasStream := func(member record.EpochID) bool { return len(o.getSubscriber(member.Operator).streams) > 0 }
 	if result.ClosedSession.State != state.SessionUnanimous || result.Session.Generation > 0 ||
 		!slices.ContainsFunc(result.ClosedSession.Members, hasStream) {
 		return nil
 	}
-	return wire.Encode(record.AbbreviateClaim(result.Index, &result.Command.Record, int(o.Genesis.Threshold)))
+	return wire.Encode(record.AbbreviateClaim(result.Index, &result.Command.Record))
 }
 
 func (sub *subscriber) addClosedSession(closed *state.ClosedSession, abbreviated []byte) {

@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -33,6 +34,23 @@ func (c *Cluster) GetOwner(vaultID string) log.Owner {
 func (c *Cluster) GetKey(n *referee.Node, vaultID string) *query.Key {
 	vault := protocoltest.Require(n.GetView().FindVault(c.GetOwner(vaultID)))
 	return protocoltest.Require(n.GetView().GetKey(vault.GetCurrentGeneration()))
+}
+
+// CreateKeyOnce waits until the leader's ledger has the key of one request for vaultID. That request is refused in the
+// meantime if ejections leave too few operators for another committee.
+func (c *Cluster) CreateKeyOnce(vaultID string, timeout time.Duration) {
+	c.Helper()
+	c.StartCreate(c.Leader, vaultID)
+	c.WaitForKey(vaultID, timeout)
+}
+
+// WaitForKey waits until the leader's ledger has a key for vaultID.
+func (c *Cluster) WaitForKey(vaultID string, timeout time.Duration) {
+	c.Helper()
+	c.WaitUntil("the key is issued", timeout, func() bool {
+		vault, err := c.Leader.GetView().FindVault(c.GetOwner(vaultID))
+		return err == nil && len(vault.Generations) > 0
+	})
 }
 
 func (c *Cluster) newCall(n *referee.Node, vaultID string) (call *Call, done func(error)) {
@@ -94,4 +112,33 @@ func (c *Cluster) SubmitAction(action record.Action) (result error) {
 	c.Leader.SubmitAdminAction(signed, func(_ uint64, err error) { isFinished, result = true, err })
 	c.WaitUntil("the action finishes", 5*time.Second, func() bool { return isFinished })
 	return result
+}
+
+// GetLatestDraft returns a request with the latest draft that any runner has sent, and all inputs of its session.
+func (c *Cluster) GetLatestDraft() (latest *message.KeyVerificationRequest) {
+	requests := ListSent[*message.KeyVerificationRequest](c)
+	for _, request := range requests {
+		if request.Draft != nil {
+			latest = &message.KeyVerificationRequest{Descriptor: request.Descriptor, Draft: request.Draft}
+		}
+	}
+	var dealt, justified protocol.IndexSet
+	for _, request := range requests {
+		if request.Descriptor.SessionID != latest.Descriptor.SessionID {
+			continue
+		}
+		for _, dealing := range request.Dealings {
+			if !dealt.Contains(dealing.Header.Dealer) {
+				dealt.Add(dealing.Header.Dealer)
+				latest.Dealings = append(latest.Dealings, dealing)
+			}
+		}
+		for _, justification := range request.Justifications {
+			if !justified.Contains(justification.Receipt.Dealer) {
+				justified.Add(justification.Receipt.Dealer)
+				latest.Justifications = append(latest.Justifications, justification)
+			}
+		}
+	}
+	return latest
 }

@@ -232,7 +232,7 @@ func (f fixture) loseHolderReplacements() (publicKey []byte, lostGeneration uint
 // createKeyDuringBackup returns a backup with the opening of an acknowledged key whose outcome reaches no operator.
 func createKeyDuringBackup(c *refereetest.Cluster) (backup, publicKey []byte) {
 	c.Intercept = func(m *refereetest.Message) {
-		if refereetest.HasType[*message.Endorsement](m) {
+		if refereetest.HasType[*message.AcknowledgementSubmission](m) {
 			m.Delay = 100 * time.Millisecond
 		}
 	}

@@ -18,7 +18,7 @@ func TestRunnerResendsResultsOnlyForTheLeadersAnnouncement(t *testing.T) {
 	resultCount := 0
 	c.Intercept = func(m *refereetest.Message) {
 		m.IsDropped = m.To == c.Genesis.Operators[0].SigningKey
-		if refereetest.HasType[*message.DisputeResult](m) {
+		if refereetest.HasType[*message.SessionResult](m) {
 			m.IsDropped, runner, resultCount = true, m.From, resultCount+1
 		}
 	}

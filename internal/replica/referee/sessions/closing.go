@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -21,20 +22,18 @@ func (m *manager) handleHold(event machine.SessionHold) {
 	}
 }
 
-// handleRunnerAbort takes the decision of the leader's own runner. No follower can cause a new draw.
+// handleRunnerAbort takes the decision of the leader's embedded worker. No other can cause a new draw.
 // An earlier leader may have forged the event's session.
-func (m *manager) handleRunnerAbort(event disputeAborted) {
-	if s := m.findRunningSession(event.session.SessionID); s != nil && s.Context == event.session.Context {
-		m.abortDispute(s, event.abort)
+func (m *manager) handleRunnerAbort(event machine.RunAborted) {
+	if s := m.findRunningSession(event.Abort.SessionID); s != nil && s.Context == event.Context {
+		m.queueAbort(s, m.describeAbort(s, event.Abort), event.Abort.Headers)
 	}
 }
 
-// abortDispute yields to evidence and to a finished key.
-func (m *manager) abortDispute(s *session, abort dispute.Abort) {
+// queueAbort yields to evidence and to a finished key.
+func (m *manager) queueAbort(s *session, reason string, headers []protocol.Header) {
 	if s.closing == nil {
-		s.closing = func(done func(error)) {
-			m.ProposeRecord(newAbort(s.SessionID, m.describeAbort(s, abort), abort.Headers), done)
-		}
+		s.closing = func(done func(error)) { m.ProposeRecord(newAbort(s.SessionID, reason, headers), done) }
 		m.proposeClosing(s)
 	}
 }
@@ -56,11 +55,8 @@ func newAbort(id protocol.SessionID, reason string, headers []protocol.Header) *
 	return &record.Abort{SessionID: id, Reason: reason[:min(len(reason), record.MaxAbortReasonSize)], Headers: headers}
 }
 
-func (m *manager) describeAbort(s *session, abort dispute.Abort) string {
-	switch abort.Reason {
-	case dispute.AbortMemberOffline:
-		return "a member went offline while disputes were at their limit"
-	case dispute.AbortInvalidKey:
+func (m *manager) describeAbort(s *session, abort *message.SessionAbort) string {
+	if abort.Reason == message.AbortInvalidKey {
 		return "the qualified dealings sum to no valid key"
 	}
 	reason := fmt.Sprintf("fewer than %d dealers qualified in time", s.Threshold)
@@ -87,21 +83,13 @@ func (m *manager) listMissingOperators(s *session, dealers, members protocol.Ind
 }
 
 func (m *manager) issueKey(s *session, key *protocol.VerifiedKey) {
-	propose := func(done func(error)) {
-		m.ProposeCommand(m.newIssue(s, key), func(_ uint64, err error) { done(err) })
-	}
-	s.closing = propose
-	if key.Record.Dispute != nil {
-		s.closing = func(done func(error)) { m.proposeDisputedKey(s, key, propose, done) }
-	}
+	s.closing = func(done func(error)) { m.checkAndProposeKey(s, key, done) }
 	m.proposeClosing(s)
 }
 
-// proposeDisputedKey checks key, which a follower may have sent, and then waits for any evidence that has arrived.
+// checkAndProposeKey checks key, which a follower may have sent, and then waits for any evidence that has arrived.
 // A result or abort that has arrived during the check stays queued, for the case that the ledger rejects this key.
-func (m *manager) proposeDisputedKey(
-	s *session, key *protocol.VerifiedKey, propose func(done func(error)), done func(error),
-) {
+func (m *manager) checkAndProposeKey(s *session, key *protocol.VerifiedKey, done func(error)) {
 	view, command := m.GetView(), m.newIssue(s, key)
 	var err error
 	m.Offload(func() { err = view.CheckCommand(command) }, func() {
@@ -112,7 +100,7 @@ func (m *manager) proposeDisputedKey(
 		queued := s.closing
 		s.closing = func(done func(error)) {
 			s.closing = queued
-			propose(done)
+			m.ProposeCommand(m.newIssue(s, key), func(_ uint64, err error) { done(err) })
 		}
 		s.isProposing = false
 		m.proposeClosing(s)
@@ -134,7 +122,7 @@ func (m *manager) proposeClosing(s *session) {
 	s.closing, s.isProposing = nil, true
 	propose(func(err error) {
 		if err != nil && s.phase != phaseFinished {
-			m.Logger.Info("session continues as a dispute", "session", s.SessionID, "reason", err)
+			m.Logger.Info("session continues after a failed proposal", "session", s.SessionID, "reason", err)
 			m.Schedule(dispute.ProposalRetryDelay, func() { m.resumeSession(s) })
 		}
 	})
@@ -146,9 +134,7 @@ func (m *manager) resumeSession(s *session) {
 	switch {
 	case s.closing != nil:
 		m.proposeClosing(s)
-	case s.phase == phaseDisputed:
+	case s.phase == phaseRunning:
 		m.addRunner(s)
-	default:
-		m.requireDispute(s)
 	}
 }

@@ -1,30 +1,31 @@
 package sessions
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 const (
-	// maxFollowerCount is how many followers may fail before the leader runs a dispute. Only it can abort one.
-	maxFollowerCount = 2
-	// unresponsivePenalty makes an idle leader keep a few more disputes with an unresponsive member. A follower that
-	// runs few disputes has not observed that member, and would wait for a complaint window.
-	unresponsivePenalty = 20 * time.Millisecond
+	// maxDelegationCount is how many replicas' workers may fail before the leader runs a session in its own process. Only
+	// that can abort one.
+	maxDelegationCount = 2
+	// A new leader gives up to maxRepeatedSessionCount open sessions a runner without waiting for reports.
+	maxRepeatedSessionCount = 4
+	// An idle leader runs a session itself if that saves a round trip of minWideAreaDistance, plus localSessionDelay for
+	// each one that it already runs.
+	minWideAreaDistance = 20 * time.Millisecond
+	localSessionDelay   = 5 * time.Millisecond
+	// adoptionDelay, plus two round trips, is the time that followers have to report the sessions that they still run.
+	adoptionDelay = 50 * time.Millisecond
 )
-
-func (m *manager) getRunnerLink(replica int) scheduler.Link {
-	link := m.GetReplicaLink(replica)
-	if replica != m.ReplicaIndex && m.hadUnresponsiveMember && !m.IsBusy() {
-		link.RoundTrip += unresponsivePenalty
-	}
-	return link
-}
 
 func (s *session) findRunner(replica int) *scheduler.Task {
 	if index := slices.IndexFunc(s.runners, func(t *scheduler.Task) bool { return t.Worker == replica }); index >= 0 {
@@ -39,69 +40,139 @@ func (s *session) cancelRunnerHedges() {
 	}
 }
 
-// addRunner starts the session's dispute on another replica. Once the leader runs it, it asks that for its result.
+// addRunner starts the session on another replica. Once the leader's process runs it, it asks that for its result.
 func (m *manager) addRunner(s *session) {
-	s.hasRunner = true
-	m.releaseCoordinators(s, true)
 	s.cancelRunnerHedges()
-	runner := m.ReplicaIndex
-	if s.findRunner(runner) == nil {
-		runner, _ = m.runners.ChooseWorker(func(candidate int) bool { // The leader is always available.
-			return candidate == m.ReplicaIndex || len(s.runners) < maxFollowerCount && s.findRunner(candidate) == nil
-		})
-		var onStall func()
-		if runner != m.ReplicaIndex {
-			onStall = func() {
-				m.RecordMetric(runnerStallsMetric, 1)
-				m.addRunner(s)
-			}
-		}
-		s.runners = append(s.runners, m.runners.StartTask(runner, len(s.runners), onStall))
+	s.hasResult = false
+	runner, found := m.runners.ChooseWorker(func(candidate int) bool {
+		return !s.isLocal && len(s.runners) < maxDelegationCount && s.findRunner(candidate) == nil &&
+			(candidate != m.ReplicaIndex || len(m.ListWorkers(candidate)) > 0)
+	})
+	if found && !m.prefersOwnProcess(s, runner) {
+		m.startRunnerTask(s, runner)
+	} else if runner = m.ReplicaIndex; !s.isLocal {
+		s.isLocal = true
+		m.localCount++
 	}
-	m.assignDispute(s, runner, s.dealings)
-}
-
-func (m *manager) assignDispute(s *session, runner int, dealings []protocol.Dealing) {
-	assignment := &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings}
+	assignment := &message.Assignment{Signed: s.Signed, UsesEmbeddedWorker: s.isLocal}
 	if runner != m.ReplicaIndex {
-		assignment.Approval = new(m.approveRunner(s.Context, runner))
+		assignment.Approval = protocol.ApproveRunner(m.SigningKey, m.ReplicaIndex, s.Context, runner)
+	}
+	if s.IsReshare() {
+		assignment.SkippedDealers = m.selectSkippedDealers(s)
 	}
 	m.Send(m.Genesis.Referees[runner].Key, assignment)
 }
 
-func (m *manager) handleProgress(from machine.Peer, progress *message.DisputeProgress) {
-	s := m.findRunningSession(progress.SessionID)
-	if s == nil || s.hasDisputeResult {
-		return
+func (m *manager) startRunnerTask(s *session, runner int) {
+	s.runners = append(s.runners, m.runners.StartTask(runner, len(s.runners), func() {
+		m.RecordMetric(runnerStallsMetric, 1)
+		m.addRunner(s)
+	}))
+}
+
+// prefersOwnProcess reports whether the leader's embedded worker would finish s sooner than that of the replica other.
+func (m *manager) prefersOwnProcess(s *session, other int) bool {
+	link := m.GetReplicaLink(other)
+	if m.IsBusy() || link.MachineCount > 0 || m.GetReplicaLink(m.ReplicaIndex).IsImpaired {
+		return false
 	}
-	if source := s.findRunner(from.Index); source != nil {
-		s.progress.MissingDealers = progress.MissingDealers & s.GetAllIndices()
-		s.progress.MissingMembers = progress.MissingMembers & s.GetAllIndices()
-		source.RecordProgress()
-	} else if s.isResumed && !s.hasRunner {
-		s.hasRunner = true
-		m.releaseCoordinators(s, true)
-		m.requireDispute(s)
+	if m.runners.IsReliable(other) && minWideAreaDistance+time.Duration(m.localCount)*localSessionDelay > link.RoundTrip {
+		return false
+	}
+	// An operator that is online without a link to the leader reaches the followers.
+	return !slices.ContainsFunc(s.ListOperators(), func(operator signature.PublicKey) bool {
+		return !m.IsConnected(operator) && !m.isOffline(operator)
+	})
+}
+
+// selectSkippedDealers leaves out offline dealers only while t others remain.
+func (m *manager) selectSkippedDealers(s *session) protocol.IndexSet {
+	ejected := dkg.SelectIndices(s.GetDealers(), m.isEjected)
+	if skipped := ejected | dkg.SelectIndices(s.GetDealers(), m.isOffline); skipped.Count() <= s.GetFaultLimit() {
+		return skipped
+	}
+	return ejected
+}
+
+// resumeRunner gives a session of an earlier leader a runner, unless a replica reports that it has one. Repeating a few
+// sessions costs less than waiting for those reports.
+func (m *manager) resumeRunner(s *session) {
+	addMissingRunner := func() {
+		if len(s.runners) == 0 && !s.isLocal && !s.hasResult {
+			m.addRunner(s)
+		}
+	}
+	if len(m.sessions) <= maxRepeatedSessionCount {
+		addMissingRunner()
+	} else {
+		s.timer.RestartTimer(m, adoptionDelay+2*m.GetDistance(), addMissingRunner)
 	}
 }
 
-// handleResult proposes a runner's key. A follower has one result, and one more for each ejection that outdates it.
-func (m *manager) handleResult(from machine.Peer, result *message.DisputeResult) {
+func (m *manager) handleProgress(from machine.Peer, report *message.ProgressReport) {
+	for _, progress := range report.Sessions {
+		s := m.findRunningSession(progress.SessionID)
+		if s == nil || s.hasResult {
+			continue
+		}
+		if s.isResumed && len(s.runners) == 0 && !s.isLocal {
+			// The assignment asks for a result that has preceded the session's approvals. It approves no runner.
+			m.startRunnerTask(s, from.Index)
+			m.Send(from.Key, &message.Assignment{Signed: s.Signed})
+		}
+		source := s.findRunner(from.Index)
+		if source != nil {
+			source.RecordProgress()
+		}
+		if source != nil || s.isLocal && from.Index == m.ReplicaIndex {
+			s.progress = progress
+		}
+	}
+}
+
+// handleResult proposes a runner's key. A replica has one result, and one more for each ejection that outdates it.
+func (m *manager) handleResult(from machine.Peer, result *message.SessionResult) {
 	s := m.findRunningSession(result.SessionID)
 	if s == nil {
 		return
 	}
-	source := s.findRunner(from.Index)
+	source, isOwn := s.findRunner(from.Index), from.Index == m.ReplicaIndex
 	s.resultCounts[from.Index]++
 	isExpected := (source != nil || s.isResumed) && s.resultCounts[from.Index] <= 1+s.GetFaultLimit()
-	if from.Index != m.ReplicaIndex && !isExpected {
+	if !isOwn && !isExpected {
 		return
 	}
-	if source != nil {
-		s.hasDisputeResult = true
+	if source != nil || isOwn {
+		s.hasResult, s.lateDealers = true, result.LateDealers
 		s.cancelRunnerHedges()
-		source.RecordAnswer() // A dispute's duration depends on its members, not on its runner.
+	}
+	if source != nil {
+		source.RecordAnswer() // A session's duration depends on its members, not on its runner.
 	}
 	m.issueKey(s, &protocol.VerifiedKey{Record: &result.Record, Recovery: result.Recovery,
 		Verifications: result.Verifications})
+}
+
+// handleDisconnect gives the sessions of a lost replica to another one.
+func (m *manager) handleDisconnect(peer machine.Disconnected) {
+	if peer.Role != machine.RoleReplica {
+		return
+	}
+	for _, s := range m.listRunningSessions() {
+		if !s.hasResult && !s.isLocal && len(s.runners) > 0 && s.runners[len(s.runners)-1].Worker == peer.Index {
+			m.addRunner(s)
+		}
+	}
+}
+
+// abortUnreachableSessions must be called after the ledger has marked operators offline. It draws again for the first
+// sessions that have lost more than f members.
+func (m *manager) abortUnreachableSessions() {
+	for _, s := range m.listRunningSessions() {
+		if s.allowRedraw && !s.hasResult && dkg.SelectIndices(s.Members, m.isOffline).Count() > s.GetFaultLimit() {
+			s.allowRedraw = false
+			m.queueAbort(s, fmt.Sprintf("more than %d members went offline", s.GetFaultLimit()), nil)
+		}
+	}
 }

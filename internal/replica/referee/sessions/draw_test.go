@@ -1,6 +1,7 @@
 package sessions_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,14 +57,13 @@ func TestNoReplicaSignsAKeyBeforeTheDelayOfItsAttempt(t *testing.T) {
 	startTime := c.Loop.Now()
 	skipToAttempt(c, "vault", attempt)
 	c.Loop.Advance(startTime + delay - time.Second - c.Loop.Now())
-	assignments := refereetest.ListSent[*message.Assignment](c)
-	c.SendMessage(c.Leader.GetIdentityKey(), c.Followers[0].GetIdentityKey(), &message.KeyVerificationRequest{
-		Descriptor: assignments[len(assignments)-1].Signed.Descriptor,
-		Draft:      &protocol.KeyDraft{Certificate: &refereetest.ListSent[*message.CertificateSubmission](c)[0].Certificate}})
-	c.Loop.Advance(time.Second)
+	c.SendMessage(c.Leader.GetIdentityKey(), c.Followers[0].GetIdentityKey(), c.GetLatestDraft())
+	c.Loop.Advance(time.Second / 2)
 	responses := refereetest.ListSent[*message.KeyVerification](c)
-	if len(responses) != 1 || responses[0].Signature != (signature.Signature{}) {
-		t.Fatalf("%d responses, expected only a refusal of the certificate that the members sent", len(responses))
+	if len(responses) == 0 || slices.ContainsFunc(responses, func(response *message.KeyVerification) bool {
+		return response.Signature != signature.Signature{}
+	}) {
+		t.Fatalf("%d responses, expected only refusals of the members' valid draft", len(responses))
 	}
 	c.RequireEqual("the number of keys", int(c.Leader.GetView().Counters.Keys), 0)
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))

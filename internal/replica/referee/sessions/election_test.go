@@ -24,7 +24,7 @@ func signConflictingHeader(c *refereetest.Cluster, session *protocol.Session, he
 // requireDisqualified waits for the key of vaultID and the ejection of dealer, which must not have qualified.
 func requireDisqualified(c *refereetest.Cluster, vaultID string, session *protocol.Session, dealer protocol.Index) {
 	c.Helper()
-	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, vaultID), 10*time.Second))
+	c.CreateKeyOnce(vaultID, 10*time.Second)
 	c.WaitUntil("the equivocator is ejected", 10*time.Second, func() bool {
 		return c.Leader.GetView().Registry.IsEjected(session.GetDealer(dealer).SigningKey)
 	})
@@ -44,17 +44,17 @@ func TestEvidenceFromBeforeAnElectionDisqualifies(t *testing.T) {
 			var result *refereetest.Message
 			c.Intercept = func(m *refereetest.Message) {
 				dropAnswers(m)
-				if refereetest.HasType[*message.DisputeResult](m) && m.To == oldLeader {
+				if refereetest.HasType[*message.SessionResult](m) && m.To == oldLeader {
 					m.IsDropped, result = true, m
 				} else if refereetest.HasType[*message.EvidenceSubmission](m) {
 					m.IsDropped = true
 				}
 			}
-			startTwoDisputes(c)
+			c.StartCreate(c.Leader, "vault")
 			c.WaitUntil("a follower sends a result", 5*time.Second, func() bool { return result != nil })
-			assignments := refereetest.ListSent[*message.DisputeAssignment](c)
+			assignments := refereetest.ListSent[*message.Assignment](c)
 			session := protocoltest.Require(protocol.NewSession(&assignments[len(assignments)-1].Signed.Descriptor))
-			headers := result.Content.(*message.DisputeResult).Record.Headers
+			headers := result.Content.(*message.SessionResult).Record.Headers
 			index := slices.IndexFunc(c.Replicas, func(n *referee.Node) bool {
 				return n != c.Leader && (n.GetIdentityKey() == result.From) == isRunner
 			})
@@ -66,35 +66,34 @@ func TestEvidenceFromBeforeAnElectionDisqualifies(t *testing.T) {
 			c.Leader = c.Replicas[index]
 			c.WaitUntil("the follower leads", time.Second, c.Leader.IsLeading)
 			c.Leader.HandleMessage(oldLeader, result.Content)
-			requireDisqualified(c, "second", session, headers[0].Dealer)
+			requireDisqualified(c, "vault", session, headers[0].Dealer)
 		})
 	}
 }
 
-// The leader is lost with the evidence. Before its sender knows the next leader, it is shown the first header again.
+// The leader and the runner are lost with the evidence. Before its sender knows the next leader, it is shown the first
+// header again.
 func TestEvidenceThatIsLostWithTheLeaderDisqualifies(t *testing.T) {
 	c := startCluster(t)
 	oldLeader, victim := c.Leader.GetIdentityKey(), c.Genesis.Operators[0].SigningKey
 	var first *refereetest.Message
 	c.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = refereetest.HasType[*message.CertificateSubmission](m)
-		if refereetest.HasType[*message.JointProposal](m) && m.To == victim {
+		m.IsDropped = refereetest.HasType[*message.AcknowledgementSubmission](m)
+		if refereetest.HasType[*message.DisputeUpdate](m) && m.To == victim {
 			first = m
 		}
 	}
 	c.StartCreate(c.Leader, "vault")
-	c.WaitUntil("the coordinator proposes", time.Second, func() bool { return first != nil })
+	c.WaitUntil("the runner sends the headers", time.Second, func() bool { return first != nil })
 	assignments := refereetest.ListSent[*message.Assignment](c)
 	session := protocoltest.Require(protocol.NewSession(&assignments[len(assignments)-1].Signed.Descriptor))
 	dealer := protocol.FindIndex(session.Members, c.Genesis.Operators[1].SigningKey)
-	second := *first.Content.(*message.JointProposal)
-	second.Transcript.Headers = slices.Clone(second.Transcript.Headers)
-	second.Transcript.Headers[dealer-1] = signConflictingHeader(c, session, second.Transcript.Headers[dealer-1])
+	second := *first.Content.(*message.DisputeUpdate)
+	second.Headers = slices.Clone(second.Headers)
+	second.Headers[dealer-1] = signConflictingHeader(c, session, second.Headers[dealer-1])
 	c.SendMessage(first.From, victim, &second)
 	c.Intercept = func(m *refereetest.Message) {
-		// The victim's endorsement of the first header would complete a certificate, after which no dispute runs.
-		m.IsDropped = m.From == oldLeader || m.To == oldLeader ||
-			m.From == victim && refereetest.HasType[*message.Endorsement](m)
+		m.IsDropped = m.From == oldLeader || m.To == oldLeader || m.From == first.From || m.To == first.From
 		if m.To == victim &&
 			(refereetest.HasType[*message.LeaderAnnouncement](m) || refereetest.HasType[*message.LeaderReport](m)) {
 			m.Delay = 50 * refereetest.NetworkDelay

@@ -19,7 +19,7 @@ func TestKeysAreIssuedAlthoughAnAssignedFollowerUsesUpRecipients(t *testing.T) {
 		if refereetest.HasType[*message.PadDelivery](m) { // Signed pads have no limit of recipients.
 			m.IsDropped = true
 		}
-		assignment, isAssignment := m.Content.(*message.DisputeAssignment)
+		assignment, isAssignment := m.Content.(*message.Assignment)
 		if !isAssignment || m.To != faulty {
 			return
 		}

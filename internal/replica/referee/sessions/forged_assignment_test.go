@@ -18,7 +18,7 @@ func TestFormerLeadersForgedDisputeAbortsNoSession(t *testing.T) {
 	vaultHash := protocoltest.Require(c.Leader.GetView().ComputeVaultHash(c.GetOwner("vault")))
 	forged.Descriptor.SessionID = protocol.DeriveSessionID(vaultHash, 0, 0)
 	for _, follower := range c.Followers {
-		c.SendMessage(c.Leader.GetIdentityKey(), follower.GetIdentityKey(), &message.DisputeAssignment{Signed: forged})
+		c.SendMessage(c.Leader.GetIdentityKey(), follower.GetIdentityKey(), &message.Assignment{Signed: forged})
 	}
 	createTime := c.Loop.Now() + 3900*time.Millisecond
 	c.Loop.Advance(10 * time.Millisecond)

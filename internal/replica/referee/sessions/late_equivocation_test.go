@@ -12,22 +12,22 @@ import (
 )
 
 // The key precedes the offense, which is a limit in docs/security.md.
-func TestEquivocationAfterTheLastEndorsementEjectsAQualifiedDealer(t *testing.T) {
+func TestEquivocationAfterTheLastAcknowledgementEjectsAQualifiedDealer(t *testing.T) {
 	c := startCluster(t)
 	victim, cheater := c.Genesis.Operators[0].SigningKey, c.Genesis.Operators[1].SigningKey
 	var first *refereetest.Message
 	c.Intercept = func(m *refereetest.Message) { // For the victim, the session stays open.
 		m.IsDropped = m.To == victim && refereetest.HasType[*message.CertifiedOutcomeBatch](m)
-		if m.To == victim && refereetest.HasType[*message.JointProposal](m) {
+		if m.To == victim && refereetest.HasType[*message.DisputeUpdate](m) {
 			first = m
 		}
 	}
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Second))
 	key := c.GetKey(c.Leader, "vault")
 	session := protocoltest.Require(protocol.NewSession(key.Descriptor))
-	dealer, second := protocol.FindIndex(session.Members, cheater), *first.Content.(*message.JointProposal)
-	second.Transcript.Headers = slices.Clone(second.Transcript.Headers)
-	second.Transcript.Headers[dealer-1] = signConflictingHeader(c, session, second.Transcript.Headers[dealer-1])
+	dealer, second := protocol.FindIndex(session.Members, cheater), *first.Content.(*message.DisputeUpdate)
+	second.Headers = slices.Clone(second.Headers)
+	second.Headers[dealer-1] = signConflictingHeader(c, session, second.Headers[dealer-1])
 	c.SendMessage(first.From, victim, &second)
 	c.WaitUntil("the equivocator is ejected", time.Second, func() bool {
 		return c.Leader.GetView().Registry.IsEjected(cheater)

@@ -62,8 +62,9 @@ func requireLatency(c *refereetest.Cluster, keyCount int, interval, limit time.D
 
 // answerDelays holds one operator's delay for each kind of answer.
 type answerDelays struct {
-	dealing, endorsement, acknowledgement, justification time.Duration
-	// rejectsAll makes the operator accept no dealing, and refuse every proposal.
+	// headers applies to the acknowledgement of the headers, and acknowledgement to later ones.
+	dealing, headers, acknowledgement, justification time.Duration
+	// rejectsAll makes the operator accept no dealing.
 	rejectsAll bool
 }
 
@@ -89,12 +90,13 @@ func delayAnswers(c *refereetest.Cluster, delays ...answerDelays) func(*refereet
 			switch answer := m.Content.(type) {
 			case *message.DealResponse:
 				m.Delay += operator.dealing
-			case *message.Endorsement:
-				m.Delay += operator.endorsement
-				if operator.rejectsAll {
-					m.Content = &message.Refusal{SessionID: answer.SessionID}
+			case *message.AcknowledgementSubmission:
+				if answer.Acknowledgement.Basis.Combined != 0 {
+					m.Delay += operator.headers
+				} else {
+					m.Delay += operator.acknowledgement
 				}
-			case *message.AcknowledgementSubmission, *message.DealingRejection:
+			case *message.DealingRejection:
 				m.Delay += operator.acknowledgement
 			case *message.JustificationSubmission:
 				m.Delay += operator.justification
@@ -110,9 +112,9 @@ func TestTwoFaultyMembersCostAtMostOneDeadline(t *testing.T) {
 		"withholds its justification": {justification: never, rejectsAll: true},
 		"deals last, then is silent":  {grace, never, never, never, false},
 		"uses both grace periods":     {grace, grace, window, never, true},
-		"deals at the deadline":       {dealing: window, endorsement: never},
-		"deals in the window":         {dealing: window / 3, endorsement: never, justification: never},
-		"justifies at the deadline":   {endorsement: never, justification: window},
+		"deals at the deadline":       {dealing: window, headers: never},
+		"deals in the window":         {dealing: window / 3, headers: never, justification: never},
+		"justifies at the deadline":   {headers: never, justification: window},
 		"slow":                        newUniformDelays(700 * time.Millisecond),
 	}
 	names := slices.Sorted(maps.Keys(behaviors))
@@ -167,7 +169,7 @@ func TestDisputeWithOneLateDealingEndsWithTheLastAcknowledgement(t *testing.T) {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			c := startCluster(t)
 			c.Intercept = delayAnswers(c, answerDelays{dealing: delay})
-			c.RequireEqual("the number of disputed keys", requireLatency(c, 1, 0, delay+50*time.Millisecond), 1)
+			c.RequireEqual("the number of disputed keys", requireLatency(c, 1, 0, delay+50*time.Millisecond), 0)
 			c.RequireEqual("the number of disputes", countDisputes(c), 1)
 		})
 	}
@@ -180,17 +182,11 @@ func countDisputes(c *refereetest.Cluster) (count int) {
 	return count
 }
 
-func TestBusyClusterWaitsForASlowMemberAtTheFullRate(t *testing.T) {
+func TestBusyClusterWithASlowMemberKeepsTheFullRate(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.SaturateProcessors()
 	c.Intercept = delayAnswers(c, newUniformDelays(700*time.Millisecond))
-	if disputedCount := requireLatency(c, 600, time.Second/150, 2500*time.Millisecond); disputedCount > 150 {
-		t.Fatalf("%d keys are disputed, expected only those of the first second", disputedCount)
-	}
-	reports := refereetest.ListSent[*message.DelayReport](c)
-	if slices.ContainsFunc(reports[300:900], func(r *message.DelayReport) bool { return len(r.Dealings) > 0 }) {
-		t.Fatal("a busy coordinator sent the leader dealings")
-	}
+	requireLatency(c, 600, time.Second/150, 2500*time.Millisecond)
 }
 
 func TestRoundTripAndSilentMemberAreNoCongestion(t *testing.T) {
@@ -219,18 +215,22 @@ func TestThreeSitesCauseNoDispute(t *testing.T) {
 	c.Intercept = func(m *refereetest.Message) {
 		m.Delay += time.Duration(roundTrips[sites[m.From]][sites[m.To]]) * time.Millisecond / 2
 	}
-	requireLatency(c, 40, time.Second, time.Second)
-	c.RequireEqual("the number of disputes", countDisputes(c), 0)
-	// Only a leader's first session lacks an estimate of the delay.
-	c.RequireEqual("the number of stalls", c.GetMetric(c.Leader, "referee_coordinator_stalls_total"), 1)
+	c.RequireEqual("the number of disputed keys", requireLatency(c, 40, time.Second, time.Second), 0)
+	if count := c.GetMetric(c.Leader, "referee_runner_stalls_total"); count > 1 {
+		t.Errorf("%d stalls, expected at most that of the first session", count)
+	}
 }
 
-func TestEveryReplicaRunsDisputes(t *testing.T) {
+func TestEveryFollowerRunsDisputes(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.Intercept = delayAnswers(c, silent)
 	requireLatency(c, 10, 0, oneDeadline)
 	c.RequireEqual("the number of disputes", countDisputes(c), 10)
-	c.RequireEqual("the leader's number of disputes", c.GetMetric(c.Leader, "referee_disputes_total"), 2)
+	for _, follower := range c.Followers {
+		if count := c.GetMetric(follower, "referee_disputes_total"); count < 2 || count > 3 {
+			t.Errorf("a follower ran %d disputes, expected 2 or 3", count)
+		}
+	}
 }
 
 // Each follower is the runner of one session and the verifier of another.
@@ -245,9 +245,8 @@ func TestPausedMachineIsHedged(t *testing.T) {
 		m.IsDropped = slices.Contains(paused, m.From) || slices.Contains(paused, m.To)
 	}
 	requireLatency(c, 10, 0, 700*time.Millisecond)
-	if c.GetMetric(c.Leader, "referee_coordinator_stalls_total") == 0 ||
-		c.GetMetric(c.Leader, "referee_runner_stalls_total") == 0 {
-		t.Fatal("expected a stall of a coordinator and one of a runner")
+	if c.GetMetric(c.Leader, "referee_runner_stalls_total") == 0 {
+		t.Fatal("expected a stall of a runner")
 	}
 }
 

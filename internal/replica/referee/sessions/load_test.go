@@ -68,7 +68,7 @@ func TestConcurrentDisputesWithUnresponsiveOperatorsCostNoTimer(t *testing.T) {
 func TestSmallTenantPassesTheDisputesOfALargeOne(t *testing.T) {
 	c := startCluster(t)
 	c.SaturateProcessors()
-	c.Intercept = delayAnswers(c, answerDelays{endorsement: never, acknowledgement: never})
+	c.Intercept = delayAnswers(c, answerDelays{headers: never, acknowledgement: never})
 	for index := range 120 {
 		c.StartCreate(c.Leader, fmt.Sprint(index))
 	}
@@ -83,16 +83,10 @@ func TestSmallTenantPassesTheDisputesOfALargeOne(t *testing.T) {
 	}
 }
 
-func TestSessionsDoNotWaitForCoordinatorsThatAreDown(t *testing.T) {
+func TestSessionsNeedNoCoordinator(t *testing.T) {
 	c := startCluster(t)
-	c.SaturateProcessors()
 	c.Intercept = func(m *refereetest.Message) { m.IsDropped = protocol.ContainsParty(c.Genesis.Coordinators, m.From) }
-	offerLoad(c, 100, time.Second/20)
-	stallCount := c.GetMetric(c.Leader, "referee_coordinator_stalls_total")
-	offerLoad(c, 100, time.Second/20)
-	if trialCount := c.GetMetric(c.Leader, "referee_coordinator_stalls_total") - stallCount; trialCount > 4 {
-		t.Fatalf("%d of 100 sessions waited for a coordinator, expected only trials", trialCount)
-	}
+	c.RequireEqual("the number of disputed keys", requireLatency(c, 20, time.Second/20, 25*refereetest.NetworkDelay), 0)
 }
 
 func TestIdleClusterHasNoLatencyStepAtAnyRate(t *testing.T) {

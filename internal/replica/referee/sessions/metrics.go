@@ -8,19 +8,12 @@ var (
 	refusedRequestsMetric  = machine.NewMetric("referee_refused_requests_total",
 		"Requests that were told to retry or were refused.")
 	runnerStallsMetric = machine.NewMetric("referee_runner_stalls_total",
-		"Disputes that another replica also ran, because a follower had stalled.")
-	coordinatorStallsMetric = machine.NewMetric("referee_coordinator_stalls_total",
-		"Sessions that were taken from a coordinator.")
+		"Sessions that another replica also ran, because their runner had stalled.")
 )
-
-// isDisputed reports whether the session's dispute runs, or is due and waits for a permit.
-func (s *session) isDisputed() bool {
-	return s.phase == phaseDisputed || s.phase == phaseDisputeQueued
-}
 
 func (m *manager) countDisputes() (count int) {
 	for _, s := range m.sessions {
-		if s.isDisputed() {
+		if s.progress.IsDisputed {
 			count++
 		}
 	}
@@ -32,8 +25,8 @@ func (m *manager) addMetrics(query *machine.MetricsQuery) {
 		query.AddFlag("referee_can_issue", "1 if the pool and the disks allow new sessions.", refused == nil)
 	}
 	query.AddSample("referee_open_sessions", "Open sessions.", uint64(len(m.sessions)))
-	query.AddSample("referee_session_limit", "Adaptive limit on sessions, disputes and signatures, in sessions.",
+	query.AddSample("referee_session_limit", "Adaptive limit on sessions and signatures, in sessions.",
 		uint64(m.limiter.GetLimit()))
 	query.AddSample("referee_queued_requests", "Requests that wait for admission.", uint64(m.queuedCount))
-	query.AddSample("referee_open_disputes", "Disputes that are running or queued.", uint64(m.countDisputes()))
+	query.AddSample("referee_open_disputes", "Open sessions that are disputed.", uint64(m.countDisputes()))
 }

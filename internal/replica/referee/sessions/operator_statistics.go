@@ -30,7 +30,7 @@ func (m *manager) getStatistics(operator protocol.OperatorID) *operatorStatistic
 	return m.statistics[operator]
 }
 
-// lateDealings counts the dealings that were missing when a session became a dispute. Coordinators are not trusted,
+// lateDealings counts the dealings that have missed their grace period. One runner reports them,
 // so the counts affect nothing but the status.
 type lateDealings struct {
 	totalCount uint64
@@ -47,16 +47,8 @@ func (m *manager) countLateDealings(s *session) {
 	if !s.isRunning() || s.IsReshare() { // A reshare does not wait for every dealer.
 		return
 	}
-	var missing protocol.IndexSet
-	if s.phase == phaseDisputed {
-		missing = s.GetAllIndices()
-		for index := range s.dealings {
-			if dealer := s.dealings[index].Header.Dealer; missing.Contains(dealer) {
-				missing.Remove(dealer)
-			}
-		}
-	}
-	if missing.Count() > s.GetFaultLimit() { // The coordinator is the likelier cause.
+	missing := s.lateDealers & s.GetAllIndices()
+	if missing.Count() > s.GetFaultLimit() { // The runner is the likelier cause.
 		return
 	}
 	for dealer := range s.GetAllIndices().All() {

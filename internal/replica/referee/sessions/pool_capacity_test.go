@@ -12,7 +12,7 @@ import (
 // The first keys raise the admission limit, so that only the quota bounds the sessions that wait for a stalled member.
 func TestLeaderOfASmallPoolStaysWithinTheQuotaOfMembers(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 4, CommitteeSize: 4, Threshold: 3})
-	c.CreateKeys(c.Leader, 1300)
+	c.CreateKeys(c.Leader, 2200)
 	c.Sent = nil
 	c.Intercept = func(m *refereetest.Message) {
 		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey && refereetest.HasType[*message.DealResponse](m)

@@ -37,7 +37,7 @@ func forgeReshare(
 func countDealings(c *refereetest.Cluster, key *query.Key, reshare *protocol.SignedDescriptor) int {
 	c.Sent = nil
 	for _, holder := range key.Descriptor.Members {
-		c.SendMessage(c.Genesis.Coordinators[0].Key, holder.SigningKey, &message.DealRequest{Signed: reshare})
+		c.SendMessage(c.Leader.GetIdentityKey(), holder.SigningKey, &message.DealRequest{Signed: reshare})
 	}
 	c.Loop.Advance(time.Second)
 	return len(refereetest.ListSent[*message.DealResponse](c))

@@ -53,10 +53,8 @@ type request struct {
 	// lastFailure explains the last abort.
 	lastFailure string
 
-	// permit is that of the request's current step, and reservation that of the dispute that may follow.
-	permit, reservation *scheduler.Permit
-	// speculation is queued while the request's session waits for late members.
-	speculation *scheduler.Permit
+	// permit is that of the request's current session.
+	permit *scheduler.Permit
 	// isQueued is set while the request waits for the permit to open a session.
 	isQueued bool
 	session  *session
@@ -206,7 +204,7 @@ func (m *manager) enqueueRequest(r *request) {
 
 // finishRequest removes a request that is not queued, and gives err to its waiters.
 func (m *manager) finishRequest(r *request, err error) {
-	r.cancelPermits()
+	r.permit.Cancel()
 	delete(m.requests, r.vaultHash)
 	m.notifyWaiters(r, err)
 }
@@ -280,7 +278,6 @@ func (m *manager) proposeOpen(r *request) error {
 		return nil
 	}
 	r.attemptCount++
-	m.reserveDispute(r, m.disputeProbability)
 	if r.firstDrawProof != nil && open.Generation == r.generation && open.Attempt == 0 {
 		open.DrawProof = *r.firstDrawProof
 		m.proposeProvenOpen(r, open)
@@ -321,7 +318,7 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 
 // reopenRequest queues a request again after its session was aborted for reason, or ends it.
 func (m *manager) reopenRequest(r *request, reason string) {
-	r.cancelPermits()
+	r.permit.Cancel()
 	r.session, r.lastFailure = nil, reason
 	switch {
 	case r.attemptCount >= maxAttemptCount:
@@ -335,6 +332,6 @@ func (m *manager) reopenRequest(r *request, reason string) {
 }
 
 func (m *manager) enqueueAfter(r *request, delay time.Duration) {
-	r.cancelPermits()
+	r.permit.Cancel()
 	m.Schedule(delay, func() { m.enqueueRequest(r) })
 }

@@ -13,15 +13,15 @@ func TestRetransmissionOnAWideNetworkCausesNoDispute(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})
 	isLost := func(*refereetest.Message) bool { return false }
 	c.Intercept = func(m *refereetest.Message) {
-		m.Delay, m.IsDropped = oneWayDelay, refereetest.HasType[*message.EarlyDealRequest](m)
+		m.Delay = oneWayDelay
 		if m.From == c.Genesis.Operators[0].SigningKey && isLost(m) {
 			m.Delay += retransmissionDelay
 		}
 	}
 	offerLoad(c, 20, time.Second)
-	for _, isLost = range []func(*refereetest.Message) bool{refereetest.HasType[*message.Endorsement],
+	for _, isLost = range []func(*refereetest.Message) bool{refereetest.HasType[*message.AcknowledgementSubmission],
 		refereetest.HasType[*message.DealResponse]} {
-		_, disputedCount := offerLoad(c, len(c.Genesis.Coordinators), time.Second)
+		_, disputedCount := offerLoad(c, 2, time.Second)
 		c.RequireEqual("the number of disputed keys", disputedCount, 0)
 	}
 }

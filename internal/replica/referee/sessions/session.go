@@ -25,14 +25,7 @@ type sessionPhase uint8
 const (
 	// phaseApproving collects the signatures of a reshare's descriptor.
 	phaseApproving sessionPhase = iota + 1
-	phaseCoordinated
-	// phaseWaiting waits for late members, with a paused permit.
-	phaseWaiting
-	// phaseVerifying has a certificate, or another record to propose.
-	phaseVerifying
-	// phaseDisputeQueued waits for a permit. The unanimous attempt may continue.
-	phaseDisputeQueued
-	phaseDisputed
+	phaseRunning
 	phaseFinished
 )
 
@@ -46,28 +39,22 @@ type session struct {
 	startTime time.Duration
 	// isResumed is set if an earlier leader opened the session.
 	isResumed bool
-	// allowRedraw permits dispute.AbortMemberOffline. Only a request's first attempt has it.
+	// allowRedraw permits an abort for offline members. Only a request's first attempt has it.
 	allowRedraw bool
 	// approvals is set for a reshare.
 	approvals *quorum.SignatureCollector
-	// timer repeats the requests for approvals, and ends the wait for late members, at the latest at waitDeadline.
-	timer        eventloop.DeadlineTimer
-	waitDeadline time.Duration
-	// coordinators and runners list the nodes that were given the session. All of them continue, and the first result
-	// wins.
-	coordinators []*assignment
-	runners      []*scheduler.Task
-	// dealings holds what coordinators have reported, unverified.
-	dealings         []protocol.Dealing
-	progress         message.DisputeProgress
-	hasDisputeResult bool
+	// timer repeats the requests for approvals, and ends the wait for the reports about a resumed session.
+	timer eventloop.DeadlineTimer
+	// runners lists the replicas that were given the session, and isLocal is set once the leader's own process was. All
+	// of them continue, and the first result wins.
+	runners  []*scheduler.Task
+	isLocal  bool
+	progress message.SessionProgress
+	// hasResult is set while a runner's key awaits the ledger's decision. lateDealers is that of its message.
+	hasResult   bool
+	lateDealers protocol.IndexSet
 	// resultCounts limits the results per replica.
 	resultCounts [protocol.RefereeCount]int
-	// hasCertificate is set once a certificate has gone to the verifier.
-	hasCertificate bool
-	// hasRunner is set once a runner of any term may have served dealings. A certificate then closes nothing, because it
-	// could overtake a complaint about them.
-	hasRunner bool
 	// isHeld is set while evidence for this session is not yet judged and applied. It delays the closing.
 	isHeld bool
 	// closing proposes a finished record. It is set while that waits for a verdict, or for an earlier proposal.
@@ -75,7 +62,7 @@ type session struct {
 	isProposing bool
 }
 
-func (s *session) isRunning() bool { return s.phase >= phaseCoordinated && s.phase < phaseFinished }
+func (s *session) isRunning() bool { return s.phase == phaseRunning }
 
 // findRunningSession returns nil unless the session is open and its descriptor has all approvals.
 func (m *manager) findRunningSession(id protocol.SessionID) *session {
@@ -192,19 +179,13 @@ func (m *manager) signDescriptor(opened *state.Session) (*protocol.SignedDescrip
 
 // runSession starts a session whose descriptor has all its approvals.
 func (m *manager) runSession(s *session) {
-	s.phase = phaseCoordinated
+	s.phase, s.progress.MissingMembers = phaseRunning, s.GetAllIndices()
 	s.timer.StopTimer()
 	m.Publish(machine.SessionStarted{Session: s.Session})
-	switch r := s.request; {
-	case !s.IsReshare() && dkg.SelectIndices(s.Members, m.isEjected) != 0:
-		m.requireDispute(s)
-	case s.isResumed:
-		r.permit = m.limiter.EnqueueWork(m.newSessionWork(r), scheduler.PriorityDue, func() {
-			m.reserveDispute(r, m.disputeProbability)
-			m.addCoordinator(s, 0)
-		})
-	default:
-		m.addCoordinator(s, 0)
+	if r := s.request; s.isResumed {
+		r.permit = m.limiter.EnqueueWork(m.newSessionWork(r), scheduler.PriorityDue, func() { m.resumeRunner(s) })
+	} else {
+		m.addRunner(s)
 	}
 }
 
@@ -219,15 +200,11 @@ func (m *manager) finishSession(result *state.Result) {
 		m.countLateDealings(s)
 	}
 	delete(m.sessions, s.opened.ID)
-	m.releaseCoordinators(s, false)
-	for _, coordinator := range s.coordinators {
-		coordinator.Finish()
-	}
 	for _, runner := range s.runners {
 		runner.Finish()
 	}
-	if s.phase == phaseDisputed {
-		m.disputeCount--
+	if s.isLocal {
+		m.localCount--
 	}
 	s.timer.StopTimer()
 	s.phase = phaseFinished
@@ -242,9 +219,6 @@ func (m *manager) finishSession(result *state.Result) {
 		m.reopenRequest(r, body.Reason)
 	case *record.Issue:
 		m.countExclusions(result.ClosedSession, &body.Key)
-		if result.ClosedSession.State == state.SessionUnanimous {
-			m.updateDisputeProbability(0)
-		}
 		r.permit.Release()
 		m.finishRequest(r, nil)
 	}

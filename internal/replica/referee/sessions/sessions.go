@@ -20,13 +20,9 @@ type manager struct {
 	waiters      map[*machine.KeyRequest]waiter
 	waiterCount  uint64
 	sessions     map[protocol.SessionID]*session
-	// queuedCount counts the requests that wait for a session, and disputeCount the sessions in phaseDisputed.
-	queuedCount, disputeCount int
-	// disputeProbability is the recent fraction of sessions that needed a dispute.
-	disputeProbability    float64
-	coordinators, runners *scheduler.Pool
-	// hadUnresponsiveMember refers to the last dispute of the leader's own Runner.
-	hadUnresponsiveMember bool
+	// queuedCount counts the requests that wait for a session, and localCount the sessions in the leader's process.
+	queuedCount, localCount int
+	runners                 *scheduler.Pool
 	// wasRefusing is whether checkAdmission failed at the last tick.
 	wasRefusing bool
 	statistics  map[protocol.OperatorID]*operatorStatistics
@@ -52,16 +48,11 @@ func Start(c *Context, limiter *scheduler.Limiter) {
 		pool:           machine.TrackPoolCondition(c),
 		reachability:   machine.TrackReachability(c),
 		replicaReports: machine.TrackReplicaReports(c),
-		coordinators:   scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
+		runners:        scheduler.NewPool(c, c, protocol.RefereeCount, c.GetReplicaLink),
 	}
-	m.runners = scheduler.NewPool(c, c, protocol.RefereeCount, m.getRunnerLink)
 	machine.HandleEvent(c, m.handleDisconnect)
 	machine.HandleEvent(c, m.handleHold)
-	machine.HandleEvent(c, func(event disputeStarted) { m.hadUnresponsiveMember = event.hasUnresponsiveMember })
 	machine.HandleEvent(c, m.handleRunnerAbort)
-	machine.HandleMessage(c, machine.RoleCoordinator, m.handleCertificate)
-	machine.HandleMessage(c, machine.RoleCoordinator, m.handleDelayReport)
-	machine.HandleMessage(c, machine.RoleCoordinator, m.handleDisputeRequest)
 	machine.HandleMessage(c, machine.RoleReplica, m.handleProgress)
 	machine.HandleMessage(c, machine.RoleReplica, m.handleResult)
 	machine.HandleEvent(c, m.resumeSessions)
@@ -90,14 +81,12 @@ func (m *manager) handleCommit(event machine.Committed) {
 			m.finishSession(result)
 		case result.Session != nil:
 			m.startSession(result.Session, false)
-		case result.Verdict != nil:
-			m.handleEjection(m.GetView().GetRegistry().Operators[result.Verdict.Operator].SigningKey)
-		default:
+		case result.Verdict == nil:
 			m.abortAfterReplicaChange()
 		}
 	}
 	if registry := m.GetView().GetRegistry(); registry != m.registry {
 		m.registry = registry
-		m.handleAvailabilityChange()
+		m.abortUnreachableSessions()
 	}
 }

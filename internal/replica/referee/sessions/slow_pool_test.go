@@ -19,7 +19,7 @@ func TestPoolThatBecomesSlowAbortsNoDispute(t *testing.T) {
 			c.Intercept = func(m *refereetest.Message) {
 				dropAnswers(m)
 				switch m.Content.(type) {
-				case *message.DealResponse, *message.Endorsement, *message.AcknowledgementSubmission,
+				case *message.DealResponse, *message.AcknowledgementSubmission,
 					*message.JustificationSubmission:
 					m.Delay += delay
 				}

@@ -31,7 +31,7 @@ func (m *manager) addStatus(replica *status.Replica) {
 	}
 	if len(slowNames) > 0 {
 		replica.AddProblem(status.Notice,
-			"ask them to check their CPU load and their links to the coordinators; being slow ejects nobody",
+			"ask them to check their CPU load and their links to the referee; being slow ejects nobody",
 			"%s repeatedly dealt too late, which causes disputes: %s",
 			protocol.FormatCount(len(slowNames), "online operator has", "online operators have"),
 			protocol.FormatNames(slowNames))
@@ -58,13 +58,14 @@ func (m *manager) describeRequest(query *RequestQuery) {
 		OpenSessionCount: len(m.sessions), QueuedRequestCount: m.queuedCount}
 	if s := r.session; s != nil {
 		result.Session, result.Elapsed = s.opened, m.Now()-s.startTime
-		if count := len(s.coordinators); count > 0 {
-			result.Coordinator = m.Genesis.Coordinators[s.coordinators[count-1].Worker].Name
+		if s.isLocal {
+			result.Runner = m.Genesis.Referees[m.ReplicaIndex].Name
+		} else if count := len(s.runners); count > 0 {
+			result.Runner = m.Genesis.Referees[s.runners[count-1].Worker].Name
 		}
-		result.IsDisputed = s.isDisputed()
-		if s.phase == phaseDisputed {
-			result.MissingMembers = s.progress.MissingMembers
-			result.AnsweredMembers = s.GetAllIndices() &^ s.progress.MissingMembers
+		if s.isRunning() {
+			result.IsDisputed, result.MissingMembers = s.progress.IsDisputed, s.progress.MissingMembers&s.GetAllIndices()
+			result.AnsweredMembers = s.GetAllIndices() &^ result.MissingMembers
 		}
 	}
 	query.Result = result

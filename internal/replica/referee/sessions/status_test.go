@@ -19,22 +19,22 @@ func findLatenessProblem(c *refereetest.Cluster) string {
 	return ""
 }
 
-func TestSessionsThatWaitForASlowMemberAreNeitherDisputedNorLate(t *testing.T) {
+func TestSessionsWithinTheirGracePeriodAreNeitherDisputedNorLate(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.SaturateProcessors()
-	c.Intercept = delayAnswers(c, newUniformDelays(700*time.Millisecond))
+	c.Intercept = delayAnswers(c, answerDelays{dealing: 70 * time.Millisecond})
 	var calls []*refereetest.Call
-	for index := range 100 {
+	for index := range 20 {
 		calls = append(calls, c.StartCreate(c.Leader, fmt.Sprint(index)))
 	}
-	c.Loop.Advance(500 * time.Millisecond)
+	c.Loop.Advance(70 * time.Millisecond)
 	c.RequireEqual("OpenSessionCount", c.Leader.GetStatus().OpenSessionCount, len(calls))
 	c.RequireEqual("DisputedSessionCount", c.Leader.GetStatus().DisputedSessionCount, 0)
 	for _, call := range calls {
 		c.RequireSuccess(c.WaitForCall(call, 5*time.Second))
 	}
-	if names := findLatenessProblem(c); names != "" && names != "operator-1" {
-		t.Fatalf("the status calls %s late, expected at most operator-1", names)
+	if names := findLatenessProblem(c); names != "" {
+		t.Fatalf("the status calls %s late, expected nobody", names)
 	}
 }
 

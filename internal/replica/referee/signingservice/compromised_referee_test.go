@@ -164,7 +164,7 @@ func (f *fixture) countReshareDealings(pin protocol.Digest) int {
 			protocol.RefereeCount)}
 	f.Sent = nil
 	for _, member := range descriptor.Members {
-		f.SendMessage(f.Genesis.Coordinators[0].Key, member.SigningKey, &message.DealRequest{Signed: signed})
+		f.SendMessage(f.Leader.GetIdentityKey(), member.SigningKey, &message.DealRequest{Signed: signed})
 	}
 	f.Loop.Advance(time.Second)
 	return len(refereetest.ListSent[*message.DealResponse](f.Cluster))

@@ -11,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // startClusterWithBlockedHolders cuts f+1 holders of the vault off from the leader alone, which keeps leading.
@@ -63,12 +62,11 @@ func TestKeyCheckCountsHoldersThatOnlyTheLeaderLacks(t *testing.T) {
 
 func TestDisputedReshareIncludesHoldersThatOnlyTheLeaderLacks(t *testing.T) {
 	f := startClusterWithBlockedHolders(t)
-	blockHolders := f.Intercept
+	blockHolders, absent := f.Intercept, f.GetKey(f.Leader, "vault").Descriptor.Members[2].SigningKey
 	f.Intercept = func(m *refereetest.Message) {
 		blockHolders(m)
-		m.IsDropped = m.IsDropped || refereetest.HasType[*message.Endorsement](m)
+		m.IsDropped = m.IsDropped || m.From == absent && refereetest.HasType[*message.AcknowledgementSubmission](m)
 	}
-	knownissue.Bug{Name: "disputed-reshare-needs-links-to-the-leader"}.ExpectFailure(t, func() error {
-		return f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute)
-	})
+	f.RequireSuccess(f.WaitForCall(f.StartReshare(f.Leader, "vault", 0), time.Minute))
+	f.RequireEqual("DisputedSessions", int(f.Leader.GetView().Counters.DisputedSessions), 1)
 }

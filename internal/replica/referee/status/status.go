@@ -115,9 +115,9 @@ type Request struct {
 	// Session is nil while the request waits for admission. The remaining fields describe it.
 	Session *state.Session
 	Elapsed time.Duration
-	// Coordinator is the name of the current coordinator, if any.
-	Coordinator string
-	IsDisputed  bool
+	// Runner is the name of the replica that was given the session last, if any.
+	Runner     string
+	IsDisputed bool
 	// AnsweredMembers and MissingMembers are empty unless a dispute is running.
 	AnsweredMembers, MissingMembers protocol.IndexSet
 }

@@ -51,34 +51,31 @@ func TestDealerOfATimelyInvalidReshareDealingIsEjected(t *testing.T) {
 	}
 }
 
-// The dealing reaches the coordinator after the reshare's grace period.
+// The dealing reaches the runner after the reshare's grace period.
 func TestDealerOfALateInvalidReshareDealingIsEjected(t *testing.T) {
 	if !runInvalidReshare(t, time.Second).isCheaterEjected() {
 		t.Fatal("the dealer is not ejected a minute after the reshare")
 	}
 }
 
-// Only the coordinator, or only the runner, gets the dealing, and only after the key is issued.
+// The runner gets the dealing only after the key is issued.
 func TestDealerOfALateInvalidDealingIsEjected(t *testing.T) {
-	for name, isForRunner := range map[string]bool{"coordinator": false, "runner": true} {
-		t.Run(name, func(t *testing.T) {
-			r := startInvalidShareRun(t, func(r *invalidShareRun, m *refereetest.Message) bool {
-				if m.From != r.cheater || !refereetest.HasType[*message.DealResponse](m) {
-					return false
-				}
-				m.Delay = 5 * time.Second
-				return protocol.ContainsParty(r.Genesis.Referees, m.To) != isForRunner
-			})
-			r.requireLaterEjection(func() {})
-		})
-	}
+	r := startInvalidShareRun(t, func(r *invalidShareRun, m *refereetest.Message) bool {
+		if m.From == r.cheater && refereetest.HasType[*message.DealResponse](m) {
+			m.Delay = 5 * time.Second
+		}
+		return false
+	})
+	r.requireLaterEjection(func() {})
 }
 
-// The dealer answers the coordinator late, with another dealing than the one that qualifies.
+// The dealer answers again late, with another dealing than the one that qualifies.
 func TestLateSecondDealingOfAQualifiedDealerIsEquivocation(t *testing.T) {
-	r := newInvalidShareRun(t)
+	r, isRepeated := newInvalidShareRun(t), false
 	r.Intercept = func(m *refereetest.Message) {
-		if protocol.ContainsParty(r.Genesis.Referees, m.To) {
+		if m.From == r.cheater && refereetest.HasType[*message.DealResponse](m) && !isRepeated {
+			isRepeated = true
+			r.SendMessage(m.From, m.To, m.Content)
 			return
 		}
 		if r.corruptDealing(m) {

@@ -19,20 +19,19 @@ func TestResultThatFollowsAnEjectionNeedsNoSecondDispute(t *testing.T) {
 	e := &equivocation{Cluster: refereetest.StartCluster(t, options)}
 	var arrivalTime time.Duration
 	e.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = protocol.ContainsParty(e.Genesis.Coordinators, m.To)
-		if refereetest.HasType[*message.DisputeResult](m) {
+		if refereetest.HasType[*message.SessionResult](m) {
 			arrivalTime = cmp.Or(arrivalTime, e.Loop.Now()+2100*time.Millisecond)
 			m.Delay = arrivalTime - e.Loop.Now()
 		}
-		if update, isUpdate := m.Content.(*message.DisputeUpdate); isUpdate && e.session == nil {
-			e.session = protocoltest.Require(protocol.NewSession(&update.Signed.Descriptor))
+		if request, isRequest := m.Content.(*message.DealRequest); isRequest && e.session == nil {
+			e.session = protocoltest.Require(protocol.NewSession(&request.Signed.Descriptor))
 		}
 	}
-	listResults := func() []*message.DisputeResult { // The runner repeats its latest result.
-		return slices.CompactFunc(refereetest.ListSent[*message.DisputeResult](e.Cluster),
-			func(a, b *message.DisputeResult) bool { return bytes.Equal(a.Record.PublicKey, b.Record.PublicKey) })
+	listResults := func() []*message.SessionResult { // The runner repeats its latest result.
+		return slices.CompactFunc(refereetest.ListSent[*message.SessionResult](e.Cluster),
+			func(a, b *message.SessionResult) bool { return bytes.Equal(a.Record.PublicKey, b.Record.PublicKey) })
 	}
-	e.SaturateProcessors() // A follower then runs the dispute.
+	e.SaturateProcessors() // The leader's timeout is then longer than the delay.
 	call := e.StartCreate(e.Leader, "vault")
 	e.WaitUntil("the runner sends a result", 10*time.Second, func() bool { return len(listResults()) == 1 })
 	e.Loop.Advance(time.Second)

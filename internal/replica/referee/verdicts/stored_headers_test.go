@@ -1,6 +1,7 @@
 package verdicts_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-// equivocation has the coordinator show member 2 alone a second header of dealer 1, and withhold all dealings.
+// equivocation has the first runner show member 2 alone a second header of dealer 1, and send nothing else.
 type equivocation struct {
 	*refereetest.Cluster
 	session *protocol.Session
@@ -24,17 +25,22 @@ type equivocation struct {
 func startEquivocation(t *testing.T) *equivocation {
 	e := &equivocation{Cluster: refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})}
 	e.isDropped = func(*refereetest.Message) bool { return false }
+	var firstRunner signature.PublicKey
 	e.Intercept = func(m *refereetest.Message) {
 		switch sent := m.Content.(type) {
 		case *message.Assignment:
 			e.session = protocoltest.Require(protocol.NewSession(&sent.Signed.Descriptor))
-		case *message.JointProposal:
+			firstRunner = cmp.Or(firstRunner, m.To)
+		case *message.DisputeUpdate:
+			if m.From != firstRunner {
+				break
+			}
 			if m.IsDropped = m.To != e.getKey(2) || e.shown != nil; !m.IsDropped {
-				e.shown = &sent.Transcript.Headers[0]
+				e.shown = &sent.Headers[0]
 				e.signSecondHeader(e.shown)
 			}
-		case *message.SignedDealings, *message.DisputeRequest, *message.DelayReport:
-			m.IsDropped = true
+		case *message.ProgressReport:
+			m.IsDropped = m.From == firstRunner
 		}
 		m.IsDropped = m.IsDropped || e.shown != nil && e.isDropped(m)
 	}
@@ -53,8 +59,8 @@ func (e *equivocation) signSecondHeader(header *protocol.Header) {
 
 func (e *equivocation) startSession() *refereetest.Call {
 	call := e.StartCreate(e.Leader, "vault")
-	e.WaitUntil("member 2 endorses", time.Second, func() bool {
-		return len(refereetest.ListSent[*message.Endorsement](e.Cluster)) > 0
+	e.WaitUntil("member 2 acknowledges", time.Second, func() bool {
+		return len(refereetest.ListSent[*message.AcknowledgementSubmission](e.Cluster)) > 0
 	})
 	e.Loop.Advance(refereetest.NetworkDelay)
 	return call
@@ -75,9 +81,9 @@ func (e *equivocation) requireOnlyEquivocatorEjected() {
 
 func TestRestartedMemberDisqualifiesAnEquivocator(t *testing.T) {
 	e := startEquivocation(t)
-	call := e.startSession()
+	e.startSession()
 	e.restartWitness()
-	e.RequireSuccess(e.WaitForCall(call, 10*time.Second))
+	e.WaitForKey("vault", 10*time.Second)
 	if e.GetKey(e.Leader, "vault").Record.GetQualified().Contains(1) {
 		t.Fatal("dealer 1 is qualified")
 	}

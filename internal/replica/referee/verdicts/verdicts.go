@@ -19,13 +19,16 @@ func Start(c *Context) {
 	})
 	machine.HandleEvent(c, func(event machine.SessionStarted) { v.judge.StartSession(event.Session) })
 	machine.HandleEvent(c, v.handleCommit)
-	machine.HandleEvent(c, func(event machine.DisputeFinished) {
+	machine.HandleEvent(c, func(event machine.RunFinished) {
 		if !c.IsLeader(c.ReplicaIndex) {
 			v.judge.FinishSession(event.SessionID)
 		}
 	})
 	machine.HandleEvent(c, func(request machine.VerdictRequested) {
 		v.judge.ProposeVerdict(request.Evidence, request.Culprit, func() { c.Defer(request.Done) })
+	})
+	machine.HandleEvent(c, func(event machine.EvidenceForwarded) {
+		v.judge.HandleMessage(event.Accuser, event.Submission)
 	})
 	machine.HandleEvent(c, func(query *EvidenceAllowanceQuery) {
 		query.IsExempt = v.judge.HasEvidenceAllowance(query.From, query.Submission)

@@ -1,7 +1,7 @@
 package verdicts_test
 
 import (
-	"fmt"
+	"cmp"
 	"testing"
 	"time"
 
@@ -80,53 +80,20 @@ func (r *invalidShareRun) restartVictim() {
 	r.RestartOperator(r.session.GetMember(2).Operator)
 }
 
-// The victim refuses, and learns nothing more until it restarts. Meanwhile the coordinators lose their copies, and each
-// sends every replica more sessions than its archive holds.
-func TestRefusedDealingsOutlastLaterSessions(t *testing.T) {
-	const laterSessionCount = 200
-	r := startInvalidShareRun(t, func(r *invalidShareRun, m *refereetest.Message) bool {
-		hasRefused := len(refereetest.ListSent[*message.Refusal](r.Cluster)) > 0
-		return hasRefused && m.To == r.victim ||
-			m.From == r.cheater && refereetest.HasType[*message.JustificationSubmission](m)
-	})
-	r.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = refereetest.HasType[*message.Refusal](m) || refereetest.HasType[*message.DealingAuditRequest](m) ||
-			m.To == r.victim && protocol.ContainsParty(r.Genesis.Coordinators, m.From)
-	}
-	for index := range laterSessionCount {
-		signed := &protocol.SignedDescriptor{Descriptor: *r.session.Descriptor}
-		copy(signed.Descriptor.SessionID[:], fmt.Sprintf("%16d", index))
-		for _, coordinator := range r.Genesis.Coordinators {
-			for _, replica := range r.Genesis.Referees {
-				r.SendMessage(coordinator.Key, replica.Key, &message.SignedDealings{Signed: signed})
-			}
-		}
-	}
-	r.Loop.Advance(time.Second)
-	if r.isCheaterEjected() {
-		t.Fatal("the dealer was ejected before its victim restarted")
-	}
-	r.RestartOperator(r.session.GetMember(2).Operator)
-	r.WaitUntil("the dealer is ejected", 10*time.Second, r.isCheaterEjected)
-}
-
-// No evidence can exist, which is a limit in docs/security.md.
+// The first runner stops after the headers, and the cheater sends no other one its dealing. No evidence can exist,
+// which is a limit in docs/security.md.
 func TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify(t *testing.T) {
+	var firstRunner signature.PublicKey
 	r := startInvalidShareRun(t, func(r *invalidShareRun, m *refereetest.Message) bool {
-		switch sent := m.Content.(type) {
-		case *message.DisputeRequest:
-			sent.Dealings = nil
-		case *message.SignedDealings, *message.DelayReport:
-			return true
+		switch m.Content.(type) {
+		case *message.Assignment:
+			firstRunner = cmp.Or(firstRunner, m.To)
 		case *message.DealResponse:
-			return m.From == r.cheater && protocol.ContainsParty(r.Genesis.Referees, m.To)
+			return m.From == r.cheater && m.To != firstRunner
 		}
-		return false
+		return m.From == firstRunner && len(refereetest.ListSent[*message.AcknowledgementSubmission](r.Cluster)) > 0
 	})
 	r.Loop.Advance(10 * time.Second)
-	if len(refereetest.ListSent[*message.Refusal](r.Cluster)) == 0 {
-		t.Fatal("the victim refused no proposal")
-	}
 	r.RequireEqual("the verdict count", len(r.Leader.GetView().Registry.Verdicts), 0)
 	publicKey := r.GetKey(r.Leader, "vault").Record.PublicKey
 	r.RequireSharing(r.ExportShares(publicKey), publicKey, 0, len(r.session.Members))
@@ -141,7 +108,7 @@ func startAbsentVictimRun(t *testing.T) *invalidShareRun {
 
 func (r *invalidShareRun) isDealingForVictim(m *refereetest.Message) bool {
 	switch m.Content.(type) {
-	case *message.JointProposal, *message.DisputeUpdate, *message.DealingAuditRequest:
+	case *message.DisputeUpdate, *message.DealingAuditRequest:
 		return m.To == r.victim
 	}
 	return false
@@ -169,21 +136,15 @@ func TestUnusedDealingOutlastsARestartOfAllReplicas(t *testing.T) {
 		len(refereetest.ListSent[*message.DealingAuditRequest](r.Cluster)), 0)
 }
 
-// The dealing is held by the runner, or only by a coordinator whose session no dispute takes over.
+// The runners have served the dealing, or have had too few others to validate it.
 func TestDealerOfAnAbortedSessionIsEjected(t *testing.T) {
-	for name, isDisputed := range map[string]bool{"disputed": true, "coordinated": false} {
+	for name, isServed := range map[string]bool{"served": true, "too few dealings": false} {
 		t.Run(name, func(t *testing.T) {
 			r := newInvalidShareRun(t)
 			r.Intercept = func(m *refereetest.Message) {
-				r.corruptDealing(m)
-				switch m.Content.(type) {
-				case *message.JointProposal, *message.AcknowledgementSubmission:
-					m.IsDropped = true
-				case *message.DisputeRequest, *message.DelayReport, *message.DisputeUpdate:
-					m.IsDropped = !isDisputed
-				case *message.Release:
-					m.Content.(*message.Release).Disputed = isDisputed
-				}
+				isCheatersDealing := r.corruptDealing(m)
+				m.IsDropped = refereetest.HasType[*message.AcknowledgementSubmission](m) ||
+					!isServed && !isCheatersDealing && refereetest.HasType[*message.DealResponse](m)
 				m.IsDropped = m.IsDropped || r.session != nil && r.isDealingForVictim(m)
 			}
 			r.StartCreate(r.Leader, "vault")

@@ -1,37 +1,89 @@
 package dispute
 
 import (
+	"slices"
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// addAcknowledgement keeps a member's acknowledgement if it extends the previous one.
+// addAcknowledgement queues a member's acknowledgement for the next batch.
 func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *protocol.Acknowledgement) {
-	member := acknowledgement.Member
-	if member == 0 || member != protocol.FindIndex(d.session.Members, from) || acknowledgement.Accepted&^d.served != 0 {
+	s, member := d.session, acknowledgement.Member
+	if d.round == roundCollecting || member == 0 || member != protocol.FindIndex(s.Members, from) ||
+		acknowledgement.Accepted&^d.served != 0 {
 		return
 	}
-	if acknowledgement.Basis.Combined != 0 && d.combination == nil {
-		d.members[member-1].unverified = acknowledgement
+	state := &d.members[member-1]
+	if state.acknowledgement != nil && acknowledgement.Accepted&^state.getAccepted() == 0 {
 		return
 	}
-	d.verifyAcknowledgement(acknowledgement)
-	d.evaluateRounds()
+	state.unverified = acknowledgement
+	if !d.answered.Contains(member) {
+		d.answered.Add(member)
+		state.answerTime = d.runner.config.Loop.Now()
+		if d.answered.Count() == int(s.Threshold) {
+			// The two rounds share the floor, so faulty members cannot use it twice.
+			usedGrace := d.collectionEndTime - d.dealingGrace.quorumTime
+			d.startGracePeriod(&d.headerGrace, &d.runner.headerDelays, max(0, d.addSlack(dkg.MinGracePeriod)-usedGrace))
+		} else if d.answered == s.GetAllIndices() {
+			d.sampleLastAnswer(&d.headerGrace, &d.runner.headerDelays)
+		}
+	}
+	if d.headerGrace.isStarted || d.lastRetransmitTime > 0 {
+		d.evaluateRounds()
+	}
 }
 
-func (d *dispute) verifyAcknowledgement(acknowledgement *protocol.Acknowledgement) {
+// verifyDueAcknowledgements keeps at most one batch running. An idle runner starts with the t-th answer. A busy one
+// waits for the members that were sent the headers, because one batch takes less processor time than several.
+func (d *dispute) verifyDueAcknowledgements() {
+	isDue := d.headerGrace.isStarted && (!d.isBusy || d.sentHeaders&^d.answered == 0) || d.hasExpired(&d.headerGrace) ||
+		d.lastRetransmitTime > d.firstServeTime
+	if !isDue || d.combination == nil || d.isVerifyingAcknowledgements {
+		return
+	}
+	var batch []*protocol.Acknowledgement
+	for index := range d.members {
+		if state := &d.members[index]; state.unverified != nil {
+			batch, state.unverified = append(batch, state.unverified), nil
+		}
+	}
+	if len(batch) == 0 {
+		return
+	}
+	d.isVerifyingAcknowledgements = true
+	s, digests, combination, isValid := d.session, d.headerDigests, d.combination, make([]bool, len(batch))
+	d.offloadVerification(func() {
+		areAllValid := s.VerifyAcknowledgements(&digests, combination, batch...)
+		for index, acknowledgement := range batch {
+			isValid[index] = areAllValid || len(batch) > 1 && s.VerifyAcknowledgements(&digests, combination, acknowledgement)
+		}
+	}, func() {
+		d.isVerifyingAcknowledgements = false
+		for index, acknowledgement := range batch {
+			d.recordAcknowledgement(acknowledgement, isValid[index])
+		}
+	})
+}
+
+// recordAcknowledgement keeps a valid acknowledgement if it extends the previous one.
+func (d *dispute) recordAcknowledgement(acknowledgement *protocol.Acknowledgement, isValid bool) {
 	member := acknowledgement.Member
 	state := &d.members[member-1]
-	previous := state.getAccepted()
-	switch {
-	case state.acknowledgement != nil && acknowledgement.Accepted&^previous == 0:
-	case !d.session.VerifyAcknowledgements(&d.headerDigests, d.combination, acknowledgement):
+	d.checked.Add(member)
+	switch previous := state.getAccepted(); {
+	case d.isFinished:
+	case !isValid:
 		state.needsDealings = true
 	case previous&^acknowledgement.Accepted != 0:
 		// The member has restarted, and must check the earlier dealings again to sign one complete acknowledgement.
-		d.runner.config.Sender.Send(d.session.GetMember(member).SigningKey,
-			&message.DisputeUpdate{Signed: d.session.Signed, Held: d.served, Dealings: d.listDealings(previous)})
+		operator := d.session.GetMember(member).SigningKey
+		update := d.newUpdate(operator)
+		update.Signed, update.Dealings = d.session.Signed, d.listDealings(previous)
+		d.runner.config.Sender.Send(operator, update)
 	default:
 		state.acknowledgement = acknowledgement
 		d.acknowledged.Add(member)
@@ -41,26 +93,28 @@ func (d *dispute) verifyAcknowledgement(acknowledgement *protocol.Acknowledgemen
 	}
 }
 
-// combinePads computes what the members' combinations must be, while they compute theirs.
-func (d *dispute) combinePads() {
+// findQuorumTime returns when the t-th of members first answered, or the last if they are fewer.
+func (d *dispute) findQuorumTime(members protocol.IndexSet) time.Duration {
+	times := []time.Duration{d.firstServeTime}
+	for member := range members.All() {
+		times = append(times, d.members[member-1].answerTime)
+	}
+	slices.Sort(times)
+	return times[min(int(d.session.Threshold), len(times)-1)]
+}
+
+// combinePads computes what the members' combinations must be, while they compute theirs. It returns their dealings.
+func (d *dispute) combinePads() *protocol.DisputeInputs {
+	inputs := new(protocol.DisputeInputs)
 	var dealings []*protocol.ParsedDealing
-	for dealer := range d.combined.All() {
-		dealings = append(dealings, d.dealers[dealer-1].dealing)
+	for dealer := range d.firstServed.All() {
+		inputs.Dealings[dealer-1] = d.dealers[dealer-1].dealing
+		dealings = append(dealings, inputs.Dealings[dealer-1])
 	}
 	var combination *protocol.PadCombination
-	d.offloadVerification(func() { combination = d.session.CombinePads(dealings, nil) }, func() {
-		d.combination = combination
-		var waiting []*protocol.Acknowledgement
-		for index := range d.members {
-			if acknowledgement := d.members[index].unverified; acknowledgement != nil && !d.isFinished {
-				waiting = append(waiting, acknowledgement)
-			}
-		}
-		d.session.VerifyAcknowledgements(&d.headerDigests, combination, waiting...) // A success makes the loop cheap.
-		for _, acknowledgement := range waiting {
-			d.verifyAcknowledgement(acknowledgement)
-		}
-	})
+	d.offloadVerification(func() { combination = d.session.CombinePads(dealings, nil) },
+		func() { d.combination = combination })
+	return inputs
 }
 
 // addRejection ends a member's complaint window for served dealings.

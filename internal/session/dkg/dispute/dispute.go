@@ -1,8 +1,6 @@
 package dispute
 
 import (
-	"bytes"
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -12,12 +10,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-const (
-	// disputeMessageBudget is how many messages of one operator a runner handles per dispute.
-	disputeMessageBudget = 96
-	// dealingBatchSize spreads the verification of an assignment's dealings over several cores.
-	dealingBatchSize = 8
-)
+// disputeMessageBudget is how many messages of one operator a runner handles per session.
+const disputeMessageBudget = 96
 
 // dispute collects and verifies the dealings, acknowledgements and justifications of one session.
 // Its evaluateRounds method decides what follows from them.
@@ -26,29 +20,38 @@ type dispute struct {
 	session dkg.SignedSession
 	// withoutProofs is the signed descriptor for messages that can cause no complaint.
 	withoutProofs *protocol.SignedDescriptor
-	// approval is nil until another replica has approved the runner.
-	approval *protocol.Approval
-	round    round
+	// status is the replica's latest one.
+	status message.SessionStatus
+	round  round
+	// isDisputed is that of message.SessionProgress.
+	isDisputed bool
 	// isClosing is set once the draft is final, and isFinished once the runner has dropped the dispute.
 	isClosing, isFinished bool
 	// draft is the latest one, or nil.
 	draft   *draft
 	dealers []dealerState // By dealer index - 1.
 	members []memberState // By member index - 1.
+	// arrived lists the dealers that have sent a dealing, and unvalidated holds those that wait for a batch.
+	arrived     protocol.IndexSet
+	unvalidated []*protocol.Dealing
 	// held lists the dealers with a valid dealing, and served those of them that members were sent.
 	held, served protocol.IndexSet
-	// firstServed lists the dealers whose dealings were served first.
+	// firstServed lists the dealers whose dealings were served first, by their headers. combination is theirs, and nil
+	// until it is computed.
 	firstServed protocol.IndexSet
-	// combined is firstServed if only the headers were served, or empty. combination is nil until it is computed.
-	combined    protocol.IndexSet
 	combination *protocol.PadCombination
-	// sentHeaders lists the members that were sent the headers of combined.
+	// sentHeaders lists the members that were sent the headers of firstServed.
 	sentHeaders protocol.IndexSet
 	// dealtInTime lists the members whose dealings were among the first served. It is empty in a reshare.
-	dealtInTime                    protocol.IndexSet
-	headerDigests                  protocol.HeaderDigests
-	acknowledged                   protocol.IndexSet // The members that sent any acknowledgement.
+	dealtInTime   protocol.IndexSet
+	headerDigests protocol.HeaderDigests
+	// answered lists the members that have sent an acknowledgement, checked those of them whose first one has been
+	// verified, and acknowledged those with a valid one.
+	answered, checked, acknowledged protocol.IndexSet
+	// ejectedDealers includes those that the runner has convicted itself.
 	ejectedDealers, ejectedMembers protocol.IndexSet
+	// skippedDealers is that of the assignment.
+	skippedDealers protocol.IndexSet
 	// unresponsiveDealers and unresponsiveMembers are not waited for in the running evaluation.
 	unresponsiveDealers, unresponsiveMembers protocol.IndexSet
 	// unreachableMembers lists the unresponsive members without a link. Only they get no complaint window.
@@ -57,22 +60,24 @@ type dispute struct {
 	recipients protocol.IndexSet
 	// trimmed lists the dealers that trimDealers has left out of any draft.
 	trimmed protocol.IndexSet
-	// pendingCount counts running verifications, and holdCount the runner's own evidence that is not yet applied.
-	pendingCount, holdCount int
-	// isHeld is set while a member's evidence is not yet judged and applied.
-	isHeld bool
+	// pendingCount counts running verifications, and validationCount those of them that are of dealings.
+	pendingCount, validationCount int
+	isVerifyingAcknowledgements   bool
 	// unverified holds the justifications of the next batch, the first of which arrived at batchStartTime.
 	unverified     []*protocol.JustificationCheck
 	batchStartTime time.Duration
 	messageCounts  map[signature.PublicKey]int
 	timer          eventloop.DeadlineTimer
+	// timerDeadline is when timer starts an evaluation, or 0.
+	timerDeadline time.Duration
 	disputeClock
 }
 
 type memberState struct {
 	acknowledgement *protocol.Acknowledgement
-	// unverified is the latest acknowledgement that arrived before the combination, or nil.
+	// unverified is the latest acknowledgement that waits for a batch, or nil. answerTime is when the first one arrived.
 	unverified *protocol.Acknowledgement
+	answerTime time.Duration
 	// needsDealings is set after an acknowledgement that is invalid, which it is if a combined share is.
 	needsDealings bool
 	// rejected lists the dealings that the member neither accepts nor complains about.
@@ -101,7 +106,7 @@ const (
 
 type dealerState struct {
 	stage dealerStage
-	// received is the latest dealing whose verification has started.
+	// received is the latest dealing that has arrived.
 	received *protocol.Dealing
 	// header is the first authentic header, even that of a malformed dealing.
 	header                 *protocol.Header
@@ -117,23 +122,46 @@ type dealerState struct {
 	serveTime, quorumTime, requestTime, answerTime time.Duration
 }
 
-// isKnown reports whether verifying dealing would add nothing. The coordinator and the dealer often send the same one.
-func (s *dealerState) isKnown(dealing *protocol.Dealing) bool {
-	header := &dealing.Header
-	return s.dealing != nil && s.header.HasSameContent(header) || s.received != nil &&
-		s.received.Header.HasSameContent(header) && s.received.Header.Signature == header.Signature &&
-		bytes.Equal(s.received.Body, dealing.Body)
+func newDispute(runner *Runner, s dkg.SignedSession, skippedDealers protocol.IndexSet) *dispute {
+	return &dispute{runner: runner, session: s, withoutProofs: s.NewDealRequest().Signed, skippedDealers: skippedDealers,
+		dealers: make([]dealerState, len(s.Members)), members: make([]memberState, len(s.Members)),
+		messageCounts: make(map[signature.PublicKey]int, len(s.Members))}
 }
 
-func newDispute(runner *Runner, s dkg.SignedSession) *dispute {
-	d := &dispute{runner: runner, session: s, withoutProofs: s.NewDealRequest().Signed,
-		dealers: make([]dealerState, len(s.Members)),
-		members: make([]memberState, len(s.Members)), messageCounts: make(map[signature.PublicKey]int)}
-	for index := range d.members {
-		d.members[index].sendTimes = make([]time.Duration, len(s.Members))
+// applyStatus reopens a final draft that an ejection has outdated, or that evidence holds.
+func (d *dispute) applyStatus(status *message.SessionStatus) {
+	previous, all := d.status, d.session.GetAllIndices()
+	d.status = *status
+	d.ejectedDealers, d.ejectedMembers = d.ejectedDealers|status.EjectedDealers&all, status.EjectedMembers&all
+	if status.EjectedDealers != previous.EjectedDealers || status.EjectedMembers != previous.EjectedMembers {
+		d.isClosing, d.draft = false, nil
 	}
-	d.refreshEjected()
-	return d
+	d.isClosing = d.isClosing && !status.IsHeld
+	if previous.Approval == nil && status.Approval != nil { // The dealers have ignored earlier requests.
+		for dealer := range all.All() {
+			if d.dealers[dealer-1].stage == stageRequested {
+				d.sendUpdate(d.session.GetDealer(dealer).SigningKey, 0, true)
+			}
+		}
+	}
+	d.runner.sendFinalDraft(d)
+	d.evaluateRounds()
+}
+
+// convictDealer excludes a dealer at once. The replica judges the evidence itself, and holds the session meanwhile.
+func (d *dispute) convictDealer(evidence *protocol.Evidence) {
+	dealer := evidence.Header.Dealer
+	d.ejectedDealers.Add(dealer)
+	d.isClosing, d.draft = false, nil
+	d.runner.sendToReplica(&message.RunnerEvidence{EvidenceSubmission: message.EvidenceSubmission{
+		Culprit: d.session.GetDealer(dealer).SigningKey, Evidence: *evidence}})
+}
+
+func (d *dispute) markDisputed() {
+	if !d.isDisputed {
+		d.isDisputed = true
+		d.runner.statistics.Disputes++
+	}
 }
 
 // findMemberIndex returns 0 for a dealer of a reshare that is no member.
@@ -142,11 +170,6 @@ func (d *dispute) findMemberIndex(dealer protocol.Index) protocol.Index {
 		return dealer
 	}
 	return protocol.FindIndex(d.session.Members, d.session.GetDealer(dealer).SigningKey)
-}
-
-func (d *dispute) refreshEjected() {
-	d.ejectedDealers = dkg.SelectIndices(d.session.GetDealers(), d.runner.config.IsEjected)
-	d.ejectedMembers = dkg.SelectIndices(d.session.Members, d.runner.config.IsEjected)
 }
 
 // offloadVerification runs work outside the loop, then done and an evaluation. done also runs after the dispute has
@@ -158,80 +181,6 @@ func (d *dispute) offloadVerification(work, done func()) {
 		d.pendingCount--
 		d.evaluateRounds()
 	})
-}
-
-func (d *dispute) awaitsVerdict() bool { return d.isHeld || d.holdCount > 0 }
-
-func (d *dispute) convictDealer(evidence *protocol.Evidence) {
-	d.holdCount++
-	d.runner.config.ReportEvidence(evidence, d.session.GetDealer(evidence.Header.Dealer).SigningKey, func() {
-		d.holdCount--
-		d.evaluateRounds()
-	})
-}
-
-// addDealings verifies dealings from any source, since their signatures identify the dealers.
-func (d *dispute) addDealings(dealings []protocol.Dealing) {
-	s := d.session
-	var unknown []*protocol.Dealing
-	for index := range dealings {
-		dealing := &dealings[index]
-		if !s.GetAllIndices().Contains(dealing.Header.Dealer) {
-			continue
-		}
-		if state := &d.dealers[dealing.Header.Dealer-1]; !state.isKnown(dealing) {
-			state.received, unknown = dealing, append(unknown, dealing)
-		}
-	}
-	batchSize := dealingBatchSize
-	if d.isBusy { // One batch takes less processor time than several.
-		batchSize = protocol.MaxCommitteeSize
-	}
-	for batch := range slices.Chunk(unknown, batchSize) {
-		d.verifyDealings(batch)
-	}
-}
-
-func (d *dispute) verifyDealings(unknown []*protocol.Dealing) {
-	var isAuthentic []bool
-	var parsed []*protocol.ParsedDealing
-	d.offloadVerification(func() {
-		isAuthentic, parsed = d.session.ValidateDealings(unknown)
-		for _, dealing := range parsed {
-			if dealing != nil {
-				dealing.RestoreHints()
-			}
-		}
-	}, func() {
-		earlier := d.held
-		for index, dealing := range unknown {
-			if isAuthentic[index] {
-				d.recordDealing(dealing, parsed[index])
-			}
-		}
-		if d.isFinished {
-			d.reportUnchecked(d.held &^ earlier)
-		}
-	})
-}
-
-// recordDealing takes an authentic dealing, which is malformed if parsed is nil.
-func (d *dispute) recordDealing(dealing *protocol.Dealing, parsed *protocol.ParsedDealing) {
-	s, header := d.session, &dealing.Header
-	state := &d.dealers[header.Dealer-1]
-	d.runner.responses.RecordAnswer(s.GetDealer(header.Dealer).SigningKey)
-	switch {
-	case state.header != nil && !state.header.HasSameContent(header):
-		d.convictDealer(s.NewEquivocationEvidence(*state.header, *header))
-	case parsed == nil:
-		state.header = header
-		d.headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
-		d.convictDealer(s.NewDealingEvidence(dealing))
-	case state.header == nil:
-		state.header, state.dealing = header, parsed
-		d.headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
-		d.held.Add(header.Dealer)
-	}
 }
 
 func (d *dispute) listDealings(dealers protocol.IndexSet) []protocol.Dealing {
@@ -247,9 +196,12 @@ func (d *dispute) findMissing() (dealers, members protocol.IndexSet) {
 	return all &^ (d.held | d.ejectedDealers), all &^ (d.acknowledged | d.ejectedMembers)
 }
 
-func (d *dispute) newProgress() *message.DisputeProgress {
-	progress := &message.DisputeProgress{SessionID: d.session.SessionID}
-	progress.MissingDealers, progress.MissingMembers = d.findMissing()
+func (d *dispute) getProgress() message.SessionProgress {
+	progress := message.SessionProgress{SessionID: d.session.SessionID, IsDisputed: d.isDisputed}
+	_, progress.MissingMembers = d.findMissing()
+	if d.round == roundCollecting && !d.session.IsReshare() {
+		progress.MissingMembers &^= d.arrived
+	}
 	return progress
 }
 
@@ -269,8 +221,9 @@ func (d *dispute) listHeaders(dealers protocol.IndexSet) (headers []protocol.Hea
 	return headers
 }
 
-func (d *dispute) newAbort(reason AbortReason) Abort {
-	abort := Abort{Reason: reason, Headers: d.listHeaders(d.session.GetAllIndices())}
+func (d *dispute) newAbort(reason message.AbortReason) *message.SessionAbort {
+	abort := &message.SessionAbort{SessionID: d.session.SessionID, Reason: reason,
+		Headers: d.listHeaders(d.session.GetAllIndices())}
 	abort.MissingDealers, abort.MissingMembers = d.findMissing()
 	if d.round < roundAcknowledging {
 		abort.MissingMembers = 0 // Nobody was asked for an acknowledgement.

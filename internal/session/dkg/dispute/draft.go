@@ -12,9 +12,9 @@ type draft struct {
 	*protocol.KeyDraft
 	inputs      *protocol.DisputeInputs
 	isVerifying bool
-	// The verification sets either key or err.
-	key *protocol.VerifiedKey
-	err error
+	// The verification sets either isSigned or err.
+	isSigned bool
+	err      error
 }
 
 // newDraft returns the draft of a key from at least t qualified dealers, or nils if no t of them fit the size limit.
@@ -30,7 +30,7 @@ func (d *dispute) newDraft(qualified protocol.IndexSet) (*protocol.KeyDraft, *pr
 		record.Acknowledgements = append(record.Acknowledgements, *d.members[member-1].acknowledgement)
 	}
 	inputs.Combination = d.combination
-	for dealer := range (qualified | d.combined).All() {
+	for dealer := range (qualified | d.firstServed).All() {
 		inputs.Dealings[dealer-1] = d.dealers[dealer-1].dealing
 	}
 	for _, receipt := range receipts {
@@ -121,17 +121,16 @@ func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol
 		len(current.Dispute.ExcludedHeaders) == len(content.Dispute.ExcludedHeaders)
 }
 
-// verifyDraft has the key built and signed, usually before the deadline. The key stays here until the draft is final.
+// verifyDraft has the key built and signed, usually before the deadline. The replica keeps the key until the draft is final.
 func (d *dispute) verifyDraft(current *draft) {
 	if current.isVerifying {
 		return
 	}
 	current.isVerifying = true
-	d.runner.config.Verifier.VerifyKey(d.session.Session, current.KeyDraft, current.inputs,
-		func(key *protocol.VerifiedKey, err error) {
-			current.key, current.err = key, err
-			if d.draft == current {
-				d.runner.sendResult(d)
-			}
-		})
+	d.runner.config.Verifier.VerifyKey(d.session.Session, current.KeyDraft, current.inputs, func(err error) {
+		current.isSigned, current.err = err == nil, err
+		if d.draft == current {
+			d.runner.sendFinalDraft(d)
+		}
+	})
 }

@@ -1,9 +1,13 @@
+// Package dispute is the referee's part in sessions. A Runner on each worker takes the sessions that its replica assigns
+// from the request to deal to the final draft, and a Judge on each replica turns evidence into verdicts. They share no
+// state.
 package dispute
 
 import (
 	"errors"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
@@ -14,6 +18,9 @@ import (
 // maxPendingJudgments bounds one peer's evidence and late headers that are being judged or proposed, apart from
 // evidence within its allowance. Operators resend what is dropped.
 const maxPendingJudgments = 24
+
+// ProposalRetryDelay separates a failed proposal from the next attempt.
+const ProposalRetryDelay = 20 * time.Millisecond
 
 // ErrProposalNotDecided is wrapped by the error of a verdict that the ledger has neither applied nor rejected.
 var ErrProposalNotDecided = errors.New("the ledger has not decided on the proposal")

@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// JustificationBatchSize spreads an idle replica's verification over its cores (journal/idle-latency.md).
+// JustificationBatchSize spreads an idle worker's verification over its cores (journal/idle-latency.md).
 const JustificationBatchSize = 3
 
 // collectUnserved returns the members that have not accepted one of these dealers' dealings, although t others have.
@@ -95,6 +95,8 @@ func (d *dispute) requestJustification(dealer protocol.Index, recipients protoco
 	}
 	operator := s.GetDealer(dealer).SigningKey
 	update := d.newUpdate(operator)
+	d.markDisputed()
+	update.Signed = d.withoutProofs // The dealer may have restarted.
 	update.Recipients, state.requestTime = recipients, d.runner.config.Loop.Now()
 	d.runner.config.Sender.Send(operator, update)
 }

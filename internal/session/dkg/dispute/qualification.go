@@ -29,7 +29,9 @@ func (d *dispute) qualifyDealers() (result qualification) {
 		candidates &= d.acknowledged
 	}
 	d.updateProofDeadline(candidates)
-	d.requestJustifications(candidates)
+	if d.answered&^d.checked == 0 { // Otherwise the recipients would include members whose answers have arrived.
+		d.requestJustifications(candidates)
+	}
 	d.updateProofDeadline(candidates) // The runner may have followed a substitute.
 
 	// timely lists the dealers whose answers and complaint windows the deadline covers, and pending those of them that
@@ -58,7 +60,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 		}
 	}
 
-	// Late dealers count only if they are needed: the second replica would start to verify them after the deadline.
+	// Late dealers count only if they are needed: the verifier would start to verify them after the deadline.
 	result.expected = answered
 	if (answered & timely).Count() >= int(s.Threshold) {
 		result.expected &= timely
@@ -66,13 +68,17 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	if (result.qualified & timely).Count() >= int(s.Threshold) {
 		result.qualified &= timely
 	}
-	isComplete := s.GetAllIndices()&^(result.qualified|d.ejectedDealers|d.unresponsiveDealers) == 0
+	awaited := s.GetAllIndices() &^ (d.ejectedDealers | d.unresponsiveDealers)
+	if !d.needsLateDealings() {
+		awaited &= d.served
+	}
+	isComplete := awaited&^result.qualified == 0
 	result.isFinal = isComplete || d.hasPassed(d.getDeadline()) && pending == 0
 	return result
 }
 
 // isLateDealing reports whether a dealing followed the first t by more than two of the dispute's round trips.
-// The runner requests what its assignment lacks, which takes one.
+// The runner repeats its request with the bodies, which takes one.
 func (d *dispute) isLateDealing(state *dealerState) bool {
 	return state.serveTime > d.firstServeTime+d.addSlack(2*d.observedDelay)
 }

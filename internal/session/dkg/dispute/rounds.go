@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
 const (
@@ -28,10 +29,8 @@ const (
 type round uint8
 
 const (
-	// roundVerifying verifies the dealings of the assignment.
-	roundVerifying round = iota
-	// roundCollecting requests the missing dealings, until it has t.
-	roundCollecting
+	// roundCollecting requests dealings, until it has t and their grace period has ended.
+	roundCollecting round = iota
 	// roundAcknowledging serves dealings, until t members have accepted one.
 	roundAcknowledging
 	// roundJustifying requests justifications and qualifies dealers.
@@ -43,8 +42,10 @@ type disputeClock struct {
 	// isBusy is the cluster's state at startTime.
 	isBusy               bool
 	startTime, abortTime time.Duration
-	// collectionDeadline ends the grace period of the t-th dealing.
-	collectionDeadline time.Duration
+	// dealingGrace follows the t-th dealing, and headerGrace the t-th answer to the headers.
+	dealingGrace, headerGrace gracePeriod
+	// collectionEndTime is when the first round stopped waiting for dealings.
+	collectionEndTime time.Duration
 	// firstServeTime is when t dealings were served, and lastServeTime when a later one last was.
 	firstServeTime, lastServeTime time.Duration
 	// justifyingStartTime is the start of roundJustifying.
@@ -82,11 +83,6 @@ func (c *disputeClock) getProofCutoff() time.Duration {
 	return c.getDeadline() - c.getComplaintWindow()/4
 }
 
-// getHeaderDeadline returns when a member that has not acknowledged the headers is sent the dealings.
-func (c *disputeClock) getHeaderDeadline() time.Duration {
-	return c.firstServeTime + c.addSlack(c.observedDelay)
-}
-
 // getGracePeriod returns how long the dispute waits for further acknowledgements once it has t.
 func (c *disputeClock) getGracePeriod() time.Duration {
 	return max(dkg.MinGracePeriod, c.addSlack(c.observedDelay))
@@ -102,10 +98,14 @@ func (c *disputeClock) addSlack(wait time.Duration) time.Duration {
 func (d *dispute) startRounds() {
 	expectedDelay := d.runner.acknowledgementDelay.GetUpperBound()
 	d.startTime = d.runner.config.Loop.Now()
-	d.isBusy = d.runner.config.IsBusy != nil && d.runner.config.IsBusy()
+	d.dealingGrace.roundStartTime, d.isBusy = d.startTime, d.runner.config.Host.IsBusy()
 	d.postponeAbort(d.startTime)
 	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)
 	d.retransmitTime = d.startTime + d.retransmitInterval
+	request := &message.DealRequest{Signed: d.withoutProofs}
+	for _, operator := range d.session.ListOperators() {
+		d.runner.config.Sender.Send(operator, request)
+	}
 }
 
 // postponeAbort gives the round that starts at startTime a whole timeout. Only t acknowledgements update the estimate,
@@ -127,13 +127,15 @@ func (d *dispute) evaluateRounds() {
 	d.unreachableMembers = d.runner.selectDisconnected(s.Session, d.unresponsiveMembers)
 	d.unresponsiveDealers = d.unresponsiveMembers
 	if s.IsReshare() {
-		d.unresponsiveDealers = d.runner.responses.SelectUnresponsive(s.GetDealers(), s.GetFaultLimit(), d.now)
+		d.unresponsiveDealers = d.runner.responses.SelectUnresponsive(s.GetDealers(), s.GetFaultLimit(), d.now) |
+			d.skippedDealers
 	}
 	if d.round < roundAcknowledging {
 		d.collectDealings()
 	}
 	var result qualification
 	if d.round >= roundAcknowledging {
+		d.verifyDueAcknowledgements()
 		d.markAcceptedDealings()
 		d.serveDealings()
 		d.verifyDueJustifications()
@@ -148,16 +150,22 @@ func (d *dispute) evaluateRounds() {
 		d.updateDraft(result.expected)
 	}
 	for d.hasPassed(d.retransmitTime) {
-		d.requestApproval()
 		d.broadcastUpdate(d.served)
 		d.retransmitInterval = min(2*d.retransmitInterval, maxRetransmitInterval)
 		d.lastRetransmitTime, d.retransmitTime = d.now, d.now+d.retransmitInterval
+		d.nextTime = d.now // The next evaluation verifies the answers that have waited for a quorum.
 	}
-	d.timer.RestartTimer(loop, d.nextTime-d.now, d.evaluateRounds)
+	if d.timerDeadline == 0 || d.timerDeadline > d.nextTime { // An early evaluation only sets the timer again.
+		d.timerDeadline = d.nextTime
+		d.timer.RestartTimer(loop, d.nextTime-d.now, func() {
+			d.timerDeadline = 0
+			d.evaluateRounds()
+		})
+	}
 }
 
-// isDraftDue reports whether to build the key before the closing. Each further answer outdates a draft, and the second
-// replica finishes one before it starts the next. So an idle runner first waits for the t answers that the honest
+// isDraftDue reports whether to build the key before the closing. Each further answer outdates a draft, and the
+// verifier finishes one before it starts the next. So an idle runner first waits for the t answers that the honest
 // dealers alone supply, and a busy one builds only one draft.
 func (d *dispute) isDraftDue(result qualification) bool {
 	if d.isBusy {
@@ -168,7 +176,7 @@ func (d *dispute) isDraftDue(result qualification) bool {
 
 // closeIfDecided reports whether it has issued the key, aborted the dispute, or started another evaluation.
 func (d *dispute) closeIfDecided(result qualification) bool {
-	if d.awaitsVerdict() {
+	if d.status.IsHeld {
 		return false
 	}
 	s, isVerifying := d.session, d.pendingCount > 0 || len(d.unverified) > 0
@@ -187,7 +195,7 @@ func (d *dispute) closeIfDecided(result qualification) bool {
 	isAborted := isExpired || d.ejectedDealers.Count() > s.GetFaultLimit() || !hasEnoughMembers
 	if isAborted {
 		d.recordJustifyingDuration()
-		d.runner.abortDispute(d, AbortTooFewDealers)
+		d.runner.abortDispute(d, message.AbortTooFewDealers)
 	}
 	return isAborted
 }
@@ -212,7 +220,7 @@ func (d *dispute) markAcceptedDealings() {
 			continue
 		}
 		if d.round == roundAcknowledging {
-			d.startJustifying(d.now - state.serveTime)
+			d.startJustifying(d.findQuorumTime(state.acceptedBy))
 		}
 		if unserved.Count() <= faultLimit || d.hasPassed(d.getSplitTime()) {
 			state.stage, state.quorumTime = stageAccepted, d.now
@@ -229,9 +237,9 @@ func (d *dispute) getSplitTime() time.Duration {
 	return max(d.getDeadline(), (d.startTime+d.abortTime)/2)
 }
 
-// startJustifying fixes the dispute's time scale from elapsed, the time that the first t acknowledgements took.
-func (d *dispute) startJustifying(elapsed time.Duration) {
-	estimator := &d.runner.acknowledgementDelay
+// startJustifying fixes the dispute's time scale from quorumTime, when the t-th valid acknowledgement arrived.
+func (d *dispute) startJustifying(quorumTime time.Duration) {
+	estimator, elapsed := &d.runner.acknowledgementDelay, quorumTime-d.firstServeTime
 	// The answers may follow a retransmission, whose timeout must not be sampled into its own estimate.
 	estimator.AddSample(min(elapsed, d.now-d.lastRetransmitTime))
 	d.round, d.observedDelay = roundJustifying, max(elapsed, estimator.GetMean())

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -12,49 +11,27 @@ import (
 // serveInterval batches dealings that arrive one by one, so that members sign few acknowledgements.
 const serveInterval = 20 * time.Millisecond
 
-// collectDealings ends the first two rounds: it requests the dealings that the assignment lacked, and serves the first
-// t. Those of an assignment have had their grace period at the coordinator.
-func (d *dispute) collectDealings() {
+// serveHeaders starts the second round. A running member acknowledges the first dealings without receiving their
+// bodies. serveDealings sends those to every other member.
+func (d *dispute) serveHeaders() {
 	s := d.session
-	hasQuorum := d.held.Count() >= int(s.Threshold)
-	if d.round == roundVerifying {
-		if d.pendingCount > 0 {
-			return
-		}
-		d.round = roundCollecting
-		d.broadcastUpdate(0)
-	} else if hasQuorum && d.collectionDeadline == 0 {
-		d.collectionDeadline = d.now + max(dkg.MinGracePeriod, d.now-d.startTime)
-		d.postponeAbort(d.collectionDeadline)
-	}
-	missing, _ := d.findMissing()
-	if !hasQuorum || missing&^d.unresponsiveDealers != 0 && !d.hasPassed(d.collectionDeadline) {
-		return
-	}
-	d.round, d.firstServeTime = roundAcknowledging, d.now
+	d.round, d.firstServeTime, d.headerGrace.roundStartTime = roundAcknowledging, d.now, d.now
 	d.postponeAbort(d.now)
+	d.retransmitTime = d.now + d.retransmitInterval
 	d.markServed()
-	d.firstServed = d.served
+	d.firstServed, d.sentHeaders = d.served, d.findRunningMembers()
 	if !s.IsReshare() {
 		d.dealtInTime = d.served
 	}
-	if d.isBusy {
-		d.serveHeaders()
+	inputs := d.combinePads()
+	var verifier signature.PublicKey
+	if !d.isBusy {
+		verifier = d.runner.config.Verifier.PrepareDealings(s.Session, inputs)
 	}
-}
-
-// serveHeaders lets the members that are running acknowledge the first dealings without receiving their bodies. It
-// delays the complaint window of one that does not answer, so an idle runner sends the bodies at once.
-func (d *dispute) serveHeaders() {
-	d.combined = d.firstServed
-	d.combinePads()
-	headers := d.listHeaders(d.combined)
-	for member := range d.findRunningMembers().All() {
-		operator := d.session.GetMember(member).SigningKey
-		update := d.newUpdate(operator)
-		update.Headers = headers
-		d.runner.config.Sender.Send(operator, update)
-		d.sentHeaders.Add(member)
+	update := &message.DisputeUpdate{SessionID: s.SessionID, Context: s.Context, Held: d.served,
+		Headers: d.listHeaders(d.served), Verifier: verifier}
+	for member := range d.sentHeaders.All() {
+		d.runner.config.Sender.Send(s.GetMember(member).SigningKey, update)
 	}
 }
 
@@ -77,6 +54,9 @@ func (d *dispute) markServed() {
 // serveDealings sends each member the dealings that it has neither answered nor been sent, unless it may still
 // acknowledge their headers.
 func (d *dispute) serveDealings() {
+	if d.validationCount == 0 && d.needsLateDealings() {
+		d.validateDealings()
+	}
 	if missing, _ := d.findMissing(); d.held != d.served &&
 		(missing&^d.unresponsiveDealers == 0 || d.hasPassed(max(d.firstServeTime, d.lastServeTime)+serveInterval)) {
 		d.lastServeTime = d.now
@@ -85,9 +65,9 @@ func (d *dispute) serveDealings() {
 	for member := range (d.session.GetAllIndices() &^ d.ejectedMembers).All() {
 		state := &d.members[member-1]
 		unsent := d.served &^ (state.sent | state.getAccepted() | state.rejected | d.ejectedDealers)
-		if unsent&d.combined != 0 && d.sentHeaders.Contains(member) && !state.needsDealings &&
-			(d.round < roundJustifying || !d.hasPassed(d.getHeaderDeadline())) {
-			unsent &^= d.combined
+		if unsent&d.firstServed != 0 && d.sentHeaders.Contains(member) && !state.needsDealings &&
+			((d.answered &^ d.checked).Contains(member) || !d.hasExpired(&d.headerGrace)) {
+			unsent &^= d.firstServed
 		}
 		if unsent != 0 {
 			d.sendUpdate(d.session.GetMember(member).SigningKey, unsent, false)
@@ -96,8 +76,8 @@ func (d *dispute) serveDealings() {
 }
 
 func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate {
-	return &message.DisputeUpdate{Signed: d.withoutProofs, Held: d.served, AllowUnsigned: !d.runner.mustSign[operator],
-		Approval: d.approval}
+	return &message.DisputeUpdate{SessionID: d.session.SessionID, Context: d.session.Context, Held: d.served,
+		AllowUnsigned: !d.runner.mustSign[operator], Approval: d.status.Approval}
 }
 
 // sendUpdate sends an operator those of the offered dealings that it has neither accepted nor rejected.
@@ -105,10 +85,12 @@ func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate
 func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
 	s := d.session
 	update := d.newUpdate(operator)
+	update.Signed = d.withoutProofs
 	dealer, member := s.FindRoles(operator)
 	if dealer != 0 && !d.ejectedDealers.Contains(dealer) {
 		state := &d.dealers[dealer-1]
-		update.NeedDealing = repeatRequests && state.header == nil
+		update.NeedDealing = state.header == nil &&
+			(repeatRequests || !d.arrived.Contains(dealer) && !d.hasSentBodies(member))
 		if repeatRequests && state.stage == stageRequested {
 			update.Recipients = state.recipients
 		}
@@ -116,18 +98,27 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 	if member != 0 && !d.ejectedMembers.Contains(member) {
 		state := &d.members[member-1]
 		offered &= d.served &^ (state.getAccepted() | state.rejected | d.ejectedDealers)
+		if offered != 0 && state.sendTimes == nil {
+			state.sendTimes = make([]time.Duration, len(s.Members))
+		}
 		for dealer := range (offered &^ state.sent).All() {
 			state.sendTimes[dealer-1] = d.now
 		}
 		state.sent |= offered
 		if offered != 0 {
 			update.Signed, update.Dealings = s.Signed, d.listDealings(offered)
-			state.roundTrip = d.runner.config.GetRoundTrip(operator)
+			state.roundTrip = d.runner.config.Host.GetRoundTrip(operator)
+			d.markDisputed()
 		}
 	}
 	if update.NeedDealing || update.Recipients != 0 || len(update.Dealings) > 0 {
 		d.runner.config.Sender.Send(operator, update)
 	}
+}
+
+// hasSentBodies takes 0 for a dealer of a reshare that is no member.
+func (d *dispute) hasSentBodies(member protocol.Index) bool {
+	return member != 0 && d.members[member-1].sent != 0
 }
 
 // broadcastUpdate repeats every request.

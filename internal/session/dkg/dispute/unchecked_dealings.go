@@ -1,23 +1,25 @@
 package dispute
 
-import "github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+import (
+	"slices"
 
-// UncheckedDealing is a dealing that some members may not have checked.
-type UncheckedDealing struct {
-	Dealing *protocol.Dealing
-	// CheckedBy lists the members that have accepted or rejected Dealing.
-	CheckedBy protocol.IndexSet
-}
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
 
-// reportUnchecked reports those of the held dealers whose dealings a member has not answered.
-func (d *dispute) reportUnchecked(dealers protocol.IndexSet) {
-	var unchecked []UncheckedDealing
+// reportUnchecked gives the replica those of the held dealers' dealings that a member has not answered, and unvalidated.
+func (d *dispute) reportUnchecked(dealers protocol.IndexSet, unvalidated []*protocol.Dealing) {
+	var unchecked []message.UncheckedDealing
 	for dealer := range (dealers &^ d.ejectedDealers).All() {
 		if state := &d.dealers[dealer-1]; d.findUnserved(state)&^state.rejectedBy != 0 {
-			unchecked = append(unchecked, UncheckedDealing{state.dealing.Dealing, state.acceptedBy | state.rejectedBy})
+			unchecked = append(unchecked,
+				message.UncheckedDealing{Dealing: state.dealing.Dealing, CheckedBy: state.acceptedBy | state.rejectedBy})
 		}
 	}
-	if len(unchecked) > 0 {
-		d.runner.config.ReportUnchecked(d.session.SessionID, unchecked)
+	for _, dealing := range unvalidated {
+		unchecked = append(unchecked, message.UncheckedDealing{Dealing: dealing})
+	}
+	for batch := range slices.Chunk(unchecked, protocol.MaxCommitteeSize) {
+		d.runner.sendToReplica(&message.UnusedDealings{SessionID: d.session.SessionID, Dealings: batch})
 	}
 }

@@ -8,17 +8,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 const (
-	// peerMessageBudget is how many messages of one coordinator, or justifications for one replica, a session may cost.
+	// peerMessageBudget is how many dealings and justifications for one replica a session may cost.
 	peerMessageBudget = 16
 	// freeUpdateCount is how many of one runner's updates per session are not charged.
 	freeUpdateCount = 32
-	// descriptorCost is charged for a descriptor that is invalid or may be a replay, and for the dealings of a refusal.
+	// descriptorCost is charged for a descriptor that is invalid, and for that of an audit.
 	descriptorCost = time.Millisecond
-	// dealingCost is added for each of those dealings.
+	// dealingCost is added for each dealing of an audit.
 	dealingCost = 70 * time.Microsecond
 	// updateCost is charged for any other update.
 	updateCost = 10 * time.Millisecond
@@ -32,25 +31,30 @@ const (
 // were open when the member started.
 var suspectLimits = fairshare.Limits{TotalRate: 0.25, PeerRate: 0.05, Burst: maxMemberSessions / 2 * descriptorCost}
 
-// chargePeer reports whether peer has credit for cost.
-func (m *Member) chargePeer(peer signature.PublicKey, cost time.Duration) bool {
-	return m.meter.AdmitWork(peer, cost, m.config.Loop.Now())
+// hasCredit reports whether replica, a result of Config.FindReplica, may cause work. Its workers share its credit.
+func (m *Member) hasCredit(replica int) bool {
+	return replica >= 0 && m.meter.HasCredit(m.config.Genesis.Referees[replica].Key, m.config.Loop.Now())
+}
+
+func (m *Member) chargeReplica(replica int, cost time.Duration) {
+	m.meter.AdmitWork(m.config.Genesis.Referees[replica].Key, cost, m.config.Loop.Now())
 }
 
 // admitSessionQuery reports whether runner may cause another query to the other replicas. It repeats its updates.
 func (m *Member) admitSessionQuery(runner signature.PublicKey) bool {
-	quota := &m.quotas[protocol.FindParty(m.config.Genesis.Referees, runner)]
+	quota := &m.quotas[m.config.FindReplica(runner)]
 	if quota.queryLimiter == nil {
 		quota.queryLimiter = rate.NewLimiter(sessionQueriesPerSecond, sessionQueryBurst)
 	}
 	return quota.queryLimiter.AllowN(eventloop.ConvertLoopTime(m.config.Loop.Now()), 1)
 }
 
-// chargeBudget reports whether peer may cause one more answer in s, which may be nil.
-func (m *Member) chargeBudget(s *session, peer signature.PublicKey) bool {
-	if s == nil {
+// chargeBudget reports whether runner may cause one more answer in s, which may be nil.
+func (m *Member) chargeBudget(s *session, runner signature.PublicKey) bool {
+	replica := m.config.FindReplica(runner)
+	if s == nil || replica < 0 {
 		return false
 	}
-	s.messageCounts[peer]++
-	return s.messageCounts[peer] <= peerMessageBudget
+	s.messageCounts[replica]++
+	return s.messageCounts[replica] <= peerMessageBudget
 }

@@ -44,11 +44,11 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 		m.sendJustification(s)
 		return
 	}
-	if !m.admitSessionQuery(runner) {
+	if update.Recipients == 0 && len(update.Dealings) == 0 || !m.admitSessionQuery(runner) {
 		return
 	}
-	for _, replica := range m.config.Genesis.Referees {
-		if replica.Key != runner {
+	for index, replica := range m.config.Genesis.Referees {
+		if index != m.config.FindReplica(runner) {
 			m.config.Sender.Send(replica.Key, &message.SessionQuery{SessionID: s.SessionID, OpenIndex: s.OpenIndex})
 		}
 	}
@@ -56,16 +56,17 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 
 // checkRunner reports whether runner may request justifications, which use up the dealer's recipients.
 func (m *Member) checkRunner(s *session, runner signature.PublicKey, approval *protocol.Approval) bool {
-	replica := protocol.FindParty(m.config.Genesis.Referees, runner)
+	replica := m.config.FindReplica(runner)
 	s.isApproved[replica] = s.isApproved[replica] ||
 		s.IsRunnerApproved(m.config.Authority.GetAuthority(), replica, approval)
 	return s.isApproved[replica]
 }
 
-// isKnownOpen reports whether the member has a source other than runner for a session's being open: it would
+// isKnownOpen reports whether the member has a source other than runner's replica for a session's being open: it would
 // remember the outcome, or another replica has confirmed it.
 func (m *Member) isKnownOpen(s *session, runner signature.PublicKey) bool {
-	return !m.replayFilter.mayBeReplayed(s.Descriptor) || s.confirmedBy != nil && *s.confirmedBy != runner
+	return !m.replayFilter.mayBeReplayed(s.Descriptor) ||
+		s.confirmedBy != nil && m.config.FindReplica(*s.confirmedBy) != m.config.FindReplica(runner)
 }
 
 func (m *Member) handleSessionConfirmation(from signature.PublicKey, confirmation *message.SessionConfirmation) {
@@ -133,7 +134,7 @@ func (m *Member) answerDealings(
 	if s.receiver == nil || len(update.Dealings)+len(update.Headers) == 0 {
 		return 0
 	}
-	replica := protocol.FindParty(m.config.Genesis.Referees, runner)
+	replica := m.config.FindReplica(runner)
 	if s.acceptances[replica] == nil {
 		s.acceptances[replica] = new(acceptance)
 	}
@@ -153,8 +154,12 @@ func (m *Member) answerDealings(
 			rejected.Remove(dealer) // The complaint window must continue if the evidence is lost.
 		}
 	}
-	m.config.Sender.Send(runner, &message.AcknowledgementSubmission{SessionID: s.SessionID,
-		Acknowledgement: s.receiver.CreateAcknowledgement(accepted, &state.digests, state.combination)})
+	answer := &message.AcknowledgementSubmission{SessionID: s.SessionID,
+		Acknowledgement: s.receiver.CreateAcknowledgement(accepted, &state.digests, state.combination)}
+	m.config.Sender.Send(runner, answer)
+	if m.config.FindReplica(update.Verifier) >= 0 {
+		m.config.Sender.Send(update.Verifier, answer)
+	}
 	return rejected
 }
 

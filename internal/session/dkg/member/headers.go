@@ -65,7 +65,7 @@ func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 	m.settleRestoredHeaders(outcome)
 	s, found := m.sessions.Peek(outcome.Descriptor.SessionID)
 	if found && s.conflicting != nil {
-		s = m.findSession(&outcome.Descriptor)
+		s = m.findSession(outcome.Descriptor.SessionID, outcome.Descriptor.ComputeContext())
 	}
 	if s == nil || s.OpenIndex != outcome.Descriptor.OpenIndex {
 		return

@@ -48,6 +48,9 @@ type Config struct {
 	Loop       eventloop.Loop
 	Sender     message.Sender
 	Host       Host
+	// FindReplica returns the index in the genesis of a replica, or of the replica that has delegated to a worker, or -1.
+	// Nil selects the replicas of Genesis.
+	FindReplica func(peer signature.PublicKey) int
 	// HeaderStore is nil for a member without a disk.
 	HeaderStore HeaderStore
 	// Pads is nil for a dealer that justifies only with verifiable encryptions.
@@ -68,9 +71,7 @@ type Member struct {
 	warningLimiter    *rate.Limiter
 	lateHeaders       lateHeaderQueue
 	restored          []*restoredSession
-	// openRefusals lists the sessions whose refusal the member still repeats.
-	openRefusals map[protocol.SessionID]bool
-	quotas       [protocol.RefereeCount]replicaQuota
+	quotas            [protocol.RefereeCount]replicaQuota
 }
 
 type session struct {
@@ -85,8 +86,6 @@ type session struct {
 	receiver    *protocol.Receiver // Nil unless the operator is a member.
 	dealer      *protocol.Dealer   // Nil until it has dealt.
 	dealing     *protocol.Dealing
-	// verifier, unless nil, names the replica that also gets the endorsement.
-	verifier *message.VerifierAssignment
 	// seenHeaders holds the first header of each dealer, by member index - 1. Its signature is verified only on a
 	// conflict.
 	seenHeaders []protocol.Header
@@ -94,8 +93,6 @@ type session struct {
 	hasNewHeaders, hasStoredHeaders bool
 	// validShareDealers lists the dealers whose dealing with the header in seenHeaders has passed HasValidShare.
 	validShareDealers protocol.IndexSet
-	// endorsed is the transcript that the member endorsed last, or nil.
-	endorsed *protocol.Transcript
 	// acceptances is indexed like the replicas of the genesis, so that what one runner sends changes no acknowledgement
 	// for another.
 	acceptances  [protocol.RefereeCount]*acceptance
@@ -110,13 +107,16 @@ type session struct {
 	// session is open. Each may be nil.
 	requested     *justificationRequest
 	confirmedBy   *signature.PublicKey
-	messageCounts map[signature.PublicKey]int
+	messageCounts [protocol.RefereeCount]int
 }
 
 // New returns a member without sessions.
 func New(config Config) *Member {
 	if config.Authority == nil {
 		config.Authority = config.Genesis
+	}
+	if config.FindReplica == nil {
+		config.FindReplica = func(peer signature.PublicKey) int { return protocol.FindParty(config.Genesis.Referees, peer) }
 	}
 	if config.HeaderStore == nil {
 		config.HeaderStore = discardingStore{}
@@ -126,7 +126,6 @@ func New(config Config) *Member {
 	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Authority), sessions: sessions,
 		replayFilter: newReplayFilter(), meter: fairshare.NewMeter(suspectLimits),
 		auditMeter:     fairshare.NewMeter(auditLimits),
-		openRefusals:   make(map[protocol.SessionID]bool),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
 			host: config.Host, store: config.HeaderStore}}
 }
@@ -134,38 +133,32 @@ func New(config Config) *Member {
 // GetSessionCount returns the number of sessions whose outcome the member has not seen.
 func (m *Member) GetSessionCount() int { return m.sessions.Len() }
 
-// HandleMessage handles a session message from a coordinator or a referee, and ignores all other messages.
+// HandleMessage handles a session message from a replica or a worker, and ignores all other messages.
 func (m *Member) HandleMessage(from signature.PublicKey, received message.Message) {
 	switch received := received.(type) {
 	case *message.DealRequest:
-		if s := m.openCoordinatedSession(from, received.Signed); m.chargeBudget(s, from) {
-			m.sendDealing(s, from)
-		}
-	case *message.EarlyDealRequest:
-		m.sendEarlyDealing(from, received)
-	case *message.VerifierAssignment:
-		if s, found := m.sessions.Peek(received.SessionID); found {
-			s.verifier = received
-		}
-	case *message.JointProposal:
-		m.answerProposal(from, received)
-	case *message.SignedDealings:
-		m.auditDealings(from, received)
-		if s, found := m.sessions.Peek(received.Signed.Descriptor.SessionID); found {
-			m.storeHeaders(s)
-		}
+		m.handleDealRequest(from, received)
 	case *message.DealingAuditRequest:
 		m.handleAuditRequest(from, received)
 	case *message.SessionConfirmation:
 		m.handleSessionConfirmation(from, received)
 	case *message.DisputeUpdate:
-		if s := m.openDisputedSession(from, received.Signed); s != nil {
+		if s := m.openUpdatedSession(from, received); s != nil {
 			m.handleDisputeUpdate(s, from, received)
 		}
 	case *message.LateHeaderSettled:
 		if protocol.ContainsParty(m.config.Genesis.Referees, from) {
 			m.lateHeaders.removeHeader(received.HeaderID)
 		}
+	}
+}
+
+func (m *Member) handleDealRequest(runner signature.PublicKey, request *message.DealRequest) {
+	if m.replayFilter.isClosed(&request.Signed.Descriptor) {
+		return
+	}
+	if s := m.openRunnerSession(runner, request.Signed); m.chargeBudget(s, runner) {
+		m.sendDealing(s, runner)
 	}
 }
 
@@ -199,57 +192,6 @@ func (m *Member) sendDealing(s *session, to signature.PublicKey) {
 	if m.prepareDealing(s) {
 		m.config.Sender.Send(to, &message.DealResponse{SessionID: s.SessionID, Dealing: *s.dealing})
 	}
-}
-
-// sendEarlyDealing charges the replica's limits, so that it cannot exhaust those of the coordinator that it names.
-func (m *Member) sendEarlyDealing(replica signature.PublicKey, request *message.EarlyDealRequest) {
-	if !protocol.ContainsParty(m.config.Genesis.Referees, replica) ||
-		!protocol.ContainsParty(m.config.Genesis.Coordinators, request.Coordinator) {
-		return
-	}
-	if s := m.openCoordinatedSession(replica, request.Signed); m.chargeBudget(s, replica) && m.prepareDealing(s) {
-		m.config.Sender.Send(request.Coordinator,
-			&message.DealResponse{SessionID: s.SessionID, Dealing: *s.dealing, IsEarly: true})
-	}
-}
-
-// answerProposal endorses a proposal that holds valid shares, and otherwise refuses it.
-func (m *Member) answerProposal(from signature.PublicKey, proposal *message.JointProposal) {
-	if s, found := m.sessions.Get(proposal.SessionID); found && s.receiver != nil {
-		if !m.chargeBudget(s, from) || m.checkJointProposal(s, proposal) && m.sendEndorsement(s, from, proposal) {
-			return
-		}
-		m.requestDealings(from, s.SessionID)
-	}
-	m.config.Sender.Send(from, &message.Refusal{SessionID: proposal.SessionID})
-}
-
-// checkJointProposal compares all headers with those seen before, and tests their dealers' shares together.
-// It verifies no header's signature: the endorsement covers the headers, and the referee verifies them.
-func (m *Member) checkJointProposal(s *session, proposal *message.JointProposal) bool {
-	headers := proposal.Transcript.Headers
-	isAcceptable := s.IsReshare() || len(headers) == len(s.Members)
-	for index := range headers {
-		isAcceptable = m.compareHeader(s, &headers[index]) && isAcceptable
-	}
-	m.storeHeaders(s)
-	return isAcceptable && s.receiver.VerifyCombination(headers, &proposal.Check) == nil
-}
-
-// sendEndorsement reports false, and sends nothing, if the joint share is invalid.
-func (m *Member) sendEndorsement(s *session, coordinator signature.PublicKey, proposal *message.JointProposal) bool {
-	signed, err := s.receiver.EndorseTranscript(&proposal.Transcript)
-	if err != nil {
-		return false
-	}
-	s.endorsed = &proposal.Transcript
-	endorsement := &message.Endorsement{SessionID: s.SessionID, Signature: signed,
-		Basis: s.receiver.SignEndorsementBasis(&proposal.Transcript)}
-	m.config.Sender.Send(coordinator, endorsement)
-	if s.verifier != nil {
-		m.config.Sender.Send(m.config.Genesis.Referees[s.verifier.Replica].Key, endorsement)
-	}
-	return true
 }
 
 // FindReceiver returns the receiver that took part in the session with this descriptor, or nil.

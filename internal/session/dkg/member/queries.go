@@ -1,16 +1,20 @@
 package member
 
 import (
+	"slices"
+
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// FindEndorsement returns the transcript that the member has endorsed in an open session, or nil.
-func (m *Member) FindEndorsement(id protocol.SessionID) (*protocol.Session, *protocol.Transcript) {
-	if s, found := m.sessions.Peek(id); found {
-		return s.Session, s.endorsed
+// FindHeaders implements validity.HeaderFinder for an open session in which the member has seen every header.
+func (m *Member) FindHeaders(id protocol.SessionID) (*protocol.Session, []protocol.Header) {
+	s, found := m.sessions.Peek(id)
+	if !found || s.dealing == nil || !s.seenHeaders[s.dealing.Header.Dealer-1].HasSameContent(&s.dealing.Header) ||
+		slices.ContainsFunc(s.seenHeaders, func(header protocol.Header) bool { return header.Dealer == 0 }) {
+		return nil, nil
 	}
-	return nil, nil
+	return s.Session, slices.Clone(s.seenHeaders)
 }
 
 // FindLateHeader returns an unsettled late header, or nil.

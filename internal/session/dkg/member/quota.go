@@ -5,7 +5,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 const (
@@ -14,20 +13,12 @@ const (
 	maxCulpritCount = 256
 )
 
-// replicaQuota accounts for the sessions that one replica has signed or sent. A descriptor needs only one signature,
+// replicaQuota accounts for the sessions that one replica and its workers have sent. A descriptor needs only one signature,
 // so a replica can invent sessions, and dealers that no verdict ever settles.
 type replicaQuota struct {
 	sessionCount int
 	queryLimiter *rate.Limiter
 	culprits     map[signature.PublicKey]bool
-}
-
-// getSignerQuota returns the quota of a descriptor's first signer. It is arbitrary if the approvals are invalid.
-func (m *Member) getSignerQuota(signed *protocol.SignedDescriptor) *replicaQuota {
-	if len(signed.Approvals) == 0 {
-		return &m.quotas[0]
-	}
-	return &m.quotas[signed.Approvals[0].Signer%protocol.RefereeCount]
 }
 
 func (q *replicaQuota) admitCulprit(culprit signature.PublicKey) bool {

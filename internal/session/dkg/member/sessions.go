@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -27,55 +28,43 @@ var (
 	errStaleSession      = errors.New("the session may be closed, and half of the quota is in use")
 )
 
-// openCoordinatedSession is openSession for a coordinator, which may forge or replay descriptors. It returns nil on a
-// refusal.
-func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed *protocol.SignedDescriptor) *session {
-	if !m.meter.HasCredit(coordinator, m.config.Loop.Now()) || m.replayFilter.isClosed(&signed.Descriptor) {
-		return nil
-	}
-	if m.replayFilter.mayBeReplayed(&signed.Descriptor) {
-		m.chargePeer(coordinator, descriptorCost)
-	}
-	// Replays must leave room for new sessions.
-	quota := m.getSignerQuota(signed)
-	if m.replayFilter.mayBeReplayed(&signed.Descriptor) && quota.sessionCount >= maxMemberSessions/2 &&
-		m.findSession(&signed.Descriptor) == nil {
-		return nil
-	}
-	s, err := m.openSession(signed, quota)
-	if errors.Is(err, errInvalidDescriptor) {
-		m.chargePeer(coordinator, descriptorCost)
-	}
-	return s
-}
-
-// openDisputedSession is openSession for a runner's update. It returns nil on a refusal.
-func (m *Member) openDisputedSession(runner signature.PublicKey, signed *protocol.SignedDescriptor) *session {
-	replica := protocol.FindParty(m.config.Genesis.Referees, runner)
-	if replica < 0 || !m.meter.HasCredit(runner, m.config.Loop.Now()) {
+// openRunnerSession is openSession for a runner's message. It returns nil on a refusal.
+func (m *Member) openRunnerSession(runner signature.PublicKey, signed *protocol.SignedDescriptor) *session {
+	replica := m.config.FindReplica(runner)
+	if !m.hasCredit(replica) {
 		return nil
 	}
 	s, err := m.openSession(signed, &m.quotas[replica])
 	if errors.Is(err, errInvalidDescriptor) {
-		m.chargePeer(runner, descriptorCost)
-	}
-	if err != nil {
-		return nil
-	}
-	s.updateCounts[replica]++
-	if s.updateCounts[replica] > freeUpdateCount {
-		m.chargePeer(runner, updateCost)
+		m.chargeReplica(replica, descriptorCost)
 	}
 	return s
 }
 
-// findSession returns the session that the member remembers for descriptor, or nil.
-func (m *Member) findSession(descriptor *protocol.Descriptor) *session {
-	selected, found := m.sessions.Get(descriptor.SessionID)
+// openUpdatedSession returns the session that update names, or nil on a refusal.
+func (m *Member) openUpdatedSession(runner signature.PublicKey, update *message.DisputeUpdate) (s *session) {
+	replica := m.config.FindReplica(runner)
+	if update.Signed != nil {
+		s = m.openRunnerSession(runner, update.Signed)
+	} else if m.hasCredit(replica) && len(update.Dealings) == 0 { // A complaint needs the exchange proofs.
+		s = m.findSession(update.SessionID, update.Context)
+	}
+	if s == nil {
+		return nil
+	}
+	s.updateCounts[replica]++
+	if s.updateCounts[replica] > freeUpdateCount {
+		m.chargeReplica(replica, updateCost)
+	}
+	return s
+}
+
+// findSession returns the session that the member remembers with id and context, or nil.
+func (m *Member) findSession(id protocol.SessionID, context protocol.Digest) *session {
+	selected, found := m.sessions.Get(id)
 	if !found {
 		return nil
 	}
-	context := descriptor.ComputeContext()
 	if selected.Context == context {
 		return selected
 	}
@@ -111,8 +100,10 @@ func (m *Member) removeSessions(selected *session) {
 
 // openSession returns the session of an authorized descriptor.
 func (m *Member) openSession(signed *protocol.SignedDescriptor, quota *replicaQuota) (*session, error) {
-	if s := m.findSession(&signed.Descriptor); s != nil {
-		return s, nil
+	if descriptor := &signed.Descriptor; m.sessions.Contains(descriptor.SessionID) {
+		if s := m.findSession(descriptor.SessionID, descriptor.ComputeContext()); s != nil {
+			return s, nil
+		}
 	}
 	// An outcome can overtake a DisputeUpdate. Only the expiry removes such a session, so it must not block new ones.
 	if quota.sessionCount >= maxMemberSessions/2 && m.replayFilter.mayHaveSeenOutcome(&signed.Descriptor) {
@@ -174,8 +165,7 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor, quota *replicaQuo
 	if err := verifyDescriptor(described.Session, signed); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
 	}
-	s := &session{SignedSession: described, seenHeaders: make([]protocol.Header, len(described.Members)),
-		messageCounts: make(map[signature.PublicKey]int), quota: quota}
+	s := &session{SignedSession: described, seenHeaders: make([]protocol.Header, len(described.Members)), quota: quota}
 	if member != 0 {
 		keyring, err := m.getKeyring(s.GetMember(member))
 		if err != nil {

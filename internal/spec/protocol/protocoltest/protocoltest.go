@@ -201,21 +201,11 @@ func (s *Session) combineDealings(dealers protocol.IndexSet) (*protocol.Certific
 // NewCertificate returns the unanimous certificate of the current dealings.
 func (s *Session) NewCertificate() *protocol.Certificate {
 	certificate, _ := s.combineDealings(s.GetAllIndices())
-	for _, receiver := range s.Receivers {
-		certificate.Endorsements = append(certificate.Endorsements,
-			Require(receiver.EndorseTranscript(&certificate.Transcript)))
+	for index, digest := range s.ListEndorsementDigests(&certificate.Transcript) {
+		key := s.cluster.GetOperator(&s.Members[index]).SigningKey
+		certificate.Endorsements = append(certificate.Endorsements, key.Sign(digest))
 	}
 	return certificate
-}
-
-// NewUnanimousDraft returns the result of NewCertificate with its basis.
-func (s *Session) NewUnanimousDraft() *protocol.KeyDraft {
-	draft := &protocol.KeyDraft{Certificate: s.NewCertificate()}
-	for index, receiver := range s.Receivers {
-		draft.Basis.Dealings = append(draft.Basis.Dealings, *s.Dealings[index])
-		draft.Basis.Signatures = append(draft.Basis.Signatures, receiver.SignEndorsementBasis(&draft.Certificate.Transcript))
-	}
-	return draft
 }
 
 // IssueUnanimous returns the record of a unanimous session.

@@ -3,6 +3,7 @@
 package disputetest
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -15,14 +16,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-// coordinatorTimeout is how long the leader waits for a coordinator's first message.
-const coordinatorTimeout = 150 * time.Millisecond
-
 // Ledger is the leader's applied ledger. Each proposal's callback runs after the call has returned.
 type Ledger interface {
 	dispute.JudgeLedger
 	ProposeIssue(session *protocol.Session, key *protocol.VerifiedKey, done func(error))
-	ProposeAbort(session *protocol.Session, abort dispute.Abort, done func(error))
+	ProposeAbort(session *protocol.Session, abort message.SessionAbort, done func(error))
 }
 
 // Config holds the ports of a Leader, which is the first replica of Genesis.
@@ -35,8 +33,7 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// Leader gives each session to the first coordinator, and runs its dispute itself as soon as that reports a delay.
-// It implements message.Handler.
+// Leader runs every session on its own runner, and signs its key alone. It implements message.Handler.
 type Leader struct {
 	*dispute.Judge
 	Runner *dispute.Runner
@@ -45,137 +42,123 @@ type Leader struct {
 	// IsDisconnected lists the operators without a link, and RoundTrips holds those that the runner knows.
 	IsDisconnected map[signature.PublicKey]bool
 	RoundTrips     map[signature.PublicKey]time.Duration
+	// UnusedDealings holds what the runner has reported for an audit.
+	UnusedDealings []message.UncheckedDealing
 
 	config   Config
-	verifier localVerifier
+	key      signature.PublicKey
 	sessions map[protocol.SessionID]*session
 	process  *process
 }
 
 type session struct {
 	dkg.SignedSession
-	timer                   eventloop.DeadlineTimer
-	isDisputed, isProposing bool
+	status message.SessionStatus
+	// keys holds the verified keys by the digests of their drafts, and proposed the one that was proposed last.
+	keys                   map[protocol.Digest]*protocol.VerifiedKey
+	proposed               *protocol.VerifiedKey
+	isJudging, isProposing bool
+	holdCount              int
 }
 
 // NewLeader returns a leader without sessions.
 func NewLeader(config Config) *Leader {
 	p := &process{Loop: config.Loop, Ledger: config.Ledger}
 	config.Loop, config.Ledger = p, p
-	l := &Leader{config: config, process: p, verifier: localVerifier{config.Loop, config.VRFKey},
+	l := &Leader{config: config, key: config.Genesis.Referees[0].Key, process: p,
 		sessions: make(map[protocol.SessionID]*session)}
 	l.Judge = dispute.NewJudge(dispute.JudgeConfig{
 		Loop: config.Loop, Sender: config.Sender, Ledger: config.Ledger, Logger: config.Logger,
-		SetHold: func(id protocol.SessionID, isHeld bool) { l.Runner.SetHold(id, isHeld) },
+		SetHold: func(id protocol.SessionID, isHeld bool) {
+			if s := l.sessions[id]; s != nil {
+				s.isJudging = isHeld
+				l.updateStatus(s)
+			}
+		},
 	})
-	l.Runner = dispute.NewRunner(dispute.RunnerConfig{
-		ReportUnchecked: func(protocol.SessionID, []dispute.UncheckedDealing) {},
-		Genesis:         config.Genesis, Loop: config.Loop, Sender: l, Verifier: l.verifier, Logger: config.Logger,
-		GetLeader: func() (int, bool) { return 0, true }, IsEjected: config.Ledger.IsEjected,
-		IsBusy:       func() bool { return l.IsBusy },
-		IsConnected:  func(operator signature.PublicKey) bool { return !l.IsDisconnected[operator] },
-		GetRoundTrip: func(operator signature.PublicKey) time.Duration { return l.RoundTrips[operator] },
-		GetAuthority: config.Genesis.GetAuthority,
-		OnStart:      l.Judge.StartSession, OnFinish: func(protocol.SessionID) {}, ReportEvidence: l.ProposeVerdict,
-		ReportAbort: func(s *protocol.Session, abort dispute.Abort) { config.Ledger.ProposeAbort(s, abort, func(error) {}) },
-	})
+	l.Runner = dispute.NewRunner(dispute.RunnerConfig{Replica: l.key, Loop: config.Loop, Sender: runnerPorts{l},
+		Host: runnerPorts{l}, Verifier: runnerPorts{l}, Logger: config.Logger})
 	return l
 }
 
-// Send implements message.Sender. It also delivers messages to the leader itself.
-func (l *Leader) Send(to signature.PublicKey, m message.Message) {
-	if to == l.config.Genesis.Referees[0].Key {
-		l.config.Loop.Schedule(0, func() { l.HandleMessage(to, m) })
-	} else {
-		l.config.Sender.Send(to, m)
-	}
-}
-
-// StartSession assigns the session to the coordinator.
+// StartSession assigns the session to the runner.
 func (l *Leader) StartSession(signed *protocol.SignedDescriptor) error {
 	described, err := dkg.NewSignedSession(signed)
 	if err != nil || l.sessions[described.SessionID] != nil {
 		return err
 	}
-	s := &session{SignedSession: described}
+	s := &session{SignedSession: described, keys: make(map[protocol.Digest]*protocol.VerifiedKey)}
+	s.status.SessionID, s.status.Approval = s.SessionID, protocoltest.ApproveRunner(l.config.Genesis, s.Descriptor, 0)
 	l.sessions[s.SessionID] = s
+	l.Runner.HandleMessage(l.key, &message.WorkerAssignment{SessionStatus: s.status, Signed: signed})
 	l.Judge.StartSession(s.Session)
-	l.Send(l.config.Genesis.Coordinators[0].Key, &message.Assignment{Signed: signed})
-	s.timer.RestartTimer(l.config.Loop, coordinatorTimeout, func() { l.assignDispute(s.SessionID, nil) })
 	return nil
 }
 
-// assignDispute starts an open session's dispute, or adds dealings to it.
-func (l *Leader) assignDispute(id protocol.SessionID, dealings []protocol.Dealing) {
-	s := l.sessions[id]
-	if s == nil {
-		return
-	}
-	if !s.isDisputed {
-		s.isDisputed = true
-		s.timer.StopTimer()
-		l.Send(l.config.Genesis.Coordinators[0].Key, &message.Release{SessionID: id, Disputed: true})
-	}
-	l.Send(l.config.Genesis.Referees[0].Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings,
-		Approval: protocoltest.ApproveRunner(l.config.Genesis, s.Descriptor, 0)})
+func (l *Leader) updateStatus(s *session) {
+	s.status.Number++
+	s.status.IsHeld = s.isJudging || s.holdCount > 0
+	s.status.EjectedDealers = dkg.SelectIndices(s.GetDealers(), l.config.Ledger.IsEjected)
+	s.status.EjectedMembers = dkg.SelectIndices(s.Members, l.config.Ledger.IsEjected)
+	l.Runner.HandleMessage(l.key, new(s.status))
 }
 
-func (l *Leader) verifyCertificate(submission *message.CertificateSubmission) {
-	s := l.sessions[submission.SessionID]
-	if s == nil || s.isDisputed {
-		return
-	}
-	s.timer.StopTimer()
-	draft := submission.NewDraft()
-	l.verifier.VerifyKey(s.Session, draft, nil, func(key *protocol.VerifiedKey, err error) {
-		if err == nil {
-			l.issueKey(s.SessionID, key)
-		} else {
-			l.assignDispute(s.SessionID, submission.Basis.Dealings)
+func (l *Leader) handleRunnerMessage(received message.Message) {
+	switch received := received.(type) {
+	case *message.FinalDraft:
+		if s := l.sessions[received.SessionID]; s != nil && s.status.Number == received.StatusNumber && !s.isProposing {
+			s.isProposing, s.proposed = true, s.keys[received.DraftDigest]
+			l.config.Ledger.ProposeIssue(s.Session, s.proposed, func(error) {
+				s.isProposing = false
+				l.updateStatus(s) // Only a rejection leaves the session open.
+			})
 		}
-	})
+	case *message.SessionAbort:
+		if s := l.sessions[received.SessionID]; s != nil {
+			l.config.Ledger.ProposeAbort(s.Session, *received, func(error) {})
+		}
+	case *message.RunnerEvidence:
+		s := cmp.Or(l.sessions[received.Evidence.Descriptor.SessionID], &session{})
+		l.changeHoldCount(s, 1)
+		l.ProposeVerdict(&received.Evidence, received.Culprit, func() { l.changeHoldCount(s, -1) })
+	case *message.UnusedDealings:
+		l.UnusedDealings = append(l.UnusedDealings, received.Dealings...)
+	}
 }
 
-func (l *Leader) issueKey(id protocol.SessionID, key *protocol.VerifiedKey) {
-	if s := l.sessions[id]; s != nil && !s.isProposing {
-		s.isProposing = true
-		l.config.Ledger.ProposeIssue(s.Session, key, func(error) {
-			s.isProposing = false
-			l.assignDispute(id, nil) // Only a rejection leaves the session open.
-		})
+func (l *Leader) changeHoldCount(s *session, difference int) {
+	if s.holdCount += difference; s.Session != nil {
+		l.updateStatus(s)
 	}
 }
 
 // FinishSession must be called after the ledger has applied a session's issue or abort.
 func (l *Leader) FinishSession(id protocol.SessionID) {
-	if s := l.sessions[id]; s != nil && !s.isDisputed {
-		l.Send(l.config.Genesis.Coordinators[0].Key, &message.Release{SessionID: id})
+	release := &message.Release{SessionID: id}
+	if s := l.sessions[id]; s != nil && s.isProposing {
+		release.RecordedDealers = s.proposed.Record.GetQualified()
 	}
 	delete(l.sessions, id)
-	l.Runner.FinishSession(id)
+	l.Runner.HandleMessage(l.key, release)
 	l.Judge.FinishSession(id)
 }
 
-// HandleEjection must be called after a verdict against operator.
-func (l *Leader) HandleEjection(operator signature.PublicKey) { l.Runner.HandleEjection(operator) }
+// HandleEjection must be called after a verdict.
+func (l *Leader) HandleEjection() {
+	for _, s := range dkg.ListByOpenIndex(l.sessions) {
+		l.updateStatus(s)
+	}
+}
 
 // HandleMessage implements message.Handler.
 func (l *Leader) HandleMessage(from signature.PublicKey, received message.Message) {
 	if l.process.isStopped {
 		return
 	}
-	l.Runner.HandleMessage(from, received)
-	l.Judge.HandleMessage(from, received)
-	switch received := received.(type) {
-	case *message.CertificateSubmission:
-		l.verifyCertificate(received)
-	case *message.DelayReport:
-		l.assignDispute(received.SessionID, received.Dealings)
-	case *message.DisputeRequest:
-		l.assignDispute(received.SessionID, received.Dealings)
-	case *message.DisputeResult:
-		l.issueKey(received.SessionID, &protocol.VerifiedKey{Record: &received.Record, Recovery: received.Recovery})
+	if _, isEvidence := received.(*message.EvidenceSubmission); !isEvidence {
+		l.Runner.HandleMessage(from, received)
 	}
+	l.Judge.HandleMessage(from, received)
 }
 
 // HandleConnect implements message.Handler.
@@ -198,18 +181,44 @@ func (l *Leader) AnswerQuery(received message.Message) message.Message {
 	return nil
 }
 
-// localVerifier implements dispute.KeyVerifier without a second replica.
-type localVerifier struct {
-	loop   eventloop.Loop
-	vrfKey *signature.PrivateKey
+// runnerPorts implements the ports of the leader's runner, without a second replica.
+type runnerPorts struct{ leader *Leader }
+
+func (p runnerPorts) Send(to signature.PublicKey, m message.Message) {
+	if l := p.leader; to == l.key {
+		l.config.Loop.Schedule(0, func() { l.handleRunnerMessage(m) })
+	} else {
+		l.config.Sender.Send(to, m)
+	}
 }
 
-func (localVerifier) PrepareKey(*protocol.Session, *protocol.KeyDraft, *protocol.DisputeInputs) {}
+func (p runnerPorts) IsBusy() bool { return p.leader.IsBusy }
 
-func (v localVerifier) VerifyKey(session *protocol.Session, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs,
-	done func(*protocol.VerifiedKey, error),
+func (p runnerPorts) IsConnected(operator signature.PublicKey) bool {
+	return !p.leader.IsDisconnected[operator]
+}
+
+func (p runnerPorts) GetRoundTrip(operator signature.PublicKey) time.Duration {
+	return p.leader.RoundTrips[operator]
+}
+
+func (runnerPorts) PrepareDealings(*protocol.Session, *protocol.DisputeInputs) (none signature.PublicKey) {
+	return none
+}
+
+func (runnerPorts) PrepareKey(*protocol.Session, *protocol.KeyDraft, *protocol.DisputeInputs) {}
+
+func (runnerPorts) FinishSession(protocol.SessionID) {}
+
+func (p runnerPorts) VerifyKey(
+	session *protocol.Session, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs, done func(error),
 ) {
 	var key *protocol.VerifiedKey
 	var err error
-	v.loop.Offload(func() { key, err = session.BuildKey(draft, inputs, v.vrfKey) }, func() { done(key, err) })
+	p.leader.config.Loop.Offload(func() { key, err = session.BuildKey(draft, inputs, p.leader.config.VRFKey) }, func() {
+		if s := p.leader.sessions[session.SessionID]; s != nil {
+			s.keys[draft.ComputeDigest()] = key
+		}
+		done(err)
+	})
 }

@@ -1,0 +1,133 @@
+package dispute
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// dealingBatchSize lets an idle runner validate dealings on several cores, and while others arrive.
+const dealingBatchSize = 8
+
+// addDealing takes a dealing only from its dealer.
+func (d *dispute) addDealing(from signature.PublicKey, dealing *protocol.Dealing) {
+	s, dealer := d.session, dealing.Header.Dealer
+	if dealer == 0 || dealer != protocol.FindIndex(s.GetDealers(), from) || d.dealers[dealer-1].isKnown(dealing) {
+		return
+	}
+	isFirst := !d.arrived.Contains(dealer)
+	d.arrived.Add(dealer)
+	d.dealers[dealer-1].received, d.unvalidated = dealing, append(d.unvalidated, dealing)
+	switch delays := &d.runner.dealingDelays; {
+	case !isFirst:
+	case d.arrived.Count() == int(s.Threshold):
+		floor := d.addSlack(dkg.MinGracePeriod)
+		if s.IsReshare() {
+			floor = minReshareGracePeriod
+		}
+		d.startGracePeriod(&d.dealingGrace, delays, floor)
+		d.postponeAbort(d.dealingGrace.deadline)
+	case d.arrived == s.GetAllIndices():
+		d.sampleLastAnswer(&d.dealingGrace, delays)
+	}
+	if d.dealingGrace.isStarted || d.isValidationDue() {
+		d.evaluateRounds()
+	}
+}
+
+// isKnown reports whether validating dealing would add nothing.
+func (s *dealerState) isKnown(dealing *protocol.Dealing) bool {
+	header := &dealing.Header
+	return s.dealing != nil && s.header.HasSameContent(header) || s.received != nil &&
+		s.received.Header.HasSameContent(header) && s.received.Header.Signature == header.Signature &&
+		bytes.Equal(s.received.Body, dealing.Body)
+}
+
+// isValidationDue reports whether to validate before the first round ends. One batch takes less processor time than
+// several, so a busy runner does so only for a session that may abort.
+func (d *dispute) isValidationDue() bool {
+	return !d.isBusy && len(d.unvalidated) >= dealingBatchSize || d.lastRetransmitTime > 0
+}
+
+// collectDealings ends the first round once it holds t valid dealings, and has all or has waited for the others.
+func (d *dispute) collectDealings() {
+	s := d.session
+	missing := s.GetAllIndices() &^ (d.arrived | d.ejectedDealers | d.unresponsiveDealers)
+	if !d.dealingGrace.isStarted || missing != 0 && !d.hasExpired(&d.dealingGrace) {
+		if d.isValidationDue() {
+			d.validateDealings()
+		}
+		return
+	}
+	hasQuorum := d.held.Count() >= int(s.Threshold)
+	if d.collectionEndTime == 0 || !hasQuorum && d.validationCount == 0 { // No further dealing delays the headers.
+		d.collectionEndTime = cmp.Or(d.collectionEndTime, d.now)
+		d.validateDealings()
+	}
+	if hasQuorum && d.validationCount == 0 {
+		d.serveHeaders()
+	}
+}
+
+// needsLateDealings reports whether to use the dealings that have missed the first round. Any t dealers suffice for a
+// reshare, and each late one costs every member another acknowledgement.
+func (d *dispute) needsLateDealings() bool {
+	return !d.session.IsReshare() || d.isDisputed || (d.served&^d.ejectedDealers).Count() < int(d.session.Threshold)
+}
+
+func (d *dispute) validateDealings() {
+	batchSize := dealingBatchSize
+	if d.isBusy {
+		batchSize = protocol.MaxCommitteeSize
+	}
+	for batch := range slices.Chunk(d.unvalidated, batchSize) {
+		d.validateBatch(batch)
+	}
+	d.unvalidated = nil
+}
+
+func (d *dispute) validateBatch(batch []*protocol.Dealing) {
+	var isAuthentic []bool
+	var parsed []*protocol.ParsedDealing
+	d.validationCount++
+	d.offloadVerification(func() {
+		isAuthentic, parsed = d.session.ValidateDealings(batch)
+		for _, dealing := range parsed {
+			if dealing != nil {
+				dealing.RestoreHints()
+			}
+		}
+	}, func() {
+		d.validationCount--
+		earlier := d.held
+		for index, dealing := range batch {
+			if isAuthentic[index] {
+				d.recordDealing(dealing, parsed[index])
+			}
+		}
+		if d.isFinished {
+			d.reportUnchecked(d.held&^earlier, nil)
+		}
+	})
+}
+
+// recordDealing takes an authentic dealing, which is malformed if parsed is nil.
+func (d *dispute) recordDealing(dealing *protocol.Dealing, parsed *protocol.ParsedDealing) {
+	s, header := d.session, &dealing.Header
+	switch state := &d.dealers[header.Dealer-1]; {
+	case state.header != nil && !state.header.HasSameContent(header):
+		d.convictDealer(s.NewEquivocationEvidence(*state.header, *header))
+	case parsed == nil:
+		state.header = header
+		d.headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
+		d.convictDealer(s.NewDealingEvidence(dealing))
+	case state.header == nil:
+		state.header, state.dealing = header, parsed
+		d.headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
+		d.held.Add(header.Dealer)
+	}
+}
