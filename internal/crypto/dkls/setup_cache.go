@@ -31,6 +31,8 @@ type peerSetups struct {
 	senders   []*senderSetup
 	receivers []*receiverSetup
 	exchange  *pendingExchange
+	// offerNonces has those of the peer's latest offers.
+	offerNonces []Digest
 	// hasFailedCheck ends all caching with the peer. evidence is set if that check was in the fresh pass.
 	hasFailedCheck bool
 	evidence       *Evidence

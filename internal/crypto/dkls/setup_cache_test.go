@@ -143,15 +143,21 @@ func TestExchangedSetupsServeTheCachedPass(t *testing.T) {
 		if _, err := c.caches[2].AnswerOffer(keys[sender], offer, c.drawSeed()); err == nil {
 			t.Error("another operator answered the offer")
 		}
-		if _, err := c.caches[receiver].AnswerOffer(keys[sender], &SetupOffer{offer.Nonce, replaced.Setup, offer.Signature},
-			c.drawSeed()); err == nil {
-			t.Error("answered an offer with other points")
+		for _, altered := range []*SetupOffer{{offer.Nonce, replaced.Setup, offer.RequestsOffer, offer.Signature},
+			{offer.Nonce, offer.Setup, !offer.RequestsOffer, offer.Signature}} {
+			if _, err := c.caches[receiver].AnswerOffer(keys[sender], altered, c.drawSeed()); err == nil {
+				t.Error("answered an altered offer")
+			}
 		}
 		var replies []*SetupReply
-		for _, answered := range []*SetupOffer{replaced, offer, offer} {
-			reply, err := c.caches[receiver].AnswerOffer(keys[sender], answered, c.drawSeed())
+		duplicate := NewSetupCache(c.keys[receiver])
+		for position, cache := range []*SetupCache{c.caches[receiver], duplicate, c.caches[receiver]} {
+			reply, err := cache.AnswerOffer(keys[sender], []*SetupOffer{replaced, offer, offer}[position], c.drawSeed())
 			c.requireNoError(err)
 			replies = append(replies, reply)
+		}
+		if _, err := c.caches[receiver].AnswerOffer(keys[sender], replaced, c.drawSeed()); err == nil {
+			t.Error("answered a replayed offer")
 		}
 		forged := &SetupReply{replies[1].Point, replies[2].Signature}
 		for position, reply := range []*SetupReply{replies[0], forged, replies[2], replies[2], replies[1]} {

@@ -128,7 +128,6 @@ func (x *setupExchanger) sendNextOffer() {
 		exchange.Offer = x.setups.StartExchange(peer.key, seed)
 		clear(seed[:])
 	}, func() {
-		exchange.RequestsOffer = !x.setups.GetPeerStatus(peer.key).CanReceive
 		x.config.Sender.Send(coordinator, exchange)
 		x.timer = x.config.Loop.Schedule(offerInterval, x.sendNextOffer)
 	})
@@ -154,7 +153,7 @@ func (x *setupExchanger) handleExchange(coordinator signature.PublicKey, receive
 				return
 			}
 			x.config.Sender.Send(coordinator, &message.SetupExchange{Peer: peer.key, Reply: reply})
-			if received.RequestsOffer && peer.remainingOfferCount == 0 {
+			if received.Offer.RequestsOffer && peer.remainingOfferCount == 0 {
 				peer.hasLostSetup = true
 				x.requireSetup(peer)
 			}

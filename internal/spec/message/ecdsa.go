@@ -140,15 +140,12 @@ func (m *ECDSAEvidenceSubmission) BuildConviction() record.Conviction {
 type SetupExchange struct {
 	Peer  signature.PublicKey
 	Offer *dkls.SetupOffer
-	// RequestsOffer says that the author of Offer has no setup for the other direction.
-	RequestsOffer bool
-	Reply         *dkls.SetupReply
+	Reply *dkls.SetupReply
 }
 
 // Transcode implements wire.Value.
 func (m *SetupExchange) Transcode(c *wire.Codec) {
 	c.Fixed(m.Peer[:])
 	wire.Optional(c, &m.Offer)
-	c.Bool(&m.RequestsOffer)
 	wire.Optional(c, &m.Reply)
 }
