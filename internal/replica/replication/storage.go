@@ -9,10 +9,14 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/rowcache"
 )
 
 // formatVersion is the version of the stored records and of the messages.
 const formatVersion = 1
+
+// stateCacheBytes holds the rows that 1,000 keys a second write in one to two seconds.
+const stateCacheBytes = 32 << 20
 
 // The subdirectories of a data directory that hold Storage.Log and Storage.State.
 const (
@@ -68,7 +72,7 @@ func OpenStorage(dataDirectory string, logger *slog.Logger) (Storage, error) {
 	if err != nil {
 		return Storage{}, errors.Join(err, log.Close())
 	}
-	return Storage{Log: log, State: state}, nil
+	return Storage{Log: log, State: rowcache.New(state, stateCacheBytes)}, nil
 }
 
 // Close closes both stores. Stop the Node and close its loop first.

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/rowcache"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/writeback"
 )
 
@@ -87,6 +88,7 @@ func TestStoresMatchModel(t *testing.T) {
 	for name, store := range map[string]kv.Store{
 		"memory":       kvtest.NewMemory(),
 		"write-back":   writeback.New(kvtest.NewMemory()),
+		"row cache":    rowcache.New(kvtest.NewMemory(), 2<<10),
 		"small pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileSmall}),
 		"large pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileLarge}),
 	} {

@@ -1,0 +1,163 @@
+// Package rowcache keeps the recently used rows of a kv.Store in memory. A replica reads each row of a new key many
+// times within a second, and often learns that one is absent. See journal/light-leader.md.
+package rowcache
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+const (
+	// rowOverheadBytes approximates the memory of a cached row beyond its key and value.
+	rowOverheadBytes = 96
+	// maxReadValueSize keeps reads of old records from displacing the recent rows.
+	maxReadValueSize = 1 << 10
+)
+
+// Store is a write-through cache. Each read has the result that the underlying store could give at that time.
+type Store struct {
+	kv.Store
+	generationBytes int
+
+	mutex sync.Mutex
+	// current and previous map a key to its immutable value, which is nil for an absent key. Once current holds
+	// generationBytes, it replaces previous.
+	current, previous map[string][]byte
+	currentBytes      int
+	// startedCount and runningCount count the commits that change rows. The cache holds no key that a running one writes.
+	startedCount uint64
+	runningCount int
+}
+
+// New returns a cache of about capacityBytes for store, which nothing else may write.
+func New(store kv.Store, capacityBytes int) *Store {
+	return &Store{Store: store, generationBytes: capacityBytes / 2, current: make(map[string][]byte)}
+}
+
+// insertRow requires the mutex.
+func (s *Store) insertRow(key string, value []byte) {
+	if s.currentBytes >= s.generationBytes {
+		s.previous, s.current, s.currentBytes = s.current, make(map[string][]byte, len(s.current)), 0
+	}
+	s.current[key] = value
+	s.currentBytes += len(key) + len(value) + rowOverheadBytes
+}
+
+// Get implements kv.Reader.
+func (s *Store) Get(key []byte) ([]byte, error) {
+	s.mutex.Lock()
+	value, isCached := s.current[string(key)]
+	if !isCached {
+		value, isCached = s.previous[string(key)]
+	}
+	startedCount, wasIdle := s.startedCount, s.runningCount == 0
+	s.mutex.Unlock()
+	if isCached {
+		return copyValue(value)
+	}
+	value, err := s.Store.Get(key)
+	if wasIdle && (err == nil && len(value) <= maxReadValueSize || errors.Is(err, kv.ErrNotFound)) {
+		var cached []byte
+		if err == nil {
+			cached = append([]byte{}, value...)
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.startedCount == startedCount { // No commit has overlapped the read.
+			s.insertRow(string(key), cached)
+		}
+	}
+	return value, err
+}
+
+func copyValue(value []byte) ([]byte, error) {
+	if value == nil {
+		return nil, kv.ErrNotFound
+	}
+	return bytes.Clone(value), nil
+}
+
+// NewBatch implements kv.Store.
+func (s *Store) NewBatch() kv.Batch {
+	return &batch{Batch: s.Store.NewBatch(), store: s, writes: make(map[string][]byte)}
+}
+
+// batch passes every mutation to the underlying batch, and keeps a copy for its own reads and for the cache.
+type batch struct {
+	kv.Batch
+	store *Store
+	// writes holds the values as Store.current does. It is nil once the batch is too large or has deleted a range.
+	writes     map[string][]byte
+	writeBytes int
+}
+
+func (b *batch) recordWrite(key, value []byte) {
+	if b.writeBytes += len(key) + len(value) + rowOverheadBytes; b.writeBytes > b.store.generationBytes {
+		b.writes = nil
+	}
+	if b.writes != nil {
+		b.writes[string(key)] = bytes.Clone(value)
+	}
+}
+
+func (b *batch) Set(key, value []byte) {
+	b.Batch.Set(key, value)
+	if value == nil {
+		value = []byte{}
+	}
+	b.recordWrite(key, value)
+}
+
+func (b *batch) Delete(key []byte) {
+	b.Batch.Delete(key)
+	b.recordWrite(key, nil)
+}
+
+func (b *batch) DeleteRange(start, end []byte) {
+	b.Batch.DeleteRange(start, end)
+	b.writes = nil
+}
+
+func (b *batch) Get(key []byte) ([]byte, error) {
+	if b.writes == nil {
+		return b.Batch.Get(key)
+	}
+	if value, isWritten := b.writes[string(key)]; isWritten {
+		return copyValue(value)
+	}
+	return b.store.Get(key)
+}
+
+func (b *batch) Commit(durability kv.Durability) error {
+	if b.writes != nil && len(b.writes) == 0 {
+		return b.Batch.Commit(durability)
+	}
+	s := b.store
+	s.mutex.Lock()
+	if b.writes == nil {
+		s.previous, s.current, s.currentBytes = nil, make(map[string][]byte), 0
+	}
+	for key := range b.writes {
+		delete(s.current, key)
+		delete(s.previous, key)
+	}
+	s.startedCount++
+	s.runningCount++
+	startedCount, wasAlone := s.startedCount, s.runningCount == 1
+	s.mutex.Unlock()
+
+	err := b.Batch.Commit(durability)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.runningCount--
+	if err == nil && wasAlone && s.startedCount == startedCount { // The order of overlapping commits is unknown.
+		for key, value := range b.writes {
+			s.insertRow(key, value)
+		}
+	}
+	return err
+}
