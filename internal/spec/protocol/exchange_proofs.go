@@ -6,8 +6,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// exchangeProofSize is the size of an Ed25519 proof of possession: one point and one scalar.
-const exchangeProofSize = 32 + group.ScalarSize
+// ExchangeProofSize is the size of an Ed25519 proof of possession: one point and one scalar.
+const ExchangeProofSize = 32 + group.ScalarSize
 
 // ExchangeProofs concatenates, in index order, each dealer's registered proof of possession of its exchange key.
 //
@@ -18,7 +18,7 @@ type ExchangeProofs []byte
 
 // Transcode implements wire.Value.
 func (p *ExchangeProofs) Transcode(c *wire.Codec) {
-	c.Bytes((*[]byte)(p), MaxCommitteeSize*exchangeProofSize)
+	c.Bytes((*[]byte)(p), MaxCommitteeSize*ExchangeProofSize)
 }
 
 // AppendProof appends the proof of the next dealer, whose verified keys are given.
@@ -29,12 +29,12 @@ func (p ExchangeProofs) AppendProof(keys *EpochKeys) ExchangeProofs {
 // verifyExchangeProof reports whether the holder of dealer's signing key has proved that it knows dealer's exchange
 // secret.
 func (s *Session) verifyExchangeProof(dealer Index, proofs ExchangeProofs) bool {
-	if len(proofs) != len(s.Members)*exchangeProofSize {
+	if len(proofs) != len(s.Members)*ExchangeProofSize {
 		return false
 	}
 	member := s.GetDealer(dealer)
 	keys := EpochKeys{Epoch: member.Epoch}
 	label := keys.computeProofLabel(s.ClusterID, member.SigningKey, purposeExchange)
 	return vss.VerifyPossession(group.Ed25519Group, label, member.ExchangeKey, getElement(proofs, int(dealer)-1,
-		exchangeProofSize))
+		ExchangeProofSize))
 }

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -171,9 +172,12 @@ func (c *Codec) Bytes(field *[]byte, limit int) {
 	length := c.transcodeLength(len(*field), limit)
 	if c.decoding {
 		*field = c.consumeBytes(length)
-	} else {
-		c.buffer = append(c.buffer, *field...)
+		return
 	}
+	if length > cap(c.buffer)-len(c.buffer) { // append grows a large buffer by only a quarter.
+		c.buffer = slices.Grow(c.buffer, max(length, len(c.buffer)))
+	}
+	c.buffer = append(c.buffer, *field...)
 }
 
 // String transcodes text of at most limit bytes.

@@ -27,6 +27,7 @@ func (v *View) ListCredentials(committee []record.EpochID) (credentials []protoc
 
 // ListExchangeProofs returns the exchange proofs of the descriptor's dealers.
 func (v *View) ListExchangeProofs(descriptor *protocol.Descriptor) (proofs protocol.ExchangeProofs, err error) {
+	proofs = make(protocol.ExchangeProofs, 0, len(descriptor.Members)*protocol.ExchangeProofSize)
 	for _, dealer := range descriptor.GetDealers() {
 		_, keys, err := v.GetEpochKeys(record.EpochID{Operator: dealer.Operator, Epoch: dealer.Epoch})
 		if err != nil {

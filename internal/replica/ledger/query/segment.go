@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -74,7 +75,7 @@ func readPrivateData(rows table.Rows, entry *log.Entry, index uint64) (err error
 			entry.Owner, err = &vault.Owner, rows.ReadRow(table.Vaults.NewKey(body.VaultHash[:]), vault)
 		}
 	case *record.Issue:
-		if body.Key.Dispute != nil {
+		if log.GetRecoveryDigest(&body.Key) != (protocol.Digest{}) {
 			entry.Recovery, err = findArchivedRecovery(rows, index)
 		}
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -26,6 +27,8 @@ func (v *View) GetOutcome(openIndex uint64) (*protocol.Outcome, error) {
 		if outcome.ExchangeProofs, err = v.ListExchangeProofs(descriptor); err != nil {
 			return nil, err
 		}
+	}
+	if outcome.Record != nil && log.GetRecoveryDigest(outcome.Record) != (protocol.Digest{}) {
 		recovery := new(protocol.Recovery)
 		if found, err := v.Rows.FindRow(table.Recoveries.NewIndexKey(session.CloseIndex), recovery); err != nil {
 			return nil, err

@@ -12,9 +12,8 @@ import (
 const (
 	minBatchBytes       = 32 << 10
 	maxBatchBytes       = 1 << 20
-	typicalOutcomeBytes = 13 << 10
 	// The cache of encoded outcomes covers several batch intervals at the peak rate of disputes and reshares.
-	outcomeCacheSize      = 1024
+	outcomeCacheSize      = 2048
 	maxCachedOutcomeBytes = 64 << 10
 )
 
@@ -110,7 +109,8 @@ func (r *batchRead) readClaim(openIndex uint64) ([]byte, error) {
 		return nil, err
 	}
 	encoded, err := encodeClaim(r.view, outcome)
-	if err == nil && !r.needsScan && len(encoded) <= maxCachedOutcomeBytes {
+	isRecent := outcome.LedgerIndex+2*outcomeCacheSize > r.view.GetSize() // A key has two entries.
+	if err == nil && isRecent && len(encoded) <= maxCachedOutcomeBytes {
 		r.cache.Add(openIndex, encoded)
 	}
 	return encoded, err

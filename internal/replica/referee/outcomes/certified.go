@@ -58,5 +58,5 @@ func proveClaims(outcomes *message.CertifiedOutcomes, log *ledger.CertifiedLog, 
 
 func encodeClaim(view Ledger, outcome *protocol.Outcome) ([]byte, error) {
 	entry, err := view.GetEntry(outcome.LedgerIndex)
-	return wire.Append(make([]byte, 0, typicalOutcomeBytes), record.NewOutcomeClaim(outcome, entry)), err
+	return wire.Encode(record.NewOutcomeClaim(outcome, entry)), err
 }

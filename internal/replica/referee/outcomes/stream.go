@@ -34,7 +34,7 @@ const (
 	// maxStreamCount allows an operator to run more than once, with a stream and an audit each.
 	maxStreamCount = 8
 	// maxRecentCount bounds the closed sessions that memory lists per operator. Older ones need a scan of the ledger.
-	maxRecentCount = 2 * message.MaxOutcomeBatchCount
+	maxRecentCount = 8 * message.MaxOutcomeBatchCount
 )
 
 var sentOutcomesMetric = machine.NewMetric("referee_sent_outcomes_total",
