@@ -2,7 +2,6 @@ package signature
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync/atomic"
 )
 
@@ -31,25 +30,17 @@ var (
 	validVRFProofs  resultCache[vrfInput]
 )
 
-// VerifyInAdvance makes a call of Verify with the same arguments fast, if it follows soon and s is valid.
+// VerifyInAdvance makes a call of Verify or VerifyFrequent with the same arguments fast, if it follows soon and s is
+// valid. key is one for VerifyFrequent.
 func VerifyInAdvance(key PublicKey, digest [32]byte, s Signature) {
-	if Verify(key, digest, s) {
+	if VerifyFrequent(key, digest, s) {
 		validSignatures.getSlot(s[:]).Store(&batchEntry{key, digest, s})
 	}
 }
 
-// VerifyInAdvance calls the function of that name for each signature, at a lower cost if all are valid.
-func (b *Batch) VerifyInAdvance() {
-	const minBatchSize = 4 // Below it, single verifications are faster.
-	unknown := Batch{entries: slices.DeleteFunc(slices.Clone(b.entries), func(entry batchEntry) bool {
-		return validSignatures.containsInput(entry.signature[:], entry)
-	})}
-	areAllValid := len(unknown.entries) >= minBatchSize && unknown.Verify()
-	for _, entry := range unknown.entries {
-		if areAllValid {
-			validSignatures.getSlot(entry.signature[:]).Store(&entry)
-		} else {
-			VerifyInAdvance(entry.key, entry.digest, entry.signature)
-		}
-	}
+// ProveAndCacheVRF is ProveVRF for a proof that the same process will soon pass to VerifyVRF.
+func (k *PrivateKey) ProveAndCacheVRF(input []byte) VRFProof {
+	proof := k.ProveVRF(input)
+	validVRFProofs.getSlot(proof[:]).Store(&vrfInput{k.GetPublicKey(), string(input), proof})
+	return proof
 }

@@ -78,6 +78,11 @@ func (l *Ledger) SetVaultHashKey(key protocol.Secret) {
 	l.Publish()
 }
 
+// AnnounceCommands is that of state.Machine, with the published view.
+func (l *Ledger) AnnounceCommands(commands [][]byte) (tasks []func()) {
+	return l.Machine.AnnounceCommands(&l.GetView().View.View, commands)
+}
+
 // Publish makes the applied commands visible to GetView. Call it after committing their batch.
 func (l *Ledger) Publish() {
 	view := newView(*l.GetAppliedView())

@@ -151,12 +151,15 @@ func (m *replicatedLedger) ServeRebuild(request []byte, maxBytes int) []byte {
 	return response
 }
 
-// verifyInAdvance uses other cores while Raft replicates commands.
-func (n *Node) verifyInAdvance(commands [][]byte) {
-	const commandsPerTask = 8
-	view := n.GetView()
-	for chunk := range slices.Chunk(commands, commandsPerTask) {
-		n.options.Loop.Offload(func() { view.VerifyInAdvance(chunk) }, func() {})
+// precomputeCommands uses other cores while Raft replicates commands.
+func (n *Node) precomputeCommands(commands [][]byte) {
+	const commandsPerGoroutine = 8
+	for tasks := range slices.Chunk(n.ledger.AnnounceCommands(commands), commandsPerGoroutine) {
+		n.options.Loop.Offload(func() {
+			for _, task := range tasks {
+				task()
+			}
+		}, func() {})
 	}
 }
 

@@ -52,7 +52,7 @@ func (o *Open) computeDrawInput(clusterID protocol.ClusterID) []byte {
 
 // ProveDraw sets DrawProof from the other fields.
 func (o *Open) ProveDraw(clusterID protocol.ClusterID, vrfKey *signature.PrivateKey) {
-	o.DrawProof = vrfKey.ProveVRF(o.computeDrawInput(clusterID))
+	o.DrawProof = vrfKey.ProveAndCacheVRF(o.computeDrawInput(clusterID))
 }
 
 // VerifyDraw checks DrawProof. Apply does so only for a reshare, which hands over a live key.

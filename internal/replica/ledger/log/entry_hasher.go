@@ -23,7 +23,7 @@ func NewEntryHasher(genesis *protocol.Genesis) (hasher EntryHasher) {
 
 // AddEntry appends an encoded record.
 func (h *EntryHasher) AddEntry(entry []byte) {
-	_, _ = h.frontier.appendLeaf(h.size, entry) // Fails only if the hash reader does.
+	_, _ = h.frontier.appendLeaf(h.size, NewLeaf(entry)) // Fails only if the hash reader does.
 	h.size++
 }
 

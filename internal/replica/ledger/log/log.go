@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"golang.org/x/mod/sumdb/tlog"
 )
 
 // Log is the Merkle log at one size. A copy is independent of later appends, and is safe for concurrent use.
@@ -31,14 +32,23 @@ func Load(rows table.Rows, genesisDigest protocol.Digest, size uint64) (loaded L
 	return loaded, err
 }
 
-// AppendEntry adds an encoded record to l, and passes its rows to insertValue. It is not a method, because immutable
+// Leaf is an encoded record with its hash in the Merkle tree.
+type Leaf struct {
+	Entry []byte
+	hash  tlog.Hash
+}
+
+// NewLeaf hashes entry.
+func NewLeaf(entry []byte) *Leaf { return &Leaf{entry, tlog.RecordHash(entry)} }
+
+// AppendEntry adds leaf to l, and passes its rows to insertValue. It is not a method, because immutable
 // views embed a Log.
-func AppendEntry(l *Log, entry []byte, insertValue func(key, value []byte)) error {
-	hashes, err := l.frontier.appendLeaf(l.Size, entry)
+func AppendEntry(l *Log, leaf *Leaf, insertValue func(key, value []byte)) error {
+	hashes, err := l.frontier.appendLeaf(l.Size, leaf)
 	if err != nil {
 		return err
 	}
-	insertValue(table.Entries.NewIndexKey(l.Size), entry)
+	insertValue(table.Entries.NewIndexKey(l.Size), leaf.Entry)
 	insertValue(table.Hashes.NewIndexKey(l.Size), hashes)
 	l.Size++
 	return nil

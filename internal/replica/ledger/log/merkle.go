@@ -26,8 +26,8 @@ func (f *frontier) ReadHashes(storedIndices []int64) ([]tlog.Hash, error) {
 }
 
 // appendLeaf returns the concatenated hashes of the subtrees that the entry completes.
-func (f *frontier) appendLeaf(index uint64, entry []byte) ([]byte, error) {
-	hashes, err := tlog.StoredHashes(int64(index), entry, f)
+func (f *frontier) appendLeaf(index uint64, leaf *Leaf) ([]byte, error) {
+	hashes, err := tlog.StoredHashesForRecordHash(int64(index), leaf.hash, f)
 	copy(f[:], hashes)
 	return record.NewProof(hashes), err
 }

@@ -29,7 +29,7 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := checkVerifications(i, view, session.Session); err != nil {
+	if err := checkVerifications(i, view, session.Session, &command.precomputed); err != nil {
 		return nil, err
 	}
 	pinEpochs, err := preparePinEpochs(view, session)
@@ -75,16 +75,18 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 }
 
 // checkVerifications requires, from protocol version 3, that two replicas have verified the key for this session.
-func checkVerifications(i *record.Issue, view *View, session *Session) error {
+func checkVerifications(i *record.Issue, view *View, session *Session, known *precomputed) (err error) {
 	if !view.Rules.RequiresVerifications {
 		if len(i.Verifications) > 0 {
 			return newRejection(ErrInvalid, "an issue with verifications needs protocol version 3")
 		}
 		return nil
 	}
-	digest, err := view.computeVerificationDigest(i, session)
-	if err != nil {
-		return err
+	digest := known.verificationDigest
+	if known.openIndex != session.OpenIndex {
+		if digest, err = view.computeVerificationDigest(i, session); err != nil {
+			return err
+		}
 	}
 	authority := view.GetAuthority()
 	return view.runProofCheck(func() error {

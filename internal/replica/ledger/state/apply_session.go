@@ -39,7 +39,7 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 	if err != nil {
 		return nil, err
 	}
-	members, applySelection, err := selectMembers(o, view, vault)
+	members, applySelection, err := selectMembers(o, view, vault, &command.precomputed)
 	if err != nil {
 		return nil, err
 	}
@@ -125,13 +125,16 @@ func checkDrawProof(o *record.Open, view *View) error {
 	})
 }
 
-func drawMembers(o *record.Open, view *View) ([]record.EpochID, error) {
+func drawMembers(o *record.Open, view *View, known *precomputed) ([]record.EpochID, error) {
 	if err := checkDrawProof(o, view); err != nil {
 		return nil, err
 	}
 	getPool := view.Registry.getKeyPool
 	if o.Generation > 0 {
 		getPool = view.Registry.getResharePool
+	}
+	if pool, _ := getPool(); pool != nil && pool == known.pool {
+		return known.members, nil
 	}
 	seed, err := view.findDrawOutput(o)
 	if err != nil {

@@ -24,8 +24,12 @@ type Command struct {
 	// isReplay waives Owner and Recovery, which a ledger export does not contain.
 	isReplay bool
 	// isRebuild is set, with isReplay, by Machine.Rebuild, whose caller has verified Owner, and may lack Recovery.
-	isRebuild bool
+	isRebuild   bool
+	precomputed precomputed
 }
+
+// absentFieldsSize is the size of what follows the record in an encoded Command without Owner and Recovery.
+const absentFieldsSize = 2
 
 // NewCommand returns a command for body, with the proposer's current time.
 func NewCommand(now time.Time, body record.Body) *Command {

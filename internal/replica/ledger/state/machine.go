@@ -13,10 +13,14 @@ import (
 )
 
 // Machine applies commands. It is not safe for concurrent use.
-type Machine struct{ applied View }
+type Machine struct {
+	applied View
+	// announced holds the commands from AnnounceCommands that Apply has not reached.
+	announced []announcedCommand
+}
 
 // NewMachine returns a machine for the ledger of genesis. LoadState must precede the first command.
-func NewMachine(genesis *protocol.Genesis) *Machine { return &Machine{View{Genesis: genesis}} }
+func NewMachine(genesis *protocol.Genesis) *Machine { return &Machine{applied: View{Genesis: genesis}} }
 
 // LoadState replaces the in-memory state with that in store, which it does not write.
 func (m *Machine) LoadState(store table.Reader) error {
@@ -25,7 +29,7 @@ func (m *Machine) LoadState(store table.Reader) error {
 		return err
 	}
 	view.vaultHashKey = m.applied.vaultHashKey
-	m.applied = *view
+	m.applied, m.announced = *view, nil
 	return nil
 }
 
@@ -64,8 +68,8 @@ func (m *Machine) Apply(batch table.Batch, encoded []byte) (Result, error) {
 	if err := m.applied.completeSelection(batch); err != nil {
 		return Result{}, err
 	}
-	command := new(Command)
-	if err := wire.Decode(encoded, command); err != nil {
+	command, err := m.takeCommand(encoded)
+	if err != nil {
 		return Result{Rejection: newRejection(ErrInvalid, "%v", err)}, nil
 	}
 	return m.applyCommand(batch, command)
@@ -90,7 +94,7 @@ func (m *Machine) applyCommand(batch table.Batch, command *Command) (Result, err
 		if t.changesWitnessEligibility && view.Rules.WitnessesEntries {
 			t.updateWitnessSet(t.index + 1) // The previous set witnesses this record.
 		}
-		err = t.appendEntry(&command.Record)
+		err = t.appendEntry(command)
 	}
 	if err != nil {
 		return Result{}, fmt.Errorf("apply %T at ledger index %d: %w", command.Body, t.index, err)
@@ -102,16 +106,19 @@ func (m *Machine) applyCommand(batch table.Batch, command *Command) (Result, err
 // A leader uses it to keep invalid input out of the Raft log. It verifies what Apply verifies, and also
 // refuses protocol versions that this build does not implement.
 func (v *View) CheckCommand(command *Command) error {
-	decoded := new(Command)
-	if err := wire.Decode(wire.Encode(command), decoded); err != nil {
+	decoded, err := decodeCommand(wire.Encode(command))
+	if err != nil {
 		return newRejection(ErrInvalid, "%v", err)
+	}
+	if issue, isIssue := decoded.Body.(*record.Issue); isIssue { // Apply then finds its signatures verified.
+		v.precomputeIssue(issue, decoded)
 	}
 	if selection := GetVersionSelection(decoded.Body); selection != nil {
 		if err := selection.Version.CheckSessionSupport(); err != nil {
 			return newRejection(ErrInvalid, "%v", err)
 		}
 	}
-	_, err := prepareMutation(v, decoded)
+	_, err = prepareMutation(v, decoded)
 	if signed, isAction := decoded.Body.(*record.SignedAction); isAction && err == nil {
 		return checkSubmittedAction(v, signed)
 	}

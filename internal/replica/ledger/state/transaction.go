@@ -89,13 +89,16 @@ func (t *transaction) writeHead() {
 }
 
 // appendEntry adds the record to the Merkle log and stores the new head.
-func (t *transaction) appendEntry(entry *record.Record) error {
-	view := t.view
-	view.encodeBuffer = wire.Append(view.encodeBuffer[:0], entry)
-	if err := log.AppendEntry(&view.Log, view.encodeBuffer, t.insertValue); err != nil {
+func (t *transaction) appendEntry(command *Command) error {
+	view, leaf := t.view, command.precomputed.leaf
+	if leaf == nil {
+		view.encodeBuffer = wire.Append(view.encodeBuffer[:0], &command.Record)
+		leaf = log.NewLeaf(view.encodeBuffer)
+	}
+	if err := log.AppendEntry(&view.Log, leaf, t.insertValue); err != nil {
 		return err
 	}
-	if err := t.indexEntry(entry, view.encodeBuffer); err != nil {
+	if err := t.indexEntry(&command.Record, leaf.Entry); err != nil {
 		return err
 	}
 	t.writeHead()

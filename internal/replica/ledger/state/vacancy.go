@@ -11,10 +11,12 @@ import (
 // selectMembers returns the committee of the session that o opens, and the effect of that selection on the ledger.
 // From protocol version 3 a reshare keeps its members, unless the tenant has requested a draw. From version 5,
 // a draw that the pool cannot fill fails, so that it does not block the key's repair.
-func selectMembers(o *record.Open, view *View, vault *Vault) ([]record.EpochID, mutation, error) {
+func selectMembers(
+	o *record.Open, view *View, vault *Vault, known *precomputed,
+) ([]record.EpochID, mutation, error) {
 	skipMutation := func(*transaction) {}
 	if o.Generation == 0 || !view.Rules.RanksCommittees {
-		members, err := drawMembers(o, view)
+		members, err := drawMembers(o, view, known)
 		return members, skipMutation, err
 	}
 	if err := checkDrawProof(o, view); err != nil {

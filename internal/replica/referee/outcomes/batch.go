@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	minBatchBytes       = 32 << 10
-	maxBatchBytes       = 1 << 20
+	minBatchBytes = 32 << 10
+	maxBatchBytes = 1 << 20
 	// The cache of encoded outcomes covers several batch intervals at the peak rate of disputes and reshares.
 	outcomeCacheSize      = 2048
 	maxCachedOutcomeBytes = 64 << 10
