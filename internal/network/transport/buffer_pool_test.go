@@ -1,28 +1,45 @@
 package transport
 
 import (
-	"slices"
+	"bytes"
 	"testing"
 )
 
 func TestPooledMemoryDoesNotGrowWithTheLinks(t *testing.T) {
-	const linkCount, batchSize = 300, 1 << 20
-	// broadcast holds one buffer per link at once, and returns the capacity that came from the pools.
-	broadcast := func(size int) (pooledBytes int) {
-		buffers := make([]*[]byte, linkCount)
+	const linkCount, batchSize, maxLargeBytes = 300, 1 << 20, 64 << 20
+	buffers := make([]*[]byte, linkCount)
+	for _, size := range []int{maxSmallBufferSize + 1, maxFlushSize, batchSize, 4 * batchSize} {
 		for index := range buffers {
 			buffers[index] = acquireBuffer()
-			pooledBytes += cap(*buffers[index])
-			*buffers[index] = slices.Grow(*buffers[index], size)
+			if capacity := cap(*buffers[index]); capacity > maxSmallBufferSize {
+				t.Fatalf("a new queue has a capacity of %d bytes, expected at most %d", capacity, maxSmallBufferSize)
+			}
+			*buffers[index] = growBuffer(*buffers[index], size)
 		}
 		for _, buffer := range buffers {
 			releaseBuffer(buffer)
 		}
-		return pooledBytes
 	}
-	broadcast(batchSize)
-	limit := maxLargeBufferCount*maxPooledSize + linkCount*maxSmallBufferSize
-	if pooledBytes := broadcast(frameHeaderSize); pooledBytes < batchSize || pooledBytes > limit {
-		t.Fatalf("the pools held %d bytes, expected %d to %d", pooledBytes, batchSize, limit)
+	pooledBytes := 0
+	for _, class := range largeClasses {
+		pooledBytes += class.size * len(class.buffers)
+	}
+	if pooledBytes < batchSize || pooledBytes > maxLargeBytes {
+		t.Fatalf("the pools hold %d bytes, expected %d to %d", pooledBytes, batchSize, maxLargeBytes)
+	}
+}
+
+func TestGrownBuffersKeepTheirOwnContent(t *testing.T) {
+	const partSize, partCount = 10_000, 200
+	var buffers [3][]byte
+	for range partCount {
+		for index := range buffers {
+			buffers[index] = append(growBuffer(buffers[index], partSize), bytes.Repeat([]byte{byte(index)}, partSize)...)
+		}
+	}
+	for index, buffer := range buffers {
+		if count := bytes.Count(buffer, []byte{byte(index)}); count != partSize*partCount {
+			t.Errorf("buffer %d holds %d of its own bytes, expected %d", index, count, partSize*partCount)
+		}
 	}
 }

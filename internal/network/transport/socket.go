@@ -101,7 +101,7 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	if len(*s.output) > maxOutputSize {
 		return 0, fmt.Errorf("more than %d bytes of TLS records are unsent", maxOutputSize)
 	}
-	*s.output = append(*s.output, ciphertext...)
+	*s.output = append(growBuffer(*s.output, len(ciphertext)), ciphertext...)
 	return len(ciphertext), nil
 }
 

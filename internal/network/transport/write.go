@@ -22,7 +22,8 @@ func (l *link) enqueueMessage(m message.Message) {
 		l.endpoint.metrics.unsentMessages.Inc()
 		return
 	}
-	if err := l.enqueueFrame(func(destination []byte) []byte { return message.Append(destination, m) }); err != nil {
+	appendMessage := func(destination []byte) []byte { return message.AppendGrowing(destination, m, growBuffer) }
+	if err := l.enqueueFrame(appendMessage); err != nil {
 		l.endpoint.metrics.unsentMessages.Inc()
 		l.endpoint.logWarning("dropped an outgoing message", "peer", l.peer.key, "type", fmt.Sprintf("%T", m), "error", err)
 		return
@@ -42,11 +43,12 @@ func (l *link) enqueueFrame(appendBody func([]byte) []byte) error {
 	if l.queue == nil {
 		l.queue = acquireBuffer()
 	}
-	extended := appendFrame(*l.queue, appendBody)
-	if size := len(extended) - len(*l.queue) - frameHeaderSize; size > l.maxSendSize {
+	start := len(*l.queue)
+	*l.queue = appendFrame(*l.queue, appendBody)
+	if size := len(*l.queue) - start - frameHeaderSize; size > l.maxSendSize {
+		*l.queue = slices.Clone((*l.queue)[:start])
 		return fmt.Errorf("%w: %d bytes exceed the peer's limit of %d", errOversizedFrame, size, l.maxSendSize)
 	}
-	*l.queue = extended
 	l.writerWakeUp.Signal()
 	return nil
 }

@@ -190,8 +190,11 @@ var kinds = wire.NewUnion(prototypes)
 func ListPrototypes() []Message { return slices.Collect(maps.Values(prototypes)) }
 
 // Append appends the type byte and the encoding of m to destination.
-func Append(destination []byte, m Message) []byte {
-	return wire.Append(append(destination, kinds.GetKind(m)), m)
+func Append(destination []byte, m Message) []byte { return AppendGrowing(destination, m, nil) }
+
+// AppendGrowing is Append with wire.AppendGrowing.
+func AppendGrowing(destination []byte, m Message, grow wire.Grower) []byte {
+	return wire.AppendGrowing(append(destination, kinds.GetKind(m)), m, grow)
 }
 
 // Decode parses one message. The result aliases data, which the caller must not modify afterwards.

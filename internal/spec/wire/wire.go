@@ -10,7 +10,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 )
 
@@ -29,7 +28,12 @@ type Codec struct {
 	buffer   []byte
 	decoding bool
 	err      error
+	// grow, if set, is the argument of AppendGrowing.
+	grow Grower
 }
+
+// Grower returns a slice with the content of buffer, and capacity for count more bytes. It may reuse buffer elsewhere.
+type Grower func(buffer []byte, count int) []byte
 
 // encoders keep their buffers, so that Encode allocates once, whatever the size of the value.
 var encoders = sync.Pool{New: func() any { return new(Codec) }}
@@ -45,8 +49,11 @@ func Encode(value Value) []byte {
 }
 
 // Append appends the encoding of value to destination.
-func Append(destination []byte, value Value) []byte {
-	c := Codec{buffer: destination}
+func Append(destination []byte, value Value) []byte { return AppendGrowing(destination, value, nil) }
+
+// AppendGrowing is Append in which grow, unless it is nil, provides the capacity for byte strings.
+func AppendGrowing(destination []byte, value Value, grow Grower) []byte {
+	c := Codec{buffer: destination, grow: grow}
 	value.Transcode(&c)
 	return c.buffer
 }
@@ -174,8 +181,8 @@ func (c *Codec) Bytes(field *[]byte, limit int) {
 		*field = c.consumeBytes(length)
 		return
 	}
-	if length > cap(c.buffer)-len(c.buffer) { // append grows a large buffer by only a quarter.
-		c.buffer = slices.Grow(c.buffer, max(length, len(c.buffer)))
+	if c.grow != nil && length > cap(c.buffer)-len(c.buffer) {
+		c.buffer = c.grow(c.buffer, length)
 	}
 	c.buffer = append(c.buffer, *field...)
 }
