@@ -31,9 +31,6 @@ const witnessRestartDelay = 5 * time.Millisecond
 // isRecoverySeed reports whether the run makes a member recover its share from recovery data.
 func isRecoverySeed(seed uint64) bool { return seed%5 == 1 }
 
-// isPadSeed reports whether the run's cheating operators, if it has any, attack the supply of signed pads.
-func isPadSeed(seed uint64) bool { return seed%11 == 3 || seed%11 == 7 }
-
 func (s *simulation) drawCheater() {
 	c := &s.coalition
 	c.simulation, c.plan = s, cheat.Plan{Seed: s.result.Seed, StartTime: startTime}
@@ -62,9 +59,6 @@ func (s *simulation) drawCheater() {
 	c.mutationRate = drawElement(s, []float64{0, 0, 0.3})
 	group := cheat.Group{Behavior: drawElement(s, behaviors), StartSeconds: s.drawDuration(faultDuration / 2).Seconds(),
 		Probability: drawElement(s, []float64{0.5, 1}), VictimCount: s.random.IntN(2)}
-	if seed := s.result.Seed; isPadSeed(seed) && !c.crashesVictim && candidates[0].role == roleOperator {
-		group.Behavior, group.StartSeconds = cheat.ListPadBehaviors()[seed/11%4], 0
-	}
 	for _, index := range s.random.Perm(len(candidates))[:s.genesis.CommitteeSize-s.genesis.Threshold] {
 		candidates[index].isCheater, group.Nodes = true, append(group.Nodes, candidates[index].name)
 	}
@@ -79,6 +73,10 @@ func (s *simulation) drawCheater() {
 		group.Runners = s.drawRunners()
 	}
 	c.plan.Groups = []cheat.Group{group}
+	if isPadSeed(s.result.Seed) && candidates[0].role == roleOperator {
+		s.planPadCheats()
+		group = c.plan.Groups[0]
+	}
 	c.restartsWitness = group.Behavior == cheat.Equivocate && s.result.Seed%2 == 0
 	if group.Behavior == cheat.CancelingShares && s.result.Seed%2 == 0 {
 		s.addColludingRunners(cheat.ForgeCheck)

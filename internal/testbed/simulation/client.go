@@ -49,6 +49,11 @@ func (s *simulation) scheduleClients() {
 	if isECDSASeed(s.result.Seed) {
 		s.scheduleECDSAKey()
 	}
+	if isPadSeed(s.result.Seed) {
+		for range padSeedRequestCount {
+			s.clock.Schedule(s.drawDuration(faultDuration), s.startRandomRequest)
+		}
+	}
 	for range readCount {
 		s.clock.Schedule(s.drawDuration(faultDuration), s.readLedger)
 	}

@@ -17,9 +17,9 @@ func TestSeedsKeepPromises(t *testing.T) {
 	t.Cleanup(func() {
 		if summary.SeedCount == 12 && slices.Contains([]uint64{summary.Recoveries, summary.Attacks, summary.Signatures,
 			summary.ECDSASignatures,
-			summary.Actions, summary.Disasters, summary.Restores, summary.LyingWitnesses, summary.Forks}, 0) {
+			summary.Actions, summary.Disasters, summary.Restores, summary.LyingWitnesses, summary.Forks, summary.Pads}, 0) {
 			t.Errorf("the totals are %+v, expected recoveries, attacks, signatures, actions, disasters, "+
-				"restores, lying witnesses and forks", summary)
+				"restores, lying witnesses, forks and pads", summary)
 		}
 	})
 	for seed := uint64(1); seed <= seedCount; seed++ {
