@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 // cluster has an operator that acknowledges no dealing, and so is the recipient of every key.
@@ -114,6 +115,31 @@ func TestSlowOrSelectiveRecipientStaysOnlineAndCannotForceEncryptions(t *testing
 			c.requireRecipientWasNeverSkipped()
 		})
 	}
+}
+
+func TestRecipientThatSignsInvalidPadsIsEjectedAndNoDealerIs(t *testing.T) {
+	c := startCluster(t, 5)
+	keys := c.KeyFiles[c.Genesis.Operators[0].Name]
+	member := &protocol.Member{SigningKey: c.recipient,
+		ExchangeKey: c.Leader.GetView().Registry.Operators[0].GetCurrentEpoch().Keys.GetExchangeKey()}
+	c.interceptAnswer = func(m *refereetest.Message) {
+		response := m.Content.(*message.PadCommitmentResponse)
+		for _, sent := range c.Sent {
+			request, isRequest := sent.Content.(*message.PadCommitmentRequest)
+			if isRequest && sent.From == m.To && request.RequestID == response.RequestID {
+				response.Commitments.Commitments[1] ^= 1
+				response.Commitments.Signature = keys.SigningKey.Sign(protocoltest.Require(
+					response.Commitments.ComputeDigest(c.Genesis.ClusterID, member, request.Ranges)))
+				break
+			}
+		}
+	}
+	c.createKeys(12)
+	verdicts := c.Leader.GetView().Registry.Verdicts
+	if len(verdicts) != 1 || verdicts[0].Operator != 0 || verdicts[0].Offense != protocol.OffenseInvalidPad {
+		t.Fatalf("the verdicts are %+v, expected only invalid-pad by operator 0", verdicts)
+	}
+	c.RequireEqual("the aborted sessions", int(c.Leader.GetView().Counters.AbortedSessions), 0)
 }
 
 func TestDealersCreditBoundsItsOrdersAndDelaysNoOtherDealer(t *testing.T) {

@@ -3,6 +3,7 @@ package dispute
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -10,6 +11,15 @@ import (
 
 // JustificationBatchSize spreads an idle worker's verification over its cores (journal/idle-latency.md).
 const JustificationBatchSize = 3
+
+// signingDuration is how long a dealer must verify and sign its justifications after an invalid one. It ends, because
+// one recipient's invalid pads make those of many honest dealers invalid.
+const signingDuration = 10 * time.Minute
+
+func (r *Runner) requiresSignature(dealer signature.PublicKey) bool {
+	endTime, found := r.signingEndTimes[dealer]
+	return found && r.config.Loop.Now() < endTime
+}
 
 // collectUnserved returns the members that have not accepted one of these dealers' dealings, although t others have.
 func (d *dispute) collectUnserved(dealers protocol.IndexSet) (members protocol.IndexSet) {
@@ -96,7 +106,6 @@ func (d *dispute) requestJustification(dealer protocol.Index, recipients protoco
 	operator := s.GetDealer(dealer).SigningKey
 	update := d.newUpdate(operator)
 	d.markDisputed()
-	update.Signed = d.withoutProofs // The dealer may have restarted.
 	update.Recipients, state.requestTime = recipients, d.runner.config.Loop.Now()
 	d.runner.config.Sender.Send(operator, update)
 }
@@ -150,7 +159,7 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 func (d *dispute) queueJustification(justification *protocol.Justification) {
 	dealer := justification.Receipt.Dealer
 	state := &d.dealers[dealer-1]
-	if !justification.IsSigned() && d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] {
+	if !justification.IsSigned() && d.runner.requiresSignature(d.session.GetDealer(dealer).SigningKey) {
 		d.requestJustification(dealer, state.recipients)
 		return
 	}
@@ -193,7 +202,7 @@ func (d *dispute) recordJustification(check *protocol.JustificationCheck) {
 		state.justification = nil
 	}
 	if check.Err != nil && !check.Justification.IsSigned() {
-		d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] = true
+		d.runner.signingEndTimes[d.session.GetDealer(dealer).SigningKey] = d.runner.config.Loop.Now() + signingDuration
 		if isCurrent {
 			d.requestJustification(dealer, state.recipients)
 		}

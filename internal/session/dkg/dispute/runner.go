@@ -43,8 +43,8 @@ type Runner struct {
 	config    RunnerConfig
 	disputes  map[protocol.SessionID]*dispute
 	responses dkg.ResponseTracker
-	// mustSign lists the dealers that have sent an invalid justification without a signature.
-	mustSign map[signature.PublicKey]bool
+	// signingEndTimes has the dealers that have sent an invalid justification without a signature: see signingDuration.
+	signingEndTimes map[signature.PublicKey]time.Duration
 	// dealingDelays and headerDelays sample the t-th and the last answer of the first two rounds.
 	dealingDelays, headerDelays dkg.DelayEstimator
 	// acknowledgementDelay is the time from serving a session's dealings to t valid acknowledgements.
@@ -57,7 +57,7 @@ type Runner struct {
 // NewRunner returns a runner without sessions.
 func NewRunner(config RunnerConfig) *Runner {
 	return &Runner{config: config, disputes: make(map[protocol.SessionID]*dispute), responses: make(dkg.ResponseTracker),
-		mustSign: make(map[signature.PublicKey]bool)}
+		signingEndTimes: make(map[signature.PublicKey]time.Duration)}
 }
 
 // GetStatistics returns the totals since the start of the process.

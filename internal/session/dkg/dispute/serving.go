@@ -76,8 +76,13 @@ func (d *dispute) serveDealings() {
 }
 
 func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate {
-	return &message.DisputeUpdate{SessionID: d.session.SessionID, Context: d.session.Context, Held: d.served,
-		AllowUnsigned: !d.runner.mustSign[operator], Approval: d.status.Approval}
+	// The operator may have restarted, so it gets the descriptor.
+	update := &message.DisputeUpdate{SessionID: d.session.SessionID, Context: d.session.Context, Signed: d.withoutProofs,
+		Held: d.served, AllowUnsigned: !d.runner.requiresSignature(operator), Approval: d.status.Approval}
+	if !update.AllowUnsigned { // A dealer that signs checks its pads, and needs the proofs to complain about one.
+		update.Signed = d.session.Signed
+	}
+	return update
 }
 
 // sendUpdate sends an operator those of the offered dealings that it has neither accepted nor rejected.
@@ -85,7 +90,6 @@ func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate
 func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
 	s := d.session
 	update := d.newUpdate(operator)
-	update.Signed = d.withoutProofs
 	dealer, member := s.FindRoles(operator)
 	if dealer != 0 && !d.ejectedDealers.Contains(dealer) {
 		state := &d.dealers[dealer-1]

@@ -11,6 +11,8 @@ type justificationRequest struct {
 	runner        signature.PublicKey
 	recipients    protocol.IndexSet
 	allowUnsigned bool
+	// proofs may be empty. The dealer needs them to complain about a signed pad.
+	proofs protocol.ExchangeProofs
 }
 
 // acceptance lists the dealers whose dealings from one runner gave a valid share, with the digests of their headers.
@@ -38,7 +40,11 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 		return
 	}
 	if update.Recipients != 0 && m.checkRunner(s, runner, update.Approval) {
-		s.requested = &justificationRequest{runner, update.Recipients, update.AllowUnsigned}
+		s.requested = &justificationRequest{runner: runner, recipients: update.Recipients,
+			allowUnsigned: update.AllowUnsigned}
+		if update.Signed != nil {
+			s.requested.proofs = update.Signed.ExchangeProofs
+		}
 	}
 	if m.isKnownOpen(s, runner) {
 		m.sendJustification(s)

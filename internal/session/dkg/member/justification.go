@@ -57,7 +57,7 @@ func (m *Member) justifyWithPads(s *session, request *justificationRequest) bool
 	justification, err := s.dealer.CreatePadJustification(header, request.recipients, nonce, pads, !request.allowUnsigned)
 	if invalid, isInvalid := errors.AsType[*protocol.InvalidPadError](err); isInvalid {
 		m.config.Pads.DiscardPads(s.Session, s.dealer.Index, invalid.Recipient)
-		if evidence := s.dealer.CreatePadEvidence(header, nonce, invalid, s.Signed.ExchangeProofs); evidence != nil {
+		if evidence := s.dealer.CreatePadEvidence(header, nonce, invalid, request.proofs); evidence != nil {
 			m.submitEvidence(s, &message.EvidenceSubmission{Culprit: s.GetMember(invalid.Recipient).SigningKey,
 				Evidence: *evidence})
 		}
