@@ -18,6 +18,8 @@ const (
 	profileVariable = "KEYFORGE_PROFILE"
 	readTimeout     = 10 * time.Second
 	sessionTimeout  = 30 * time.Second
+	// keyCacheAnnotation marks a command that reads a key again after another one.
+	keyCacheAnnotation = "caches-keys"
 )
 
 // clientFlags holds the flags that all client commands share.
@@ -79,7 +81,9 @@ func newClientCommand(
 		if err != nil {
 			return err
 		}
-		settings.KeyCacheSize = 1 // No command reads a key again after another one.
+		if cmd.Annotations[keyCacheAnnotation] == "" {
+			settings.KeyCacheSize = 1
+		}
 		connection, err := client.New(settings)
 		if err != nil {
 			return err
