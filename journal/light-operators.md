@@ -36,7 +36,16 @@ Only a success is final: any other signature goes to the library, so the accepte
 
 A reshare's confirmation decoded the 21 commitments and evaluated them again, a second after the derivation had: 6% of an operator's time for a reshare. The operator now remembers a digest of each recent share with the commitments that it has passed. A request with other commitments, or after a restart, gets the full check.
 
+## Square roots
+
+Decoding a point takes a square root, unless a hint supplies its other coordinate.
+
+- **The joint commitments.** With one round per session, a member first sees them in the outcome, and their 21 square roots were 7.4% of its time. The follower that streams the outcome now computes the hints once for its eight members, outside its loop.
+- **A reshare's previous commitments** were decoded with the descriptor, 5.6% of the time for a reshare. A member needs only their constant term, unless it is sent the dealings, so it decodes the rest then. Replicas and checkers still validate the whole descriptor.
+
 ## What operators download
+
+**Outcomes.** Only members of a unanimous new key got its record without the descriptor and the headers, which they already hold. So the main job's keys, and all reshares, came in full. Now every member that has acknowledged all qualified dealers gets the short form. One whose own header is not among them verifies one signature, which binds the record to its descriptor.
 
 **Retained records.** Every operator still copied each admission, first epoch, canceled enrollment and closed vault from two replicas, with a proof and a sync, and discarded it. That was quadratic in the pool, and linear in the closed vaults. Protocol version 6 indexes only administrators' actions, verdicts, credential links and backups. *Wrong guess:* that enrollments and activations were unused too. They make operators return lost links at once, so they stay.
 

@@ -27,6 +27,7 @@ func (s *outcomeStream) loadCertification() error {
 		s.pinned, _ = s.node.verifyCheckpoint(&stored.Pinned)
 	}
 	s.audit.scheduleAudit()
+	s.needsFullOutcomes = true
 	return nil
 }
 

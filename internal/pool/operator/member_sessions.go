@@ -3,13 +3,15 @@ package operator
 import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
 // memberSession is what the member knows of a claim's session, for use outside the loop. Any field may be nil.
 type memberSession struct {
 	receiver *protocol.Receiver
-	session  *protocol.Session
-	headers  []protocol.Header
+	// omitted is that of the claim, and seen holds its headers.
+	omitted *record.OmittedHeaders
+	seen    *validity.SeenHeaders
 }
 
 type memberSessions []memberSession
@@ -20,11 +22,11 @@ func (n *Node) collectMemberSessions(claims []*record.OutcomeClaim) memberSessio
 	for index, claim := range claims {
 		known, descriptor := &sessions[index], claim.Descriptor
 		if claim.Omitted != nil {
-			known.session, known.headers = n.member.FindHeaders(claim.Omitted.SessionID)
-			if known.headers == nil {
+			known.omitted, known.seen = claim.Omitted, n.member.FindHeaders(claim.Omitted)
+			if known.seen == nil {
 				continue
 			}
-			descriptor = known.session.Descriptor
+			descriptor = known.seen.Session.Descriptor
 		}
 		if descriptor != nil {
 			known.receiver = n.member.FindReceiver(descriptor)
@@ -33,11 +35,12 @@ func (n *Node) collectMemberSessions(claims []*record.OutcomeClaim) memberSessio
 	return sessions
 }
 
-func (s memberSessions) findHeaders(id protocol.SessionID) (*protocol.Session, []protocol.Header) {
+// findHeaders implements validity.HeaderFinder for the claims of collectMemberSessions.
+func (s memberSessions) findHeaders(omitted *record.OmittedHeaders) *validity.SeenHeaders {
 	for _, known := range s {
-		if known.headers != nil && known.session.SessionID == id {
-			return known.session, known.headers
+		if known.omitted == omitted {
+			return known.seen
 		}
 	}
-	return nil, nil
+	return nil
 }

@@ -63,7 +63,8 @@ type outcomeStream struct {
 	wasBatchEmpty bool
 	// isStalled makes the next request leave the current replica.
 	isStalled bool
-	// needsFullOutcomes is set from an abbreviated outcome that the member cannot expand until the stream has caught up.
+	// needsFullOutcomes is set from the start, or from an abbreviated outcome that the member cannot expand, until the
+	// stream has caught up.
 	needsFullOutcomes bool
 	// hadLeader is whether a leader was known at requestTime. Without one, no replica responds.
 	hadLeader bool

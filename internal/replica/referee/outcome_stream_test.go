@@ -46,6 +46,24 @@ func TestFollowersSendAbbreviatedOutcomes(t *testing.T) {
 	c.RequireEqual("fullCount after another key", fullCount, 3)
 }
 
+func TestAcknowledgingMembersOfDisputesAndResharesGetAbbreviatedOutcomes(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey &&
+			refereetest.HasType[*message.AcknowledgementSubmission](m)
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	fullCount, abbreviatedCount := countOutcomes(c, 1)
+	c.RequireEqual("fullCount of the dispute", fullCount, 1)
+	c.RequireEqual("abbreviatedCount of the dispute", abbreviatedCount, 3)
+
+	c.Sent, c.Intercept = nil, nil
+	c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "vault", 0), 5*time.Second))
+	fullCount, abbreviatedCount = countOutcomes(c, 1)
+	c.RequireEqual("fullCount of the reshare", fullCount, 0)
+	c.RequireEqual("abbreviatedCount of the reshare", abbreviatedCount, 4)
+}
+
 func TestMemberWithAnotherHeaderFetchesTheRecord(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.Intercept = func(m *refereetest.Message) {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -128,14 +129,28 @@ type Session struct {
 	*Descriptor
 	Context Digest
 	Group   group.Group
-	// previousCommitments is nil unless the session is a reshare.
-	previousCommitments vss.Commitments
+	// previousConstant and decodePreviousCommitments are nil unless the session is a reshare. The latter decodes once.
+	previousConstant          group.Point
+	decodePreviousCommitments func() (vss.Commitments, error)
 	// verified spares the key of a dispute the signatures that were verified when they arrived.
 	verified signature.VerifiedSet
 }
 
 // NewSession validates the structure of descriptor, which the caller must not modify afterwards.
 func NewSession(descriptor *Descriptor) (*Session, error) {
+	session, err := NewMemberSession(descriptor)
+	if err != nil || !session.IsReshare() {
+		return session, err
+	}
+	if _, err := session.decodePreviousCommitments(); err != nil {
+		return nil, fmt.Errorf("descriptor of session %s: %w", descriptor.SessionID, err)
+	}
+	return session, nil
+}
+
+// NewMemberSession is NewSession, except that it decodes a reshare's previous commitments, apart from the constant
+// term, only for the first dealing that is parsed. Most members parse none, and rely on the replicas' approvals.
+func NewMemberSession(descriptor *Descriptor) (*Session, error) {
 	session := &Session{Descriptor: descriptor, Context: descriptor.ComputeContext()}
 	if err := session.parseDescriptor(); err != nil {
 		return nil, fmt.Errorf("descriptor of session %s: %w", descriptor.SessionID, err)
@@ -162,9 +177,17 @@ func (s *Session) parseDescriptor() (err error) {
 	if hasDuplicateMember(s.Members) || s.IsReshare() && hasDuplicateMember(s.Previous.Members) {
 		return errors.New("a committee lists a signing key twice")
 	}
-	if s.IsReshare() {
-		s.previousCommitments, err = vss.DecodeCommitments(s.Group, s.Previous.Commitments, int(s.Threshold))
+	if !s.IsReshare() {
+		return nil
 	}
+	s.decodePreviousCommitments = sync.OnceValues(func() (vss.Commitments, error) {
+		return vss.DecodeCommitments(s.Group, s.Previous.Commitments, int(s.Threshold))
+	})
+	if len(s.Previous.Commitments) != int(s.Threshold)*s.Group.GetPointSize() {
+		_, err = s.decodePreviousCommitments()
+		return err
+	}
+	s.previousConstant, err = s.decodeConstant(s.Previous.Commitments)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -46,17 +47,23 @@ func (o *OutcomeClaim) Transcode(c *wire.Codec) {
 	o.ExchangeProofs.Transcode(c)
 }
 
-// OmittedHeaders stands for the headers of a unanimous key record, which every member has acknowledged.
+// OmittedHeaders stands for the headers of a key record, for a member that has acknowledged them.
 type OmittedHeaders struct {
 	SessionID protocol.SessionID
 	// Offset is that of the list of headers in the entry.
 	Offset uint32
+	// Dealers are the qualified ones.
+	Dealers protocol.IndexSet
+	// Hints are those of the joint commitments. They spare each member a square root per point.
+	Hints protocol.DecodingHints
 }
 
 // Transcode implements wire.Value.
 func (o *OmittedHeaders) Transcode(c *wire.Codec) {
 	c.Fixed(o.SessionID[:])
 	wire.Uint(c, &o.Offset)
+	wire.Uint(c, &o.Dealers)
+	o.Hints.Transcode(c)
 }
 
 type headerList []protocol.Header
@@ -65,13 +72,31 @@ func (l *headerList) Transcode(c *wire.Codec) {
 	wire.List(c, (*[]protocol.Header)(l), protocol.MaxCommitteeSize)
 }
 
-// AbbreviateClaim returns the claim for the unanimous key record at index, without its headers.
-// The result does not alias issued.
-func AbbreviateClaim(index uint64, issued *Record) *OutcomeClaim {
+// AbbreviateClaim returns the claim for the key record at index, without its headers, its descriptor and its recovery
+// data. g is the group of the key. The result does not alias issued.
+func AbbreviateClaim(index uint64, issued *Record, g group.Group) *OutcomeClaim {
 	issue := issued.Body.(KeyBody).GetIssue()
 	before, after, _ := bytes.Cut(wire.Encode(issued), wire.Encode((*headerList)(&issue.Key.Headers)))
-	return &OutcomeClaim{Index: index, Entry: slices.Concat(before, after),
-		Omitted: &OmittedHeaders{SessionID: issue.SessionID, Offset: uint32(len(before))}}
+	omitted := &OmittedHeaders{SessionID: issue.SessionID, Offset: uint32(len(before)), Dealers: issue.Key.GetQualified()}
+	if commitments, err := group.DecodePoints(g, issue.Key.Commitments); err == nil {
+		_, omitted.Hints = group.AppendHintedPoints(nil, commitments)
+	}
+	return &OutcomeClaim{Index: index, Entry: slices.Concat(before, after), Omitted: omitted}
+}
+
+// ListAcknowledgingMembers returns the members of a committee of memberCount that have acknowledged every header of the
+// key, and so can expand the result of AbbreviateClaim.
+func (i *Issue) ListAcknowledgingMembers(memberCount int) (members protocol.IndexSet) {
+	if i.Key.Dispute == nil {
+		return protocol.NewIndexRange(memberCount)
+	}
+	qualified := i.Key.GetQualified()
+	for _, acknowledgement := range i.Key.Dispute.Acknowledgements {
+		if qualified&^acknowledgement.Accepted == 0 {
+			members.Add(acknowledgement.Member)
+		}
+	}
+	return members &^ i.Key.Dispute.GetRecipients()
 }
 
 // ExpandEntry returns Entry with headers. It requires Omitted.

@@ -67,11 +67,39 @@ func TestOmittedHeadersMustBeThoseOfTheRecord(t *testing.T) {
 			Omitted: &record.OmittedHeaders{Offset: uint32(offset)}}
 		_, err := validity.VerifyOutcomes(protocoltest.Require(validity.VerifyCertifiedCheckpoint(f.Genesis, signed, 3)),
 			[]*record.OutcomeClaim{claim}, nil,
-			func(protocol.SessionID) (*protocol.Session, []protocol.Header) {
-				return session.Session, endorsed.Headers
+			func(*record.OmittedHeaders) *validity.SeenHeaders {
+				return &validity.SeenHeaders{Session: session.Session, Headers: endorsed.Headers, HasOwnHeader: true}
 			})
 		if (err == nil) != (name == "nothing") {
 			t.Errorf("the error after a change of %s is %v", name, err)
+		}
+	}
+}
+
+// A replica can show a member that has not dealt the real headers under another descriptor with the same session ID.
+func TestOmittedHeadersOfAMemberWithoutItsOwnMustNameItsDescriptor(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	session, absent := f.OpenSession("vault", group.Secp256k1), protocol.NewIndexRange(1)
+	key, recovery := session.IssueDisputed(session.GetAllIndices()&^absent, absent)
+	result := f.CommitIssue(session, key, recovery)
+	log := ledgertest.CertifyView(f.GetView(), 3)
+	expanders := result.Command.Body.(record.KeyBody).GetIssue().ListAcknowledgingMembers(4)
+	if expected := session.GetAllIndices() &^ absent; expanders != expected {
+		t.Errorf("the acknowledging members are %v, expected %v", expanders, expected)
+	}
+	forged := *session.Descriptor
+	forged.VaultHash[0]++
+	for descriptor, isValid := range map[*protocol.Descriptor]bool{session.Descriptor: true, &forged: false} {
+		seen := &validity.SeenHeaders{Session: protocoltest.Require(protocol.NewSession(descriptor)), Headers: key.Headers}
+		outcomes, err := validity.VerifyOutcomes(log.CertifiedCheckpoint,
+			[]*record.OutcomeClaim{record.AbbreviateClaim(result.Index, &result.Command.Record, session.Group)},
+			protocoltest.Require(log.ProveBatchInclusion([]uint64{result.Index})),
+			func(*record.OmittedHeaders) *validity.SeenHeaders { return seen })
+		if (err == nil) != isValid {
+			t.Fatalf("the error is %v, expected success to be %t", err, isValid)
+		}
+		if isValid && len(outcomes[0].GetOutcome().Record.Hints) != 3*group.HintSize {
+			t.Error("the outcome lacks the hints of its 3 commitments")
 		}
 	}
 }

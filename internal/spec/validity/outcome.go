@@ -17,9 +17,16 @@ type Outcome struct{ outcome protocol.Outcome }
 // GetOutcome returns the content.
 func (o *Outcome) GetOutcome() *protocol.Outcome { return &o.outcome }
 
-// HeaderFinder returns the headers that the caller has acknowledged in a session, or nil. One of them is the caller's
-// own in that session.
-type HeaderFinder func(protocol.SessionID) (*protocol.Session, []protocol.Header)
+// SeenHeaders are headers that a member has seen in a session, in ascending order of their dealers.
+type SeenHeaders struct {
+	Session *protocol.Session
+	Headers []protocol.Header
+	// HasOwnHeader is set if the member has itself signed one of Headers for Session.
+	HasOwnHeader bool
+}
+
+// HeaderFinder returns the omitted headers, or nil if the caller lacks one.
+type HeaderFinder func(*record.OmittedHeaders) *SeenHeaders
 
 // VerifyOutcomes checks that checkpoint contains the closing records of claims, which are in ledger order.
 // findHeaders may be nil, which refuses claims that omit their headers.
@@ -52,25 +59,31 @@ func VerifyOutcomes(
 	return outcomes, nil
 }
 
-// expandClaim needs no signature to bind the descriptor: the caller's own header does.
+// expandClaim binds the descriptor by the caller's own header, if the record has it, and otherwise by a signature.
 func expandClaim(claim *record.OutcomeClaim, findHeaders HeaderFinder) (*Outcome, []byte, error) {
 	if findHeaders == nil {
 		return nil, nil, errors.New("the headers are omitted")
 	}
-	session, headers := findHeaders(claim.Omitted.SessionID)
-	if headers == nil {
+	seen := findHeaders(claim.Omitted)
+	if seen == nil || !seen.HasOwnHeader && !hasAuthenticHeader(seen.Session, seen.Headers) {
 		return nil, nil, errors.New("the member does not have the omitted headers")
 	}
-	entry := claim.ExpandEntry(headers)
-	verified, err := decodeOutcome(claim.Index, entry, session.Descriptor)
+	entry := claim.ExpandEntry(seen.Headers)
+	verified, err := decodeOutcome(claim.Index, entry, seen.Session.Descriptor)
 	if err != nil {
 		return nil, nil, err
 	}
 	isSame := func(recorded, known protocol.Header) bool { return recorded.HasSameContent(&known) }
-	if key := verified.outcome.Record; key == nil || key.Dispute != nil || !slices.EqualFunc(key.Headers, headers, isSame) {
+	key := verified.outcome.Record
+	if key == nil || !slices.EqualFunc(key.Headers, seen.Headers, isSame) {
 		return nil, nil, errors.New("the record does not hold the acknowledged headers")
 	}
+	key.Hints = claim.Omitted.Hints
 	return verified, entry, nil
+}
+
+func hasAuthenticHeader(session *protocol.Session, headers []protocol.Header) bool {
+	return slices.ContainsFunc(headers, func(header protocol.Header) bool { return session.VerifyHeader(&header) == nil })
 }
 
 func decodeFullClaim(claim *record.OutcomeClaim) (*Outcome, error) {
@@ -85,8 +98,7 @@ func decodeFullClaim(claim *record.OutcomeClaim) (*Outcome, error) {
 	// The log does not hold the descriptor, but each header's signature covers its hash.
 	// A record from before protocol version 3 may have invalid headers.
 	session := &protocol.Session{Descriptor: claim.Descriptor, Context: claim.Descriptor.ComputeContext()}
-	isAuthentic := func(header protocol.Header) bool { return session.VerifyHeader(&header) == nil }
-	if len(session.GetDealers()) != len(session.Members) || !slices.ContainsFunc(key.Headers, isAuthentic) {
+	if len(session.GetDealers()) != len(session.Members) || !hasAuthenticHeader(session, key.Headers) {
 		return nil, nil
 	}
 	if claim.Recovery != nil && (key.Dispute == nil || claim.Recovery.ComputeDigest() != key.Dispute.RecoveryDigest) {

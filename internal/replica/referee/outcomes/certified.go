@@ -23,8 +23,8 @@ func (r *batchRead) readBatch() (message.Message, error) {
 			return 0, nil
 		}
 		var claim []byte
-		if closed.abbreviated != nil && r.request.AcceptsAbbreviated {
-			claim = closed.abbreviated
+		if closed.abbreviate != nil && r.request.AcceptsAbbreviated {
+			claim = closed.abbreviate()
 		} else if claim, err = r.readClaim(closed.openIndex); err != nil {
 			return 0, err
 		}

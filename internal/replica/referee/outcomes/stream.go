@@ -3,10 +3,12 @@ package outcomes
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -62,8 +64,8 @@ type subscriber struct {
 
 type listedOutcome struct {
 	openIndex, closeIndex uint64
-	// abbreviated is the result of abbreviateOutcome, or nil.
-	abbreviated []byte
+	// abbreviate is nil unless the operator can expand an abbreviated claim. See prepareAbbreviation.
+	abbreviate func() []byte
 }
 
 type stream struct {
@@ -172,15 +174,17 @@ func (o *server) handleCommit(results []state.Result) {
 		if closed == nil {
 			continue
 		}
-		abbreviated := o.abbreviateOutcome(&results[index])
-		for _, committee := range [...][]record.EpochID{closed.Members, closed.PreviousMembers} {
-			for _, member := range committee {
-				sub := o.getSubscriber(member.Operator)
-				sub.addClosedSession(closed, abbreviated)
-				if len(sub.streams) > 0 {
-					waiting = append(waiting, sub)
+		abbreviate, expanders := prepareAbbreviation(&results[index])
+		for position, participant := range slices.Concat(closed.Members, closed.PreviousMembers) {
+			sub := o.getSubscriber(participant.Operator)
+			listed := listedOutcome{openIndex: closed.OpenIndex, closeIndex: closed.CloseIndex}
+			if len(sub.streams) > 0 {
+				waiting = append(waiting, sub)
+				if position < len(closed.Members) && expanders.Contains(protocol.Index(position+1)) {
+					listed.abbreviate = abbreviate
 				}
 			}
+			sub.addClosedSession(listed)
 		}
 	}
 	for _, sub := range waiting {
@@ -188,26 +192,28 @@ func (o *server) handleCommit(results []state.Result) {
 	}
 }
 
-// abbreviateOutcome uses the record while it is still in memory. It returns nil unless a member has a stream
-// here and all participants have acknowledged all headers, as in a unanimous session that is not a reshare.
-func (o *server) abbreviateOutcome(result *state.Result) []byte {
-	hasStream := func(member record.EpochID) bool { return len(o.getSubscriber(member.Operator).streams) > 0 }
-	if result.ClosedSession.State != state.SessionUnanimous || result.Session.Generation > 0 ||
-		!slices.ContainsFunc(result.ClosedSession.Members, hasStream) {
-		return nil
+// prepareAbbreviation uses a key's record while it is still in memory. abbreviate encodes its abbreviated claim once,
+// outside the loop, and then releases the record. expanders are the members that can use it.
+func prepareAbbreviation(result *state.Result) (abbreviate func() []byte, expanders protocol.IndexSet) {
+	issued, isIssued := result.Command.Body.(record.KeyBody)
+	g, err := group.Get(result.Session.Curve)
+	if !isIssued || err != nil {
+		return nil, 0
 	}
-	return wire.Encode(record.AbbreviateClaim(result.Index, &result.Command.Record))
+	index, entry := result.Index, result.Command.Record
+	return sync.OnceValue(func() []byte { return wire.Encode(record.AbbreviateClaim(index, &entry, g)) }),
+		issued.GetIssue().ListAcknowledgingMembers(len(result.ClosedSession.Members))
 }
 
-func (sub *subscriber) addClosedSession(closed *state.ClosedSession, abbreviated []byte) {
-	if sub.hasClosedSessionAfter(closed.CloseIndex - 1) {
-		return // The operator is both a dealer and a member.
+func (sub *subscriber) addClosedSession(listed listedOutcome) {
+	if sub.hasClosedSessionAfter(listed.closeIndex - 1) {
+		return // The operator is both a member and a dealer.
 	}
 	if len(sub.recent) == maxRecentCount {
 		sub.recentStart = sub.recent[maxRecentCount/2-1].closeIndex + 1
 		sub.recent = slices.Delete(sub.recent, 0, maxRecentCount/2)
 	}
-	sub.recent = append(sub.recent, listedOutcome{closed.OpenIndex, closed.CloseIndex, abbreviated})
+	sub.recent = append(sub.recent, listed)
 }
 
 func (sub *subscriber) hasClosedSessionAfter(index uint64) bool {

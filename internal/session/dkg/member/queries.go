@@ -1,20 +1,29 @@
 package member
 
 import (
-	"slices"
-
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-// FindHeaders implements validity.HeaderFinder for an open session in which the member has seen every header.
-func (m *Member) FindHeaders(id protocol.SessionID) (*protocol.Session, []protocol.Header) {
-	s, found := m.sessions.Peek(id)
-	if !found || s.dealing == nil || !s.seenHeaders[s.dealing.Header.Dealer-1].HasSameContent(&s.dealing.Header) ||
-		slices.ContainsFunc(s.seenHeaders, func(header protocol.Header) bool { return header.Dealer == 0 }) {
-		return nil, nil
+// FindHeaders implements validity.HeaderFinder for the open sessions.
+func (m *Member) FindHeaders(omitted *record.OmittedHeaders) *validity.SeenHeaders {
+	s, found := m.sessions.Peek(omitted.SessionID)
+	if !found || omitted.Dealers&^s.GetAllIndices() != 0 {
+		return nil
 	}
-	return s.Session, slices.Clone(s.seenHeaders)
+	seen := &validity.SeenHeaders{Session: s.Session, Headers: make([]protocol.Header, 0, omitted.Dealers.Count())}
+	for dealer := range omitted.Dealers.All() {
+		header := &s.seenHeaders[dealer-1]
+		if header.Dealer == 0 {
+			return nil
+		}
+		seen.Headers = append(seen.Headers, *header)
+		seen.HasOwnHeader = seen.HasOwnHeader ||
+			s.dealing != nil && s.dealing.Header.Dealer == dealer && header.HasSameContent(&s.dealing.Header)
+	}
+	return seen
 }
 
 // FindLateHeader returns an unsettled late header, or nil.
