@@ -37,8 +37,22 @@ func TestProposalsShareAppends(t *testing.T) {
 	count := c.countMessages(ids[1], func(m *raftMessage) bool { return len(m.entries) > 0 }, func(int) *bool {
 		return c.proposeCommand(ids[0])
 	})
-	if limit := int(100*time.Millisecond/minProposalInterval) + 1; count > limit {
+	if limit := int(100*time.Millisecond/minProposalInterval) + maxProposalBurst; count > limit {
 		t.Fatalf("a follower received %d appends, expected at most %d", count, limit)
+	}
+}
+
+func TestOnlyProposalsBeyondABurstWait(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.clock.Advance(time.Second)
+	for count := 1; count <= maxProposalBurst+1; count++ {
+		// An entry that Raft has received is in the leader's log.
+		lastIndex := c.getReplica(ids[0]).node.log.lastIndex
+		c.proposeCommand(ids[0])
+		c.clock.Advance(minProposalInterval / (maxProposalBurst + 1) * 9 / 10)
+		if isSubmitted := c.getReplica(ids[0]).node.log.lastIndex > lastIndex; isSubmitted != (count <= maxProposalBurst) {
+			t.Fatalf("isSubmitted is %t for proposal %d, and a burst has %d", isSubmitted, count, maxProposalBurst)
+		}
 	}
 }
 

@@ -91,7 +91,9 @@ type Node struct {
 	election   electionState
 	proposals  proposalQueue
 	reads      readQueue
-	// These timers are set for minProposalInterval after each batch, and minHeartbeatInterval after each round.
+	// burstResetTime is when maxProposalBurst batches may be sent at once again.
+	burstResetTime time.Duration
+	// These timers are set while no batch, and no heartbeat, may be sent.
 	proposalTimer, heartbeatTimer eventloop.Timer
 }
 

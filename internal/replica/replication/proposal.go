@@ -21,9 +21,12 @@ const (
 // maxPendingProposalBytes bounds the commands that are proposed but not yet applied.
 const maxPendingProposalBytes = 64 << 20
 
-// minProposalInterval separates two batches of proposals. Each batch costs all replicas together 16
-// messages and five syncs, whatever its size. See journal/referee-load.md.
-const minProposalInterval = 10 * time.Millisecond
+// Each batch of proposals costs all replicas together 16 messages and ten syncs, whatever its size. So the leader sends
+// one per minProposalInterval on average, and maxProposalBurst at once after a pause. See journal/light-leader.md.
+const (
+	minProposalInterval = 10 * time.Millisecond
+	maxProposalBurst    = 4
+)
 
 type proposal struct {
 	data []byte
@@ -65,7 +68,7 @@ func (n *Node) enqueueProposal(data []byte, done func(any, error)) {
 	}
 }
 
-// submitProposals passes the new proposals to Raft as one batch. It waits for minProposalInterval
+// submitProposals passes the new proposals to Raft as one batch. It waits for proposalTimer
 // and for the log write in progress, so batches grow with the load. Raft would drop a batch during a handover.
 func (n *Node) submitProposals() {
 	q := &n.proposals
@@ -73,10 +76,14 @@ func (n *Node) submitProposals() {
 		n.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	n.proposalTimer = n.config.Loop.Schedule(minProposalInterval, func() {
-		n.proposalTimer = nil
-		n.advanceRaft()
-	})
+	now := n.config.Loop.Now()
+	n.burstResetTime = max(n.burstResetTime, now) + minProposalInterval
+	if delay := n.burstResetTime - (maxProposalBurst-1)*minProposalInterval - now; delay > 0 {
+		n.proposalTimer = n.config.Loop.Schedule(delay, func() {
+			n.proposalTimer = nil
+			n.advanceRaft()
+		})
+	}
 	batch := &raftpb.Message{Type: new(raftpb.MsgProp), From: new(uint64(n.config.ID))}
 	for _, p := range q.pending[q.submittedCount:] {
 		batch.Entries = append(batch.Entries, &raftpb.Entry{Data: p.data})
