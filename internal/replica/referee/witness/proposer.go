@@ -94,10 +94,10 @@ func (w *writer) resumeProposer(p *proposer) {
 	w.proposeSegment()
 }
 
-// chooseSenders divides the witnesses among the followers only if the cluster is busy.
+// chooseSenders returns the healthy followers, which divide the witnesses among them.
 func (w *writer) chooseSenders() (senders protocol.IndexSet) {
 	for index := range protocol.RefereeCount {
-		if link := w.GetReplicaLink(index); w.IsBusy() && index != w.ReplicaIndex && link.IsConnected && !link.IsImpaired &&
+		if link := w.GetReplicaLink(index); index != w.ReplicaIndex && link.IsConnected && !link.IsImpaired &&
 			w.peers[index].verified.End.Size > 0 {
 			senders.Add(protocol.Index(index + 1))
 		}

@@ -20,6 +20,10 @@ const (
 	// A follower resends after minResendDelay plus two round trips, and doubles that up to maxResendDelay.
 	minResendDelay = 100 * time.Millisecond
 	maxResendDelay = time.Second
+	// In an idle cluster, a follower also sends the other followers' pieces of a segment of up to maxRedundantSize bytes:
+	// after redundancyDelay if a quorum is still missing, or at once if its round trip takes longer anyway.
+	redundancyDelay  = 10 * time.Millisecond
+	maxRedundantSize = 64 << 10
 	// maxLinkQueueSize is the number of unsent bytes above which a link to a witness receives no piece.
 	maxLinkQueueSize = 1 << 20
 	maxQueueLength   = 2 * maxWindowLength
@@ -138,16 +142,34 @@ func (w *writer) finishRecomputation(s *pendingSegment, err error) {
 	case s.header.End.Size > w.witnessed.Size:
 		s.startTime, w.sent = w.Now(), append(w.sent, s)
 		w.cacheRoot(s.header.End)
-		w.sendAssignedPieces(s)
-		w.scheduleResend(s, minResendDelay+2*w.findRoundTrip(s.set))
+		w.startSending(s)
 	}
 	w.updateState()
 }
 
-func (w *writer) sendAssignedPieces(s *pendingSegment) {
+func (w *writer) startSending(s *pendingSegment) {
+	roundTrip := w.findRoundTrip(s.set)
+	w.sendPieces(s, true)
+	w.scheduleResend(s, minResendDelay+2*roundTrip)
+	switch {
+	case w.IsBusy() || s.header.PlaintextSize > maxRedundantSize:
+	case roundTrip >= redundancyDelay:
+		w.sendPieces(s, false)
+	default:
+		w.Schedule(redundancyDelay, func() {
+			if slices.Contains(w.sent, s) && !s.isAcknowledged() {
+				w.sendPieces(s, false)
+			}
+		})
+	}
+}
+
+// sendPieces sends either the pieces that the leader has assigned to this follower, or all others.
+func (w *writer) sendPieces(s *pendingSegment, sendsAssigned bool) {
 	senders, own := s.proposal.Senders, protocol.Index(w.ReplicaIndex+1)
 	for index := range s.set.members {
-		if senders == 0 || senders.Contains(own) && index%senders.Count() == senders.CountBelow(own) {
+		isAssigned := senders == 0 || senders.Contains(own) && index%senders.Count() == senders.CountBelow(own)
+		if isAssigned == sendsAssigned {
 			w.sendPiece(s, index)
 		}
 	}

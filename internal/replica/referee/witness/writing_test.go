@@ -35,14 +35,23 @@ func TestNoReplicaSignsBeforeAQuorumHasAcknowledged(t *testing.T) {
 	f.RequireEqual("the uncertified count", int(f.Leader.GetStatus().UncertifiedCount), 0)
 }
 
+func TestIdleFollowerCoversForTheOthersBeforeAnyResend(t *testing.T) {
+	f := startFixture(t)
+	f.requireCertification(f.Replicas...)
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = refereetest.HasType[*message.SegmentPiece](m) && m.From != f.Followers[0].GetIdentityKey()
+	}
+	f.commitEntry()
+	f.requireCertification(f.Replicas...)
+	f.RequireEqual("the resent pieces", f.GetMetric(f.Followers[0], "referee_resent_pieces_total"), 0)
+}
+
 func TestSentPiecesDecodeToTheLedger(t *testing.T) {
 	for name, isBusy := range map[string]bool{"idle": false, "busy": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixtureWith(t, refereetest.Options{OperatorCount: 12, CommitteeSize: 4, Threshold: 3})
-			expectedCount := len(f.Followers) * len(f.witnesses)
 			if isBusy {
 				f.SaturateProcessors()
-				expectedCount = len(f.witnesses)
 			}
 			nextIndex := f.Leader.GetView().Size
 			for range 3 {
@@ -51,7 +60,7 @@ func TestSentPiecesDecodeToTheLedger(t *testing.T) {
 			f.requireCertification(f.Replicas...)
 			segments := make(map[uint64]*log.Segment)
 			for header, pieces := range f.groupPieces() {
-				f.RequireEqual("the piece count of a segment", len(pieces), expectedCount)
+				f.RequireEqual("the piece count of a segment", len(pieces), len(f.witnesses))
 				decoded := new(log.Segment)
 				f.RequireSuccess(wire.Decode(protocoltest.Require(f.getSegmentKeys().Decode(&header, pieces)), decoded))
 				segments[decoded.Start] = decoded
