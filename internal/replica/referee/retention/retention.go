@@ -18,6 +18,8 @@ type server struct {
 	notice message.RetentionNotice
 	// isServing holds the operators whose page is being read.
 	isServing map[signature.PublicKey]bool
+	// queued holds the latest request that has arrived while isServing was set.
+	queued map[signature.PublicKey]*message.RetainedRecordRequest
 }
 
 // Ledger lists the queries of *ledger.View that this package makes.
@@ -31,7 +33,7 @@ type Ledger interface {
 // Start starts the machine of every replica.
 func Start(scope *machine.Scope) {
 	s := &server{Scope: scope, Reader: machine.NewReader(scope, func(view *ledger.View) Ledger { return view }),
-		isServing: make(map[signature.PublicKey]bool)}
+		isServing: make(map[signature.PublicKey]bool), queued: make(map[signature.PublicKey]*message.RetainedRecordRequest)}
 	machine.HandleEvent(scope, func(machine.Committed) { s.broadcastChange() })
 	machine.HandleEvent(scope, func(machine.LedgerReplaced) { s.broadcastChange() })
 	machine.HandleEvent(scope, func(peer machine.Connected) {
@@ -61,7 +63,11 @@ func (s *server) sendNotice(peer signature.PublicKey) {
 
 // serveRequest sends nothing after an error: the operator asks another replica.
 func (s *server) serveRequest(from machine.Peer, request *message.RetainedRecordRequest) {
-	if s.isServing[from.Key] || request.StartIndex >= s.notice.EndIndex {
+	if request.StartIndex >= s.notice.EndIndex {
+		return
+	}
+	if s.isServing[from.Key] {
+		s.queued[from.Key] = request
 		return
 	}
 	s.isServing[from.Key] = true
@@ -73,6 +79,12 @@ func (s *server) serveRequest(from machine.Peer, request *message.RetainedRecord
 			}
 		}, func() {
 			delete(s.isServing, from.Key)
+			if next := s.queued[from.Key]; next != nil {
+				delete(s.queued, from.Key)
+				if next.StartIndex != request.StartIndex {
+					s.Defer(func() { s.serveRequest(from, next) })
+				}
+			}
 			if err == nil {
 				s.Send(from.Key, page)
 			}
