@@ -234,7 +234,11 @@ func (m *manager) refuseWaitersIfUnavailable() {
 	refused := m.checkAdmission()
 	if refused != nil && !m.wasRefusing {
 		m.Logger.Info("no session can open", "reason", refused.Message)
+		lacksCommittee := m.GetView().GetRegistry().CheckPool() != nil
 		for _, r := range m.listRequests() {
+			if lacksCommittee && r.session != nil { // It has its committee, which tolerates an ejection.
+				continue
+			}
 			m.notifyWaiters(r, refused)
 			m.Schedule(abandonedRequestTimeout, func() { m.dequeueIfAbandoned(r) })
 		}
