@@ -14,7 +14,7 @@ import (
 // verifying the key's committee and pin.
 type Event = auditlog.VaultEvent
 
-// The values of Event.Kind, besides EventClosing, EventClosed, EventExport, EventRedraw, EventRecovery and EventRestart.
+// The values of Event.Kind, besides those of AuditEvent.Kind for closings, exports, redraws and recoveries.
 const (
 	EventIssued   = auditlog.KindIssued
 	EventReshared = auditlog.KindReshared

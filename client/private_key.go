@@ -3,6 +3,8 @@ package client
 import (
 	"crypto"
 	"crypto/tls"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 )
 
 // PrivateKey holds a crypto.Signer where no printing or logging reaches it, also as an unexported field or under %p.
@@ -41,4 +43,9 @@ func (c Certificate) GetTLSCertificate() tls.Certificate {
 		return tls.Certificate{}
 	}
 	return c.getTLSCertificate()
+}
+
+// NewCommandSigner returns the key that the CLI calls exec:COMMAND. docs/hsm.md specifies the command.
+func NewCommandSigner(command string) (crypto.Signer, error) {
+	return identity.NewCommandSigner(command)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -203,7 +204,10 @@ func invokeAuthorized[Response any](
 	defer cancel()
 	digest := authorization.ComputeDigest(c.getClusterID())
 	authorization.Signature, err = protocol.NewSpendingSignature(bindSigner(ctx, credential), digest)
-	if err != nil {
+	if errors.Is(err, context.DeadlineExceeded) && time.Until(expiry) < authorizationLifetime/2 {
+		return response, fmt.Errorf("%w; a spending key must sign within %v, whatever the timeout, so make a slower "+
+			"signer an approver", err, authorizationLifetime)
+	} else if err != nil {
 		return response, err
 	}
 	encoded := convertAuthorization(*authorization)

@@ -64,6 +64,7 @@ func newScriptRunner(t *testing.T) *scriptRunner {
 		"inject-fault":               newScriptCommand(1, r.injectFault),
 		"require-fault":              newScriptCommand(1, r.requireFault),
 		"run-example":                newScriptCommand(2, r.runScriptExample),
+		"save-example":               newScriptCommand(3, r.saveScriptExample),
 		"create-profile":             newScriptCommand(1, createProfiles),
 		"create-unreachable-profile": newScriptCommand(0, createUnreachableProfile),
 		"create-join-request":        newScriptCommand(1, createJoinRequest),
@@ -183,6 +184,11 @@ func (r *scriptRunner) requireFault(ts *testscript.TestScript, arguments []strin
 // runScriptExample implements "run-example PAGE TEXT", which runs the page's first code block that contains TEXT.
 func (r *scriptRunner) runScriptExample(ts *testscript.TestScript, arguments []string) {
 	ts.Check(ts.Exec("bash", "-c", strictShellOptions+r.findExample(arguments[0], arguments[1])))
+}
+
+// saveScriptExample implements "save-example PAGE TEXT FILE", which writes that code block to FILE.
+func (r *scriptRunner) saveScriptExample(ts *testscript.TestScript, arguments []string) {
+	ts.Check(os.WriteFile(ts.MkAbs(arguments[2]), []byte(r.findExample(arguments[0], arguments[1])), 0o600))
 }
 
 // createProfiles implements "create-profile NAME...", which writes NAME.crt, NAME.key and NAME.toml.

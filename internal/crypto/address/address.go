@@ -45,6 +45,8 @@ const (
 	Testnet Network = "testnet"
 	Signet  Network = "signet"
 	Regtest Network = "regtest"
+
+	solanaDevnet Network = "devnet"
 )
 
 // The sizes of a payload, which is the key or the hash of a key that an address encodes.
@@ -134,11 +136,12 @@ func HasPayload(keyType protocol.KeyType, publicKey, payload []byte) bool {
 // ParseNetwork returns the network of chain with the given name, ignoring case and surrounding whitespace.
 func ParseNetwork(chain Chain, name string) (Network, error) {
 	network := cmp.Or(Network(strings.ToLower(strings.TrimSpace(name))), Mainnet)
-	switch {
+	switch isBitcoin := chain == BitcoinTaproot || chain == BitcoinSegwit; {
+	case chain == Solana && network == solanaDevnet:
+	case !isBitcoin && network != Mainnet && network != Testnet:
+		return "", fmt.Errorf("an address of chain %s is the same on every network, so omit network %.40q", chain, name)
 	case bitcoinPrefixes[network] == "":
-		return "", fmt.Errorf("unknown network %q: expected mainnet, testnet, signet or regtest", name)
-	case chain != BitcoinTaproot && chain != BitcoinSegwit && network != Mainnet && network != Testnet:
-		return "", fmt.Errorf("network %s is Bitcoin's; an address of chain %s is the same on every network", network, chain)
+		return "", fmt.Errorf("unknown network %.40q: expected mainnet, testnet, signet or regtest", name)
 	}
 	return network, nil
 }

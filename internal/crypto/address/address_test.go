@@ -99,6 +99,9 @@ func TestAddressesOfEveryNetworkParseToTheOutputKey(t *testing.T) {
 	if chain, key, err := ParseAddress(solanaAddress); chain != Solana || hex.EncodeToString(key) != edwardsKey {
 		t.Errorf("the Solana address parses to %s %x (%v)", chain, key, err)
 	}
+	if derived, err := ParseNetwork(Solana, "devnet"); err != nil {
+		t.Errorf("Solana's devnet is %q (%v)", derived, err)
+	}
 	for chain, name := range map[Chain]string{BitcoinTaproot: "devnet", Solana: "regtest"} {
 		if _, err := ParseNetwork(chain, name); err == nil {
 			t.Errorf("network %s of %s was accepted", name, chain)

@@ -45,6 +45,16 @@ func (k *PrivateKey) Sign(digest [32]byte) Signature {
 	return Signature(ed25519.Sign(**k.key, digest[:]))
 }
 
+// Signer is a PrivateKey, or a key outside the process, whose signatures can fail.
+type Signer interface {
+	GetPublicKey() PublicKey
+	SignDigest(digest [32]byte) (Signature, error)
+	GetSigner() crypto.Signer
+}
+
+// SignDigest implements Signer. It never fails.
+func (k *PrivateKey) SignDigest(digest [32]byte) (Signature, error) { return k.Sign(digest), nil }
+
 // GetSigner returns the key as the type that crypto/x509 and crypto/tls accept.
 func (k *PrivateKey) GetSigner() crypto.Signer { return stded25519.NewKeyFromSeed((*k.key).Seed()) }
 

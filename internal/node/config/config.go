@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 )
 
 // Node holds the settings that every daemon has.
@@ -18,6 +20,8 @@ type Node struct {
 	Name                       string    `toml:"name" usage:"name of this node"`
 	Genesis                    string    `toml:"genesis" kind:"path" usage:"genesis file of the cluster"`
 	KeyFile                    string    `toml:"key_file" kind:"path" usage:"file with this node's secret keys"`
+	KeyWrapCommand             string    `toml:"key_wrap_command,omitempty" usage:"shell command that encrypts the key file's data key with an HSM or a KMS (default: a plaintext key file)"`
+	KeyUnwrapCommand           string    `toml:"key_unwrap_command,omitempty" usage:"shell command that inverts key_wrap_command"`
 	SourceHost                 string    `toml:"source_host,omitempty" usage:"local IP address of outgoing connections (default: chosen by the kernel)"`
 	MaxProcs                   uint16    `toml:"max_procs,omitempty" range:"1..4096" usage:"threads that run Go code at once (default: 1 for an operator, otherwise all cores)"`
 	Log                        Log       `toml:"log,omitempty"`
@@ -101,18 +105,23 @@ type Operator struct {
 type Profile struct {
 	Genesis     string `toml:"genesis" kind:"path"`
 	Certificate string `toml:"certificate" kind:"path"`
-	PrivateKey  string `toml:"private_key" kind:"path"`
+	PrivateKey  string `toml:"private_key" kind:"key"`
 	// CheckpointFile is client.Config.CheckpointFile.
 	CheckpointFile string `toml:"checkpoint_file,omitempty" kind:"path"`
 	// AdministratorKeys lists PEM private keys that sign administrator records besides PrivateKey,
 	// for a user who holds several keys of the quorum.
-	AdministratorKeys []string `toml:"administrator_keys,omitempty" kind:"path"`
+	AdministratorKeys []string `toml:"administrator_keys,omitempty" kind:"key"`
 	// Endpoints lists the HOST:PORT of each replica's client API.
 	Endpoints []string `toml:"endpoints"`
 }
 
 // GetNode returns the settings that every daemon has.
 func (n *Node) GetNode() *Node { return n }
+
+// GetKeyWrapper returns what reads and writes KeyFile.
+func (n *Node) GetKeyWrapper() identity.KeyWrapper {
+	return identity.KeyWrapper{WrapCommand: n.KeyWrapCommand, UnwrapCommand: n.KeyUnwrapCommand}
+}
 
 // ParseLevel returns the configured level.
 func (l Log) ParseLevel() (slog.Level, error) {
@@ -130,6 +139,9 @@ func (n *Node) validate() error {
 		requireValue("genesis", n.Genesis),
 		requireValue("key_file", n.KeyFile),
 		levelErr,
+	}
+	if (n.KeyWrapCommand == "") != (n.KeyUnwrapCommand == "") {
+		problems = append(problems, errors.New("key_wrap_command and key_unwrap_command require each other"))
 	}
 	if format := n.Log.Format; format != "" && format != "text" && format != "json" {
 		problems = append(problems, fmt.Errorf("log.format is %q: expected text or json", format))

@@ -36,7 +36,9 @@ type setting struct {
 	key    string // dotted TOML key
 	usage  string // empty if only the file can set the field
 	isPath bool
-	value  reflect.Value
+	// isKey is set for a path that may also be exec:COMMAND.
+	isKey bool
+	value reflect.Value
 	// validRange is "MIN..MAX", or empty.
 	validRange string
 }
@@ -56,8 +58,8 @@ func appendSettings(settings []setting, prefix string, table reflect.Value) []se
 			settings = appendSettings(settings, prefix+name+".", value)
 		default:
 			settings = append(settings, setting{
-				key: prefix + name, usage: field.Tag.Get("usage"), isPath: field.Tag.Get("kind") == "path",
-				value: value, validRange: field.Tag.Get("range"),
+				key: prefix + name, usage: field.Tag.Get("usage"), isPath: field.Tag.Get("kind") != "",
+				isKey: field.Tag.Get("kind") == "key", value: value, validRange: field.Tag.Get("range"),
 			})
 		}
 	}
@@ -72,7 +74,7 @@ func (s setting) getVariableName() string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(s.key, ".", "_"))
 }
 
-// listPaths returns the strings of a field that is tagged kind:"path".
+// listPaths returns the strings of a field that is tagged kind:"path" or kind:"key".
 func (s setting) listPaths() (paths []reflect.Value) {
 	switch {
 	case !s.isPath:
@@ -89,8 +91,12 @@ func (s setting) listPaths() (paths []reflect.Value) {
 // checkPaths refuses a URL in any path of the struct that target points to.
 func checkPaths(target any) error {
 	for _, s := range listSettings(target) {
+		checkPath := fileio.CheckLocalPath
+		if s.isKey {
+			checkPath = fileio.CheckKeyPath
+		}
 		for _, path := range s.listPaths() {
-			if err := fileio.CheckLocalPath(s.key, path.String()); err != nil {
+			if err := checkPath(s.key, path.String()); err != nil {
 				return err
 			}
 		}
@@ -98,11 +104,14 @@ func checkPaths(target any) error {
 	return nil
 }
 
-// resolvePaths makes the paths of the struct that target points to absolute.
+// resolvePaths makes the paths of the struct that target points to absolute, and runs key commands in directory.
 func resolvePaths(target any, directory string) {
 	for _, s := range listSettings(target) {
 		for _, path := range s.listPaths() {
-			if path.String() != "" && !filepath.IsAbs(path.String()) {
+			if command, isCommand := strings.CutPrefix(path.String(), fileio.KeyCommandPrefix); isCommand && s.isKey {
+				path.SetString(fmt.Sprintf("%scd '%s' && %s", fileio.KeyCommandPrefix,
+					strings.ReplaceAll(directory, "'", `'\''`), command))
+			} else if path.String() != "" && !filepath.IsAbs(path.String()) {
 				path.SetString(filepath.Join(directory, path.String()))
 			}
 		}

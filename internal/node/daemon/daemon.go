@@ -117,7 +117,7 @@ func Open(options Options) (*Process, error) {
 	if s.Genesis, err = config.LoadGenesis(options.Node.Genesis); err != nil {
 		return nil, err
 	}
-	if s.Keys, err = identity.ReadKeyFile(options.Node.KeyFile); err != nil {
+	if s.Keys, err = options.Node.GetKeyWrapper().OpenKeyFile(options.Node.KeyFile); err != nil {
 		return nil, err
 	}
 	if err := s.openHostMonitor(options); err != nil {

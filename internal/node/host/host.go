@@ -48,6 +48,7 @@ type Shortage struct {
 type Options struct {
 	Requirements Requirements
 	KeyFile      string
+	KeyWrapper   identity.KeyWrapper
 	// DataDirectory is empty for a coordinator.
 	DataDirectory string
 	// PeerCount is the first value of Monitor.SetPeerCount.
@@ -85,9 +86,9 @@ func (m *Monitor) PlanDescriptors() DescriptorBudget {
 	return m.options.Requirements.planDescriptors(readResourceLimit(unix.RLIMIT_NOFILE), int(m.peerCount.Load()))
 }
 
-// UpdateKeyFile is identity.UpdateKeyFile for the node's key file. After a failure, CheckHost checks that file again.
+// UpdateKeyFile is that of the node's KeyWrapper, for its key file. After a failure, CheckHost checks that file again.
 func (m *Monitor) UpdateKeyFile(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
-	keys, err := identity.UpdateKeyFile(m.options.KeyFile, update)
+	keys, err := m.options.KeyWrapper.UpdateKeyFile(m.options.KeyFile, update)
 	m.isKeyFileReplaceable.Store(err == nil)
 	return keys, err
 }
@@ -130,11 +131,11 @@ func (m *Monitor) CheckHost() (shortages []Shortage) {
 	}
 	// Only a write shows whether a file can be replaced, so a success is not repeated.
 	if required.replacesKeyFile && !m.isKeyFileReplaceable.Load() {
-		err := identity.RewriteKeyFile(m.options.KeyFile)
+		err := m.options.KeyWrapper.RewriteKeyFile(m.options.KeyFile)
 		m.isKeyFileReplaceable.Store(err == nil)
 		if errors.Is(err, identity.ErrKeyFileNotReplaced) {
 			addShortage(message.HostKeyFile, "%v; the operator cannot rotate or erase its secrets until the key file is in "+
-				"a writable directory, and is not a mount point itself", err)
+				"a writable directory and is not a mount point itself, and any key_wrap_command works", err)
 		}
 	}
 	m.shortages.Store(&shortages)

@@ -17,7 +17,7 @@ const maxPEMFileSize = 64 << 10
 
 // ClientCredentials identifies a tenant or an administrator.
 type ClientCredentials struct {
-	// Key is the identity key. An administrator also signs records with it.
+	// Key is the identity key. It is nil if a command holds that.
 	Key *signature.PrivateKey
 	// Certificate is self-signed by Key.
 	Certificate tls.Certificate
@@ -32,7 +32,7 @@ func (ClientCredentials) LogValue() slog.Value {
 }
 
 // NewClientCredentials returns key with a self-signed certificate whose common name is name.
-func NewClientCredentials(name string, key *signature.PrivateKey) (*ClientCredentials, error) {
+func NewClientCredentials(name string, key signature.Signer) (*ClientCredentials, error) {
 	template := newPermanentTemplate(name)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
@@ -41,7 +41,13 @@ func NewClientCredentials(name string, key *signature.PrivateKey) (*ClientCreden
 	if err != nil {
 		return nil, fmt.Errorf("create certificate for %q: %w", name, err)
 	}
-	return &ClientCredentials{key, tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: signer}}, nil
+	return combineCredentials(key, encoded), nil
+}
+
+func combineCredentials(key signature.Signer, certificate []byte) *ClientCredentials {
+	privateKey, _ := key.(*signature.PrivateKey)
+	return &ClientCredentials{privateKey,
+		tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key.GetSigner()}}
 }
 
 // CreateClientCredentials generates an identity key and writes it and its certificate as PEM files,
@@ -59,28 +65,30 @@ func CreateClientCredentials(name, certificatePath, privateKeyPath string) (*Cli
 		0o600); err != nil {
 		return nil, err
 	}
-	if err := fileio.CreateFile(certificatePath, encodeCertificate(credentials.Certificate.Certificate[0]),
-		0o644); err != nil {
-		return nil, err
-	}
-	return credentials, nil
+	return credentials, credentials.WriteCertificate(certificatePath)
 }
 
-// LoadClientCredentials reads a PEM certificate and its PKCS #8 Ed25519 private key.
+// WriteCertificate fails with fs.ErrExist if path exists.
+func (c ClientCredentials) WriteCertificate(path string) error {
+	return fileio.CreateFile(path, encodeCertificate(c.Certificate.Certificate[0]), 0o644)
+}
+
+// LoadClientCredentials reads a PEM certificate and its key, which is an argument of OpenIdentityKey.
 func LoadClientCredentials(certificatePath, privateKeyPath string) (*ClientCredentials, error) {
 	certificate, err := readCertificate(certificatePath)
 	if err != nil {
 		return nil, err
 	}
-	key, err := ReadPrivateKey(privateKeyPath)
+	key, err := OpenIdentityKey(privateKeyPath)
 	if err != nil {
 		return nil, err
 	}
 	signer := key.GetSigner()
 	if !signer.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
-		return nil, fmt.Errorf("the certificate %s does not belong to the private key %s", certificatePath, privateKeyPath)
+		return nil, fmt.Errorf("the certificate %s does not belong to the private key %s", certificatePath,
+			fileio.DescribeKeyPath(privateKeyPath))
 	}
-	return &ClientCredentials{key, tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: signer}}, nil
+	return combineCredentials(key, certificate.Raw), nil
 }
 
 // ReadPrivateKey reads a PEM file with a PKCS #8 Ed25519 private key.

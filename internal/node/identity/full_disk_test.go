@@ -19,7 +19,7 @@ func TestInterruptedWriteLeavesTheKeyFileUnchanged(t *testing.T) {
 	if path := os.Getenv(pathVariable); path != "" {
 		// Like a full disk, the limit fails a write after a part of it.
 		limitErr := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 40, Max: 1 << 30})
-		_, err := UpdateKeyFile(path, addEpoch)
+		_, err := new(KeyWrapper).UpdateKeyFile(path, addEpoch)
 		limitErr = errors.Join(limitErr, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 30, Max: 1 << 30}))
 		if limitErr != nil || !errors.Is(err, syscall.EFBIG) {
 			t.Fatalf("Setrlimit returned %v and UpdateKeyFile %v, expected nil and EFBIG", limitErr, err)
@@ -37,7 +37,7 @@ func TestInterruptedWriteLeavesTheKeyFileUnchanged(t *testing.T) {
 	if keys, err := ReadKeyFile(path); err != nil || !slices.Equal(keys.Epochs, expected.Epochs) || temporaryPaths != nil {
 		t.Fatalf("read %v with error %v beside %v, expected only the original file", keys, err, temporaryPaths)
 	}
-	if _, err := UpdateKeyFile(path, addEpoch); err != nil {
+	if _, err := new(KeyWrapper).UpdateKeyFile(path, addEpoch); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -117,9 +117,9 @@ func DecodeKeyFile(content []byte) (*KeyFile, error) {
 	var stored storedKeyFile
 	err := wire.DecodeJSON(content, &stored)
 	switch {
-	case stored.Version > keyFileVersion:
-		return nil, fmt.Errorf("key file version is %d, but this program supports only %d: upgrade keyforge", stored.Version,
-			keyFileVersion)
+	case stored.Version > wrappedKeyFileVersion:
+		return nil, fmt.Errorf("key file version is %d, but this program supports only up to %d: upgrade keyforge",
+			stored.Version, wrappedKeyFileVersion)
 	case err != nil:
 		return nil, fmt.Errorf("key file is malformed: %w; restore it from a backup", err)
 	case stored.Version != keyFileVersion || stored.Checksum != stored.computeChecksum():
@@ -133,9 +133,23 @@ func DecodeKeyFile(content []byte) (*KeyFile, error) {
 	return keys, nil
 }
 
+// CreateKeyFile is KeyWrapper.CreateKeyFile for a plaintext file.
+func CreateKeyFile(path string, keys *KeyFile) error { return KeyWrapper{}.CreateKeyFile(path, keys) }
+
+// ReadKeyFile is KeyWrapper.ReadKeyFile for a plaintext file.
+func ReadKeyFile(path string) (*KeyFile, error) { return KeyWrapper{}.ReadKeyFile(path) }
+
+func (w KeyWrapper) encodeKeyFile(keys *KeyFile) ([]byte, error) {
+	plaintext, err := keys.Encode()
+	if err != nil {
+		return nil, err
+	}
+	return w.wrapContent(plaintext)
+}
+
 // CreateKeyFile durably writes keys to path with mode 0600. It fails with fs.ErrExist if path exists.
-func CreateKeyFile(path string, keys *KeyFile) error {
-	content, err := keys.Encode()
+func (w KeyWrapper) CreateKeyFile(path string, keys *KeyFile) error {
+	content, err := w.encodeKeyFile(keys)
 	if err != nil {
 		return err
 	}
@@ -145,13 +159,19 @@ func CreateKeyFile(path string, keys *KeyFile) error {
 	return fileio.CreateFile(path, content, 0o600)
 }
 
-// ReadKeyFile reads the key file at path.
-func ReadKeyFile(path string) (*KeyFile, error) {
-	content, err := fileio.ReadFile(path, MaxKeyFileSize)
+func readStoredKeyFile(path string) ([]byte, error) {
+	return fileio.ReadFile(path, maxStoredKeyFileSize)
+}
+
+// ReadKeyFile reads the key file at path, which may also be in plaintext.
+func (w KeyWrapper) ReadKeyFile(path string) (keys *KeyFile, _ error) {
+	content, err := readStoredKeyFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
-	keys, err := DecodeKeyFile(content)
+	if content, err = w.unwrapContent(content); err == nil {
+		keys, err = DecodeKeyFile(content)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -161,30 +181,38 @@ func ReadKeyFile(path string) (*KeyFile, error) {
 // UpdateKeyFile reads the key file at path, calls update, and durably writes and returns the
 // result. It holds an exclusive lock throughout, so processes that share the file see each other's
 // updates. If update returns an error, the file is unchanged.
-func UpdateKeyFile(path string, update func(*KeyFile) error) (*KeyFile, error) {
+func (w KeyWrapper) UpdateKeyFile(path string, update func(*KeyFile) error) (*KeyFile, error) {
 	var keys *KeyFile
-	if err := replaceKeyFile(path, func(path string) (_ []byte, err error) {
-		if keys, err = ReadKeyFile(path); err != nil {
+	err := replaceKeyFile(path, func(path string) (_ []byte, err error) {
+		if keys, err = w.ReadKeyFile(path); err != nil {
 			return nil, err
 		}
 		if err := update(keys); err != nil {
 			return nil, err
 		}
 		// An unchanged file is also rewritten: its last writer may have crashed before the directory sync.
-		return keys.Encode()
-	}); err != nil {
+		return w.encodeKeyFile(keys)
+	})
+	if errors.Is(err, errWrapCommand) {
+		return nil, fmt.Errorf("%w: %w", ErrKeyFileNotReplaced, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return keys, nil
 }
 
-// RewriteKeyFile replaces the key file at path by one with the same bytes, to learn whether UpdateKeyFile can.
-func RewriteKeyFile(path string) error {
-	return replaceKeyFile(path, func(path string) ([]byte, error) { return fileio.ReadFile(path, MaxKeyFileSize) })
+// RewriteKeyFile replaces the key file at path by one with the same secrets, to learn whether UpdateKeyFile can.
+// A plaintext file keeps its bytes.
+func (w KeyWrapper) RewriteKeyFile(path string) error {
+	if w == (KeyWrapper{}) {
+		return replaceKeyFile(path, readStoredKeyFile)
+	}
+	_, err := w.UpdateKeyFile(path, func(*KeyFile) error { return nil })
+	return err
 }
 
-// ErrKeyFileNotReplaced wraps the errors of the host's file system. The key file then has its old or its new content,
-// and the write may be repeated.
+// ErrKeyFileNotReplaced wraps the errors of the host's file system and of a KeyWrapper's commands. The key file then
+// has its old or its new content, and the write may be repeated.
 var ErrKeyFileNotReplaced = errors.New("the key file cannot be replaced")
 
 // replaceKeyFile calls buildContent with the file's resolved path, while it holds the file's lock.

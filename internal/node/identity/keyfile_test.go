@@ -56,7 +56,7 @@ func TestConcurrentUpdatesAreAllKept(t *testing.T) {
 	var group errgroup.Group
 	for index := range updateCount {
 		group.Go(func() error {
-			_, err := UpdateKeyFile([]string{path, link}[index%2], func(keys *KeyFile) error {
+			_, err := new(KeyWrapper).UpdateKeyFile([]string{path, link}[index%2], func(keys *KeyFile) error {
 				keys.Epochs = append(keys.Epochs, EpochSecret{Epoch: uint32(len(keys.Epochs))})
 				return nil
 			})

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
@@ -29,6 +30,7 @@ func WritePublicKey(path string, key crypto.PublicKey) error {
 }
 
 // ReadSpendingKey reads the first PKCS #8 or SEC 1 private key of a PEM file, such as OpenSSL writes.
+// path may also be exec:COMMAND.
 func ReadSpendingKey(path string) (crypto.Signer, error) {
 	key, _, err := ReadKeyOrPublicKey(path)
 	if key == nil && err == nil {
@@ -40,11 +42,21 @@ func ReadSpendingKey(path string) (crypto.Signer, error) {
 // ReadKeyOrPublicKey is ReadSpendingKey for a file that may hold only a public key in PKIX form.
 // The signer is then nil.
 func ReadKeyOrPublicKey(path string) (_ crypto.Signer, publicKey crypto.PublicKey, _ error) {
+	if command, isCommand := strings.CutPrefix(path, fileio.KeyCommandPrefix); isCommand {
+		signer, err := NewCommandSigner(command)
+		if err != nil {
+			return nil, nil, err
+		}
+		return signer, signer.Public(), nil
+	}
 	content, err := fileio.ReadFile(path, maxPEMFileSize)
 	if err != nil {
 		return nil, nil, err
 	}
-	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	if !bytes.Contains(fileio.DecodeText(content), []byte("-----BEGIN")) { // A KMS exports DER, or its base64.
+		publicKey = parsePublicKey(content)
+	}
+	content = fileio.DecodeText(content)
 	var encryptionErr error
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		if err := checkUnencrypted(path, block); err != nil {

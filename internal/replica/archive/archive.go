@@ -186,8 +186,8 @@ func (a *Archive) FindRecordableView(settledSize uint64) (*ledger.View, error) {
 }
 
 // SignRecord returns the record by which an administrator or an archivist states that a backup holds view.
-func SignRecord(view *ledger.View, key *signature.PrivateKey) *record.Backup {
+func SignRecord(view *ledger.View, key signature.Signer) (_ *record.Backup, err error) {
 	backup := &record.Backup{Size: view.Size, Root: view.ComputeCheckpoint().Root, Administrator: key.GetPublicKey()}
-	backup.Signature = key.Sign(backup.ComputeDigest(view.Genesis.ClusterID))
-	return backup
+	backup.Signature, err = key.SignDigest(backup.ComputeDigest(view.Genesis.ClusterID))
+	return backup, err
 }

@@ -102,16 +102,30 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	return genesis, nil
 }
 
-// Sign sets Approvals to the signatures of those keys that are administrators'.
+// Sign is SignWith for keys in memory.
 func (g *Genesis) Sign(keys ...*signature.PrivateKey) {
+	signers := make([]signature.Signer, len(keys))
+	for index, key := range keys {
+		signers[index] = key
+	}
+	_ = g.SignWith(signers...) // Such keys never fail.
+}
+
+// SignWith sets Approvals to the signatures of those keys that are administrators'.
+func (g *Genesis) SignWith(keys ...signature.Signer) error {
 	digest := g.ComputeDigest()
 	g.Approvals = nil
 	for signer, party := range g.Administrators {
-		isSigner := func(key *signature.PrivateKey) bool { return key.GetPublicKey() == party.Key }
+		isSigner := func(key signature.Signer) bool { return key.GetPublicKey() == party.Key }
 		if index := slices.IndexFunc(keys, isSigner); index >= 0 {
-			g.Approvals = append(g.Approvals, Approval{Signer: uint8(signer), Signature: keys[index].Sign(digest)})
+			value, err := keys[index].SignDigest(digest)
+			if err != nil {
+				return err
+			}
+			g.Approvals = append(g.Approvals, Approval{Signer: uint8(signer), Signature: value})
 		}
 	}
+	return nil
 }
 
 // Validate checks the structure. It verifies no signature: the ledger verifies the admissions.

@@ -64,7 +64,7 @@ func (s *simulation) takeBackupBefore(next func()) {
 }
 
 func signBackup(view *ledger.View, authority *protocol.Authority) record.Body {
-	return archive.SignRecord(view, protocoltest.NewKey(authority.Administrators[0].Name))
+	return protocoltest.Require(archive.SignRecord(view, protocoltest.NewKey(authority.Administrators[0].Name)))
 }
 
 // copyCertifiedLedger extends the archive from a random replica. It does not call done if that crashes.

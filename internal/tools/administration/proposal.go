@@ -165,15 +165,18 @@ func (p *Proposal) Encode() ([]byte, error) {
 }
 
 // Approve signs every change with an administrator's key. Signing again has no effect.
-func (p *Proposal) Approve(key *signature.PrivateKey) error {
+func (p *Proposal) Approve(key signature.Signer) error {
 	signer := protocol.FindParty(p.authority.Administrators, key.GetPublicKey())
 	if signer < 0 {
 		return fmt.Errorf("key %s is not an administrator's key", key.GetPublicKey())
 	}
 	for _, list := range p.listApprovals() {
 		if index, found := list.findApproval(signer); !found {
-			approval := protocol.Approval{Signer: uint8(signer), Signature: key.Sign(list.digest)}
-			*list.approvals = slices.Insert(*list.approvals, index, approval)
+			value, err := key.SignDigest(list.digest)
+			if err != nil {
+				return err
+			}
+			*list.approvals = slices.Insert(*list.approvals, index, protocol.Approval{Signer: uint8(signer), Signature: value})
 		}
 	}
 	return nil

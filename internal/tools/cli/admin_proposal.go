@@ -243,12 +243,12 @@ func isProposalOf[A record.Action](proposal *administration.Proposal) bool {
 
 func (c *adminInvocation) approveProposal(proposal *administration.Proposal) error {
 	for _, path := range c.keyPaths {
-		key, err := identity.ReadPrivateKey(path)
+		key, err := identity.OpenIdentityKey(path)
 		if err != nil {
 			return err
 		}
 		if err := proposal.Approve(key); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return fmt.Errorf("%s: %w", fileio.DescribeKeyPath(path), err)
 		}
 	}
 	return nil

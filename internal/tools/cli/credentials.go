@@ -13,7 +13,7 @@ import (
 )
 
 func newCredentialsCommand() *cobra.Command {
-	var directory string
+	var directory, keyName string
 	create := &cobra.Command{
 		Use:   "create NAME",
 		Short: "Generate the private key NAME.key and the public certificate NAME.crt",
@@ -27,6 +27,9 @@ func newCredentialsCommand() *cobra.Command {
 				return err
 			}
 			prefix := filepath.Join(directory, name)
+			if keyName != "" {
+				return writeCertificate(cmd, name, prefix+".crt", keyName)
+			}
 			credentials, err := identity.CreateClientCredentials(name, prefix+".crt", prefix+".key")
 			if err != nil {
 				return err
@@ -37,5 +40,23 @@ func newCredentialsCommand() *cobra.Command {
 		},
 	}
 	create.Flags().StringVar(&directory, "dir", ".", "directory of the two files")
+	create.Flags().StringVar(&keyName, "private-key", "",
+		"write only the certificate, for the Ed25519 key in `FILE` or of exec:COMMAND")
 	return newCommandGroup("credentials", "Manage the credentials of tenants and administrators", create)
+}
+
+func writeCertificate(cmd *cobra.Command, name, path, keyName string) error {
+	key, err := identity.OpenIdentityKey(keyName)
+	if err != nil {
+		return err
+	}
+	credentials, err := identity.NewClientCredentials(name, key)
+	if err == nil {
+		err = credentials.WriteCertificate(path)
+	}
+	if err == nil {
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Created identity %s.\nGive %s to the administrators.\n", key.GetPublicKey(),
+			path)
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
@@ -35,15 +36,19 @@ func newGenesisCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			key, err := identity.ReadPrivateKey(arguments[1])
+			key, err := identity.OpenIdentityKey(arguments[1])
 			if err != nil {
 				return err
 			}
 			if protocol.FindParty(proposal.Parameters.Administrators, key.GetPublicKey()) < 0 {
-				return fmt.Errorf("%s is not the key of an administrator in %s", arguments[1], arguments[0])
+				return fmt.Errorf("%s is not the key of an administrator in %s", fileio.DescribeKeyPath(arguments[1]),
+					arguments[0])
 			}
 			cmd.PrintErrf("Approving:\n%s", formatGenesisProposal(proposal))
-			return printProposal(cmd, proposal.Approve(key))
+			if proposal, err = proposal.Approve(key); err != nil {
+				return err
+			}
+			return printProposal(cmd, proposal)
 		},
 	}, &cobra.Command{
 		Use:   "check GENESIS PROPOSAL",
@@ -77,16 +82,19 @@ func newGenesisCommand() *cobra.Command {
 
 func signGenesis(cmd *cobra.Command, arguments []string) error {
 	genesis, genesisErr := cluster.ReadUnsignedGenesis(arguments[0])
-	key, keyErr := identity.ReadPrivateKey(arguments[2])
+	key, keyErr := identity.OpenIdentityKey(arguments[2])
 	if err := cmp.Or(genesisErr, keyErr); err != nil {
 		return err
 	}
 	if err := compareGenesis(cmd.ErrOrStderr(), genesis, arguments[1]); err != nil {
 		return err
 	}
-	genesis.Sign(key)
+	if err := genesis.SignWith(key); err != nil {
+		return err
+	}
 	if len(genesis.Approvals) == 0 {
-		return fmt.Errorf("%s is not the key of an administrator in %s", arguments[2], arguments[0])
+		return fmt.Errorf("%s is not the key of an administrator in %s", fileio.DescribeKeyPath(arguments[2]),
+			arguments[0])
 	}
 	return json.NewEncoder(cmd.OutOrStdout()).Encode(&genesis.Approvals[0])
 }

@@ -35,9 +35,9 @@ no secret of any operator, tenant or administrator.`,
 			if err != nil {
 				return err
 			}
-			keys := make([]*signature.PrivateKey, len(keyPaths))
+			keys := make([]signature.Signer, len(keyPaths))
 			for index, path := range keyPaths {
-				if keys[index], err = identity.ReadPrivateKey(path); err != nil {
+				if keys[index], err = identity.OpenIdentityKey(path); err != nil {
 					return err
 				}
 			}
@@ -67,7 +67,7 @@ no secret of any operator, tenant or administrator.`,
 
 // collectApprovals reads the approvals at approvalPaths, and adds one for each of keys.
 func collectApprovals(
-	topology *cluster.Topology, approvalPaths []string, keys []*signature.PrivateKey,
+	topology *cluster.Topology, approvalPaths []string, keys []signature.Signer,
 ) ([]*cluster.Proposal, error) {
 	var approvals []*cluster.Proposal
 	proposal := topology.Propose()
@@ -79,7 +79,11 @@ func collectApprovals(
 		approvals, proposal.ClusterID = append(approvals, approval), approval.ClusterID
 	}
 	for _, key := range keys {
-		approvals = append(approvals, proposal.Approve(key))
+		approval, err := proposal.Approve(key)
+		if err != nil {
+			return nil, err
+		}
+		approvals = append(approvals, approval)
 	}
 	return approvals, nil
 }

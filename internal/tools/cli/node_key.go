@@ -69,7 +69,7 @@ func readRefereeSecret(configPath string) (*identity.Secret, error) {
 
 // readRefereeKeys returns settings.KeyFile with its referee secret, which may come from settings.SealedSecret.
 func readRefereeKeys(settings *config.Referee) (*identity.KeyFile, error) {
-	keys, err := identity.ReadKeyFile(settings.KeyFile)
+	keys, err := settings.GetKeyWrapper().ReadKeyFile(settings.KeyFile)
 	if err != nil {
 		return nil, err
 	}

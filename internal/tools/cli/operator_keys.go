@@ -45,6 +45,7 @@ With --template, DIR becomes a bundle that "keyforge up" runs.`,
 	count := cmd.Flags().Int("count", 0, "generate this many operators, named NAME-001, NAME-002 and so on")
 	templatePath := cmd.Flags().String("template", "",
 		"operator configuration `FILE` from which to write DIR/operators/NAME/config.toml")
+	getWrapper := addKeyWrapperFlags(cmd, true)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *count < 0 || *count > maxOperatorInitCount {
 			return command.NewUsageError("--count is %d, expected 1 to %d", *count, maxOperatorInitCount)
@@ -71,7 +72,7 @@ With --template, DIR becomes a bundle that "keyforge up" runs.`,
 				continue
 			}
 			initializedNames = append(initializedNames, name)
-			if err := initializeOperator(name, *failureDomain, keyPath, requestPath); err != nil {
+			if err := initializeOperator(getWrapper(), name, *failureDomain, keyPath, requestPath); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: keep %s secret; send %s to the administrators\n", name, keyPath, requestPath)
@@ -103,11 +104,11 @@ func findOrphanedPath(keyPath string, paths ...string) string {
 	return ""
 }
 
-func initializeOperator(name, failureDomain, keyPath, requestPath string) error {
+func initializeOperator(wrapper identity.KeyWrapper, name, failureDomain, keyPath, requestPath string) error {
 	keys := identity.GenerateKeyFile()
-	err := identity.CreateKeyFile(keyPath, keys)
+	err := wrapper.CreateKeyFile(keyPath, keys)
 	if errors.Is(err, fs.ErrExist) {
-		keys, err = identity.ReadKeyFile(keyPath)
+		keys, err = wrapper.ReadKeyFile(keyPath)
 	}
 	if err != nil {
 		return err
@@ -121,17 +122,19 @@ func initializeOperator(name, failureDomain, keyPath, requestPath string) error 
 
 // newBackupFileCommand completes cmd, whose argument is a backup file, with the flags that backup and restore share.
 func newBackupFileCommand(
-	cmd *cobra.Command, run func(cmd *cobra.Command, backupPath, keyPath, passphrasePath string) error,
+	cmd *cobra.Command, writesKeyFile bool,
+	run func(cmd *cobra.Command, wrapper identity.KeyWrapper, backupPath, keyPath, passphrasePath string) error,
 ) *cobra.Command {
 	keyPath := cmd.Flags().String("key-file", "", "the operator's key `FILE` (required)")
 	passphrasePath := cmd.Flags().String("passphrase-file", "",
 		"read the passphrase from the first line of `FILE` (default: prompt on the terminal)")
+	getWrapper := addKeyWrapperFlags(cmd, writesKeyFile)
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *keyPath == "" {
 			return command.NewUsageError("--key-file is required")
 		}
-		return run(cmd, arguments[0], *keyPath, *passphrasePath)
+		return run(cmd, getWrapper(), arguments[0], *keyPath, *passphrasePath)
 	}
 	return cmd
 }
@@ -143,8 +146,8 @@ func newOperatorBackupCommand() *cobra.Command {
 		Long: `Write the key file, encrypted with a passphrase in the age format, to a new BACKUP_FILE.
 
 The key file and the ledger restore every share. Back up after the first run and after each epoch rotation.`,
-	}, func(cmd *cobra.Command, backupPath, keyPath, passphrasePath string) error {
-		keys, err := identity.ReadKeyFile(keyPath)
+	}, false, func(cmd *cobra.Command, wrapper identity.KeyWrapper, backupPath, keyPath, passphrasePath string) error {
+		keys, err := wrapper.ReadKeyFile(keyPath)
 		if err != nil {
 			return err
 		}
@@ -173,7 +176,7 @@ func newOperatorRestoreCommand() *cobra.Command {
 		Use:   "restore BACKUP_FILE --key-file FILE",
 		Short: "Restore the key file from a backup",
 		Long:  "Create the key file from a backup. If it exists, add the epochs that it lacks and remove none.",
-	}, func(cmd *cobra.Command, backupPath, keyPath, passphrasePath string) error {
+	}, true, func(cmd *cobra.Command, wrapper identity.KeyWrapper, backupPath, keyPath, passphrasePath string) error {
 		ciphertext, err := fileio.ReadFile(backupPath, backup.MaxSize)
 		if err != nil {
 			return err
@@ -187,8 +190,8 @@ func newOperatorRestoreCommand() *cobra.Command {
 			return fmt.Errorf("%s: %w", backupPath, err)
 		}
 		keys := restored
-		if err = identity.CreateKeyFile(keyPath, restored); errors.Is(err, fs.ErrExist) {
-			if keys, err = identity.UpdateKeyFile(keyPath, func(keys *identity.KeyFile) error {
+		if err = wrapper.CreateKeyFile(keyPath, restored); errors.Is(err, fs.ErrExist) {
+			if keys, err = wrapper.UpdateKeyFile(keyPath, func(keys *identity.KeyFile) error {
 				return backup.MergeEpochs(keys, restored)
 			}); err != nil {
 				return fmt.Errorf("cannot add to the existing key file: %w; restore to another --key-file, and keep both files, "+

@@ -68,7 +68,7 @@ func TestOperatorBackupAndRestore(t *testing.T) {
 		protocoltest.Require(os.ReadFile("restored.json"))) {
 		t.Fatal("the restored key file differs from the original")
 	}
-	protocoltest.Require(identity.UpdateKeyFile("restored.json", func(keys *identity.KeyFile) error {
+	protocoltest.Require(new(identity.KeyWrapper).UpdateKeyFile("restored.json", func(keys *identity.KeyFile) error {
 		keys.Epochs = []identity.EpochSecret{{Epoch: 2}}
 		return nil
 	}))

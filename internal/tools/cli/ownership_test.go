@@ -27,7 +27,7 @@ func TestFilesThatRootCreatesBelongToTheService(t *testing.T) {
 		protocoltest.Require(pebblekv.Open(filepath.Join(directory, "data", "state"), pebblekv.Options{})).Close(),
 		protocoltest.Require(control.Listen(filepath.Join(directory, "data"))).Close(),
 	)
-	protocoltest.Require(identity.UpdateKeyFile(keyPath, func(*identity.KeyFile) error { return nil }))
+	protocoltest.Require(new(identity.KeyWrapper).UpdateKeyFile(keyPath, func(*identity.KeyFile) error { return nil }))
 	walkErr := filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		if err != nil {
 			return err

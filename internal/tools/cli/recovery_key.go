@@ -44,7 +44,7 @@ func newRecoveryCommand(
 
 func addRecoveryKeyFlag(cmd *cobra.Command) {
 	cmd.Flags().String("recovery-key", "",
-		"`FILE` with the tenant's recovery key, or with its public key to sign on an offline machine")
+		"`FILE` with the tenant's recovery key, exec:COMMAND, or its public key to sign on an offline machine")
 }
 
 // runWithTenantKeys calls run within --timeout, with the keys that the flags of cmd name.

@@ -55,7 +55,7 @@ The profile must be an archivist's or an administrator's. --timeout limits the t
 
 func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Options, flags backupFlags) (err error) {
 	if !flags.skipRecord {
-		if options.Key, err = identity.ReadPrivateKey(c.keyPaths[0]); err != nil {
+		if options.Key, err = identity.OpenIdentityKey(c.keyPaths[0]); err != nil {
 			return err
 		}
 	}

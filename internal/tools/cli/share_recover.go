@@ -11,7 +11,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/offline"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
@@ -31,6 +30,7 @@ in that file. The replay needs about the file's size free in $TMPDIR.`,
 	}
 	keyPath := cmd.Flags().String("key-file", "", "the operator's key `FILE` (required)")
 	genesisPath := cmd.Flags().String("genesis", "", "genesis `FILE` of the cluster (required)")
+	getWrapper := addKeyWrapperFlags(cmd, false)
 	useJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) (err error) {
 		if *keyPath == "" || *genesisPath == "" {
@@ -60,7 +60,7 @@ in that file. The replay needs about the file's size free in $TMPDIR.`,
 		if options.Genesis, err = config.LoadGenesis(*genesisPath); err != nil {
 			return err
 		}
-		if options.Keys, err = identity.ReadKeyFile(*keyPath); err != nil {
+		if options.Keys, err = getWrapper().ReadKeyFile(*keyPath); err != nil {
 			return err
 		}
 		if err := recoverShares(cmd.Context(), arguments[0], options); err != nil || failureCount == 0 {

@@ -18,7 +18,7 @@ import (
 )
 
 func addSpendingKeyFlag(cmd *cobra.Command) {
-	cmd.Flags().String("spending-key", "", "`FILE` with the tenant's current spending key")
+	cmd.Flags().String("spending-key", "", "`FILE` with the tenant's current spending key, or exec:COMMAND")
 }
 
 // readSpendingKeyFlag returns nil if --spending-key is absent.

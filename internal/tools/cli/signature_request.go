@@ -134,7 +134,7 @@ pass it in --expect. Nothing withdraws an approval before the request expires.`,
 		Args: cobra.ExactArgs(1),
 	}
 	f, flags := &approvalFlags{reviewFlags: addReviewFlags(cmd)}, cmd.Flags()
-	flags.StringVar(&f.keyPath, "approver-key", "", "`FILE` with the approver's private key")
+	flags.StringVar(&f.keyPath, "approver-key", "", "`FILE` with the approver's private key, or exec:COMMAND")
 	flags.StringVar(&f.outputPath, "output", "", "write the approved request to the new `FILE`, instead of replacing it")
 	flags.StringVar(&f.expected, "expect", "", "refuse unless the message, the digest or the transaction ID is this `HEX`")
 	flags.StringVar(&f.confirmedDigest, "confirm", "",

@@ -15,22 +15,24 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 func newSpendingKeyEnrollCommand() *cobra.Command {
 	var abandonLostChain bool
 	var approvers approverFlags
-	command := newRecoveryCommand(&cobra.Command{
-		Use:   "enroll FILE [--recovery-key FILE] [--approver FILE... --quorum NUMBER]",
-		Short: "Make the key in FILE the tenant's spending key",
-		Long: `Make the key in FILE the tenant's spending key.
+	cmd := newRecoveryCommand(&cobra.Command{
+		Use:   "enroll KEY_FILE [--recovery-key FILE] [--approver FILE... --quorum NUMBER]",
+		Short: "Make the key in KEY_FILE the tenant's spending key",
+		Long: `Make the key in KEY_FILE the tenant's spending key. Every key can also be exec:COMMAND, for an HSM or a KMS.
 
 The first enrollment also names the tenant's recovery key, permanently. Its public key suffices. Without --recovery-key,
-the command writes a new one to FILE.recovery. If the tenant already has a vault, both keys are pending for the
-enrollment delay, seven days by default. Pass a spending key that an earlier release enrolled as FILE or in
+the command writes a new one to KEY_FILE.recovery. If the tenant already has a vault, both keys are pending for the
+enrollment delay, seven days by default. Pass a spending key that an earlier release enrolled as KEY_FILE or in
 --spending-key, or its next signature cancels the enrollment.
 
-Every later enrollment needs a signature by the recovery key, and takes effect at once. FILE can then be a public key.
+Every later enrollment needs a signature by the recovery key, and takes effect at once. A public key then suffices.
 
 With --approver and --quorum, the recovery key also names approvers, and the holders sign nothing without them. Such an
 enrollment replaces all earlier approvers. One without these flags keeps them.
@@ -43,10 +45,10 @@ Repeat the command on each of the tenant's hosts. From then on that host refuses
 		}
 		return call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys, abandonLostChain))
 	})
-	command.Flags().BoolVar(&abandonLostChain, "abandon-lost-chain", false,
+	cmd.Flags().BoolVar(&abandonLostChain, "abandon-lost-chain", false,
 		"allow other keys than those whose activation a recovery lost")
-	approvers.addFlags(command)
-	return command
+	approvers.addFlags(cmd)
+	return cmd
 }
 
 func (c *clientInvocation) enrollSpendingKey(
@@ -92,7 +94,7 @@ func (c *clientInvocation) enrollSpendingKey(
 		return nil, fmt.Errorf("%s holds only a public key, so the command needs --recovery-key", path)
 	case spendingKey == nil:
 		return nil, fmt.Errorf("%s holds only a public key, and a first enrollment needs a signature by the spending key; "+
-			"pass its private key", path)
+			"pass its private key, or exec:COMMAND for one in an HSM", path)
 	case keys.recovery != nil:
 		enrollment.RecoveryKey = keys.recovery.Public()
 	default:
@@ -115,6 +117,9 @@ func (c *clientInvocation) enrollSpendingKey(
 func (c *clientInvocation) selectDefaultRecoveryKey(
 	spendingKeyPath string, status *client.SpendingKeyStatus,
 ) (crypto.PublicKey, error) {
+	if fileio.IsKeyCommand(spendingKeyPath) {
+		return nil, command.NewUsageError("a spending key that is a command needs --recovery-key; its public key suffices")
+	}
 	publicKey, err := findDefaultRecoveryKey(spendingKeyPath)
 	switch {
 	case publicKey != nil || err != nil:
@@ -155,6 +160,9 @@ func (c *clientInvocation) checkChainLocation() error {
 	profile, err := config.LoadProfile(path)
 	if err != nil {
 		return err
+	}
+	if fileio.IsKeyCommand(profile.PrivateKey) {
+		profile.PrivateKey = path
 	}
 	info, err := os.Stat(profile.PrivateKey)
 	if err != nil {

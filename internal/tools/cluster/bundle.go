@@ -19,7 +19,7 @@ const BundlesDirectoryName = "machines"
 // WriteBundles creates outputDirectory with the genesis, one bundle per machine and one profile per
 // client. approvals must come from a quorum of administrators. If signers are a quorum too, they sign the genesis.
 // After an error nothing is left.
-func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal, signers ...*signature.PrivateKey) error {
+func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal, signers ...signature.Signer) error {
 	if len(approvals) < int(t.AdministratorQuorum) {
 		return fmt.Errorf(
 			"%s approved the pool and the quorum is %d: pass --administrator-key or --approval for each",
@@ -29,7 +29,9 @@ func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal, s
 	if err := applyApprovals(d.genesis, approvals); err != nil {
 		return err
 	}
-	d.signGenesis(signers...)
+	if err := d.signGenesis(signers...); err != nil {
+		return err
+	}
 	parent := filepath.Dir(filepath.Clean(outputDirectory))
 	if err := fileio.CreateDirectory(parent, 0o755); err != nil {
 		return err

@@ -155,10 +155,11 @@ func (d *deployment) addRefereeSecret(node *plannedNode) error {
 }
 
 // signGenesis signs only if signers are a quorum.
-func (d *deployment) signGenesis(signers ...*signature.PrivateKey) {
-	if len(signers) >= int(d.genesis.AdministratorQuorum) {
-		d.genesis.Sign(signers...)
+func (d *deployment) signGenesis(signers ...signature.Signer) error {
+	if len(signers) < int(d.genesis.AdministratorQuorum) {
+		return nil
 	}
+	return d.genesis.SignWith(signers...)
 }
 
 func (d *deployment) buildConfig(node *plannedNode) any {

@@ -29,8 +29,8 @@ func FuzzReadJoinRequestOrProposal(f *testing.F) {
 	key := protocoltest.NewKey("operator")
 	signed := protocol.NewJoinRequest("operator", "domain", key)
 	f.Add(protocoltest.Require(json.Marshal(signed)))
-	f.Add(protocoltest.Require(json.Marshal((&Proposal{FormatVersion: proposalFormatVersion,
-		Operators: []protocol.JoinRequest{signed}}).Approve(key))))
+	f.Add(protocoltest.Require(json.Marshal(protocoltest.Require((&Proposal{FormatVersion: proposalFormatVersion,
+		Operators: []protocol.JoinRequest{signed}}).Approve(key)))))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		path := filepath.Join(t.TempDir(), "input.json")
 		if err := os.WriteFile(path, content, 0o600); err != nil {
@@ -40,7 +40,7 @@ func FuzzReadJoinRequestOrProposal(f *testing.F) {
 			t.Fatalf("accepted the unsigned request %+v", request)
 		}
 		if proposal, err := ReadProposal(path); err == nil &&
-			len(proposal.Approve(key).Signatures) != len(proposal.Operators) {
+			len(protocoltest.Require(proposal.Approve(key)).Signatures) != len(proposal.Operators) {
 			t.Fatalf("the approval of %+v lacks a signature", proposal)
 		}
 	})

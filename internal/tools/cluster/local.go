@@ -149,8 +149,7 @@ func (c *Cluster) writeLocalCluster(spec Spec) error {
 			{Signature: administrator.Key.Sign(admission.ComputeDigest(d.genesis.ClusterID))}}
 	}
 	d.genesis.AcceptFailureDomainRisk = checkFailureDomains(d.genesis) != nil
-	d.signGenesis(administrator.Key)
-	if err := d.genesis.Validate(); err != nil {
+	if err := errors.Join(d.signGenesis(administrator.Key), d.genesis.Validate()); err != nil {
 		return err
 	}
 	if err := errors.Join(d.writeNodes(), d.writeRefereeRoots(c.Directory)); err != nil {

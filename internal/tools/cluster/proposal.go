@@ -60,14 +60,18 @@ func ReadProposal(path string) (*Proposal, error) {
 }
 
 // Approve returns a copy of the proposal in which key has signed every admission.
-func (p *Proposal) Approve(key *signature.PrivateKey) *Proposal {
+func (p *Proposal) Approve(key signature.Signer) (*Proposal, error) {
 	approval := &Proposal{FormatVersion: p.FormatVersion, ClusterID: p.ClusterID, Parameters: p.Parameters,
 		Operators: p.Operators, Signer: key.GetPublicKey()}
 	for _, request := range p.Operators {
 		admission := protocol.Admission{JoinRequest: request}
-		approval.Signatures = append(approval.Signatures, key.Sign(admission.ComputeDigest(p.ClusterID)))
+		value, err := key.SignDigest(admission.ComputeDigest(p.ClusterID))
+		if err != nil {
+			return nil, err
+		}
+		approval.Signatures = append(approval.Signatures, value)
 	}
-	return approval
+	return approval, nil
 }
 
 // CompareGenesis returns an error that names each field in which genesis differs from the proposal.

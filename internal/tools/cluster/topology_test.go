@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 const testTopology = `committee_size = 4
@@ -99,12 +100,12 @@ func TestWriteBundles(t *testing.T) {
 		t.Fatal(err)
 	}
 	proposal := topology.Propose()
-	approval := proposal.Approve(keys["c"])
+	approval := protocoltest.Require(proposal.Approve(keys["c"]))
 	for expected, approvals := range map[string][]*Proposal{
 		"the quorum is 2":             {approval},
 		"two approvals are from c":    {approval, approval},
-		"is not an administrator's":   {approval, proposal.Approve(keys["t"])},
-		"a approved another proposal": {approval, topology.Propose().Approve(keys["a"])},
+		"is not an administrator's":   {approval, protocoltest.Require(proposal.Approve(keys["t"]))},
+		"a approved another proposal": {approval, protocoltest.Require(topology.Propose().Approve(keys["a"]))},
 		"0 signatures for 4":          {approval, proposal},
 	} {
 		expectError(t, topology.WriteBundles("output", approvals), expected)
@@ -113,7 +114,7 @@ func TestWriteBundles(t *testing.T) {
 		}
 	}
 
-	approvals := []*Proposal{approval, proposal.Approve(keys["a"])}
+	approvals := []*Proposal{approval, protocoltest.Require(proposal.Approve(keys["a"]))}
 	changed := *topology
 	changed.AdministratorQuorum, changed.Tenants = 1, nil
 	changed.Administrators = slices.Concat(topology.Administrators, topology.Tenants)

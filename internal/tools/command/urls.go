@@ -3,6 +3,7 @@ package command
 import (
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -11,28 +12,35 @@ import (
 )
 
 // nonPathPattern matches the placeholders, in a usage text, of values that are no paths and may resemble a URL.
-var nonPathPattern = regexp.MustCompile(`\b(VAULT_ID|HOST:PORT|NAMES)\b`)
+var nonPathPattern = regexp.MustCompile(`\b(VAULT_ID|HOST:PORT|NAMES|COMMAND)\b`)
+
+// keyFlagPattern matches the names of the flags that take a key.
+var keyFlagPattern = regexp.MustCompile(`(-key|approver)$`)
 
 // settingValue is the value of a flag that overrides a setting. Package config checks the paths among those.
 type settingValue interface{ OverridesSetting() }
 
 // checkURLs refuses a URL as an argument or a flag value, so that no command uses one as a relative path.
 func checkURLs(cmd *cobra.Command, arguments []string) (err error) {
-	checkValue := func(name, value string) {
-		if err == nil {
+	checkValue := func(name, value string, isKey bool) {
+		if err == nil && isKey {
+			err = fileio.CheckKeyPath(name, value)
+		} else if err == nil {
 			err = fileio.CheckLocalPath(name, value)
 		}
 	}
 	if !nonPathPattern.MatchString(cmd.Use) {
+		placeholders := strings.Fields(cmd.Use)[1:]
 		for index, argument := range arguments {
-			checkValue(fmt.Sprintf("argument %d of %q", index+1, cmd.CommandPath()), argument)
+			checkValue(fmt.Sprintf("argument %d of %q", index+1, cmd.CommandPath()), argument,
+				index < len(placeholders) && strings.Contains(placeholders[index], "KEY"))
 		}
 	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		placeholder, _ := pflag.UnquoteUsage(flag)
 		if _, isSetting := flag.Value.(settingValue); !isSetting && !nonPathPattern.MatchString(placeholder) {
 			for _, value := range listFlagValues(flag) {
-				checkValue("--"+flag.Name, value)
+				checkValue("--"+flag.Name, value, keyFlagPattern.MatchString(flag.Name))
 			}
 		}
 	})

@@ -70,6 +70,8 @@ func newPreviousProgram(settings any, logOutput io.Writer) (_ *previousProgram, 
 	if p.path == "" {
 		return nil, nil
 	}
+	// The previous program reads only a plaintext key file, which this one wraps when it takes over.
+	p.node.KeyWrapCommand, p.node.KeyUnwrapCommand = "", ""
 	if _, err := os.Stat(getNodeFilePath(p.node, selectionSuffix)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

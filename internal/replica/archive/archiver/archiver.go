@@ -41,7 +41,7 @@ type Options struct {
 	// Only RecordArchive and FollowLedger call it.
 	CheckStorage func(ctx context.Context, view *ledger.View) error
 	// Key signs the records. Nil records nothing.
-	Key *signature.PrivateKey
+	Key signature.Signer
 	// Timeout bounds the time without progress in CatchUp and RecordArchive.
 	Timeout time.Duration
 	Logger  *slog.Logger
@@ -165,7 +165,11 @@ func (a *Archiver) submitRecord(ctx context.Context, view *ledger.View) error {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	a.submitCount++
-	command := state.NewCommand(time.Now(), archive.SignRecord(view, a.options.Key))
+	backup, err := archive.SignRecord(view, a.options.Key)
+	if err != nil {
+		return err
+	}
+	command := state.NewCommand(time.Now(), backup)
 	return a.options.Replicas.SubmitBackupRecord(ctx, a.submitCount%a.options.Replicas.GetLinkCount(),
 		wire.Encode(&command.Record))
 }

@@ -31,7 +31,7 @@ func TestArchiveThatWaitsForASecondOneIsRecordedOnce(t *testing.T) {
 		if recordCount != 1 || r.getRecordedSize() != 0 {
 			t.Fatalf("%d records made %d entries count, expected 1 and 0", recordCount, r.getRecordedSize())
 		}
-		r.CommitBody(archive.SignRecord(r.GetView(), protocoltest.NewKey("second")))
+		r.CommitBody(protocoltest.Require(archive.SignRecord(r.GetView(), protocoltest.NewKey("second"))))
 		if r.getRecordedSize() != size {
 			t.Errorf("%d entries count after the second record, expected %d", r.getRecordedSize(), size)
 		}

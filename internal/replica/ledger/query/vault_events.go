@@ -8,8 +8,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// ListVaultEventIndices is ListAuditEvents for the ledger indices of a tenant's auditlog.VaultEvent records. It reads no
-// entry that the audit index covers.
+// ListVaultEventIndices is ListAuditEvents for the ledger indices of a tenant's auditlog.VaultEvent records. It reads
+// no entry that the audit index covers.
 func (v *View) ListVaultEventIndices(
 	tenant string, startIndex uint64, limit int,
 ) (indices []uint64, nextIndex uint64, err error) {
