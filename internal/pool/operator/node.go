@@ -224,7 +224,7 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		n.padCommitter.HandleRequest(replica, received)
 		return
 	case *message.PadRecipientList:
-		n.padInventory.HandleRecipientList(received)
+		n.padInventory.HandleRecipientList(replica, received)
 		return
 	case *message.PadDelivery:
 		n.padInventory.HandleDelivery(replica, received)

@@ -73,7 +73,8 @@ type scope struct {
 	message.PadScope
 	group  group.Group
 	dealer protocol.Member
-	// listIndex is the StartIndex of the next PadRecipientQuery, which is not sent before nextQueryTime.
+	// listIndex is the StartIndex of the next PadRecipientQuery to listReplica, which is not sent before nextQueryTime.
+	listReplica   int
 	listIndex     uint64
 	nextQueryTime time.Duration
 	isListAwaited bool
@@ -139,7 +140,7 @@ func (v *Inventory) TakePads(
 		v.recordDemand(s)
 	}
 	if !isComplete {
-		v.queryRecipients(scope)
+		v.handleMiss(scope)
 	}
 	return pads
 }

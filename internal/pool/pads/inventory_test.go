@@ -101,9 +101,10 @@ func TestMissingPadSpendsNoOtherAndOrdersForListedRecipients(t *testing.T) {
 	if pads := h.takePads(0b1100000); pads != nil || h.CountPads() != minReserve+1 {
 		t.Fatalf("%d pads were returned and %d remain, expected 0 and %d", len(pads), h.CountPads(), minReserve+1)
 	}
-	scope := h.sent[4][0].(*message.PadRecipientQuery).Scope
+	scope := h.sent[4][1].(*message.PadRecipientQuery).Scope
 	for _, members := range [][]protocol.Member{h.session.Members[2:4], h.session.Members[4:5]} { // One is unrequested.
-		h.HandleRecipientList(&message.PadRecipientList{Next: message.PadRecipientQuery{Scope: scope}, Recipients: members})
+		h.HandleRecipientList(4, &message.PadRecipientList{Next: message.PadRecipientQuery{Scope: scope},
+			Recipients: members})
 	}
 	h.HandleDelivery(4, h.answerOrders(4))
 	if h.takePads(0b0001100) == nil || h.takePads(0b1100000) == nil || h.takePads(0b0010000) != nil {

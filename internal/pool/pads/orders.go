@@ -74,7 +74,10 @@ func (v *Inventory) enqueueOrder(s *stream) {
 func (v *Inventory) scheduleFlush() {
 	if !v.isFlushScheduled {
 		v.isFlushScheduled = true
-		v.config.Loop.Schedule(flushDelay, v.flushOrders)
+		v.config.Loop.Schedule(flushDelay, func() {
+			v.isFlushScheduled = false
+			v.flushOrders()
+		})
 	}
 }
 
@@ -109,7 +112,7 @@ func (v *Inventory) flushOrders() {
 			v.config.Sender.Send(replica.Key, &message.PadOrders{Nonce: v.nonce, Orders: chunk})
 		}
 	}
-	v.unsent, v.isFlushScheduled = nil, false
+	v.unsent = nil
 	if len(v.sent)+len(v.prefetched) > 0 {
 		v.scheduleFlush()
 	}
@@ -143,26 +146,33 @@ func (v *Inventory) findRelay() (relay int) {
 	return relay
 }
 
-// queryRecipients asks for the recipients that other dealers have met, so that this one need not miss a pad for each.
-func (v *Inventory) queryRecipients(scope *scope) {
-	if now := v.config.Loop.Now(); now >= scope.nextQueryTime {
-		scope.nextQueryTime = now + queryInterval
-		v.config.Sender.Send(v.config.Genesis.Referees[v.findRelay()].Key,
-			&message.PadRecipientQuery{Scope: scope.PadScope, StartIndex: scope.listIndex})
-		scope.isListAwaited = true
+// handleMiss sends the waiting orders at once. It also asks for the recipients that other dealers have met, so that
+// this one need not miss a pad for each.
+func (v *Inventory) handleMiss(scope *scope) {
+	now, relay := v.config.Loop.Now(), v.findRelay()
+	if now < scope.nextQueryTime {
+		return
 	}
+	if relay != scope.listReplica {
+		scope.listReplica, scope.listIndex = relay, 0
+	}
+	scope.nextQueryTime, scope.isListAwaited = now+queryInterval, true
+	v.flushOrders()
+	v.config.Sender.Send(v.config.Genesis.Referees[relay].Key,
+		&message.PadRecipientQuery{Scope: scope.PadScope, StartIndex: scope.listIndex})
 }
 
 // HandleRecipientList orders a first batch for each recipient, if the list answers a query.
-func (v *Inventory) HandleRecipientList(list *message.PadRecipientList) {
+func (v *Inventory) HandleRecipientList(replica int, list *message.PadRecipientList) {
 	scope := v.scopes[list.Next.Scope]
-	if scope == nil || !scope.isListAwaited {
+	if scope == nil || !scope.isListAwaited || replica != scope.listReplica {
 		return
 	}
 	scope.listIndex, scope.isListAwaited = list.Next.StartIndex, false
 	for index := range list.Recipients {
 		v.replenishStream(v.openStream(scope, &list.Recipients[index]))
 	}
+	v.flushOrders()
 }
 
 // HandleDelivery stores the batches that continue streams with open orders, if all of those are authentic.

@@ -25,11 +25,11 @@ func (s *PadScope) Transcode(c *wire.Codec) {
 	wire.Uint(c, &s.Curve)
 }
 
-// PadRecipientQuery (from a dealer) asks a replica which operators have needed justifications.
+// PadRecipientQuery (from a dealer) asks a replica whose pads other dealers have needed.
 type PadRecipientQuery struct {
 	// Scope is only repeated in the response.
 	Scope PadScope
-	// StartIndex omits the operators that first needed one before this ledger index.
+	// StartIndex is a position in that replica's list.
 	StartIndex uint64
 }
 

@@ -20,11 +20,16 @@ var (
 	relayedPadsMetric   = machine.NewMetric("referee_relayed_pads_total", "Signed pads that recipients have supplied.")
 	refusedOrdersMetric = machine.NewMetric("referee_refused_pad_orders_total",
 		"Dealers' orders for pads that exceeded a limit.")
+	padReceiptsMetric = machine.NewMetric("referee_pad_justifications_total",
+		"Qualified dealers' justifications that used signed pads.")
+	encryptionReceiptsMetric = machine.NewMetric("referee_encrypted_justifications_total",
+		"Qualified dealers' justifications that needed a verifiable encryption.")
 )
 
 type relay struct {
 	*Context
-	demand demand
+	credits credits
+	list    recipientList
 	// round counts the rounds, which run only while there is work.
 	round            int
 	isRoundScheduled bool
@@ -38,12 +43,38 @@ type relay struct {
 
 // Start starts the machine that every replica runs.
 func Start(c *Context) {
-	r := &relay{Context: c, demand: newDemand(c), recipients: make(map[protocol.OperatorID]*recipient)}
-	machine.HandleEvent(c, r.demand.recordKeys)
+	r := &relay{Context: c, recipients: make(map[protocol.OperatorID]*recipient),
+		credits: credits{Context: c, accounts: make(map[protocol.OperatorID]account)},
+		list:    recipientList{candidates: make(map[protocol.OperatorID]*candidate)}}
+	machine.HandleEvent(c, r.recordSessions)
 	machine.HandleEvent(c, r.repeatRequests)
-	machine.HandleMessage(c, machine.RoleOperator, r.demand.handleQuery)
+	machine.HandleMessage(c, machine.RoleOperator, r.handleQuery)
 	machine.HandleMessage(c, machine.RoleOperator, r.handleOrders)
 	machine.HandleMessage(c, machine.RoleOperator, r.handleResponse)
+}
+
+func (r *relay) recordSessions(event machine.Committed) {
+	for index := range event.Results {
+		result := &event.Results[index]
+		if result.ClosedSession == nil {
+			continue
+		}
+		r.credits.recordSession()
+		if issue, isIssue := result.Command.Body.(*record.Issue); isIssue && issue.Key.Dispute != nil {
+			r.countReceipts(issue.Key.Dispute.Receipts)
+		}
+	}
+}
+
+func (r *relay) countReceipts(receipts []protocol.Receipt) {
+	padCount := 0
+	for index := range receipts {
+		if receipts[index].UsesPads() {
+			padCount++
+		}
+	}
+	r.RecordMetric(padReceiptsMetric, padCount)
+	r.RecordMetric(encryptionReceiptsMetric, len(receipts)-padCount)
 }
 
 // newMember returns the keys that signed pads depend on.
@@ -77,8 +108,9 @@ func (r *relay) handleOrders(from machine.Peer, orders *message.PadOrders) {
 			continue
 		}
 		target := r.openRecipient(operator, epoch)
-		if target.hasRoom(&padRange) && r.demand.spendCredit(from.Operator.ID, max(int(order.Count), minRangeCost)) {
+		if target.hasRoom(&padRange) && r.credits.spendCredit(from.Operator.ID, max(int(order.Count), minRangeCost)) {
 			target.enqueueRange(padRange)
+			r.recordOrder(from.Operator.ID, record.EpochID{Operator: operator.ID, Epoch: order.RecipientEpoch})
 		} else {
 			r.RecordMetric(refusedOrdersMetric, 1)
 		}

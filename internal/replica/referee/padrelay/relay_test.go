@@ -1,6 +1,8 @@
 package padrelay_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -163,6 +165,47 @@ func TestDealersCreditBoundsItsOrdersAndDelaysNoOtherDealer(t *testing.T) {
 		t.Errorf("%d pads were relayed, expected about 8,320", padCount)
 	}
 	c.requireRecipientWasNeverSkipped()
+}
+
+// Faulty members can make dealers spend pads that no record shows.
+func TestUnanimousKeysEarnCredit(t *testing.T) {
+	c := startCluster(t, 4)
+	c.Intercept = nil
+	relay := c.Followers[len(c.Followers)-1]
+	countRelayedPads := func(keyCount, orderCount int) int {
+		before := c.GetMetric(relay, "referee_relayed_pads_total")
+		if keyCount > 0 {
+			c.CreateKeys(c.Leader, keyCount)
+		}
+		for range orderCount {
+			c.SendMessage(c.recipient, relay.GetIdentityKey(), &message.PadOrders{Orders: slices.Repeat(
+				[]message.PadOrder{{Scope: message.PadScope{Epoch: 1, Curve: group.Ed25519}, RecipientEpoch: 1, Count: 8}},
+				64)})
+			c.Loop.Advance(250 * time.Millisecond)
+		}
+		c.Loop.Advance(500 * time.Millisecond)
+		return c.GetMetric(relay, "referee_relayed_pads_total") - before
+	}
+	countRelayedPads(0, 18)
+	if idleCount, count := countRelayedPads(0, 1), countRelayedPads(30, 1); idleCount > 24 || count < 60 {
+		t.Errorf("%d pads were relayed without keys and %d after 30, expected at most 24 and at least 60", idleCount, count)
+	}
+}
+
+func TestRecipientIsListedOnceMoreThanFDealersHaveOrdered(t *testing.T) {
+	c := startCluster(t, 6)
+	relay, scope := c.Leader.GetIdentityKey(), message.PadScope{Epoch: 1, Curve: group.Ed25519}
+	for _, step := range []struct{ dealer, recipient, expectedCount int }{{1, 0, 0}, {1, 0, 0}, {2, 0, 1}, {1, 1, 1},
+		{2, 1, 2}, {1, 2, 2}, {2, 2, 3}, {1, 3, 3}, {2, 3, 6}} {
+		c.Sent = nil
+		dealer := c.Genesis.Operators[step.dealer].SigningKey
+		c.SendMessage(dealer, relay, &message.PadOrders{Orders: []message.PadOrder{
+			{Scope: scope, Recipient: protocol.OperatorID(step.recipient), RecipientEpoch: 1, Count: 1}}})
+		c.SendMessage(dealer, relay, &message.PadRecipientQuery{Scope: scope})
+		c.Loop.Advance(10 * time.Millisecond)
+		c.RequireEqual(fmt.Sprintf("the list's length after %+v", step),
+			len(refereetest.ListSent[*message.PadRecipientList](c.Cluster)[0].Recipients), step.expectedCount)
+	}
 }
 
 // A request that an honest recipient cannot answer would make draws skip it.
