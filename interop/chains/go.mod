@@ -150,4 +150,7 @@ require (
 
 replace github.com/fuller-keyforge/keyforge => ../..
 
-tool github.com/btcsuite/btcd
+tool (
+	github.com/btcsuite/btcd
+	github.com/btcsuite/btcd/cmd/btcctl
+)
