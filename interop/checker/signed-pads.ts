@@ -1,4 +1,4 @@
-// docs/protocol.md, section "Signed pads".
+// docs/signed-pads.md.
 import { bytesToHex, equalBytes, numberToBytesBE, numberToBytesLE } from '@noble/curves/utils.js';
 import { type Curve, type Point, decodePoint, decodeScalars, ed25519Curve, multiplyPoint, scalarSize, verifySignature } from './curves.ts';
 import type { Descriptor } from './descriptor.ts';
