@@ -79,7 +79,7 @@ func (a *ecdsaAttempt) cheatInRound(round dkls.Round, corrupt func([]byte) []byt
 		parts[victimOffset] = corrupt(parts[victimOffset])
 		a.runStep(&dkls.Answer{Parts: parts, Envelope: a.cheater.ReplacePart(honest.Envelope,
 			a.requests[cheaterOffset].Envelopes, victimOffset, parts[victimOffset])})
-		evidence = *a.requestAnswer(victimOffset).Evidence
+		evidence = *a.requestAnswer(victimOffset).Evidence[0]
 		framing = evidence
 		framing.Part = honest.Parts[victimOffset]
 	}

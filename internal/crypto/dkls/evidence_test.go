@@ -40,7 +40,7 @@ func (c cheatCase) buildEvidence(tb testing.TB) (r *attemptRun, evidence, framin
 	r = newCommittee(tb, 3, 2, 1).startAttempt(PassFresh).advanceToRound(c.round)
 	honest := r.requestAnswer(0)
 	if c.round != RoundSign {
-		evidence = r.forwardFlippedBit(c.position).requestAnswer(1).Evidence
+		evidence = r.forwardFlippedBit(c.position).requestAnswer(1).Evidence[0]
 	} else {
 		altered := *honest.Envelope
 		altered.Broadcast = flipBit(altered.Broadcast, c.position)
@@ -97,9 +97,22 @@ func TestConsistentProductOfAnotherInputConvicts(t *testing.T) {
 		r := newCommittee(t, 2, 2, 1).startAttempt(PassFresh).advanceToRound(RoundMultiply)
 		r.members[0].secrets.inputs[input].l0 ^= 1
 		r.forwardAnswers(r.collectAnswers())
-		if evidence := r.requestAnswer(1).Evidence; evidence == nil || evidence.GetAccusedKey() != r.Committee[0] {
+		if evidence := r.requestAnswer(1).Evidence; len(evidence) != 1 || evidence[0].GetAccusedKey() != r.Committee[0] {
 			t.Errorf("another input %d does not convict", input)
 		}
+	}
+}
+
+func TestMemberHasEvidenceAgainstEachPeerThatCheatsInOneStep(t *testing.T) {
+	t.Parallel()
+	r := newCommittee(t, 3, 3, 1).startAttempt(PassFresh).advanceToRound(RoundExtend)
+	answers := r.collectAnswers()
+	for author := range 2 {
+		answers[author] = r.replacePart(answers[author], author, 2, flipBit(answers[author].Parts[2], saltOffset))
+	}
+	r.forwardAnswers(answers)
+	if evidence := r.requestAnswer(2).Evidence; len(evidence) != 2 || evidence[1].GetAccusedKey() != r.Committee[1] {
+		t.Errorf("the answer has %d pieces of evidence, expected one against each peer", len(evidence))
 	}
 }
 
@@ -165,7 +178,7 @@ func TestMisroutedPartConvictsNobody(t *testing.T) {
 	for _, round := range []Round{RoundExtend, RoundMultiply} {
 		r := newCommittee(t, 3, 3, 1).startAttempt(PassFresh).advanceToRound(round)
 		honest := r.requestAnswer(0)
-		framing := *r.forwardFlippedBit(saltOffset).requestAnswer(1).Evidence
+		framing := *r.forwardFlippedBit(saltOffset).requestAnswer(1).Evidence[0]
 		framing.Envelope, framing.Part = *honest.Envelope, honest.Parts[2]
 		requireRefusal(t, &framing, "did not sign")
 		for accuser, expectedText := range []string{"not another signer", "not another signer", "", "did not sign",
@@ -242,7 +255,7 @@ func FuzzSignedPart(f *testing.F) {
 		switch {
 		case (answer.UndecodableAuthor == 1) != (encodingErr != nil):
 			t.Fatalf("the recipient names signer %d, and the coordinator's error is %v", answer.UndecodableAuthor, encodingErr)
-		case answer.Evidence != nil && (pass == PassCached || answer.Evidence.GetAccusedKey() != r.Committee[0]):
+		case answer.Evidence != nil && (pass == PassCached || answer.Evidence[0].GetAccusedKey() != r.Committee[0]):
 			t.Fatal("the recipient has evidence against itself, or in the cached pass")
 		case answer.Envelope != nil:
 			_, err := r.VerifyAnswer(1, answer.Envelope, answer.Parts)

@@ -20,8 +20,8 @@ type Answer struct {
 	Envelope *Envelope
 	// Parts is indexed by the recipient's offset. It is empty in RoundSign.
 	Parts [][]byte
-	// Evidence convicts another signer, possibly of cheating in another attempt.
-	Evidence *Evidence
+	// Evidence convicts other signers, possibly of cheating in another attempt.
+	Evidence []*Evidence
 	// UndecodableAuthor, if not 0, is the index of a signer whose part in the request fails CheckPartEncoding.
 	UndecodableAuthor uint8
 }
@@ -141,11 +141,13 @@ func (m *Member) AnswerRequest(request *Request, random Seed) (*Answer, error) {
 	if err != nil || answer.Envelope == nil || m.step.Round == RoundSign {
 		m.eraseSecrets()
 	}
-	if err == nil && answer.Evidence != nil {
-		err = answer.Evidence.Verify() // It fails only after a fault of this machine.
-	}
 	if err != nil {
 		return nil, fmt.Errorf("abandoned the attempt in step %v: %w", m.step, err)
+	}
+	for _, evidence := range answer.Evidence {
+		if err := evidence.Verify(); err != nil { // Only after a fault of this machine.
+			return nil, fmt.Errorf("a check failed in step %v, and its evidence convicts nobody: %w", m.step, err)
+		}
 	}
 	m.answer = answer
 	return answer, nil
@@ -231,7 +233,7 @@ func (m *Member) buildAnswer(previous Step, request *Request, seed *Seed) (*Answ
 			continue
 		}
 		if evidence := m.cache.findEvidence(m.attempt.GetSigningKey(peer)); evidence != nil {
-			return &Answer{Evidence: evidence}, nil
+			return &Answer{Evidence: []*Evidence{evidence}}, nil
 		}
 		// The other parts are decoded where they are used.
 		if previous.Round == RoundAccept && CheckPartEncoding(previous, request.Parts[peer]) != nil {
@@ -277,8 +279,8 @@ func (m *Member) addParts(answer *Answer, request *Request, seed *Seed) *Answer 
 		answer.Envelope.PartDigests[peer] = pair.digest
 		clear(round.seed[:])
 	})
-	if peer := slices.IndexFunc(evidence, func(e *Evidence) bool { return e != nil }); peer >= 0 {
-		return &Answer{Evidence: evidence[peer]}
+	if evidence = slices.DeleteFunc(evidence, func(e *Evidence) bool { return e == nil }); len(evidence) > 0 {
+		return &Answer{Evidence: evidence}
 	}
 	if peer := slices.IndexFunc(errs, func(err error) bool { return err != nil }); peer >= 0 {
 		return &Answer{UndecodableAuthor: m.attempt.Joins[peer].Index}

@@ -92,7 +92,7 @@ func (c *ecdsaCoordinator) addPenalty(holder signature.PublicKey) {
 // convictSigner takes verified evidence.
 func (c *ecdsaCoordinator) convictSigner(evidence *dkls.Evidence) {
 	c.isConvicted[evidence.GetAccusedKey()] = true
-	c.reportEvidence(&message.ECDSAEvidenceSubmission{Evidence: protocol.ECDSAEvidence{Evidence: *evidence}})
+	c.reportEvidence(newECDSASubmission(evidence))
 }
 
 func (c *ecdsaCoordinator) relayExchange(from signature.PublicKey, received *message.SetupExchange) {

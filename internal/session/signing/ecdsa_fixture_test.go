@@ -94,9 +94,6 @@ func (f *ecdsaFixture) getCoordinatorKey() signature.PublicKey { return f.genesi
 func (f *ecdsaFixture) addHolder(key *signature.PrivateKey, share group.Scalar) {
 	h, index, network := new(ecdsaHolder), protocol.Index(len(f.holders)+1), f.newSender(key.GetPublicKey())
 	h.cheater = &signingtest.ECDSACheater{SigningKey: key, Network: network,
-		IsCheater: func(peer signature.PublicKey) bool {
-			return f.holders[slices.Index(f.committee, peer)].cheat.Kind != ""
-		},
 		ReportCheat: func(signingtest.Cheat, dkls.Step, signature.PublicKey) {}}
 	h.config = SignerConfig{
 		Policy: Policy{Authority: f.genesis, WallClock: func() time.Time { return f.now },
@@ -147,7 +144,9 @@ func (f *ecdsaFixture) deliverMessage(d *delivery) {
 	if offset := slices.Index(f.committee, d.to); offset >= 0 {
 		h := f.holders[offset]
 		if join, isJoin := d.message.(*message.ECDSAJoinRequest); isJoin && h.cheat.Kind != "" {
-			h.cheater.StartRun(d.from, join, f.committee, h.cheat)
+			h.cheater.StartRun(d.from, join, f.committee, h.cheat, func(peer signature.PublicKey) bool {
+				return f.holders[slices.Index(f.committee, peer)].cheat.Kind != ""
+			})
 		}
 		h.cheater.ObserveMessage(d.message)
 		for _, process := range h.processes {

@@ -34,11 +34,13 @@ type ecdsaRun struct {
 	*ecdsaJob
 	session *dkls.Session
 	// joinRequest has the sequence number of the current joins and attempt.
-	joinRequest *message.ECDSAJoinRequest
-	holders     []signature.PublicKey
-	requesters  []requester
-	expiryTimer eventloop.Timer
-	attemptSlot slot
+	joinRequest  *message.ECDSAJoinRequest
+	holders      []signature.PublicKey
+	requesters   []requester
+	expiryTimer  eventloop.Timer
+	attemptSlot  slot
+	startTime    time.Duration
+	attemptCount int
 	// setupWaitCount counts the attempts of other runs whose setups this one has waited for.
 	setupWaitCount int
 
@@ -85,7 +87,8 @@ func (c *ecdsaCoordinator) startRun(leader signature.PublicKey, assignment *mess
 		c.jobs.Add(jobID, job)
 	}
 	if job.run == nil {
-		job.run = &ecdsaRun{ecdsaCoordinator: c, ecdsaJob: job, session: session, joinRequest: new(message.ECDSAJoinRequest)}
+		job.run = &ecdsaRun{ecdsaCoordinator: c, ecdsaJob: job, session: session,
+			joinRequest: new(message.ECDSAJoinRequest), startTime: c.config.Loop.Now()}
 		c.runs.Add(request.RunID, job.run)
 	}
 	job.run.addAssignment(leader, assignment)
@@ -134,6 +137,11 @@ func (r *ecdsaRun) stopCollection() {
 }
 
 func (r *ecdsaRun) finishRun(signed dkls.Signature) {
+	if r.attemptCount > 1 {
+		r.config.Logger.Info("an ECDSA signature needed several attempts", "session", protocol.SessionID(r.session.SessionID),
+			"attempts", r.attemptCount, "duration", r.config.Loop.Now()-r.startTime, "faulty_members", r.faulty.ListIndices(),
+			"late_members", r.late.ListIndices(), "timeout_doublings", r.doublingCount)
+	}
 	for _, waiting := range r.requesters {
 		r.config.Sender.Send(waiting.leader,
 			&message.SigningResult{RunID: waiting.runID, Signature: signed.Value, RecoveryID: signed.RecoveryID})
@@ -315,7 +323,7 @@ func (r *ecdsaRun) startAttempt() {
 		r.coldAttempts = append(r.coldAttempts, started)
 	}
 	r.stopCollection()
-	r.attempt = started
+	r.attempt, r.attemptCount = started, r.attemptCount+1
 	started.sendRequests()
 }
 

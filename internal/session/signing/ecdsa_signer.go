@@ -220,9 +220,10 @@ func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 		clear(seed[:])
 	}, func() {
 		join.isAnswering = false
-		if err == nil && answer.Evidence != nil {
-			s.accuser.reportEvidence(&message.ECDSAEvidenceSubmission{
-				Evidence: protocol.ECDSAEvidence{Evidence: *answer.Evidence}})
+		if err == nil {
+			for _, evidence := range answer.Evidence {
+				s.accuser.reportEvidence(newECDSASubmission(evidence))
+			}
 		}
 		s.chargeStep(join, request, answer)
 		switch {
@@ -243,7 +244,11 @@ func (s *ecdsaSigner) chargeStep(join *ecdsaJoin, request *dkls.Request, answer 
 	if !join.isFirst || answer == nil || request.Step.Pass == dkls.PassFresh {
 		s.chargeWork(time.Duration(s.Threshold-1) * peerStepCost)
 	}
-	if answer == nil || request.Step.Pass != dkls.PassFresh {
+	if answer == nil {
+		return
+	}
+	s.chargeWork(time.Duration(len(answer.Evidence)) * receiverSetupCost) // The member has verified it.
+	if request.Step.Pass != dkls.PassFresh {
 		return
 	}
 	for _, part := range answer.Parts {
@@ -277,6 +282,14 @@ func (s *ecdsaSigner) sendAnswer(request *message.ECDSARequest, answer *dkls.Ans
 	for _, parts := range splitParts(request.AttemptNumber, request.Step, answer.Parts) {
 		s.sendToCoordinator(parts)
 	}
-	s.sendToCoordinator(&message.ECDSAAnswer{AttemptNumber: request.AttemptNumber, Step: request.Step,
-		Envelope: answer.Envelope, Evidence: answer.Evidence, UndecodableAuthor: answer.UndecodableAuthor})
+	sent := &message.ECDSAAnswer{AttemptNumber: request.AttemptNumber, Step: request.Step, Envelope: answer.Envelope,
+		UndecodableAuthor: answer.UndecodableAuthor}
+	if len(answer.Evidence) > 0 {
+		sent.Evidence = answer.Evidence[0]
+	}
+	s.sendToCoordinator(sent)
+}
+
+func newECDSASubmission(evidence *dkls.Evidence) *message.ECDSAEvidenceSubmission {
+	return &message.ECDSAEvidenceSubmission{Evidence: protocol.ECDSAEvidence{Evidence: *evidence}}
 }

@@ -99,7 +99,7 @@ func (m *ECDSARequest) Transcode(c *wire.Codec) {
 	wire.List(c, &m.Envelopes, dkls.MaxCommitteeSize)
 }
 
-// ECDSAAnswer is a dkls.Answer without its parts.
+// ECDSAAnswer is a dkls.Answer without its parts, and with only its first evidence.
 type ECDSAAnswer struct {
 	AttemptNumber
 	Step              dkls.Step

@@ -31,7 +31,7 @@ type signerRun struct {
 
 func newSigner(o *operator) Interceptor {
 	runs, _ := simplelru.NewLRU[message.RunID, *signerRun](maxTrackedSessions, nil) // Fails only for a size below 1.
-	return &signer{o, runs}
+	return newECDSASigner(&signer{o, runs})
 }
 
 // WrapHandler implements Interceptor.

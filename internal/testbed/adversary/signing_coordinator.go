@@ -36,6 +36,7 @@ type coordinatorRun struct {
 	leader  signature.PublicKey
 	// attempt is the latest one.
 	attempt protocol.SigningAttempt
+	ecdsa   ecdsaTranscript
 }
 
 // NewCoordinator returns the interceptor of a coordinator.
@@ -60,13 +61,21 @@ func (c *signingCoordinator) HandleMessage(from signature.PublicKey, received me
 			break
 		}
 		c.reportSigningCheat(group.Behavior, cheat.StageInjected)
-		run := &coordinatorRun{SigningAssignment: m, variant: int(id[0]) % signingVariantCount, leader: from}
+		run := &coordinatorRun{SigningAssignment: m, variant: int(id[0]) % signingVariantCount, leader: from,
+			ecdsa: ecdsaTranscript{parts: make(map[signature.PublicKey][]byte)}}
 		if group.Behavior == cheat.Stall || run.variant == variantStall {
 			return
 		}
 		c.runs.Add(id, run)
+		forged := *m
 		if run.variant == variantOtherMessage || run.variant == variantOwnAuthorization {
-			received = &message.SigningAssignment{Request: c.forgeRequest(m.Request, run.variant), Holders: m.Holders}
+			forged.Request = c.forgeRequest(m.Request, run.variant)
+		}
+		c.forgeECDSAContext(run, &forged)
+		received = &forged
+	case *message.ECDSAParts, *message.ECDSAAnswer:
+		if run, found := c.runs.Get(m.(message.RunMessage).GetRunID()); found && run.getFraming() == framingSubmitAnswers {
+			c.frameECDSASigner(run, from, m)
 		}
 	case *message.PartialResponse:
 		if run, found := c.runs.Get(m.Next.RunID); found && run.variant == variantFrameSigners {
@@ -78,7 +87,7 @@ func (c *signingCoordinator) HandleMessage(from signature.PublicKey, received me
 
 // forgeRequest substitutes the message and, for variantOwnAuthorization, a record that the coordinator signs itself.
 func (c *signingCoordinator) forgeRequest(request message.NonceRequest, variant int) message.NonceRequest {
-	request.Context.Message = []byte("pay the coordinator")
+	request.Context.Message = []byte("pay the coordinator, in 32 bytes")
 	var entry record.Record
 	if variant != variantOwnAuthorization || c.logFailure(wire.Decode(request.Request.Entry, &entry)) {
 		return request
@@ -118,6 +127,10 @@ func (c *signingCoordinator) Send(to signature.PublicKey, sent message.Message) 
 			if run.variant == variantReuseNonces && index > 0 && m.Attempt.Signers.Contains(index) {
 				defer c.Network.Send(to, repeatOwnNonce(m, index))
 			}
+		}
+	case *message.ECDSAParts, *message.ECDSARequest:
+		if run, found := c.runs.Get(m.(message.RunMessage).GetRunID()); found {
+			sent = c.alterECDSAMessage(run, to, m)
 		}
 	case *message.SigningResult:
 		if run, found := c.runs.Get(m.RunID); found && run.variant == variantForgeResult {

@@ -59,6 +59,9 @@ func (s *simulation) drawCheater() {
 	c.mutationRate = drawElement(s, []float64{0, 0, 0.3})
 	group := cheat.Group{Behavior: drawElement(s, behaviors), StartSeconds: s.drawDuration(faultDuration / 2).Seconds(),
 		Probability: drawElement(s, []float64{0.5, 1}), VictimCount: s.random.IntN(2)}
+	if seed := s.result.Seed; isECDSACheaterSeed(seed) && !c.crashesVictim && candidates[0].role == roleOperator {
+		group.Behavior, group.StartSeconds = ecdsaBehaviors[seed/8%uint64(len(ecdsaBehaviors))], 0
+	}
 	for _, index := range s.random.Perm(len(candidates))[:s.genesis.CommitteeSize-s.genesis.Threshold] {
 		candidates[index].isCheater, group.Nodes = true, append(group.Nodes, candidates[index].name)
 	}

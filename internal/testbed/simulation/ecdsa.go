@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
 // ecdsaSignatureCount is the number of signatures with an ECDSA key besides those that every key makes.
@@ -18,6 +19,12 @@ const ecdsaSignatureCount = 4
 
 // isECDSASeed selects few seeds, because the setups of one committee take about a second of processor time.
 func isECDSASeed(seed uint64) bool { return seed%4 == 2 }
+
+// isECDSACheaterSeed reports whether the run's cheating operators, if it has any, have one of ecdsaBehaviors.
+func isECDSACheaterSeed(seed uint64) bool { return seed%8 == 6 }
+
+var ecdsaBehaviors = []cheat.Behavior{cheat.InvalidExtension, cheat.InvalidProduct, cheat.InvalidPartial,
+	cheat.MalformedSigning, cheat.DelaySigning, cheat.ForceResets, cheat.MalformedSigning}
 
 // scheduleECDSAKey enrolls a tenant as early as it can, and then creates its ECDSA key.
 func (s *simulation) scheduleECDSAKey() {

@@ -48,8 +48,6 @@ type Cheat struct {
 type ECDSACheater struct {
 	SigningKey *signature.PrivateKey
 	Network    message.Sender
-	// IsCheater reports whether a signer colludes with this one.
-	IsCheater func(signature.PublicKey) bool
 	// ReportCheat is called when the cheater acts. victim is the peer or the coordinator that must detect it.
 	ReportCheat func(cheat Cheat, step dkls.Step, victim signature.PublicKey)
 
@@ -61,9 +59,10 @@ type ECDSACheater struct {
 
 type cheaterRun struct {
 	Cheat
-	session *dkls.Session
-	attempt *dkls.BoundAttempt
-	request *message.ECDSARequest
+	isColluding func(signature.PublicKey) bool
+	session     *dkls.Session
+	attempt     *dkls.BoundAttempt
+	request     *message.ECDSARequest
 	// parts holds those of the node's next answer, by offset.
 	parts [dkls.MaxCommitteeSize][]byte
 }
@@ -71,13 +70,14 @@ type cheaterRun struct {
 // StartRun makes the cheater follow cheat in a run, unless it already has a plan for that.
 func (c *ECDSACheater) StartRun(
 	coordinator signature.PublicKey, join *message.ECDSAJoinRequest, committee []signature.PublicKey, cheat Cheat,
+	isColluding func(signature.PublicKey) bool,
 ) {
 	if c.runs == nil {
 		c.runs, _ = simplelru.NewLRU[message.RunID, *cheaterRun](64, nil) // NewLRU fails only for a size below 1.
 	}
 	if session, err := protocol.NewECDSASession(&join.Context, committee, coordinator, join.RunID); err == nil &&
 		!c.runs.Contains(join.RunID) {
-		c.runs.Add(join.RunID, &cheaterRun{Cheat: cheat, session: session})
+		c.runs.Add(join.RunID, &cheaterRun{Cheat: cheat, isColluding: isColluding, session: session})
 	}
 }
 
@@ -131,14 +131,14 @@ func (c *ECDSACheater) InterceptMessage(coordinator signature.PublicKey, sent me
 }
 
 // findVictim returns the offset of an honest signer that can detect the cheat in answer, or -1.
-func (c *ECDSACheater) findVictim(run *cheaterRun, answer *message.ECDSAAnswer) int {
+func (run *cheaterRun) findVictim(answer *message.ECDSAAnswer) int {
 	if answer.Envelope == nil || run.attempt == nil || run.request.AttemptNumber != answer.AttemptNumber ||
 		run.request.Step != answer.Step || answer.Step.Round != run.Round || run.Pass != 0 && answer.Step.Pass != run.Pass {
 		return -1
 	}
 	victim, ownOffset := -1, run.attempt.FindOffset(answer.Envelope.Author)
 	for offset := range run.attempt.Joins {
-		switch isCheater := c.IsCheater(run.attempt.GetSigningKey(offset)); {
+		switch isCheater := run.isColluding(run.attempt.GetSigningKey(offset)); {
 		case isCheater && run.IsSequential && offset < ownOffset:
 			return -1
 		case !isCheater && (run.Round == dkls.RoundSign || run.parts[offset] != nil && !dkls.IsReset(run.parts[offset])):
@@ -152,7 +152,7 @@ func (c *ECDSACheater) findVictim(run *cheaterRun, answer *message.ECDSAAnswer) 
 
 // alterAnswer also changes run.parts. It returns nil for no answer.
 func (c *ECDSACheater) alterAnswer(run *cheaterRun, answer message.ECDSAAnswer) *message.ECDSAAnswer {
-	victim := c.findVictim(run, &answer)
+	victim := run.findVictim(&answer)
 	if victim < 0 {
 		return &answer
 	}
