@@ -69,6 +69,7 @@ type SessionResult struct {
 func (m *SessionResult) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Record.Transcode(c)
+	m.Record.Hints.Transcode(c)
 	wire.Optional(c, &m.Recovery)
 	wire.List(c, &m.Verifications, protocol.VerificationQuorum)
 	wire.Uint(c, &m.LateDealers)

@@ -48,7 +48,9 @@ func (m *VerifiedDraft) Transcode(c *wire.Codec) {
 	c.Fixed(m.DraftDigest[:])
 	transcodeReplicaIndex(c, &m.Runner)
 	wire.Optional(c, &m.Descriptor)
-	wire.Optional(c, &m.Record)
+	if wire.Optional(c, &m.Record); m.Record != nil {
+		m.Record.Hints.Transcode(c)
+	}
 	wire.Optional(c, &m.Recovery)
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -73,14 +72,12 @@ func (l *headerList) Transcode(c *wire.Codec) {
 }
 
 // AbbreviateClaim returns the claim for the key record at index, without its headers, its descriptor and its recovery
-// data. g is the group of the key. The result does not alias issued.
-func AbbreviateClaim(index uint64, issued *Record, g group.Group) *OutcomeClaim {
+// data. The result does not alias issued.
+func AbbreviateClaim(index uint64, issued *Record) *OutcomeClaim {
 	issue := issued.Body.(KeyBody).GetIssue()
 	before, after, _ := bytes.Cut(wire.Encode(issued), wire.Encode((*headerList)(&issue.Key.Headers)))
-	omitted := &OmittedHeaders{SessionID: issue.SessionID, Offset: uint32(len(before)), Dealers: issue.Key.GetQualified()}
-	if commitments, err := group.DecodePoints(g, issue.Key.Commitments); err == nil {
-		_, omitted.Hints = group.AppendHintedPoints(nil, commitments)
-	}
+	omitted := &OmittedHeaders{SessionID: issue.SessionID, Offset: uint32(len(before)), Dealers: issue.Key.GetQualified(),
+		Hints: slices.Clone(issue.Key.Hints)}
 	return &OutcomeClaim{Index: index, Entry: slices.Concat(before, after), Omitted: omitted}
 }
 

@@ -92,7 +92,7 @@ func TestOmittedHeadersOfAMemberWithoutItsOwnMustNameItsDescriptor(t *testing.T)
 	for descriptor, isValid := range map[*protocol.Descriptor]bool{session.Descriptor: true, &forged: false} {
 		seen := &validity.SeenHeaders{Session: protocoltest.Require(protocol.NewSession(descriptor)), Headers: key.Headers}
 		outcomes, err := validity.VerifyOutcomes(log.CertifiedCheckpoint,
-			[]*record.OutcomeClaim{record.AbbreviateClaim(result.Index, &result.Command.Record, session.Group)},
+			[]*record.OutcomeClaim{record.AbbreviateClaim(result.Index, &result.Command.Record)},
 			protocoltest.Require(log.ProveBatchInclusion([]uint64{result.Index})),
 			func(*record.OmittedHeaders) *validity.SeenHeaders { return seen })
 		if (err == nil) != isValid {

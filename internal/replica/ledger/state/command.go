@@ -28,9 +28,6 @@ type Command struct {
 	precomputed precomputed
 }
 
-// absentFieldsSize is the size of what follows the record in an encoded Command without Owner and Recovery.
-const absentFieldsSize = 2
-
 // NewCommand returns a command for body, with the proposer's current time.
 func NewCommand(now time.Time, body record.Body) *Command {
 	return &Command{Record: record.Record{Time: record.NewTimestamp(now), Body: body}}
@@ -39,6 +36,18 @@ func NewCommand(now time.Time, body record.Body) *Command {
 // Transcode implements wire.Value.
 func (m *Command) Transcode(c *wire.Codec) {
 	m.Record.Transcode(c)
+	(*commandSuffix)(m).Transcode(c)
+}
+
+// commandSuffix encodes what follows the record. The hints of an Issue reach its members, and are not stored.
+type commandSuffix Command
+
+func (m *commandSuffix) Transcode(c *wire.Codec) {
 	wire.Optional(c, &m.Owner)
 	wire.Optional(c, &m.Recovery)
+	if issue, isIssue := m.Body.(*record.Issue); isIssue && c.HasSuffix(len(issue.Key.Hints) > 0) {
+		if issue.Key.Hints.Transcode(c); len(issue.Key.Hints) == 0 {
+			c.Fail("the command ends with an empty list of hints")
+		}
+	}
 }

@@ -90,9 +90,8 @@ func (v *View) precomputeCommand(command *Command, encoded []byte) {
 			v.precomputeOpen(body, command)
 		}
 	case *record.Issue:
-		if command.Owner == nil && command.Recovery == nil {
-			command.precomputed.leaf = log.NewLeaf(encoded[:len(encoded)-absentFieldsSize])
-		}
+		suffixSize := len(wire.Encode((*commandSuffix)(command)))
+		command.precomputed.leaf = log.NewLeaf(encoded[:len(encoded)-suffixSize])
 		v.precomputeIssue(body, command)
 	}
 }

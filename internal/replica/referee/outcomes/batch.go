@@ -1,8 +1,6 @@
 package outcomes
 
 import (
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -12,16 +10,13 @@ import (
 const (
 	minBatchBytes = 32 << 10
 	maxBatchBytes = 1 << 20
-	// The cache of encoded outcomes covers several batch intervals at the peak rate of disputes and reshares.
-	outcomeCacheSize      = 2048
-	maxCachedOutcomeBytes = 64 << 10
 )
 
 // batchRead is the part of answering a request that runs outside the loop.
 type batchRead struct {
 	view     Ledger
 	log      *ledger.CertifiedLog
-	cache    *lru.Cache[uint64, []byte]
+	cache    *claimCache
 	operator protocol.OperatorID
 	request  message.OutcomeRequest
 	audit    *message.OutcomeAudit
@@ -97,21 +92,4 @@ func (r *batchRead) isObsolete(closed *state.ClosedSession) (bool, error) {
 	}
 	dispute := outcome.Record.Dispute
 	return dispute == nil || !dispute.GetRecipients().Contains(member), nil
-}
-
-// readClaim returns the encoded record.OutcomeClaim of a closed session.
-func (r *batchRead) readClaim(openIndex uint64) ([]byte, error) {
-	if encoded, found := r.cache.Get(openIndex); found {
-		return encoded, nil
-	}
-	outcome, err := r.view.GetOutcome(openIndex)
-	if err != nil {
-		return nil, err
-	}
-	encoded, err := encodeClaim(r.view, outcome)
-	isRecent := outcome.LedgerIndex+2*outcomeCacheSize > r.view.GetSize() // A key has two entries.
-	if err == nil && isRecent && len(encoded) <= maxCachedOutcomeBytes {
-		r.cache.Add(openIndex, encoded)
-	}
-	return encoded, err
 }

@@ -22,10 +22,8 @@ func (r *batchRead) readBatch() (message.Message, error) {
 		if slices.Contains(knownIndices, closed.closeIndex) {
 			return 0, nil
 		}
-		var claim []byte
-		if closed.abbreviate != nil && r.request.AcceptsAbbreviated {
-			claim = closed.abbreviate()
-		} else if claim, err = r.readClaim(closed.openIndex); err != nil {
+		claim, err := r.readClaim(closed)
+		if err != nil {
 			return 0, err
 		}
 		batch.Claims, indices = append(batch.Claims, claim), append(indices, closed.closeIndex)

@@ -3,12 +3,8 @@ package outcomes
 
 import (
 	"slices"
-	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -17,7 +13,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 const (
@@ -47,8 +42,7 @@ type server struct {
 	// loadedSize is the ledger size at the last Load, or 0 while the replica has no state.
 	loadedSize  uint64
 	subscribers []*subscriber // By operator ID.
-	// cache holds recent encoded claims by open index. It is used outside the loop.
-	cache *lru.Cache[uint64, []byte]
+	cache       *claimCache
 }
 
 type subscriber struct {
@@ -62,11 +56,7 @@ type subscriber struct {
 	readyTime   time.Duration
 }
 
-type listedOutcome struct {
-	openIndex, closeIndex uint64
-	// abbreviate is nil unless the operator can expand an abbreviated claim. See prepareAbbreviation.
-	abbreviate func() []byte
-}
+type listedOutcome struct{ openIndex, closeIndex uint64 }
 
 type stream struct {
 	id uint64
@@ -88,8 +78,7 @@ type stream struct {
 
 // Start starts the machine of every replica.
 func Start(c *Context) {
-	o := &server{Context: c}
-	o.cache, _ = lru.New[uint64, []byte](outcomeCacheSize) // Fails only for a size below 1.
+	o := &server{Context: c, cache: newClaimCache()}
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) { o.resetStreams(event.Size) })
 	machine.HandleEvent(c, func(event machine.Committed) { o.handleCommit(event.Results) })
 	machine.HandleEvent(c, func(peer machine.Disconnected) {
@@ -106,8 +95,7 @@ func (o *server) resetStreams(loadedSize uint64) {
 	for id := range o.subscribers {
 		o.closeStreams(protocol.OperatorID(id))
 	}
-	o.subscribers, o.loadedSize = nil, loadedSize
-	o.cache.Purge()
+	o.subscribers, o.loadedSize, o.cache = nil, loadedSize, newClaimCache()
 }
 
 func (o *server) getSubscriber(id protocol.OperatorID) *subscriber {
@@ -174,35 +162,21 @@ func (o *server) handleCommit(results []state.Result) {
 		if closed == nil {
 			continue
 		}
-		abbreviate, expanders := prepareAbbreviation(&results[index])
-		for position, participant := range slices.Concat(closed.Members, closed.PreviousMembers) {
+		waitingCount := len(waiting)
+		for _, participant := range slices.Concat(closed.Members, closed.PreviousMembers) {
 			sub := o.getSubscriber(participant.Operator)
-			listed := listedOutcome{openIndex: closed.OpenIndex, closeIndex: closed.CloseIndex}
+			sub.addClosedSession(listedOutcome{openIndex: closed.OpenIndex, closeIndex: closed.CloseIndex})
 			if len(sub.streams) > 0 {
 				waiting = append(waiting, sub)
-				if position < len(closed.Members) && expanders.Contains(protocol.Index(position+1)) {
-					listed.abbreviate = abbreviate
-				}
 			}
-			sub.addClosedSession(listed)
+		}
+		if len(waiting) > waitingCount {
+			o.cache.addSession(&results[index], o.Now())
 		}
 	}
 	for _, sub := range waiting {
 		o.serveStreams(sub)
 	}
-}
-
-// prepareAbbreviation uses a key's record while it is still in memory. abbreviate encodes its abbreviated claim once,
-// outside the loop, and then releases the record. expanders are the members that can use it.
-func prepareAbbreviation(result *state.Result) (abbreviate func() []byte, expanders protocol.IndexSet) {
-	issued, isIssued := result.Command.Body.(record.KeyBody)
-	g, err := group.Get(result.Session.Curve)
-	if !isIssued || err != nil {
-		return nil, 0
-	}
-	index, entry := result.Index, result.Command.Record
-	return sync.OnceValue(func() []byte { return wire.Encode(record.AbbreviateClaim(index, &entry, g)) }),
-		issued.GetIssue().ListAcknowledgingMembers(len(result.ClosedSession.Members))
 }
 
 func (sub *subscriber) addClosedSession(listed listedOutcome) {
