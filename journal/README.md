@@ -33,7 +33,7 @@ Each file records one design decision: the problem, the options with their figur
 | [point-encoding](point-encoding.md) | Cofactors and decoding hints | |
 | [justification-parameters](justification-parameters.md) | Parameters of the verifiable encryption | |
 | [cross-curve-encryption](cross-curve-encryption.md) | secp256k1 shares encrypted on Ed25519 | |
-| [threshold-signatures](threshold-signatures.md) | One core for RFC 9591 and BIP 445 | |
+| [threshold-signatures](threshold-signatures.md) | One core for RFC 9591 and BIP 445 | [schnorr-signing-cost](schnorr-signing-cost.md) |
 | [disputed-key-arithmetic](disputed-key-arithmetic.md) | Arithmetic of a dispute | |
 | [honest-key-cost](honest-key-cost.md) | CPU of a unanimous key; affine secp256k1 additions, removed again | [affine-batches](affine-batches.md) |
 | [affine-batches](affine-batches.md) | Affine sums of public secp256k1 points, and a faster table scan | [public-field](public-field.md) |
@@ -53,6 +53,9 @@ Each file records one design decision: the problem, the options with their figur
 | [events](events.md) | A tenant's verified stream of events | |
 | [external-keys](external-keys.md) | Commands for keys in an HSM, and wrapped key files | |
 | [derived-addresses](derived-addresses.md) | BIP 32 chain codes, hidden tweaks, and what a PSBT may call change | |
+| [ecdsa-vaults](ecdsa-vaults.md) | ECDSA as a kind of key, its admission, and go-ethereum | |
+| [schnorr-signing-cost](schnorr-signing-cost.md) | Spare holders, and batches of partial signatures | |
+| [proxy](proxy.md) | The SDK as JSON on a Unix socket | |
 | [closing-vaults](closing-vaults.md) | Closing a vault | |
 
 ## Referee and operators
