@@ -43,10 +43,10 @@ func TestStalledSignaturesOfOneTenantLeaveJobsForAnother(t *testing.T) {
 	}
 	f.Loop.Advance(4 * time.Second)
 	isStalled = true
-	for range 300 {
+	for range 600 {
 		f.startSignature(f.newRequest(protocol.PurposeSign))
 	}
-	f.WaitUntil("200 jobs are stalled", 10*time.Second, func() bool { return len(stalledIndices) >= 200 })
+	f.WaitUntil("400 jobs are stalled", 10*time.Second, func() bool { return len(stalledIndices) >= 400 })
 	f.Loop.Advance(time.Second)
 	f.publicKey = otherVault
 	f.RequireSuccess(f.WaitForCall(f.startSignatureAs(otherKey, otherRequest), 5*time.Second))
@@ -60,7 +60,7 @@ func TestStalledSignaturesOfEightyTenantsLeaveAJobForAnother(t *testing.T) {
 	checkStalledTenants(t, 80)
 }
 
-// checkStalledTenants stalls 300 signatures of each of three tenants, and then one of each further tenant.
+// checkStalledTenants stalls 600 signatures of each of three tenants, and then one of each further tenant.
 func checkStalledTenants(t *testing.T, tenantCount int) {
 	f := startEnrolledCluster(t, refereetest.Options{})
 	otherKey, otherVault, otherRequest := f.Genesis.Tenants[0].Key, f.publicKey, f.newRequest(protocol.PurposeSign)
@@ -90,7 +90,7 @@ func checkStalledTenants(t *testing.T, tenantCount int) {
 	f.Loop.Advance(4 * time.Second)
 	isStalled = true
 	for _, startSignature := range stalledStarts[:3] {
-		for range 300 {
+		for range 600 {
 			startSignature()
 		}
 	}
