@@ -167,6 +167,8 @@ func combineByRole(quantity *report.ByRole, role cluster.Role, value float64, co
 		field = &quantity.Referee
 	case cluster.RoleCoordinator:
 		field = &quantity.Coordinator
+	case cluster.RoleWorker:
+		field = &quantity.Worker
 	}
 	*field, quantity.Total = combine(*field, value), combine(quantity.Total, value)
 }

@@ -22,10 +22,11 @@ const (
 	RoleOperator Role = iota
 	RoleCoordinator
 	RoleReferee
+	RoleWorker
 )
 
 // String returns the role's name in lower case.
-func (r Role) String() string { return [...]string{"operator", "coordinator", "referee"}[r] }
+func (r Role) String() string { return [...]string{"operator", "coordinator", "referee", "worker"}[r] }
 
 // Limits bounds what one peer can make an endpoint read or hold.
 type Limits struct {
@@ -47,6 +48,7 @@ func (r Role) GetLimits() Limits {
 			MessagesPerSecond: 50_000},
 		RoleReferee: {MaxFrameSize: 64 << 20, MaxQueueSize: 64 << 20, BytesPerSecond: rate.Inf,
 			MessagesPerSecond: rate.Inf},
+		RoleWorker: {MaxFrameSize: 16 << 20, MaxQueueSize: 64 << 20, BytesPerSecond: 256 << 20, MessagesPerSecond: 50_000},
 	}[r]
 }
 
@@ -54,6 +56,9 @@ func (r Role) GetLimits() Limits {
 const (
 	replicaBytesPerSecond    = 64 << 20
 	replicaMessagesPerSecond = 5_000
+	// Each of its workers has a quarter of that.
+	workerBytesPerSecond    = replicaBytesPerSecond / 4
+	workerMessagesPerSecond = replicaMessagesPerSecond / 4
 )
 
 // signerBytesPerSecond is the rate limit of an operator at a coordinator. An ECDSA signer uploads 1.6 MB per attempt.

@@ -58,6 +58,9 @@ func (e *Endpoint) getOrCreatePeer(key signature.PublicKey, role Role) *peerStat
 		if role == RoleReferee && e.options.IsOperator {
 			limits.BytesPerSecond, limits.MessagesPerSecond = replicaBytesPerSecond, replicaMessagesPerSecond
 		}
+		if role == RoleWorker && e.options.IsOperator {
+			limits.BytesPerSecond, limits.MessagesPerSecond = workerBytesPerSecond, workerMessagesPerSecond
+		}
 		if role == RoleOperator && e.options.IsCoordinator {
 			limits.BytesPerSecond = signerBytesPerSecond
 		}

@@ -1,4 +1,4 @@
-// Package config defines the TOML files of the three daemons and of the client.
+// Package config defines the TOML files of the daemons and of the client.
 //
 // A scalar setting that has a usage tag can also be set by an environment variable and by a flag:
 // log.level is KEYFORGE_LOG_LEVEL and --log-level. Flags override the environment, which overrides
@@ -63,6 +63,8 @@ type Referee struct {
 	MaxDisputes   uint   `toml:"max_disputes,omitempty" range:"1..100000" usage:"limit on concurrent disputes (default 48)"`
 	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" range:"1..8796093022207" usage:"free space in MiB below which no session opens (default 1024)"`
 	Repair        Repair `toml:"repair,omitempty"`
+	// WorkerDirectory is usually empty in the file. LoadReferee supplies its default.
+	WorkerDirectory string `toml:"worker_directory,omitempty" kind:"path" usage:"directory with a delegation file for each separate worker (default: NAME.workers beside this file)"`
 	// SealedSecret is the referee secret in hexadecimal, encrypted to the replica's key, for a key file without it.
 	SealedSecret string `toml:"sealed_secret,omitempty" usage:"written by init for a replica that generated its key"`
 	// ClosingDelay takes effect once it has passed on three replicas.
@@ -82,6 +84,14 @@ type Coordinator struct {
 	// PreviousProgram runs instead of this program while the referee is not upgraded. See package upgrade.
 	PreviousProgram string `toml:"previous_program,omitempty" kind:"path" usage:"keyforge program of the previous release, which runs until the referee is upgraded (default: none)"`
 	Referees        []Peer `toml:"referees"`
+}
+
+// Worker configures one separate worker of a replica.
+type Worker struct {
+	Node
+	Replica  string `toml:"replica" usage:"name of the replica that lists this worker"`
+	Listen   string `toml:"listen" usage:"HOST:PORT for links from operators and other workers"`
+	Referees []Peer `toml:"referees"`
 }
 
 // Operator configures one operator. An operator only dials out.
@@ -172,6 +182,15 @@ func (c *Coordinator) validate() error {
 		c.Node.validate(),
 		ValidateAddress("listen", c.Listen),
 		validatePeers("referees", c.Referees),
+	)
+}
+
+func (w *Worker) validate() error {
+	return errors.Join(
+		w.Node.validate(),
+		requireValue("replica", w.Replica),
+		ValidateAddress("listen", w.Listen),
+		validatePeers("referees", w.Referees),
 	)
 }
 

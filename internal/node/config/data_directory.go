@@ -33,6 +33,9 @@ func GetDefaultWitnessDirectory(dataDirectory string) string {
 // CheckDataDirectory returns nil, because a coordinator has no data directory.
 func (*Coordinator) CheckDataDirectory(string) error { return nil }
 
+// CheckDataDirectory returns nil, because a worker has no data directory.
+func (*Worker) CheckDataDirectory(string) error { return nil }
+
 func (n *Node) checkKeyFileLocation(dataDirectory string) error {
 	if !containsFile(dataDirectory, n.KeyFile) {
 		return nil

@@ -19,7 +19,7 @@ var serviceVariablePattern = regexp.MustCompile(
 // The prefix KEYFORGE_TEST_ is reserved for other programs, and serviceVariablePattern for the platform.
 func CheckEnvironment() error {
 	knownNames := []string{variablePrefix + "PROFILE", variablePrefix + "PROGRAM"}
-	for _, file := range []any{new(Referee), new(Coordinator), new(Operator)} {
+	for _, file := range []any{new(Referee), new(Coordinator), new(Worker), new(Operator)} {
 		for _, setting := range listSettings(file) {
 			if setting.usage != "" {
 				knownNames = append(knownNames, setting.getVariableName())

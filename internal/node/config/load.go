@@ -19,13 +19,20 @@ const MaxFileSize = 1 << 20
 
 // LoadReferee reads a referee's file. flags is nil or a result of NewFlags.
 func LoadReferee(path string, flags Flags) (*Referee, error) {
-	return loadFile[Referee](path, flags)
+	referee, err := loadFile[Referee](path, flags)
+	if err == nil && referee.WorkerDirectory == "" {
+		referee.WorkerDirectory = GetWorkerDirectory(path, referee.Name)
+	}
+	return referee, err
 }
 
 // LoadCoordinator reads a coordinator's file. flags is nil or a result of NewFlags.
 func LoadCoordinator(path string, flags Flags) (*Coordinator, error) {
 	return loadFile[Coordinator](path, flags)
 }
+
+// LoadWorker reads a worker's file. flags is nil or a result of NewFlags.
+func LoadWorker(path string, flags Flags) (*Worker, error) { return loadFile[Worker](path, flags) }
 
 // LoadOperator reads an operator's file. flags is nil or a result of NewFlags.
 func LoadOperator(path string, flags Flags) (*Operator, error) {

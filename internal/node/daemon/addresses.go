@@ -8,8 +8,10 @@ import (
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/transport"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
@@ -122,4 +124,14 @@ func (s *Process) UsesConfiguredAddress(index int) bool {
 	}
 	return party.Name == s.addresses.localName && recorded.PrecedesRecovery ||
 		s.Endpoint.GetDialedAddress(s.getNodeKeys().getKey(party.Key)) == configured
+}
+
+// UpdateWorkerLink implements delegation.Change: it keeps a link to worker while that is listed.
+func (s *Process) UpdateWorkerLink(replica int, worker protocol.Delegation, isListed bool) {
+	if !isListed {
+		s.Endpoint.Disconnect(worker.Key)
+		return
+	}
+	s.Endpoint.Dial(transport.Peer{Name: "a worker of " + s.Genesis.Referees[replica].Name, Key: worker.Key,
+		Role: transport.RoleWorker, Address: worker.Address})
 }

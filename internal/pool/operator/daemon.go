@@ -58,6 +58,7 @@ func RunWithMiddleware(
 			UpdateKeyFile: process.Host.UpdateKeyFile,
 			Loop:          process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
 			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor, IsReceiving: process.IsReceiving,
+			OnWorker:         process.UpdateWorkerLink,
 			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
 			RotationInterval: time.Duration(settings.EpochRotationInterval),

@@ -22,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/pool/pads"
 	"github.com/fuller-keyforge/keyforge/internal/pool/witness"
+	"github.com/fuller-keyforge/keyforge/internal/session/delegation"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/member"
 	"github.com/fuller-keyforge/keyforge/internal/session/signing"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -62,6 +63,8 @@ type Options struct {
 	MeasureLoad func() int
 	// OnDirectory, if set, receives the addresses that the ledger holds.
 	OnDirectory func(*message.Directory)
+	// OnWorker, if set, receives the changes of the workers that the operator must dial.
+	OnWorker delegation.Change
 	// RunSlowTask, if set, is called outside the loop to run a computation that can take a minute.
 	RunSlowTask func(task func())
 	// RotationInterval is the age at which an epoch is replaced. Zero rotates only on request.
@@ -116,7 +119,10 @@ type Node struct {
 	uptimeOffset, latestDelayUptime time.Duration
 	delayTimer                      eventloop.Timer
 
-	// otherLinks holds the connected peers that are not referee replicas.
+	workers     *delegation.Table
+	workerTimer eventloop.DeadlineTimer
+
+	// otherLinks holds the connected peers that are neither replicas nor workers.
 	otherLinks         map[signature.PublicKey]bool
 	coordinatorNotices coordinatorNotices
 	lookups            []*lookup
@@ -147,10 +153,11 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		WallClock: options.WallClock,
 	})
 	n.startPads()
+	n.workers = delegation.NewTable(options.Authority, options.OnWorker)
 	n.member = member.New(member.Config{
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey,
 		Loop: n.loop, Sender: options.Sender, Host: &n.host, HeaderStore: &n.headers, Random: options.Random,
-		Pads: n.padInventory, Logger: n.logger,
+		Pads: n.padInventory, FindReplica: n.workers.FindReplica, Logger: n.logger,
 	})
 	n.signer, n.committees = n.newSigner(), newCommitteeCache()
 	var err error
@@ -184,6 +191,8 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 	}
 	if replica := n.link.FindReplica(from); replica >= 0 {
 		n.handleRefereeMessage(replica, from, received)
+	} else if n.workers.FindReplica(from) >= 0 {
+		n.handleWorkerMessage(from, received)
 	} else if !n.signer.HandleMessage(from, received) {
 		n.host.deliverMessage(delivery{from: from, message: received})
 	}
@@ -202,6 +211,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	switch received := received.(type) { // A replica whose ledger is refused may still send these.
 	case *message.CertifiedOutcomeBatch:
 		n.stream.handleBatch(replica, received)
+		return
+	case *message.WorkerList:
+		n.handleWorkerList(replica, received)
 		return
 	case *message.LinkReceipt:
 		return
@@ -280,7 +292,7 @@ func (n *Node) HandleConnect(peer signature.PublicKey) {
 		n.witness.HandleConnect(replica)
 		n.options.Sender.Send(peer, n.retention.buildBackupNotice())
 		n.stream.handleLinkChange(replica)
-	} else {
+	} else if n.workers.FindReplica(peer) < 0 {
 		n.otherLinks[peer] = true
 		n.updateCoordinatorNotices()
 	}

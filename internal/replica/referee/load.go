@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/dispatch"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -195,7 +196,11 @@ func (n *Node) handleLoadRequest(from machine.Peer, request *message.LoadRequest
 	if request.IsBusy {
 		n.busyDeadline = n.options.Loop.Now() + message.LoadLifetime
 	}
-	n.process.Send(from.Key, request.NewReport(n.options.MeasureLoad()))
+	percent, workers := n.options.MeasureLoad(), new(dispatch.WorkerLoadQuery)
+	if n.router.DeliverEvent(workers); workers.Percent > 0 {
+		percent = max(percent, workers.Percent)
+	}
+	n.process.Send(from.Key, request.NewReport(percent))
 }
 
 // isClusterSaturated reports whether any other leader would be short of processor time too.
@@ -224,7 +229,8 @@ func (n *Node) GetDistance() time.Duration {
 // GetReplicaLink implements machine.Host.
 func (n *Node) GetReplicaLink(index int) scheduler.Link {
 	return scheduler.Link{IsConnected: index == n.config.ReplicaIndex || n.connected[n.config.Genesis.Referees[index].Key],
-		IsImpaired: n.IsReplicaImpaired(index), RoundTrip: n.replica.GetRoundTrip(getReplicaID(index))}
+		IsImpaired: n.IsReplicaImpaired(index), RoundTrip: n.replica.GetRoundTrip(getReplicaID(index)),
+		MachineCount: len(n.workers.ListReadyWorkers(index))}
 }
 
 // GetCoordinatorLink implements machine.Host.

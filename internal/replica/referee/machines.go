@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/authority"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/closing"
@@ -27,7 +28,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
 // contexts holds the dependencies of each package's machines. A machine has no secret that this does not pass to it.
@@ -96,7 +97,11 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	sessions.StartApprover(c.sessions)
 	sessions.StartConfirmer(c.sessions)
 	dispatch.Start(c.dispatch)
-	dispatch.StartEmbeddedWorker(c.dispatch)
+	dispatch.StartWorkers(c.dispatch, dispatch.RosterConfig{Table: n.workers,
+		CountOperators: func() int { return len(n.connectedOperators) },
+		NewDirectory: func(registry *state.Registry) *message.Directory {
+			return pool.NewDirectory(n.config.Genesis, registry, true)
+		}})
 	verdicts.Start(c.verdicts)
 	dealingaudit.Start(c.dealingAudit)
 	restorer.Start(scope, n.options.Authority)
@@ -146,11 +151,9 @@ func (h host) IsConnected(peer signature.PublicKey) bool { return h.connected[pe
 
 func (h host) GetWitnessCondition() machine.WitnessCondition { return *h.witnessCondition.Load() }
 
-func (h host) FindReplica(peer signature.PublicKey) int {
-	return protocol.FindParty(h.config.Genesis.Referees, peer)
-}
+func (h host) FindReplica(peer signature.PublicKey) int { return h.workers.FindReplica(peer) }
 
-func (h host) ListWorkers(int) []signature.PublicKey { return nil }
+func (h host) ListWorkers(index int) []signature.PublicKey { return h.workers.ListReadyWorkers(index) }
 
 func (h host) IsDiskLow() bool { return h.isDiskLow }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/session/delegation"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -65,6 +66,8 @@ type Options struct {
 	OnFailure func(error)
 	// OnDirectory, if set, receives the addresses that the ledger holds whenever they change.
 	OnDirectory func(*message.Directory)
+	// OnWorker, if set, receives the changes of all replicas' separate workers.
+	OnWorker delegation.Change
 	// OnLeadershipChange, if set, receives each change of the term or the leader.
 	OnLeadershipChange func(replication.Leadership)
 	// OnPendingRecovery, if set, receives each recovery that becomes pending, also by the notice of a peer.
@@ -102,6 +105,7 @@ type Node struct {
 	verdictWaiters   machine.WaiterList
 	restoration      restoration
 
+	workers            *delegation.Table
 	connected          map[signature.PublicKey]bool
 	probeTimes         map[signature.PublicKey]time.Duration
 	budgets            peerBudgets
@@ -134,6 +138,7 @@ func NewNode(options Options) (*Node, error) {
 	n := &Node{options: options, config: config, metrics: make(machine.MetricValues),
 		connectedOperators: make(map[signature.PublicKey]bool), probeTimes: make(map[signature.PublicKey]time.Duration),
 		connected: make(map[signature.PublicKey]bool), budgets: newPeerBudgets()}
+	n.workers = delegation.NewTable(options.Authority, options.OnWorker)
 	n.witnessCondition.Store(new(machine.WitnessCondition))
 	n.sender = newCoalescingSender(options.Sender, options.Loop, n.IsBusy)
 	n.router = machine.NewRouter(n.executeEffect, n.GetView)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/dispatch"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -21,7 +22,15 @@ func (n *Node) FindPeer(key signature.PublicKey) (peer machine.Peer, found bool)
 	if index := protocol.FindParty(n.config.Genesis.Coordinators, key); index >= 0 {
 		return machine.Peer{Key: key, Role: machine.RoleCoordinator, Index: index}, true
 	}
+	if index := n.workers.FindReplica(key); index >= 0 {
+		return machine.Peer{Key: key, Role: machine.RoleWorker, Index: index}, true
+	}
 	return machine.Peer{Key: key}, false
+}
+
+// SetWorkers replaces the replica's separate workers, which delegations holds by name.
+func (n *Node) SetWorkers(delegations map[string]protocol.Delegation) {
+	n.router.DeliverEvent(dispatch.WorkersConfigured(delegations))
 }
 
 func getReplicaID(index int) replication.ReplicaID { return replication.ReplicaID(index + 1) }
@@ -30,6 +39,10 @@ func getReplicaID(index int) replication.ReplicaID { return replication.ReplicaI
 func (n *Node) HandleConnect(key signature.PublicKey) {
 	n.connected[key] = true
 	peer, _ := n.FindPeer(key)
+	if peer.Role == machine.RoleWorker {
+		n.router.DeliverEvent(dispatch.WorkerLinkChanged{Key: key})
+		return
+	}
 	if peer.Role == machine.RoleReplica {
 		// The sample precedes this replica's vote, so a leader that has just started can check its clock.
 		n.sendClockSample(peer.Index)
@@ -64,6 +77,10 @@ func (n *Node) HandleDisconnect(key signature.PublicKey) {
 	delete(n.connectedOperators, key)
 	n.replica.SetOperatorCount(len(n.connectedOperators))
 	peer, _ := n.FindPeer(key)
+	if peer.Role == machine.RoleWorker {
+		n.router.DeliverEvent(dispatch.WorkerLinkChanged{Key: key})
+		return
+	}
 	if peer.Role == machine.RoleReplica {
 		n.replica.HandleDisconnect(getReplicaID(peer.Index))
 	}

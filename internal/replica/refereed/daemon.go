@@ -99,6 +99,11 @@ func RunWithMiddleware(
 		RunsPreviousRelease: func(peer signature.PublicKey) bool {
 			return errors.Is(process.CheckLink(peer), transport.ErrPreviousRelease)
 		},
+		OnWorker: func(_ int, worker protocol.Delegation, isListed bool) {
+			if _, hasOtherRole := current.Load().FindPeer(worker.Key); !isListed && !hasOtherRole {
+				process.Endpoint.Disconnect(worker.Key)
+			}
+		},
 		OnPendingRecovery: func(authorization *record.SignedAction) {
 			select {
 			case <-pendingRecoveries: // It is superseded. The loop is the only sender, and so never blocks.
@@ -129,6 +134,9 @@ func RunWithMiddleware(
 		return errors.Join(err, listener.Close())
 	}
 
+	workers := &workerWatcher{directory: settings.WorkerDirectory, process: process, node: node}
+	workers.loadWorkers()
+
 	tasks, ctx := errgroup.WithContext(ctx)
 	linkContext, closeLinks := context.WithCancel(context.WithoutCancel(ctx))
 	tasks.Go(func() error {
@@ -157,6 +165,7 @@ func RunWithMiddleware(
 				return err
 			}
 			process.Loop.Do(func() { node.SetFreeDiskSpace(space.GetUsableBytes()) })
+			workers.loadWorkers()
 			process.SetOperatorCount(len(api.GetView().Registry.Operators))
 			select {
 			case err := <-failures:
@@ -188,6 +197,9 @@ func authorizePeer(node *referee.Node, key signature.PublicKey) (transport.Role,
 		return transport.RoleCoordinator, nil
 	case machine.RoleOperator:
 		return transport.RoleOperator, nil
+	case machine.RoleWorker:
+		return transport.RoleWorker, nil
 	}
-	return 0, fmt.Errorf("identity key %s is not that of a referee, a coordinator or an admitted operator", key)
+	return 0, fmt.Errorf("identity key %s is not that of a referee, a coordinator or an admitted operator, and no "+
+		"replica lists it as a worker", key)
 }

@@ -64,6 +64,9 @@ var prototypes = map[byte]Message{
 	230: (*FinalDraft)(nil),
 	231: (*SessionAbort)(nil),
 	232: (*RunnerEvidence)(nil),
+	233: (*WorkerList)(nil),
+	234: (*ReplicaState)(nil),
+	235: (*WorkerReport)(nil),
 
 	32: (*LeaderAnnouncement)(nil),
 	33: (*Directory)(nil),

@@ -20,6 +20,7 @@ import (
 	coordinatordaemon "github.com/fuller-keyforge/keyforge/internal/pool/coordinator"
 	operatordaemon "github.com/fuller-keyforge/keyforge/internal/pool/operator"
 	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
+	"github.com/fuller-keyforge/keyforge/internal/replica/workerd"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cli"
@@ -27,7 +28,7 @@ import (
 
 // NewCommand returns the hidden command with which the testbed starts a cheating node:
 //
-//	adversary operator|coordinator|referee --config FILE --plan DIRECTORY
+//	adversary operator|coordinator|referee|worker --config FILE --plan DIRECTORY
 func NewCommand() *cobra.Command {
 	var directory string
 	operatorCommand := cli.NewRunCommand("cheating operator", config.LoadOperator,
@@ -49,9 +50,16 @@ func NewCommand() *cobra.Command {
 			return runReplica(ctx, directory, settings, t)
 		})
 	refereeCommand.Use = "referee --config FILE --plan DIRECTORY"
+	workerCommand := cli.NewRunCommand("cheating worker", config.LoadWorker,
+		func(ctx context.Context, settings *config.Worker, t *telemetry.Telemetry) error {
+			return runProcess(directory, &settings.Node, NewRunner, func(middleware daemon.Middleware) error {
+				return workerd.RunWithMiddleware(ctx, settings, t, middleware)
+			})
+		})
+	workerCommand.Use = "worker --config FILE --plan DIRECTORY"
 	parent := &cobra.Command{Use: "adversary", Short: "Run a cheating node", Hidden: true}
 	parent.PersistentFlags().StringVar(&directory, "plan", "", "directory of the cheat plan and the event log (required)")
-	parent.AddCommand(operatorCommand, coordinatorCommand, refereeCommand)
+	parent.AddCommand(operatorCommand, coordinatorCommand, refereeCommand, workerCommand)
 	return parent
 }
 

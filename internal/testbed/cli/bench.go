@@ -38,6 +38,7 @@ type benchFlags struct {
 	curve, scheme                                string
 	faultModes                                   []string
 	operatorCount, coordinatorCount, concurrency int
+	workerCount                                  int
 	faultyMemberCount, faultyOperatorCount       int
 	createsPerSecond, readsPerSecond             float64
 	signaturesPerSecond                          float64
@@ -75,6 +76,7 @@ With --sign it is: signatures_per_s=N p99_ms=N cpu_ms_per_signature=N`,
 	set.StringVar(&flags.curve, "curve", "ed25519", curveFlagUsage)
 	set.StringVar(&flags.scheme, "scheme", client.Schnorr, "schnorr, or ecdsa, which makes every key secp256k1")
 	set.IntVar(&flags.operatorCount, "operators", cluster.DefaultOperatorCount, "number of operators")
+	set.IntVar(&flags.workerCount, "workers", 0, "number of separate workers, which the replicas get in turn")
 	set.IntVar(&flags.coordinatorCount, "coordinators", 0, "number of coordinators (default: as in \"keyforge dev\")")
 	set.IntVar(&flags.concurrency, "concurrency", 0, "number of outstanding creates (default: scaled to the cores)")
 	set.Float64Var(&flags.createsPerSecond, "creates-per-second", 0, "rate of creates, instead of --concurrency")
@@ -158,6 +160,7 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	}
 	s := scenario.NewBenchmark("bench", f.curve)
 	s.Cluster.Operators, s.Cluster.Coordinators = f.operatorCount, f.coordinatorCount
+	s.Cluster.Workers = f.workerCount
 	s.Expect = map[string]scenario.Range{"keys_issued": {Min: new(1.0)}, "keys_not_issued": {Max: new(0.0)},
 		"reads_failed": {Max: new(0.0)}, "signatures_failed": {Max: new(0.0)}, "ecdsa.signatures_failed": {Max: new(0.0)}}
 	concurrencyPerCore := honestConcurrencyPerCore

@@ -101,7 +101,7 @@ func Start(ctx context.Context, s *scenario.Scenario, options Options) (_ *Clust
 	}
 	c.Cluster, err = cluster.Create(directory, cluster.Spec{OperatorCount: s.Cluster.Operators,
 		FailureDomainCount: s.Cluster.FailureDomains, CoordinatorCount: s.Cluster.Coordinators, TenantCount: s.Tenants.Count,
-		FirstPort: options.FirstPort})
+		WorkerCount: s.Cluster.Workers, FirstPort: options.FirstPort})
 	if err != nil {
 		if options.Directory == "" {
 			err = errors.Join(err, os.RemoveAll(directory))

@@ -11,7 +11,8 @@ var RolesByTarget = map[scenario.Target][]cluster.Role{
 	scenario.RefereeFollower: {cluster.RoleReferee},
 	scenario.RefereeAll:      {cluster.RoleReferee},
 	scenario.Coordinator:     {cluster.RoleCoordinator},
+	scenario.Worker:          {cluster.RoleWorker},
 	scenario.Operator:        {cluster.RoleOperator},
 	scenario.FailureDomain:   {cluster.RoleOperator},
-	scenario.All:             {cluster.RoleReferee, cluster.RoleCoordinator, cluster.RoleOperator},
+	scenario.All:             {cluster.RoleReferee, cluster.RoleCoordinator, cluster.RoleWorker, cluster.RoleOperator},
 }

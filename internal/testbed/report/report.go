@@ -107,6 +107,7 @@ type ByRole struct {
 	Referee     float64 `json:"referee"`
 	Coordinator float64 `json:"coordinator"`
 	Operator    float64 `json:"operator"`
+	Worker      float64 `json:"worker,omitempty"`
 }
 
 // Phase describes one phase of the load.

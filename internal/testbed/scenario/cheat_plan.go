@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // cheaterStream separates the selection of cheaters from the other uses of the scenario's seed.
@@ -46,15 +48,26 @@ func (s *Scenario) PlanCheats(operators, coordinators, referees []string) (cheat
 		case adversary.Coordinators > 0:
 			group.Nodes = addAdversaries(coordinators[:adversary.Coordinators])
 			if adversary.Behavior != cheat.CheatSigning {
-				group.Runners = addAdversaries(referees[:min(adversary.Coordinators+1, len(referees))]) // One may lead.
+				group.Runners = addAdversaries(addWorkers(referees[:min(adversary.Coordinators+1, len(referees))])) // One may lead.
 			}
 		default:
 			group.Nodes, candidates = addAdversaries(candidates[:adversary.Operators]), candidates[adversary.Operators:]
 		}
 		if adversary.Behavior == cheat.Equivocate {
-			addAdversaries(referees) // Whichever replica runs the session must split the dealings.
+			addAdversaries(addWorkers(referees)) // Whichever replica runs the session must split the dealings.
 		}
 		plan.Groups = append(plan.Groups, group)
 	}
 	return plan, adversaries, nil
+}
+
+// addWorkers returns referees, and the names that their separate workers can have.
+func addWorkers(referees []string) []string {
+	names := slices.Clone(referees)
+	for _, referee := range referees {
+		for index := range protocol.MaxWorkerCount {
+			names = append(names, cluster.FormatWorkerName(referee, index))
+		}
+	}
+	return names
 }

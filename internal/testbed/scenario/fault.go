@@ -38,6 +38,7 @@ const (
 	RefereeFollower Target = "referee-follower"
 	RefereeAll      Target = "referee-all"
 	Coordinator     Target = "coordinator"
+	Worker          Target = "worker"
 	// Operator selects honest operators.
 	Operator Target = "operator"
 	// FailureDomain selects all operators of Count failure domains.

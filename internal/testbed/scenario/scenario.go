@@ -52,6 +52,8 @@ type Cluster struct {
 	Operators      int `json:"operators"`
 	Referees       int `json:"referees"`
 	FailureDomains int `json:"failure_domains"`
+	// Workers is the number of separate workers of all replicas together.
+	Workers int `json:"workers,omitempty"`
 	// Coordinators is 0 for the default of `keyforge dev`.
 	Coordinators int `json:"coordinators,omitempty"`
 	// RoundTrip is added to every link, including those of clients.

@@ -17,7 +17,7 @@ func newRefereeCommand() *cobra.Command {
 	return newCommandGroup("referee", "Run and maintain a referee replica",
 		NewRunCommand("referee", config.LoadReferee, runReferee),
 		newBackupCommand(), newVerifyBackupCommand(), newFenceCommand(), newRestoreCommand(), newRecoverCommand(),
-		newTransferLeaderCommand(), newNodeKeyCommand(true))
+		newTransferLeaderCommand(), newNodeKeyCommand(true), newWorkerCommand())
 }
 
 func runReferee(ctx context.Context, settings *config.Referee, observability *telemetry.Telemetry) error {

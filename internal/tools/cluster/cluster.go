@@ -48,9 +48,11 @@ const (
 	RoleReferee     Role = "referee"
 	RoleCoordinator Role = "coordinator"
 	RoleOperator    Role = "operator"
+	// RoleWorker is that of a replica's separate worker. Its commands are below those of RoleReferee.
+	RoleWorker Role = "worker"
 )
 
-var allRoles = []Role{RoleReferee, RoleCoordinator, RoleOperator}
+var allRoles = []Role{RoleReferee, RoleCoordinator, RoleWorker, RoleOperator}
 
 func (r Role) getDirectoryName() string { return string(r) + "s" }
 
@@ -70,6 +72,9 @@ type Node struct {
 
 // GetCommand returns the command that runs the node with the keyforge program at executable.
 func (n *Node) GetCommand(executable string) []string {
+	if n.Role == RoleWorker {
+		return []string{executable, string(RoleReferee), string(n.Role), "run", "--config", n.Config}
+	}
 	return []string{executable, string(n.Role), "run", "--config", n.Config}
 }
 
@@ -84,7 +89,7 @@ type Cluster struct {
 	// Directory is absolute.
 	Directory string
 	Genesis   *protocol.Genesis
-	// Nodes lists referees, coordinators and operators, each in the order of their names.
+	// Nodes lists referees, coordinators, workers and operators, each in the order of their names.
 	Nodes []*Node
 
 	// resources are the directory's lock and any port reservations.
@@ -191,6 +196,10 @@ func readNode(role Role, directory string) (*Node, error) {
 		var file config.Coordinator
 		err = config.DecodeFile(node.Config, &file)
 		// A coordinator has no state. Its directory stays empty, so that tools can treat all nodes alike.
+		common, node.DataDirectory, node.Address = file.Node, filepath.Join(directory, dataDirectoryName), file.Listen
+	case RoleWorker:
+		var file config.Worker
+		err = config.DecodeFile(node.Config, &file)
 		common, node.DataDirectory, node.Address = file.Node, filepath.Join(directory, dataDirectoryName), file.Listen
 	case RoleOperator:
 		var file config.Operator

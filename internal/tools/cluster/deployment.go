@@ -46,6 +46,8 @@ type plannedNode struct {
 	certificate  []byte
 	publicKey    signature.PublicKey
 	sealedSecret string
+	// replicaIndex is that of a worker's replica in the genesis.
+	replicaIndex int
 }
 
 // deployment is a cluster that is not on disk yet.
@@ -71,7 +73,7 @@ func newDeployment(genesis protocol.Genesis) *deployment {
 	return d
 }
 
-// addNode adds node. For a referee or a coordinator it generates the keys and extends the genesis.
+// addNode adds node. It generates the keys of a server, and extends the genesis with a referee or a coordinator.
 func (d *deployment) addNode(node *plannedNode) {
 	d.nodes = append(d.nodes, node)
 	if node.role == RoleOperator {
@@ -80,6 +82,9 @@ func (d *deployment) addNode(node *plannedNode) {
 	if node.certificate == nil {
 		node.keys = identity.GenerateKeyFile()
 		node.publicKey = node.keys.SigningKey.GetPublicKey()
+	}
+	if node.role == RoleWorker {
+		return
 	}
 	party := protocol.Party{Name: node.name, Key: node.publicKey}
 	peer := config.Peer{Name: node.name, Address: joinAddress(node.host, node.linkPort)}
@@ -120,7 +125,10 @@ func (d *deployment) writeNodes() error {
 	for _, node := range d.nodes {
 		group.Go(func() error { return d.writeNode(node) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return d.writeDelegations()
 }
 
 func (d *deployment) writeNode(node *plannedNode) error {
@@ -179,6 +187,9 @@ func (d *deployment) buildConfig(node *plannedNode) any {
 		}
 	case RoleCoordinator:
 		return &config.Coordinator{Node: common, Listen: listen, Referees: d.listRefereeLinks()}
+	case RoleWorker:
+		return &config.Worker{Node: common, Replica: d.genesis.Referees[node.replicaIndex].Name, Listen: listen,
+			Referees: d.listRefereeLinks()}
 	default:
 		return &config.Operator{Node: common, DataDirectory: dataDirectoryName, Referees: d.listRefereeLinks(),
 			Coordinators: d.coordinators}

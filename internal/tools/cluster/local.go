@@ -33,6 +33,8 @@ type Spec struct {
 	OperatorCount      int
 	FailureDomainCount int
 	CoordinatorCount   int
+	// WorkerCount is the number of separate workers, which the replicas get in turn.
+	WorkerCount int
 	// TenantCount is the number of tenants besides the administrator, who is a tenant too.
 	TenantCount   int
 	CommitteeSize uint8
@@ -60,6 +62,9 @@ func (s *Spec) validate() error {
 	}
 	if s.OperatorCount < int(s.CommitteeSize) {
 		return fmt.Errorf("the pool has %d operators, a committee needs %d", s.OperatorCount, s.CommitteeSize)
+	}
+	if maxCount := protocol.RefereeCount * protocol.MaxWorkerCount; s.WorkerCount < 0 || s.WorkerCount > maxCount {
+		return fmt.Errorf("the worker count is %d, expected at most %d", s.WorkerCount, maxCount)
 	}
 	if s.FirstPort != 0 && (s.FirstPort < minFirstPort || s.FirstPort > maxFirstPort) {
 		return fmt.Errorf("the first port is %d, expected %d to %d", s.FirstPort, minFirstPort, maxFirstPort)
@@ -159,7 +164,8 @@ func (c *Cluster) writeLocalCluster(spec Spec) error {
 }
 
 func (c *Cluster) planLocalNodes(d *deployment, spec Spec) error {
-	ports, err := c.reservePorts(3*protocol.RefereeCount+2*spec.CoordinatorCount+spec.OperatorCount, spec.FirstPort)
+	ports, err := c.reservePorts(3*protocol.RefereeCount+2*(spec.CoordinatorCount+spec.WorkerCount)+spec.OperatorCount,
+		spec.FirstPort)
 	if err != nil {
 		return err
 	}
@@ -182,6 +188,12 @@ func (c *Cluster) planLocalNodes(d *deployment, spec Spec) error {
 	for index := range spec.CoordinatorCount {
 		node := planNode(RoleCoordinator, index, spec.CoordinatorCount, maxLocalCoordinatorProcs)
 		node.linkPort = takePort()
+		d.addNode(node)
+	}
+	for index := range spec.WorkerCount {
+		node := planNode(RoleWorker, index, spec.WorkerCount, maxLocalRefereeProcs)
+		node.replicaIndex, node.linkPort = index%protocol.RefereeCount, takePort()
+		node.name = FormatWorkerName(d.referees[node.replicaIndex].Name, index/protocol.RefereeCount)
 		d.addNode(node)
 	}
 	for index := range spec.OperatorCount {

@@ -147,7 +147,7 @@ func (c *Cluster) restorePorts() error {
 
 // rewritePorts edits the files as text, which keeps any comment or setting that the user added.
 func (c *Cluster) rewritePorts(bases map[int]int) error {
-	paths := append(c.ListTenantProfiles(), c.GetProfilePath())
+	paths := append(slices.Concat(c.ListTenantProfiles(), c.listDelegationFiles()), c.GetProfilePath())
 	for _, node := range c.Nodes {
 		paths = append(paths, node.Config)
 	}

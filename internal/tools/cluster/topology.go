@@ -7,6 +7,7 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -19,6 +20,7 @@ import (
 const (
 	defaultFirstPort       = 7400
 	refereePortOffset      = 0   // links, client API, telemetry
+	workerPortOffset       = 4   // links and telemetry
 	coordinatorPortOffset  = 10  // links and telemetry of each coordinator
 	operatorPortOffset     = 100 // telemetry of each operator
 	maxMachineCoordinators = (operatorPortOffset - coordinatorPortOffset) / 2
@@ -62,6 +64,8 @@ type Machine struct {
 	// RefereeCertificate is the public file of `keyforge referee new-key`. If it is empty, init generates the key.
 	RefereeCertificate string `toml:"referee_certificate"`
 	Coordinators       uint8  `toml:"coordinators"`
+	// WorkerOf, if set, is the name of the machine whose replica has a separate worker on this one.
+	WorkerOf string `toml:"worker_of"`
 	// JoinRequests holds file name patterns that match the join requests of the machine's operators.
 	JoinRequests []string `toml:"join_requests"`
 	// KeyDirectory holds NAME.key.json for each operator, and the key file that belongs to RefereeCertificate.
@@ -165,7 +169,7 @@ func (m *Machine) readRefereeCertificate(directory string) (err error) {
 	return err
 }
 
-func (m *Machine) isServer() bool { return m.Referee || m.Coordinators > 0 }
+func (m *Machine) isServer() bool { return m.Referee || m.Coordinators > 0 || m.WorkerOf != "" }
 
 func (m *Machine) validate() error {
 	for _, host := range []string{m.Host, m.ListenHost, m.TelemetryHost} {
@@ -175,18 +179,21 @@ func (m *Machine) validate() error {
 	}
 	switch {
 	case m.isServer() && m.Host == "":
-		return errors.New("host is required for a referee or a coordinator")
+		return errors.New("host is required for a referee or a coordinator, and for a worker")
 	case m.Coordinators > maxMachineCoordinators:
 		return fmt.Errorf("coordinators is %d, expected at most %d", m.Coordinators, maxMachineCoordinators)
 	case int(m.FirstPort)+operatorPortOffset+len(m.operators) > maxPort:
 		return fmt.Errorf("first_port is %d, so the machine's ports would exceed %d", m.FirstPort, maxPort)
 	case !m.isServer() && len(m.JoinRequests) == 0:
-		return errors.New("it runs no node: set referee, coordinators or join_requests")
+		return errors.New("it runs no node: set referee, coordinators or join_requests, or worker_of")
 	}
 	return protocol.ValidateName("name", m.Name)
 }
 
 func (t *Topology) validate() error {
+	if err := t.validateWorkers(); err != nil {
+		return err
+	}
 	d := t.planDeployment(protocol.ClusterID{}, "")
 	if err := d.genesis.Validate(); err != nil {
 		return err
@@ -223,6 +230,29 @@ func (t *Topology) validate() error {
 	return nil
 }
 
+// findReplica returns the index in the genesis of the replica on the machine with name, or -1.
+func (t *Topology) findReplica(name string) int {
+	replicas := slices.DeleteFunc(slices.Clone(t.Machines), func(m Machine) bool { return !m.Referee })
+	return slices.IndexFunc(replicas, func(m Machine) bool { return m.Name == name })
+}
+
+func (t *Topology) validateWorkers() error {
+	workerCounts := make(map[string]int)
+	for _, machine := range t.Machines {
+		if machine.WorkerOf == "" {
+			continue
+		}
+		if t.findReplica(machine.WorkerOf) < 0 {
+			return fmt.Errorf("machine %q: worker_of is %q, expected the name of a machine with referee = true",
+				machine.Name, machine.WorkerOf)
+		}
+		if workerCounts[machine.WorkerOf]++; workerCounts[machine.WorkerOf] > protocol.MaxWorkerCount {
+			return fmt.Errorf("more than %d machines have worker_of = %q", protocol.MaxWorkerCount, machine.WorkerOf)
+		}
+	}
+	return nil
+}
+
 func listParties(clients []Client) []protocol.Party {
 	parties := make([]protocol.Party, len(clients))
 	for index, client := range clients {
@@ -246,6 +276,7 @@ func (t *Topology) planDeployment(clusterID protocol.ClusterID, bundlesDirectory
 		AcceptFailureDomainRisk: t.AcceptFailureDomainRisk, AdministratorQuorum: t.AdministratorQuorum,
 		Administrators: listParties(t.Administrators), Tenants: listParties(t.Tenants),
 	})
+	workerCounts := make(map[string]int)
 	for _, machine := range t.Machines {
 		planNode := func(name string, role Role, telemetryPort int) *plannedNode {
 			return &plannedNode{
@@ -263,6 +294,14 @@ func (t *Topology) planDeployment(clusterID protocol.ClusterID, bundlesDirectory
 				node.keyFile = filepath.Join(keyDirectory, name+".key.json")
 				node.publicKey, node.certificate = machine.refereeKey, machine.refereeCertificate
 			}
+			d.addNode(node)
+		}
+		if port := int(machine.FirstPort) + workerPortOffset; machine.WorkerOf != "" {
+			replicaIndex := t.findReplica(machine.WorkerOf)
+			node := planNode(FormatWorkerName(fmt.Sprintf("referee-%d", replicaIndex+1), workerCounts[machine.WorkerOf]),
+				RoleWorker, port+1)
+			node.replicaIndex, node.linkPort = replicaIndex, port
+			workerCounts[machine.WorkerOf]++
 			d.addNode(node)
 		}
 		for index := range int(machine.Coordinators) {

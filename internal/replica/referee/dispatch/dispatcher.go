@@ -58,6 +58,7 @@ func Start(c *Context) {
 	machine.HandleWorkerMessage(c, d.handleEvidence)
 	machine.HandleEvent(c, d.handleCommit)
 	machine.HandleEvent(c, d.handleProgress)
+	machine.HandleEvent(c, d.handleLostWorker)
 	machine.HandleEvent(c, func(event machine.SessionHold) {
 		if r := d.runs[event.SessionID]; r != nil {
 			r.isJudging = event.IsHeld
@@ -128,6 +129,26 @@ func (d *dispatcher) assignWorker(r *run) {
 	d.runCounts[r.worker]++
 	d.Send(r.worker, &message.WorkerAssignment{SessionStatus: r.status, Signed: r.assignment.Signed,
 		SkippedDealers: r.assignment.SkippedDealers})
+}
+
+// handleLostWorker starts the worker's unfinished sessions again. Members repeat their dealings.
+func (d *dispatcher) handleLostWorker(event workerLost) {
+	if d.runCounts[event.key] == 0 {
+		return
+	}
+	for _, r := range d.listRuns() {
+		if r.worker == event.key && r.result == nil {
+			d.restartRun(r)
+		}
+	}
+}
+
+func (d *dispatcher) restartRun(r *run) {
+	d.Send(r.worker, &message.Release{SessionID: r.SessionID})
+	d.unassignWorker(r)
+	r.status.Number++
+	d.assignWorker(r)
+	d.RecordMetric(restartsMetric, 1)
 }
 
 func (d *dispatcher) unassignWorker(r *run) {

@@ -15,11 +15,21 @@ type embeddedHost struct {
 	*openSessions
 }
 
-// StartEmbeddedWorker starts the worker that every replica runs in its own process. Like a separate one, it gets no key.
-func StartEmbeddedWorker(c *Context) {
-	var w *worker.Worker
-	host := embeddedHost{c.Host, trackOpenSessions(c, func() { w.HandleLedgerChange() })}
-	w = worker.New(worker.Config{Genesis: c.Genesis, ReplicaIndex: c.ReplicaIndex, Loop: c.Scope, Sender: c.Scope,
+// StartWorkers starts the embedded worker, and the machine that keeps track of the separate ones.
+func StartWorkers(c *Context, config RosterConfig) {
+	var embedded *worker.Worker
+	var separate *roster
+	sessions := trackOpenSessions(c, func() {
+		embedded.HandleLedgerChange()
+		separate.scheduleState()
+	})
+	embedded, separate = startEmbeddedWorker(c, sessions), startRoster(c, config, sessions)
+}
+
+// startEmbeddedWorker starts the worker that every replica runs in its own process. Like a separate one, it gets no key.
+func startEmbeddedWorker(c *Context, sessions *openSessions) *worker.Worker {
+	host := embeddedHost{c.Host, sessions}
+	w := worker.New(worker.Config{Genesis: c.Genesis, ReplicaIndex: c.ReplicaIndex, Loop: c.Scope, Sender: c.Scope,
 		Host: host, Logger: c.Logger})
 	routeMessage[*message.WorkerAssignment](c, machine.RoleReplica, w)
 	routeMessage[*message.SessionStatus](c, machine.RoleReplica, w)
@@ -45,8 +55,11 @@ func StartEmbeddedWorker(c *Context) {
 			}
 		}
 	})
-	machine.HandleEvent(c, func(query *machine.MetricsQuery) { recordStatistics(query.Values, w.GetStatistics()) })
+	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
+		recordStatistics(query.Values.RecordValue, w.GetStatistics())
+	})
 	machine.HandleEvent(c, func(progressDue) { c.Publish(progressReported{c.getOwnKey(), w.ListProgress()}) })
+	return w
 }
 
 // observeMembers tells the worker who has signed a key record, so that it knows the absent ones at a low rate too.

@@ -74,6 +74,8 @@ type Cluster struct {
 	storages     [protocol.RefereeCount]replication.Storage
 	// operatorNames has the order of Operators.
 	operatorNames []string
+	workers       []protocol.Party
+	delegations   [protocol.RefereeCount]map[string]protocol.Delegation
 	startCounts   [protocol.RefereeCount]int
 }
 
@@ -143,7 +145,8 @@ func (c *Cluster) startReplica(index int) {
 	}))
 	c.startCounts[index]++
 	c.RequireSuccess(c.Replicas[index].Start())
-	c.connectNode(party.Key, c.Genesis.Referees, c.Replicas[index])
+	c.Replicas[index].SetWorkers(c.delegations[index])
+	c.connectNode(party.Key, slices.Concat(c.Genesis.Referees, c.workers), c.Replicas[index])
 }
 
 // RestartReplica stops n, and returns a new process on its disk.
@@ -184,7 +187,7 @@ func (c *Cluster) startOperatorOn(
 		c.operatorNames = append(c.operatorNames, name)
 	}
 	c.KeyFiles[name], c.Operators = keys, append(c.Operators, n)
-	c.connectNode(key, slices.Concat(c.Genesis.Referees, c.Genesis.Coordinators), n)
+	c.connectNode(key, slices.Concat(c.Genesis.Referees, c.Genesis.Coordinators, c.workers), n)
 }
 
 // WaitUntil advances the clock until condition holds, and fails the test after timeout.

@@ -1,0 +1,214 @@
+package worker
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/session/delegation"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// lateDealingCost is the replica's processor time for a dealing that follows its session.
+const lateDealingCost = 450 * time.Microsecond
+
+// lateDealingLimits let the workers of one replica together use about as much as its own links may.
+var lateDealingLimits = fairshare.Limits{TotalRate: 0.02, PeerRate: 0.01, Burst: 500 * time.Millisecond}
+
+// NodeOptions are the ports of a Node.
+type NodeOptions struct {
+	Authority protocol.AuthoritySource
+	// ReplicaIndex is that of the worker's replica in the genesis.
+	ReplicaIndex int
+	Loop         eventloop.Loop
+	Sender       message.Sender
+	Logger       *slog.Logger
+	// MeasureLoad returns the CPU utilization as cpuload.Meter does.
+	MeasureLoad func() int
+	// GetRoundTrip, if set, returns the round trip of the link to an operator.
+	GetRoundTrip func(operator signature.PublicKey) time.Duration
+	// OnDirectory, if set, receives each directory of the replica, and the operators that may no longer connect.
+	OnDirectory func(directory *message.Directory, removed []signature.PublicKey)
+	// OnWorker, if set, receives the changes of the other replicas' workers.
+	OnWorker delegation.Change
+}
+
+// Node is a Worker in a process of its own. It believes what its replica says about the cluster. It implements
+// message.Handler, and its methods must be called inside the loop unless stated otherwise.
+type Node struct {
+	options    NodeOptions
+	replicaKey signature.PublicKey
+	worker     *Worker
+	workers    *delegation.Table
+	state      message.ReplicaState
+	// operators holds the keys of the pool.
+	operators atomic.Pointer[map[signature.PublicKey]bool]
+	// isOperatorByLink has an entry for each connected peer.
+	isOperatorByLink map[signature.PublicKey]bool
+	operatorCount    uint32
+	reported         message.RunnerStatistics
+	lateDealings     *fairshare.Meter
+}
+
+// NewNode returns a worker without links, which admits the operators of the genesis until it has a directory.
+func NewNode(options NodeOptions) *Node {
+	genesis := options.Authority.GetAuthority().Genesis
+	n := &Node{options: options, replicaKey: genesis.Referees[options.ReplicaIndex].Key,
+		workers:          delegation.NewTable(options.Authority, options.OnWorker),
+		isOperatorByLink: make(map[signature.PublicKey]bool), lateDealings: fairshare.NewMeter(lateDealingLimits)}
+	operators := make(map[signature.PublicKey]bool, len(genesis.Operators))
+	for _, admission := range genesis.Operators {
+		operators[admission.SigningKey] = true
+	}
+	n.operators.Store(&operators)
+	n.worker = New(Config{Genesis: genesis, ReplicaIndex: options.ReplicaIndex, Loop: options.Loop,
+		Sender: options.Sender, Host: nodeHost{n}, Logger: options.Logger})
+	return n
+}
+
+// IsOperator reports whether key is that of an operator in the pool. It is safe outside the loop.
+func (n *Node) IsOperator(key signature.PublicKey) bool { return (*n.operators.Load())[key] }
+
+// FindReplica is that of Host. It is safe outside the loop.
+func (n *Node) FindReplica(peer signature.PublicKey) int { return n.workers.FindReplica(peer) }
+
+// CheckReadiness returns nil if the worker is assigned sessions, and otherwise the reason.
+func (n *Node) CheckReadiness() error {
+	if !(nodeHost{n}).IsConnected(n.replicaKey) {
+		return errors.New("its replica is unreachable, or does not list it")
+	} else if !n.state.IsWorkerReady {
+		return errors.New("too few operators have a link to it")
+	}
+	return nil
+}
+
+// Start begins the reports to the replica.
+func (n *Node) Start() {
+	n.sendReport()
+	n.options.Loop.Schedule(message.WorkerReportInterval, n.Start)
+}
+
+func (n *Node) sendReport() {
+	n.workers.RemoveExpired(n.options.Loop.Now())
+	if !(nodeHost{n}).IsConnected(n.replicaKey) {
+		return
+	}
+	sessions, total := n.worker.ListProgress(), n.worker.GetStatistics()
+	report := &message.WorkerReport{OperatorCount: n.operatorCount, UtilizationPercent: message.UnknownUtilization,
+		Statistics: message.RunnerStatistics{Sessions: total.Sessions - n.reported.Sessions,
+			Disputes: total.Disputes - n.reported.Disputes, Accusations: total.Accusations - n.reported.Accusations,
+			Justifications: total.Justifications - n.reported.Justifications}}
+	report.Sessions, n.reported = sessions[:min(len(sessions), message.MaxListedSessionCount)], total
+	if percent := n.options.MeasureLoad(); percent >= 0 {
+		report.UtilizationPercent = uint8(percent)
+	}
+	n.options.Sender.Send(n.replicaKey, report)
+}
+
+// HandleMessage implements message.Handler.
+func (n *Node) HandleMessage(from signature.PublicKey, received message.Message) {
+	if from == n.replicaKey {
+		n.handleReplicaMessage(received)
+	} else if response, isDealing := received.(*message.DealResponse); isDealing &&
+		!n.worker.HasSession(response.SessionID) && n.IsOperator(from) &&
+		n.lateDealings.AdmitWork(from, lateDealingCost, n.options.Loop.Now()) {
+		n.options.Sender.Send(n.replicaKey, &message.UnusedDealings{SessionID: response.SessionID,
+			Dealings: []message.UncheckedDealing{{Dealing: &response.Dealing}}})
+	}
+	n.worker.HandleMessage(from, received)
+}
+
+func (n *Node) handleReplicaMessage(received message.Message) {
+	switch received := received.(type) {
+	case *message.ReplicaState:
+		n.state = *received
+		n.worker.HandleLedgerChange()
+	case *message.WorkerList:
+		if replica := int(received.Replica); replica < protocol.RefereeCount && replica != n.options.ReplicaIndex {
+			n.workers.ReplaceList(replica, received.Workers, n.options.Loop.Now())
+		}
+	case *message.Directory:
+		n.applyDirectory(received)
+	}
+}
+
+func (n *Node) applyDirectory(directory *message.Directory) {
+	operators := make(map[signature.PublicKey]bool, len(directory.Operators))
+	for _, key := range directory.Operators {
+		operators[key] = true
+	}
+	var removed []signature.PublicKey
+	for key := range *n.operators.Swap(&operators) {
+		if !operators[key] {
+			removed = append(removed, key)
+		}
+	}
+	if n.options.OnDirectory != nil {
+		n.options.OnDirectory(directory, removed)
+	}
+}
+
+// HandleConnect implements message.Handler. The replica assigns the sessions of an earlier link again.
+func (n *Node) HandleConnect(peer signature.PublicKey) {
+	n.HandleDisconnect(peer)
+	if n.isOperatorByLink[peer] = n.IsOperator(peer); n.isOperatorByLink[peer] {
+		n.operatorCount++
+		n.worker.HandleConnect(peer)
+	}
+}
+
+// HandleDisconnect implements message.Handler.
+func (n *Node) HandleDisconnect(peer signature.PublicKey) {
+	if n.isOperatorByLink[peer] {
+		n.operatorCount--
+	}
+	delete(n.isOperatorByLink, peer)
+	if peer == n.replicaKey {
+		n.state.IsWorkerReady = false
+		n.worker.DropSessions()
+	}
+}
+
+// nodeHost implements Host.
+type nodeHost struct{ *Node }
+
+func (h nodeHost) IsConnected(peer signature.PublicKey) bool {
+	_, isConnected := h.isOperatorByLink[peer]
+	return isConnected
+}
+
+func (h nodeHost) GetRoundTrip(operator signature.PublicKey) time.Duration {
+	if h.options.GetRoundTrip == nil {
+		return 0
+	}
+	return h.options.GetRoundTrip(operator)
+}
+
+func (h nodeHost) IsBusy() bool { return h.state.IsBusy }
+
+func (h nodeHost) GetDistance() time.Duration { return h.state.Distance }
+
+func (h nodeHost) GetLeader() (replica int, isKnown bool) {
+	return int(h.state.Leader) - 1, h.state.Leader != 0
+}
+
+func (h nodeHost) GetReplicaLink(replica int) scheduler.Link {
+	link := h.state.Links[replica]
+	return scheduler.Link{IsConnected: link.IsConnected, IsImpaired: link.IsImpaired, RoundTrip: link.RoundTrip}
+}
+
+func (h nodeHost) ListWorkers(replica int) []signature.PublicKey {
+	return h.workers.ListReadyWorkers(replica)
+}
+
+func (h nodeHost) GetSessionState(openIndex uint64) SessionState {
+	_, isOpen := slices.BinarySearch(h.state.OpenIndices, openIndex)
+	return ClassifySession(isOpen, openIndex, h.state.LedgerSize)
+}

@@ -1,0 +1,98 @@
+package message
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// ListedWorker is an entry of a WorkerList.
+type ListedWorker struct {
+	protocol.Delegation
+	// IsReady is set if the worker takes work. Operators do not learn it.
+	IsReady bool
+}
+
+// Transcode implements wire.Value.
+func (w *ListedWorker) Transcode(c *wire.Codec) {
+	w.Delegation.Transcode(c)
+	c.Bool(&w.IsReady)
+}
+
+// WorkerList (from a replica) replaces that replica's separate workers. Its link authenticates it. Only a worker takes
+// the lists of other replicas too, from its own.
+type WorkerList struct {
+	// Replica is an index in the genesis.
+	Replica uint8
+	Workers []ListedWorker
+}
+
+// Transcode implements wire.Value.
+func (m *WorkerList) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Replica)
+	wire.List(c, &m.Workers, protocol.MaxWorkerCount)
+}
+
+// ReplicaLink describes the link of one replica to another.
+type ReplicaLink struct {
+	IsConnected, IsImpaired bool
+	RoundTrip               time.Duration
+}
+
+// ReplicaState (from a replica) is what its separate workers know of the cluster and the ledger.
+type ReplicaState struct {
+	// IsWorkerReady is ListedWorker.IsReady of the receiver.
+	IsWorkerReady, IsBusy bool
+	Distance              time.Duration
+	// Leader is the leader's index in the genesis plus 1, or 0 if it is unknown.
+	Leader     uint8
+	Links      [protocol.RefereeCount]ReplicaLink
+	LedgerSize uint64
+	// OpenIndices holds that of each open session, in ascending order.
+	OpenIndices []uint64
+}
+
+func transcodeDuration(c *wire.Codec, field *time.Duration) {
+	nanoseconds := uint64(*field)
+	if wire.Uint(c, &nanoseconds); c.IsDecoding() {
+		*field = time.Duration(nanoseconds)
+	}
+}
+
+// Transcode implements wire.Value.
+func (m *ReplicaState) Transcode(c *wire.Codec) {
+	c.Bool(&m.IsWorkerReady)
+	c.Bool(&m.IsBusy)
+	transcodeDuration(c, &m.Distance)
+	wire.Uint(c, &m.Leader)
+	for index := range m.Links {
+		c.Bool(&m.Links[index].IsConnected)
+		c.Bool(&m.Links[index].IsImpaired)
+		transcodeDuration(c, &m.Links[index].RoundTrip)
+	}
+	wire.Uint(c, &m.LedgerSize)
+	wire.ListFunc(c, &m.OpenIndices, MaxListedSessionCount, func(index *uint64, c *wire.Codec) { wire.Uint(c, index) })
+}
+
+// WorkerReportInterval separates the WorkerReports of one worker.
+const WorkerReportInterval = 100 * time.Millisecond
+
+// WorkerReport is a separate worker's heartbeat to its replica.
+type WorkerReport struct {
+	ProgressReport
+	// Statistics covers the time since the previous report.
+	Statistics RunnerStatistics
+	// OperatorCount is the number of operators with a link to the worker.
+	OperatorCount uint32
+	// UtilizationPercent is that of LoadReport.
+	UtilizationPercent uint8
+}
+
+// Transcode implements wire.Value.
+func (m *WorkerReport) Transcode(c *wire.Codec) {
+	m.ProgressReport.Transcode(c)
+	m.Statistics.Transcode(c)
+	wire.Uint(c, &m.OperatorCount)
+	wire.Uint(c, &m.UtilizationPercent)
+}
