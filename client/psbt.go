@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fuller-keyforge/keyforge/internal/chain/bitcoin"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -81,13 +82,15 @@ func newPSBTPlan(key *ExtendedKey, wallet *bitcoin.Wallet, psbt *bitcoin.PSBT) (
 	if wallet.IsECDSA {
 		scheme = protocol.SchemeECDSA
 	}
-	for _, request := range plan.requests {
-		job, err := newSigningJob(key, signingInput{message: request.Sighash, scheme: scheme, path: request.Path,
-			isTaproot: !wallet.IsECDSA, merkleRoot: request.MerkleRoot})
-		if err != nil {
-			return nil, newArgumentError(fmt.Errorf("input %d: %w", request.Index, err))
-		}
-		plan.jobs = append(plan.jobs, job)
+	plan.jobs = make([]*signingJob, len(plan.requests))
+	errs := make([]error, len(plan.requests))
+	parallel.RunEach(len(plan.requests), func(offset int) {
+		request := plan.requests[offset]
+		plan.jobs[offset], errs[offset] = newSigningJob(key, signingInput{message: request.Sighash, scheme: scheme,
+			path: request.Path, isTaproot: !wallet.IsECDSA, merkleRoot: request.MerkleRoot})
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, newArgumentError(err)
 	}
 	return plan, nil
 }

@@ -40,10 +40,12 @@ type MessageReview struct {
 	Account string `json:"account,omitempty"`
 }
 
-// Review decodes the request. network decides how Bitcoin addresses are written. The approver chooses it, because a
-// signature is valid on every network, and an author who could choose would pass real coins off as test coins.
+// Review decodes the request. The caller must not modify the result.
+//
+// network decides how Bitcoin addresses are written. The approver chooses it, because a signature is valid on every
+// network, and an author who could choose would pass real coins off as test coins.
 func (r *SignatureRequest) Review(network string) (*RequestReview, error) {
-	plan, err := r.buildPlan(network)
+	plan, err := r.getPlan(network)
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,7 @@ func (c *Client) CreateSignatureRequest(
 	if content.PSBT != nil || len(path) > 0 {
 		r.file.ChainCode = key.ChainCode[:]
 	}
-	if _, err := r.buildPlan(Mainnet); err != nil {
+	if _, err := r.getAnyPlan(); err != nil {
 		return nil, err
 	}
 	return r, nil

@@ -60,6 +60,8 @@ type SignatureRequest struct {
 	file requestFile
 	// isVerified is set once a client has confirmed the file's vault ID and chain code.
 	isVerified bool
+	// plan is the latest result of getPlan.
+	plan *requestPlan
 }
 
 // requestPlan holds what a request's approvers allow, which is computed from the same values as its review.
@@ -69,6 +71,9 @@ type requestPlan struct {
 	psbt *psbtPlan
 	// digest is what each approver signs.
 	digest protocol.Digest
+	// network and isVerified affect only the review.
+	network    string
+	isVerified bool
 }
 
 // ParseSignatureRequest is the inverse of Encode. It verifies each approval, but not whether its key is an approver.
@@ -86,7 +91,7 @@ func ParseSignatureRequest(content []byte) (*SignatureRequest, error) {
 		return nil, newArgumentError(fmt.Errorf("the request has %d approvals, expected at most %d", count,
 			maxFileApprovalCount))
 	}
-	plan, err := r.buildPlan(Mainnet)
+	plan, err := r.getAnyPlan()
 	if err != nil {
 		return nil, err
 	}
@@ -113,8 +118,28 @@ func (r *SignatureRequest) HasPSBT() bool { return r.file.PSBT != "" }
 
 func (r *SignatureRequest) getExpiry() uint64 { return uint64(max(r.file.Expiry.UnixMilli(), 0)) }
 
+// getPlan is buildPlan with a cache, so the caller must not modify the result.
+func (r *SignatureRequest) getPlan(network string) (*requestPlan, error) {
+	if r.plan == nil || r.plan.network != network || r.plan.isVerified != r.isVerified {
+		plan, err := r.buildPlan(network)
+		if err != nil {
+			return nil, err
+		}
+		r.plan = plan
+	}
+	return r.plan, nil
+}
+
+// getAnyPlan is getPlan for a caller that needs no review.
+func (r *SignatureRequest) getAnyPlan() (*requestPlan, error) {
+	if r.plan != nil {
+		return r.plan, nil
+	}
+	return r.getPlan(Mainnet)
+}
+
 func (r *SignatureRequest) buildPlan(network string) (*requestPlan, error) {
-	f, plan := &r.file, new(requestPlan)
+	f, plan := &r.file, &requestPlan{network: network, isVerified: r.isVerified}
 	if err := plan.addJobs(f, network, r.isVerified); err != nil {
 		return nil, newArgumentError(fmt.Errorf("invalid request: %w", err))
 	}
@@ -195,7 +220,7 @@ func (r *SignatureRequest) CheckExpiry() error {
 // Approve adds the approval of an Ed25519 or P-256 key, which signs one 32-byte digest. Call Review first. Until the
 // request expires, the approval allows exactly its signatures, any number of times. Nothing withdraws it.
 func (r *SignatureRequest) Approve(approver crypto.Signer) error {
-	plan, err := r.buildPlan(Mainnet)
+	plan, err := r.getAnyPlan()
 	if err := cmp.Or(err, r.CheckExpiry()); err != nil {
 		return err
 	}
@@ -208,8 +233,8 @@ func (r *SignatureRequest) Approve(approver crypto.Signer) error {
 
 // AddApprovals copies the approvals of another copy of the same request.
 func (r *SignatureRequest) AddApprovals(other *SignatureRequest) error {
-	plan, err := r.buildPlan(Mainnet)
-	otherPlan, otherErr := other.buildPlan(Mainnet)
+	plan, err := r.getAnyPlan()
+	otherPlan, otherErr := other.getAnyPlan()
 	if err := cmp.Or(err, otherErr); err != nil {
 		return err
 	}

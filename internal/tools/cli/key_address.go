@@ -6,12 +6,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -138,15 +140,24 @@ func (c *clientInvocation) printChildAddresses(
 	}
 	c.warnWithoutSpendingKey(ctx)
 	output := bufio.NewWriter(c.stdout)
-	for range count {
-		derived, err := key.DeriveAddress(path.String(), string(chain), string(network))
-		if err = cmp.Or(err, interrupt.Err()); err == nil {
-			err = c.printAddress(output, addressRow{derived, chain, network, path.String(), key.Key.VaultID})
+	const batchSize = 4096
+	for ; count > 0; count -= min(count, batchSize) {
+		rows, errs := make([]addressRow, min(count, batchSize)), make([]error, min(count, batchSize))
+		parallel.RunEach(len(rows), func(offset int) {
+			child := slices.Clone(path)
+			child[len(child)-1] += uint32(offset)
+			rows[offset] = addressRow{Chain: chain, Network: network, Path: child.String(), VaultID: key.Key.VaultID}
+			rows[offset].Address, errs[offset] = key.DeriveAddress(child.String(), string(chain), string(network))
+		})
+		for offset, row := range rows {
+			if err = cmp.Or(errs[offset], interrupt.Err()); err == nil {
+				err = c.printAddress(output, row)
+			}
+			if err != nil {
+				return cmp.Or(output.Flush(), err)
+			}
 		}
-		if err != nil {
-			return cmp.Or(output.Flush(), err)
-		}
-		path[len(path)-1]++
+		path[len(path)-1] += batchSize
 	}
 	return output.Flush()
 }
