@@ -30,3 +30,10 @@ and are refused separately.
 A failed command is reported like a read-only directory, which operators already outlast: they keep signing, and retry.
 
 No test uses a real HSM or KMS. OpenSSL stands for the device in `hsm.txtar`, with the commands of the manual.
+
+## Vault IDs in backups
+
+Backups hold vault IDs in plaintext, and still do. If replicas encrypted them under the referee secret, the archivist
+could no longer check an owner against its vault's hash, and one replica could corrupt the owners of every later restore
+unnoticed. If the archivist encrypted its files, a disaster would need one more key, whose loss loses the backup. An
+encrypted volume has the same effect, under the key management that the site already has.

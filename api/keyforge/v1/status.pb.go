@@ -543,6 +543,8 @@ type GetStatusResponse struct {
 	RequiredWitnessCount uint32 `protobuf:"varint,60,opt,name=required_witness_count,json=requiredWitnessCount,proto3" json:"required_witness_count,omitempty"`
 	// Entries of this replica that three replicas have not certified yet, so that no client has seen them.
 	UncertifiedEntryCount uint64 `protobuf:"varint,61,opt,name=uncertified_entry_count,json=uncertifiedEntryCount,proto3" json:"uncertified_entry_count,omitempty"`
+	// By the name of each connected node, the version of its program, as that node reports it.
+	Builds map[string]string `protobuf:"bytes,80,rep,name=builds,proto3" json:"builds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Set for a local request. The authorization of this replica's next recovery must list it.
 	RecoveryNonce uint64 `protobuf:"varint,30,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	// Set for a local request: the Merkle root of the replica's ledger_size entries, in hex. It is not signed.
@@ -768,6 +770,13 @@ func (x *GetStatusResponse) GetUncertifiedEntryCount() uint64 {
 		return x.UncertifiedEntryCount
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetBuilds() map[string]string {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetRecoveryNonce() uint64 {
@@ -1574,7 +1583,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\xb4\f\n" +
+	"prefixSize\"\xb3\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1603,7 +1612,8 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\farchive_size\x18( \x01(\x04R\varchiveSize\x120\n" +
 	"\x14recorded_backup_size\x18) \x01(\x04R\x12recordedBackupSize\x124\n" +
 	"\x16required_witness_count\x18< \x01(\rR\x14requiredWitnessCount\x126\n" +
-	"\x17uncertified_entry_count\x18= \x01(\x04R\x15uncertifiedEntryCount\x12%\n" +
+	"\x17uncertified_entry_count\x18= \x01(\x04R\x15uncertifiedEntryCount\x12B\n" +
+	"\x06builds\x18P \x03(\v2*.keyforge.v1.GetStatusResponse.BuildsEntryR\x06builds\x12%\n" +
 	"\x0erecovery_nonce\x18\x1e \x01(\x04R\rrecoveryNonce\x12\x1f\n" +
 	"\vledger_root\x18\x1f \x01(\tR\n" +
 	"ledgerRoot\x12+\n" +
@@ -1616,7 +1626,10 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\fbackup_check\x18' \x01(\v2\x18.keyforge.v1.BackupCheckR\vbackupCheck\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b!\x10\"\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
+	"\vBuildsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b!\x10\"\"\x80\x01\n" +
 	"\vBackupCheck\x12)\n" +
 	"\x10confirming_count\x18\x01 \x01(\rR\x0fconfirmingCount\x12!\n" +
 	"\fsilent_count\x18\x02 \x01(\rR\vsilentCount\x12#\n" +
@@ -1745,7 +1758,7 @@ func file_keyforge_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_keyforge_v1_status_proto_goTypes = []any{
 	(Reason)(0),                // 0: keyforge.v1.Reason
 	(WitnessHealth)(0),         // 1: keyforge.v1.WitnessHealth
@@ -1766,6 +1779,7 @@ var file_keyforge_v1_status_proto_goTypes = []any{
 	(*Session)(nil),            // 16: keyforge.v1.Session
 	(*SessionMember)(nil),      // 17: keyforge.v1.SessionMember
 	nil,                        // 18: keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	nil,                        // 19: keyforge.v1.GetStatusResponse.BuildsEntry
 }
 var file_keyforge_v1_status_proto_depIdxs = []int32{
 	0,  // 0: keyforge.v1.ErrorDetail.reason:type_name -> keyforge.v1.Reason
@@ -1775,21 +1789,22 @@ var file_keyforge_v1_status_proto_depIdxs = []int32{
 	12, // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
 	13, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
 	18, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
-	9,  // 7: keyforge.v1.GetStatusResponse.recovery_marker:type_name -> keyforge.v1.RecoveryMarker
-	8,  // 8: keyforge.v1.GetStatusResponse.backup_check:type_name -> keyforge.v1.BackupCheck
-	2,  // 9: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
-	1,  // 10: keyforge.v1.OperatorStatus.witness_health:type_name -> keyforge.v1.WitnessHealth
-	16, // 11: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
-	3,  // 12: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
-	17, // 13: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
-	0,  // 14: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
-	10, // 15: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
-	4,  // 16: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 7: keyforge.v1.GetStatusResponse.builds:type_name -> keyforge.v1.GetStatusResponse.BuildsEntry
+	9,  // 8: keyforge.v1.GetStatusResponse.recovery_marker:type_name -> keyforge.v1.RecoveryMarker
+	8,  // 9: keyforge.v1.GetStatusResponse.backup_check:type_name -> keyforge.v1.BackupCheck
+	2,  // 10: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
+	1,  // 11: keyforge.v1.OperatorStatus.witness_health:type_name -> keyforge.v1.WitnessHealth
+	16, // 12: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
+	3,  // 13: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
+	17, // 14: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
+	0,  // 15: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
+	10, // 16: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
+	4,  // 17: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_status_proto_init() }
@@ -1803,7 +1818,7 @@ func file_keyforge_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_status_proto_rawDesc), len(file_keyforge_v1_status_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

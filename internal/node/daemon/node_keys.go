@@ -150,6 +150,7 @@ func (h *translatingHandler) HandleConnect(peer signature.PublicKey) {
 	if id, isCurrent := h.applyAuthority().getID(peer); isCurrent {
 		h.isConnected[id] = true
 		h.node.HandleConnect(id)
+		h.announceBuild(id)
 	} else {
 		h.Endpoint.Disconnect(peer)
 	}

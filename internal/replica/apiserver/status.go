@@ -3,9 +3,11 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/node/buildinfo"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
@@ -73,6 +75,8 @@ func (s *server) GetStatus(
 		uint64(len(view.Registry.Verdicts))
 	response.UnpinnedKeyCount, _ = s.unpinnedKeys.countKeys(view) // An upper bound after a storage error.
 	response.ArchiveSize = replica.ArchiveSize
+	response.Builds = map[string]string{response.GetReplica(): buildinfo.GetVersion()}
+	maps.Copy(response.GetBuilds(), replica.Builds)
 	response.RecordedBackupSize, _ = view.GetBackupSize() // The status must answer despite a storage error.
 	for index, referee := range response.GetReferees() {
 		referee.Address, _ = s.getAPIAddress(index) // An unknown address stays empty.

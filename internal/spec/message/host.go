@@ -36,3 +36,12 @@ func (m *HostNotice) Transcode(c *wire.Codec) {
 		c.Bool(&m.IsLacking[index])
 	}
 }
+
+// MaxBuildVersionSize limits BuildNotice.Version.
+const MaxBuildVersionSize = 64
+
+// BuildNotice is sent to a replica on each new link. It affects only the status.
+type BuildNotice struct{ Version string }
+
+// Transcode implements wire.Value.
+func (m *BuildNotice) Transcode(c *wire.Codec) { c.String(&m.Version, MaxBuildVersionSize) }

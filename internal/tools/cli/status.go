@@ -108,6 +108,9 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 			writeRow("", "%d %s: %s", len(names), statustext.FormatEnum(health), protocol.FormatNames(names))
 		}
 	}
+	for _, line := range formatBuilds(status.GetBuilds()) {
+		writeRow("build", "%s", line)
+	}
 	for _, problem := range status.GetProblems() {
 		text.WriteString(formatProblem(problem))
 	}

@@ -3,19 +3,15 @@ package command
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/buildinfo"
 )
 
-// getVersion returns the module version that the Go toolchain recorded (a tag, or a pseudo-version
-// with the commit), the toolchain version and the platform.
+// getVersion returns the build's version, the toolchain version and the platform.
 func getVersion() string {
-	version := "(devel)"
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		version = info.Main.Version
-	}
-	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s %s %s/%s", buildinfo.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 // NewVersionCommand returns the "version" command.

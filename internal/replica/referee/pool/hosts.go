@@ -36,7 +36,8 @@ type hostMonitor struct {
 	reports map[string]hostReport
 }
 
-// StartHostMonitor starts the machine by which the status names the nodes whose hosts lack a resource.
+// StartHostMonitor starts the machine by which the status names the nodes whose hosts lack a resource, and their
+// builds.
 func StartHostMonitor(c *Context) {
 	m := &hostMonitor{Context: c, reports: make(map[string]hostReport)}
 	storeReport := func(name string, notice *message.HostNotice, isOperator bool) {
@@ -54,6 +55,7 @@ func StartHostMonitor(c *Context) {
 		}
 	})
 	machine.HandleEvent(c, m.addProblems)
+	trackBuilds(c)
 }
 
 // addProblems reports a resource that only up to f operators lack as a notice, because faulty ones can claim that.

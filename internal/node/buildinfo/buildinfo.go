@@ -1,0 +1,12 @@
+// Package buildinfo names the build of the running program.
+package buildinfo
+
+import "runtime/debug"
+
+// GetVersion returns the module version that the Go toolchain recorded: a tag, or a pseudo-version with the commit.
+func GetVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
