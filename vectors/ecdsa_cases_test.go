@@ -37,7 +37,8 @@ func (b *caseBuilder) startECDSAAttempt() *ecdsaAttempt {
 		Tweaks: []frost.Tweak{{Value: [32]byte{1}}}}, committee, b.suite.cluster.Genesis.Coordinators[0].Key, [16]byte{1}))
 	for _, index := range []protocol.Index{1, member, 4} {
 		cache := dkls.NewSetupCache(b.suite.cluster.GetOperator(b.GetMember(index)).SigningKey)
-		joined := protocoltest.Require(dkls.NewMember(session, uint8(index), b.DeriveShares(key)[index-1], cache, dkls.Seed{}))
+		joined := protocoltest.Require(dkls.NewMember(session, uint8(index), b.DeriveShares(key)[index-1], cache,
+			dkls.Seed{}))
 		a.members, attempt.Joins = append(a.members, joined), append(attempt.Joins, joined.GetJoin())
 	}
 	a.cheater = dklstest.Cheater{Attempt: protocoltest.Require(session.BindAttempt(attempt)),

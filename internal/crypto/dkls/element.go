@@ -25,7 +25,8 @@ var squaredRadix = element{0x896cf21467d7d140, 0x741496c20e7cf878, 0xe697f5e45bc
 func loadElement(encoded []byte) element {
 	_ = encoded[scalarSize-1]
 	order := binary.BigEndian
-	return element{order.Uint64(encoded[24:]), order.Uint64(encoded[16:]), order.Uint64(encoded[8:]), order.Uint64(encoded)}
+	return element{order.Uint64(encoded[24:]), order.Uint64(encoded[16:]), order.Uint64(encoded[8:]),
+		order.Uint64(encoded)}
 }
 
 func (a element) storeBytes(destination []byte) {

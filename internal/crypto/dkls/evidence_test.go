@@ -135,7 +135,8 @@ func TestWrongPsiConvictsOnlyItsAuthor(t *testing.T) {
 		t.Errorf("the error for a signer with another view is %v, expected one without evidence", err)
 	}
 	envelope, viewDigest := *answers[0].Envelope, r.computeViewDigest(encodeView(r.nonces, 0, r.getPair))
-	envelope.Broadcast = slices.Concat(envelope.Broadcast[:viewDigestOffset], viewDigest[:], envelope.Broadcast[proofOffset:])
+	envelope.Broadcast = slices.Concat(envelope.Broadcast[:viewDigestOffset], viewDigest[:],
+		envelope.Broadcast[proofOffset:])
 	answers[0] = &Answer{Envelope: r.signEnvelope(envelope)}
 	r.forwardAnswers(answers)
 	for offset, answer := range r.verified {
@@ -194,8 +195,9 @@ func TestOpeningForTheCachedPassConvictsNobody(t *testing.T) {
 	_, evidence, _ := cheatCases[0].buildEvidence(t)
 	for _, round := range []Round{RoundExtend, RoundMultiply} {
 		r := newCachedCommittee(t).startAttempt(PassCached).advanceToRound(round).forwardFlippedBit(saltOffset)
-		requireRefusal(t, &Evidence{Context: *r.session.Context, Attempt: *r.Attempt, Envelope: r.requests[1].Envelopes[0], Accuser: 2,
-			Seed: evidence.Seed, Part: r.requests[1].Parts[0]}, "evidence of nothing")
+		requireRefusal(t, &Evidence{Context: *r.session.Context, Attempt: *r.Attempt, Envelope: r.requests[1].Envelopes[0],
+			Accuser: 2,
+			Seed:    evidence.Seed, Part: r.requests[1].Parts[0]}, "evidence of nothing")
 	}
 }
 
@@ -208,7 +210,8 @@ func TestAccuserMustOpenWhatItSent(t *testing.T) {
 	setup := seedAnswers[0].Parts[1]
 	r.forwardAlteredPart(func([]byte) []byte { return slices.Concat(setup[64:], setup[:64]) })
 	answer := r.requestAnswer(1)
-	requireRefusal(t, &Evidence{Context: *r.session.Context, Attempt: *r.Attempt, Envelope: *answer.Envelope, Accuser: 1, Seed: seed,
+	requireRefusal(t, &Evidence{Context: *r.session.Context, Attempt: *r.Attempt, Envelope: *answer.Envelope, Accuser: 1,
+		Seed: seed,
 		Part: answer.Parts[0]}, "did not sign")
 }
 

@@ -134,7 +134,8 @@ func (m *Member) AnswerRequest(request *Request, random Seed) (*Answer, error) {
 	if err := acceptRequest(request); err != nil {
 		return nil, err
 	}
-	previous, seed := m.step, computeDigest("step", m.secrets.seed[:], m.attempt.id[:], wire.Encode(&request.Step), random[:])
+	previous := m.step
+	seed := computeDigest("step", m.secrets.seed[:], m.attempt.id[:], wire.Encode(&request.Step), random[:])
 	defer clear(seed[:])
 	m.step, m.answer = request.Step, nil
 	answer, err := m.buildAnswer(previous, request, &seed)
@@ -199,7 +200,8 @@ func (m *Member) acceptEnvelopes(request *Request) error {
 			pairs[peer], errs[peer] = attempt.verifyPart(*pair, envelope, peer, m.offset, request.Parts[peer])
 		}
 		// Before RoundSign, the parts are those of RoundAccept for the pairs in which the member sends.
-		if errs[peer] == nil && request.Step.Round == RoundSign && (!pairs[peer].isAccepted || !m.receiving[peer].isAccepted) {
+		if errs[peer] == nil && request.Step.Round == RoundSign && (!pairs[peer].isAccepted ||
+			!m.receiving[peer].isAccepted) {
 			errs[peer] = errors.New("a pair is not accepted, so the member cannot sign")
 		}
 	})

@@ -233,7 +233,9 @@ func TestAPartCannotFollowAReset(t *testing.T) {
 		t.Error("the coordinator accepted ψ for a product that was never sent")
 	}
 	r.forwardAnswers(answers)
-	r.requireIgnored(0, "follows a reset", func(q *Request) { q.Envelopes[1], q.Parts[1] = *altered.Envelope, altered.Parts[0] })
+	r.requireIgnored(0, "follows a reset", func(q *Request) {
+		q.Envelopes[1], q.Parts[1] = *altered.Envelope, altered.Parts[0]
+	})
 }
 
 func TestResetIsMalformedInTheFreshPass(t *testing.T) {

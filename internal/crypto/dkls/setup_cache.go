@@ -10,7 +10,7 @@ import (
 // maxSetupCount limits the setups per direction and peer. A peer that runs twice uses one in each process.
 const maxSetupCount = 4
 
-// SetupCache holds one operator's setups with its peers, across keys and runs, and what it knows of their failed checks.
+// SetupCache holds one operator's setups with its peers, across keys and runs, and their failed checks.
 // It is safe for concurrent use, and has no encoding.
 //
 // A peer can guess n bits of a setup's Δ, and learns from the check whether it was right. So the cache serializes the
@@ -119,7 +119,9 @@ func appendSetup[T any](setups []*T, setup *T) []*T {
 }
 
 // addSetups copies the setups that are not nil into the cache, unless it has been erased since generation.
-func (c *SetupCache) addSetups(peer signature.PublicKey, generation uint64, sender *senderSetup, receiver *receiverSetup) {
+func (c *SetupCache) addSetups(
+	peer signature.PublicKey, generation uint64, sender *senderSetup, receiver *receiverSetup,
+) {
 	c.accessPeer(peer, func(p *peerSetups) {
 		if p.hasFailedCheck || generation != c.generation {
 			return

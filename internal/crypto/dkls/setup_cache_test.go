@@ -96,7 +96,8 @@ func TestEvidenceAnswersEveryAttemptThatIncludesThePeer(t *testing.T) {
 		requestAnswer(1).Evidence
 	c.caches[1].EraseSetups()
 	for _, r := range []*attemptRun{concurrent, c.startAttempt(PassCached), c.startAttempt(PassFresh)} {
-		if answer := r.requestAnswer(1); evidence == nil || !slices.Equal(answer.Evidence, evidence) || answer.Envelope != nil {
+		if answer := r.requestAnswer(1); evidence == nil || !slices.Equal(answer.Evidence, evidence) ||
+			answer.Envelope != nil {
 			t.Errorf("the answer in step %v is not the earlier evidence", r.GetStep())
 		}
 	}

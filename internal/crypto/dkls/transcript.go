@@ -42,10 +42,15 @@ func (t *Transcript) GetStep() Step { return t.step }
 
 func (t *Transcript) getPair(sender, receiver int) *pairState { return &t.pairs[sender][receiver] }
 
+// IsPairAccepted reports whether the pair of the signers at two offsets needs no further part.
+func (t *Transcript) IsPairAccepted(sender, receiver int) bool {
+	return t.getPair(sender, receiver).isAccepted
+}
+
 // CountParts returns how many parts the signer at offset sends in the current step.
 func (t *Transcript) CountParts(offset int) (count int) {
 	for peer := range t.pairs {
-		if peer != offset && !t.getPair(orderPair(t.step.Round, offset, peer)).isAccepted {
+		if peer != offset && !t.IsPairAccepted(orderPair(t.step.Round, offset, peer)) {
 			count++
 		}
 	}

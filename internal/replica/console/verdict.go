@@ -89,7 +89,7 @@ func explainOffense(offense protocol.Offense) string {
 		protocol.OffenseInvalidShare:            "It signed a share that does not match its own commitments.",
 		protocol.OffenseFalseComplaint:          "It signed a complaint whose proof does not show an invalid share.",
 		protocol.OffenseInvalidJustification:    "It signed a justification that fails public verification.",
-		protocol.OffenseInvalidPad:              "It signed a commitment that is not that of a pad which it shares with a dealer.",
+		protocol.OffenseInvalidPad:              "It signed a wrong commitment to a pad that it shares with a dealer.",
 		protocol.OffenseInvalidPartialSignature: "It signed a partial signature that does not match its share.",
 
 		protocol.OffenseInvalidExtension:             "It signed an ECDSA OT extension that fails its consistency check.",

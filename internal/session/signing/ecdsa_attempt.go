@@ -14,9 +14,10 @@ import (
 )
 
 // freshPartTimeouts extend a round's timeout for each part of a signer in the fresh pass, where signers can differ
-// twentyfold in their work.
+// twentyfold in their work. Like the timeout, they grow with the concurrent attempts.
 var freshPartTimeouts = [dkls.RoundSign + 1]time.Duration{dkls.RoundSetup: 12 * time.Millisecond,
-	dkls.RoundExtend: 35 * time.Millisecond, dkls.RoundMultiply: 8 * time.Millisecond, dkls.RoundAccept: 2 * time.Millisecond}
+	dkls.RoundExtend: 35 * time.Millisecond, dkls.RoundMultiply: 8 * time.Millisecond,
+	dkls.RoundAccept: 2 * time.Millisecond}
 
 // ecdsaAttempt verifies and forwards the rounds of one attempt. Its lists are indexed by offset.
 type ecdsaAttempt struct {
@@ -26,10 +27,10 @@ type ecdsaAttempt struct {
 	signers    protocol.IndexSet
 	// penalized signers have slowed this attempt down.
 	penalized protocol.IndexSet
-	// missingSetupCounts has each signer's number of pairs that the joins did not report as cached.
-	missingSetupCounts []int
-	forwardSlot        slot
-	round              *ecdsaRound
+	// missingPairs is that of the attempt's joins.
+	missingPairs *pairSet
+	forwardSlot  slot
+	round        *ecdsaRound
 	// endCallbacks run after the attempt has ended.
 	endCallbacks []func()
 }
@@ -53,13 +54,10 @@ type ecdsaRound struct {
 func newECDSAAttempt(
 	run *ecdsaRun, bound *dkls.BoundAttempt, signers protocol.IndexSet, joins *joinCollection,
 ) *ecdsaAttempt {
-	a := &ecdsaAttempt{ecdsaRun: run, signers: signers,
+	a := &ecdsaAttempt{ecdsaRun: run, signers: signers, missingPairs: &joins.missingPairs,
 		number: message.AttemptNumber{RunID: run.session.RunID, Sequence: run.joinRequest.Sequence}}
-	for index := range signers.All() {
-		a.missingSetupCounts = append(a.missingSetupCounts, joins.countMissingSetups(index, signers))
-	}
 	firstPass := dkls.PassCached
-	if slices.Min(a.missingSetupCounts) == 2*(bound.Threshold-1) {
+	if a.countMissingSetups() == bound.Threshold*(bound.Threshold-1) {
 		firstPass = dkls.PassFresh
 	}
 	var request *dkls.Request
@@ -70,14 +68,16 @@ func newECDSAAttempt(
 
 func (a *ecdsaAttempt) isCurrent() bool { return a.attempt == a }
 
-// isCold reports whether the attempt needs more setups than one restarted signer does.
-func (a *ecdsaAttempt) isCold() bool {
-	endCount := 0
-	for _, count := range a.missingSetupCounts {
-		endCount += count
+// countMissingSetups returns the number of pairs that the joins did not report as cached.
+func (a *ecdsaAttempt) countMissingSetups() (count int) {
+	for index := range a.signers.All() {
+		count += a.missingPairs.countPairs(index, a.signers)
 	}
-	return endCount/2 > 2*(a.session.Threshold-1)
+	return count / 2
 }
+
+// isCold reports whether the attempt needs more setups than one restarted signer does.
+func (a *ecdsaAttempt) isCold() bool { return a.countMissingSetups() > 2*(a.session.Threshold-1) }
 
 func (a *ecdsaAttempt) sharesMostSigners(other *ecdsaAttempt) bool {
 	sharedCount := 0
@@ -150,7 +150,7 @@ func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
 			for index := range round.pending.All() {
 				partCount = max(partCount, a.transcript.CountParts(a.signers.CountBelow(index)))
 			}
-			round.timeout += time.Duration(partCount) * freshPartTimeouts[round.step.Round] << a.doublingCount
+			round.timeout += time.Duration(partCount*a.countAttempts()) * freshPartTimeouts[round.step.Round] << a.doublingCount
 		}
 		round.timer.Stop()
 		round.timer = a.config.Loop.Schedule(min(round.timeout, round.startTime+runTimeout-now), a.handleTimeout)
@@ -267,7 +267,7 @@ func (a *ecdsaAttempt) advanceRound() {
 	}
 	a.prepareRound(previousStep, requests)
 	if a.round.step.Round == dkls.RoundSetup {
-		a.penalizeResets()
+		a.rememberResets()
 	}
 	if previousStep.Round == dkls.RoundMultiply {
 		a.forwardSlots.requestSlot(&a.forwardSlot, a.sendRequests)
@@ -276,11 +276,15 @@ func (a *ecdsaAttempt) advanceRound() {
 	}
 }
 
-// penalizeResets penalizes the signers that need more unexpected setups than the faulty members alone can cause.
-func (a *ecdsaAttempt) penalizeResets() {
-	for offset, missingCount := range a.missingSetupCounts {
-		if a.transcript.CountParts(offset)-missingCount > len(a.session.Committee)-a.session.Threshold {
-			a.penalizeSigner(a.getIndex(offset))
+// rememberResets follows the cached pass.
+func (a *ecdsaAttempt) rememberResets() {
+	for sender := range a.transcript.Joins {
+		for receiver := range a.transcript.Joins {
+			if sender != receiver && !a.transcript.IsPairAccepted(sender, receiver) &&
+				!a.missingPairs.containsPair(a.getIndex(sender), a.getIndex(receiver)) {
+				a.resetPairs.Add(signerPair{a.transcript.GetSigningKey(sender), a.transcript.GetSigningKey(receiver)},
+					a.config.Loop.Now()+penaltyDuration)
+			}
 		}
 	}
 }

@@ -24,6 +24,8 @@ const (
 	maxStragglerTimeout = time.Second
 	// penaltyDuration is how long a delay or a fault makes a holder a last choice.
 	penaltyDuration = 10 * time.Minute
+	// maxResetPairCount limits the remembered resets, to about 3 MB.
+	maxResetPairCount = 16 << 10
 
 	// relaysPerSecond and relayBurst limit an operator's setup exchanges, of which it starts ten a second.
 	relaysPerSecond = 50
@@ -40,6 +42,9 @@ type ecdsaCoordinator struct {
 	coldAttempts []*ecdsaAttempt
 	// meanStragglerDelay averages the time between the middle and the last answer of the completed rounds.
 	meanStragglerDelay time.Duration
+	// resetPairs has the pairs that were reset although both ends had reported a setup, with the end of that memory.
+	// Nobody can tell which end lied, so the choice of signers avoids the pair.
+	resetPairs *simplelru.LRU[signerPair, time.Duration]
 	// The maps hold only operators of the pool.
 	penalties     map[signature.PublicKey]penalty
 	isConvicted   map[signature.PublicKey]bool
@@ -55,6 +60,8 @@ type ecdsaJob struct {
 	doublingCount int
 }
 
+type signerPair struct{ sender, receiver signature.PublicKey }
+
 // penalty orders a holder after the others. It never excludes one.
 type penalty struct {
 	count   int
@@ -62,16 +69,20 @@ type penalty struct {
 }
 
 func newECDSACoordinator(c *Coordinator) *ecdsaCoordinator {
-	jobs, _ := simplelru.NewLRU[protocol.Digest, *ecdsaJob](maxRunCount, nil) // NewLRU fails only for a size below 1.
-	return &ecdsaCoordinator{Coordinator: c, jobs: jobs, attemptSlots: slotQueue{freeCount: maxAttemptCount},
-		forwardSlots: slotQueue{freeCount: maxForwardCount}, penalties: make(map[signature.PublicKey]penalty),
-		isConvicted: make(map[signature.PublicKey]bool), relayLimiters: make(map[signature.PublicKey]*rate.Limiter)}
+	// NewLRU fails only for a size below 1.
+	jobs, _ := simplelru.NewLRU[protocol.Digest, *ecdsaJob](maxRunCount, nil)
+	resetPairs, _ := simplelru.NewLRU[signerPair, time.Duration](maxResetPairCount, nil)
+	return &ecdsaCoordinator{Coordinator: c, jobs: jobs, resetPairs: resetPairs,
+		attemptSlots: slotQueue{freeCount: maxAttemptCount}, forwardSlots: slotQueue{freeCount: maxForwardCount},
+		penalties: make(map[signature.PublicKey]penalty), isConvicted: make(map[signature.PublicKey]bool),
+		relayLimiters: make(map[signature.PublicKey]*rate.Limiter)}
 }
+
+func (c *ecdsaCoordinator) countAttempts() int { return maxAttemptCount - c.attemptSlots.freeCount }
 
 // estimateStragglerTimeout grows with the recent delays and with the concurrent attempts, which queue at the members.
 func (c *ecdsaCoordinator) estimateStragglerTimeout() time.Duration {
-	attemptCount := time.Duration(max(maxAttemptCount-c.attemptSlots.freeCount, 1))
-	return min(attemptCount*minStragglerTimeout+4*c.meanStragglerDelay, maxStragglerTimeout)
+	return min(time.Duration(max(c.countAttempts(), 1))*minStragglerTimeout+4*c.meanStragglerDelay, maxStragglerTimeout)
 }
 
 func (c *ecdsaCoordinator) sampleStragglerDelay(delay time.Duration) {

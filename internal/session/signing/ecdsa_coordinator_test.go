@@ -16,8 +16,8 @@ import (
 
 func TestECDSATakesSixRoundTripsAndThenFive(t *testing.T) {
 	f := newECDSAFixture(t, 4, 3)
-	for position, expected := range []time.Duration{6, 5, 5} {
-		if duration := f.requireSignature(1, max(1-position, 0)); duration != (2*expected+1)*linkDelay {
+	for position, expected := range []int{6, 5, 5} {
+		if duration := f.requireSignature(1, max(1-position, 0)); duration != time.Duration(2*expected+1)*linkDelay {
 			t.Errorf("signature %d took %v, expected %d round trips and the result", position, duration, expected)
 		}
 	}
@@ -96,19 +96,19 @@ func TestPastDelaysOrderHoldersAndNeverExcludeThem(t *testing.T) {
 	}
 }
 
-func TestForcedResetsCostOneFreshPassAndThenOrderTheirAuthorLast(t *testing.T) {
+func TestCoordinatorAvoidsPairsThatWereResetUnexpectedly(t *testing.T) {
 	f := newECDSAFixture(t, 4, 3)
 	f.exchangeSetups()
-	f.preferHolders(0, 1, 2)
-	for _, peer := range f.committee[1:] {
-		f.holders[0].cheater.OfferDecoySetup(f.getCoordinatorKey(), peer)
+	freshPassCount := 0
+	for range 8 {
+		f.holders[0].cheater.OfferDecoySetup(f.getCoordinatorKey(), f.committee[1])
+		f.loop.Advance(2 * time.Second)
+		f.request.RunID[0]++
+		f.requireSignature(1, 1)
+		freshPassCount += f.freshPassCount
 	}
-	f.loop.Advance(time.Second)
-	f.requireSignature(1, 1)
-	for number, key := range f.committee[:3] {
-		if penalty := f.coordinator.ecdsa.getPenalty(key); f.freshPassCount != 1 || (penalty > 0) != (number == 0) {
-			t.Errorf("holder %d has penalty %d after %d fresh passes", number, penalty, f.freshPassCount)
-		}
+	if freshPassCount != 1 {
+		t.Errorf("a holder that always resets one pair caused %d fresh passes, expected 1", freshPassCount)
 	}
 }
 

@@ -23,8 +23,6 @@ const (
 	maxDoublingCount = 8
 	// maxRequesterCount limits the assignments that wait for one run. A further one replaces the oldest.
 	maxRequesterCount = 8
-	// maxSetupWaitCount limits how often a run waits for the setups of another.
-	maxSetupWaitCount = 2
 )
 
 // ecdsaRun makes one attempt at a time, each with new joins of holders that are not suspects. A failed attempt adds a
@@ -41,8 +39,6 @@ type ecdsaRun struct {
 	attemptSlot  slot
 	startTime    time.Duration
 	attemptCount int
-	// setupWaitCount counts the attempts of other runs whose setups this one has waited for.
-	setupWaitCount int
 
 	// Either collection or attempt is set, until the run stops.
 	collection *joinCollection
@@ -61,6 +57,8 @@ type joinCollection struct {
 	// joins is indexed by the holder's index.
 	joins     [protocol.MaxCommitteeSize + 1]*message.ECDSAJoinResponse
 	startTime time.Duration
+	// missingPairs lack a cached setup at either end. costlyPairs also has those that were reset recently.
+	missingPairs, costlyPairs pairSet
 	// isOverdue ends the wait for better signers.
 	isOverdue bool
 	// isWaitingForSetups is set while another run's attempt creates those that the joins lack.
@@ -188,7 +186,8 @@ func (r *ecdsaRun) collectJoins() {
 	if r.listCandidates().Count() < r.session.Threshold {
 		r.readmitLateHolders()
 	}
-	r.joinRequest = &message.ECDSAJoinRequest{NonceRequest: r.joinRequest.NonceRequest, Sequence: r.joinRequest.Sequence + 1}
+	r.joinRequest = &message.ECDSAJoinRequest{NonceRequest: r.joinRequest.NonceRequest,
+		Sequence: r.joinRequest.Sequence + 1}
 	r.collection = &joinCollection{startTime: r.config.Loop.Now()}
 	r.repeatJoinRequests()
 }
@@ -242,12 +241,30 @@ func (r *ecdsaRun) handleJoin(holder protocol.Index, join *message.ECDSAJoinResp
 	if c == nil || join.Sequence != r.joinRequest.Sequence || !(c.invited &^ c.joined).Contains(holder) {
 		return
 	}
-	c.joins[holder] = join
+	r.recordJoin(holder, join)
 	if c.joined.Add(holder); c.joined.Count() == r.getMinHonestCount() {
 		c.stragglerTimer = r.config.Loop.Schedule(r.computeStragglerTimeout(r.config.Loop.Now()-c.startTime),
 			r.handleJoinTimeout)
 	}
 	r.reviewJoins()
+}
+
+func (r *ecdsaRun) recordJoin(holder protocol.Index, join *message.ECDSAJoinResponse) {
+	c := r.collection
+	c.joins[holder] = join
+	for peer := range c.joined.All() {
+		for _, pair := range [][2]protocol.Index{{holder, peer}, {peer, holder}} {
+			sender, receiver := pair[0], pair[1]
+			endTime, _ := r.resetPairs.Peek(signerPair{r.session.Committee[sender-1], r.session.Committee[receiver-1]})
+			isMissing := !c.joins[sender].CanSendTo.Contains(receiver) || !c.joins[receiver].CanReceiveFrom.Contains(sender)
+			if isMissing {
+				c.missingPairs.addPair(sender, receiver)
+			}
+			if isMissing || r.config.Loop.Now() < endTime {
+				c.costlyPairs.addPair(sender, receiver)
+			}
+		}
+	}
 }
 
 // reviewJoins starts the attempt, unless a holder that may still join could improve the choice of signers.
@@ -261,41 +278,26 @@ func (r *ecdsaRun) reviewJoins() {
 	}
 }
 
-// countMissingSetups returns the number of the holder's pairs with signers that lack a cached setup at either end.
-func (c *joinCollection) countMissingSetups(holder protocol.Index, signers protocol.IndexSet) (count int) {
-	isCached := func(sender, receiver protocol.Index) bool {
-		return c.joins[sender].CanSendTo.Contains(receiver) && c.joins[receiver].CanReceiveFrom.Contains(sender)
-	}
-	for peer := range signers.All() {
-		if peer != holder && !isCached(holder, peer) {
-			count++
-		}
-		if peer != holder && !isCached(peer, holder) {
-			count++
-		}
-	}
-	return count
-}
-
-// chooseSigners drops the joined candidates with the highest penalties, and then those that lack the most setups, until
-// a threshold remains. isIdeal means that none of those has a penalty or lacks a setup.
+// chooseSigners drops the joined candidates with the highest penalties, and then those in the most costly pairs, until
+// a threshold remains. isIdeal means that none of those has a penalty or such a pair.
 func (r *ecdsaRun) chooseSigners() (signers protocol.IndexSet, isIdeal bool) {
 	type rank struct {
-		index                 protocol.Index
-		penalty, missingCount int
+		index              protocol.Index
+		penalty, pairCount int
 	}
 	for signers = r.collection.joined & r.listCandidates(); signers != 0; {
 		var ranks []rank
 		for index := range signers.All() {
-			ranks = append(ranks, rank{index, r.getPenalty(r.holders[index-1]), r.collection.countMissingSetups(index, signers)})
+			ranks = append(ranks, rank{index, r.getPenalty(r.holders[index-1]), r.collection.costlyPairs.countPairs(index,
+				signers)})
 		}
 		// The rotation by the run ID spreads the work over holders that rank equally.
 		start := int(r.session.RunID[0]) % len(ranks)
 		worst := slices.MaxFunc(slices.Concat(ranks[start:], ranks[:start]), func(a, b rank) int {
-			return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(a.missingCount, b.missingCount))
+			return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(a.pairCount, b.pairCount))
 		})
 		if signers.Count() <= r.session.Threshold {
-			return signers, worst.penalty == 0 && worst.missingCount == 0
+			return signers, worst.penalty == 0 && worst.pairCount == 0
 		}
 		signers.Remove(worst.index)
 	}
@@ -316,7 +318,7 @@ func (r *ecdsaRun) startAttempt() {
 	started := newECDSAAttempt(r, bound, signers, collection)
 	if started.isCold() {
 		if position := slices.IndexFunc(r.coldAttempts, started.sharesMostSigners); position >= 0 &&
-			r.setupWaitCount < maxSetupWaitCount {
+			r.config.Loop.Now() < r.startTime+runTimeout {
 			r.waitForSetups(r.coldAttempts[position])
 			return
 		}
@@ -332,7 +334,6 @@ func (r *ecdsaRun) startAttempt() {
 func (r *ecdsaRun) waitForSetups(other *ecdsaAttempt) {
 	collection := r.collection
 	collection.isWaitingForSetups = true
-	r.setupWaitCount++
 	other.endCallbacks = append(other.endCallbacks, func() {
 		if r.collection == collection {
 			r.collectJoins()

@@ -17,6 +17,8 @@ const (
 	// maxStartedJoinCount limits the attempts of one coordinator on a holder, each of which holds up to 3 MB. A further
 	// one ends the oldest.
 	maxStartedJoinCount = 2 * maxAttemptCount
+	// maxExtraRequestCount limits the requests of one join that are repeated or invalid. An answer can have 1.3 MB.
+	maxExtraRequestCount = 8
 
 	// A coordinator is charged processor time for the work beyond one cached attempt per run: for each further join, for
 	// each peer in each of its steps, and for each fresh setup.
@@ -28,6 +30,8 @@ const (
 
 // ecdsaWorkLimits bound that work. The burst covers eleven attempts without any cached setup.
 var ecdsaWorkLimits = fairshare.Limits{TotalRate: 0.6, PeerRate: 0.5, Burst: 10 * time.Second}
+
+var errNoCredit = errors.New("the coordinator has used up its processor time for ECDSA setups and repeated attempts")
 
 // ecdsaSigner is a holder's part in an ECDSA run. It has at most one join.
 type ecdsaSigner struct {
@@ -51,6 +55,9 @@ type ecdsaJoin struct {
 	// parts holds those that have arrived for the request of partsStep.
 	parts     [][]byte
 	partsStep dkls.Step
+	// answeredStep is the latest one, and extraRequestCount counts the requests that did not advance it.
+	answeredStep      dkls.Step
+	extraRequestCount int
 	// isAnswering is set while the member computes outside the loop.
 	isAnswering, isEnded bool
 }
@@ -143,8 +150,8 @@ func (s *ecdsaSigner) sendJoin() error {
 		return nil
 	}
 	isFirst := s.join == nil
-	if !s.workMeter.HasCredit(s.coordinator, s.config.Loop.Now()) {
-		return errors.New("the coordinator has used up its processor time for ECDSA setups and repeated attempts")
+	if !isFirst && !s.hasCredit() {
+		return errNoCredit
 	}
 	if err := s.recheckGrant(); err != nil {
 		return err
@@ -179,6 +186,10 @@ func (s *Signer) drawSeed() (seed dkls.Seed) {
 	return seed
 }
 
+func (s *ecdsaSigner) hasCredit() bool {
+	return s.workMeter.HasCredit(s.coordinator, s.config.Loop.Now())
+}
+
 func (s *ecdsaSigner) chargeWork(cost time.Duration) {
 	s.workMeter.ChargeWork(s.coordinator, cost, s.config.Loop.Now())
 }
@@ -205,6 +216,10 @@ func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 	if position := slices.IndexFunc(signers, s.config.IsEjected); position >= 0 {
 		return fmt.Errorf("the attempt includes signing key %s, which has been ejected", signers[position])
 	}
+	if received.Step.Round == dkls.RoundSetup && !s.hasCredit() {
+		s.logRefusal(s.coordinator, s.SigningContext, errNoCredit)
+		return nil
+	}
 	if received.Step.Round == dkls.RoundSign {
 		if err := s.recheckGrant(); err != nil {
 			return err
@@ -225,39 +240,45 @@ func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 				s.accuser.reportEvidence(newECDSASubmission(evidence))
 			}
 		}
-		s.chargeStep(join, request, answer)
+		hasAdvanced := err == nil && request.Step != join.answeredStep
+		if hasAdvanced {
+			s.chargeStep(join, request.Step, answer)
+		} else {
+			join.extraRequestCount++
+			s.chargeWork(time.Duration(s.Threshold-1) * peerStepCost)
+		}
 		switch {
-		case join.isEnded:
-			join.member.EraseSecrets()
+		case join.isEnded || join.extraRequestCount > maxExtraRequestCount:
+			join.endJoin()
 		case err != nil:
 			s.logIgnoredMessage(s.coordinator, err)
-		default:
+		case hasAdvanced:
+			join.answeredStep = request.Step
 			s.recordAnswer(join, signers, answer)
+			fallthrough
+		default:
 			s.sendAnswer(received, answer)
 		}
 	})
 	return nil
 }
 
-// chargeStep charges the coordinator for a request. answer is nil if the member has ignored it.
-func (s *ecdsaSigner) chargeStep(join *ecdsaJoin, request *dkls.Request, answer *dkls.Answer) {
-	if !join.isFirst || answer == nil || request.Step.Pass == dkls.PassFresh {
-		s.chargeWork(time.Duration(s.Threshold-1) * peerStepCost)
-	}
-	if answer == nil {
-		return
-	}
-	s.chargeWork(time.Duration(len(answer.Evidence)) * receiverSetupCost) // The member has verified it.
-	if request.Step.Pass != dkls.PassFresh {
-		return
+// chargeStep charges the coordinator for a new answer.
+func (s *ecdsaSigner) chargeStep(join *ecdsaJoin, step dkls.Step, answer *dkls.Answer) {
+	cost := time.Duration(len(answer.Evidence)) * receiverSetupCost // The member has verified it.
+	if !join.isFirst || step.Pass == dkls.PassFresh {
+		cost += time.Duration(s.Threshold-1) * peerStepCost
 	}
 	for _, part := range answer.Parts {
 		switch {
-		case part != nil && request.Step.Round == dkls.RoundSetup:
-			s.chargeWork(senderSetupCost)
-		case part != nil && request.Step.Round == dkls.RoundExtend:
-			s.chargeWork(receiverSetupCost)
+		case part != nil && step.Round == dkls.RoundSetup:
+			cost += senderSetupCost
+		case part != nil && step == dkls.Step{Pass: dkls.PassFresh, Round: dkls.RoundExtend}:
+			cost += receiverSetupCost
 		}
+	}
+	if cost > 0 {
+		s.chargeWork(cost)
 	}
 }
 

@@ -154,6 +154,40 @@ func TestCoordinatorPaysForFreshSetups(t *testing.T) {
 	}
 }
 
+func TestRepeatedRequestsAreLimitedAndDoNotProlongAJoin(t *testing.T) {
+	f := newECDSAFixture(t, 2, 2)
+	signer, step := f.holders[0].processes[0], dkls.Step{Pass: dkls.PassCached, Round: dkls.RoundExtend}
+	for _, c := range []struct {
+		interval      time.Duration
+		expectedCount int
+	}{{0, maxExtraRequestCount}, {runTimeout * 2 / 5, 2}} {
+		f.startAttempts(1, step)
+		answerCount := 0
+		f.filter = func(d *delivery) {
+			if _, isAnswer := d.message.(*message.ECDSAAnswer); isAnswer {
+				answerCount++
+			}
+		}
+		for range 2 * maxExtraRequestCount {
+			f.loop.Advance(c.interval)
+			signer.HandleMessage(f.getCoordinatorKey(), &message.ECDSARequest{Step: step,
+				AttemptNumber: message.AttemptNumber{RunID: f.request.RunID, Sequence: 1}})
+			f.loop.Advance(0)
+		}
+		if answerCount != c.expectedCount {
+			t.Errorf("at an interval of %v, the holder repeated %d answers, expected %d", c.interval, answerCount,
+				c.expectedCount)
+		}
+	}
+}
+
+func TestCoordinatorWithoutCreditStillGetsCachedSignatures(t *testing.T) {
+	f := newECDSAFixture(t, 2, 2)
+	f.exchangeSetups()
+	f.holders[0].processes[0].workMeter.ChargeWork(f.getCoordinatorKey(), time.Hour, f.loop.Now())
+	f.requireSignature(1, 0)
+}
+
 func TestHolderLimitsTheOpenAttemptsOfACoordinator(t *testing.T) {
 	f := newECDSAFixture(t, 2, 2)
 	runs := f.holders[0].processes[0].runsByCoordinator[f.getCoordinatorKey()]

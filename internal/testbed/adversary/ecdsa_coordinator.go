@@ -19,7 +19,7 @@ const (
 	framingMisrouteParts
 	// framingForgeCommitments makes honest products fail their check, if the members accept the context.
 	framingForgeCommitments
-	// framingSubstituteCommittee puts the coordinator's key in the place of a member's.
+	// framingSubstituteCommittee puts the coordinator's key at the index of a member.
 	framingSubstituteCommittee
 	framingCount
 )
@@ -51,7 +51,9 @@ func (c *signingCoordinator) forgeECDSAContext(run *coordinatorRun, assignment *
 }
 
 // frameECDSASigner submits an honest answer as evidence: as it is, and with another part or view.
-func (c *signingCoordinator) frameECDSASigner(run *coordinatorRun, victim signature.PublicKey, received message.Message) {
+func (c *signingCoordinator) frameECDSASigner(
+	run *coordinatorRun, victim signature.PublicKey, received message.Message,
+) {
 	if parts, isParts := received.(*message.ECDSAParts); isParts && len(parts.Parts) > 0 && parts.Parts[0].Peer == 0 {
 		run.ecdsa.parts[victim] = parts.Parts[0].Content
 	}
