@@ -50,3 +50,16 @@ An operator without an open session, whose last batch was empty, asks for a poll
 | A full cache of pair keys | Emptied at 8,192 | One key is evicted, at 32,768 |
 
 The status and the repair planner still pass over the registry's slice, once and four times a second. With 1,500 operators in virtual time, that took 0.2 ms a second on a replica.
+
+## Threads
+
+3,000 operators did not start at all: `fork` failed at about 2,470, at the kernel's default limit of 32,768 threads. An operator needs five to seven. But half of them collected garbage while their packages initialized, before `max_procs` applied, and so kept 13 to 17. The supervisor now starts operators with `GOMAXPROCS=1`.
+
+## Result
+
+300 operators, 5 replicas and 4 coordinators after 20 keys, on 32 otherwise idle cores. The figure is the CPU time of all processes over 6 s, in three alternating runs. The host delayed the first run of each and the last one.
+
+| commit | cores |
+|---|---|
+| 3edc7299 | 0.96; 0.74; 0.84 |
+| ed5f0dd0 | 0.49; 0.43; 0.55 |

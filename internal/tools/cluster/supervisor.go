@@ -108,6 +108,11 @@ func (s *Supervisor) Start(node *Node) (*Process, error) {
 	arguments := node.GetCommand(s.executable)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.Env = log, log, os.Environ()
+	if node.Role == RoleOperator {
+		// A collection before the operator applies max_procs would leave it a dozen idle threads, and 3,000 operators
+		// would then exceed the kernel's default limit of 32,768.
+		command.Env = append(command.Env, "GOMAXPROCS=1")
+	}
 	if s.PrepareCommand != nil {
 		s.PrepareCommand(node, command)
 	}

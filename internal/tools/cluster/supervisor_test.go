@@ -57,6 +57,20 @@ func TestStopAllStopsPausedProcesses(t *testing.T) {
 	}
 }
 
+func TestOnlyOperatorsStartWithOneProcessor(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "4")
+	c, supervisor := startScripts(t, "exit $GOMAXPROCS")
+	for _, node := range c.Nodes {
+		process, expected := supervisor.GetProcess(node), 4
+		if node.Role == RoleOperator {
+			expected = 1
+		}
+		if <-process.Exited; process.State.ExitCode() != expected {
+			t.Errorf("%s has GOMAXPROCS=%d, expected %d", node.Name, process.State.ExitCode(), expected)
+		}
+	}
+}
+
 func TestWaitUntilReadyReportsAnExitWithItsLog(t *testing.T) {
 	c, supervisor := startScripts(t, "echo disk is full; exit 1")
 	expectError(t, supervisor.WaitUntilReady(t.Context(), c.Nodes), "disk is full")
