@@ -1,6 +1,6 @@
 # One scheduler
 
-> **Superseded in part** by [waiting-sessions](waiting-sessions.md): speculation, the weight of a waiting session, and the length of queues.
+> **Superseded in part** by [waiting-sessions](waiting-sessions.md): speculation, the weight of a waiting session, and the length of queues. By [admission-controller](admission-controller.md): the limiter.
 
 ## Problem
 

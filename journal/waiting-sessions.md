@@ -1,5 +1,7 @@
 # Sessions that wait for a slow member
 
+> **Superseded** by [admission-controller](admission-controller.md).
+
 ## Problem
 
 A session with a slow member has two ways to finish. Waiting costs one unanimous key and twice the member's delay. A speculative dispute takes about 300 ms, but costs three to four keys. The first [scheduler](scheduler.md) chose badly in three ways.

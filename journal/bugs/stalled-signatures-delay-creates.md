@@ -14,7 +14,9 @@ Holders refuse silently. Each such job held its permit for 3 s, which the limite
 
 ## Fix
 
-**Open.** Pausing the permit of an overdue job, for tenants with at most four jobs, cut the slowest call to 1.6 s. It was reverted, because a job that is slow from load looks the same. A model that tested it had 120 tenants sign over a link of 20 Mbit/s. All their jobs then ran at once and timed out, and signing stopped, where the limit allows 22 signatures a second. A fix needs holders to report a refusal.
+An overdue job stops counting against other tenants, and gives no sample. That applies only while the processors are idle and a coordinator's load reports arrive in time ([admission-controller](../admission-controller.md)). On a busy cluster, the limit rises past the stalled jobs with each other job that completes.
+
+The first attempt lacked that condition. Pausing the permit of an overdue job, for tenants with at most four jobs, cut the slowest call to 1.6 s. It was reverted, because a job that is slow from load looks the same. A model that tested it had 120 tenants sign over a link of 20 Mbit/s. All their jobs then ran at once and timed out, and signing stopped, where the limit allows 22 signatures a second.
 
 | rejected on paper | why not |
 |---|---|
@@ -24,8 +26,8 @@ Holders refuse silently. Each such job held its permit for 3 s, which the limite
 
 ## Test
 
-`TestStalledSignaturesOfManyTenantsDelayNoOtherTenant` in `internal/replica/referee/signingservice` is an expected failure.
+`TestStalledSignaturesOfManyTenantsDelayNoOtherTenant` in `internal/replica/referee/signingservice`, and `TestOverdueSignaturesKeepTheirCapacityWhileTheCoordinatorsLinksAreFull` for the thin link.
 
 ## Cost
 
-None.
+The first request behind 64 newly stalled jobs waits until those are overdue, about 0.8 s. While other programs keep most machines busy, stalled jobs hold their permits until their timeout.

@@ -26,6 +26,8 @@ const (
 	// The distance is the lowest of the latest rounds. A busy cluster needs many, because its messages queue.
 	idleRoundCount = 2
 	busyRoundCount = 50
+	// Messages queue on a coordinator's links once it is maxUnansweredCount requests behind, besides those in transit.
+	maxUnansweredCount = 2
 	// coordinatorSampleCount is the number of round trips of which a coordinator's lowest counts.
 	coordinatorSampleCount = 5
 	// A coordinator that has just connected may lack its operators' links for coordinatorWarmUp.
@@ -42,9 +44,9 @@ type loadMonitor struct {
 	panel        []signature.PublicKey
 	reports      map[signature.PublicKey]loadReport
 
-	roundTime, panelDeadline, activityDeadline           time.Duration
-	areOperatorsBusy, areReplicasBusy, isLeaderSaturated bool
-	distances                                            scheduler.Window
+	roundTime, panelDeadline, activityDeadline time.Duration
+	isClusterSaturated, isLeaderSaturated      bool
+	distances                                  scheduler.Window
 	// coordinators is indexed like those of the genesis.
 	coordinators []coordinatorLink
 }
@@ -52,6 +54,8 @@ type loadMonitor struct {
 type coordinatorLink struct {
 	roundTrips     scheduler.Window
 	warmUpDeadline time.Duration
+	// unansweredCount is the number of requests that its reports are behind.
+	unansweredCount int
 }
 
 type loadReport struct {
@@ -64,7 +68,7 @@ type loadReport struct {
 func startLoadMonitor(n *Node, c *machine.Scope, limiter *scheduler.Limiter) *loadMonitor {
 	m := &loadMonitor{Scope: c, node: n, limiter: limiter, reports: make(map[signature.PublicKey]loadReport),
 		hasHeartbeat: make(map[signature.PublicKey]bool), distances: scheduler.NewWindow(busyRoundCount),
-		areReplicasBusy: n.IsBusy()}
+		isClusterSaturated: n.IsBusy()}
 	for range c.Genesis.Coordinators {
 		m.coordinators = append(m.coordinators, coordinatorLink{roundTrips: scheduler.NewWindow(coordinatorSampleCount)})
 	}
@@ -77,7 +81,8 @@ func startLoadMonitor(n *Node, c *machine.Scope, limiter *scheduler.Limiter) *lo
 	machine.HandleEvent(c, func(peer machine.Disconnected) { delete(m.hasHeartbeat, peer.Key) })
 	machine.HandleEvent(c, func(peer machine.Connected) {
 		if peer.Role == machine.RoleCoordinator {
-			m.coordinators[peer.Index].warmUpDeadline = c.Now() + coordinatorWarmUp
+			link := &m.coordinators[peer.Index]
+			link.warmUpDeadline, link.unansweredCount = c.Now()+coordinatorWarmUp, 0
 		}
 	})
 	machine.HandleEvent(c, m.handleTick)
@@ -123,15 +128,14 @@ func (m *loadMonitor) evaluateReports() {
 		percents[machine.RoleReplica] = nil
 	}
 	// The reports of the previous panel last until the new one has measured.
-	operatorPercent := scheduler.FindMedianUtilization(percents[machine.RoleOperator])
-	replicaPercent := scheduler.FindMedianUtilization(percents[machine.RoleReplica])
+	clusterPercent := max(scheduler.FindMedianUtilization(percents[machine.RoleOperator]),
+		scheduler.FindMedianUtilization(percents[machine.RoleReplica]))
 	leaderPercent := m.node.options.MeasureLoad()
-	m.areOperatorsBusy = scheduler.IsSaturated(operatorPercent, m.areOperatorsBusy)
 	if len(m.reports) > 0 { // Until then, the previous leader's conclusion holds.
-		m.areReplicasBusy = scheduler.IsSaturated(replicaPercent, m.areReplicasBusy)
+		m.isClusterSaturated = scheduler.IsSaturated(clusterPercent, m.isClusterSaturated)
 	}
 	m.isLeaderSaturated = scheduler.IsSaturated(leaderPercent, m.isLeaderSaturated)
-	m.limiter.RecordUtilization(max(operatorPercent, replicaPercent, leaderPercent))
+	m.limiter.RecordUtilization(max(clusterPercent, leaderPercent, m.estimateLinkPercent()))
 
 	distance := m.node.replica.GetQuorumRoundTrip()
 	if len(roundTrips) > 0 {
@@ -139,6 +143,21 @@ func (m *loadMonitor) evaluateReports() {
 		distance = max(distance, roundTrips[(len(roundTrips)-1)/2])
 	}
 	m.distances.AddSample(distance)
+}
+
+// estimateLinkPercent returns scheduler.BusyPercent if messages queue for every connected coordinator, and otherwise 0.
+// No processor shows the load of a thin link. Coordinators are untrusted, and that value still lets the limit rise.
+func (m *loadMonitor) estimateLinkPercent() (percent int) {
+	for index, link := range m.coordinators {
+		if !m.IsConnected(m.Genesis.Coordinators[index].Key) {
+			continue
+		}
+		if link.unansweredCount < maxUnansweredCount+int(m.GetDistance()/activeLoadInterval) {
+			return 0
+		}
+		percent = scheduler.BusyPercent
+	}
+	return percent
 }
 
 // updatePanel also fills a panel that was drawn before most operators had found the leader.
@@ -161,11 +180,14 @@ func (m *loadMonitor) updatePanel() {
 
 func (m *loadMonitor) requestReports() {
 	m.updatePanel()
-	request := &message.LoadRequest{SendTime: uint64(m.roundTime),
-		IsBusy: m.areOperatorsBusy || m.areReplicasBusy || m.isLeaderSaturated}
+	request := &message.LoadRequest{SendTime: uint64(m.roundTime), Limit: uint16(m.limiter.GetLimit()),
+		IsBusy: m.isClusterSaturated || m.isLeaderSaturated}
 	recipients := slices.Clone(m.panel)
 	for _, party := range slices.Concat(m.Genesis.Referees, m.Genesis.Coordinators) {
 		recipients = append(recipients, party.Key)
+	}
+	for index := range m.coordinators {
+		m.coordinators[index].unansweredCount++
 	}
 	for _, key := range recipients {
 		if key == m.node.GetIdentityKey() || m.IsConnected(key) {
@@ -181,7 +203,9 @@ func (m *loadMonitor) handleReport(from machine.Peer, report *message.LoadReport
 	}
 	roundTrip := min(now-time.Duration(report.SendTime), maxRoundTrip)
 	if from.Role == machine.RoleCoordinator {
-		m.coordinators[from.Index].roundTrips.AddSample(roundTrip)
+		link := &m.coordinators[from.Index]
+		link.roundTrips.AddSample(roundTrip)
+		link.unansweredCount = int((m.roundTime - time.Duration(report.SendTime)) / activeLoadInterval)
 	} else if from.Role == machine.RoleReplica || slices.Contains(m.panel, from.Key) {
 		m.reports[from.Key] = loadReport{from.Role, report.UtilizationPercent, roundTrip, now}
 	}
@@ -192,7 +216,7 @@ func (n *Node) handleLoadRequest(from machine.Peer, request *message.LoadRequest
 	if !n.process.IsLeader(from.Index) {
 		return
 	}
-	n.busyDeadline = 0
+	n.busyDeadline, n.leaderLimit = 0, int(request.Limit)
 	if request.IsBusy {
 		n.busyDeadline = n.options.Loop.Now() + message.LoadLifetime
 	}
@@ -206,7 +230,7 @@ func (n *Node) handleLoadRequest(from machine.Peer, request *message.LoadRequest
 // isClusterSaturated reports whether any other leader would be short of processor time too.
 func (n *Node) isClusterSaturated() bool {
 	if m := n.loadMonitor; m != nil {
-		return m.areOperatorsBusy || m.areReplicasBusy
+		return m.isClusterSaturated
 	}
 	return n.IsBusy()
 }

@@ -104,3 +104,16 @@ func TestLeaderMeasuresTheRoundTripToACoordinator(t *testing.T) {
 	c.RequireEqual("the round trip in ms",
 		int(c.Leader.GetCoordinatorLink(0).RoundTrip.Round(time.Millisecond).Milliseconds()), 70)
 }
+
+func TestNewLeaderStartsAtTheLimitOfItsPredecessor(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.CreateKeys(c.Leader, 100)
+	c.Loop.Advance(time.Second)
+	limit := c.GetMetric(c.Leader, "referee_session_limit")
+	if limit < 2*scheduler.InitialLimit {
+		t.Fatalf("the limit is %d after a burst, expected at least %d", limit, 2*scheduler.InitialLimit)
+	}
+	c.RestartReplica(c.Leader)
+	c.WaitForLeader()
+	c.RequireEqual("the new leader's limit", c.GetMetric(c.Leader, "referee_session_limit"), limit)
+}

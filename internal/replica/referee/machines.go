@@ -122,7 +122,7 @@ func (n *Node) startLeaderMachines(scope *machine.Scope) {
 	// The pool announces the leader before sessions sends anything, and updates its condition before it admits.
 	pool.Start(c.pool)
 	// Sessions and signatures share one limiter, which calls them only in steps of its own.
-	limiter := scheduler.NewLimiter(scope, scope, scope.Defer)
+	limiter := scheduler.NewLimiter(scope, scope, n.leaderLimit, scope.Defer)
 	machine.HandleEvent(scope, func(machine.Tick) { limiter.HandleTick() })
 	machine.HandleStop(scope, limiter.Stop)
 	n.loadMonitor = startLoadMonitor(n, scope, limiter)

@@ -90,6 +90,8 @@ type Node struct {
 	// loadMonitor is nil unless term is set. busyDeadline is when the leader's last notice of a busy cluster expires.
 	loadMonitor  *loadMonitor
 	busyDeadline time.Duration
+	// leaderLimit is message.LoadRequest.Limit of the latest leader.
+	leaderLimit int
 
 	replica    *replication.Node
 	leadership replication.Leadership

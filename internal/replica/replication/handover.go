@@ -65,9 +65,11 @@ func (n *Node) startHandover(p *peer) {
 	}
 }
 
-// findSuccessor returns the healthy peer with the lowest sum of commit latency and transit time, other than skipped, or nil.
+// findSuccessor returns the healthy peer other than skipped with the lowest commit latency and transit time, or nil.
 func (n *Node) findSuccessor(skipped *peer) (best *peer) {
-	computeLatency := func(p *peer) time.Duration { return p.health.report.getCommitLatency() + p.health.report.transitTime }
+	computeLatency := func(p *peer) time.Duration {
+		return p.health.report.getCommitLatency() + p.health.report.transitTime
+	}
 	for _, p := range n.peers {
 		if p != skipped && n.hasCurrentReport(p) && !p.health.report.isSlow &&
 			(best == nil || computeLatency(p) < computeLatency(best)) {

@@ -50,7 +50,9 @@ func TestLeaderStaysWithClientsAtTwoSitesOrOneRequest(t *testing.T) {
 	c := startThreeSites(t, 3)
 	c.getReplica(1).node.RecordClientRequest()
 	count := c.countHandovers(time.Minute, func() {})
-	count += c.countHandovers(3*time.Minute, func() { c.getReplica(ReplicaID(1 + c.random.IntN(4))).node.RecordClientRequest() })
+	count += c.countHandovers(3*time.Minute, func() {
+		c.getReplica(ReplicaID(1 + c.random.IntN(4))).node.RecordClientRequest()
+	})
 	if count != 0 {
 		t.Fatalf("leaders by term are %v, expected no handover", c.leaders)
 	}

@@ -1,7 +1,7 @@
 // Package scheduler decides when the referee starts work, and on which node. It knows nothing about the protocol.
 //
 //   - Load is the measured state of the cluster: whether cores are idle, and how far apart the nodes are.
-//   - Limiter admits sessions, disputes and signatures, by priority and fairly among tenants.
+//   - Limiter admits sessions and signatures, by priority and fairly among tenants.
 //   - Pool chooses the node for a task, and says when to hedge it with another one.
 //
 // It is deterministic, and its methods must be called inside the event loop. See journal/scheduler.md.
@@ -12,9 +12,9 @@ import (
 	"time"
 )
 
-// The cluster is busy from a CPU utilization of busyPercent, until that is below idlePercent.
+// The cluster is busy from a CPU utilization of BusyPercent, until that is below idlePercent.
 const (
-	busyPercent = 80
+	BusyPercent = 80
 	idlePercent = 70
 )
 
@@ -39,5 +39,5 @@ func FindMedianUtilization(percents []int) int {
 // IsSaturated reports whether a node with a CPU utilization of percent has no idle cores. wasSaturated is the previous
 // result.
 func IsSaturated(percent int, wasSaturated bool) bool {
-	return percent >= busyPercent || wasSaturated && percent >= idlePercent
+	return percent >= BusyPercent || wasSaturated && percent >= idlePercent
 }

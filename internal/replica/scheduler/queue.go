@@ -18,10 +18,8 @@ const (
 	PriorityRepair
 	// PriorityBulk is a request that its client marked as low priority.
 	PriorityBulk
-	// PrioritySpeculation is work that only saves latency. A flow's newest starts first, because it saves the most.
-	PrioritySpeculation
 
-	priorityCount = 5
+	priorityCount = 4
 )
 
 // Limits of the queue, per priority.
@@ -59,9 +57,6 @@ type flowQueue struct {
 
 func (q *queue) getClass(priority Priority) *class { return &q.classes[priority-PriorityDue] }
 
-// countBacklog returns the number of queued permits, without the speculations.
-func (q *queue) countBacklog() int { return q.length - q.getClass(PrioritySpeculation).length }
-
 // CountQueued returns the number of permits of flow that wait with priority.
 func (l *Limiter) CountQueued(flow string, priority Priority) int {
 	if waiting := l.queue.getClass(priority).flows[flow]; waiting != nil {
@@ -94,9 +89,6 @@ func (q *queue) push(p *Permit) {
 		c.flows[p.Flow] = waiting
 	}
 	p.element = waiting.permits.PushBack(p)
-	if p.priority == PrioritySpeculation {
-		p.MoveToFront()
-	}
 	c.length++
 	q.length++
 }
@@ -109,7 +101,7 @@ func (q *queue) pop(canRun func(*Permit) bool) *Permit {
 	if index := Priority((q.requestCount + 1) % rotationLength); index <= PriorityBulk {
 		preferred = index
 	}
-	order := [...]Priority{PriorityDue, preferred, PriorityLive, PriorityRepair, PriorityBulk, PrioritySpeculation}
+	order := [...]Priority{PriorityDue, preferred, PriorityLive, PriorityRepair, PriorityBulk}
 	for _, priority := range order {
 		p := q.getClass(priority).findPermit(canRun)
 		if p == nil {
@@ -118,7 +110,7 @@ func (q *queue) pop(canRun func(*Permit) bool) *Permit {
 		if priority == PriorityLive && preferred != PriorityLive {
 			p = cmp.Or(q.getClass(preferred).findPermit((*Permit).isStartAllowed), p)
 		}
-		if priority != PriorityDue && priority != PrioritySpeculation {
+		if priority != PriorityDue {
 			q.requestCount++
 		}
 		c := q.getClass(p.priority)

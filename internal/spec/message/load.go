@@ -18,12 +18,15 @@ type LoadRequest struct {
 	SendTime uint64
 	// IsBusy is the leader's conclusion from the earlier reports. Only replicas use it.
 	IsBusy bool
+	// Limit is the leader's limit on sessions, at which the next leader starts.
+	Limit uint16
 }
 
 // Transcode implements wire.Value.
 func (m *LoadRequest) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.SendTime)
 	c.Bool(&m.IsBusy)
+	wire.Uint(c, &m.Limit)
 }
 
 // NewReport returns the answer of a node with the given CPU utilization, which is unknown if it is negative.

@@ -25,18 +25,20 @@ func TestAbandonedRequestsLeaveTheQueueWithoutAStart(t *testing.T) {
 	for index := range abandonedCount {
 		c.StartCreate(c.Leader, fmt.Sprint("abandoned-", index)).Cancel()
 	}
-	countRequests := func() int {
-		counters := c.Leader.GetView().Counters
-		return c.Leader.GetStatus().QueuedRequestCount + int(counters.OpenSessions) + int(counters.Keys)
+	requireRequestCount := func(description string, expected int) { // A request is not counted while its opening commits.
+		c.WaitUntil(description, 25*time.Millisecond, func() bool {
+			counters := c.Leader.GetView().Counters
+			return c.Leader.GetStatus().QueuedRequestCount+int(counters.OpenSessions)+int(counters.Keys) == expected
+		})
 	}
 	c.Loop.Advance(4 * time.Second)
-	c.RequireEqual("the request count before the timeout", countRequests(), liveCount+abandonedCount)
+	requireRequestCount("all requests remain before the timeout", liveCount+abandonedCount)
 	calls = append(calls, c.StartCreate(c.Leader, "abandoned-0"))
 	c.Loop.Advance(1100 * time.Millisecond)
 	if c.Leader.GetStatus().QueuedRequestCount < 2 {
 		t.Fatal("no live request is queued, so the abandoned ones may have received starts")
 	}
-	c.RequireEqual("the request count after the timeout", countRequests(), len(calls))
+	requireRequestCount("only those with a caller remain after the timeout", len(calls))
 	c.Intercept = nil
 	for _, call := range calls {
 		c.RequireSuccess(c.WaitForCall(call, time.Minute))

@@ -7,8 +7,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 )
 
-// sessionCost is that of a session, disputed or not. See journal/scheduler.md.
-var sessionCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
+// sessionCost is that of a session, disputed or not. See journal/admission-controller.md.
+var sessionCost = scheduler.Cost{Weight: 1, Target: 400 * time.Millisecond}
 
 // maxOpenSessionCount bounds the memory of sessions that wait for late members.
 const maxOpenSessionCount = 2 * scheduler.MaxLimit

@@ -10,12 +10,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-// The limiter stops counting stalled sessions, so only their deadlines bound how many are open.
+// Stalled sessions keep counting against their tenant.
 func TestStalledSessionsAreBounded(t *testing.T) {
-	const maxOpenCount = 128
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.DealResponse](m) }
-	for index := range 10 * maxOpenCount {
+	for index := range 1280 {
 		c.StartCreate(c.Leader, fmt.Sprint(index))
 	}
 	peakOpenCount := 0
@@ -24,8 +23,5 @@ func TestStalledSessionsAreBounded(t *testing.T) {
 		c.Sent = nil
 		peakOpenCount = max(peakOpenCount, c.GetMetric(c.Leader, "referee_open_sessions"))
 	}
-	if peakOpenCount <= scheduler.InitialLimit || peakOpenCount > maxOpenCount {
-		t.Errorf("at most %d sessions were open, expected more than %d and at most %d", peakOpenCount,
-			scheduler.InitialLimit, maxOpenCount)
-	}
+	c.RequireEqual("the peak number of open sessions", peakOpenCount, scheduler.InitialLimit)
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // jobCost covers the commit, its certification and two signing rounds.
-var jobCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
+var jobCost = scheduler.Cost{Weight: 1, Target: 400 * time.Millisecond}
 
 // ecdsaJobCost is that of about 0.8 s of CPU time.
 var ecdsaJobCost = scheduler.Cost{Weight: 4, Target: time.Second}

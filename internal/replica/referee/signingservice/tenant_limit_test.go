@@ -2,17 +2,16 @@ package signingservice_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // switchToNewTenant makes the fixture act for a new tenant with one vault.
@@ -118,19 +117,37 @@ func TestStalledSignaturesOfManyTenantsDelayNoOtherTenant(t *testing.T) {
 		m.IsDropped = isAssignment && !bytes.Contains(assignment.Request.Request.Entry, otherVault)
 	}
 	f.publicKey = otherVault
-	knownissue.Bug{Name: "stalled-signatures-delay-creates"}.ExpectFailure(t, func() error {
-		for _, otherRequest := range otherRequests {
-			for _, startSignature := range stalledStarts {
-				startSignature()
-			}
-			f.Loop.Advance(100 * time.Millisecond)
-			call := f.startSignatureAs(otherKey, otherRequest)
-			if f.Loop.Advance(2 * time.Second); !call.IsFinished {
-				return errors.New("the other tenant has no signature after 2s")
-			}
-			f.RequireSuccess(call.Err)
-			f.Loop.Advance(11 * time.Second)
+	for _, otherRequest := range otherRequests {
+		for _, startSignature := range stalledStarts {
+			startSignature()
 		}
-		return nil
-	})
+		f.Loop.Advance(100 * time.Millisecond)
+		f.RequireSuccess(f.WaitForCall(f.startSignatureAs(otherKey, otherRequest), 2*time.Second))
+		f.Loop.Advance(12 * time.Second)
+	}
+}
+
+// The coordinators' messages queue, so overdue signatures may only be slow. All of them at once would time out.
+func TestOverdueSignaturesKeepTheirCapacityWhileTheCoordinatorsLinksAreFull(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	var starts []func()
+	for index := range 100 {
+		f.switchToNewTenant(fmt.Sprint("slow-", index))
+		tenantKey, request := f.Genesis.Tenants[0].Key, f.newRequest(protocol.PurposeSign)
+		starts = append(starts, func() { f.startSignatureAs(tenantKey, request) })
+	}
+	assignedIndices := make(map[uint64]bool)
+	f.Intercept = func(m *refereetest.Message) {
+		if protocol.ContainsParty(f.Genesis.Coordinators, m.From) {
+			m.Delay = 5 * time.Second
+		}
+		if assignment, isAssignment := m.Content.(*message.SigningAssignment); isAssignment {
+			assignedIndices[assignment.Request.Request.Index] = true
+		}
+	}
+	for _, startSignature := range starts {
+		startSignature()
+	}
+	f.Loop.Advance(4 * time.Second)
+	f.RequireEqual("the number of started signatures", len(assignedIndices), 2*scheduler.InitialLimit)
 }

@@ -1,0 +1,180 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+var (
+	honestJob = job{sessionCost, 30 * time.Millisecond, 20 * time.Millisecond}
+	// Silent members cost 275 ms in timers.
+	silentJob   = job{sessionCost, 200 * time.Millisecond, 320 * time.Millisecond}
+	disputedJob = job{sessionCost, 430 * time.Millisecond, 350 * time.Millisecond}
+	// slowDiskJob waits for ten syncs of 200 ms.
+	slowDiskJob = job{sessionCost, 200 * time.Millisecond, 2300 * time.Millisecond}
+	ecdsaJob    = job{heavyCost, 800 * time.Millisecond, 50 * time.Millisecond}
+
+	honestWorkload   = newWorkload(32, honestJob)
+	silentWorkload   = newWorkload(32, silentJob)
+	disputedWorkload = newWorkload(32, disputedJob)
+	// fleetWorkload completes 1,100 sessions a second.
+	fleetWorkload   = newWorkload(220, silentJob)
+	smallWorkload   = newWorkload(2, job{sessionCost, 150 * time.Millisecond, 20 * time.Millisecond})
+	distantWorkload = workload{coreCount: 32, distance: 100 * time.Millisecond,
+		sources: []source{{job: job{sessionCost, 30 * time.Millisecond, 600 * time.Millisecond}, flow: "large"}}}
+)
+
+// runSeeds calls test with three models.
+func runSeeds(t *testing.T, name string, test func(*testing.T, *model)) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, newModel(seed))
+		})
+	}
+}
+
+func requireResult(t *testing.T, r result, minGoodput float64, samples []time.Duration, maxP99 time.Duration) {
+	t.Helper()
+	p99 := findP99(samples)
+	t.Logf("goodput %.2f, p99 %v, at most %d running", r.goodput, p99, r.maxRunningCount)
+	if r.goodput < minGoodput || p99 > maxP99 {
+		t.Errorf("expected a goodput of at least %.2f, and a p99 of at most %v", minGoodput, maxP99)
+	}
+}
+
+func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
+	for name, workloads := range map[string][]workload{
+		"honest":                 {honestWorkload},
+		"silent members":         {silentWorkload},
+		"fleet":                  {fleetWorkload},
+		"every session disputed": {disputedWorkload},
+		"long round trip":        {distantWorkload},
+		"timers as long as the target": {honestWorkload, newWorkload(32, job{sessionCost, 200 * time.Millisecond,
+			370 * time.Millisecond})},
+		"two cores":               {smallWorkload},
+		"disputes start and stop": {honestWorkload, disputedWorkload, honestWorkload},
+		"round trip grows":        {honestWorkload, distantWorkload},
+		"cores are removed":       {honestWorkload, smallWorkload},
+	} {
+		runSeeds(t, name, func(t *testing.T, m *model) {
+			for _, w := range workloads {
+				m.runWorkload(w, time.Minute)
+				r := m.runWorkload(w, 30*time.Second)
+				requireResult(t, r, 0.9, r.durations["large"], time.Second)
+			}
+		})
+	}
+}
+
+func TestBottleneckThatTheLoadSignalMissesHasABoundedQueue(t *testing.T) {
+	for _, hiddenPercent := range []int{100, 40, 15} {
+		runSeeds(t, fmt.Sprint(hiddenPercent), func(t *testing.T, m *model) {
+			w := honestWorkload
+			w.hiddenPercent = hiddenPercent
+			for _, w.coreCount = range []int{32, 8} {
+				r := m.runWorkload(w, 20*time.Second)
+				requireResult(t, r, 0.9, r.durations["large"], 5*time.Second)
+				r = m.runWorkload(w, 20*time.Second)
+				requireResult(t, r, 0.9, r.durations["large"], 1500*time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestLimitFollowsASuddenRiseOfTheCost(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		m.runWorkload(newWorkload(32, job{sessionCost, 70 * time.Millisecond, 50 * time.Millisecond}), 10*time.Second)
+		for _, maxP99 := range []time.Duration{2 * time.Second, time.Second} {
+			r := m.runWorkload(silentWorkload, 5*time.Second)
+			requireResult(t, r, 0.8, r.durations["large"], maxP99)
+		}
+	})
+}
+
+func TestStallLeavesNoLongQueue(t *testing.T) {
+	for name, w := range map[string]workload{"honest": honestWorkload, "silent members": silentWorkload} {
+		runSeeds(t, name, func(t *testing.T, m *model) {
+			m.runWorkload(w, 10*time.Second)
+			stalled := w
+			stalled.isStalled = true
+			m.runWorkload(stalled, 2*time.Second)
+			m.runWorkload(w, time.Second)
+			r := m.runWorkload(w, 5*time.Second)
+			requireResult(t, r, 0.9, r.durations["large"], 1500*time.Millisecond)
+		})
+	}
+}
+
+func TestSlowDisksDoNotCollapseTheLimit(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		m.runWorkload(silentWorkload, 10*time.Second)
+		for _, minGoodput := range []float64{0.5, 0.75} {
+			r := m.runWorkload(newWorkload(32, slowDiskJob), 20*time.Second)
+			requireResult(t, r, minGoodput, r.durations["large"], slowDiskJob.fixedDelay+time.Second)
+		}
+		m.runWorkload(silentWorkload, 10*time.Second)
+		r := m.runWorkload(silentWorkload, 10*time.Second)
+		requireResult(t, r, 0.9, r.durations["large"], time.Second)
+	})
+}
+
+func TestSlowDisksBesideOtherProgramsDoNotCollapseTheLimit(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		w := newWorkload(32, slowDiskJob)
+		w.hasForeignLoad = true
+		m.runWorkload(w, 2*time.Minute)
+		r := m.runWorkload(w, time.Minute)
+		requireResult(t, r, 0.5, r.durations["large"], 5*slowDiskJob.fixedDelay/2)
+	})
+}
+
+func TestFleetServesSeventyPercentOfItsCapacityFromAColdStart(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		w := workload{coreCount: 220, sources: []source{{job: silentJob, flow: "large", rate: 770}}}
+		r := m.runWorkload(w, 5*time.Second)
+		requireResult(t, r, 0.6, r.latencies["large"], 2*time.Second)
+		r = m.runWorkload(w, 20*time.Second)
+		requireResult(t, r, 0.68, r.latencies["large"], 400*time.Millisecond)
+	})
+}
+
+func TestSmallTenantIsServedFromItsFirstRequestDuringAnOverload(t *testing.T) {
+	for name, w := range map[string]workload{"honest": honestWorkload, "silent members": silentWorkload} {
+		runSeeds(t, name, func(t *testing.T, m *model) {
+			small := source{job: w.sources[0].job, flow: "small", rate: 4}
+			m.runWorkload(workload{coreCount: 32, sources: []source{small}}, time.Minute)
+			r := m.runWorkload(w.addSource(small), 20*time.Second)
+			requireResult(t, r, 0.85, r.latencies["small"], 900*time.Millisecond) // That includes the rise of the limit.
+		})
+	}
+}
+
+func TestHeavyClassWithManyTenantsStarvesNoSessions(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		w := silentWorkload.addSource(source{job: silentJob, flow: "small", rate: 4})
+		for number := range 50 {
+			w = w.addSource(source{job: ecdsaJob, flow: fmt.Sprint("ecdsa-", number)})
+		}
+		m.runWorkload(w, 10*time.Second)
+		r := m.runWorkload(w, 20*time.Second)
+		requireResult(t, r, 0.9, r.latencies["small"], time.Second)
+		share := float64(len(r.durations["large"])) * silentJob.cpuTime.Seconds() / 20 / float64(w.coreCount)
+		t.Logf("share %.2f", share)
+		if share < 0.2 || share > 0.8 {
+			t.Errorf("sessions got %.2f of the processor time, expected 0.2 to 0.8", share)
+		}
+	})
+}
+
+func TestBackgroundClassFillsTheSpareCapacity(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		repair := job{Cost{Weight: 1, Target: 150 * time.Millisecond}, 200 * time.Millisecond, 60 * time.Millisecond}
+		w := workload{coreCount: 32, sources: []source{{job: repair, flow: "repair", priority: PriorityRepair},
+			{job: silentJob, flow: "small", rate: 4}}}
+		m.runWorkload(w, 5*time.Second)
+		r := m.runWorkload(w, 30*time.Second)
+		requireResult(t, r, 0.9, r.latencies["small"], 500*time.Millisecond)
+	})
+}

@@ -1,0 +1,177 @@
+package scheduler
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// job describes one kind of work in the model. It needs cpuTime in two halves, each of which is followed by half of
+// fixedDelay.
+type job struct {
+	cost                Cost
+	cpuTime, fixedDelay time.Duration
+}
+
+// source offers the requests of one flow: at rate per second, or without end if that is 0.
+type source struct {
+	job
+	flow     string
+	priority Priority
+	rate     float64
+}
+
+// workload models a cluster whose work shares coreCount cores fairly.
+type workload struct {
+	coreCount int
+	distance  time.Duration
+	// hiddenPercent of the utilization is not reported, as for a bottleneck that is not a processor.
+	hiddenPercent int
+	// hasForeignLoad makes every report 100%, as programs of a lower priority do.
+	hasForeignLoad bool
+	// isStalled keeps all work from advancing, as a disk that hangs does.
+	isStalled bool
+	sources   []source
+}
+
+func newWorkload(coreCount int, j job) workload {
+	return workload{coreCount: coreCount, sources: []source{{job: j, flow: "large"}}}
+}
+
+// addSource returns a copy of w.
+func (w workload) addSource(s source) workload {
+	w.sources = append(slices.Clone(w.sources), s)
+	return w
+}
+
+type modelRequest struct {
+	source
+	permit             *Permit
+	arrivalTime        time.Duration
+	cpuLeft, delayLeft time.Duration
+	isSecondHalf       bool
+}
+
+// model runs workloads on a Limiter, whose load reports are noisy and 200 to 400 ms old.
+type model struct {
+	*fixture
+	random  *rand.Rand
+	running []*modelRequest
+	// busyTime is the CPU time since the last report, and nextPercent the report that is in transit.
+	busyTime    time.Duration
+	nextPercent int
+}
+
+// result describes the requests that completed during one run.
+type result struct {
+	// goodput is their CPU time, as a fraction of that of all cores.
+	goodput float64
+	// durations start with the permit, and latencies with the request. Both are by flow.
+	durations, latencies map[string][]time.Duration
+	maxRunningCount      int
+}
+
+func findP99(samples []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(samples))[len(samples)*99/100]
+}
+
+const modelStep, reportInterval = time.Millisecond, 200 * time.Millisecond
+
+func newModel(seed uint64) *model {
+	return &model{fixture: newFixture(), random: rand.New(rand.NewPCG(seed, 1))}
+}
+
+func (m *model) runWorkload(w workload, duration time.Duration) result {
+	r := result{durations: make(map[string][]time.Duration), latencies: make(map[string][]time.Duration)}
+	m.distance = w.distance
+	for end := m.loop.Now() + duration; m.loop.Now() < end; m.loop.Advance(modelStep) {
+		m.offerRequests(w)
+		if m.loop.Now()%(reportInterval/4) == 0 {
+			m.HandleTick()
+		}
+		if m.loop.Now()%reportInterval == 0 {
+			m.reportLoad(w)
+		}
+		r.maxRunningCount = max(r.maxRunningCount, len(m.running))
+		for _, request := range m.advanceRequests(w) {
+			r.goodput += float64(request.cpuTime) / float64(duration) / float64(w.coreCount)
+			r.durations[request.flow] = append(r.durations[request.flow], m.loop.Now()-request.permit.startTime)
+			r.latencies[request.flow] = append(r.latencies[request.flow], m.loop.Now()-request.arrivalTime)
+			request.permit.Release()
+		}
+	}
+	return r
+}
+
+func (m *model) offerRequests(w workload) {
+	for _, s := range w.sources {
+		count := 0
+		if s.rate == 0 {
+			count = 16 - m.CountQueued(s.flow, s.priority)
+		}
+		for gap := m.random.ExpFloat64(); gap < s.rate*modelStep.Seconds(); gap += m.random.ExpFloat64() {
+			count++
+		}
+		for range count {
+			request := &modelRequest{source: s, arrivalTime: m.loop.Now()}
+			request.permit = m.EnqueueWork(Work{Flow: s.flow, Cost: s.cost}, s.priority, func() {
+				for _, current := range w.sources { // The workload may have changed since the arrival.
+					if current.flow == s.flow {
+						request.job = current.job
+					}
+				}
+				m.startHalf(request)
+				m.running = append(m.running, request)
+			})
+		}
+	}
+}
+
+// startHalf adds a spread of 20%, which keeps requests from completing in lockstep.
+func (m *model) startHalf(request *modelRequest) {
+	request.cpuLeft = request.cpuTime * time.Duration(80+m.random.IntN(41)) / 200
+	request.delayLeft = request.fixedDelay / 2
+}
+
+func (m *model) reportLoad(w workload) {
+	m.RecordUtilization(m.nextPercent)
+	percent := int(m.busyTime) * (100 - w.hiddenPercent) / int(reportInterval) / w.coreCount
+	if w.hasForeignLoad {
+		percent = 200
+	}
+	m.nextPercent, m.busyTime = min(max(percent+m.random.IntN(9)-4, 0), 100), 0
+}
+
+// advanceRequests runs one modelStep, and removes the requests that complete. One request can use eight cores.
+func (m *model) advanceRequests(w workload) (completed []*modelRequest) {
+	if w.isStalled {
+		return nil
+	}
+	runnableCount := 0
+	for _, request := range m.running {
+		if request.cpuLeft > 0 {
+			runnableCount++
+		}
+	}
+	m.running = slices.DeleteFunc(m.running, func(request *modelRequest) bool {
+		if request.cpuLeft > 0 {
+			usedCoreCount := min(w.coreCount, 8*runnableCount)
+			slice := min(modelStep*time.Duration(usedCoreCount)/time.Duration(runnableCount), request.cpuLeft)
+			request.cpuLeft -= slice
+			m.busyTime += slice
+			return false
+		}
+		request.delayLeft -= modelStep
+		if request.delayLeft > 0 {
+			return false
+		}
+		if !request.isSecondHalf {
+			request.isSecondHalf = true
+			m.startHalf(request)
+			return false
+		}
+		completed = append(completed, request)
+		return true
+	})
+	return completed
+}
