@@ -1,6 +1,8 @@
 package refereed
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
@@ -20,7 +22,10 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(output chan<- prometheus.Metric) {
 	var metrics []machine.Sample
 	var replica *status.Replica
-	c.loop.Do(func() { metrics, replica = c.node.ListMetrics(), c.node.GetStatus() })
+	var busyTime time.Duration
+	c.loop.Do(func() { metrics, replica, busyTime = c.node.ListMetrics(), c.node.GetStatus(), c.loop.GetBusyTime() })
+	output <- prometheus.MustNewConstMetric(prometheus.NewDesc("keyforge_referee_loop_busy_seconds_total",
+		"Time for which the replica's event loop has run callbacks.", nil, nil), prometheus.CounterValue, busyTime.Seconds())
 	if replica != nil {
 		collectProblems(output, replica.Problems)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/adversary"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/replicabench"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -36,7 +37,7 @@ Start with "keyforge-testbed demo".
 Exit status: 0 every promise held, 1 a promise was violated or the run failed, 2 usage.`,
 	}
 	root.AddCommand(newDemoCommand(), newRunCommand(), newBenchCommand(), newSimulateCommand(), newLoadCommand(),
-		newAuditSharesCommand(), newTimelineCommand(),
+		newAuditSharesCommand(), newTimelineCommand(), newBenchReplicasCommand(), replicabench.NewStubCommand(),
 		newSweepCommand(), newUpCommand(), newExportKeysCommand(),
 		adversary.NewCommand(), newInterceptSyncsCommand(), command.NewVersionCommand())
 	return command.Execute(ctx, root, arguments, stdout, stderr)
@@ -98,10 +99,14 @@ type localFlags struct {
 
 func (f *localFlags) registerFlags(cmd *cobra.Command) {
 	f.outputFlags.registerFlags(cmd)
-	cmd.Flags().StringVar(&f.cluster.Directory, "dir", "", directoryFlagUsage)
-	cmd.Flags().StringVar(&f.cluster.ProfileDirectory, "cpu-profiles", "",
+	registerClusterFlags(cmd, &f.cluster)
+}
+
+func registerClusterFlags(cmd *cobra.Command, options *localcluster.Options) {
+	cmd.Flags().StringVar(&options.Directory, "dir", "", directoryFlagUsage)
+	cmd.Flags().StringVar(&options.ProfileDirectory, "cpu-profiles", "",
 		"write CPU and heap profiles of the referees, the coordinators and every tenth operator to `DIR`")
-	cmd.Flags().StringVar(&f.cluster.TraceDirectory, "traces", "", `write each node's trace for "timeline" to `+"`DIR`")
+	cmd.Flags().StringVar(&options.TraceDirectory, "traces", "", `write each node's trace for "timeline" to `+"`DIR`")
 }
 
 func (f *localFlags) runScenario(cmd *cobra.Command, s *scenario.Scenario, options testbed.Options) (err error) {

@@ -61,6 +61,8 @@ type Options struct {
 	FirstPort int
 	// Environment holds further NAME=VALUE variables for every node.
 	Environment []string
+	// PrepareCommand, if set, may change the arguments and the environment of each node.
+	PrepareCommand func(*cluster.Node, *exec.Cmd)
 }
 
 // Cluster is a running cluster. It is safe for concurrent use.
@@ -117,7 +119,7 @@ func Start(ctx context.Context, s *scenario.Scenario, options Options) (_ *Clust
 }
 
 func (c *Cluster) startNodes(ctx context.Context, s *scenario.Scenario) (err error) {
-	if c.operatorPrefix, err = buildPinningPrefix(s.Cluster.OperatorCPUFraction); err != nil {
+	if err := c.pinOperators(s.Cluster.OperatorCPUFraction); err != nil {
 		return err
 	}
 	if c.options.TraceDirectory != "" {
@@ -176,21 +178,26 @@ func (c *Cluster) getWorkPath(elements ...string) string {
 	return filepath.Join(c.Directory, "testbed", filepath.Join(elements...))
 }
 
-// buildPinningPrefix returns a command that confines its arguments to a fraction of the cores.
-func buildPinningPrefix(fraction float64) ([]string, error) {
+// pinOperators confines the operators to a fraction of the cores, unless that is 0.
+func (c *Cluster) pinOperators(fraction float64) error {
 	if fraction == 0 {
-		return nil, nil
-	}
-	taskset, err := exec.LookPath("taskset")
-	if err != nil {
-		return nil, fmt.Errorf("operator_cpu_fraction needs taskset from util-linux: %w", err)
+		return nil
 	}
 	cpus, err := usage.ListAllowedCPUs()
+	if err == nil {
+		c.operatorPrefix, err = BuildPinningPrefix(cpus[:int(math.Ceil(fraction*float64(len(cpus))))])
+	}
+	return err
+}
+
+// BuildPinningPrefix returns a command that confines its arguments to cpus.
+func BuildPinningPrefix(cpus []int) ([]string, error) {
+	taskset, err := exec.LookPath("taskset")
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("pinning nodes to cores needs taskset from util-linux: %w", err)
 	}
 	var numbers []string
-	for _, cpu := range cpus[:int(math.Ceil(fraction*float64(len(cpus))))] {
+	for _, cpu := range cpus {
 		numbers = append(numbers, strconv.Itoa(cpu))
 	}
 	return []string{taskset, "--cpu-list", strings.Join(numbers, ",")}, nil
@@ -230,6 +237,9 @@ func (c *Cluster) prepareCommand(node *cluster.Node, command *exec.Cmd) {
 		// A duplicate differs from its original in these two settings.
 		setVariable("DATA_DIRECTORY", node.DataDirectory)
 		setVariable("TELEMETRY_LISTEN", node.TelemetryAddress)
+	}
+	if c.options.PrepareCommand != nil {
+		c.options.PrepareCommand(node, command)
 	}
 	c.interceptSyncs(node, command)
 	command.Path = command.Args[0]
