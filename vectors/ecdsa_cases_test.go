@@ -14,78 +14,22 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-// The offsets of member, who cheats, and of its victim, among the signers 1, 3 and 4.
-const cheaterOffset, victimOffset = 1, 2
-
-// ecdsaAttempt is a fresh pass whose lists are indexed by offset.
-type ecdsaAttempt struct {
-	*dkls.Transcript
-	cheater  dklstest.Cheater
-	members  []*dkls.Member
-	requests []*dkls.Request
-}
-
-func (b *caseBuilder) startECDSAAttempt() *ecdsaAttempt {
-	key, a, attempt := b.IssueUnanimous(), new(ecdsaAttempt), new(dkls.Attempt)
+// startECDSAAttempt has the signers 1, member and 4.
+func (b *caseBuilder) startECDSAAttempt() *dklstest.Attempt {
+	key, digest := b.IssueUnanimous(), protocol.ComputeDigest("a transaction")
 	var committee []signature.PublicKey
 	for _, holder := range b.Members {
 		committee = append(committee, holder.SigningKey)
 	}
-	digest := protocol.ComputeDigest("a transaction")
 	session := protocoltest.Require(protocol.NewECDSASession(&protocol.SigningContext{ClusterID: b.ClusterID,
 		SessionID: b.SessionID, Curve: b.Curve, Commitments: key.Commitments, Message: digest[:],
 		Tweaks: []frost.Tweak{{Value: [32]byte{1}}}}, committee, b.suite.cluster.Genesis.Coordinators[0].Key, [16]byte{1}))
+	var signers []dklstest.Signer
 	for _, index := range []protocol.Index{1, member, 4} {
-		cache := dkls.NewSetupCache(b.suite.cluster.GetOperator(b.GetMember(index)).SigningKey)
-		joined := protocoltest.Require(dkls.NewMember(session, uint8(index), b.DeriveShares(key)[index-1], cache,
-			dkls.Seed{}))
-		a.members, attempt.Joins = append(a.members, joined), append(attempt.Joins, joined.GetJoin())
+		signers = append(signers, dklstest.Signer{Index: uint8(index), Share: b.DeriveShares(key)[index-1],
+			SigningKey: b.suite.cluster.GetOperator(b.GetMember(index)).SigningKey})
 	}
-	a.cheater = dklstest.Cheater{Attempt: protocoltest.Require(session.BindAttempt(attempt)),
-		SigningKey: b.suite.cluster.GetOperator(b.GetMember(member)).SigningKey}
-	transcript, request := dkls.NewTranscript(a.cheater.Attempt, dkls.PassFresh)
-	a.Transcript, a.requests = transcript, slices.Repeat([]*dkls.Request{request}, len(a.members))
-	return a
-}
-
-func (a *ecdsaAttempt) requestAnswer(offset int) *dkls.Answer {
-	return protocoltest.Require(a.members[offset].AnswerRequest(a.requests[offset], dkls.Seed{}))
-}
-
-// runStep forwards cheaterAnswer and the others' honest answers.
-func (a *ecdsaAttempt) runStep(cheaterAnswer *dkls.Answer) {
-	var verified []*dkls.VerifiedAnswer
-	for offset := range a.members {
-		answer := cheaterAnswer
-		if offset != cheaterOffset {
-			answer = a.requestAnswer(offset)
-		}
-		verified = append(verified, protocoltest.Require(a.VerifyAnswer(offset, answer.Envelope, answer.Parts)))
-	}
-	a.requests = protocoltest.Require(a.Advance(verified))
-}
-
-// cheatInRound returns the evidence of a cheat in round, and the same with member's honest message.
-func (a *ecdsaAttempt) cheatInRound(round dkls.Round, corrupt func([]byte) []byte) (evidence, framing dkls.Evidence) {
-	for a.GetStep().Round != round {
-		a.runStep(a.requestAnswer(cheaterOffset))
-	}
-	honest := a.requestAnswer(cheaterOffset)
-	if round == dkls.RoundSign {
-		found, _ := a.JudgePartial(protocoltest.Require(a.VerifyAnswer(cheaterOffset,
-			a.cheater.ReplaceBroadcast(honest.Envelope, corrupt(honest.Envelope.Broadcast)), nil)))
-		evidence, framing = *found, *found
-	} else {
-		parts := slices.Clone(honest.Parts)
-		parts[victimOffset] = corrupt(parts[victimOffset])
-		a.runStep(&dkls.Answer{Parts: parts, Envelope: a.cheater.ReplacePart(honest.Envelope,
-			a.requests[cheaterOffset].Envelopes, victimOffset, parts[victimOffset])})
-		evidence = *a.requestAnswer(victimOffset).Evidence[0]
-		framing = evidence
-		framing.Part = honest.Parts[victimOffset]
-	}
-	framing.Envelope = *honest.Envelope
-	return evidence, framing
+	return dklstest.StartAttempt(session, signers)
 }
 
 // addECDSACases uses a threshold of 3, because a product's evidence has 150 KB at any threshold.
@@ -95,9 +39,9 @@ func (s *suite) addECDSACases(operatorCount int) {
 		return export.NewEvidenceFile(&protocol.ECDSAEvidence{Evidence: evidence}, offense,
 			s.cluster.GetOperator(b.GetMember(member)).Credential.Admission)
 	}
-	addCase := func(name string, round dkls.Round, offense protocol.Offense) (dkls.Evidence, *ecdsaAttempt) {
+	addCase := func(name string, round dkls.Round, offense protocol.Offense) (dkls.Evidence, *dklstest.Attempt) {
 		a := b.startECDSAAttempt()
-		evidence, framing := a.cheatInRound(round, dklstest.CorruptValue)
+		evidence, framing := a.CheatInRound(round, dklstest.CorruptValue)
 		s.addAccepted("ecdsa-invalid-"+name, newFile(evidence, offense))
 		s.addRejected("ecdsa-valid-"+name, encodeFile(newFile(framing, offense)), "is valid")
 		return framing, a
@@ -110,7 +54,7 @@ func (s *suite) addECDSACases(operatorCount int) {
 
 	addCase("product", dkls.RoundMultiply, protocol.OffenseInvalidProduct)
 	// This one passes the check of μ. C' is the last point.
-	negated, _ := b.startECDSAAttempt().cheatInRound(dkls.RoundMultiply, func(part []byte) []byte {
+	negated, _ := b.startECDSAAttempt().CheatInRound(dkls.RoundMultiply, func(part []byte) []byte {
 		part = slices.Clone(part)
 		part[len(part)-33] ^= 1
 		return part
@@ -132,7 +76,7 @@ func (s *suite) addECDSACases(operatorCount int) {
 			e.Context.Committee = slices.Concat([]signature.PublicKey{e.Context.Coordinator}, e.Context.Committee[1:])
 		}},
 		{"non-canonical-scalar", "malformed", func(e *dkls.Evidence) {
-			e.Envelope = *a.cheater.ReplaceBroadcast(&e.Envelope, slices.Concat(slices.Repeat([]byte{0xff}, 32),
+			e.Envelope = *a.Cheater.ReplaceBroadcast(&e.Envelope, slices.Concat(slices.Repeat([]byte{0xff}, 32),
 				e.Envelope.Broadcast[32:]))
 		}},
 	} {

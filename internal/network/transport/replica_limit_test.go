@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
@@ -21,5 +23,18 @@ func TestOperatorLimitsTheRateOfAReplica(t *testing.T) {
 	operator.expectMessage(t, 1)
 	if elapsed, minimum := time.Since(start), time.Second-time.Second/burstsPerSecond; elapsed < minimum {
 		t.Fatalf("%d frames took %s, expected at least %s", replicaMessagesPerSecond, elapsed, minimum)
+	}
+}
+
+func TestOnlyACoordinatorRaisesTheByteRateOfOperators(t *testing.T) {
+	for isCoordinator, expected := range map[bool]rate.Limit{false: RoleOperator.GetLimits().BytesPerSecond,
+		true: signerBytesPerSecond} {
+		endpoint := startNode(t, 1, func(options *Options) { options.IsCoordinator = isCoordinator }).Endpoint
+		endpoint.mutex.Lock()
+		limit := endpoint.getOrCreatePeer(signature.PublicKey{1}, RoleOperator).byteLimiter.Limit()
+		endpoint.mutex.Unlock()
+		if limit != expected {
+			t.Errorf("with IsCoordinator %v the limit is %v, expected %v", isCoordinator, limit, expected)
+		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls/dklstest"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
@@ -21,9 +23,11 @@ import (
 var nextPagePattern = regexp.MustCompile(`"([^"]*)">Next page`)
 
 // newTenantSource has the tenant that owns the fixture's vaults.
-func newTenantSource() *mockSource {
+func newTenantSource() *mockSource { return newVersionedSource(protocol.Version4) }
+
+func newVersionedSource(version protocol.Version) *mockSource {
 	cluster := ledgertest.NewCluster(8, 4, 3)
-	cluster.Genesis.ProtocolVersion = protocol.Version4
+	cluster.Genesis.ProtocolVersion = version
 	cluster.Genesis.Tenants = []protocol.Party{ledgertest.NewParty(ledgertest.Tenant)}
 	m := newMockSource()
 	m.Fixture = ledgertest.NewFixture(cluster, kvtest.NewMemory())
@@ -100,4 +104,13 @@ func TestSigningVerdictWarnsOfItsMessageAndAffectsTheHeaderForADay(t *testing.T)
 	if count := (&snapshot{View: m.GetView(), Time: now.Add(ejectionWarningPeriod)}).countRecentEjections(); count != 0 {
 		t.Errorf("%d ejections count after a day, expected 0", count)
 	}
+}
+
+func TestECDSAVerdictNamesItsCulpritAndWarnsOfItsDigest(t *testing.T) {
+	m := newVersionedSource(protocol.Version6)
+	culprit := m.Genesis.Operators[0].Name
+	evidence, _ := dklstest.BuildEvidence(m.Genesis.ClusterID, protocoltest.NewKey(culprit), dkls.RoundExtend)
+	index := m.CommitBody(&record.ConvictECDSASigner{Evidence: protocol.ECDSAEvidence{Evidence: evidence}}).Index
+	m.requirePage(t, formatVerdictURL(index), "holds the tenant's message", "32 bytes, in",
+		culprit+" signed an OT extension for signer 2")
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls/dklstest"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -114,6 +116,20 @@ func TestAddressIndexFindsAKeyOnlyByAnAddressThatItCanSpendFrom(t *testing.T) {
 			altered := append(bytes.Clone(payload[:len(payload)-1]), payload[len(payload)-1]^1)
 			_, err = index.SearchVault(t.Context(), &f.GetView().View, altered)
 			requireEqual(t, "an altered payload is not found", errors.Is(err, ledger.ErrNotFound), true)
+		}
+	}
+}
+
+func TestECDSAEvidenceConvictsFromVersion6(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version5, protocol.Version6} {
+		f := newSpendingFixture(t, version)
+		culprit := protocoltest.NewKey(f.Genesis.Operators[0].Name)
+		evidence, _ := dklstest.BuildEvidence(f.Genesis.ClusterID, culprit, dkls.RoundSign)
+		conviction := &record.ConvictECDSASigner{Evidence: protocol.ECDSAEvidence{Evidence: evidence}}
+		if version == protocol.Version5 {
+			f.requireRejected(conviction, "protocol version 6")
+		} else if f.CommitBody(conviction); !f.GetView().Registry.IsEjected(culprit.GetPublicKey()) {
+			t.Error("the verdict ejected nobody")
 		}
 	}
 }

@@ -43,7 +43,7 @@ func TestCostlyRequestsOfEveryRoleAreMetered(t *testing.T) {
 		{operator, new(message.EvidenceSubmission)}, {operator, new(message.LateHeader)},
 		{operator, &message.ShareConfirmation{Sessions: make([]protocol.SessionID, 32)}},
 		{operator, new(message.ConsistencyRequest)}, {operator, new(message.LedgerSizeRequest)},
-		{coordinator, new(message.SigningEvidenceSubmission)},
+		{coordinator, new(message.SigningEvidenceSubmission)}, {operator, new(message.ECDSAEvidenceSubmission)},
 		{follower, new(message.EvidenceSubmission)}, {follower, new(message.ApprovalRequest)},
 	} {
 		previousCount := c.GetMetric(c.Leader, droppedMessagesMetric)
