@@ -30,12 +30,14 @@ var (
 	validVRFProofs  resultCache[vrfInput]
 )
 
-// VerifyInAdvance makes a call of Verify or VerifyFrequent with the same arguments fast, if it follows soon and s is
-// valid. key is one for VerifyFrequent.
-func VerifyInAdvance(key PublicKey, digest [32]byte, s Signature) {
-	if VerifyFrequent(key, digest, s) {
+// VerifyAndCache is VerifyFrequent. If s is valid, a call of it or of Verify with the same arguments that follows
+// soon is fast.
+func VerifyAndCache(key PublicKey, digest [32]byte, s Signature) bool {
+	isValid := VerifyFrequent(key, digest, s)
+	if isValid {
 		validSignatures.getSlot(s[:]).Store(&batchEntry{key, digest, s})
 	}
+	return isValid
 }
 
 // ProveAndCacheVRF is ProveVRF for a proof that the same process will soon pass to VerifyVRF.

@@ -15,8 +15,8 @@ func TestCachedResultsCoverOnlyIdenticalInputs(t *testing.T) {
 	changed[40]++
 	changedProof[40]++
 	for range 2 {
-		signature.VerifyInAdvance(key, digest, signed)
-		signature.VerifyInAdvance(key, digest, changed)
+		signature.VerifyAndCache(key, digest, signed)
+		signature.VerifyAndCache(key, digest, changed)
 		if !signature.Verify(key, digest, signed) || !signature.VerifyVRF(key, digest[:], proof) {
 			t.Error("a valid signature or proof is refused")
 		}

@@ -118,7 +118,7 @@ func (v *View) precomputeIssue(i *record.Issue, command *Command) {
 	command.precomputed.openIndex, command.precomputed.verificationDigest = session.OpenIndex, digest
 	for _, approval := range i.Verifications {
 		if approval.Signer < protocol.RefereeCount {
-			signature.VerifyInAdvance(v.GetAuthority().Referees[approval.Signer].Key, digest, approval.Signature)
+			signature.VerifyAndCache(v.GetAuthority().Referees[approval.Signer].Key, digest, approval.Signature)
 		}
 	}
 }

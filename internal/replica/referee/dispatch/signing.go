@@ -149,7 +149,7 @@ func (d *dispatcher) checkResponses(r *run, replica int) {
 		}
 		isSigned := len(r.key.Verifications) == protocol.VerificationQuorum
 		key := d.GetView().GetAuthority().Referees[replica].Key
-		if !isSigned && signature.Verify(key, r.signedDigest, response.Signature) {
+		if !isSigned && signature.VerifyAndCache(key, r.signedDigest, response.Signature) {
 			r.key.Verifications = append(r.key.Verifications,
 				protocol.Approval{Signer: uint8(replica), Signature: response.Signature})
 			slices.SortFunc(r.key.Verifications, func(a, b protocol.Approval) int { return cmp.Compare(a.Signer, b.Signer) })
