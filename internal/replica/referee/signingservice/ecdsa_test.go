@@ -66,6 +66,7 @@ func TestHoldersCreateSetupsInAdvanceAndEraseThemAtARotation(t *testing.T) {
 // A restarted holder has only its share. The first replica that it asks denies the key.
 func TestRestartedHoldersFindTheirCommitteeDespiteAReplica(t *testing.T) {
 	f := startClusterWithBothSchemes(t)
+	f.Loop.Advance(time.Minute) // The outcome is synced and audited, so no stream repeats it.
 	for id := range f.Operators {
 		f.RestartOperator(protocol.OperatorID(id))
 	}
