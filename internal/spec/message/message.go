@@ -154,6 +154,8 @@ var prototypes = map[byte]Message{
 	143: (*TunnelFrame)(nil),
 	240: (*Ping)(nil),
 	241: (*Pong)(nil),
+	242: (*StallNotice)(nil),
+	243: (*StallReport)(nil),
 
 	112: (*ObservationRequest)(nil),
 	113: (*ObservationResponse)(nil),

@@ -173,6 +173,23 @@ func (m *SessionAbort) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.MissingMembers)
 }
 
+// StallNotice (from a runner) tells its replica, once, that t members have not accepted any dealing in the usual time.
+// The session continues.
+type StallNotice struct {
+	SessionID protocol.SessionID
+	// Headers is that of SessionAbort. Every member would report each header that an abort's record lacks.
+	Headers []protocol.Header
+}
+
+// Transcode implements wire.Value.
+func (m *StallNotice) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	wire.List(c, &m.Headers, protocol.MaxCommitteeSize)
+}
+
+// StallReport carries a StallNotice from its runner's replica to the leader.
+type StallReport struct{ StallNotice }
+
 // RunnerEvidence (from a runner) gives its replica evidence about a session that it runs.
 type RunnerEvidence struct {
 	EvidenceSubmission

@@ -42,6 +42,8 @@ type run struct {
 	signatures
 	// result is what the leader was sent, or nil.
 	result *message.SessionResult
+	// stall is the runner's notice, or nil.
+	stall *message.StallReport
 }
 
 // Start starts the machine of every replica.
@@ -55,6 +57,7 @@ func Start(c *Context) {
 	machine.HandleWorkerMessage(c, d.handleVerifiedDraft)
 	machine.HandleWorkerMessage(c, d.handleFinalDraft)
 	machine.HandleWorkerMessage(c, d.handleAbort)
+	machine.HandleWorkerMessage(c, d.handleStall)
 	machine.HandleWorkerMessage(c, d.handleEvidence)
 	machine.HandleEvent(c, d.handleCommit)
 	machine.HandleEvent(c, d.handleProgress)
@@ -225,9 +228,19 @@ func (d *dispatcher) handleFinalDraft(from machine.Peer, final *message.FinalDra
 	d.sendResult(r)
 }
 
+// sendResult sends the leader the result of r or, without one, its stall.
 func (d *dispatcher) sendResult(r *run) {
 	if r.result != nil {
 		d.sendToLeader(r.result)
+	} else if r.stall != nil {
+		d.sendToLeader(r.stall)
+	}
+}
+
+func (d *dispatcher) handleStall(from machine.Peer, notice *message.StallNotice) {
+	if r := d.findRun(notice.SessionID, from); r != nil && r.stall == nil {
+		r.stall = &message.StallReport{StallNotice: *notice}
+		d.sendResult(r)
 	}
 }
 

@@ -24,7 +24,7 @@ var messageClasses = map[string]string{
 
 	"belongs to a session, whose only result is a record": `Assignment Release DealRequest
 		WorkerAssignment SessionStatus VerifiedDraft DraftReceipt FinalDraft SessionAbort RunnerEvidence UnusedDealings
-		ProgressReport SessionResult WorkerList ReplicaState WorkerReport
+		ProgressReport SessionResult StallNotice StallReport WorkerList ReplicaState WorkerReport
 		DisputeUpdate SessionConfirmation DealingAuditRequest`,
 
 	"supplies signed pads, which depend on no record": `PadCommitmentRequest PadCommitmentResponse PadDelivery PadOrders

@@ -1,7 +1,6 @@
 package sessions
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -162,17 +161,6 @@ func (m *manager) handleDisconnect(peer machine.Disconnected) {
 	for _, s := range m.listRunningSessions() {
 		if !s.hasResult && !s.isLocal && len(s.runners) > 0 && s.runners[len(s.runners)-1].Worker == peer.Index {
 			m.addRunner(s)
-		}
-	}
-}
-
-// abortUnreachableSessions must be called after the ledger has marked operators offline. It draws again for the first
-// sessions that have lost more than f members.
-func (m *manager) abortUnreachableSessions() {
-	for _, s := range m.listRunningSessions() {
-		if s.allowRedraw && !s.hasResult && dkg.SelectIndices(s.Members, m.isOffline).Count() > s.GetFaultLimit() {
-			s.allowRedraw = false
-			m.queueAbort(s, fmt.Sprintf("more than %d members went offline", s.GetFaultLimit()), nil)
 		}
 	}
 }

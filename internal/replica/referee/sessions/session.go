@@ -41,6 +41,8 @@ type session struct {
 	isResumed bool
 	// allowRedraw permits an abort for offline members. Only a request's first attempt has it.
 	allowRedraw bool
+	// stall is the latest report of one of its runners, or nil.
+	stall *message.StallReport
 	// approvals is set for a reshare.
 	approvals *quorum.SignatureCollector
 	// timer repeats the requests for approvals, and ends the wait for the reports about a resumed session.

@@ -55,6 +55,7 @@ func Start(c *Context, limiter *scheduler.Limiter) {
 	machine.HandleEvent(c, m.handleRunnerAbort)
 	machine.HandleMessage(c, machine.RoleReplica, m.handleProgress)
 	machine.HandleMessage(c, machine.RoleReplica, m.handleResult)
+	machine.HandleMessage(c, machine.RoleReplica, m.handleStall)
 	machine.HandleEvent(c, m.resumeSessions)
 	machine.HandleEvent(c, m.submitRequest)
 	machine.HandleEvent(c, m.cancelRequest)
@@ -87,6 +88,8 @@ func (m *manager) handleCommit(event machine.Committed) {
 	}
 	if registry := m.GetView().GetRegistry(); registry != m.registry {
 		m.registry = registry
-		m.abortUnreachableSessions()
+		for _, s := range m.listRunningSessions() {
+			m.checkRedraw(s)
+		}
 	}
 }

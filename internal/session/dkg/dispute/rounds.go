@@ -42,6 +42,8 @@ type disputeClock struct {
 	// isBusy is the cluster's state at startTime.
 	isBusy               bool
 	startTime, abortTime time.Duration
+	// stallTime is when a dispute before roundJustifying reports a stall. It is zero afterwards.
+	stallTime time.Duration
 	// dealingGrace follows the t-th dealing, and headerGrace the t-th answer to the headers.
 	dealingGrace, headerGrace gracePeriod
 	// collectionEndTime is when the first round stopped waiting for dealings.
@@ -100,6 +102,7 @@ func (d *dispute) startRounds() {
 	d.startTime = d.runner.config.Loop.Now()
 	d.dealingGrace.roundStartTime, d.isBusy = d.startTime, d.runner.config.Host.IsBusy()
 	d.postponeAbort(d.startTime)
+	d.stallTime = d.startTime + max(4*expectedDelay, minRetransmitInterval)
 	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)
 	d.retransmitTime = d.startTime + d.retransmitInterval
 	request := &message.DealRequest{Signed: d.withoutProofs}
@@ -145,6 +148,10 @@ func (d *dispute) evaluateRounds() {
 	}
 	if d.repeatJustifications(result.expected) || d.closeIfDecided(result) {
 		return
+	}
+	if d.round < roundJustifying && d.stallTime != 0 && d.hasPassed(d.stallTime) {
+		d.stallTime = 0
+		d.runner.sendToReplica(&message.StallNotice{SessionID: s.SessionID, Headers: d.listHeaders(s.GetAllIndices())})
 	}
 	if d.isDraftDue(result) {
 		d.updateDraft(result.expected)
