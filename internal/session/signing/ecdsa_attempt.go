@@ -169,7 +169,8 @@ func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
 
 func (a *ecdsaAttempt) penalizeSigner(holder protocol.Index) {
 	a.penalized.Add(holder)
-	a.addPenalty(a.session.Committee[holder-1])
+	a.keyPenalties.addPenalty(a.getKeyHolder(holder))
+	a.operatorPenalties.addPenalty(a.session.Committee[holder-1])
 }
 
 func (a *ecdsaAttempt) handleTimeout() {
@@ -282,8 +283,7 @@ func (a *ecdsaAttempt) rememberResets() {
 		for receiver := range a.transcript.Joins {
 			if sender != receiver && !a.transcript.IsPairAccepted(sender, receiver) &&
 				!a.missingPairs.containsPair(a.getIndex(sender), a.getIndex(receiver)) {
-				a.resetPairs.Add(signerPair{a.transcript.GetSigningKey(sender), a.transcript.GetSigningKey(receiver)},
-					a.config.Loop.Now()+penaltyDuration)
+				a.resetPenalties.addPenalty(signerPair{a.transcript.GetSigningKey(sender), a.transcript.GetSigningKey(receiver)})
 			}
 		}
 	}
@@ -299,7 +299,8 @@ func (a *ecdsaAttempt) combinePartials() {
 			return
 		}
 		for index := range (a.signers &^ a.penalized).All() {
-			delete(a.penalties, a.session.Committee[index-1])
+			a.keyPenalties.clearPenalty(a.getKeyHolder(index))
+			a.operatorPenalties.clearPenalty(a.session.Committee[index-1])
 		}
 		if a.run == a.ecdsaRun {
 			a.finishRun(signed)

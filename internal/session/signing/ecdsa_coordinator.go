@@ -22,10 +22,6 @@ const (
 	// minStragglerTimeout and maxStragglerTimeout bound how long a run first waits for the slower half of a round.
 	minStragglerTimeout = 50 * time.Millisecond
 	maxStragglerTimeout = time.Second
-	// penaltyDuration is how long a delay or a fault makes a holder a last choice.
-	penaltyDuration = 10 * time.Minute
-	// maxResetPairCount limits the remembered resets, to about 3 MB.
-	maxResetPairCount = 16 << 10
 
 	// relaysPerSecond and relayBurst limit an operator's setup exchanges, of which it starts ten a second.
 	relaysPerSecond = 50
@@ -42,11 +38,13 @@ type ecdsaCoordinator struct {
 	coldAttempts []*ecdsaAttempt
 	// meanStragglerDelay averages the time between the middle and the last answer of the completed rounds.
 	meanStragglerDelay time.Duration
-	// resetPairs has the pairs that were reset although both ends had reported a setup, with the end of that memory.
-	// Nobody can tell which end lied, so the choice of signers avoids the pair.
-	resetPairs *simplelru.LRU[signerPair, time.Duration]
+	// A timely signature clears both penalties of a signer. That for one key survives good conduct with the others.
+	operatorPenalties penaltyTable[signature.PublicKey]
+	keyPenalties      penaltyTable[keyHolder]
+	// resetPenalties has the pairs that were reset although both ends had reported a setup. Nobody can tell which end
+	// lied, so the choice of signers avoids the pair.
+	resetPenalties penaltyTable[signerPair]
 	// The maps hold only operators of the pool.
-	penalties     map[signature.PublicKey]penalty
 	isConvicted   map[signature.PublicKey]bool
 	relayLimiters map[signature.PublicKey]*rate.Limiter
 }
@@ -60,22 +58,17 @@ type ecdsaJob struct {
 	doublingCount int
 }
 
-type signerPair struct{ sender, receiver signature.PublicKey }
-
-// penalty orders a holder after the others. It never excludes one.
-type penalty struct {
-	count   int
-	endTime time.Duration
-}
-
 func newECDSACoordinator(c *Coordinator) *ecdsaCoordinator {
-	// NewLRU fails only for a size below 1.
-	jobs, _ := simplelru.NewLRU[protocol.Digest, *ecdsaJob](maxRunCount, nil)
-	resetPairs, _ := simplelru.NewLRU[signerPair, time.Duration](maxResetPairCount, nil)
-	return &ecdsaCoordinator{Coordinator: c, jobs: jobs, resetPairs: resetPairs,
+	jobs, _ := simplelru.NewLRU[protocol.Digest, *ecdsaJob](maxRunCount, nil) // NewLRU fails only for a size below 1.
+	return &ecdsaCoordinator{
+		Coordinator: c, jobs: jobs,
 		attemptSlots: slotQueue{freeCount: maxAttemptCount}, forwardSlots: slotQueue{freeCount: maxForwardCount},
-		penalties: make(map[signature.PublicKey]penalty), isConvicted: make(map[signature.PublicKey]bool),
-		relayLimiters: make(map[signature.PublicKey]*rate.Limiter)}
+		operatorPenalties: newPenaltyTable[signature.PublicKey](c.config.Loop),
+		keyPenalties:      newPenaltyTable[keyHolder](c.config.Loop),
+		resetPenalties:    newPenaltyTable[signerPair](c.config.Loop),
+		isConvicted:       make(map[signature.PublicKey]bool),
+		relayLimiters:     make(map[signature.PublicKey]*rate.Limiter),
+	}
 }
 
 func (c *ecdsaCoordinator) countAttempts() int { return maxAttemptCount - c.attemptSlots.freeCount }
@@ -87,17 +80,6 @@ func (c *ecdsaCoordinator) estimateStragglerTimeout() time.Duration {
 
 func (c *ecdsaCoordinator) sampleStragglerDelay(delay time.Duration) {
 	c.meanStragglerDelay += (min(delay, maxStragglerTimeout) - c.meanStragglerDelay) / 16
-}
-
-func (c *ecdsaCoordinator) getPenalty(holder signature.PublicKey) int {
-	if p := c.penalties[holder]; c.config.Loop.Now() < p.endTime {
-		return p.count
-	}
-	return 0
-}
-
-func (c *ecdsaCoordinator) addPenalty(holder signature.PublicKey) {
-	c.penalties[holder] = penalty{c.getPenalty(holder) + 1, c.config.Loop.Now() + penaltyDuration}
 }
 
 // convictSigner takes verified evidence.

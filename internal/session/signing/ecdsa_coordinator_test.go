@@ -82,16 +82,22 @@ func TestPastDelaysOrderHoldersAndNeverExcludeThem(t *testing.T) {
 	f := newECDSAFixture(t, 3, 2)
 	f.exchangeSetups()
 	f.holders[0].cheat = signingtest.Cheat{Kind: signingtest.Silent, Round: dkls.RoundAccept}
-	for f.coordinator.ecdsa.getPenalty(f.committee[0]) == 0 {
+	for f.coordinator.ecdsa.operatorPenalties.getPenalty(f.committee[0]) == 0 {
 		f.request.RunID[0]++
 		f.requireSignature(2, 0)
 	}
-	for range 3 {
+	for position := range 6 {
 		f.request.RunID[0]++
+		if position < 3 { // The penalty applies to another key.
+			f.request.Context.SessionID[0] = 1
+		} else { // The holder has signed with another key in time.
+			f.request.Context.SessionID[0] = 0
+			f.coordinator.ecdsa.operatorPenalties.clearPenalty(f.committee[0])
+		}
 		f.requireSignature(1, 0)
 	}
 	f.holders[0].cheat, f.holders[1].processes = signingtest.Cheat{}, nil
-	if f.requireSignature(1, 0); f.coordinator.ecdsa.getPenalty(f.committee[0]) != 0 {
+	if f.requireSignature(1, 0); f.coordinator.ecdsa.keyPenalties.getPenalty(keyHolder{signingKey: f.committee[0]}) != 0 {
 		t.Error("a timely signature did not end the penalty")
 	}
 }
@@ -146,7 +152,6 @@ func TestRepeatedAssignmentJoinsTheRunAndKeepsItsSuspects(t *testing.T) {
 		t.Errorf("two assignments took %d attempts, expected 2", f.attemptCount)
 	}
 	f.preferHolders(0, 1)
-	delete(f.coordinator.ecdsa.penalties, f.committee[0])
 	if f.waitForSignature(f.assignRun(&third)); f.attemptCount != 3 {
 		t.Errorf("a later run raised the attempts to %d, expected 3", f.attemptCount)
 	}

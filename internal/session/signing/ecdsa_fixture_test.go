@@ -238,7 +238,7 @@ func (f *ecdsaFixture) exchangeSetups() {
 func (f *ecdsaFixture) preferHolders(numbers ...int) {
 	for number, key := range f.committee {
 		if !slices.Contains(numbers, number) {
-			f.coordinator.ecdsa.penalties[key] = penalty{count: 100, endTime: time.Hour}
+			f.coordinator.ecdsa.keyPenalties.entries.Add(keyHolder{signingKey: key}, penalty{count: 100, endTime: time.Hour})
 		}
 	}
 }

@@ -255,12 +255,12 @@ func (r *ecdsaRun) recordJoin(holder protocol.Index, join *message.ECDSAJoinResp
 	for peer := range c.joined.All() {
 		for _, pair := range [][2]protocol.Index{{holder, peer}, {peer, holder}} {
 			sender, receiver := pair[0], pair[1]
-			endTime, _ := r.resetPairs.Peek(signerPair{r.session.Committee[sender-1], r.session.Committee[receiver-1]})
+			keys := signerPair{r.session.Committee[sender-1], r.session.Committee[receiver-1]}
 			isMissing := !c.joins[sender].CanSendTo.Contains(receiver) || !c.joins[receiver].CanReceiveFrom.Contains(sender)
 			if isMissing {
 				c.missingPairs.addPair(sender, receiver)
 			}
-			if isMissing || r.config.Loop.Now() < endTime {
+			if isMissing || r.resetPenalties.getPenalty(keys) > 0 {
 				c.costlyPairs.addPair(sender, receiver)
 			}
 		}
@@ -282,26 +282,37 @@ func (r *ecdsaRun) reviewJoins() {
 // a threshold remains. isIdeal means that none of those has a penalty or such a pair.
 func (r *ecdsaRun) chooseSigners() (signers protocol.IndexSet, isIdeal bool) {
 	type rank struct {
-		index              protocol.Index
-		penalty, pairCount int
+		index                                  protocol.Index
+		keyPenalty, operatorPenalty, pairCount int
 	}
-	for signers = r.collection.joined & r.listCandidates(); signers != 0; {
-		var ranks []rank
-		for index := range signers.All() {
-			ranks = append(ranks, rank{index, r.getPenalty(r.holders[index-1]), r.collection.costlyPairs.countPairs(index,
-				signers)})
+	var ranks []rank
+	signers = r.collection.joined & r.listCandidates()
+	for index := range signers.All() {
+		holder := r.getKeyHolder(index)
+		ranks = append(ranks, rank{index: index, keyPenalty: r.keyPenalties.getPenalty(holder),
+			operatorPenalty: r.operatorPenalties.getPenalty(holder.signingKey)})
+	}
+	// The rotation by the run ID spreads the work over holders that rank equally.
+	start := int(r.session.RunID[0]) % max(len(ranks), 1)
+	for ranks = slices.Concat(ranks[start:], ranks[:start]); len(ranks) >= r.session.Threshold; {
+		for position := range ranks {
+			ranks[position].pairCount = r.collection.costlyPairs.countPairs(ranks[position].index, signers)
 		}
-		// The rotation by the run ID spreads the work over holders that rank equally.
-		start := int(r.session.RunID[0]) % len(ranks)
-		worst := slices.MaxFunc(slices.Concat(ranks[start:], ranks[:start]), func(a, b rank) int {
-			return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(a.pairCount, b.pairCount))
+		worst := slices.MaxFunc(ranks, func(a, b rank) int {
+			return cmp.Or(cmp.Compare(a.keyPenalty, b.keyPenalty), cmp.Compare(a.operatorPenalty, b.operatorPenalty),
+				cmp.Compare(a.pairCount, b.pairCount))
 		})
-		if signers.Count() <= r.session.Threshold {
-			return signers, worst.penalty == 0 && worst.pairCount == 0
+		if len(ranks) == r.session.Threshold {
+			return signers, worst == rank{index: worst.index}
 		}
 		signers.Remove(worst.index)
+		ranks = slices.DeleteFunc(ranks, func(other rank) bool { return other == worst })
 	}
-	return 0, false
+	return signers, false
+}
+
+func (r *ecdsaRun) getKeyHolder(index protocol.Index) keyHolder {
+	return keyHolder{r.session.SessionID, r.session.Committee[index-1]}
 }
 
 func (r *ecdsaRun) startAttempt() {
