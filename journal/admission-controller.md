@@ -72,6 +72,11 @@ On 32 cores with 300 operators, ten flooding members per committee and three tim
 | Learn the base latency by draining periodically, as BBR does | Faulty members change it from one session to the next, and each drain of a 2 s session costs seconds |
 | No CPU signal | Near saturation, the comparison needs the limit to swing by a quarter all the time. That is the mode beside other programs, which has up to 1.5 times the latency |
 
+## Beside the limiter
+
+- **The first request after a burst** took 638 ms instead of 283 with silent members, in virtual time. The complaint window follows the runner's mean delay, which forgets a sixteenth per session. Runners now keep one set of estimates for a busy cluster and one for an idle one.
+- **A lost failure domain beside ten faulty members** left fewer than 21 to acknowledge. Each open session then waited for two followers and the leader to give up: 11.6 s on real processes. The leader now draws again once the runner reports a stall and a member has gone offline since the draw. The report carries the headers, because an abort without them makes 31 members report 31 [late headers](bugs/starved-cluster-makes-no-progress.md) each. Aborting every overdue session with an offline member was rejected: faulty members could then buy a second draw by going offline.
+
 ## For repair
 
 `PriorityRepair` with a `Cost` of its own and a target near 150 ms fills the spare capacity, as in the last row above. The planner can then queue as many repairs as it likes. It does not do so yet, and keeps its [limit of four](repair-policy.md) while clients are active.

@@ -2,6 +2,7 @@ package sessions_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,4 +103,14 @@ func TestShortPeakOfTheLoadDoesNotCostTheWholeWait(t *testing.T) {
 	c.SaturateProcessors()
 	c.Intercept, c.UtilizationPercent = delayAnswers(c, newUniformDelays(1400*time.Millisecond)), 0
 	requireLatency(c, 8, 0, time.Second)
+}
+
+func TestFirstRequestAfterABurstIsServedAsOnAnIdleCluster(t *testing.T) {
+	c := startCluster(t)
+	c.SaturateProcessors()
+	c.Intercept = delayAnswers(c, slices.Repeat([]answerDelays{newUniformDelays(400 * time.Millisecond)}, 7)...)
+	offerLoad(c, 100, 0)
+	c.Intercept, c.UtilizationPercent = delayAnswers(c, silent, silent), 0
+	c.WaitUntil("the cluster is idle", time.Second, func() bool { return !c.Followers[0].IsBusy() })
+	requireLatency(c, 1, 0, oneDeadline)
 }

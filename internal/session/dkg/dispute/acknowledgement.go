@@ -27,9 +27,9 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 		if d.answered.Count() == int(s.Threshold) {
 			// The two rounds share the floor, so faulty members cannot use it twice.
 			usedGrace := d.collectionEndTime - d.dealingGrace.quorumTime
-			d.startGracePeriod(&d.headerGrace, &d.runner.headerDelays, max(0, d.addSlack(dkg.MinGracePeriod)-usedGrace))
+			d.startGracePeriod(&d.headerGrace, &d.getDelays().headers, max(0, d.addSlack(dkg.MinGracePeriod)-usedGrace))
 		} else if d.answered == s.GetAllIndices() {
-			d.sampleLastAnswer(&d.headerGrace, &d.runner.headerDelays)
+			d.sampleLastAnswer(&d.headerGrace, &d.getDelays().headers)
 		}
 	}
 	if d.headerGrace.isStarted || d.lastRetransmitTime > 0 {

@@ -22,7 +22,7 @@ func (d *dispute) addDealing(from signature.PublicKey, dealing *protocol.Dealing
 	isFirst := !d.arrived.Contains(dealer)
 	d.arrived.Add(dealer)
 	d.dealers[dealer-1].received, d.unvalidated = dealing, append(d.unvalidated, dealing)
-	switch delays := &d.runner.dealingDelays; {
+	switch delays := &d.getDelays().dealings; {
 	case !isFirst:
 	case d.arrived.Count() == int(s.Threshold):
 		floor := d.addSlack(dkg.MinGracePeriod)

@@ -9,6 +9,22 @@ import (
 // minReshareGracePeriod applies to a reshare's dealings, because an undisputed reshare leaves out the late ones.
 const minReshareGracePeriod = 75 * time.Millisecond
 
+// roundDelays holds a runner's estimates for one state of the cluster.
+type roundDelays struct {
+	// dealings and headers sample the t-th and the last answer of the first two rounds.
+	dealings, headers dkg.DelayEstimator
+	// acknowledgements is the time from serving a session's dealings to t valid acknowledgements.
+	acknowledgements dkg.DelayEstimator
+}
+
+// getDelays returns those of a busy cluster also for the first sessions of a burst, which start before it is known.
+func (d *dispute) getDelays() *roundDelays {
+	if d.isBusy || d.runner.config.Host.IsBusy() {
+		return &d.runner.busyDelays
+	}
+	return &d.runner.idleDelays
+}
+
 // gracePeriod is the time that a round waits for the remaining answers once it has t.
 type gracePeriod struct {
 	// roundStartTime is when the requests were sent. quorumTime is that of the t-th answer, if isStarted is set.

@@ -98,7 +98,7 @@ func (c *disputeClock) addSlack(wait time.Duration) time.Duration {
 }
 
 func (d *dispute) startRounds() {
-	expectedDelay := d.runner.acknowledgementDelay.GetUpperBound()
+	expectedDelay := d.getDelays().acknowledgements.GetUpperBound()
 	d.startTime = d.runner.config.Loop.Now()
 	d.dealingGrace.roundStartTime, d.isBusy = d.startTime, d.runner.config.Host.IsBusy()
 	d.postponeAbort(d.startTime)
@@ -114,7 +114,7 @@ func (d *dispute) startRounds() {
 // postponeAbort gives the round that starts at startTime a whole timeout. Only t acknowledgements update the estimate,
 // so a timeout that covered two rounds would abort every dispute of a pool that has become slow.
 func (d *dispute) postponeAbort(startTime time.Duration) {
-	timeout := dkg.ClampDuration(16*d.runner.acknowledgementDelay.GetUpperBound(), minAbortTimeout, maxAbortTimeout)
+	timeout := dkg.ClampDuration(16*d.getDelays().acknowledgements.GetUpperBound(), minAbortTimeout, maxAbortTimeout)
 	d.abortTime = max(d.abortTime, startTime+timeout)
 }
 
@@ -246,7 +246,7 @@ func (d *dispute) getSplitTime() time.Duration {
 
 // startJustifying fixes the dispute's time scale from quorumTime, when the t-th valid acknowledgement arrived.
 func (d *dispute) startJustifying(quorumTime time.Duration) {
-	estimator, elapsed := &d.runner.acknowledgementDelay, quorumTime-d.firstServeTime
+	estimator, elapsed := &d.getDelays().acknowledgements, quorumTime-d.firstServeTime
 	// The answers may follow a retransmission, whose timeout must not be sampled into its own estimate.
 	estimator.AddSample(min(elapsed, d.now-d.lastRetransmitTime))
 	d.round, d.observedDelay = roundJustifying, max(elapsed, estimator.GetMean())

@@ -45,10 +45,8 @@ type Runner struct {
 	responses dkg.ResponseTracker
 	// signingEndTimes has the dealers that have sent an invalid justification without a signature: see signingDuration.
 	signingEndTimes map[signature.PublicKey]time.Duration
-	// dealingDelays and headerDelays sample the t-th and the last answer of the first two rounds.
-	dealingDelays, headerDelays dkg.DelayEstimator
-	// acknowledgementDelay is the time from serving a session's dealings to t valid acknowledgements.
-	acknowledgementDelay dkg.DelayEstimator
+	// The delays of a burst must not lengthen the timers of the sessions after it.
+	idleDelays, busyDelays roundDelays
 	// justifyingDuration is that of roundJustifying in the last session that requested justifications.
 	justifyingDuration time.Duration
 	statistics         message.RunnerStatistics
