@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// busyProposalInterval separates the proposals of a busy cluster.
-	busyProposalInterval = 25 * time.Millisecond
+	// busyProposalInterval follows a busy cluster's segment, unless that is full. Each segment costs the cluster about
+	// 25 ms of processor time, whatever its size. See journal/light-leader.md.
+	busyProposalInterval = 50 * time.Millisecond
 	// idleProposalDelay is how long entries that nobody awaits stay without a proposal.
 	idleProposalDelay = time.Second
 	// realignmentTimeout is how long the followers may stay at a size at which no proposal starts.
@@ -30,7 +31,7 @@ type proposer struct {
 	nextIndex uint64
 	// isBlocked is set while a segment is encoded, or until the next one is due.
 	isBlocked bool
-	// proposalTime is when the last segment was started.
+	// proposalTime is when the last segment was started that reached the end of the ledger.
 	proposalTime time.Duration
 	// commonSize is the result of findCommonSize at every tick since commonSizeTime.
 	commonSize     uint64
@@ -63,7 +64,7 @@ func (w *writer) proposeSegment() {
 		w.Schedule(delay, func() { w.resumeProposer(p) })
 		return
 	}
-	p.proposalTime = w.Now()
+	startTime := w.Now()
 	view, s := w.GetView(), &pendingSegment{set: set, proposal: new(message.SegmentProposal)}
 	var err error
 	w.Offload(func() {
@@ -81,6 +82,9 @@ func (w *writer) proposeSegment() {
 		default:
 			s.startTime, s.proposal.Senders = w.Now(), w.chooseSenders()
 			p.segments, p.nextIndex = append(p.segments, s), s.header.End.Size
+			if p.nextIndex == view.GetSize() {
+				p.proposalTime = startTime
+			}
 			w.cacheRoot(s.header.End)
 			w.RecordMetric(proposalsMetric, 1)
 			w.sendProposal(s)

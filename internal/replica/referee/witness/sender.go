@@ -47,6 +47,8 @@ type senderState struct {
 	// proposalError is that of the last recomputation, until the witnessed size passes invalidIndex.
 	proposalError error
 	invalidIndex  uint64
+	// roundTrip is a result of findRoundTrip, which is used until roundTripExpiry.
+	roundTrip, roundTripExpiry time.Duration
 }
 
 func (w *writer) discardSentSegments() {
@@ -148,8 +150,11 @@ func (w *writer) finishRecomputation(s *pendingSegment, err error) {
 }
 
 func (w *writer) startSending(s *pendingSegment) {
-	roundTrip := w.findRoundTrip(s.set)
 	w.sendPieces(s, true)
+	if w.Now() >= w.roundTripExpiry { // Each link's round trip costs a system call.
+		w.roundTrip, w.roundTripExpiry = w.findRoundTrip(s.set), w.Now()+tickInterval
+	}
+	roundTrip := w.roundTrip
 	w.scheduleResend(s, minResendDelay+2*roundTrip)
 	switch {
 	case w.IsBusy() || s.header.PlaintextSize > maxRedundantSize:
