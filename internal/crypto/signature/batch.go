@@ -60,6 +60,11 @@ func (b *Batch) Add(key PublicKey, digest [32]byte, s Signature) {
 	}
 }
 
+// Equal reports whether other, which may be nil, has the same signatures, keys and digests in the same order.
+func (b *Batch) Equal(other *Batch) bool {
+	return other != nil && slices.Equal(b.entries, other.entries)
+}
+
 // Verify reports whether every signature is valid. An empty batch is valid.
 func (b *Batch) Verify() bool {
 	isValid := len(b.entries) == 0 || b.verifyEntries()

@@ -88,9 +88,10 @@ func prepareConfirmShares(view *View, r *record.ConfirmShares, command *Command)
 	if len(mutations) == 0 && !command.isReplay {
 		return nil, newRejection(ErrAlreadyApplied, "none of the %d confirmations has an effect", len(r.Confirmations))
 	}
-	if !signatures.Verify() {
+	if !signatures.Equal(command.precomputed.validSignatures) && !signatures.Verify() {
 		return nil, newRejection(ErrInvalid, "a confirmation has an invalid signature")
 	}
+	command.precomputed.validSignatures = &signatures
 	return func(t *transaction) {
 		for _, apply := range mutations {
 			apply(t)

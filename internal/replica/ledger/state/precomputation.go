@@ -18,7 +18,7 @@ const (
 	maxAnnouncedSize  = 64 << 10
 )
 
-// precomputed holds the results of the costly steps of an Open or an Issue, each with its inputs. Apply uses a result
+// precomputed holds the results of the costly steps of a command, each with its inputs. Apply uses a result
 // only if its own inputs are the same, so no result depends on when, or whether, it was precomputed.
 type precomputed struct {
 	// members is the draw of the command's own proof from pool.
@@ -29,6 +29,8 @@ type precomputed struct {
 	verificationDigest protocol.Digest
 	// leaf is that of an Issue, which Apply stores unchanged.
 	leaf *log.Leaf
+	// validSignatures are those of a ConfirmShares.
+	validSignatures *signature.Batch
 }
 
 // announcedCommand is a command that Raft has not committed yet.
@@ -93,6 +95,8 @@ func (v *View) precomputeCommand(command *Command, encoded []byte) {
 		suffixSize := len(wire.Encode((*commandSuffix)(command)))
 		command.precomputed.leaf = log.NewLeaf(encoded[:len(encoded)-suffixSize])
 		v.precomputeIssue(body, command)
+	case *record.ConfirmShares:
+		_, _ = prepareConfirmShares(v, body, command)
 	}
 }
 

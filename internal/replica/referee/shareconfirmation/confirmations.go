@@ -47,7 +47,10 @@ type collection struct {
 	request      message.ConfirmationRequest
 	members      []record.EpochID
 	// unsigned lists the members whose signatures are missing, and responded those that answered the last request.
-	unsigned, responded           protocol.IndexSet
+	unsigned, responded protocol.IndexSet
+	// unverified holds the signatures that wait for enough others to complete the collection.
+	unverified                    []protocol.Approval
+	isVerifying                   bool
 	isComplete                    bool
 	nextRequestTime, requestDelay time.Duration
 }
@@ -134,7 +137,11 @@ func (s *collector) requestSignatures(c *collection) {
 	}
 	c.requestDelay = min(max(2*c.requestDelay, recoverySweepInterval/2), maxRequestDelay)
 	c.nextRequestTime, c.responded = s.Now()+c.requestDelay, 0
-	for member := range c.unsigned.All() {
+	missing := c.unsigned
+	for _, approval := range c.unverified {
+		missing.Remove(protocol.Index(approval.Signer + 1))
+	}
+	for member := range missing.All() {
 		s.Send(s.GetView().GetRegistry().Operators[c.members[member-1].Operator].SigningKey, &c.request)
 	}
 }
@@ -149,16 +156,40 @@ func (s *collector) handleSignature(from machine.Peer, signed *message.SignedCon
 		return
 	}
 	c.responded.Add(member)
-	var isValid bool
+	// Only the latest response of a member counts.
+	c.unverified = append(slices.DeleteFunc(c.unverified, func(approval protocol.Approval) bool {
+		return approval.Signer == uint8(member-1)
+	}), protocol.Approval{Signer: uint8(member - 1), Signature: signed.Signature})
+	s.checkCompletion(c)
+}
+
+// verifySignatures checks c.unverified together, and one by one only if that fails.
+func (s *collector) verifySignatures(c *collection) {
+	approvals, operators := c.unverified, s.GetView().GetRegistry().Operators
+	c.unverified, c.isVerifying = nil, true
 	s.Offload(func() {
-		isValid = signature.Verify(from.Key, c.request.ComputeDigest(s.Genesis.ClusterID), signed.Signature)
-	}, func() {
-		if isValid && !c.isComplete && c.unsigned.Contains(member) {
-			c.unsigned.Remove(member)
-			c.confirmation.Approvals = append(c.confirmation.Approvals, protocol.Approval{Signer: uint8(member - 1),
-				Signature: signed.Signature})
-			s.checkCompletion(c)
+		digest := c.request.ComputeDigest(s.Genesis.ClusterID)
+		getKey := func(approval protocol.Approval) signature.PublicKey {
+			return operators[c.members[approval.Signer].Operator].SigningKey
 		}
+		var batch signature.Batch
+		for _, approval := range approvals {
+			batch.Add(getKey(approval), digest, approval.Signature)
+		}
+		if !batch.Verify() {
+			approvals = slices.DeleteFunc(approvals, func(approval protocol.Approval) bool {
+				return !signature.Verify(getKey(approval), digest, approval.Signature)
+			})
+		}
+	}, func() {
+		c.isVerifying = false
+		for _, approval := range approvals {
+			if member := protocol.Index(approval.Signer + 1); c.unsigned.Contains(member) && !c.isComplete {
+				c.unsigned.Remove(member)
+				c.confirmation.Approvals = append(c.confirmation.Approvals, approval)
+			}
+		}
+		s.checkCompletion(c)
 	})
 }
 
@@ -171,13 +202,14 @@ func (s *collector) checkCompletion(c *collection) {
 			c.unsigned.Remove(member)
 		}
 	}
+	missingCount := int(s.Genesis.Threshold) - len(c.confirmation.Approvals)
 	if s.releasesRecovery {
-		c.isComplete = c.unsigned == 0
-	} else {
-		c.isComplete = len(c.confirmation.Approvals) >= int(s.Genesis.Threshold)
+		missingCount = c.unsigned.Count()
 	}
-	if c.isComplete {
+	if c.isComplete = missingCount <= 0; c.isComplete {
 		s.complete = append(s.complete, c)
+	} else if len(c.unverified) >= missingCount && !c.isVerifying {
+		s.verifySignatures(c)
 	}
 }
 
