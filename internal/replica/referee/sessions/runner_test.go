@@ -107,6 +107,9 @@ func TestFaultyRunnerIsReplaced(t *testing.T) {
 			hasResult := make(map[protocol.SessionID]bool)
 			c.Intercept = func(m *refereetest.Message) {
 				dropAnswers(m)
+				if refereetest.HasType[*message.PadDelivery](m) { // A key with signed pads has no recovery data.
+					m.IsDropped = true
+				}
 				if result, isResult := m.Content.(*message.SessionResult); isResult &&
 					(isEveryRunnerFaulty || !hasResult[result.SessionID]) {
 					hasResult[result.SessionID] = true
