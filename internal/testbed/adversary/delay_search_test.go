@@ -79,7 +79,7 @@ func startColludingCluster(t *testing.T, faultLimit int, parameters delayParamet
 	for _, admitted := range c.Genesis.Operators[:faultLimit] {
 		port := colluderPort{cluster: c, key: admitted.SigningKey}
 		colluder := NewOperator(Options{Name: admitted.Name, Genesis: c.Genesis, Loop: &c.Loop, Network: port, Coalition: c,
-			Logger: slog.New(slog.DiscardHandler)}).(*signer).operator
+			Logger: slog.New(slog.DiscardHandler)}).(*ecdsaSigner).operator
 		colluder.WrapHandler(port)
 		c.colluders[port.key], group.Nodes = colluder, append(group.Nodes, admitted.Name)
 	}
