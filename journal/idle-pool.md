@@ -27,7 +27,9 @@ The reply needs no frame type: an empty frame is input too, and the reply to it 
 
 Links between replicas and coordinators are few, and are unchanged.
 
-Redialing one dead replica every 100 to 200 ms cost [more than everything else](large-pools.md#losing-the-leader-and-a-tenth-of-the-pool). An operator that has three other replicas now slows to 1 s within 2 s. One that is cut off itself does not, so it still returns at once.
+Redialing one dead replica every 100 to 200 ms cost [more than everything else](large-pools.md#losing-the-leader-and-a-tenth-of-the-pool). An operator that has three other replicas now slows to 0.3 ms per operator of the genesis, between 200 ms and 1 s. One that is cut off itself does not, so it still returns at once.
+
+**Wrong guess:** that 1 s suits every pool. In a run with 50 operators, one key lacked six dealers, probably because its runner had restarted 0.6 s before. A pool of 300 therefore redials as before.
 
 ## Heartbeats and polls
 

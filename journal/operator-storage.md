@@ -58,3 +58,12 @@ Short benchmarks never compact, so we filled one store with 2 million random sha
 | 8 MiB and Bloom filters | 25 | 3,388 | 24 | 26 |
 
 Keys are random and the memtable is small, so every 2 MiB of shares rewrote the whole first level. That would have been 3.5 ms per key after a few days, which no benchmark of ours showed. The filters were not kept, because those of a larger store's files would exceed the 1 MiB block cache. 30 million shares add one level, and no memory. The stream's offloaded step now reads each key's blocks first, so that the commit inside the loop finds them in the page cache.
+
+## A slow disk
+
+31 operators at 15 keys a second for 18 s, five of them with 400 ms per sync. One run each, side by side on a busy machine. The later commit also runs sessions differently.
+
+| commit | disputed sessions, of 242 | slowest key, ms |
+|---|---|---|
+| 3edc7299 | 60 | 2,656 |
+| b158e381 | 0 | 833 |

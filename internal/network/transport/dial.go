@@ -20,8 +20,10 @@ const (
 	minRedialDelay = 20 * time.Millisecond
 	// maxRedialDelay applies while the peer is unreachable, when an attempt costs one TCP segment.
 	maxRedialDelay = 200 * time.Millisecond
-	// maxOperatorRedialDelay replaces it, gradually, at an operator with links to most replicas: a large pool would
-	// otherwise spend more on a dead peer than on all live ones. A restarted replica allows operators 1.5 s to connect.
+	// An operator with links to most replicas gradually slows to redialDelayPerOperator times the pool's size, because a
+	// large pool would otherwise spend more on a dead peer than on all live ones. A restarted replica allows operators
+	// 1.5 s to connect.
+	redialDelayPerOperator = 300 * time.Microsecond
 	maxOperatorRedialDelay = time.Second
 	// maxRefusedRedialDelay applies while attempts fail after the costly TLS handshake.
 	maxRefusedRedialDelay = 2 * time.Second
@@ -102,7 +104,8 @@ func (e *Endpoint) computeMaxRedialDelay(err error, duration time.Duration) time
 	case errors.Is(err, ErrRefused):
 		return maxRefusedRedialDelay
 	case e.options.IsOperator && e.countLinkedReplicas() > protocol.RefereeCount/2:
-		return min(max(duration/2, maxRedialDelay), maxOperatorRedialDelay)
+		poolDelay := time.Duration(e.options.PoolSize) * redialDelayPerOperator
+		return max(min(duration/2, poolDelay, maxOperatorRedialDelay), maxRedialDelay)
 	}
 	return maxRedialDelay
 }

@@ -51,8 +51,8 @@ func TestKeepalivesOfALargePoolUseEveryGroup(t *testing.T) {
 	}
 }
 
-func TestOnlyAConnectedOperatorRedialsADeadPeerSlowly(t *testing.T) {
-	e := &Endpoint{options: Options{IsOperator: true}, peers: make(map[signature.PublicKey]*peerState)}
+func TestOnlyAConnectedOperatorOfALargePoolRedialsADeadPeerSlowly(t *testing.T) {
+	e := &Endpoint{options: Options{IsOperator: true, PoolSize: 5000}, peers: make(map[signature.PublicKey]*peerState)}
 	requireDelay := func(duration, expected time.Duration) {
 		t.Helper()
 		if delay := e.computeMaxRedialDelay(errNoLink, duration); delay != expected {
@@ -65,6 +65,8 @@ func TestOnlyAConnectedOperatorRedialsADeadPeerSlowly(t *testing.T) {
 	}
 	requireDelay(0, maxRedialDelay)
 	requireDelay(time.Hour, maxOperatorRedialDelay)
-	e.options.IsOperator = false
+	e.options.PoolSize = 300
+	requireDelay(time.Hour, maxRedialDelay)
+	e.options.IsOperator, e.options.PoolSize = false, 5000
 	requireDelay(time.Hour, maxRedialDelay)
 }

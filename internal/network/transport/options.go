@@ -92,6 +92,8 @@ type Options struct {
 	// IsOperator limits the rate of links from replicas, which then carry no replication, and makes idle
 	// links silent. It must be set if the peers assign this node RoleOperator.
 	IsOperator bool
+	// PoolSize, at an operator, is the approximate number of operators that dial the same peers.
+	PoolSize int
 	// IsCoordinator raises the rate limit of links from operators.
 	IsCoordinator bool
 	// IsReplica dials a peer again once it has been silent for restartCheckInterval, to detect its restart.
