@@ -97,7 +97,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	sessions.StartApprover(c.sessions)
 	sessions.StartConfirmer(c.sessions)
 	dispatch.Start(c.dispatch)
-	dispatch.StartWorkers(c.dispatch, dispatch.RosterConfig{Table: n.workers,
+	dispatch.StartWorkers(c.dispatch, dispatch.RosterConfig{Table: n.workers, Authority: n.options.Authority,
 		CountOperators: func() int { return len(n.connectedOperators) },
 		NewDirectory: func(registry *state.Registry) *message.Directory {
 			return pool.NewDirectory(n.config.Genesis, registry, true)

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/session/delegation"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
 // lateDealingCost is the replica's processor time for a dealing that follows its session.
@@ -24,7 +25,7 @@ var lateDealingLimits = fairshare.Limits{TotalRate: 0.02, PeerRate: 0.01, Burst:
 
 // NodeOptions are the ports of a Node.
 type NodeOptions struct {
-	Authority protocol.AuthoritySource
+	Authority *protocol.AuthorityTracker
 	// ReplicaIndex is that of the worker's replica in the genesis.
 	ReplicaIndex int
 	Loop         eventloop.Loop
@@ -114,7 +115,10 @@ func (n *Node) sendReport() {
 
 // HandleMessage implements message.Handler.
 func (n *Node) HandleMessage(from signature.PublicKey, received message.Message) {
-	if from == n.replicaKey {
+	if announced, isAuthority := received.(*message.AuthorityChanges); isAuthority &&
+		protocol.ContainsParty(n.worker.config.Genesis.Referees, from) {
+		validity.LearnAuthority(n.options.Authority, announced.Changes)
+	} else if from == n.replicaKey {
 		n.handleReplicaMessage(received)
 	} else if response, isDealing := received.(*message.DealResponse); isDealing &&
 		!n.worker.HasSession(response.SessionID) && n.IsOperator(from) &&

@@ -40,6 +40,7 @@ func newSimulateCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.HasLyingReplica, "lying-replica", false, "give every seed a lying replica")
 	cmd.Flags().BoolVar(&options.HasDisaster, "disaster", false, "give every seed a loss of the replicas' disks")
 	cmd.Flags().BoolVar(&options.HasFork, "fork", false, "end every seed with a fork by a lying replica")
+	cmd.Flags().BoolVar(&options.HasWorkers, "separate-workers", false, "give replicas separate workers in every seed")
 	cmd.MarkFlagsMutuallyExclusive("disaster", "fork")
 	return cmd
 }

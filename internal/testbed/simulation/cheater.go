@@ -96,10 +96,16 @@ func (s *simulation) addColludingRunners(behavior cheat.Behavior) {
 		cheat.Group{Behavior: behavior, Probability: 1, Runners: s.drawRunners()})
 }
 
-// drawRunners returns the names of three replicas. Their runners cheat, and their ledgers and signatures are honest.
+// drawRunners returns the names of three replicas and of their workers. Their runners cheat, and their ledgers and
+// signatures are honest.
 func (s *simulation) drawRunners() (names []string) {
 	for _, index := range s.random.Perm(len(s.referees))[:3] {
 		names = append(names, s.referees[index].name)
+		for _, n := range s.workers {
+			if n.replica == s.referees[index] {
+				names = append(names, n.name)
+			}
+		}
 	}
 	return names
 }
@@ -127,8 +133,8 @@ func (s *simulation) restartWitness(name string) {
 func (c *coalition) newInterceptor(n *node, options adversary.Options) adversary.Interceptor {
 	options.Coalition = c
 	switch {
-	case !n.isCheater && n.role == roleReferee: // Whichever runner has the session delivers an equivocator's dealings.
-		return adversary.NewRunner(options)
+	case n.role == roleWorker || !n.isCheater && n.role == roleReferee:
+		return adversary.NewRunner(options) // Whichever runner has the session delivers an equivocator's dealings.
 	case !n.isCheater:
 		return nil
 	case n.role == roleReferee:
@@ -157,7 +163,7 @@ func (c *coalition) GetTime() time.Time { return startTime.Add(c.simulation.cloc
 // LoadKeys implements adversary.Coalition.
 func (c *coalition) LoadKeys(name string) (*identity.KeyFile, error) {
 	for _, n := range c.simulation.nodes {
-		if n.name == name && (n.isCheater || n.role == roleReferee) {
+		if n.name == name && (n.isCheater || n.role == roleReferee || n.role == roleWorker) {
 			return n.readKeyFile(), nil
 		}
 	}

@@ -29,6 +29,9 @@ func (s *simulation) checkConvergence() error {
 			return fmt.Errorf("%s has %d ledger entries, expected %d", n.name, size, len(s.history.entries))
 		}
 	}
+	if err := s.checkWorkers(); err != nil {
+		return err
+	}
 	view := s.referees[0].process.getView()
 	if len(s.tasks) > 0 {
 		return fmt.Errorf("the task %q is pending: %w", s.tasks[0].name, s.tasks[0].lastError)

@@ -47,11 +47,11 @@ func (s *simulation) getSessionHistory(context string) *sessionHistory {
 
 // observeComplaint sees evidence as it reaches receiver.
 func (s *simulation) observeComplaint(accuser *node, receiver *process, submission *message.EvidenceSubmission) {
-	if accuser.isCheater || accuser.role != roleOperator || receiver.referee == nil {
+	if accuser.isCheater || accuser.role != roleOperator || receiver.referee == nil && receiver.worker == nil {
 		return
 	}
 	c := complaint{accuser: accuser, culprit: submission.Culprit}
-	if s.isLatestLeader(receiver) && !receiver.node.isCheater && s.areClocksCorrect() {
+	if receiver.referee != nil && s.isLatestLeader(receiver) && !receiver.node.isCheater && s.areClocksCorrect() {
 		c.leader, c.term = receiver, receiver.referee.GetLeadership().Term
 		c.arrivalTime = record.NewTimestamp(receiver.readWallClock())
 	}
@@ -105,11 +105,12 @@ func (s *simulation) checkQualifiedDealers(
 		session.qualified = append(session.qualified, descriptor.GetDealers()[header.Dealer-1].SigningKey)
 	}
 	start := session.openTime - healthMargin
-	if !slices.ContainsFunc(s.referees, func(n *node) bool {
+	servers := slices.Concat(s.referees, s.workers)
+	if !slices.ContainsFunc(servers, func(n *node) bool {
 		return n.isCheater || !s.areLinksHealthy(n, s.referees, start)
 	}) {
 		for _, member := range descriptor.Members {
-			if n := s.findOperator(member.SigningKey); s.areLinksHealthy(n, s.referees, start) {
+			if n := s.findOperator(member.SigningKey); s.areLinksHealthy(n, servers, start) {
 				session.healthyMembers = append(session.healthyMembers, n)
 			}
 		}

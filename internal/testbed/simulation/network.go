@@ -57,11 +57,13 @@ func (l *link) findEnd(n *node) int {
 	return 1
 }
 
-// createLinks joins a new node with the earlier ones: referees with all nodes, and coordinators with operators.
+// createLinks joins a new node with the earlier ones: referees with all nodes, coordinators with operators, and workers
+// with operators and each other.
 // The new node, and any referee, dials.
 func (s *simulation) createLinks(second *node) {
 	for _, first := range s.nodes {
-		if first.role == roleReferee || first.role != second.role {
+		if first.role == roleReferee || first.role == roleWorker ||
+			first.role == roleCoordinator && second.role == roleOperator {
 			l := &link{ends: [2]*node{first, second}}
 			first.links[second.key], second.links[first.key] = l, l
 			s.network.links = append(s.network.links, l)
@@ -79,6 +81,10 @@ func (p *process) isAuthorized(peer *process) bool {
 		return protocol.ContainsParty(authority.Referees, key)
 	case peer.node.role == roleCoordinator:
 		return protocol.ContainsParty(authority.Coordinators, key)
+	case peer.worker != nil:
+		return p.isWorkerAuthorized(peer)
+	case p.worker != nil:
+		return p.worker.IsOperator(key)
 	case p.referee != nil:
 		_, isFound := p.referee.FindPeer(key)
 		return isFound
@@ -158,7 +164,14 @@ func (s *simulation) sendMessage(from *process, to signature.PublicKey, m messag
 	for _, field := range [][]byte{binary.BigEndian.AppendUint64(nil, uint64(now)), from.node.key[:4], to[:4], encoded} {
 		s.trace.Write(field)
 	}
-	if current.processes[end] != from || now < l.blockedUntil[end] || s.drawBool(s.network.lossRate) {
+	faults := s.network.conditions
+	if l.joinsWorkerToReplica() {
+		faults = conditions{maxJitter: faults.maxJitter}
+		if now < l.blockedUntil[end] {
+			l.closeConnection()
+		}
+	}
+	if current.processes[end] != from || now < l.blockedUntil[end] || s.drawBool(faults.lossRate) {
 		return
 	}
 	deliver := func() {
@@ -169,10 +182,10 @@ func (s *simulation) sendMessage(from *process, to signature.PublicKey, m messag
 			receiver.Schedule(0, func() { receiver.receiveMessage(from, decoded) })
 		}
 	}
-	if s.drawBool(s.network.duplicationRate) {
+	if s.drawBool(faults.duplicationRate) {
 		s.clock.Schedule(minMessageDelay+s.drawDuration(maxReorderDelay), deliver)
 	}
-	if s.drawBool(s.network.reorderRate) {
+	if s.drawBool(faults.reorderRate) {
 		s.clock.Schedule(minMessageDelay+s.drawDuration(maxReorderDelay), deliver)
 		return
 	}

@@ -34,6 +34,7 @@ const (
 	roleReferee role = iota
 	roleCoordinator
 	roleOperator
+	roleWorker
 )
 
 // disk holds a referee's log and state stores, an operator's database, header log and witness store, or nothing.
@@ -78,6 +79,7 @@ type node struct {
 	keyFile []byte
 	machineState
 	witnessState
+	workerState
 	// restorer is the process of a running restore, or nil.
 	restorer *process
 	// oldDisks holds earlier copies of disk.
@@ -114,7 +116,7 @@ func (p *process) updateKeyFile(update func(*identity.KeyFile) error) (*identity
 	return keys, nil
 }
 
-func (s *simulation) createNodes() {
+func (s *simulation) createNodes(hasWorkers bool) {
 	faultLimit := 1
 	if s.drawBool(0.125) { // Larger committees allow collusion, but are slower to simulate.
 		faultLimit = 2
@@ -137,6 +139,9 @@ func (s *simulation) createNodes() {
 	}
 	for _, party := range s.genesis.Coordinators {
 		s.coordinators = append(s.coordinators, s.addNode(party.Name, roleCoordinator, 0, nil))
+	}
+	if hasWorkers {
+		s.createWorkers()
 	}
 	for _, admission := range s.genesis.Operators {
 		s.addOperator(admission.Name)
@@ -198,7 +203,7 @@ func (s *simulation) startNode(n *node) {
 
 func (s *simulation) newProcess(n *node) *process {
 	return &process{simulation: s, node: n, origin: s.clock.Now(), signingKey: n.readKeyFile().SigningKey.GetPublicKey(),
-		signedSizes: make(map[*node]uint64)}
+		signedSizes: make(map[*node]uint64), isWorkerDialed: make(map[signature.PublicKey]bool)}
 }
 
 // getEndpoint returns the process that has the node's links, or nil.
@@ -229,6 +234,11 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 		if err == nil {
 			err = p.referee.Start()
 		}
+		if err == nil {
+			p.loadWorkers()
+		}
+	case roleWorker:
+		p.startWorker(sender, logger)
 	case roleCoordinator:
 		p.handler = coordinator.NewNode(coordinator.Options{Genesis: s.genesis, Loop: p, Sender: sender, Random: random,
 			Authority: n.authority, Logger: logger,
@@ -236,7 +246,7 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	case roleOperator:
 		p.operator, err = operator.NewNode(context.Background(), operator.Options{Name: n.name, Genesis: s.genesis,
 			Keys: n.readKeyFile(), Authority: n.authority, MeasureLoad: p.measureLoad,
-			EnrollmentDelay: enrollmentDelay, RunSlowTask: s.runRecovery,
+			EnrollmentDelay: enrollmentDelay, RunSlowTask: s.runRecovery, OnWorker: p.updateDialedWorkers,
 			UpdateKeyFile: p.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
 			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure,
 			HeaderDirectory:  filedirtest.NewDirectory(n.disk[headerLogIndex]),

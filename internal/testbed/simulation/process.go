@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/replica/worker"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
@@ -17,10 +18,13 @@ type process struct {
 	simulation *simulation
 	node       *node
 	handler    message.Handler
-	// referee or operator is set if the node has that role.
+	// referee, worker or operator is set if the node has that role.
 	referee      *referee.Node
 	operator     *operator.Node
+	worker       *worker.Node
 	signingInbox *signingInbox
+	// isWorkerDialed holds the workers that an operator knows.
+	isWorkerDialed map[signature.PublicKey]bool
 	// reader is set instead during a restore, which onCrash then ends.
 	reader  *recovery.Reader
 	onCrash func()
@@ -76,6 +80,9 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 	if p.referee != nil && !p.node.isCheater && p.isRunning() {
 		p.observeOutput(m)
 	}
+	if _, isFinal := m.(*message.FinalDraft); isFinal {
+		s.result.WorkerDrafts++
+	}
 	if report, isReport := m.(*message.HeadReport); isReport && p.isRunning() {
 		p.node.firstPosition = report.FirstPosition
 	}
@@ -94,7 +101,11 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 	// A mutated Raft message could fork the log, and a replica's other mutations could prevent convergence.
 	_, isReplication := m.(*message.Replication)
 	mayMutate := p.node.role != roleReferee || !isReplication && s.clock.Now() < faultDuration
-	if p.node.isCheater && mayMutate && s.drawBool(s.coalition.mutationRate) {
+	mutationRate := s.coalition.mutationRate
+	if p.node.role == roleWorker {
+		mayMutate, mutationRate = s.clock.Now() < faultDuration, workerMutationRate
+	}
+	if p.node.isCheater && mayMutate && s.drawBool(mutationRate) {
 		if mutated := s.mutateMessage(m); mutated != nil {
 			s.sendMessage(p, to, mutated)
 		}

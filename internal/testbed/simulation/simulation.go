@@ -51,6 +51,8 @@ type Counters struct {
 	// ECDSASignatures is part of Signatures.
 	ECDSASignatures                 uint64
 	Relayed, Delegated, Abbreviated uint64
+	// WorkerDrafts counts the final drafts of separate workers.
+	WorkerDrafts uint64
 	// Pads counts the signed pads that honest dealers have used.
 	Pads uint64
 	// Recoveries counts the decryptions of recovery data, Erasures the erased epoch secrets, and Attacks those of lying
@@ -96,10 +98,10 @@ type simulation struct {
 	// utilization is the percentage of its processors that every node reports as used.
 	utilization int
 
-	// nodes is the concatenation of the three roles.
-	nodes, referees, coordinators, operators []*node
-	tenants                                  []*tenant
-	ending                                   ending
+	// nodes is the concatenation of the four roles.
+	nodes, referees, coordinators, workers, operators []*node
+	tenants                                           []*tenant
+	ending                                            ending
 	disasterPlan
 
 	network        network
@@ -149,6 +151,8 @@ type Options struct {
 	// HasLyingReplica adds a lying replica, HasDisaster the loss of the replicas' disks, and HasFork a lying replica that
 	// forks the ledger. Otherwise the seed decides.
 	HasLyingReplica, HasDisaster, HasFork bool
+	// HasWorkers gives replicas separate workers, as some seeds do.
+	HasWorkers bool
 }
 
 // RunSeed runs the simulation of seed.
@@ -156,6 +160,7 @@ func RunSeed(seed uint64, options Options) Result {
 	if !options.HasDisaster && !options.HasFork {
 		options.HasFork, options.HasDisaster = seed%9 == 0, seed%9 != 0 && seed%7 < 3
 	}
+	options.HasWorkers = options.HasWorkers || isWorkerSeed(seed)
 	s := newSimulation(seed, options)
 	s.scheduleFaults()
 	s.scheduleActions()
@@ -174,7 +179,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 	} else if options.HasFork {
 		s.ending = endingFork
 	}
-	s.createNodes()
+	s.createNodes(options.HasWorkers)
 	s.drawCheater()
 	if options.HasLyingReplica || s.ending == endingFork || seed%3 == 0 {
 		s.addLyingReplica()

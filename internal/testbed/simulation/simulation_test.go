@@ -17,7 +17,8 @@ func TestSeedsKeepPromises(t *testing.T) {
 	t.Cleanup(func() {
 		if summary.SeedCount == 12 && slices.Contains([]uint64{summary.Recoveries, summary.Attacks, summary.Signatures,
 			summary.ECDSASignatures,
-			summary.Actions, summary.Disasters, summary.Restores, summary.LyingWitnesses, summary.Forks, summary.Pads}, 0) {
+			summary.Actions, summary.Disasters, summary.Restores, summary.LyingWitnesses, summary.Forks, summary.Pads,
+			summary.WorkerDrafts}, 0) {
 			t.Errorf("the totals are %+v, expected recoveries, attacks, signatures, actions, disasters, "+
 				"restores, lying witnesses, forks and pads", summary)
 		}

@@ -48,6 +48,7 @@ func (s *Summary) AddResult(result Result) {
 	s.Returns += result.Returns
 	s.RescuedKeys += result.RescuedKeys
 	s.Forks += result.Forks
+	s.WorkerDrafts += result.WorkerDrafts
 	s.Pads += result.Pads
 	s.Relayed += result.Relayed
 	s.Delegated += result.Delegated

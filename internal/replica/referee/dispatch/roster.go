@@ -49,7 +49,8 @@ type workerLost struct{ key signature.PublicKey }
 // RosterConfig holds what the roster needs besides a Context.
 type RosterConfig struct {
 	// Table is the source of machine.Host.FindReplica and ListWorkers. Only the roster changes it.
-	Table *delegation.Table
+	Table     *delegation.Table
+	Authority protocol.AuthoritySource
 	// CountOperators returns the number of operators with a link to the replica.
 	CountOperators func() int
 	// NewDirectory returns a directory with the operators of registry.
@@ -67,10 +68,12 @@ type roster struct {
 	// isTicking and isStateScheduled are set while the respective timer runs.
 	isTicking, isStateScheduled bool
 	nextStateTime               time.Duration
-	// operatorList is what the operators were sent last, and directory what the workers were. registry is its source.
+	// operatorList is what the operators were sent last, and directory and authority what the workers were.
+	// registry is the source of directory.
 	operatorList message.WorkerList
 	directory    *message.Directory
 	registry     *state.Registry
+	authority    *protocol.Authority
 }
 
 type separateWorker struct {
@@ -192,6 +195,7 @@ func (r *roster) sendToWorkers(m message.Message) {
 }
 
 func (r *roster) handleLinkChange(event WorkerLinkChanged) {
+	r.sendAuthority(event.Key)
 	w := r.findWorker(event.Key)
 	if w == nil {
 		return
@@ -263,6 +267,7 @@ func (r *roster) handleTick() {
 	const ticksPerRefresh = int(delegation.RefreshInterval / tickInterval)
 	r.publishLists(r.tickCount%ticksPerRefresh == 0)
 	r.Table.RemoveExpired(r.Now())
+	r.updateAuthority()
 	if len(r.operatorList.Workers) > 0 {
 		r.sendOperatorList(r.tickCount%ticksPerRefresh, ticksPerRefresh)
 	}
@@ -273,6 +278,24 @@ func (r *roster) handleTick() {
 		r.scheduleState()
 	}
 	r.scheduleTick()
+}
+
+// sendAuthority is for the workers of all replicas, so that none can keep a replaced key valid at its own.
+func (r *roster) sendAuthority(worker signature.PublicKey) {
+	if authority := r.Authority.GetAuthority(); authority.Number > 0 && r.IsConnected(worker) {
+		r.Send(worker, &message.AuthorityChanges{Changes: authority.ListChanges(0)})
+	}
+}
+
+func (r *roster) updateAuthority() {
+	if authority := r.Authority.GetAuthority(); authority != r.authority {
+		r.authority = authority
+		for replica := range protocol.RefereeCount {
+			for _, worker := range r.Table.GetList(replica).Workers {
+				r.sendAuthority(worker.Key)
+			}
+		}
+	}
 }
 
 func (r *roster) updateDirectory() {
