@@ -286,3 +286,16 @@ func TestFloodCausesOneDraft(t *testing.T) {
 		t.Fatalf("the cost is %+v, expected at most %d drafts and no exclusion", cost, maxRequestCount)
 	}
 }
+
+// The t-th answer to the headers is that of the slow member, but the silent ones' complaint windows start earlier.
+func TestSlowHonestMemberDoesNotPostponeComplaintWindows(t *testing.T) {
+	const limit = 330 * time.Millisecond
+	c := startColludingCluster(t, 10, delayParameters{dealingDelay: 22 * time.Millisecond, forgeryDelay: withheld,
+		answerDelay: withheld, acceptanceTime: withheld, justificationTime: withheld})
+	c.slowMemberDelay = 40 * time.Millisecond
+	for range 3 {
+		if cost := c.measureSession(); cost.latency > limit || cost.excludedCount > 0 {
+			t.Fatalf("the cost is %+v, expected at most %v and no exclusion", cost, limit)
+		}
+	}
+}

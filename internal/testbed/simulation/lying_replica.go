@@ -11,6 +11,9 @@ import (
 func (s *simulation) addLyingReplica() {
 	s.result.LyingReplicas++
 	s.addCheaters(cheat.LyingReplica, 1, drawElement(s, s.referees))
+	for _, n := range s.workers { // With a worker of another replica, it would have both signatures of a key.
+		n.isCheater = n.isCheater && n.replica.isCheater
+	}
 	if s.drawBool(0.5) {
 		s.addCheaters(drawElement(s, append(cheat.ListRunnerBehaviors(), cheat.CheatSigning)), 0.5, s.coordinators...)
 		s.coalition.plan.Groups[len(s.coalition.plan.Groups)-1].Runners = s.drawRunners()

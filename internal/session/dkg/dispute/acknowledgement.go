@@ -24,6 +24,9 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 	if !d.answered.Contains(member) {
 		d.answered.Add(member)
 		state.answerTime = d.runner.config.Loop.Now()
+		if d.answered.Count() == len(s.Members)/2+1 && !d.isBusy {
+			d.stragglerTime = d.firstServeTime + max(dkg.MinGracePeriod, stragglerFactor*(state.answerTime-d.firstServeTime))
+		}
 		if d.answered.Count() == int(s.Threshold) {
 			// The two rounds share the floor, so faulty members cannot use it twice.
 			usedGrace := d.collectionEndTime - d.dealingGrace.quorumTime
@@ -32,7 +35,7 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 			d.sampleLastAnswer(&d.headerGrace, &d.getDelays().headers)
 		}
 	}
-	if d.headerGrace.isStarted || d.lastRetransmitTime > 0 {
+	if d.headerGrace.isStarted || d.lastRetransmitTime > 0 || d.stragglerTime != 0 {
 		d.evaluateRounds()
 	}
 }

@@ -46,6 +46,8 @@ type disputeClock struct {
 	stallTime time.Duration
 	// dealingGrace follows the t-th dealing, and headerGrace the t-th answer to the headers.
 	dealingGrace, headerGrace gracePeriod
+	// stragglerTime is when an idle runner stops waiting for the t-th answer to the headers, or 0.
+	stragglerTime time.Duration
 	// collectionEndTime is when the first round stopped waiting for dealings.
 	collectionEndTime time.Duration
 	// firstServeTime is when t dealings were served, and lastServeTime when a later one last was.

@@ -11,6 +11,9 @@ import (
 // serveInterval batches dealings that arrive one by one, so that members sign few acknowledgements.
 const serveInterval = 20 * time.Millisecond
 
+// stragglerFactor multiplies the time that most members took to answer the headers.
+const stragglerFactor = 3
+
 // serveHeaders starts the second round. A running member acknowledges the first dealings without receiving their
 // bodies. serveDealings sends those to every other member.
 func (d *dispute) serveHeaders() {
@@ -66,13 +69,26 @@ func (d *dispute) serveDealings() {
 		state := &d.members[member-1]
 		unsent := d.served &^ (state.sent | state.getAccepted() | state.rejected | d.ejectedDealers)
 		if unsent&d.firstServed != 0 && d.sentHeaders.Contains(member) && !state.needsDealings &&
-			((d.answered &^ d.checked).Contains(member) || !d.hasExpired(&d.headerGrace)) {
+			((d.answered &^ d.checked).Contains(member) || !d.isOverdue(member)) {
 			unsent &^= d.firstServed
 		}
 		if unsent != 0 {
 			d.sendUpdate(d.session.GetMember(member).SigningKey, unsent, false)
 		}
 	}
+}
+
+// isOverdue reports whether member has had its time to acknowledge the headers. With f silent members, the t-th answer
+// is that of the slowest honest one, and the complaint windows must not wait for it.
+func (d *dispute) isOverdue(member protocol.Index) bool {
+	if d.hasExpired(&d.headerGrace) {
+		return true
+	}
+	if d.stragglerTime == 0 || d.headerGrace.isStarted && d.headerGrace.quorumTime <= d.stragglerTime ||
+		!d.hasPassed(d.stragglerTime) {
+		return false
+	}
+	return d.hasPassed(d.firstServeTime + 2*d.runner.config.Host.GetRoundTrip(d.session.GetMember(member).SigningKey))
 }
 
 func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate {
