@@ -299,3 +299,13 @@ func TestSlowHonestMemberDoesNotPostponeComplaintWindows(t *testing.T) {
 		}
 	}
 }
+
+// The colluders deal late, and nine accept all dealings once they are the recipients. Then 30 dealers justify, which
+// exceeds the size limit.
+func TestSizeLimitDropsFormerRecipientsFirst(t *testing.T) {
+	c := startColludingCluster(t, 10, delayParameters{dealingDelay: 40 * time.Millisecond,
+		lateDealingDelay: 10 * time.Millisecond, forgeryDelay: 12 * time.Millisecond, answerDelay: 22 * time.Millisecond,
+		feignsCooperation: true, acceptanceTime: 240 * time.Millisecond, justificationTime: 160 * time.Millisecond,
+		justificationInterval: 3 * time.Millisecond})
+	requireNoExclusion(c, c.measureSession())
+}

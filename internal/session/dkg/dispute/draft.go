@@ -45,17 +45,22 @@ func (d *dispute) newDraft(qualified protocol.IndexSet) (*protocol.KeyDraft, *pr
 func (d *dispute) trimDealers(qualified protocol.IndexSet) (protocol.IndexSet, []protocol.Receipt) {
 	s := d.session
 	var receipts []protocol.Receipt
+	var recipients protocol.IndexSet
 	dealerCounts := make(map[protocol.IndexSet]int) // By recipient set.
 	for dealer := range qualified.All() {
 		if state := &d.dealers[dealer-1]; d.findUnserved(state) != 0 {
 			receipts = append(receipts, state.justification.Justification.Receipt)
 			dealerCounts[state.recipients]++
+			recipients |= state.recipients
 		}
 	}
-	// Dealers that need a justification themselves go first, and then rare recipient sets, which add recovery groups.
+	// Dealers that need a justification themselves go first, then those that did when it was requested, and then rare
+	// recipient sets, which add recovery groups.
 	unserved := d.collectUnserved(qualified)
 	computeRank := func(receipt protocol.Receipt) int {
-		if unserved.Contains(d.findMemberIndex(receipt.Dealer)) {
+		if member := d.findMemberIndex(receipt.Dealer); unserved.Contains(member) {
+			return -1
+		} else if recipients.Contains(member) {
 			return 0
 		}
 		return dealerCounts[receipt.Recipients]
