@@ -161,8 +161,9 @@ func (r *runner) Send(to signature.PublicKey, sent message.Message) {
 			altered.Record.Transcript = r.alterSums(s, m.Record.Transcript)
 			sent = &altered
 		}
-	case *message.VerifiedDraft:
-		if s := r.findSession(m.SessionID); s != nil && s.behavior == cheat.AlterSums && m.Record != nil {
+	case *message.VerifiedDraft: // Not a verifier's: the workers of two replicas together can record an invalid key.
+		if s := r.findSession(m.SessionID); s != nil && s.behavior == cheat.AlterSums && m.Record != nil &&
+			m.Descriptor == nil {
 			altered := *m
 			altered.Record = new(*m.Record)
 			altered.Record.Transcript = r.alterSums(s, m.Record.Transcript)
