@@ -6,16 +6,17 @@ Each file records one design decision: the problem, the options with their figur
 
 | entry | topic | superseded in part by |
 |---|---|---|
-| [unanimous-or-dispute](unanimous-or-dispute.md) | Two paths for a session | [one-deadline](one-deadline.md) |
-| [joint-check](joint-check.md) | One joint share instead of n dealings | |
+| [workers](workers.md) | One path for a session, on workers | |
+| [unanimous-or-dispute](unanimous-or-dispute.md) | Two paths for a session | [one-deadline](one-deadline.md), [workers](workers.md) |
+| [joint-check](joint-check.md) | One joint share instead of n dealings | [workers](workers.md) |
 | [one-deadline](one-deadline.md) | Dispute timers and runners | [complaint-races](complaint-races.md), [cheaper-disputes](cheaper-disputes.md) |
-| [cheaper-disputes](cheaper-disputes.md) | Disputes under load | |
+| [cheaper-disputes](cheaper-disputes.md) | Disputes under load | [workers](workers.md) |
 | [idle-latency](idle-latency.md) | The latency of a disputed key at a low load | |
-| [two-verifiers](two-verifiers.md) | Two replicas verify each key | |
-| [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | |
-| [endorsement-basis](endorsement-basis.md) | Replicas check every share of a unanimous key | |
+| [two-verifiers](two-verifiers.md) | Two replicas verify each key | [workers](workers.md) |
+| [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | [workers](workers.md) |
+| [endorsement-basis](endorsement-basis.md) | Replicas check every share of a unanimous key | [workers](workers.md) |
 | [stored-headers](stored-headers.md) | Members store the headers that they see | [operator-storage](operator-storage.md) |
-| [withheld-dealings](withheld-dealings.md) | Dealings that never reach their victim | |
+| [withheld-dealings](withheld-dealings.md) | Dealings that never reach their victim | [workers](workers.md) |
 | [runner-approval](runner-approval.md) | Dealers justify only for an approved runner | |
 | [complaint-windows](complaint-windows.md) | Who gets a complaint window | |
 | [evidence-delivery](evidence-delivery.md) | Evidence under rate limits | |
@@ -155,7 +156,7 @@ Each file records one design decision: the problem, the options with their figur
 | [large-pools](large-pools.md) | 3,000 operators | [idle-pool](idle-pool.md) |
 | [idle-pool](idle-pool.md) | Silent links, and periodic work that does not grow with the pool | |
 | [deal-probes](deal-probes.md) | Operators that send heartbeats but cannot deal | |
-| [wide-area](wide-area.md) | Three sites | |
+| [wide-area](wide-area.md) | Three sites | [workers](workers.md) |
 
 ## Tests and reviews by models
 

@@ -1,5 +1,7 @@
 # Cheaper disputes
 
+> **Superseded in part** by [workers](workers.md): every session starts with headers, not only a busy dispute.
+
 ## Problem
 
 Ten liars among 300 operators sit in two thirds of all committees, and answer probes, so they stay in the draw. At cb8afe3 their flood cut 32 cores to 420,000 keys an hour, at 255 ms of CPU per key. One faulty member cost nearly as much as ten: all 31 members checked all dealings, 30 dealers proved, and two replicas verified every proof. Saturated floods also excluded 0.2% of the honest dealers.

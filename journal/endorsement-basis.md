@@ -1,5 +1,7 @@
 # Replicas check every share of a unanimous key
 
+> **Superseded in part** by [workers](workers.md): an endorsement is an acknowledgement, with its basis.
+
 ## Problem
 
 A member checks its joint share, and a [combination](joint-check.md) whose weights and expected value come from the coordinator. A colluding coordinator chooses equal weights, so two dealers' errors cancel and both qualify. The key is usable, but the cheat is never convicted.

@@ -1,5 +1,7 @@
 # One joint share instead of n dealings
 
+> **Superseded in part** by [workers](workers.md): members sign a combination of pads, and check no joint share before the record.
+
 ## Problem
 
 In the baseline (b64c3b6) every member checks every dealing. A check decodes 21 points, verifies a signature and a proof of possession, and evaluates the commitments: about 160 µs, 961 times per key. Each member also receives all 31 dealings, 56 KB. The cluster spent 329 ms of CPU per key, and the target of 2,000,000 keys an hour on 32 cores allows 58.

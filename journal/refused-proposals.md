@@ -1,5 +1,7 @@
 # Evidence for a refused proposal
 
+> **Superseded in part** by [workers](workers.md): there are no proposals; the runner sends a member the bodies.
+
 ## Problem
 
 A joint proposal holds sums and headers, so a member that finds its share invalid cannot tell which dealer cheated. It got the bodies only in the dispute. A dealer that fell silent escaped whenever the coordinator's copy was dropped first: after a leader change, a coordinator's crash or a redraw.

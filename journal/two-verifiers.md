@@ -1,5 +1,7 @@
 # Two replicas verify each key
 
+> **Superseded in part** by [workers](workers.md): workers verify, and the leader receives no certificate.
+
 ## Problem
 
 The leader proposed whatever record a follower returned, and the ledger checked none of its cryptography. One flipped bit committed an invalid key for good, and one replica could commit its own public key. Certified checkpoints take the one extra round trip that a key may cost, so the second verification had to take none.

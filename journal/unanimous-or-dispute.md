@@ -1,5 +1,7 @@
 # Two paths, and nothing between them
 
+> **Superseded in part** by [workers](workers.md): there is one path, without coordinators.
+
 > **Superseded in part** by [one-deadline](one-deadline.md): the timers, and the leader as the only runner of disputes.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Keys across three sites
 
+> **Superseded in part** by [workers](workers.md): the leader's own worker takes the coordinator's place.
+
 ## Problem
 
 Sites A, B and C are 70 ms (A to B), 140 ms (A to C) and 200 ms (B to C) apart. They have 2, 2 and 1 replicas, and a third of the operators and coordinators each. The client is at A. The targets for p99 are 650 ms, and 800 ms with 0.1% loss.

@@ -1,5 +1,7 @@
 # Dealings that never reach their victim
 
+> **Superseded in part** by [workers](workers.md): no coordinator holds dealings.
+
 An invalid share is evidence only in its victim's hands, together with the signed body or a receipt. What follows depends on who has held the body.
 
 ## No honest node

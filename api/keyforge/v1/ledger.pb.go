@@ -151,7 +151,7 @@ func (x *LedgerProof) GetConsistencyProof() []byte {
 	return nil
 }
 
-// KeyCertificate lets a caller verify a key without trusting the coordinator
+// KeyCertificate lets a caller verify a key without trusting the runner
 // or the operators. Byte fields use the canonical encodings of docs/protocol.md.
 type KeyCertificate struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`

@@ -259,7 +259,7 @@ type SessionState int32
 const (
 	SessionState_SESSION_STATE_UNSPECIFIED SessionState = 0
 	SessionState_SESSION_STATE_QUEUED      SessionState = 1
-	// A coordinator collects dealings and acknowledgements.
+	// A runner collects dealings and acknowledgements.
 	SessionState_SESSION_STATE_OPEN SessionState = 2
 	// The referee runs the complaint and justification rounds.
 	SessionState_SESSION_STATE_DISPUTED SessionState = 3
@@ -1119,7 +1119,7 @@ type OperatorStatus struct {
 	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Sessions that closed without this operator in the qualified set, since the leader's election.
 	ExclusionCount uint64 `protobuf:"varint,5,opt,name=exclusion_count,json=exclusionCount,proto3" json:"exclusion_count,omitempty"`
-	// Key generations that became disputes while their coordinator lacked this operator's dealing, since the leader's election.
+	// Key generations in which this operator's dealing missed the runner's grace period, since the leader's election.
 	LateDealingCount uint64 `protobuf:"varint,6,opt,name=late_dealing_count,json=lateDealingCount,proto3" json:"late_dealing_count,omitempty"`
 	// Unspecified unless the operator is a member of the witness set.
 	WitnessHealth WitnessHealth `protobuf:"varint,7,opt,name=witness_health,json=witnessHealth,proto3,enum=keyforge.v1.WitnessHealth" json:"witness_health,omitempty"`
@@ -1379,13 +1379,14 @@ func (x *GetSessionResponse) GetSession() *Session {
 type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hex. Empty while the request is queued.
-	SessionId   string       `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	State       SessionState `protobuf:"varint,2,opt,name=state,proto3,enum=keyforge.v1.SessionState" json:"state,omitempty"`
-	Curve       string       `protobuf:"bytes,3,opt,name=curve,proto3" json:"curve,omitempty"`
-	Generation  uint32       `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	Attempt     uint32       `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Threshold   uint32       `protobuf:"varint,6,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	Coordinator string       `protobuf:"bytes,7,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	SessionId  string       `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	State      SessionState `protobuf:"varint,2,opt,name=state,proto3,enum=keyforge.v1.SessionState" json:"state,omitempty"`
+	Curve      string       `protobuf:"bytes,3,opt,name=curve,proto3" json:"curve,omitempty"`
+	Generation uint32       `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Attempt    uint32       `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Threshold  uint32       `protobuf:"varint,6,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	// The replica whose worker runs the session.
+	Coordinator string `protobuf:"bytes,7,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	// Time since the current leader opened or resumed the session. 0 once it is closed.
 	ElapsedMs uint64           `protobuf:"varint,8,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	Members   []*SessionMember `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`

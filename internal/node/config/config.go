@@ -60,7 +60,8 @@ type Referee struct {
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the Raft log and the ledger"`
 	Listen        string `toml:"listen" usage:"HOST:PORT for links from other nodes"`
 	APIListen     string `toml:"api_listen" usage:"HOST:PORT for the client API"`
-	MaxDisputes   uint   `toml:"max_disputes,omitempty" range:"1..100000" usage:"limit on concurrent disputes (default 48)"`
+	// MaxDisputes is only accepted, so that earlier files load.
+	MaxDisputes   uint   `toml:"max_disputes,omitempty" range:"1..100000" usage:"ignored"`
 	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" range:"1..8796093022207" usage:"free space in MiB below which no session opens (default 1024)"`
 	Repair        Repair `toml:"repair,omitempty"`
 	// WorkerDirectory is usually empty in the file. LoadReferee supplies its default.

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -52,7 +51,7 @@ func RunWithMiddleware(
 	operators.replaceKeys(admitted)
 
 	node := NewNode(Options{
-		Genesis: process.Genesis, Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, Logger: t.Logger,
+		Genesis: process.Genesis, Loop: process.Loop, Sender: process.Sender, Logger: t.Logger,
 		Authority: process.Authority,
 		OnDirectory: func(directory *message.Directory) {
 			process.ApplyDirectory(directory)

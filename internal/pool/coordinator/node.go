@@ -4,7 +4,6 @@ package coordinator
 
 import (
 	"errors"
-	"io"
 	"log/slog"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -22,9 +21,7 @@ type Options struct {
 	Authority *protocol.AuthorityTracker
 	Loop      eventloop.Loop
 	Sender    message.Sender
-	// Random must be unpredictable to operators.
-	Random io.Reader
-	Logger *slog.Logger
+	Logger    *slog.Logger
 	// OnDirectory, if set, receives the operators that may connect and the addresses that the ledger holds.
 	OnDirectory func(*message.Directory)
 }

@@ -54,12 +54,6 @@ func (l *Link) compareWithLeader(replica signature.PublicKey) int {
 		l.countReports(replica)-l.countReports(l.leader))
 }
 
-// LacksLeaderRecovery reports whether there is a leader, and it has proven a later recovery than replica.
-func (l *Link) LacksLeaderRecovery(replica signature.PublicKey) bool {
-	leader, hasLeader := l.GetLeader()
-	return hasLeader && l.recoveries[replica].restartTerm < l.recoveries[leader].restartTerm
-}
-
 // countReports returns the number of other replicas that have named replica as their leader.
 func (l *Link) countReports(replica signature.PublicKey) (count int) {
 	for reporter, leader := range l.reportedLeaders {

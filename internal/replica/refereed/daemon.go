@@ -180,7 +180,7 @@ func RunWithMiddleware(
 }
 
 func convertSettings(settings *config.Referee) machine.Settings {
-	return machine.Settings{MaxDisputes: int(settings.MaxDisputes), MinFreeDiskBytes: uint64(settings.MinFreeDiskMB) << 20,
+	return machine.Settings{MinFreeDiskBytes: uint64(settings.MinFreeDiskMB) << 20,
 		MinLiveHolders: int(settings.Repair.MinLiveHolders), RepairRate: int(settings.Repair.Rate),
 		LostAfter: time.Duration(settings.Repair.LostAfter), SampleInterval: time.Duration(settings.Repair.SampleInterval),
 		ClosingDelay:     time.Duration(settings.ClosingDelay),

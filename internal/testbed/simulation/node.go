@@ -240,7 +240,7 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	case roleWorker:
 		p.startWorker(sender, logger)
 	case roleCoordinator:
-		p.handler = coordinator.NewNode(coordinator.Options{Genesis: s.genesis, Loop: p, Sender: sender, Random: random,
+		p.handler = coordinator.NewNode(coordinator.Options{Genesis: s.genesis, Loop: p, Sender: sender,
 			Authority: n.authority, Logger: logger,
 			OnDirectory: func(directory *message.Directory) { p.directory = directory }})
 	case roleOperator:

@@ -20,7 +20,7 @@ import (
 )
 
 func newCoordinatorCommand() *cobra.Command {
-	return newCommandGroup("coordinator", "Relay the messages of sessions",
+	return newCommandGroup("coordinator", "Relay the messages of signatures",
 		NewRunCommand("coordinator", config.LoadCoordinator, coordinator.Run), newNodeKeyCommand(false))
 }
 

@@ -10,8 +10,6 @@ import (
 
 // Settings are the tunable values of a replica. A zero field selects its default.
 type Settings struct {
-	// MaxDisputes limits concurrent disputes. The default is 48.
-	MaxDisputes int
 	// MinFreeDiskBytes is the watermark below which no session opens. The default is 1 GiB.
 	MinFreeDiskBytes uint64
 	// MinLiveHolders is the number of live holders below which a key is reshared.
@@ -34,7 +32,6 @@ type Settings struct {
 // ApplyDefaults returns the complete settings, or an error if they do not suit genesis.
 func (s Settings) ApplyDefaults(genesis *protocol.Genesis) (Settings, error) {
 	committeeSize, threshold := int(genesis.CommitteeSize), int(genesis.Threshold)
-	s.MaxDisputes = cmp.Or(s.MaxDisputes, 48)
 	s.MinFreeDiskBytes = cmp.Or(s.MinFreeDiskBytes, 1<<30)
 	s.MinLiveHolders = cmp.Or(s.MinLiveHolders, committeeSize-(committeeSize-threshold)/2)
 	s.MinGenerationAge = cmp.Or(s.MinGenerationAge, 90*24*time.Hour)

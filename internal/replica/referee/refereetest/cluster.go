@@ -102,7 +102,7 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 	for _, party := range genesis.Coordinators {
 		c.connectNode(party.Key, genesis.Referees, coordinator.NewNode(coordinator.Options{
 			Authority: c.getAuthorityTracker(party.Name),
-			Genesis:   genesis, Loop: &c.Loop, Sender: sender{c, party.Key}, Random: protocoltest.NewRandom(party.Name),
+			Genesis:   genesis, Loop: &c.Loop, Sender: sender{c, party.Key},
 			Logger: slog.New(slog.DiscardHandler),
 		}))
 	}

@@ -51,7 +51,9 @@ func (d *dispute) trimDealers(qualified protocol.IndexSet) (protocol.IndexSet, [
 		if state := &d.dealers[dealer-1]; d.findUnserved(state) != 0 {
 			receipts = append(receipts, state.justification.Justification.Receipt)
 			dealerCounts[state.recipients]++
-			recipients |= state.recipients
+			if !state.hasOwnRecipients { // A dealer can name honest members.
+				recipients |= state.recipients
+			}
 		}
 	}
 	// Dealers that need a justification themselves go first, then those that did when it was requested, and then rare
