@@ -44,6 +44,8 @@ type ecdsaRound struct {
 	answers []*dkls.VerifiedAnswer
 	// pending signers have been sent their request, and their answer has not arrived.
 	pending protocol.IndexSet
+	// computing signers have reported progress since the last review.
+	computing protocol.IndexSet
 	// The round's timeout starts at middleTime, with the answer number getMinHonestCount.
 	startTime, middleTime, timeout time.Duration
 	timer                          eventloop.Timer
@@ -105,7 +107,19 @@ func (a *ecdsaAttempt) sendRequests() {
 	for index := range a.signers.All() {
 		a.repeatRequest(index)
 	}
-	a.round.startTime, a.round.timer = a.config.Loop.Now(), a.config.Loop.Schedule(runTimeout, a.handleTimeout)
+	a.round.startTime, a.round.timer = a.config.Loop.Now(), a.config.Loop.Schedule(runTimeout, a.reviewProgress)
+}
+
+// reviewProgress times out a round whose timeout has not started, unless enough signers are still computing. Another
+// attempt would be as slow, and would lose the setups that this one has begun.
+func (a *ecdsaAttempt) reviewProgress() {
+	round := a.round
+	if (a.signers&^round.pending|round.computing).Count() < a.getMinHonestCount() ||
+		a.config.Loop.Now() >= round.startTime+stepTimeout {
+		a.handleTimeout()
+		return
+	}
+	round.computing, round.timer = 0, a.config.Loop.Schedule(runTimeout, a.reviewProgress)
 }
 
 func (a *ecdsaAttempt) repeatRequest(holder protocol.Index) {
@@ -130,6 +144,10 @@ func (a *ecdsaAttempt) handleMessage(holder protocol.Index, received message.Run
 		if received.AttemptNumber == a.number && received.Step == round.step {
 			addParts(round.parts[offset], received)
 		}
+	case *message.ECDSAProgress:
+		if received.AttemptNumber == a.number {
+			round.computing.Add(holder)
+		}
 	case *message.ECDSAAnswer:
 		if received.AttemptNumber == a.number && received.Step == round.step &&
 			(received.Envelope == nil || !lacksPart(received.Envelope, round.parts[offset])) {
@@ -152,8 +170,9 @@ func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
 			}
 			round.timeout += time.Duration(partCount*a.countAttempts()) * freshPartTimeouts[round.step.Round] << a.doublingCount
 		}
+		round.timeout = min(round.timeout, max(runTimeout, now-round.startTime))
 		round.timer.Stop()
-		round.timer = a.config.Loop.Schedule(min(round.timeout, round.startTime+runTimeout-now), a.handleTimeout)
+		round.timer = a.config.Loop.Schedule(round.timeout, a.handleTimeout)
 	}
 	if round.timeout > 0 && now-round.middleTime > round.timeout/2 {
 		a.penalizeSigner(holder)

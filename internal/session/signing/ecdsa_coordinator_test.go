@@ -139,6 +139,24 @@ func TestDelayThatAllHoldersShareCausesNoTimeout(t *testing.T) {
 	f.requireSignature(1, 1)
 }
 
+// The run expires in the first round, and the fastest signer waits longer than runTimeout in each.
+func TestFirstSignatureOnStarvedProcessorsTakesOneAttempt(t *testing.T) {
+	f := newECDSAFixture(t, 3, 3)
+	for number, h := range f.holders {
+		h.workDuration = time.Duration(25+10*number) * time.Second
+	}
+	f.requireSignature(1, 1)
+}
+
+func TestFaultySignersCannotProlongARoundWithProgressReports(t *testing.T) {
+	f := newECDSAFixture(t, 4, 3)
+	f.preferHolders(0, 1, 2)
+	f.holders[0].workDuration = time.Hour
+	if duration := f.requireSignature(2, 2); duration > time.Second {
+		t.Errorf("the signature took %v", duration)
+	}
+}
+
 func TestRepeatedAssignmentJoinsTheRunAndKeepsItsSuspects(t *testing.T) {
 	f := newECDSAFixture(t, 3, 2)
 	f.preferHolders(0, 1)

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/session/signing/signingtest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -52,6 +53,17 @@ type ecdsaHolder struct {
 	processes []*Signer
 	cheater   *signingtest.ECDSACheater
 	cheat     signingtest.Cheat
+	// workDuration is the time that each offloaded computation takes.
+	workDuration time.Duration
+}
+
+type holderLoop struct {
+	*eventloop.Virtual
+	holder *ecdsaHolder
+}
+
+func (l holderLoop) Offload(work, done func()) {
+	l.Schedule(l.holder.workDuration, func() { l.Virtual.Offload(work, done) })
 }
 
 type senderFunc func(signature.PublicKey, message.Message)
@@ -100,7 +112,7 @@ func (f *ecdsaFixture) addHolder(key *signature.PrivateKey, share group.Scalar) 
 			ReadObservedDelayStart: func(record.Timestamp) record.Timestamp { return 0 },
 			ReadLink:               func(protocol.Digest) (protocol.ChainLink, error) { return protocol.ChainLink{}, nil },
 			CheckBranch:            func() error { return nil }},
-		SigningKey: key, Loop: &f.loop, Random: protocoltest.NewRandom(key.GetPublicKey().String()),
+		SigningKey: key, Loop: holderLoop{&f.loop, h}, Random: protocoltest.NewRandom(key.GetPublicKey().String()),
 		Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Sender: senderFunc(func(to signature.PublicKey, m message.Message) {
 			if !h.cheater.InterceptMessage(to, m) {
@@ -192,7 +204,7 @@ func (f *ecdsaFixture) waitForSignature(assignment *message.SigningAssignment) t
 	f.Helper()
 	startTime, context := f.loop.Now(), &assignment.Request.Context
 	for f.signatures[assignment.Request.RunID] == (dkls.Signature{}) {
-		if !f.loop.Step(startTime + ecdsaRunTimeout) {
+		if !f.loop.Step(startTime + 5*time.Minute) {
 			f.Fatalf("no signature after %d attempts; the holders' log:\n%s", f.attemptCount, &f.log)
 		}
 	}

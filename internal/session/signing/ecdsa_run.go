@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// ecdsaRunTimeout is the time from a run's latest assignment to its end.
+	// ecdsaRunTimeout is the time from a run's latest assignment until it starts no further attempt.
 	ecdsaRunTimeout = 30 * time.Second
 	// joinRepeatInterval separates the requests to a holder that has not joined.
 	joinRepeatInterval = time.Second
@@ -36,6 +36,7 @@ type ecdsaRun struct {
 	holders      []signature.PublicKey
 	requesters   []requester
 	expiryTimer  eventloop.Timer
+	isExpired    bool
 	attemptSlot  slot
 	startTime    time.Duration
 	attemptCount int
@@ -99,7 +100,7 @@ func (r *ecdsaRun) addAssignment(leader signature.PublicKey, assignment *message
 	r.joinRequest = &message.ECDSAJoinRequest{NonceRequest: assignment.Request, Sequence: r.joinRequest.Sequence}
 	r.joinRequest.RunID, r.holders = r.session.RunID, assignment.Holders
 	eventloop.StopTimer(r.expiryTimer)
-	r.expiryTimer = r.config.Loop.Schedule(ecdsaRunTimeout, r.endRun)
+	r.isExpired, r.expiryTimer = false, r.config.Loop.Schedule(ecdsaRunTimeout, r.expireRun)
 	// Members refuse an attempt with a holder whose ejection they know.
 	if r.collection == nil && (r.attempt == nil || r.attempt.signers&^listPresentHolders(r.holders) != 0) {
 		r.collectJoins()
@@ -107,6 +108,13 @@ func (r *ecdsaRun) addAssignment(leader signature.PublicKey, assignment *message
 }
 
 func (r *ecdsaRun) getHolders() []signature.PublicKey { return r.holders }
+
+// expireRun lets a running attempt finish, so that a later run finds its setups.
+func (r *ecdsaRun) expireRun() {
+	if r.isExpired = true; r.attempt == nil {
+		r.endRun()
+	}
+}
 
 func (r *ecdsaRun) endRun() { r.runs.Remove(r.session.RunID) }
 
@@ -182,6 +190,10 @@ func (r *ecdsaRun) readmitLateHolders() {
 
 // collectJoins abandons the current attempt, and asks for the joins of the next.
 func (r *ecdsaRun) collectJoins() {
+	if r.isExpired {
+		r.endRun()
+		return
+	}
 	r.stopAttempt()
 	if r.listCandidates().Count() < r.session.Threshold {
 		r.readmitLateHolders()
@@ -328,8 +340,7 @@ func (r *ecdsaRun) startAttempt() {
 	}
 	started := newECDSAAttempt(r, bound, signers, collection)
 	if started.isCold() {
-		if position := slices.IndexFunc(r.coldAttempts, started.sharesMostSigners); position >= 0 &&
-			r.config.Loop.Now() < r.startTime+runTimeout {
+		if position := slices.IndexFunc(r.coldAttempts, started.sharesMostSigners); position >= 0 {
 			r.waitForSetups(r.coldAttempts[position])
 			return
 		}

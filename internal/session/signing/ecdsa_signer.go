@@ -8,6 +8,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -19,6 +20,11 @@ const (
 	maxStartedJoinCount = 2 * maxAttemptCount
 	// maxExtraRequestCount limits the requests of one join that are repeated or invalid. An answer can have 1.3 MB.
 	maxExtraRequestCount = 8
+	// progressInterval separates a member's reports that it is still computing.
+	progressInterval = 2 * time.Second
+	// stepTimeout is how long a member waits for the next request of an attempt. On starved processors, a round of the
+	// fresh pass can take a minute.
+	stepTimeout = 2 * time.Minute
 
 	// A coordinator is charged processor time for the work beyond one cached attempt per run: for each further join, for
 	// each peer in each of its steps, and for each fresh setup.
@@ -60,6 +66,7 @@ type ecdsaJoin struct {
 	extraRequestCount int
 	// isAnswering is set while the member computes outside the loop.
 	isAnswering, isEnded bool
+	progressTimer        eventloop.Timer
 }
 
 func (s *ecdsaSigner) eraseSecrets() {
@@ -176,7 +183,7 @@ func (s *ecdsaSigner) sendJoin() error {
 		}
 	}
 	s.join = &ecdsaJoin{member: member, response: response, runs: s.runsByCoordinator[s.coordinator], isFirst: isFirst}
-	s.restartTimer()
+	s.restartTimer(runTimeout)
 	s.sendToCoordinator(response)
 	return nil
 }
@@ -230,11 +237,13 @@ func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 	seed := s.drawSeed()
 	var answer *dkls.Answer
 	join.isAnswering, join.parts = true, nil
+	s.scheduleProgress(join)
 	s.config.Loop.Offload(func() {
 		answer, err = join.member.AnswerRequest(request, seed)
 		clear(seed[:])
 	}, func() {
 		join.isAnswering = false
+		join.progressTimer.Stop()
 		if err == nil {
 			for _, evidence := range answer.Evidence {
 				s.accuser.reportEvidence(newECDSASubmission(evidence))
@@ -263,6 +272,17 @@ func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 	return nil
 }
 
+// scheduleProgress keeps the attempt alive, here and at the coordinator, while the member computes.
+func (s *ecdsaSigner) scheduleProgress(join *ecdsaJoin) {
+	join.progressTimer = s.config.Loop.Schedule(progressInterval, func() {
+		if !join.isEnded {
+			s.restartTimer(runTimeout)
+			s.sendToCoordinator(&message.ECDSAProgress{AttemptNumber: join.response.AttemptNumber})
+			s.scheduleProgress(join)
+		}
+	})
+}
+
 // chargeStep charges the coordinator for a new answer.
 func (s *ecdsaSigner) chargeStep(join *ecdsaJoin, step dkls.Step, answer *dkls.Answer) {
 	cost := time.Duration(len(answer.Evidence)) * receiverSetupCost // The member has verified it.
@@ -284,14 +304,16 @@ func (s *ecdsaSigner) chargeStep(join *ecdsaJoin, step dkls.Step, answer *dkls.A
 
 // recordAnswer counts the join as started from its first answer until its last.
 func (s *ecdsaSigner) recordAnswer(join *ecdsaJoin, signers []signature.PublicKey, answer *dkls.Answer) {
-	s.restartTimer()
-	switch runs := join.runs; {
-	case answer.Envelope == nil:
+	if answer.Envelope == nil || answer.Envelope.Step.Round == dkls.RoundSign {
+		s.restartTimer(runTimeout)
 		join.releaseAttempt()
-	case answer.Envelope.Step.Round == dkls.RoundSign:
-		join.releaseAttempt()
-		s.logSignature()
-	case len(join.signers) == 0:
+		if answer.Envelope != nil {
+			s.logSignature()
+		}
+		return
+	}
+	s.restartTimer(stepTimeout)
+	if runs := join.runs; len(join.signers) == 0 {
 		if len(runs.startedJoins) == maxStartedJoinCount {
 			runs.startedJoins[0].endJoin()
 		}

@@ -160,7 +160,7 @@ func TestRepeatedRequestsAreLimitedAndDoNotProlongAJoin(t *testing.T) {
 	for _, c := range []struct {
 		interval      time.Duration
 		expectedCount int
-	}{{0, maxExtraRequestCount}, {runTimeout * 2 / 5, 2}} {
+	}{{0, maxExtraRequestCount}, {stepTimeout * 2 / 5, 2}} {
 		f.startAttempts(1, step)
 		answerCount := 0
 		f.filter = func(d *delivery) {

@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// runTimeout is the time after which holders and coordinators discard a Schnorr run. A holder discards an ECDSA run
-	// that long after its latest step.
+	// runTimeout is the time after which holders and coordinators discard a Schnorr run. In an ECDSA run, it limits a
+	// round without progress.
 	runTimeout = 10 * time.Second
 	// maxRunCount limits the runs of one coordinator, there and on each holder. A further one evicts the oldest.
 	maxRunCount = 1024
@@ -211,7 +211,7 @@ func (s *Signer) joinRun(coordinator signature.PublicKey, join message.JoinReque
 		return err
 	}
 	run.coordinator = coordinator
-	run.restartTimer()
+	run.restartTimer(runTimeout)
 	runs.Add(run.id, run)
 	runs.countByAuthorization[run.AuthorizationDigest]++
 	s.config.FindShare(run.PublicKey, run.SessionID, func(share Share) {
@@ -254,9 +254,9 @@ func (s *Signer) readRandom(destination []byte) {
 	}
 }
 
-func (r *signerRun) restartTimer() {
+func (r *signerRun) restartTimer(timeout time.Duration) {
 	eventloop.StopTimer(r.timer)
-	r.timer = r.config.Loop.Schedule(runTimeout, func() { r.runsByCoordinator[r.coordinator].Remove(r.id) })
+	r.timer = r.config.Loop.Schedule(timeout, func() { r.runsByCoordinator[r.coordinator].Remove(r.id) })
 }
 
 // isCurrent reports whether the run has not been discarded.

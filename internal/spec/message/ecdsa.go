@@ -117,6 +117,11 @@ func (m *ECDSAAnswer) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.UndecodableAuthor)
 }
 
+// ECDSAProgress says that a member is still computing its answer.
+type ECDSAProgress struct {
+	AttemptNumber
+}
+
 // ECDSAEvidenceSubmission is SigningEvidenceSubmission for ECDSA. A member that finds the evidence also sends it.
 type ECDSAEvidenceSubmission struct {
 	Evidence protocol.ECDSAEvidence

@@ -121,6 +121,7 @@ var prototypes = map[byte]Message{
 	204: (*ECDSAAnswer)(nil),
 	205: (*ECDSAEvidenceSubmission)(nil),
 	206: (*SetupExchange)(nil),
+	207: (*ECDSAProgress)(nil),
 
 	164: (*ClosingReport)(nil),
 	165: (*ClosedKeyQuery)(nil),

@@ -31,7 +31,7 @@ var messageClasses = map[string]string{
 		PadRecipientList PadRecipientQuery`,
 
 	"belongs to an ECDSA signature, and originates at an operator or a coordinator": `ECDSAAnswer
-		ECDSAEvidenceSubmission ECDSAJoinRequest ECDSAJoinResponse ECDSAParts ECDSARequest SetupExchange`,
+		ECDSAEvidenceSubmission ECDSAJoinRequest ECDSAJoinResponse ECDSAParts ECDSAProgress ECDSARequest SetupExchange`,
 
 	"carries what the administrators have signed": `AuthorityChanges Directory FenceRequest RestoredAddress`,
 
