@@ -148,6 +148,7 @@ func Open(options Options) (*Process, error) {
 		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
 		Authorize: s.translateAuthorization(options.Authorize), Logger: s.Logger, Metrics: options.Telemetry.Registry,
 		KeepaliveInterval: time.Second, IsOperator: options.Listen == "", DialRelay: dialRelay,
+		PoolSize:          len(s.Genesis.Operators),
 		MaxHandshakeCount: s.Host.PlanDescriptors().HandshakeCount,
 		RelayListener:     s.relayListener, OnDialed: s.handleDialedLink, IsReplica: options.ConnectAPI != nil,
 		IsCoordinator: options.Listen != "" && options.ConnectAPI == nil,
