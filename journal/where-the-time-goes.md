@@ -53,3 +53,7 @@ With everyone honest and 256 outstanding, the cluster issued 165 keys a second, 
 - **The tail is the slowest of 21 disks.** Each dealer syncs its limit of recipients before it justifies, and the key waits for all of them. Signed pads need no such sync.
 - **The handover costs 40 ms,** from the last dealing to the first request for acknowledgements.
 - **An idle replica uses 0.16 to 0.48 cores** of its two, mostly for the pool's heartbeats.
+
+## With signed pads and workers
+
+The question is now whether separate workers raise the rate toward 1,000 keys a second, and which role stops it.

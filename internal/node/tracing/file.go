@@ -43,8 +43,9 @@ type Span struct {
 type EventKind uint8
 
 const (
-	// EventSent and EventReceived concern a message.
+	// EventSent is the sending of a message.
 	EventSent EventKind = iota
+	// EventReceived is the start of a message's handler.
 	EventReceived
 	// EventRequested is the arrival of a client's request for a key.
 	EventRequested

@@ -31,7 +31,7 @@ const (
 var activityNames = [activityCount]string{"computing", "scheduling", "sending", "disk", "timers", "queued"}
 
 // diskWorkPattern matches the names of the offloaded functions that write and sync.
-var diskWorkPattern = regexp.MustCompile(`(?i)/replication\.\(\*writeQueue\)|/pool/witness\.|witness\.\(\*\w+\)\.store|sync`)
+var diskWorkPattern = regexp.MustCompile(`writeQueue|/pool/witness\.|/headerlog\.|storePrefix|[sS]ync`)
 
 // finalPhase is the name of the phase after a session's last message.
 const finalPhase = "commit, witnesses, checkpoint"

@@ -17,7 +17,7 @@ const (
 // addSpan appends a callback that lasts 1 ms. Its times are in ms after baseTime, and its events are at its end.
 func addSpan(trace *tracing.Trace, baseTime time.Duration, s eventloop.Span, events ...tracing.Event) uint64 {
 	for _, field := range []*time.Duration{&s.RequestTime, &s.TriggerTime, &s.ReadyTime, &s.StartTime} {
-		*field = baseTime + *field*time.Millisecond
+		*field = baseTime + time.Duration(field.Nanoseconds())*time.Millisecond
 	}
 	s.ID, s.EndTime = uint64(len(trace.Spans)+1), s.StartTime+time.Millisecond
 	for index := range events {
@@ -36,7 +36,8 @@ func addRequest(replica, member *tracing.Trace, baseTime time.Duration, sessionI
 	}
 	unrelatedID := addSpan(replica, baseTime, eventloop.Span{ReadyTime: -5, StartTime: -5})
 	addSpan(replica, baseTime, eventloop.Span{ReadyTime: -1, StartTime: -1},
-		tracing.Event{Kind: tracing.EventRequested, SessionID: sessionID}, newMessage(tracing.EventSent, "Question", memberID))
+		tracing.Event{Kind: tracing.EventRequested, SessionID: sessionID},
+		newMessage(tracing.EventSent, "Question", memberID))
 	parentID := addSpan(member, baseTime, eventloop.Span{ReadyTime: 10, StartTime: 12},
 		newMessage(tracing.EventReceived, "Question", replicaID))
 	addSpan(member, baseTime, eventloop.Span{Cause: eventloop.CauseWork, ParentID: parentID, WorkName: "startSync",
@@ -59,12 +60,10 @@ func TestCriticalPathAttributesEachDelayDespiteAClockOffset(t *testing.T) {
 			t.Fatal(err)
 		}
 		actual := sumPaths(result.requests, func(s segment) string { return s.phase + ": " + activityNames[s.activity] })
-		expected := map[string]time.Duration{"Question: sending": 10, "Answer: scheduling": 2, "Answer: computing": 2,
+		expected := map[string]int64{"Question: sending": 10, "Answer: scheduling": 2, "Answer: computing": 2,
 			"Answer: disk": 7, "Answer: sending": 10, finalPhase + ": computing": 2, finalPhase + ": timers": 25}
-		for key := range expected {
-			expected[key] *= time.Millisecond
-		}
-		if !maps.Equal(actual, expected) {
+		isEqual := func(duration time.Duration, ms int64) bool { return duration == time.Duration(ms)*time.Millisecond }
+		if !maps.EqualFunc(actual, expected, isEqual) {
 			t.Errorf("with offset %v, the path is %v, expected %v", offset, actual, expected)
 		}
 	}
