@@ -19,7 +19,7 @@ const (
 	relayTimeout = 2 * time.Second
 	// prefetchTimeout replaces it for a stream that no justification has needed. Such orders come in bursts, which
 	// would take five times as long if all replicas relayed them.
-	prefetchTimeout = 10 * time.Second
+	prefetchTimeout = 20 * time.Second
 	// distrustDuration is how long the deliveries of a replica are ignored after an invalid one.
 	distrustDuration = time.Minute
 )
@@ -92,11 +92,11 @@ func (v *Inventory) flushOrders() {
 		}
 		s.order.isUnsent, s.order.sendTime = false, now
 		order := message.PadOrder{Scope: s.scope.PadScope, Recipient: s.recipient.Operator,
-			RecipientEpoch: s.recipient.Epoch, Start: s.end, Count: s.getBatchSize()}
+			RecipientEpoch: s.recipient.Epoch, Start: s.end, Count: s.getBatchSize(), IsPrefetch: s.demand == 0}
 		switch {
 		case s.order.isBroadcast:
 			repeated = append(repeated, order)
-		case s.demand > 0:
+		case !order.IsPrefetch:
 			first, v.sent = append(first, order), append(v.sent, sentOrder{s, now})
 		default:
 			first, v.prefetched = append(first, order), append(v.prefetched, sentOrder{s, now})

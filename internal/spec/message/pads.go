@@ -59,6 +59,8 @@ type PadOrder struct {
 	Recipient      protocol.OperatorID
 	RecipientEpoch uint32
 	Start, Count   uint32
+	// IsPrefetch is set if no justification has needed the stream.
+	IsPrefetch bool
 }
 
 // Transcode implements wire.Value.
@@ -68,6 +70,7 @@ func (o *PadOrder) Transcode(c *wire.Codec) {
 	wire.Uint(c, &o.RecipientEpoch)
 	wire.Uint(c, &o.Start)
 	wire.Uint(c, &o.Count)
+	c.Bool(&o.IsPrefetch)
 }
 
 // PadOrders (from a dealer) asks a replica to obtain signed pads from their recipients.

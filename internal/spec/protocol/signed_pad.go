@@ -15,7 +15,7 @@ import (
 // Limits of one call of CommitPads.
 const (
 	// MaxPadBatchSize limits the pads of one range.
-	MaxPadBatchSize = 256
+	MaxPadBatchSize = 128
 	// MaxPadRangeCount limits the ranges.
 	MaxPadRangeCount = 256
 	// MaxPadCount limits the pads of all ranges, which take about 25 ms to compute.

@@ -70,7 +70,7 @@ func TestCommitPadsRefusesMalformedRanges(t *testing.T) {
 	valid := protocol.PadRange{Dealer: s.Members[0], Curve: s.Curve, Count: protocol.MaxPadBatchSize}
 	for expected, ranges := range map[string][]protocol.PadRange{
 		"0 ranges":          nil,
-		"1280 pads":         slices.Repeat([]protocol.PadRange{valid}, 5),
+		"1152 pads":         slices.Repeat([]protocol.PadRange{valid}, 9),
 		"has 0 pads":        {{Dealer: valid.Dealer, Curve: s.Curve}},
 		"32-bit indices":    {{Dealer: valid.Dealer, Curve: s.Curve, Start: math.MaxUint32, Count: 1}},
 		"unknown curve":     {{Dealer: valid.Dealer, Count: 1}},

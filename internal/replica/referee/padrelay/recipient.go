@@ -16,8 +16,12 @@ const (
 	resendRoundCount = int(time.Second / roundInterval)
 	// maxRequestCount lets a request leave in every round until one is overdue, so that late answers lower no rate.
 	maxRequestCount = timeoutRoundCount + 4
-	// maxQueuedPadCount limits one dealer's part of a recipient's queue, and so the delay that it causes for the others.
-	maxQueuedPadCount = 2 * protocol.MaxPadBatchSize
+	// maxOwedPadCount limits the pads that a recipient owes one dealer. So f dealers can neither delay the others, nor
+	// make a recipient overdue that has a tenth of a core.
+	maxOwedPadCount = 2 * protocol.MaxPadBatchSize
+	// prefetchWindow limits the prefetched pads that a recipient is asked for until it answers. They come in bursts for
+	// the whole pool, which would make the operators of a busy machine overdue.
+	prefetchWindow = protocol.MaxPadCount / 2
 	// minRangeCost is the number of pads that a smaller range counts as.
 	minRangeCost = protocol.MaxPadCount / protocol.MaxPadRangeCount
 )
@@ -25,9 +29,10 @@ const (
 // recipient holds the orders for one epoch of an operator.
 type recipient struct {
 	member protocol.Member
-	// queue holds the ranges that no request has, and queuedCounts their pads by dealer.
-	queue        []protocol.PadRange
-	queuedCounts map[protocol.OperatorID]int
+	// queue and prefetchQueue hold the ranges that no request has.
+	queue, prefetchQueue []protocol.PadRange
+	// owedCounts has the cost of each dealer's ranges in the queues and the requests.
+	owedCounts map[protocol.OperatorID]int
 	// requests are unanswered, and in the order of their first rounds.
 	requests []*request
 	// isOverdue is the last value that was published.
@@ -38,32 +43,41 @@ type request struct {
 	*message.PadCommitmentRequest
 	firstRound, lastRound int
 	// isAnswered allows one verification for each time that the request is sent.
-	isAnswered bool
+	isAnswered  bool
+	hasPrefetch bool
 }
+
+// getCost returns the work for a range, in pads.
+func getCost(padRange *protocol.PadRange) int { return max(int(padRange.Count), minRangeCost) }
 
 func (t *recipient) hasRoom(padRange *protocol.PadRange) bool {
-	return t.queuedCounts[padRange.Dealer.Operator]+int(padRange.Count) <= maxQueuedPadCount
+	return t.owedCounts[padRange.Dealer.Operator]+getCost(padRange) <= maxOwedPadCount
 }
 
-func (t *recipient) enqueueRange(padRange protocol.PadRange) {
-	t.queue = append(t.queue, padRange)
-	t.queuedCounts[padRange.Dealer.Operator] += max(int(padRange.Count), minRangeCost)
-}
-
-// dequeueRanges removes the ranges of one request.
-func (t *recipient) dequeueRanges() []protocol.PadRange {
-	rangeCount, padCount := 0, 0
-	for _, padRange := range t.queue {
-		cost := max(int(padRange.Count), minRangeCost)
-		if padCount += cost; padCount > protocol.MaxPadCount {
-			break
-		}
-		rangeCount++
-		t.queuedCounts[padRange.Dealer.Operator] -= cost
+func (t *recipient) enqueueRange(padRange protocol.PadRange, isPrefetch bool) {
+	t.owedCounts[padRange.Dealer.Operator] += getCost(&padRange)
+	if isPrefetch {
+		t.prefetchQueue = append(t.prefetchQueue, padRange)
+	} else {
+		t.queue = append(t.queue, padRange)
 	}
-	ranges := t.queue[:rangeCount:rangeCount]
-	t.queue = t.queue[rangeCount:]
-	return ranges
+}
+
+// dequeueRanges removes the first ranges of queue, up to maxCost, and returns them with their cost.
+func dequeueRanges(queue *[]protocol.PadRange, maxCost int) (ranges []protocol.PadRange, cost int) {
+	count := 0
+	for ; count < len(*queue) && cost+getCost(&(*queue)[count]) <= maxCost; count++ {
+		cost += getCost(&(*queue)[count])
+	}
+	ranges, *queue = (*queue)[:count:count], (*queue)[count:]
+	return ranges, cost
+}
+
+func (t *recipient) removeRequest(position int) {
+	for _, padRange := range t.requests[position].Ranges {
+		t.owedCounts[padRange.Dealer.Operator] -= getCost(&padRange)
+	}
+	t.requests = slices.Delete(t.requests, position, position+1)
 }
 
 // sendRequests runs one round. A request also ages without a link, so that reconnecting avoids no timeout.
@@ -71,10 +85,19 @@ func (r *relay) sendRequests(target *recipient) {
 	if len(target.requests) > 0 && r.round >= target.requests[0].lastRound+resendRoundCount {
 		r.sendRequest(target, target.requests[0])
 	}
-	if len(target.queue) > 0 && len(target.requests) < maxRequestCount {
+	if len(target.requests) == maxRequestCount {
+		return
+	}
+	ranges, cost := dequeueRanges(&target.queue, protocol.MaxPadCount)
+	var prefetched []protocol.PadRange
+	if !slices.ContainsFunc(target.requests, func(pending *request) bool { return pending.hasPrefetch }) {
+		prefetched, _ = dequeueRanges(&target.prefetchQueue, min(prefetchWindow, protocol.MaxPadCount-cost))
+	}
+	if ranges = append(ranges, prefetched...); len(ranges) > 0 {
 		r.lastRequestID++
-		added := &request{firstRound: r.round, PadCommitmentRequest: &message.PadCommitmentRequest{
-			RequestID: r.lastRequestID, Epoch: target.member.Epoch, Ranges: target.dequeueRanges()}}
+		added := &request{firstRound: r.round, hasPrefetch: len(prefetched) > 0,
+			PadCommitmentRequest: &message.PadCommitmentRequest{RequestID: r.lastRequestID, Epoch: target.member.Epoch,
+				Ranges: ranges}}
 		target.requests = append(target.requests, added)
 		r.sendRequest(target, added)
 	}
@@ -115,7 +138,7 @@ func (r *relay) handleResponse(from machine.Peer, response *message.PadCommitmen
 		batches, err = response.Commitments.SplitBatches(r.Genesis.ClusterID, &member, pending.Ranges)
 	}, func() {
 		if position := slices.Index(target.requests, pending); err == nil && position >= 0 {
-			target.requests = slices.Delete(target.requests, position, position+1)
+			target.removeRequest(position)
 			r.enqueueDeliveries(pending.Ranges, batches)
 			r.publishOverdue(target)
 		}

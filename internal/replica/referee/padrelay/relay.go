@@ -108,8 +108,8 @@ func (r *relay) handleOrders(from machine.Peer, orders *message.PadOrders) {
 			continue
 		}
 		target := r.openRecipient(operator, epoch)
-		if target.hasRoom(&padRange) && r.credits.spendCredit(from.Operator.ID, max(int(order.Count), minRangeCost)) {
-			target.enqueueRange(padRange)
+		if target.hasRoom(&padRange) && r.credits.spendCredit(from.Operator.ID, getCost(&padRange)) {
+			target.enqueueRange(padRange, order.IsPrefetch)
 			r.recordOrder(from.Operator.ID, record.EpochID{Operator: operator.ID, Epoch: order.RecipientEpoch})
 		} else {
 			r.RecordMetric(refusedOrdersMetric, 1)
@@ -124,8 +124,8 @@ func (r *relay) openRecipient(operator *state.Operator, epoch *state.Epoch) *rec
 		r.recipients[operator.ID], r.roundOrder = known, append(r.roundOrder, operator.ID)
 		r.scheduleRound()
 	}
-	if known.queuedCounts == nil || known.member.Epoch != epoch.Keys.Epoch {
-		*known = recipient{member: newMember(operator, epoch), queuedCounts: make(map[protocol.OperatorID]int),
+	if known.owedCounts == nil || known.member.Epoch != epoch.Keys.Epoch {
+		*known = recipient{member: newMember(operator, epoch), owedCounts: make(map[protocol.OperatorID]int),
 			isOverdue: known.isOverdue}
 	}
 	return known
@@ -151,7 +151,7 @@ func (r *relay) runRound() {
 	r.roundOrder = slices.DeleteFunc(r.roundOrder, func(id protocol.OperatorID) bool {
 		target := r.recipients[id]
 		if findDrawnEpoch(registry.FindOperator(id), target.member.Epoch) == nil {
-			target.queue, target.requests = nil, nil
+			target.queue, target.prefetchQueue, target.requests = nil, nil, nil
 		}
 		r.sendRequests(target)
 		r.publishOverdue(target)

@@ -154,7 +154,7 @@ func TestDealersCreditBoundsItsOrdersAndDelaysNoOtherDealer(t *testing.T) {
 		}
 	}
 	relay := c.Followers[len(c.Followers)-1]
-	for round := range 12 {
+	for round := range 24 {
 		c.SendMessage(c.recipient, relay.GetIdentityKey(), orders)
 		if encryptionCount := c.createKeys(1); round > 3 && encryptionCount > 0 {
 			t.Errorf("key %d needed %d encryptions", round, encryptionCount)
@@ -181,12 +181,12 @@ func TestUnanimousKeysEarnCredit(t *testing.T) {
 			c.SendMessage(c.recipient, relay.GetIdentityKey(), &message.PadOrders{Orders: slices.Repeat(
 				[]message.PadOrder{{Scope: message.PadScope{Epoch: 1, Curve: group.Ed25519}, RecipientEpoch: 1, Count: 8}},
 				64)})
-			c.Loop.Advance(250 * time.Millisecond)
+			c.Loop.Advance(300 * time.Millisecond)
 		}
 		c.Loop.Advance(500 * time.Millisecond)
 		return c.GetMetric(relay, "referee_relayed_pads_total") - before
 	}
-	countRelayedPads(0, 18)
+	countRelayedPads(0, 36)
 	if idleCount, count := countRelayedPads(0, 1), countRelayedPads(30, 1); idleCount > 24 || count < 60 {
 		t.Errorf("%d pads were relayed without keys and %d after 30, expected at most 24 and at least 60", idleCount, count)
 	}
@@ -205,6 +205,38 @@ func TestRecipientIsListedOnceMoreThanFDealersHaveOrdered(t *testing.T) {
 		c.Loop.Advance(10 * time.Millisecond)
 		c.RequireEqual(fmt.Sprintf("the list's length after %+v", step),
 			len(refereetest.ListSent[*message.PadRecipientList](c.Cluster)[0].Recipients), step.expectedCount)
+	}
+}
+
+// Neither a burst of prefetches nor a faulty dealer may give a slow recipient more than it can answer in time.
+func TestRecipientOwesABoundedNumberOfPads(t *testing.T) {
+	c := startCluster(t, 4)
+	for replica, expectedCount := range []int{512, 3 * 256} {
+		isPrefetch := replica == 0
+		c.Sent = nil
+		c.interceptAnswer = func(m *refereetest.Message) { m.IsDropped = true }
+		for range 8 {
+			for _, dealer := range c.Genesis.Operators[1:] {
+				c.SendMessage(dealer.SigningKey, c.Genesis.Referees[replica].Key,
+					&message.PadOrders{Orders: []message.PadOrder{{
+						Scope: message.PadScope{Epoch: 1, Curve: group.Ed25519}, RecipientEpoch: 1, Count: 64,
+						IsPrefetch: isPrefetch}}})
+			}
+			c.Loop.Advance(250 * time.Millisecond)
+		}
+		padCounts, padCount := make(map[uint64]int), 0
+		for _, sent := range c.Sent {
+			if request, isRequest := sent.Content.(*message.PadCommitmentRequest); isRequest &&
+				sent.From == c.Genesis.Referees[replica].Key {
+				padCounts[request.RequestID] = protocol.CountPads(request.Ranges)
+			}
+		}
+		for _, count := range padCounts {
+			padCount += count
+		}
+		if padCount == 0 || padCount > expectedCount {
+			t.Errorf("with IsPrefetch %t, %d pads are owed, expected 1 to %d", isPrefetch, padCount, expectedCount)
+		}
 	}
 }
 
