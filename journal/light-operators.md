@@ -40,8 +40,8 @@ A reshare's confirmation decoded the 21 commitments and evaluated them again, a 
 
 Decoding a point takes a square root, unless a hint supplies its other coordinate.
 
-- **The joint commitments.** With one round per session, a member first sees them in the outcome, and their 21 square roots were 7.4% of its time. The follower that streams the outcome now computes the hints once for its eight members, outside its loop.
-- **A reshare's previous commitments** were decoded with the descriptor, 5.6% of the time for a reshare. A member needs only their constant term, unless it is sent the dealings, so it decodes the rest then. Replicas and checkers still validate the whole descriptor.
+- **The joint commitments.** With one round per session, a member first sees them in the outcome, and their 21 square roots were 7.4% of its time. The outcome now carries their hints. At first each follower computed them, which cost it 0.2 ms per key; now they come from the runner.
+- **A reshare's previous commitments** were 5.6% of an operator's time for a reshare. The leader decodes them anyway, and now sends their hints with the descriptor. *Wrong guess:* that a member needs only their constant term. Decoding the rest lazily (ed5f0dd0) gained nothing, because a dealer first compares its share with them, so that it cannot convict itself.
 
 ## What operators download
 

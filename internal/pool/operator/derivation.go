@@ -83,7 +83,7 @@ func (d *derivation) createReceiver(epochs epochSet) error {
 	if d.receiver != nil {
 		return nil
 	}
-	session, err := protocol.NewMemberSession(&d.outcome.Descriptor)
+	session, err := protocol.NewSession(&d.outcome.Descriptor)
 	if err == nil {
 		d.receiver, err = d.keyring.NewReceiver(session)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -62,6 +63,8 @@ func TestAcknowledgingMembersOfDisputesAndResharesGetAbbreviatedOutcomes(t *test
 	fullCount, abbreviatedCount = countOutcomes(c, 1)
 	c.RequireEqual("fullCount of the reshare", fullCount, 0)
 	c.RequireEqual("abbreviatedCount of the reshare", abbreviatedCount, 4)
+	c.RequireEqual("the size of the hints in the reshare's descriptor",
+		len(refereetest.ListSent[*message.DealRequest](c)[0].Signed.PreviousHints), 3*group.HintSize)
 }
 
 func TestMemberWithAnotherHeaderFetchesTheRecord(t *testing.T) {

@@ -27,21 +27,10 @@ type SignedSession struct {
 
 // NewSignedSession validates the descriptor, but does not verify its signatures.
 func NewSignedSession(signed *protocol.SignedDescriptor) (SignedSession, error) {
-	return newSignedSession(signed, protocol.NewSession)
-}
-
-// NewMemberSession is NewSignedSession with protocol.NewMemberSession.
-func NewMemberSession(signed *protocol.SignedDescriptor) (SignedSession, error) {
-	return newSignedSession(signed, protocol.NewMemberSession)
-}
-
-func newSignedSession(
-	signed *protocol.SignedDescriptor, parse func(*protocol.Descriptor) (*protocol.Session, error),
-) (SignedSession, error) {
 	if err := signed.Descriptor.Version.CheckSessionSupport(); err != nil {
 		return SignedSession{}, err
 	}
-	session, err := parse(&signed.Descriptor)
+	session, err := protocol.NewHintedSession(&signed.Descriptor, signed.PreviousHints)
 	return SignedSession{Session: session, Signed: signed}, err
 }
 

@@ -175,11 +175,7 @@ func (s *Session) checkResharedConstants(dealers []int, constants []group.Point)
 	if !s.IsReshare() {
 		return nil
 	}
-	previous, err := s.decodePreviousCommitments()
-	if err != nil {
-		return err
-	}
-	for index, publicShare := range previous.EvaluateEach(s.Group, dealers) {
+	for index, publicShare := range s.previousCommitments.EvaluateEach(s.Group, dealers) {
 		if !constants[index].Equal(publicShare) {
 			return fmt.Errorf("the constant term of dealer %d is not its public share of generation %d", dealers[index],
 				s.Generation-1)

@@ -129,7 +129,7 @@ func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error 
 	if err != nil {
 		return err
 	}
-	if s.IsReshare() && !publicShare.Equal(s.previousConstant) {
+	if s.IsReshare() && !publicShare.Equal(s.previousCommitments[0]) {
 		return fmt.Errorf("session %s: the joint constant term is not the public key of generation %d", s.SessionID,
 			s.Generation-1)
 	}

@@ -3,7 +3,6 @@ package protocol
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -129,36 +128,25 @@ type Session struct {
 	*Descriptor
 	Context Digest
 	Group   group.Group
-	// previousConstant and decodePreviousCommitments are nil unless the session is a reshare. The latter decodes once.
-	previousConstant          group.Point
-	decodePreviousCommitments func() (vss.Commitments, error)
+	// previousCommitments is nil unless the session is a reshare.
+	previousCommitments vss.Commitments
 	// verified spares the key of a dispute the signatures that were verified when they arrived.
 	verified signature.VerifiedSet
 }
 
 // NewSession validates the structure of descriptor, which the caller must not modify afterwards.
-func NewSession(descriptor *Descriptor) (*Session, error) {
-	session, err := NewMemberSession(descriptor)
-	if err != nil || !session.IsReshare() {
-		return session, err
-	}
-	if _, err := session.decodePreviousCommitments(); err != nil {
-		return nil, fmt.Errorf("descriptor of session %s: %w", descriptor.SessionID, err)
-	}
-	return session, nil
-}
+func NewSession(descriptor *Descriptor) (*Session, error) { return NewHintedSession(descriptor, nil) }
 
-// NewMemberSession is NewSession, except that it decodes a reshare's previous commitments, apart from the constant
-// term, only for the first dealing that is parsed. Most members parse none, and rely on the replicas' approvals.
-func NewMemberSession(descriptor *Descriptor) (*Session, error) {
+// NewHintedSession is NewSession with the untrusted result of ComputePreviousHints, which only makes it faster.
+func NewHintedSession(descriptor *Descriptor, previousHints DecodingHints) (*Session, error) {
 	session := &Session{Descriptor: descriptor, Context: descriptor.ComputeContext()}
-	if err := session.parseDescriptor(); err != nil {
+	if err := session.parseDescriptor(previousHints); err != nil {
 		return nil, fmt.Errorf("descriptor of session %s: %w", descriptor.SessionID, err)
 	}
 	return session, nil
 }
 
-func (s *Session) parseDescriptor() (err error) {
+func (s *Session) parseDescriptor(previousHints DecodingHints) (err error) {
 	if s.Group, err = group.Get(s.Curve); err != nil {
 		return err
 	}
@@ -177,18 +165,17 @@ func (s *Session) parseDescriptor() (err error) {
 	if hasDuplicateMember(s.Members) || s.IsReshare() && hasDuplicateMember(s.Previous.Members) {
 		return errors.New("a committee lists a signing key twice")
 	}
-	if !s.IsReshare() {
-		return nil
+	if s.IsReshare() {
+		s.previousCommitments, err = vss.DecodeHintedCommitments(s.Group, s.Previous.Commitments, previousHints,
+			int(s.Threshold))
 	}
-	s.decodePreviousCommitments = sync.OnceValues(func() (vss.Commitments, error) {
-		return vss.DecodeCommitments(s.Group, s.Previous.Commitments, int(s.Threshold))
-	})
-	if len(s.Previous.Commitments) != int(s.Threshold)*s.Group.GetPointSize() {
-		_, err = s.decodePreviousCommitments()
-		return err
-	}
-	s.previousConstant, err = s.decodeConstant(s.Previous.Commitments)
 	return err
+}
+
+// ComputePreviousHints returns the hints of a reshare's previous commitments, and otherwise nothing.
+func (s *Session) ComputePreviousHints() DecodingHints {
+	_, hints := group.AppendHintedPoints(nil, s.previousCommitments)
+	return hints
 }
 
 func hasDuplicateMember(members []Member) bool {
@@ -231,6 +218,8 @@ type SignedDescriptor struct {
 	Credentials []Credential
 	// ExchangeProofs is outside the approvals, and may be empty. A member needs it only to complain.
 	ExchangeProofs ExchangeProofs
+	// PreviousHints is outside the approvals too. See NewHintedSession.
+	PreviousHints DecodingHints
 }
 
 // Transcode implements wire.Value.
@@ -239,6 +228,7 @@ func (d *SignedDescriptor) Transcode(c *wire.Codec) {
 	wire.List(c, &d.Approvals, RefereeCount)
 	wire.List(c, &d.Credentials, MaxCommitteeSize)
 	d.ExchangeProofs.Transcode(c)
+	d.PreviousHints.Transcode(c)
 }
 
 // ComputeApprovalDigest returns what a referee replica signs for the session with this context.

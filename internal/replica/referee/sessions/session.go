@@ -149,6 +149,7 @@ func (m *manager) startSession(opened *state.Session, isResumed bool) {
 	if s.SignedSession, err = dkg.NewSignedSession(signed); err != nil {
 		m.abortSession(s, err.Error())
 	} else if s.IsReshare() {
+		signed.PreviousHints = s.ComputePreviousHints()
 		s.phase, s.approvals = phaseApproving, new(quorum.SignatureCollector)
 		s.approvals.AddOwnSignature(struct{}{}, protocol.ComputeApprovalDigest(s.Context), signed.Approvals[0])
 		m.requestApprovals(s)

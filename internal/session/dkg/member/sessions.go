@@ -150,7 +150,7 @@ func (m *Member) scheduleExpiry() {
 }
 
 func (m *Member) newSession(signed *protocol.SignedDescriptor, quota *replicaQuota) (*session, error) {
-	described, err := dkg.NewMemberSession(signed)
+	described, err := dkg.NewSignedSession(signed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
 	}
