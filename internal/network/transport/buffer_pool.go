@@ -9,13 +9,14 @@ const maxSmallBufferSize = 16 << 10
 
 // The pools hold queues and ciphertext buffers, so that an idle link holds neither. A broadcast uses one buffer per
 // link, so the garbage collector never empties a sync.Pool. Each class of large buffers therefore has a limit
-// (journal/replica-memory.md). They fit a witness's piece, the ciphertext of a flush, and a batch of outcomes.
+// (journal/replica-memory.md). They fit a witness's piece, the ciphertext of a flush, and a batch of outcomes
+// or one signer's ECDSA products.
 var (
 	smallBuffers = sync.Pool{New: func() any { return new([]byte) }}
 	largeClasses = [...]struct {
 		size    int
 		buffers chan []byte
-	}{{64 << 10, make(chan []byte, 128)}, {256 << 10, make(chan []byte, 64)}, {1280 << 10, make(chan []byte, 24)}}
+	}{{64 << 10, make(chan []byte, 128)}, {256 << 10, make(chan []byte, 64)}, {1408 << 10, make(chan []byte, 24)}}
 )
 
 func acquireBuffer() *[]byte { return smallBuffers.Get().(*[]byte) }

@@ -25,7 +25,7 @@ const (
 	administratorName = "admin"
 	// The limits on threads keep the many processes on one machine from spinning on each other's cores.
 	maxLocalRefereeProcs     = 8
-	maxLocalCoordinatorProcs = 2
+	maxLocalCoordinatorProcs = 8
 )
 
 // Spec describes a cluster that runs on this machine. A zero field selects its default.
