@@ -48,7 +48,8 @@ func BenchmarkPair(b *testing.B) {
 		{"checkExtension", func() { sender.checkExtension(pairID, extend) }},
 		{"buildProduct", func() { sent.buildProduct(extendDigest, &seed, &inputs) }},
 		{"checkProduct", func() {
-			if decoded, _ := decodeProduct(multiply); received.checkProduct(extendDigest, rowsDigest, decoded, points) == nil {
+			decoded, _ := decodeProduct(multiply)
+			if !received.receiveProduct(extendDigest, rowsDigest, decoded, points).isValid() {
 				b.Fatal("the product failed its check")
 			}
 		}},

@@ -116,7 +116,7 @@ func (e *Evidence) verifyProduct(attempt *BoundAttempt, accused, accuser int, no
 		return err
 	}
 	inputs := [inputCount]group.Point{nonce, attempt.getPublicShare(accused)}
-	if extension.checkProduct(pair.previousDigest, pair.rowsDigest, decoded, inputs) != nil {
+	if extension.receiveProduct(pair.previousDigest, pair.rowsDigest, decoded, inputs).isValid() {
 		return fmt.Errorf("the product of signer %d is valid", e.Envelope.Author)
 	}
 	return nil

@@ -116,6 +116,48 @@ func TestMemberHasEvidenceAgainstEachPeerThatCheatsInOneStep(t *testing.T) {
 	}
 }
 
+// With two peers, the products' equations are checked as one sum. Each error passes the check of μ.
+func TestErrorsThatCancelDoNotPassTheBatchedCheck(t *testing.T) {
+	t.Parallel()
+	// Each case adds G to the commitment of the first author and component, and subtracts it from the second.
+	for _, c := range [][2][2]int{{{0, 0}, {1, 0}}, {{0, 0}, {0, 1}}, {{0, 1}, {1, 1}}} {
+		r := newCommittee(t, 3, 3, 1).startAttempt(PassFresh).advanceToRound(RoundMultiply)
+		answers, shift := r.collectAnswers(), curve.NewPoint().MultiplyBase(curve.NewScalar().SetUint64(1))
+		for _, target := range c {
+			part := slices.Clone(answers[target[0]].Parts[2])
+			encoded := part[commitmentsOffset+target[1]*pointSize:][:pointSize]
+			commitment, err := curve.DecodePoint(encoded)
+			r.requireNoError(err)
+			commitment.Add(commitment, shift).Append(encoded[:0])
+			answers[target[0]] = r.replacePart(answers[target[0]], target[0], 2, part)
+			shift.Negate(shift)
+		}
+		r.forwardAnswers(answers)
+		if evidence := r.requestAnswer(2).Evidence; len(evidence) != 1+c[1][0] {
+			t.Errorf("case %v yields %d pieces of evidence", c, len(evidence))
+		}
+	}
+}
+
+func TestBatchedCheckAcceptsExactlyTheValidProducts(t *testing.T) {
+	t.Parallel()
+	r := newCachedCommittee(t).startAttempt(PassCached).advanceToRound(RoundAccept)
+	member := r.members[0]
+	r.requireNoError(member.acceptEnvelopes(r.requests[0]))
+	member.step = r.GetStep()
+	var products []*receivedProduct
+	for _, round := range member.listPairRounds(r.requests[0], &Seed{}) {
+		r.requireNoError(round.prepareCheck())
+		products = append(products, round.product)
+	}
+	if !areProductsValid(products, &Seed{}) {
+		t.Error("refused the honest products")
+	}
+	if products[1].hasValidMu = false; areProductsValid(products, &Seed{}) {
+		t.Error("accepted a wrong μ")
+	}
+}
+
 // A wrong ψ passes every pair's check. Only its author's proof fails.
 func TestWrongPsiConvictsOnlyItsAuthor(t *testing.T) {
 	t.Parallel()

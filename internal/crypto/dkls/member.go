@@ -261,31 +261,70 @@ func (m *Member) buildAnswer(previous Step, request *Request, seed *Seed) (*Answ
 	return answer, nil
 }
 
-// addParts adds a part for each remaining pair to answer, or returns the answer that abandons the attempt.
-func (m *Member) addParts(answer *Answer, request *Request, seed *Seed) *Answer {
-	count := m.attempt.Threshold
-	answer.Parts, answer.Envelope.PartDigests = make([][]byte, count), make([]Digest, count)
-	evidence, errs := make([]*Evidence, count), make([]error, count)
-	m.runForEachPeer(func(peer int) {
+// listPairRounds returns the work for each remaining pair in which the member sends a part now.
+func (m *Member) listPairRounds(request *Request, seed *Seed) (rounds []*pairRound) {
+	for peer := range m.attempt.Joins {
 		pair := m.getPair(orderPair(m.step.Round, m.offset, peer))
-		if pair.isAccepted {
-			return
+		if peer == m.offset || pair.isAccepted {
+			continue
 		}
 		*pair = m.attempt.preparePair(*pair, m.step, m.offset, peer)
-		round := pairRound{member: m, peer: peer, peerKey: m.attempt.GetSigningKey(peer), pair: pair,
+		round := &pairRound{member: m, peer: peer, peerKey: m.attempt.GetSigningKey(peer), pair: pair,
 			secrets: &m.secrets.peers[peer], seed: computeDigest("pair-seed", pair.id[:], seed[:])}
 		if !m.step.startsPass() {
 			round.envelope, round.received = &request.Envelopes[peer], request.Parts[peer]
 		}
-		answer.Parts[peer], evidence[peer], errs[peer] = round.buildPart()
-		answer.Envelope.PartDigests[peer] = pair.digest
-		clear(round.seed[:])
+		rounds = append(rounds, round)
+	}
+	return rounds
+}
+
+// runChecks returns the evidence of those that fail in the fresh pass.
+func (m *Member) runChecks(rounds []*pairRound, seed *Seed) (evidence []*Evidence) {
+	var checks []*peerCheck
+	var products []*receivedProduct
+	for _, round := range rounds {
+		if round.check != nil {
+			checks, products = append(checks, round.check), append(products, round.product)
+		}
+	}
+	if len(checks) == 0 {
+		return nil
+	}
+	var passesAll func() bool
+	if m.step.Round == RoundAccept {
+		passesAll = func() bool { return areProductsValid(products, seed) }
+	}
+	m.cache.runChecks(m.step.Pass, checks, passesAll)
+	for _, check := range checks {
+		if check.evidence != nil {
+			evidence = append(evidence, check.evidence)
+		}
+	}
+	return evidence
+}
+
+// addParts adds a part for each remaining pair to answer, or returns the answer that abandons the attempt. It then
+// still caches the fresh setups that have passed their check.
+func (m *Member) addParts(answer *Answer, request *Request, seed *Seed) *Answer {
+	rounds := m.listPairRounds(request, seed)
+	errs := make([]error, len(rounds))
+	parallel.RunEach(len(rounds), func(position int) { errs[position] = rounds[position].prepareCheck() })
+	evidence := m.runChecks(rounds, seed)
+	answer.Parts, answer.Envelope.PartDigests = make([][]byte, m.attempt.Threshold), make([]Digest, m.attempt.Threshold)
+	parallel.RunEach(len(rounds), func(position int) {
+		round := rounds[position]
+		defer round.eraseSecrets()
+		if errs[position] == nil {
+			answer.Parts[round.peer], errs[position] = round.buildPart()
+			answer.Envelope.PartDigests[round.peer] = round.pair.digest
+		}
 	})
-	if evidence = slices.DeleteFunc(evidence, func(e *Evidence) bool { return e == nil }); len(evidence) > 0 {
+	if len(evidence) > 0 {
 		return &Answer{Evidence: evidence}
 	}
-	if peer := slices.IndexFunc(errs, func(err error) bool { return err != nil }); peer >= 0 {
-		return &Answer{UndecodableAuthor: m.attempt.Joins[peer].Index}
+	if position := slices.IndexFunc(errs, func(err error) bool { return err != nil }); position >= 0 {
+		return &Answer{UndecodableAuthor: m.attempt.Joins[rounds[position].peer].Index}
 	}
 	return nil
 }

@@ -46,31 +46,72 @@ type pairRound struct {
 	// received is the pair's previous part in this pass, and envelope the peer's envelope that covers it.
 	received []byte
 	envelope *Envelope
+
+	// check is that of the received part, or nil if there is none. It uses setup or product, and sets extension.
+	check     *peerCheck
+	setup     *senderSetup
+	extension *senderExtension
+	product   *receivedProduct
 }
 
-// buildPart returns the member's part and records it in the pair. It returns evidence instead if a check of the fresh
-// pass fails, and an error if the received part does not decode.
-func (r *pairRound) buildPart() (part []byte, evidence *Evidence, err error) {
+// prepareCheck does the work that precedes the check of the received part. It fails if that part does not decode.
+func (r *pairRound) prepareCheck() (err error) {
+	m, secrets := r.member, r.secrets
+	switch {
+	case r.pair.isReset:
+	case m.step == Step{PassCached, RoundMultiply}:
+		r.setup = m.cache.copySenderSetup(r.peerKey, Digest(r.received))
+	case m.step.Round == RoundMultiply:
+		r.setup, err = finishSetup(r.pair.id, &secrets.senderSeed, secrets.sentSetup, r.received[:saltOffset])
+	case m.step.Round == RoundAccept:
+		decoded, err := decodeProduct(r.received)
+		if err != nil {
+			return err
+		}
+		r.product = secrets.extension.receiveProduct(r.pair.previousDigest, r.pair.rowsDigest, decoded,
+			[inputCount]group.Point{m.nonces[r.peer], m.attempt.getPublicShare(r.peer)})
+		r.check = &peerCheck{peer: r.peerKey, run: r.product.isValid,
+			buildEvidence: func() *Evidence { return r.buildEvidence(secrets.receiverSeed, secrets.receivedSetup) }}
+	}
+	if r.setup != nil {
+		r.check = &peerCheck{peer: r.peerKey, run: func() bool {
+			r.extension = r.setup.checkExtension(r.pair.id, r.received)
+			return r.extension != nil
+		}, buildEvidence: func() *Evidence { return r.buildEvidence(secrets.senderSeed, nil) }}
+	}
+	return err
+}
+
+func (r *pairRound) hasPassedCheck() bool { return r.check != nil && r.check.hasPassed }
+
+func (r *pairRound) eraseSecrets() {
+	eraseValue(r.setup)
+	eraseValue(r.extension)
+	eraseValue(r.product)
+	clear(r.seed[:])
+}
+
+// buildPart returns the member's part and records it in the pair. It fails if the received part does not decode.
+func (r *pairRound) buildPart() (part []byte, err error) {
 	var rowsDigest Digest
 	switch r.member.step.Round {
 	case RoundSetup:
 		r.secrets.senderSeed, r.secrets.sentSetup = r.seed, buildSetup(r.pair.id, &r.seed)
 		part = r.secrets.sentSetup
 	case RoundExtend:
-		part, err = r.buildExtendPart()
+		if part, err = r.buildExtendPart(); err != nil {
+			return nil, err
+		}
 	case RoundMultiply:
-		part, rowsDigest, evidence, err = r.buildMultiplyPart()
+		part, rowsDigest = r.buildMultiplyPart()
 	default:
-		part, evidence, err = r.buildAcceptPart()
+		part = r.buildAcceptPart()
 	}
-	if evidence != nil || err != nil {
-		return nil, evidence, err
-	}
-	if part == nil { // Only in the cached pass.
+	if part == nil { // In the fresh pass, evidence then replaces the answer.
 		part = []byte(resetPart)
 	}
 	r.pair.appendHashedPart(r.member.step.Round, part, rowsDigest)
-	return part, nil, nil
+	return part, nil
 }
 
 func (r *pairRound) buildExtendPart() (part []byte, err error) {
@@ -92,61 +133,33 @@ func (r *pairRound) buildExtendPart() (part []byte, err error) {
 	return part, nil
 }
 
-func (r *pairRound) buildMultiplyPart() (part []byte, rowsDigest Digest, evidence *Evidence, err error) {
+func (r *pairRound) buildMultiplyPart() (part []byte, rowsDigest Digest) {
 	m, secrets := r.member, r.secrets
-	var setup *senderSetup
-	if m.step.Pass == PassFresh {
-		setup, err = finishSetup(r.pair.id, &secrets.senderSeed, secrets.sentSetup, r.received[:saltOffset])
-	} else if !r.pair.isReset {
-		setup = m.cache.copySenderSetup(r.peerKey, Digest(r.received))
-	}
-	if setup == nil {
-		return nil, rowsDigest, nil, err
-	}
-	defer eraseValue(setup)
-	var extension *senderExtension
-	hasPassed, evidence := m.cache.runCheck(r.peerKey, m.step.Pass, func() bool {
-		extension = setup.checkExtension(r.pair.id, r.received)
-		return extension != nil
-	}, func() *Evidence { return r.buildEvidence(secrets.senderSeed, nil) })
 	secrets.senderSeed, secrets.sentSetup = Seed{}, nil
-	if !hasPassed {
-		return nil, rowsDigest, evidence, nil
+	if !r.hasPassedCheck() {
+		return nil, rowsDigest
 	}
-	defer eraseValue(extension)
 	if m.step.Pass == PassFresh {
-		m.cache.addSetups(r.peerKey, m.cacheGeneration, setup, nil)
+		m.cache.addSetups(r.peerKey, m.cacheGeneration, r.setup, nil)
 	}
-	part, rowsDigest, secrets.sentShares = extension.buildProduct(r.pair.digest, &r.seed, &m.secrets.inputs)
-	return part, rowsDigest, nil, nil
+	part, rowsDigest, secrets.sentShares = r.extension.buildProduct(r.pair.digest, &r.seed, &m.secrets.inputs)
+	return part, rowsDigest
 }
 
-func (r *pairRound) buildAcceptPart() (part []byte, evidence *Evidence, err error) {
+func (r *pairRound) buildAcceptPart() (part []byte) {
 	m, secrets := r.member, r.secrets
 	defer secrets.eraseReceiverSecrets()
 	if r.pair.isReset {
 		m.cache.removeReceiverSetup(r.peerKey, secrets.setupID)
-		return nil, nil, nil
 	}
-	decoded, err := decodeProduct(r.received)
-	if err != nil {
-		return nil, nil, err
+	if !r.hasPassedCheck() {
+		return nil
 	}
-	var accepted *acceptedProduct
-	inputs := [inputCount]group.Point{m.nonces[r.peer], m.attempt.getPublicShare(r.peer)}
-	hasPassed, evidence := m.cache.runCheck(r.peerKey, m.step.Pass, func() bool {
-		accepted = secrets.extension.checkProduct(r.pair.previousDigest, r.pair.rowsDigest, decoded, inputs)
-		return accepted != nil
-	}, func() *Evidence { return r.buildEvidence(secrets.receiverSeed, secrets.receivedSetup) })
 	secrets.receiverSeed = Seed{}
-	if !hasPassed {
-		return nil, evidence, nil
-	}
-	defer eraseValue(accepted)
 	m.cache.addSetups(r.peerKey, m.cacheGeneration, nil, secrets.freshSetup)
-	secrets.receivedShares, part = accepted.shares, make([]byte, scalarSize)
-	m.secrets.mask.subtractElement(accepted.chi).storeBytes(part)
-	return part, nil, nil
+	secrets.receivedShares, part = r.product.shares, make([]byte, scalarSize)
+	m.secrets.mask.subtractElement(r.product.chi).storeBytes(part)
+	return part
 }
 
 // buildEvidence copies the parts, whose buffers also hold those of other peers.

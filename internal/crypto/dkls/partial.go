@@ -80,7 +80,7 @@ func (a *BoundAttempt) provePartial(offset int, s *statement, view []byte, u, w,
 	return response.Add(response, secret).Append(challenge.Append(append(values, viewDigest[:]...)))
 }
 
-// linearCombination is a sum of public products.
+// linearCombination is a sum of products.
 type linearCombination struct {
 	scalars []group.Scalar
 	points  []group.Point
@@ -90,6 +90,7 @@ func (l *linearCombination) addTerm(scalar group.Scalar, point group.Point) {
 	l.scalars, l.points = append(l.scalars, scalar), append(l.points, point)
 }
 
+// computeSum runs in variable time.
 func (l *linearCombination) computeSum() group.Point { return curve.MultiplyMany(l.scalars, l.points) }
 
 func decodeScalars(encoded []byte) ([]group.Scalar, error) {

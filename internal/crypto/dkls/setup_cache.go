@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 )
 
@@ -14,10 +15,12 @@ const maxSetupCount = 4
 // It is safe for concurrent use, and has no encoding.
 //
 // A peer can guess n bits of a setup's Δ, and learns from the check whether it was right. So the cache serializes the
-// checks of each peer, and no check that follows a failed one passes.
+// checks of all attempts, and none of a peer's passes after one has failed.
 type SetupCache struct {
 	signingKey *signature.PrivateKey
-	// mutex guards the fields below, and those of each peerSetups except checkMutex.
+	// checkMutex is held from the start of a step's checks until their results have been recorded.
+	checkMutex sync.Mutex
+	// mutex guards the fields below, and those of each peerSetups.
 	mutex sync.Mutex
 	peers map[signature.PublicKey]*peerSetups
 	// generation counts the calls of EraseSetups.
@@ -25,8 +28,6 @@ type SetupCache struct {
 }
 
 type peerSetups struct {
-	// checkMutex is held from the start of a check until its result has been recorded.
-	checkMutex sync.Mutex
 	// The lists end with the most recently used setup.
 	senders   []*senderSetup
 	receivers []*receiverSetup
@@ -166,30 +167,48 @@ func (c *SetupCache) removeReceiverSetup(peer signature.PublicKey, id Digest) {
 	})
 }
 
-// runCheck calls check, unless an earlier failure of the peer rules that out for pass. It reports whether check passed.
-// In the fresh pass, a failure also yields evidence: that of buildEvidence, or the earlier one.
-func (c *SetupCache) runCheck(
-	peer signature.PublicKey, pass Pass, check func() bool, buildEvidence func() *Evidence,
-) (hasPassed bool, evidence *Evidence) {
-	var checkMutex *sync.Mutex
-	c.accessPeer(peer, func(p *peerSetups) { checkMutex = &p.checkMutex })
-	checkMutex.Lock()
-	defer checkMutex.Unlock()
-	var hasFailedCheck bool
-	c.accessPeer(peer, func(p *peerSetups) { hasFailedCheck, evidence = p.hasFailedCheck, p.evidence })
-	switch {
-	case pass == PassCached && hasFailedCheck:
-		return false, nil
-	case evidence != nil:
-		return false, evidence
-	case check():
-		return true, nil
-	case pass == PassFresh:
-		evidence = buildEvidence()
+// peerCheck is the check of one peer's part.
+type peerCheck struct {
+	peer signature.PublicKey
+	// run reports whether the part passes. buildEvidence follows a failure in the fresh pass.
+	run           func() bool
+	buildEvidence func() *Evidence
+
+	// The results. In the fresh pass, a check that has not passed has evidence: its own, or that of an earlier one.
+	hasPassed bool
+	evidence  *Evidence
+}
+
+// runChecks runs the checks of one step, except those that an earlier failure of their peer rules out for pass. If
+// passesAll is not nil, it may vouch for all of them at once.
+func (c *SetupCache) runChecks(pass Pass, checks []*peerCheck, passesAll func() bool) {
+	c.checkMutex.Lock()
+	defer c.checkMutex.Unlock()
+	var admitted []*peerCheck
+	for _, check := range checks {
+		c.accessPeer(check.peer, func(p *peerSetups) {
+			switch {
+			case pass == PassCached && p.hasFailedCheck:
+			case p.evidence != nil:
+				check.evidence = p.evidence
+			default:
+				admitted = append(admitted, check)
+			}
+		})
 	}
-	c.accessPeer(peer, func(p *peerSetups) {
-		p.eraseSetups()
-		p.hasFailedCheck, p.evidence = true, evidence
+	// A peer that is ruled out must not learn the result from the time that the others' checks take.
+	hasPassedAll := passesAll != nil && len(checks) > 1 && len(admitted) == len(checks) && passesAll()
+	parallel.RunEach(len(admitted), func(position int) {
+		check := admitted[position]
+		if check.hasPassed = hasPassedAll || check.run(); check.hasPassed {
+			return
+		}
+		if pass == PassFresh {
+			check.evidence = check.buildEvidence()
+		}
+		c.accessPeer(check.peer, func(p *peerSetups) {
+			p.eraseSetups()
+			p.hasFailedCheck, p.evidence = true, check.evidence
+		})
 	})
-	return false, evidence
 }

@@ -70,13 +70,13 @@ func TestNoCheckRunsAfterAConcurrentFailure(t *testing.T) {
 		var callers sync.WaitGroup
 		for range 32 {
 			callers.Go(func() {
-				hasPassed, evidence := c.caches[0].runCheck(c.session.Committee[1], pass, func() bool {
+				check := &peerCheck{peer: c.session.Committee[1], run: func() bool {
 					buildSetup(Digest{}, &Seed{}) // Lets the other callers arrive.
 					return checkCount.Add(1) > 1
-				}, func() *Evidence { return new(Evidence) })
-				if hasPassed {
+				}, buildEvidence: func() *Evidence { return new(Evidence) }}
+				if c.caches[0].runChecks(pass, []*peerCheck{check}, nil); check.hasPassed {
 					t.Error("a check passed")
-				} else if evidence != nil {
+				} else if check.evidence != nil {
 					evidenceCount.Add(1)
 				}
 			})

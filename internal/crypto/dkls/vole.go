@@ -159,17 +159,20 @@ func decodeProduct(multiply []byte) (*product, error) {
 	return &product{multiply, commitments}, nil
 }
 
-// acceptedProduct is the receiver's result of the VOLE.
-type acceptedProduct struct {
+// receivedProduct is the receiver's result of the VOLE. It may be used only once isValid has accepted it. Whether that
+// does can depend on bits of β, so only SetupCache and Evidence may call it.
+type receivedProduct struct {
 	chi    element
 	shares productShares
+	// hasValidMu is the result of the first check.
+	hasValidMu bool
+	// The sender must have multiplied χ by the logarithms of inputs, with its shares in commitments.
+	inputs, commitments [inputCount]group.Point
 }
 
-// checkProduct returns the receiver's result, or nil unless the sender multiplied χ by the logarithms of inputs.
-// Whether it fails can depend on bits of β, so only SetupCache and Evidence may call it. Every check always runs.
-func (e *receiverExtension) checkProduct(
+func (e *receiverExtension) receiveProduct(
 	extendDigest, rowsDigest Digest, p *product, inputs [inputCount]group.Point,
-) *acceptedProduct {
+) *receivedProduct {
 	workspace, hasher := workspaces.Get().(*voleWorkspace), newPadHasher(extendDigest)
 	defer workspace.releaseWorkspace()
 	defer hasher.eraseSecrets()
@@ -184,26 +187,53 @@ func (e *receiverExtension) checkProduct(
 		weights.combineRow(row).subtractElement(eta.applyMask(mask)).storeBytes(workspace.scalars[index*scalarSize:])
 	}
 	mu := workspace.computeMu(rowsDigest)
-	isValid := subtle.ConstantTimeCompare(mu[:], p.encoded[muOffset:gammaOffset]) == 1
-
-	result := new(acceptedProduct)
+	result := &receivedProduct{hasValidMu: subtle.ConstantTimeCompare(mu[:], p.encoded[muOffset:gammaOffset]) == 1,
+		inputs: inputs, commitments: [inputCount]group.Point(p.commitments)}
 	result.shares, result.chi = workspace.sumRows(rowsDigest, p.encoded, &e.choices)
-	chi := result.chi.convertToScalar()
-	defer eraseScalars(chi)
-	for component, input := range inputs {
+	for component := range result.shares {
 		var sum productSum
 		sum.addProduct(result.chi, loadElement(p.encoded[gammaOffset+component*scalarSize:]))
 		result.shares[component] = result.shares[component].addElement(sum.reduceSum())
-		share := result.shares[component].convertToScalar()
+	}
+	return result
+}
+
+// isValid checks μ and both equations χ·input = commitment + share·G, always all three.
+func (p *receivedProduct) isValid() bool {
+	chi, isValid := p.chi.convertToScalar(), p.hasValidMu
+	defer eraseScalars(chi)
+	for component, input := range p.inputs {
+		share := p.shares[component].convertToScalar()
 		expected := curve.NewPoint().MultiplyBase(share)
 		eraseScalars(share)
 		isValid = expected.Add(expected, p.commitments[component]).Equal(curve.NewPoint().Multiply(chi, input)) && isValid
 	}
-	if !isValid {
-		*result = acceptedProduct{}
-		return nil
+	return isValid
+}
+
+// areProductsValid reports whether isValid holds for all products, at half the cost. It sums their equations under
+// 128-bit weights from a new seed, so it accepts an invalid one with probability 2^-128.
+func areProductsValid(products []*receivedProduct, seed *Seed) bool {
+	const weightSize = 16
+	var secretTerms, publicTerms linearCombination
+	shareSum, hasValidMus := curve.NewScalar(), true
+	for position, p := range products {
+		weights, chi := computeDigest("batch-weights", seed[:], []byte{byte(position)}), p.chi.convertToScalar()
+		for component, input := range p.inputs {
+			weight := group.ConvertBigEndian(curve, weights[component*weightSize:][:weightSize])
+			share := p.shares[component].convertToScalar()
+			shareSum.Add(shareSum, share.Multiply(share, weight))
+			eraseScalars(share)
+			secretTerms.addTerm(curve.NewScalar().Multiply(chi, weight), input)
+			publicTerms.addTerm(weight, p.commitments[component])
+		}
+		eraseScalars(chi)
+		hasValidMus = hasValidMus && p.hasValidMu
 	}
-	return result
+	defer eraseScalars(append(secretTerms.scalars, shareSum)...)
+	expected := curve.NewPoint().MultiplyBase(shareSum)
+	return expected.Add(expected, publicTerms.computeSum()).
+		Equal(curve.SumSecretProducts(secretTerms.scalars, secretTerms.points)) && hasValidMus
 }
 
 func eraseScalars(scalars ...group.Scalar) {
