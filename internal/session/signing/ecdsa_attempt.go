@@ -13,6 +13,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
+// maxExtensionCount limits how often a slow round's timeout is extended for signers that are still computing.
+const maxExtensionCount = 3
+
 // freshPartTimeouts extend a round's timeout for each part of a signer in the fresh pass, where signers can differ
 // twentyfold in their work. Like the timeout, they grow with the concurrent attempts.
 var freshPartTimeouts = [dkls.RoundSign + 1]time.Duration{dkls.RoundSetup: 12 * time.Millisecond,
@@ -45,7 +48,8 @@ type ecdsaRound struct {
 	// pending signers have been sent their request, and their answer has not arrived.
 	pending protocol.IndexSet
 	// computing signers have reported progress since the last review.
-	computing protocol.IndexSet
+	computing      protocol.IndexSet
+	extensionCount int
 	// The round's timeout starts at middleTime, with the answer number getMinHonestCount.
 	startTime, middleTime, timeout time.Duration
 	timer                          eventloop.Timer
@@ -172,7 +176,7 @@ func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
 		}
 		round.timeout = min(round.timeout, max(runTimeout, now-round.startTime))
 		round.timer.Stop()
-		round.timer = a.config.Loop.Schedule(round.timeout, a.handleTimeout)
+		round.timer = a.config.Loop.Schedule(round.timeout, a.reviewStragglers)
 	}
 	if round.timeout > 0 && now-round.middleTime > round.timeout/2 {
 		a.penalizeSigner(holder)
@@ -184,6 +188,19 @@ func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
 			a.sampleStragglerDelay(now - round.middleTime)
 		}
 	}
+}
+
+// reviewStragglers extends the timeout of a round that is slow for most signers, while the others still compute.
+// Starved processors differ widely, and faulty signers cannot make a round that slow.
+func (a *ecdsaAttempt) reviewStragglers() {
+	round := a.round
+	if round.middleTime-round.startTime < progressInterval || round.pending&^round.computing != 0 ||
+		round.extensionCount == maxExtensionCount {
+		a.handleTimeout()
+		return
+	}
+	round.computing, round.extensionCount = 0, round.extensionCount+1
+	round.timer = a.config.Loop.Schedule(max(round.timeout, 2*progressInterval), a.reviewStragglers)
 }
 
 func (a *ecdsaAttempt) penalizeSigner(holder protocol.Index) {

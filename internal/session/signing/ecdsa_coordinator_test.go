@@ -139,11 +139,11 @@ func TestDelayThatAllHoldersShareCausesNoTimeout(t *testing.T) {
 	f.requireSignature(1, 1)
 }
 
-// The run expires in the first round, and the fastest signer waits longer than runTimeout in each.
+// The run expires in the first round, and in each the slowest signer takes over three times as long as the others.
 func TestFirstSignatureOnStarvedProcessorsTakesOneAttempt(t *testing.T) {
 	f := newECDSAFixture(t, 3, 3)
 	for number, h := range f.holders {
-		h.workDuration = time.Duration(25+10*number) * time.Second
+		h.workDuration = []time.Duration{12 * time.Second, 15 * time.Second, 55 * time.Second}[number]
 	}
 	f.requireSignature(1, 1)
 }
@@ -155,6 +155,15 @@ func TestFaultySignersCannotProlongARoundWithProgressReports(t *testing.T) {
 	if duration := f.requireSignature(2, 2); duration > time.Second {
 		t.Errorf("the signature took %v", duration)
 	}
+}
+
+func TestProgressReportsExtendASlowRoundOnlyThreeTimes(t *testing.T) {
+	f := newECDSAFixture(t, 4, 3)
+	f.preferHolders(0, 1, 2)
+	for number, h := range f.holders {
+		h.workDuration = []time.Duration{time.Hour, 3 * time.Second}[min(number, 1)]
+	}
+	f.requireSignature(2, 2)
 }
 
 func TestRepeatedAssignmentJoinsTheRunAndKeepsItsSuspects(t *testing.T) {
