@@ -56,3 +56,9 @@ Decoding a point takes a square root, unless a hint supplies its other coordinat
 - A generation in which the operator was a justification's recipient is still sent, because only it can convict those dealers.
 
 An operator with an old disk, a replay and a reset still read everything. With three reshares of every key, a wiped operator receives a quarter of the outcomes after its first batch (`TestWipedOperatorSkipsSupersededGenerations`).
+
+**Credentials** are unchanged. A reshare's request carries those of all new members, and decoding them is under 4% of an operator's time. Dealers could cache them, but a miss would add a round trip inside the time limit for dealings. Omitting those of members that stay is unsafe, because only the replicas vouch for the previous committee. Only dealers verify them, but in a repair nearly every member is one.
+
+## Witnesses' messages
+
+Acknowledgements and head reports have no budget at a replica, and need none. An acknowledgement is compared with at most 256 pending digests, which costs no more than a budget's lookup. A head report is processed once per request, and the transport limits an operator to 5,000 messages a second. A budget could instead drop the acknowledgements of an honest witness.
