@@ -163,7 +163,9 @@ type GetAddressRequest struct {
 	// "bitcoin-taproot" or "solana". For an ECDSA key: "ethereum", "tron" or "bitcoin-segwit".
 	Chain string `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
 	// "mainnet" (the default), "testnet", "signet" or "regtest".
-	Network       string `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`
+	Network string `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`
+	// Selects a non-hardened BIP 32 child of a secp256k1 key, such as "m/0/5". "m" is the vault's own key.
+	Path          string `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,9 +221,18 @@ func (x *GetAddressRequest) GetNetwork() string {
 	return ""
 }
 
+func (x *GetAddressRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
 type GetAddressResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Set with path: the vault's xpub, or its tpub on another network than mainnet.
+	Xpub          string `protobuf:"bytes,2,opt,name=xpub,proto3" json:"xpub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +270,13 @@ func (*GetAddressResponse) Descriptor() ([]byte, []int) {
 func (x *GetAddressResponse) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *GetAddressResponse) GetXpub() string {
+	if x != nil {
+		return x.Xpub
 	}
 	return ""
 }
@@ -413,13 +431,15 @@ const file_keyforge_v1_vault_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"close_time\x18\x05 \x01(\tR\tcloseTime\"^\n" +
+	"close_time\x18\x05 \x01(\tR\tcloseTime\"r\n" +
 	"\x11GetAddressRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12\x18\n" +
-	"\anetwork\x18\x03 \x01(\tR\anetwork\".\n" +
+	"\anetwork\x18\x03 \x01(\tR\anetwork\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\tR\x04path\"B\n" +
 	"\x12GetAddressResponse\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd7\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04xpub\x18\x02 \x01(\tR\x04xpub\"\xd7\x01\n" +
 	"\x0fCloseKeyRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +

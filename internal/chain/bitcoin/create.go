@@ -24,6 +24,8 @@ const (
 	// maxVirtualSize is that of the largest transaction that nodes relay.
 	maxVirtualSize = 100_000
 	maxFeeRate     = 100_000
+	// maxEmbeddedSize leaves room in MaxPSBTSize for all other fields.
+	maxEmbeddedSize = MaxPSBTSize - 2<<20
 )
 
 // Payment is an output of a Withdrawal.
@@ -145,6 +147,7 @@ func (w *Wallet) addDeposits(ctx context.Context, p *PSBT, withdrawal *Withdrawa
 	if err != nil {
 		return 0, err
 	}
+	embeddedSize := 0
 	for _, deposit := range deposits {
 		id, hasOwnOutput := deposit.TxHash(), false
 		for index, output := range deposit.TxOut {
@@ -160,6 +163,11 @@ func (w *Wallet) addDeposits(ctx context.Context, p *PSBT, withdrawal *Withdrawa
 			}
 			isSpent[outpoint] = true // A deposit may be listed twice.
 			w.addInput(p, outpoint, deposit, key)
+			if w.IsECDSA {
+				if embeddedSize += deposit.SerializeSize(); embeddedSize > maxEmbeddedSize {
+					return 0, fmt.Errorf("the inputs' previous transactions exceed %d bytes; split the deposits", maxEmbeddedSize)
+				}
+			}
 		}
 		if !hasOwnOutput {
 			return 0, fmt.Errorf("transaction %s pays neither the vault's own address nor m/0/i or m/1/i for i below %d; "+

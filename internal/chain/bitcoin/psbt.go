@@ -113,8 +113,10 @@ func ParsePSBT(content []byte) (*PSBT, error) {
 }
 
 func decodePSBTText(content []byte) (decoded []byte, err error) {
-	text := strings.Join(strings.Fields(string(fileio.DecodeText(content))), "")
-	switch text = strings.TrimPrefix(strings.Trim(text, `"`), "0x"); {
+	text := string(slices.DeleteFunc(bytes.Clone(fileio.DecodeText(content)), func(character byte) bool {
+		return character == ' ' || character >= '\t' && character <= '\r'
+	}))
+	switch text = strings.TrimPrefix(strings.Trim(strings.TrimSpace(text), `"`), "0x"); {
 	case text == "":
 		return nil, errors.New("the PSBT is empty")
 	case strings.HasPrefix(text, "cHNidP"):

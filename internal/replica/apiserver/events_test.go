@@ -114,6 +114,36 @@ func TestEventWatchOutlastsAStaleReplicaAndAnOutage(t *testing.T) {
 	})
 }
 
+func TestEventsReportAClosingAndALossyRecovery(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		f := s.fixture
+		f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		publicKey := s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519).IssueUnanimous().PublicKey
+		request := ledgertest.NewClosingRequest(f.GetView(), publicKey, "alice", false, ledgertest.Now)
+		f.CommitBody(request)
+		for number := range uint32(record.LastClosingStep + 1) {
+			f.CommitBody(ledgertest.NewClosingStep(f.GetView(), request.ClosingID, number))
+		}
+		c := s.connectClient(t, "alice", s.endpoints...)
+		listEvents := func(after uint64, expected ...string) (lastCursor uint64) {
+			t.Helper()
+			actual, cursors := formatEvents(t, c.ListEvents(t.Context(), client.EventOptions{After: after}))
+			if !slices.Equal(actual, expected) {
+				t.Fatalf("the events after %d are %q, expected %q", after, actual, expected)
+			}
+			return cursors[len(cursors)-1]
+		}
+		cursor := listEvents(0, "issued v", "closing v", "closed v")
+		f.CommitAction(ledgertest.NewRecovery(f.GetView(), 5, true))
+		f.ResumeTenant("alice")
+		lostCursor := cursor + 1000 // That of an event which the recovery has lost.
+		listEvents(lostCursor, "recovery ")
+		cursor = listEvents(cursor, "recovery ")
+		s.issueTenantKey("alice", "next")
+		listEvents(cursor, "issued next")
+	})
+}
+
 func TestLongEventListingIsComplete(t *testing.T) {
 	s, credential := startService(t), protocoltest.NewKey("credential").GetSigner()
 	f := s.fixture

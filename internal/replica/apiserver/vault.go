@@ -10,6 +10,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -110,12 +111,33 @@ func (s *server) GetAddress(
 	if err != nil {
 		return nil, err
 	}
-	derived, err := address.DeriveAddress(address.Chain(request.GetChain()), address.Network(request.GetNetwork()),
-		vault.GetKeyType(), publicKey)
+	response := new(keyforgev1.GetAddressResponse)
+	if request.GetPath() != "" {
+		chainCode := protocol.DeriveChainCode(vault.view.DeriveTenantSalt(getCaller(ctx).tenant), request.GetVaultId())
+		publicKey, response.Xpub, err = deriveChildKey(request, publicKey, chainCode)
+	}
+	if err == nil {
+		response.Address, err = address.DeriveAddress(address.Chain(request.GetChain()),
+			address.Network(request.GetNetwork()), vault.GetKeyType(), publicKey)
+	}
 	if err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
-	return &keyforgev1.GetAddressResponse{Address: derived}, nil
+	return response, nil
+}
+
+// deriveChildKey also returns the encoding of the parent's extended key.
+func deriveChildKey(
+	request *keyforgev1.GetAddressRequest, publicKey []byte, chainCode protocol.Digest,
+) (childKey []byte, xpub string, _ error) {
+	parent, keyErr := bip32.NewExtendedKey(publicKey, chainCode)
+	path, pathErr := bip32.ParsePath(request.GetPath())
+	if err := cmp.Or(keyErr, pathErr); err != nil {
+		return nil, "", err
+	}
+	child, err := parent.DeriveChild(path)
+	network, _ := address.ParseNetwork(address.BitcoinTaproot, request.GetNetwork()) // DeriveAddress reports the error.
+	return child.PublicKey, parent.EncodePublic(network == address.Mainnet), err
 }
 
 func (v issuedVault) parseClosingRequest(

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -85,6 +86,8 @@ func (c *clientInvocation) enrollApprovers(
 	previous, err := c.client.GetSpendingKey(ctx)
 	if err == nil && previous.GetRecoveryKey() == "" {
 		err = c.checkChainLocation()
+	} else if errors.Is(err, client.ErrLedgerDiverged) { // A leak cannot wait for `key reconcile`.
+		err = nil
 	}
 	if err != nil {
 		return nil, err

@@ -132,6 +132,55 @@ func TestFiveReplicaKeysAndOneApproverShortObtainNoSignature(t *testing.T) {
 	f.requireQuorumOfApprovers(credential)
 }
 
+func TestNoHolderJoinsAnECDSASignatureOneApproverShort(t *testing.T) {
+	f := startClusterWithBothSchemes(t)
+	f.enrollApprovers(credential)
+	f.Loop.Advance(2 * time.Second)
+	key, digest := f.GetKey(f.Leader, "ecdsa"), make([]byte, protocol.ECDSADigestSize)
+	countJoins := func(change func(*protocol.Grant)) int {
+		grant := &protocol.Grant{Opening: f.getOpening(),
+			Authorization: f.newRequest(protocol.PurposeSignECDSA).Authorization}
+		grant.Opening.Salt = f.Leader.GetView().DerivePinSalt(f.GetOwner("ecdsa"))
+		grant.Authorization.PublicKey = f.ecdsaKey
+		grant.Authorization.MessageDigest = protocol.ComputeMessageDigest(protocol.Digest{}, digest)
+		grant.Authorization = ledgertest.SignAuthorization(f.Genesis.ClusterID, credential, grant.Authorization)
+		change(grant)
+		assignment := f.newAssignment(key, grant, digest)
+		assignment.Committee, assignment.Coordinator = assignment.Holders, f.Genesis.Coordinators[0].Key
+		f.Sent = nil
+		for _, replica := range f.Genesis.Referees {
+			f.SendMessage(replica.Key, assignment.Coordinator, assignment)
+		}
+		f.Loop.Advance(time.Second)
+		return len(refereetest.ListSent[*message.ECDSAJoinResponse](f.Cluster))
+	}
+	for _, changes := range []map[string]func(*protocol.Grant){f.listInsufficientGrants(), f.listForgedPolicies()} {
+		for name, change := range changes {
+			if count := countJoins(change); count > 0 {
+				t.Errorf("%s: %d holders joined", name, count)
+			}
+		}
+	}
+	if countJoins(func(g *protocol.Grant) {
+		g.Approvals = f.approveAuthorization(g.Authorization, 0, firstApprover, secondApprover, policyService)
+	}) == 0 {
+		t.Error("no holder joins the control case with a quorum")
+	}
+}
+
+func TestOperatorsReturnTheApproversThatALastResortHasLost(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	backup := f.TakeBackup()
+	f.enrollApprovers(credential)
+	f.Loop.Advance(2 * time.Second)
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.WaitUntil("the link is recorded", 10*time.Second, func() bool {
+		return f.getOpening().Chain.GetHighestLink().Policy != nil
+	})
+	f.RequireRefusal(f.WaitForCall(f.startSignature(f.newRequest(protocol.PurposeSign)), time.Second), refusal.Rejected)
+}
+
 // The SDK's first enrollment with approvers has this form: nobody has the spending key of link 0.
 func TestWithholdingTheLinkOfANewSpendingKeyAvoidsNoApprover(t *testing.T) {
 	f, spendingKey := startEnrolledCluster(t, refereetest.Options{}), protocoltest.NewKey("next").GetSigner()

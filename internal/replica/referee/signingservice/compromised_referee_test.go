@@ -62,18 +62,23 @@ func (f *fixture) signOutsideLedger(key *query.Key, signer crypto.Signer, openin
 	return f.submitOutsideLedger(key, f.newGrant(protocol.PurposeSign, signer, opening))
 }
 
-// submitOutsideLedger is signOutsideLedger for a grant.
-func (f *fixture) submitOutsideLedger(key *query.Key, grant *protocol.Grant) bool {
-	f.Helper()
+func (f *fixture) newAssignment(key *query.Key, grant *protocol.Grant, content []byte) *message.SigningAssignment {
 	clusterID := f.Genesis.ClusterID
 	assignment := &message.SigningAssignment{Request: message.NonceRequest{Request: *f.certifyGrant(grant),
 		Context: protocol.SigningContext{ClusterID: clusterID, SessionID: key.Session.ID, Curve: key.Session.Curve,
 			Commitments: key.Record.Commitments, AuthorizationDigest: grant.Authorization.ComputeDigest(clusterID),
-			Message: signedMessage}}}
+			Message: content}}}
 	rand.Read(assignment.Request.RunID[:])
 	for _, member := range key.Descriptor.Members {
 		assignment.Holders = append(assignment.Holders, member.SigningKey)
 	}
+	return assignment
+}
+
+// submitOutsideLedger is signOutsideLedger for a grant.
+func (f *fixture) submitOutsideLedger(key *query.Key, grant *protocol.Grant) bool {
+	f.Helper()
+	assignment := f.newAssignment(key, grant, signedMessage)
 	f.Sent = nil
 	for _, replica := range f.Genesis.Referees { // A coordinator accepts only the leader's copy.
 		for _, coordinator := range f.Genesis.Coordinators {
