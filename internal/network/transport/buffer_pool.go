@@ -13,11 +13,29 @@ const maxSmallBufferSize = 16 << 10
 // or one signer's ECDSA products.
 var (
 	smallBuffers = sync.Pool{New: func() any { return new([]byte) }}
-	largeClasses = [...]struct {
-		size    int
-		buffers chan []byte
-	}{{64 << 10, make(chan []byte, 128)}, {256 << 10, make(chan []byte, 64)}, {1408 << 10, make(chan []byte, 24)}}
+	largeClasses = [...]*bufferClass{{size: 64 << 10, maxCount: 128}, {size: 256 << 10, maxCount: 64},
+		{size: 1408 << 10, maxCount: 24}}
 )
+
+// bufferClass reuses the buffer that was released last, which is the most likely to be in the processor's cache.
+type bufferClass struct {
+	size, maxCount int
+	mutex          sync.Mutex
+	buffers        [][]byte
+}
+
+func (c *bufferClass) popBuffer() (buffer []byte) {
+	c.mutex.Lock()
+	if last := len(c.buffers) - 1; last >= 0 {
+		buffer = c.buffers[last]
+		c.buffers = slices.Delete(c.buffers, last, last+1)
+	}
+	c.mutex.Unlock()
+	if buffer == nil {
+		return make([]byte, 0, c.size)
+	}
+	return buffer
+}
 
 func acquireBuffer() *[]byte { return smallBuffers.Get().(*[]byte) }
 
@@ -32,10 +50,11 @@ func releaseBuffer(buffer *[]byte) {
 func releaseLargeBuffer(buffer []byte) {
 	for _, class := range largeClasses {
 		if cap(buffer) == class.size {
-			select {
-			case class.buffers <- buffer[:0]:
-			default:
+			class.mutex.Lock()
+			if len(class.buffers) < class.maxCount {
+				class.buffers = append(class.buffers, buffer[:0])
 			}
+			class.mutex.Unlock()
 		}
 	}
 }
@@ -49,12 +68,7 @@ func growBuffer(buffer []byte, count int) []byte {
 	for _, class := range largeClasses {
 		if size <= class.size {
 			defer releaseLargeBuffer(buffer)
-			select {
-			case grown := <-class.buffers:
-				return append(grown, buffer...)
-			default:
-				return append(make([]byte, 0, class.size), buffer...)
-			}
+			return append(class.popBuffer(), buffer...)
 		}
 	}
 	return slices.Grow(buffer, count)

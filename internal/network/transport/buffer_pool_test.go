@@ -43,3 +43,14 @@ func TestGrownBuffersKeepTheirOwnContent(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeBufferIsReused(t *testing.T) {
+	growBuffer(nil, maxFlushSize) // An earlier test may have filled the pool.
+	buffer := acquireBuffer()
+	*buffer = growBuffer(*buffer, maxFlushSize)
+	first := &(*buffer)[:1][0]
+	releaseBuffer(buffer)
+	if reused := growBuffer(nil, maxFlushSize); &reused[:1][0] != first {
+		t.Error("growBuffer did not return the buffer that was released last")
+	}
+}

@@ -105,6 +105,17 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	return len(ciphertext), nil
 }
 
+// reserveOutput makes room for the TLS records of plaintextSize bytes.
+func (s *socket) reserveOutput(plaintextSize int) {
+	const minRecordSize, recordOverhead = 1 << 10, 32
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.output == nil {
+		s.output = acquireBuffer()
+	}
+	*s.output = growBuffer(*s.output, plaintextSize+(plaintextSize/minRecordSize+1)*recordOverhead)
+}
+
 // flushOutput sends the buffered ciphertext. Only the link's writer calls it, after a Write.
 func (s *socket) flushOutput() error {
 	s.mutex.Lock()

@@ -71,6 +71,7 @@ func (l *link) writeBatches() error {
 			return l.ctx.Err()
 		}
 		for part := range slices.Chunk(*batch, maxFlushSize) {
+			l.socket.reserveOutput(len(part))
 			_, err := l.conn.Write(part)
 			if err == nil {
 				err = l.socket.flushOutput()
