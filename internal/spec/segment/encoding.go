@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"slices"
 	"sync"
 
@@ -46,16 +47,23 @@ func DeriveKeys(secret protocol.Secret) *Keys {
 // Format implements fmt.Formatter, so that the keys are never printed.
 func (*Keys) Format(state fmt.State, _ rune) { _, _ = fmt.Fprint(state, "segment keys") }
 
-// Encoded is a segment with all its pieces. It is immutable.
+// Encoded is a segment that yields each of its pieces. It is not safe for concurrent use.
 type Encoded struct {
 	Header      Header
 	witnessKeys []signature.PublicKey
-	shards      [][]byte
-	paths       [][]tlog.Hash
+	// shards holds the data pieces, and nil for each parity piece that was not kept.
+	shards [][]byte
+	paths  [][]tlog.Hash
 }
 
-// GetPiece returns the piece of the witness at index. The caller must not modify its Data.
+// GetPiece returns the piece of the witness at index. The caller must not modify its Data. The first call for a piece
+// that was not kept computes all of those again.
 func (e *Encoded) GetPiece(index int) *Piece {
+	if e.shards[index] == nil {
+		if err := getCoder(&e.Header).Reconstruct(e.shards); err != nil {
+			panic(fmt.Sprintf("computing the parity of %d data pieces: %v", e.Header.DataPieceCount, err))
+		}
+	}
 	return &Piece{Index: uint8(index), WitnessKey: e.witnessKeys[index], Data: e.shards[index],
 		Path: record.NewProof(e.paths[index])}
 }
@@ -64,6 +72,13 @@ func (e *Encoded) GetPiece(index int) *Piece {
 // and sets the other fields. witnessKeys lists the set in order. The result is a deterministic function of the keys and
 // the arguments.
 func (k *Keys) Encode(header Header, quorum Quorum, witnessKeys []signature.PublicKey, plaintext []byte) *Encoded {
+	return k.EncodeForWitnesses(header, quorum, witnessKeys, plaintext, protocol.NewIndexRange(quorum.WitnessCount))
+}
+
+// EncodeForWitnesses is Encode for a caller that expects to need only the pieces in kept, by their index plus 1.
+func (k *Keys) EncodeForWitnesses(
+	header Header, quorum Quorum, witnessKeys []signature.PublicKey, plaintext []byte, kept protocol.IndexSet,
+) *Encoded {
 	if len(plaintext) == 0 || len(plaintext) > MaxPlaintextSize || len(witnessKeys) != quorum.WitnessCount {
 		panic(fmt.Sprintf("encoding %d bytes for %d witnesses, expected 1 to %d bytes for %d", len(plaintext),
 			len(witnessKeys), MaxPlaintextSize, quorum.WitnessCount))
@@ -71,27 +86,65 @@ func (k *Keys) Encode(header Header, quorum Quorum, witnessKeys []signature.Publ
 	header.PlaintextSize = uint32(len(plaintext))
 	header.PieceCount, header.DataPieceCount = uint8(quorum.WitnessCount), uint8(quorum.DataPieceCount)
 	encoded := &Encoded{Header: header, witnessKeys: witnessKeys, paths: make([][]tlog.Hash, quorum.WitnessCount)}
+	data := make([]byte, quorum.DataPieceCount*header.GetPieceSize())
+	k.encrypt(data[:0], plaintext)
+	var dataHashes [][sha256.Size]byte
 	if quorum.DataPieceCount == 1 {
 		// The Reed-Solomon code of one data piece repeats it, so all pieces share one buffer.
-		encoded.shards = slices.Repeat([][]byte{k.encrypt(nil, plaintext)}, quorum.WitnessCount)
+		encoded.shards = slices.Repeat([][]byte{data}, quorum.WitnessCount)
+		dataHashes = slices.Repeat([][sha256.Size]byte{sha256.Sum256(data)}, quorum.WitnessCount)
 	} else {
-		buffer := make([]byte, quorum.WitnessCount*header.GetPieceSize())
-		k.encrypt(buffer[:0], plaintext)
-		encoded.shards = slices.Collect(slices.Chunk(buffer, header.GetPieceSize()))
-		if err := getCoder(&header).Encode(encoded.shards); err != nil {
-			panic(fmt.Sprintf("encoding %d pieces of %d bytes: %v", quorum.WitnessCount, header.GetPieceSize(), err))
+		encoded.shards = make([][]byte, quorum.WitnessCount)
+		for index := range encoded.shards {
+			if size := header.GetPieceSize(); index < quorum.DataPieceCount {
+				encoded.shards[index] = data[index*size:][:size:size]
+			} else if kept.Contains(protocol.Index(index + 1)) {
+				encoded.shards[index] = make([]byte, size)
+			}
 		}
+		dataHashes = encoded.computeParity()
 	}
 	leaves := make([]tlog.Hash, quorum.WitnessCount)
-	var dataHash [sha256.Size]byte
-	for index, shard := range encoded.shards {
-		if index == 0 || quorum.DataPieceCount > 1 {
-			dataHash = sha256.Sum256(shard)
-		}
+	for index, dataHash := range dataHashes {
 		leaves[index] = tlog.RecordHash(encodeLeaf(witnessKeys[index], dataHash))
 	}
 	encoded.Header.PieceRoot = protocol.Digest(buildTree(leaves, encoded.paths))
 	return encoded
+}
+
+// stripeSize bytes of every piece fit in a core's cache together.
+const stripeSize = 4 << 10
+
+var stripeBuffers = sync.Pool{New: func() any { return new([MaxWitnessCount][stripeSize]byte) }}
+
+// computeParity fills the parity pieces that are not nil, and returns the hash of every piece. The pieces are up to 35
+// times the plaintext, so it hashes each stripe while that is in the cache.
+func (e *Encoded) computeParity() [][sha256.Size]byte {
+	scratch := stripeBuffers.Get().(*[MaxWitnessCount][stripeSize]byte)
+	defer stripeBuffers.Put(scratch)
+	hashers, stripes := make([]hash.Hash, len(e.shards)), make([][]byte, len(e.shards))
+	for index := range hashers {
+		hashers[index] = sha256.New()
+	}
+	for start, pieceSize := 0, e.Header.GetPieceSize(); start < pieceSize; start += stripeSize {
+		size := min(stripeSize, pieceSize-start)
+		for index, shard := range e.shards {
+			if stripes[index] = scratch[index][:size]; shard != nil {
+				stripes[index] = shard[start:][:size]
+			}
+		}
+		if err := getCoder(&e.Header).Encode(stripes); err != nil {
+			panic(fmt.Sprintf("encoding %d stripes of %d bytes: %v", len(stripes), size, err))
+		}
+		for index, stripe := range stripes {
+			hashers[index].Write(stripe)
+		}
+	}
+	hashes := make([][sha256.Size]byte, len(hashers))
+	for index, hasher := range hashers {
+		hasher.Sum(hashes[index][:0])
+	}
+	return hashes
 }
 
 // encrypt appends the nonce and the sealed plaintext to destination. Only equal plaintexts share a nonce.

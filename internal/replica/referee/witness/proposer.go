@@ -68,7 +68,7 @@ func (w *writer) proposeSegment() {
 	view, s := w.GetView(), &pendingSegment{set: set, proposal: new(message.SegmentProposal)}
 	var err error
 	w.Offload(func() {
-		encoded, encodeErr := w.encodeSegment(view, set, startIndex, view.GetSize(), targetSegmentSize)
+		encoded, encodeErr := w.encodeSegment(view, set, startIndex, view.GetSize(), targetSegmentSize, 0)
 		if err = encodeErr; err == nil {
 			s.header, s.digest = encoded.Header, encoded.Header.ComputeDigest()
 			s.proposal.Header, s.proposal.Signature = s.header, w.SigningKey.Sign(s.digest)

@@ -69,6 +69,17 @@ type pendingSegment struct {
 	resendTimer eventloop.Timer
 }
 
+// listAssigned returns the witnesses, by their index in set plus 1, to which the follower at replicaIndex sends first.
+func (s *pendingSegment) listAssigned(replicaIndex int) (assigned protocol.IndexSet) {
+	senders, own := s.proposal.Senders, protocol.Index(replicaIndex+1)
+	for index := range s.set.members {
+		if senders == 0 || senders.Contains(own) && index%senders.Count() == senders.CountBelow(own) {
+			assigned.Add(protocol.Index(index + 1))
+		}
+	}
+	return assigned
+}
+
 func (s *pendingSegment) isAcknowledged() bool {
 	return s.set != nil && s.acknowledgements.Count() >= s.set.quorum.AcknowledgementCount
 }
@@ -144,15 +155,20 @@ func readEntries(view Ledger, startIndex, endIndex uint64, maxBytes int) (*log.S
 	return result, nil
 }
 
-// encodeSegment encodes the result of readEntries, up to the last entry of set. It runs outside the loop.
+// encodeSegment encodes the result of readEntries, up to the last entry of set, and keeps the pieces in kept. It runs
+// outside the loop.
 func (c *Context) encodeSegment(
-	view Ledger, set *witnessSet, startIndex, endIndex uint64, maxBytes int,
+	view Ledger, set *witnessSet, startIndex, endIndex uint64, maxBytes int, kept protocol.IndexSet,
 ) (*segment.Encoded, error) {
 	entries, err := readEntries(view, startIndex, min(endIndex, set.endIndex), maxBytes)
 	if err != nil {
 		return nil, err
 	}
-	plaintext := wire.Encode(entries)
+	size := readSizeMargin
+	for index := range entries.Entries {
+		size += entries.Entries[index].ComputeSize()
+	}
+	plaintext := wire.Append(make([]byte, 0, size), entries)
 	if len(plaintext) > segment.MaxPlaintextSize {
 		return nil, fmt.Errorf("the %d entries from ledger index %d have %d bytes, expected at most %d",
 			len(entries.Entries), startIndex, len(plaintext), segment.MaxPlaintextSize)
@@ -167,5 +183,5 @@ func (c *Context) encodeSegment(
 	}
 	header := segment.Header{ClusterID: c.Genesis.ClusterID, Term: view.GetTerm(), Start: segment.NewBoundary(start),
 		End: segment.NewBoundary(end)}
-	return c.SegmentKeys.Encode(header, set.quorum, set.keys, plaintext), nil
+	return c.SegmentKeys.EncodeForWitnesses(header, set.quorum, set.keys, plaintext, kept), nil
 }

@@ -120,7 +120,8 @@ func (c *Context) verifyAndSign(view Ledger, leader int, s *pendingSegment) (err
 		return fmt.Errorf("%w: the ledger's key of %s has not signed the header from size %d to %d", errInvalidProposal,
 			c.Genesis.Referees[leader].Name, start, end)
 	}
-	if s.encoded, err = c.encodeSegment(view, s.set, start, end, int(s.header.PlaintextSize)); err != nil {
+	s.encoded, err = c.encodeSegment(view, s.set, start, end, int(s.header.PlaintextSize), s.listAssigned(c.ReplicaIndex))
+	if err != nil {
 		return err
 	}
 	if s.encoded.Header != s.header {
@@ -171,10 +172,9 @@ func (w *writer) startSending(s *pendingSegment) {
 
 // sendPieces sends either the pieces that the leader has assigned to this follower, or all others.
 func (w *writer) sendPieces(s *pendingSegment, sendsAssigned bool) {
-	senders, own := s.proposal.Senders, protocol.Index(w.ReplicaIndex+1)
+	assigned := s.listAssigned(w.ReplicaIndex)
 	for index := range s.set.members {
-		isAssigned := senders == 0 || senders.Contains(own) && index%senders.Count() == senders.CountBelow(own)
-		if isAssigned == sendsAssigned {
+		if assigned.Contains(protocol.Index(index+1)) == sendsAssigned {
 			w.sendPiece(s, index)
 		}
 	}
