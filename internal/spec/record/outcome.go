@@ -75,10 +75,11 @@ func (l *headerList) Transcode(c *wire.Codec) {
 // data. The result does not alias issued.
 func AbbreviateClaim(index uint64, issued *Record) *OutcomeClaim {
 	issue := issued.Body.(KeyBody).GetIssue()
-	before, after, _ := bytes.Cut(wire.Encode(issued), wire.Encode((*headerList)(&issue.Key.Headers)))
-	omitted := &OmittedHeaders{SessionID: issue.SessionID, Offset: uint32(len(before)), Dealers: issue.Key.GetQualified(),
+	entry, headers := wire.Encode(issued), wire.Encode((*headerList)(&issue.Key.Headers))
+	offset := bytes.Index(entry, headers)
+	omitted := &OmittedHeaders{SessionID: issue.SessionID, Offset: uint32(offset), Dealers: issue.Key.GetQualified(),
 		Hints: slices.Clone(issue.Key.Hints)}
-	return &OutcomeClaim{Index: index, Entry: slices.Concat(before, after), Omitted: omitted}
+	return &OutcomeClaim{Index: index, Entry: slices.Delete(entry, offset, offset+len(headers)), Omitted: omitted}
 }
 
 // ListAcknowledgingMembers returns the members of a committee of memberCount that have acknowledged every header of the
