@@ -63,15 +63,16 @@ func printReplicaCosts(output io.Writer, result *replicabench.Result) error {
 		return errors.New("no key was issued during the measurement")
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "per key\tcpu_ms\tloop_ms\tsent_kb\treceived_kb\tmessages\twrites\tallocated_kb\tallocations")
+	fmt.Fprintln(table, "per key\tcpu_ms\tloop_ms\tsent_kb\treceived_kb\tmessages\twrites\tallocated_kb\tallocations\t"+
+		"peak_rss_mb")
 	var maxCPU, maxLoop float64
 	for _, cost := range result.Replicas {
 		if cost.IsLeader {
 			cost.Name += " (leader)"
 		}
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f\t%.0f\t%.1f\t%.1f\t%.0f\t%.0f\n", cost.Name, cost.CPUMilliseconds,
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f\t%.0f\t%.1f\t%.1f\t%.0f\t%.0f\t%.0f\n", cost.Name, cost.CPUMilliseconds,
 			cost.LoopMilliseconds, cost.SentKB, cost.ReceivedKB, cost.Messages, cost.Writes, cost.AllocatedKB,
-			cost.Allocations)
+			cost.Allocations, cost.PeakRSSMB)
 		maxCPU, maxLoop = max(maxCPU, cost.CPUMilliseconds), max(maxLoop, cost.LoopMilliseconds)
 	}
 	fmt.Fprintf(table, "keys_per_s=%.0f p50_ms=%.1f p99_ms=%.1f failed=%d max_cpu_ms_per_key=%.2f "+

@@ -58,6 +58,8 @@ type ReplicaCost struct {
 	SentKB, ReceivedKB, AllocatedKB   float64
 	// Messages counts both directions, and Writes the batches of frames that the replica has sent.
 	Messages, Writes, Allocations float64
+	// PeakRSSMB is not divided.
+	PeakRSSMB float64
 }
 
 // Run measures a new local cluster.
@@ -169,6 +171,7 @@ func computeCost(name string, first, last *localcluster.Sample, keyCount int) Re
 		ReceivedKB:       getPerKey("keyforge_transport_received_bytes_total") / 1000,
 		AllocatedKB:      getPerKey("go_memstats_alloc_bytes_total") / 1000,
 		Allocations:      getPerKey("go_memstats_mallocs_total"),
+		PeakRSSMB:        float64(last.UsageByNode[name].PeakRSSBytes) / 1e6,
 		Writes:           getPerKey("keyforge_transport_sent_batches_total"),
 		Messages: getPerKey("keyforge_transport_sent_messages_total") +
 			getPerKey("keyforge_transport_received_messages_total")}
