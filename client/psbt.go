@@ -42,6 +42,8 @@ type PSBTOptions struct {
 	RequestID []byte
 	// OnReview, if set, precedes the first signature, and prevents all by returning an error.
 	OnReview func(*TransactionReview) error
+	// OnStart is that of SignOptions.
+	OnStart func(*Key)
 	// OnProgress, if set, is called after each signature, concurrently.
 	OnProgress func()
 }
@@ -151,7 +153,7 @@ func (c *Client) SignPSBT(
 		}
 		job.setSalt(salt)
 	}
-	signed, err := c.runPSBTPlan(ctx, plan, credential, options.OnProgress)
+	signed, err := c.runPSBTPlan(ctx, plan, credential, &options)
 	return signed, addRetryAdvice(ctx, err, requestID)
 }
 
@@ -177,8 +179,9 @@ func (p *psbtPlan) setRequestIDs(requestID protocol.RequestID) {
 }
 
 func (c *Client) runPSBTPlan(
-	ctx context.Context, plan *psbtPlan, credential crypto.Signer, onProgress func(),
+	ctx context.Context, plan *psbtPlan, credential crypto.Signer, options *PSBTOptions,
 ) (*SignedPSBT, error) {
+	plan.jobs[0].reportStart(options.OnStart)
 	signed := &SignedPSBT{Review: plan.review, Signatures: make([]InputSignature, len(plan.jobs))}
 	values := make([][]byte, len(plan.jobs))
 	calls, groupContext := errgroup.WithContext(ctx)
@@ -194,8 +197,8 @@ func (c *Client) runPSBTPlan(
 				return fmt.Errorf("input %d: %w", inputIndex, err)
 			}
 			signed.Signatures[offset], values[offset] = InputSignature{inputIndex, job.message, signature}, signature.Signature
-			if onProgress != nil {
-				onProgress()
+			if options.OnProgress != nil {
+				options.OnProgress()
 			}
 			return nil
 		})

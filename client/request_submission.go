@@ -145,10 +145,11 @@ func (c *Client) SubmitSignatureRequest(
 	signed := new(SignedRequest)
 	if plan.psbt == nil {
 		plan.jobs[0].authorization.RequestID = requestID
+		plan.jobs[0].reportStart(options.OnStart)
 		signed.Signature, err = c.runSigningJob(ctx, plan.jobs[0], credential)
 	} else if err = options.reviewTransaction(plan.psbt.review); err == nil {
 		plan.psbt.setRequestIDs(requestID)
-		signed.PSBT, err = c.runPSBTPlan(ctx, plan.psbt, credential, options.OnProgress)
+		signed.PSBT, err = c.runPSBTPlan(ctx, plan.psbt, credential, &options)
 	}
 	if err != nil {
 		return nil, addRetryAdvice(ctx, err, requestID)

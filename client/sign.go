@@ -39,6 +39,9 @@ type SignOptions struct {
 	// hosts can repeat it with the same message, which returns a signature and adds no record. Any other use fails with
 	// ErrConflict.
 	RequestID []byte
+	// OnStart, if set, receives the vault's verified key before the first signature is requested. A caller can then
+	// extend its timeout, because the first signature of an ECDSA key can take minutes on a slow cluster.
+	OnStart func(*Key)
 }
 
 // Signature is a verified signature: RFC 8032 on Ed25519, and BIP 340 or ECDSA on secp256k1.
@@ -106,6 +109,7 @@ func (c *Client) signInput(
 		return nil, err
 	}
 	job.setSalt(salt)
+	job.reportStart(options.OnStart)
 	signed, err := c.runSigningJob(ctx, job, credential)
 	return signed, addRetryAdvice(ctx, err, requestID)
 }

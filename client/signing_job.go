@@ -137,6 +137,12 @@ func (c *Client) runSigningJob(ctx context.Context, job *signingJob, credential 
 		})
 }
 
+func (j *signingJob) reportStart(onStart func(*Key)) {
+	if onStart != nil {
+		onStart(j.key)
+	}
+}
+
 func addRetryAdvice(ctx context.Context, err error, requestID protocol.RequestID) error {
 	if errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) ||
 		err != nil && ctx.Err() != nil {

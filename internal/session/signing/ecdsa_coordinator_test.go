@@ -148,6 +148,21 @@ func TestFirstSignatureOnStarvedProcessorsTakesOneAttempt(t *testing.T) {
 	f.requireSignature(1, 1)
 }
 
+func TestCoordinatorReportsProgressOnlyWhileSetupsAreCreated(t *testing.T) {
+	f := newECDSAFixture(t, 7, 7) // 42 setups make an attempt cold.
+	for _, h := range f.holders {
+		h.workDuration = 2 * time.Second
+	}
+	duration := f.requireSignature(1, 1)
+	if minCount := int(duration/setupReportInterval) - 3; f.setupReportCount < max(minCount, 1) {
+		t.Errorf("%d reports in %v, expected at least %d", f.setupReportCount, duration, max(minCount, 1))
+	}
+	f.setupReportCount = 0
+	if f.requireSignature(1, 0); f.setupReportCount != 0 {
+		t.Errorf("%d reports with cached setups, expected 0", f.setupReportCount)
+	}
+}
+
 func TestFaultySignersCannotProlongARoundWithProgressReports(t *testing.T) {
 	f := newECDSAFixture(t, 4, 3)
 	f.preferHolders(0, 1, 2)

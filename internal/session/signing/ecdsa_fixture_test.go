@@ -30,6 +30,8 @@ type ecdsaFixture struct {
 	coordinator *Coordinator
 	holders     []*ecdsaHolder
 	committee   []signature.PublicKey
+	// setupReportCount counts the SetupProgress messages.
+	setupReportCount int
 	// filter may change or drop a message, and set its delay.
 	filter func(*delivery)
 
@@ -171,6 +173,8 @@ func (f *ecdsaFixture) deliverMessage(d *delivery) {
 		return
 	}
 	switch m := d.message.(type) {
+	case *message.SetupProgress:
+		f.setupReportCount++
 	case *message.SigningResult:
 		f.signatures[m.RunID] = dkls.Signature{Value: m.Signature, RecoveryID: m.RecoveryID}
 	case *message.ECDSAEvidenceSubmission:

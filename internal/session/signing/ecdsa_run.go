@@ -19,6 +19,8 @@ const (
 	ecdsaRunTimeout = 30 * time.Second
 	// joinRepeatInterval separates the requests to a holder that has not joined.
 	joinRepeatInterval = time.Second
+	// setupReportInterval is a third of the time after which the leader adds another coordinator.
+	setupReportInterval = time.Second
 	// maxDoublingCount lets the timeout grow from minStragglerTimeout beyond runTimeout.
 	maxDoublingCount = 8
 	// maxRequesterCount limits the assignments that wait for one run. A further one replaces the oldest.
@@ -36,6 +38,7 @@ type ecdsaRun struct {
 	holders      []signature.PublicKey
 	requesters   []requester
 	expiryTimer  eventloop.Timer
+	reportTimer  eventloop.Timer
 	isExpired    bool
 	attemptSlot  slot
 	startTime    time.Duration
@@ -89,6 +92,7 @@ func (c *ecdsaCoordinator) startRun(leader signature.PublicKey, assignment *mess
 		job.run = &ecdsaRun{ecdsaCoordinator: c, ecdsaJob: job, session: session,
 			joinRequest: new(message.ECDSAJoinRequest), startTime: c.config.Loop.Now()}
 		c.runs.Add(request.RunID, job.run)
+		job.run.reportSetups()
 	}
 	job.run.addAssignment(leader, assignment)
 	return nil
@@ -107,6 +111,16 @@ func (r *ecdsaRun) addAssignment(leader signature.PublicKey, assignment *message
 	}
 }
 
+// reportSetups keeps the leader from adding a coordinator, whose attempt would create the same setups again.
+func (r *ecdsaRun) reportSetups() {
+	if slices.Contains(r.coldAttempts, r.attempt) || r.collection != nil && r.collection.isWaitingForSetups {
+		for _, waiting := range r.requesters {
+			r.config.Sender.Send(waiting.leader, &message.SetupProgress{RunID: waiting.runID})
+		}
+	}
+	r.reportTimer = r.config.Loop.Schedule(setupReportInterval, r.reportSetups)
+}
+
 func (r *ecdsaRun) getHolders() []signature.PublicKey { return r.holders }
 
 // expireRun lets a running attempt finish, so that a later run finds its setups.
@@ -120,6 +134,7 @@ func (r *ecdsaRun) endRun() { r.runs.Remove(r.session.RunID) }
 
 func (r *ecdsaRun) stopRun() {
 	r.run = nil
+	eventloop.StopTimer(r.reportTimer)
 	eventloop.StopTimer(r.expiryTimer)
 	r.stopAttempt()
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
@@ -18,6 +20,8 @@ const (
 	profileVariable = "KEYFORGE_PROFILE"
 	readTimeout     = 10 * time.Second
 	sessionTimeout  = 30 * time.Second
+	// ecdsaTimeout is the lifetime of an authorization. A key's first signature on a slow cluster can need minutes.
+	ecdsaTimeout = protocol.MaxAuthorizationLifetime / 2
 	// keyCacheAnnotation marks a command that reads a key again after another one.
 	keyCacheAnnotation = "caches-keys"
 )
@@ -27,6 +31,16 @@ type clientFlags struct {
 	profile string
 	json    bool
 	timeout time.Duration
+	// hasTimeoutFlag is set if timeout is not the command's default.
+	hasTimeoutFlag bool
+}
+
+// getECDSATimeout returns the timeout of an ECDSA signature.
+func (f *clientFlags) getECDSATimeout() time.Duration {
+	if f.hasTimeoutFlag {
+		return f.timeout
+	}
+	return ecdsaTimeout
 }
 
 // clientInvocation is one run of a client command.
@@ -73,6 +87,7 @@ func newClientCommand(
 		if flags.timeout <= 0 {
 			return command.NewUsageError("--timeout is %s, expected a positive duration such as 30s", flags.timeout)
 		}
+		flags.hasTimeoutFlag = cmd.Flags().Changed("timeout")
 		path, err := flags.getProfilePath()
 		if err != nil {
 			return err

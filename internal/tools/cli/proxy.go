@@ -29,7 +29,7 @@ Whoever can connect to the socket has the tenant's certificate, and the keys tha
 		Annotations: map[string]string{keyCacheAnnotation: "true"},
 	}
 	newClientCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
-		server := &proxy.Proxy{Client: call.client, Timeout: call.timeout}
+		server := &proxy.Proxy{Client: call.client, Timeout: call.timeout, ECDSATimeout: call.getECDSATimeout()}
 		var spendingErr, approverErr error
 		server.SpendingKey, spendingErr = readSpendingKeyFlag(cmd)
 		if approverPath != "" {

@@ -164,11 +164,12 @@ func (f *signFlags) runSign(ctx context.Context, call *clientInvocation) error {
 	} else if f.output != "" {
 		return call.writeSignatureRequest(ctx, f.output, f.network, content)
 	}
+	ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
+	defer cancel()
+	f.options.OnStart = call.newTimeoutExtender(progress)
 	if f.psbt != "" {
-		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
-		defer cancel()
 		signed, err := call.client.SignPSBT(ctx, call.arguments[0], content.PSBT, credential, client.PSBTOptions{
-			Network: f.network, MaxFee: content.MaxFee, RequestID: requestID,
+			Network: f.network, MaxFee: content.MaxFee, RequestID: requestID, OnStart: f.options.OnStart,
 			OnReview: call.newReviewPrinter(f.isExtracted), OnProgress: progress.restartTimeout})
 		if err != nil {
 			return err
@@ -180,8 +181,6 @@ func (f *signFlags) runSign(ctx context.Context, call *clientInvocation) error {
 		sign, message = call.client.SignDigest, content.Digest
 	}
 	f.options.MerkleRoot, f.options.RequestID = content.MerkleRoot, requestID
-	ctx, cancel := context.WithTimeout(ctx, call.timeout)
-	defer cancel()
 	signed, err := sign(ctx, call.arguments[0], message, credential, f.options)
 	if err != nil {
 		return err
@@ -191,6 +190,16 @@ func (f *signFlags) runSign(ctx context.Context, call *clientInvocation) error {
 			"address` uses; to spend from such an address, pass --taproot")
 	}
 	return call.printSignature(signed)
+}
+
+// newTimeoutExtender returns a client.SignOptions.OnStart that gives progress the timeout of an ECDSA key.
+func (c *clientInvocation) newTimeoutExtender(progress *progressTimer) func(*client.Key) {
+	return func(key *client.Key) {
+		if key.Scheme == client.ECDSA {
+			progress.timeout = c.getECDSATimeout()
+			progress.restartTimeout()
+		}
+	}
 }
 
 func (c *clientInvocation) printSignature(signed *client.Signature) error {

@@ -273,6 +273,7 @@ func (c *clientInvocation) submitRequest(
 	ctx, progress, cancel := withProgressTimeout(ctx, c.timeout)
 	defer cancel()
 	options.OnReview, options.OnProgress = c.newReviewPrinter(isExtracted), progress.restartTimeout
+	options.OnStart = c.newTimeoutExtender(progress)
 	signed, err := c.client.SubmitSignatureRequest(ctx, request, credential, options)
 	if err != nil {
 		return err

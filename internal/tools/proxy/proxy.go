@@ -34,6 +34,8 @@ type Proxy struct {
 	SpendingKey, ApproverKey crypto.Signer
 	// Timeout is the longest that a call waits without progress.
 	Timeout time.Duration
+	// ECDSATimeout replaces Timeout, if it is longer, once a call requests an ECDSA signature.
+	ECDSATimeout time.Duration
 
 	// shutdown ends when the proxy stops accepting calls.
 	shutdown context.Context
@@ -43,11 +45,20 @@ type Proxy struct {
 type call struct {
 	*Proxy
 	ctx context.Context
-	// timer cancels ctx.
-	timer *time.Timer
+	// timer cancels ctx after timeout.
+	timer   *time.Timer
+	timeout time.Duration
 }
 
-func (c *call) restartTimeout() { c.timer.Reset(c.Timeout) }
+func (c *call) restartTimeout() { c.timer.Reset(c.timeout) }
+
+// extendTimeout is a client.SignOptions.OnStart.
+func (c *call) extendTimeout(key *client.Key) {
+	if key.Scheme == client.ECDSA {
+		c.timeout = max(c.Timeout, c.ECDSATimeout)
+		c.restartTimeout()
+	}
+}
 
 // method decodes a request's body, and returns the value to encode as the response.
 type method struct {
@@ -139,7 +150,8 @@ func (p *Proxy) callMethod(writer http.ResponseWriter, request *http.Request) (a
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
-	c := &call{Proxy: p, ctx: ctx, timer: time.AfterFunc(p.Timeout, func() { cancel(context.DeadlineExceeded) })}
+	c := &call{Proxy: p, ctx: ctx, timeout: p.Timeout,
+		timer: time.AfterFunc(p.Timeout, func() { cancel(context.DeadlineExceeded) })}
 	defer c.timer.Stop()
 	return selected.serve(c, body)
 }

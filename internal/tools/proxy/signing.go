@@ -45,7 +45,8 @@ func (c *call) signMessage(r *signRequest) (*client.Signature, error) {
 	if err := requireKey(c.SpendingKey, "--spending-key"); err != nil {
 		return nil, err
 	}
-	options := client.SignOptions{Path: r.Path, Taproot: r.Taproot, MerkleRoot: r.MerkleRoot, RequestID: r.RequestID}
+	options := client.SignOptions{Path: r.Path, Taproot: r.Taproot, MerkleRoot: r.MerkleRoot, RequestID: r.RequestID,
+		OnStart: c.extendTimeout}
 	switch {
 	case (r.Message == nil) == (r.Digest == nil):
 		return nil, newArgumentError("expected either message, for a Schnorr key, or digest, for an ECDSA key")
@@ -90,7 +91,8 @@ func (c *call) signPSBT(r *signPSBTRequest) (*client.SignedPSBT, error) {
 		return nil, err
 	}
 	return c.Client.SignPSBT(c.ctx, r.VaultID, []byte(r.PSBT), c.SpendingKey,
-		client.PSBTOptions{Network: r.Network, MaxFee: maxFee, RequestID: r.RequestID, OnProgress: c.restartTimeout})
+		client.PSBTOptions{Network: r.Network, MaxFee: maxFee, RequestID: r.RequestID, OnStart: c.extendTimeout,
+			OnProgress: c.restartTimeout})
 }
 
 type createRequestRequest struct {
@@ -207,7 +209,8 @@ func (c *call) submitSignatureRequest(r *submitRequest) (any, error) {
 		return nil, err
 	}
 	signed, err := c.Client.SubmitSignatureRequest(c.ctx, merged, c.SpendingKey,
-		client.PSBTOptions{Network: r.Network, RequestID: r.RequestID, OnProgress: c.restartTimeout})
+		client.PSBTOptions{Network: r.Network, RequestID: r.RequestID, OnStart: c.extendTimeout,
+			OnProgress: c.restartTimeout})
 	if err != nil {
 		return nil, err
 	} else if signed.PSBT != nil {

@@ -53,7 +53,7 @@ var messageClasses = map[string]string{
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof
 		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation
-		SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse`,
+		SetupProgress SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse`,
 }
 
 func TestEveryMessageTypeIsClassified(t *testing.T) {

@@ -62,6 +62,27 @@ func TestCoordinatorWithAWrongRecoveryIDIsReplaced(t *testing.T) {
 	f.RequireEqual("the result count", len(refereetest.ListSent[*message.SigningResult](f.Cluster)), 2)
 }
 
+func TestSetupProgressPostponesTheSecondCoordinatorForALimitedTime(t *testing.T) {
+	f := startClusterWithBothSchemes(t)
+	var first *refereetest.Message
+	f.Intercept = func(m *refereetest.Message) {
+		if refereetest.HasType[*message.SigningAssignment](m) && first == nil {
+			first, m.IsDropped = m, true
+		}
+	}
+	call := f.startChildSignature()
+	f.WaitUntil("a coordinator is assigned", time.Second, func() bool { return first != nil })
+	assignment := first.Content.(*message.SigningAssignment)
+	for seconds := 1; seconds <= 25; seconds++ {
+		if call.IsFinished {
+			t.Fatalf("the call finished within %d s, expected 24 s", seconds)
+		}
+		f.SendMessage(assignment.Coordinator, first.From, &message.SetupProgress{RunID: assignment.Request.RunID})
+		f.Loop.Advance(time.Second - 10*time.Millisecond)
+	}
+	f.RequireSuccess(f.WaitForCall(call, time.Second))
+}
+
 func TestStalledECDSASignaturesDelayNeitherCreatesNorSchnorrSignatures(t *testing.T) {
 	f := startClusterWithBothSchemes(t)
 	assignedIndices := make(map[uint64]bool)
