@@ -1,5 +1,7 @@
 # Threshold signatures: one core for RFC 9591 and BIP 445
 
+> **Superseded in part** by [schnorr-signing-cost](schnorr-signing-cost.md): partial signatures are now verified in batches.
+
 ## Problem
 
 Signing needed 21 exported shares. Operators should sign instead, 500 times a second on 32 cores: 64 ms of CPU per signature, transport and ledger included. An invalid partial signature ejects its author, so its verification must never convict an honest signer.
