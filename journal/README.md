@@ -40,6 +40,7 @@ Each file records one design decision: the problem, the options with their figur
 | [affine-batches](affine-batches.md) | Affine sums of public secp256k1 points, and a faster table scan | [public-field](public-field.md) |
 | [public-field](public-field.md) | Our own field arithmetic for public secp256k1 points | |
 | [summed-proofs](summed-proofs.md) | One proof for the sum of the justifications, prototyped and rejected | |
+| [signed-pads](signed-pads.md) | One-time pads in place of verifiable encryption, their supply, and the worst cost | |
 | [vector-arithmetic](vector-arithmetic.md) | Vector arithmetic, built and removed | |
 
 ## Signing and vaults

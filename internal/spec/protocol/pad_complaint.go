@@ -80,6 +80,6 @@ func (s *Session) judgePadComplaint(dealer Index, complaint *PadComplaint) (Verd
 		return Verdict{}, fmt.Errorf("the commitment of member %d to pad %d is valid", complaint.Recipient, pad.Index)
 	}
 	return Verdict{Offense: OffenseInvalidPad, Culprit: *recipient, Explanation: fmt.Sprintf(
-		"member %d signed a commitment that is not that of the pad which it shares with dealer %d", complaint.Recipient,
+		"member %d signed for dealer %d a commitment that is not that of their shared pad", complaint.Recipient,
 		dealer)}, nil
 }
