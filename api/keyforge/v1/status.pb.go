@@ -562,9 +562,13 @@ type GetStatusResponse struct {
 	// This response is from the leader, which serves reads. Not set for a local request.
 	Serving bool `protobuf:"varint,38,opt,name=serving,proto3" json:"serving,omitempty"`
 	// Set for an administrator's local request.
-	BackupCheck   *BackupCheck `protobuf:"bytes,39,opt,name=backup_check,json=backupCheck,proto3" json:"backup_check,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BackupCheck *BackupCheck `protobuf:"bytes,39,opt,name=backup_check,json=backupCheck,proto3" json:"backup_check,omitempty"`
+	// The separate workers that the replicas list.
+	WorkerCount uint32 `protobuf:"varint,90,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// Those of them that get work.
+	ReadyWorkerCount uint32 `protobuf:"varint,91,opt,name=ready_worker_count,json=readyWorkerCount,proto3" json:"ready_worker_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -840,6 +844,20 @@ func (x *GetStatusResponse) GetBackupCheck() *BackupCheck {
 		return x.BackupCheck
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetReadyWorkerCount() uint32 {
+	if x != nil {
+		return x.ReadyWorkerCount
+	}
+	return 0
 }
 
 // BackupCheck compares the replica's ledger with the recorded backups that its active operators report.
@@ -1584,7 +1602,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\xb3\r\n" +
+	"prefixSize\"\x84\x0e\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1624,7 +1642,9 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x10recovery_pending\x18$ \x01(\bR\x0frecoveryPending\x124\n" +
 	"\x16recovery_accepted_loss\x18% \x01(\bR\x14recoveryAcceptedLoss\x12\x18\n" +
 	"\aserving\x18& \x01(\bR\aserving\x12;\n" +
-	"\fbackup_check\x18' \x01(\v2\x18.keyforge.v1.BackupCheckR\vbackupCheck\x1a@\n" +
+	"\fbackup_check\x18' \x01(\v2\x18.keyforge.v1.BackupCheckR\vbackupCheck\x12!\n" +
+	"\fworker_count\x18Z \x01(\rR\vworkerCount\x12,\n" +
+	"\x12ready_worker_count\x18[ \x01(\rR\x10readyWorkerCount\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +

@@ -45,6 +45,7 @@ func (s *server) GetStatus(
 		Referees: convertNodes(replica, s.Genesis.Referees), Coordinators: convertNodes(replica, s.Genesis.Coordinators),
 		OpenSessionCount: uint32(replica.OpenSessionCount), DisputedSessionCount: uint32(replica.DisputedSessionCount),
 		QueuedRequestCount: uint32(replica.QueuedRequestCount),
+		WorkerCount:        uint32(replica.WorkerCount), ReadyWorkerCount: uint32(replica.ReadyWorkerCount),
 	}
 	if request.GetLocal() {
 		response.RecoveryNonce, response.LedgerRoot = s.recovery.getNonce(), view.ComputeCheckpoint().Root.String()

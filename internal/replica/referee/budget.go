@@ -58,7 +58,8 @@ func (n *Node) chargeBudget(peer machine.Peer, received message.Message) (isAdmi
 		return limiters[peer.Key].AllowN(eventloop.ConvertLoopTime(now), 1)
 	}
 	if forwarded, isForwarded := received.(*message.RunnerEvidence); isForwarded &&
-		forwarded.Accuser != (signature.PublicKey{}) && peer.Role == machine.RoleWorker && peer.Index == n.config.ReplicaIndex {
+		forwarded.Accuser != (signature.PublicKey{}) && peer.Role == machine.RoleWorker &&
+		peer.Index == n.config.ReplicaIndex {
 		accuser, _ := n.FindPeer(forwarded.Accuser)
 		return accuser.Role == machine.RoleOperator && n.chargeBudget(accuser, &forwarded.EvidenceSubmission)
 	}

@@ -14,8 +14,8 @@ import (
 // maxVerifiedSessionCount bounds the sessions that a verifier remembers per replica. Forgetting one costs a retry.
 const maxVerifiedSessionCount = 256
 
-// verifier believes nothing that a runner sends. Its replica's signature binds the descriptor, which the ledger compares
-// with its own.
+// verifier believes nothing that a runner sends. Its replica's signature binds the descriptor, which the ledger
+// compares with its own.
 type verifier struct {
 	*Config
 	budget *draftBudget
@@ -152,7 +152,9 @@ func (v *verifier) serveRequest(s *verifiedSession) {
 }
 
 // verifyDraft sets result.Record if draft is valid, and then calls done.
-func (v *verifier) verifyDraft(s *verifiedSession, draft *protocol.KeyDraft, result *message.VerifiedDraft, done func()) {
+func (v *verifier) verifyDraft(
+	s *verifiedSession, draft *protocol.KeyDraft, result *message.VerifiedDraft, done func(),
+) {
 	if draft == nil {
 		done()
 		return

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// A replica repeats its list every RefreshInterval, and a list counts for Lifetime after its arrival.
+	// RefreshInterval separates the repetitions of a replica's list.
 	RefreshInterval = 10 * time.Second
-	Lifetime        = 30 * time.Second
+	// Lifetime is how long a list counts after its arrival.
+	Lifetime = 30 * time.Second
 	// A replica can introduce knownWorkerCount delegations at once, and then one per newWorkerInterval. Each costs the
 	// receiver a verification, memory and connection attempts.
 	knownWorkerCount  = 4 * protocol.MaxWorkerCount

@@ -29,7 +29,8 @@ func TestMemberReusesAShareCheckOnlyForTheSameDealing(t *testing.T) {
 			h := newHarness(t, cluster)
 			var accepted []protocol.IndexSet
 			h.filter = func(e *envelope) {
-				if sent, isAcknowledgement := e.Message.(*message.AcknowledgementSubmission); isAcknowledgement && e.To == h.leader {
+				if sent, isAcknowledgement := e.Message.(*message.AcknowledgementSubmission); isAcknowledgement &&
+					e.To == h.leader {
 					accepted = append(accepted, sent.Acknowledgement.Accepted)
 				}
 			}
@@ -37,7 +38,8 @@ func TestMemberReusesAShareCheckOnlyForTheSameDealing(t *testing.T) {
 			leader.Send(member, &message.DisputeUpdate{Signed: s.Signed, NeedDealing: true})
 			endpoint{h, cluster.Genesis.Referees[1].Key}.Send(member,
 				&message.DisputeUpdate{Signed: s.Signed, Dealings: []protocol.Dealing{test.audited}})
-			leader.Send(member, &message.DisputeUpdate{Signed: s.Signed, Held: 0b1, Dealings: []protocol.Dealing{test.offered}})
+			leader.Send(member, &message.DisputeUpdate{Signed: s.Signed, Held: 0b1,
+				Dealings: []protocol.Dealing{test.offered}})
 			h.loop.Advance(time.Second)
 			if !slices.Equal(accepted, []protocol.IndexSet{test.expected}) {
 				t.Fatalf("the acknowledged sets are %v, expected only %v", accepted, test.expected)

@@ -10,8 +10,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-// Member 7 deals just within the floor, and never acknowledges. After 40 such sessions, the honest members are slow once.
-// The grace period must not multiply their delay by four.
+// Member 7 deals just within the floor, and never acknowledges. After 40 such sessions, the honest members are slow
+// once. The grace period must not multiply their delay by four.
 func TestEarlierSessionsDoNotLengthenTheGracePeriod(t *testing.T) {
 	const faulty, lateness = 0b1000000, dkg.MinGracePeriod - 2*linkDelay
 	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))

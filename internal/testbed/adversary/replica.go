@@ -100,8 +100,8 @@ var attacks = []attack{
 func NewReplica(options Options) *Replica {
 	runner := NewRunner(options)
 	options.Network = runner
-	return &Replica{cheater: newCheater(options), runner: runner, index: uint8(protocol.FindPartyByName(options.Genesis.Referees,
-		options.Name)),
+	return &Replica{cheater: newCheater(options), runner: runner,
+		index:         uint8(protocol.FindPartyByName(options.Genesis.Referees, options.Name)),
 		envelopes:     make(map[signature.PublicKey][envelopeSize]byte),
 		withheldUntil: make(map[signature.PublicKey]time.Duration),
 		ignoredUntil:  make(map[protocol.OperatorID]time.Duration)}

@@ -9,7 +9,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
-// The indices in an operator's disk that follow its database. The stores below witnessStoreIndex are its data directory.
+// The indices in an operator's disk that follow its database. The stores below witnessStoreIndex are its data
+// directory.
 const (
 	headerLogIndex = iota + 1
 	witnessStoreIndex

@@ -92,6 +92,9 @@ func describeNodes(c *cluster.Cluster) string {
 	description := fmt.Sprintf("referees=%d coordinators=%d operators=%d",
 		len(c.ListNodes(cluster.RoleReferee)), len(c.ListNodes(cluster.RoleCoordinator)),
 		len(c.ListNodes(cluster.RoleOperator)))
+	if workerCount := len(c.ListNodes(cluster.RoleWorker)); workerCount > 0 {
+		description += fmt.Sprintf(" workers=%d", workerCount)
+	}
 	for _, node := range c.Nodes {
 		if node.IsOperatorWithoutKey() {
 			description += "; " + node.Name + " has no key file"

@@ -45,9 +45,10 @@ Move the bundle, which holds the worker's key, to its machine and start it with 
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "configuration file of the replica (required)")
-	cmd.Flags().StringVar(&spec.Address, "address", "", "HOST:PORT at which other nodes reach the worker (required)")
+	cmd.Flags().StringVar(&spec.Address, "address", "", "`HOST:PORT` at which other nodes reach the worker (required)")
 	cmd.Flags().StringVar(&spec.OutputDirectory, "output", "", "new directory for the worker's bundle (required)")
-	cmd.Flags().StringVar(&spec.TelemetryAddress, "telemetry-listen", "", "telemetry.listen of the worker (default: none)")
+	cmd.Flags().StringVar(&spec.TelemetryAddress, "telemetry-listen", "",
+		"`HOST:PORT` of the worker's metrics and health endpoints (default: none)")
 	return cmd
 }
 

@@ -86,6 +86,9 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	writeRow("sessions", "%d open, %d of them disputed; %s queued", status.GetOpenSessionCount(),
 		status.GetDisputedSessionCount(), protocol.FormatCount(status.GetQueuedRequestCount(), "request", "requests"))
 	writeRow("referees", "%s", formatNodes(status.GetReferees()))
+	if status.GetWorkerCount() > 0 {
+		writeRow("workers", "%d of %d ready", status.GetReadyWorkerCount(), status.GetWorkerCount())
+	}
 	writeRow("coordinators", "%s", formatNodes(status.GetCoordinators()))
 	namesByState := make(map[keyforgev1.OperatorState][]string)
 	for _, operator := range status.GetOperators() {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -80,6 +81,8 @@ func TestLoadTopologyNamesTheProblem(t *testing.T) {
 		{`"r2"`, `"r1"`, `machine name "r1"`},
 		{`"r2"`, `"../r2"`, "must start with an ASCII letter"},
 		{`"t.crt"}`, `"t.crt"}, {name = "T", certificate = "a.crt"}`, `"t" and "T" differ only in case`},
+		{"first_port = 9000", `worker_of = "packed"`, "expected the name of a machine with referee = true"},
+		{`"packed", `, `"packed", worker_of = "r1", `, "host is required"},
 		{"9000", "65500", "would exceed 65535"},
 		{"first_port", "port", "unknown key"},
 		{"t.crt", "t.key", `certificate of "t"`},
@@ -154,5 +157,26 @@ func TestWriteBundles(t *testing.T) {
 		if _, err := os.Stat(node.KeyFile); (err == nil) == (node.Role == RoleOperator) {
 			t.Errorf("%s: stat of the key file returned %v; only referees and coordinators get one", node.Name, err)
 		}
+	}
+}
+
+func TestBundlesListEachWorkerForItsReplica(t *testing.T) {
+	keys := prepareInputs(t)
+	topology := protocoltest.Require(loadTestTopology(t, `"packed", `,
+		`"packed", host = "p.example", worker_of = "r2", `))
+	proposal := topology.Propose()
+	approvals := []*Proposal{protocoltest.Require(proposal.Approve(keys["a"])),
+		protocoltest.Require(proposal.Approve(keys["b"]))}
+	if err := topology.WriteBundles("output", approvals, keys["a"], keys["b"]); err != nil {
+		t.Fatal(err)
+	}
+	const name = "referee-2-worker-01"
+	worker := protocoltest.Require(config.LoadWorker("output/machines/packed/workers/"+name+"/config.toml", nil))
+	replica := protocoltest.Require(config.LoadReferee("output/machines/r2/referees/referee-2/config.toml", nil))
+	delegation := protocoltest.Require(config.ReadDelegations(replica.WorkerDirectory))[name]
+	key := protocoltest.Require(identity.ReadKeyFile(worker.KeyFile)).SigningKey.GetPublicKey()
+	if worker.Replica != replica.Name || delegation.Key != key || delegation.Address != "p.example:7404" ||
+		!delegation.HasConsent(protocoltest.Require(config.LoadGenesis(replica.Genesis)), 1) {
+		t.Fatalf("the delegation is %+v, expected that of %+v", delegation, worker)
 	}
 }

@@ -26,7 +26,8 @@ func StartWorkers(c *Context, config RosterConfig) {
 	embedded, separate = startEmbeddedWorker(c, sessions), startRoster(c, config, sessions)
 }
 
-// startEmbeddedWorker starts the worker that every replica runs in its own process. Like a separate one, it gets no key.
+// startEmbeddedWorker starts the worker that every replica runs in its own process. Like a separate one, it gets no
+// key.
 func startEmbeddedWorker(c *Context, sessions *openSessions) *worker.Worker {
 	host := embeddedHost{c.Host, sessions}
 	w := worker.New(worker.Config{Genesis: c.Genesis, ReplicaIndex: c.ReplicaIndex, Loop: c.Scope, Sender: c.Scope,

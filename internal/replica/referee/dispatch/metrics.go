@@ -9,7 +9,8 @@ var (
 	sessionsMetric = machine.NewMetric("referee_run_sessions_total", "Sessions that this replica's workers have run.")
 	disputesMetric = machine.NewMetric("referee_disputes_total",
 		"Those in which a member was sent dealings' bodies, or a dealer was asked to justify.")
-	restartsMetric       = machine.NewMetric("referee_restarted_sessions_total", "Sessions that a lost worker did not finish.")
+	restartsMetric = machine.NewMetric("referee_restarted_sessions_total",
+		"Sessions that a lost worker did not finish.")
 	justificationsMetric = machine.NewMetric("referee_justifications_total", "Verified justifications.")
 )
 

@@ -128,7 +128,8 @@ func (r *roster) configureWorkers(configured WorkersConfigured) {
 	r.workers = nil
 	for _, name := range slices.Sorted(maps.Keys(configured)) {
 		w := &separateWorker{name: name, ListedWorker: message.ListedWorker{Delegation: configured[name]}}
-		if index := slices.IndexFunc(previous, func(p *separateWorker) bool { return p.Delegation == w.Delegation }); index >= 0 {
+		isUnchanged := func(other *separateWorker) bool { return other.Delegation == w.Delegation }
+		if index := slices.IndexFunc(previous, isUnchanged); index >= 0 {
 			w, previous[index].name = previous[index], name
 			previous = slices.Delete(previous, index, index+1)
 		}
@@ -340,22 +341,33 @@ func (r *roster) sendState() {
 }
 
 func (r *roster) addProblems(replica *status.Replica) {
+	for index, party := range r.Genesis.Referees {
+		workers := r.Table.GetList(index).Workers
+		replica.WorkerCount += len(workers)
+		replica.ReadyWorkerCount += len(r.ListWorkers(index))
+		for _, w := range workers {
+			if !w.IsReady && index != r.ReplicaIndex {
+				replica.AddNodeProblem(party.Name, status.Degraded, "`keyforge status --endpoint` of its replica says why",
+					"the worker of %s at %q gets no work", party.Name, w.Address)
+			}
+		}
+	}
 	for _, w := range r.workers {
 		addProblem := func(remedy, format string, arguments ...any) {
-			replica.AddNodeProblem(w.name, status.Degraded, remedy, "worker %s of %s "+format,
-				append([]any{w.name, replica.Name}, arguments...)...)
+			replica.AddNodeProblem(w.name, status.Degraded, remedy, "worker %s of %s at %q "+format,
+				append([]any{w.name, replica.Name, w.Address}, arguments...)...)
 		}
 		switch {
 		case r.FindReplica(w.Key) != r.ReplicaIndex:
 			addProblem("remove it, and add it with `keyforge referee worker add`",
-				"has a delegation for another replica or cluster, or too many workers were added within an hour")
+				"has a delegation for another replica or cluster, or exceeds the rate of new workers")
 		case !r.IsConnected(w.Key):
 			addProblem("start it, check the network, or remove it; other workers run its sessions", "is unreachable")
 		case w.report == nil && w.silentTickCount > idleSilentTickCount:
 			addProblem("restart it; other workers run its sessions", "is connected, but does not respond")
 		case w.report != nil && w.activeTickCount >= warmUpTickCount &&
 			100*int(w.report.OperatorCount) < readyPercent*r.CountOperators():
-			addProblem("let the operators reach "+w.Address, "has links to %d of %d operators", w.report.OperatorCount,
+			addProblem("let the operators reach its address", "has links to %d of %d operators", w.report.OperatorCount,
 				r.CountOperators())
 		}
 	}

@@ -72,9 +72,11 @@ func (d *dispatcher) signAppliedDrafts() {
 	}
 }
 
-// signRecord adds the offset to a worker's record outside the loop, signs it, and calls done. The result's record is nil
-// if the worker's is malformed.
-func (d *dispatcher) signRecord(descriptor *protocol.Descriptor, verified *protocol.KeyRecord, done func(signedRecord)) {
+// signRecord adds the offset to a worker's record outside the loop, signs it, and calls done. The result's record is
+// nil if the worker's is malformed.
+func (d *dispatcher) signRecord(
+	descriptor *protocol.Descriptor, verified *protocol.KeyRecord, done func(signedRecord),
+) {
 	vrfKey := d.GetVRFKey(descriptor.OpenIndex)
 	var result signedRecord
 	d.Offload(func() {
@@ -85,7 +87,8 @@ func (d *dispatcher) signRecord(descriptor *protocol.Descriptor, verified *proto
 	}, func() { done(result) })
 }
 
-// signAsVerifier sends the runner's replica a signature or a refusal. No worker gets a value that depends on the offset.
+// signAsVerifier sends the runner's replica a signature or a refusal. No worker gets a value that depends on the
+// offset.
 func (d *dispatcher) signAsVerifier(draft *message.VerifiedDraft) {
 	respond := func(signed signedRecord) {
 		d.Send(d.Genesis.Referees[draft.Runner].Key,

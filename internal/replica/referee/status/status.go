@@ -50,6 +50,8 @@ type Replica struct {
 	Problems []Problem
 	// IsConnected covers the replicas and coordinators.
 	IsConnected map[signature.PublicKey]bool
+	// WorkerCount and ReadyWorkerCount cover the separate workers of all replicas.
+	WorkerCount, ReadyWorkerCount int
 	// Builds holds the version that each connected node has announced, by its name.
 	Builds map[string]string
 	// ClosingKeys holds, by tenant, the public keys of the vaults whose closing delay is running, in no order.

@@ -128,7 +128,8 @@ func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol
 		len(current.Dispute.ExcludedHeaders) == len(content.Dispute.ExcludedHeaders)
 }
 
-// verifyDraft has the key built and signed, usually before the deadline. The replica keeps the key until the draft is final.
+// verifyDraft has the key built and signed, usually before the deadline. The replica keeps the key until the draft is
+// final.
 func (d *dispute) verifyDraft(current *draft) {
 	if current.isVerifying {
 		return

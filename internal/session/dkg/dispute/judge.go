@@ -1,6 +1,6 @@
-// Package dispute is the referee's part in sessions. A Runner on each worker takes the sessions that its replica assigns
-// from the request to deal to the final draft, and a Judge on each replica turns evidence into verdicts. They share no
-// state.
+// Package dispute is the referee's part in sessions. A Runner on each worker takes the sessions that its replica
+// assigns from the request to deal to the final draft, and a Judge on each replica turns evidence into verdicts. They
+// share no state.
 package dispute
 
 import (

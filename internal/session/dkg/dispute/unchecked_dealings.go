@@ -7,7 +7,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// reportUnchecked gives the replica those of the held dealers' dealings that a member has not answered, and unvalidated.
+// reportUnchecked gives the replica those of the held dealers' dealings that a member has not answered, and
+// unvalidated.
 func (d *dispute) reportUnchecked(dealers protocol.IndexSet, unvalidated []*protocol.Dealing) {
 	var unchecked []message.UncheckedDealing
 	for dealer := range (dealers &^ d.ejectedDealers).All() {

@@ -13,8 +13,8 @@ const (
 	maxCulpritCount = 256
 )
 
-// replicaQuota accounts for the sessions that one replica and its workers have sent. A descriptor needs only one signature,
-// so a replica can invent sessions, and dealers that no verdict ever settles.
+// replicaQuota accounts for the sessions that one replica and its workers have sent. A descriptor needs only one
+// signature, so a replica can invent sessions, and dealers that no verdict ever settles.
 type replicaQuota struct {
 	sessionCount int
 	queryLimiter *rate.Limiter
