@@ -75,7 +75,8 @@ func (c *ecdsaCoordinator) countAttempts() int { return maxAttemptCount - c.atte
 
 // estimateStragglerTimeout grows with the recent delays and with the concurrent attempts, which queue at the members.
 func (c *ecdsaCoordinator) estimateStragglerTimeout() time.Duration {
-	return min(time.Duration(max(c.countAttempts(), 1))*minStragglerTimeout+4*c.meanStragglerDelay, maxStragglerTimeout)
+	return min(max(time.Duration(max(c.countAttempts(), 1))*minStragglerTimeout, 4*c.meanStragglerDelay),
+		maxStragglerTimeout)
 }
 
 func (c *ecdsaCoordinator) sampleStragglerDelay(delay time.Duration) {
