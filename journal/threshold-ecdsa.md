@@ -58,6 +58,7 @@ Letting a late attempt continue beside its replacement would make false timeouts
 
 - A burst of 12 signatures on a new key ran 12 fresh passes, and took 18 s. Now one attempt creates the setups while the others wait.
 - Penalties were first per operator. A member that behaves with other keys lost its penalty, and cost one vault up to 11 attempts on every signature. They are now also per key.
+- Under load, one slow honest member made each concurrent signature try every known liar before the timeout doubled: up to 12 attempts. A fault with the key now counts as a missed timeout in later runs. It cannot exclude for good, because a wrong context from the leader makes honest envelopes look faulty.
 - The first rule against forced resets penalized a member with more than ten of them. Ten liars that each reset ten pairs stayed below that, and look exactly like the ten honest members at the other ends. The coordinator now remembers the pairs, and chooses signers that avoid them.
 
 ## Setups in advance

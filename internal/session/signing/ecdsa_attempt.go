@@ -285,6 +285,7 @@ func (a *ecdsaAttempt) recordFaults(faults ...fault) {
 				found.cause)
 		}
 		a.faulty.Add(index)
+		a.faultPenalties.addPenalty(a.getKeyHolder(index))
 		a.penalizeSigner(index)
 		if found.evidence != nil {
 			a.convictSigner(found.evidence)

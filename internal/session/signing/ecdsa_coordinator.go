@@ -41,6 +41,8 @@ type ecdsaCoordinator struct {
 	// A timely signature clears both penalties of a signer. That for one key survives good conduct with the others.
 	operatorPenalties penaltyTable[signature.PublicKey]
 	keyPenalties      penaltyTable[keyHolder]
+	// faultPenalties has only the faults among keyPenalties.
+	faultPenalties penaltyTable[keyHolder]
 	// resetPenalties has the pairs that were reset although both ends had reported a setup. Nobody can tell which end
 	// lied, so the choice of signers avoids the pair.
 	resetPenalties penaltyTable[signerPair]
@@ -65,6 +67,7 @@ func newECDSACoordinator(c *Coordinator) *ecdsaCoordinator {
 		attemptSlots: slotQueue{freeCount: maxAttemptCount}, forwardSlots: slotQueue{freeCount: maxForwardCount},
 		operatorPenalties: newPenaltyTable[signature.PublicKey](c.config.Loop),
 		keyPenalties:      newPenaltyTable[keyHolder](c.config.Loop),
+		faultPenalties:    newPenaltyTable[keyHolder](c.config.Loop),
 		resetPenalties:    newPenaltyTable[signerPair](c.config.Loop),
 		isConvicted:       make(map[signature.PublicKey]bool),
 		relayLimiters:     make(map[signature.PublicKey]*rate.Limiter),

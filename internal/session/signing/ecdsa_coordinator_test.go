@@ -133,6 +133,23 @@ func TestTimeoutDoublesUntilASlowHolderMeetsIt(t *testing.T) {
 	}
 }
 
+func TestSlowHolderIsRetriedBeforeAKnownLiarAndThatOnlyIfItIsNeeded(t *testing.T) {
+	f := newECDSAFixture(t, 3, 2)
+	f.exchangeSetups()
+	f.preferHolders(0)
+	f.holders[0].cheat = signingtest.Cheat{Kind: signingtest.Malformed, Round: dkls.RoundExtend}
+	f.requireSignature(2, 0)
+	f.holders[0].cheat, f.holders[1].workDuration = signingtest.Cheat{}, minStragglerTimeout*3/2
+	f.filter = func(d *delivery) {
+		if _, isRequest := d.message.(*message.ECDSARequest); isRequest && d.to == f.committee[0] {
+			t.Fatal("an attempt includes the known liar")
+		}
+	}
+	f.requireSignature(2, 0)
+	f.holders[1].processes, f.filter = nil, func(*delivery) {}
+	f.requireSignature(1, 0)
+}
+
 func TestDelayThatAllHoldersShareCausesNoTimeout(t *testing.T) {
 	f := newECDSAFixture(t, 4, 3)
 	f.filter = func(d *delivery) { d.delay = 600*time.Millisecond + time.Duration(d.from[0]+d.to[0])*time.Millisecond }

@@ -210,6 +210,13 @@ func (r *ecdsaRun) collectJoins() {
 		return
 	}
 	r.stopAttempt()
+	// A fault in another run counts as a missed timeout until the first doubling. Otherwise one slow honest holder would
+	// make this run try each known liar.
+	for index := range r.listCandidates().All() {
+		if r.doublingCount == 0 && r.faultPenalties.getPenalty(r.getKeyHolder(index)) > 0 {
+			r.late.Add(index)
+		}
+	}
 	if r.listCandidates().Count() < r.session.Threshold {
 		r.readmitLateHolders()
 	}
@@ -309,14 +316,15 @@ func (r *ecdsaRun) reviewJoins() {
 // a threshold remains. isIdeal means that none of those has a penalty or such a pair.
 func (r *ecdsaRun) chooseSigners() (signers protocol.IndexSet, isIdeal bool) {
 	type rank struct {
-		index                                  protocol.Index
-		keyPenalty, operatorPenalty, pairCount int
+		index                                                protocol.Index
+		faultPenalty, keyPenalty, operatorPenalty, pairCount int
 	}
 	var ranks []rank
 	signers = r.collection.joined & r.listCandidates()
 	for index := range signers.All() {
 		holder := r.getKeyHolder(index)
-		ranks = append(ranks, rank{index: index, keyPenalty: r.keyPenalties.getPenalty(holder),
+		ranks = append(ranks, rank{index: index, faultPenalty: r.faultPenalties.getPenalty(holder),
+			keyPenalty:      r.keyPenalties.getPenalty(holder),
 			operatorPenalty: r.operatorPenalties.getPenalty(holder.signingKey)})
 	}
 	// The rotation by the run ID spreads the work over holders that rank equally.
@@ -326,8 +334,8 @@ func (r *ecdsaRun) chooseSigners() (signers protocol.IndexSet, isIdeal bool) {
 			ranks[position].pairCount = r.collection.costlyPairs.countPairs(ranks[position].index, signers)
 		}
 		worst := slices.MaxFunc(ranks, func(a, b rank) int {
-			return cmp.Or(cmp.Compare(a.keyPenalty, b.keyPenalty), cmp.Compare(a.operatorPenalty, b.operatorPenalty),
-				cmp.Compare(a.pairCount, b.pairCount))
+			return cmp.Or(cmp.Compare(a.faultPenalty, b.faultPenalty), cmp.Compare(a.keyPenalty, b.keyPenalty),
+				cmp.Compare(a.operatorPenalty, b.operatorPenalty), cmp.Compare(a.pairCount, b.pairCount))
 		})
 		if len(ranks) == r.session.Threshold {
 			return signers, worst == rank{index: worst.index}
