@@ -13,6 +13,7 @@
 #   peak-honest, peak-BEHAVIOR  4,000 keys an hour, with 10 faulty members in every committee
 #   sign, ecdsa                 closed loop of Schnorr or ECDSA signatures
 #   ecdsa-idle[-BEHAVIOR]       2 ECDSA signatures a second, with 10 faulty operators of 31 or none
+#   ecdsa-first-BEHAVIOR        one ECDSA signature at a time, with 10 other faulty members for each key
 #   reads, pool-3000, reshare, peak-round-trip, or the name of a file in scenarios/
 # CURVE (mixed) is the curve of the closed-loop workloads with faulty members.
 # DURATION (15) and PEAK_DURATION (300) are the lengths in seconds of closed-loop and peak workloads.
@@ -55,8 +56,12 @@ run_workload() {
 	ed25519 | mixed) run_bench --concurrency "${concurrency:-256}" --curve "$name" ;;
 	secp256k1) run_bench --concurrency "${concurrency:-128}" --curve secp256k1 ;;
 	sign) run_bench --sign --curve mixed --concurrency "${concurrency:-128}" ;;
-	ecdsa) run_bench --sign --scheme ecdsa --concurrency "${concurrency:-32}" --warmup 30s ;;
+	ecdsa) run_bench --sign --scheme ecdsa --concurrency "${concurrency:-32}" --warmup 55s ;;
 	ecdsa-idle) run_bench --sign --scheme ecdsa --signatures-per-second 2 --operators 31 --warmup 10s ;;
+	ecdsa-first-*)
+		run_bench --sign --scheme ecdsa --concurrency 1 --operators 40 --warmup 10s --faulty-per-committee 10 \
+			--fault-mode "${name#ecdsa-first-}"
+		;;
 	ecdsa-idle-*)
 		run_bench --sign --scheme ecdsa --signatures-per-second 2 --operators 31 --warmup 10s --faulty-operators 10 \
 			--fault-mode "${name#ecdsa-idle-}"
