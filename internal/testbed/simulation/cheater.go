@@ -146,6 +146,12 @@ func (c *coalition) newInterceptor(n *node, options adversary.Options) adversary
 	}
 }
 
+func (c *coalition) cheatsAfterFaults(n *node) bool {
+	return slices.ContainsFunc(c.plan.Groups, func(group cheat.Group) bool {
+		return group.EndSeconds == 0 && slices.Contains(group.Nodes, n.name)
+	})
+}
+
 // GetPlan implements adversary.Coalition.
 func (c *coalition) GetPlan() *cheat.Plan {
 	c.plan.OfflineOperators = nil
