@@ -33,7 +33,7 @@ That design was written on paper. It had one signature and one nonce per batch, 
 - **One nonce per process, and an index per stream.** A pad does not depend on its batch, so duplicate and overlapping deliveries are harmless, and a receipt needs 27 bytes for its pads instead of 170.
 - **Pads for all recipients, or for none.** One missing pad already cost two thirds of the proof. Mixed sets would have split the recovery groups.
 - **The record holds the sums of the differences.** As recovery data, their 320 bytes would have needed each recipient's confirmation and a release record.
-- **A list of recipients.** If each dealer orders only after its own miss, 300 operators need over 1,300 keys to warm up (computed: 427 keys per factor e, and a dealer needs ten pads at once). With the list, a dealer's first miss orders for all recipients that others have met.
+- **A list of recipients.** If each dealer orders only after its own miss, 300 operators need over 1,300 keys to warm up (computed: 427 keys per factor e, and a dealer needs ten pads at once). With the list, a dealer's first miss orders for all recipients that others have met. A recipient is listed after a sixteenth of the pool has missed it: listing it at once would cost 390 ms per slow member in a pool of 3,000, against 60 ms for the encryptions (computed).
 - **The reserve follows the delay, and not the use.** Doubling each batch would have computed 3.4 pads per used one in a run of 20 s.
 - **No limit on registrations.** An operator already has only 288 rotations, and then one a day.
 - **The runner verifies every encryption.** Skipping those that t others make unnecessary would exclude honest dealers after a restart. Ten colluders that encrypt cost a runner 19 ms, and themselves 43.
@@ -65,7 +65,7 @@ We did not replace the audit of unused dealings with a combination of pads. Its 
 
 ## Roofline
 
-CPU ms per key under a flood, with 70% secp256k1. The floor is the operations' count times the best time of each, on idle cores. The profile is of 100 operators on eight shared cores, where primitives take about 1.5 times as long.
+CPU ms per key under a flood, with 70% secp256k1. The floor is computed, as the operations' count times the best time of each on idle cores. The profile is one run of 100 operators on eight shared cores, with approximate attribution.
 
 | cryptography | floor | profile |
 |---|---|---|
@@ -77,4 +77,6 @@ CPU ms per key under a flood, with 70% secp256k1. The floor is the operations' c
 | 31 shares derived | 2 | 6 |
 | **Sum** | **38** | **82** |
 
-So the cryptography is about 1.4 times its floor at equal speed, and it is less than half of the 180 ms. The rest is system calls, allocation, scheduling and storage.
+That is 2.2 times the floor, but so is dealing, which is nothing but the primitive: busy cores are that much slower. Cryptography is less than half of the 180 ms. The rest is system calls, allocation, scheduling and storage.
+
+The largest step left is for the verifier to test the runner's 21 combined points under 48-bit weights, instead of computing them. The same sums in the check of the pads take 3.3 ms against 6.9, so it would gain under 2%. We did not build it.

@@ -9,8 +9,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// recipientList names the epochs whose pads more than f dealers have ordered, so that the others order before they need
-// any.
+// listingDivisor lists an operator once a sixteenth of the pool has missed its pads. Those encryptions have then cost
+// about as much as pads for the whole pool, which an operator that was slow once would never need.
+const listingDivisor = 16
+
+// recipientList names the epochs whose pads many dealers have ordered, so that the others order before they need any.
 type recipientList struct {
 	// entries only grows, so a position in it is a cursor.
 	entries     []record.EpochID
@@ -46,7 +49,8 @@ func (r *relay) recordOrder(dealer protocol.OperatorID, recipient record.EpochID
 	if c.isListed || slices.Contains(c.dealers, dealer) {
 		return
 	}
-	if c.dealers = append(c.dealers, dealer); len(c.dealers) > int(r.Genesis.CommitteeSize-r.Genesis.Threshold) {
+	c.dealers = append(c.dealers, dealer)
+	if len(c.dealers) > max(int(r.Genesis.CommitteeSize-r.Genesis.Threshold), r.credits.countOperators()/listingDivisor) {
 		r.list.addEntry(recipient)
 	}
 	if r.list.isPoolAdded || 2*len(r.list.entries) <= r.credits.countOperators() {
