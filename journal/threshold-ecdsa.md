@@ -24,7 +24,7 @@ This is an argument, not a proof. It assumes an ideal VOLE and random oracles. G
 
 The parameters (696 and 136 rows, three components) come from implementers' notes. The papers (ePrint 2023/765, 2026/976, 2026/929 and 2022/192) were not available, and an auditor should compare them first.
 
-One model wrote the code, and a second read it against the design. The second found no way to a share, to a second partial signature or to a framed member. It found two ways to waste resources, which are below. The batched check of products came after that review.
+One model wrote the code, and a second read it against the design. The second found no way to a share, to a second partial signature or to a framed member. It found two ways to waste resources, which are below. It also read the batched check of products, which came later.
 
 ## Processor time
 

@@ -81,6 +81,32 @@ func TestRestartedHoldersFindTheirCommitteeDespiteAReplica(t *testing.T) {
 	f.RequireEqual("the number of denials", len(isDenied), len(f.Operators))
 }
 
+// The coordinator lists the ejected holder, and leaves out an honest one.
+func TestHoldersRefuseAnAttemptWithAnEjectedOperator(t *testing.T) {
+	f := startClusterWithBothSchemes(t)
+	culprit, omitted := protocoltest.NewKey(f.Genesis.Operators[0].Name), f.Genesis.Operators[1].SigningKey
+	evidence, _ := dklstest.BuildEvidence(f.Genesis.ClusterID, culprit, dkls.RoundSign)
+	f.SendMessage(omitted, f.Leader.GetIdentityKey(),
+		&message.ECDSAEvidenceSubmission{Evidence: protocol.ECDSAEvidence{Evidence: evidence}})
+	f.Loop.Advance(5 * time.Second)
+	f.Intercept = func(m *refereetest.Message) {
+		switch sent := m.Content.(type) {
+		case *message.SigningAssignment:
+			sent.Holders = sent.Committee
+		case *message.ECDSAJoinResponse:
+			m.IsDropped = m.From == omitted
+		case *message.ECDSAAnswer:
+			if m.From != culprit.GetPublicKey() {
+				t.Error("an honest holder answered")
+			}
+		}
+	}
+	f.startChildSignature()
+	f.Loop.Advance(time.Second)
+	f.RequireEqual("the request count", len(refereetest.ListSent[*message.ECDSARequest](f.Cluster)),
+		int(f.Genesis.Threshold))
+}
+
 func TestPoolWithoutAnECDSAKeyExchangesNoSetups(t *testing.T) {
 	f := startEnrolledCluster(t, refereetest.Options{})
 	f.requireSignature(time.Second)
