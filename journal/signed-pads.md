@@ -47,6 +47,21 @@ Rejected for 1.5% of a key's CPU: the verifier checks only the unweighted sum of
 - **Credit from receipts.** A dealer's credit first grew with the recipients in committed records. Under `withhold-answer` no record has any, and 20% of the CPU went to encryptions. Colluders that acknowledge after the justifications could have done that to every honest dealer. Every session now adds credit, and the list follows orders.
 - **Ten dealers could make an operator offline,** by spending their credit on it: 17,000 pads a second, which is 40% of a core. Found by reading. A recipient now owes each dealer at most 256 pads.
 
+## Attacks on the supply
+
+Ten fixed faulty operators of 60, 8 s after 8 to 12 s of warm-up. One run each, on cores shared with other work, so the CPU times are rough.
+
+| behavior | justifications without pads | CPU ms per key |
+|---|---|---|
+| `accusation-flood` | 1.8%, probably for slow honest members | 187 |
+| `delay-pads` | 6.4% | 241 |
+| `drain-pads` | 5.8%, including the drainers' own | 217 |
+| `refuse-pads` | The refusers are offline | 135 |
+
+Raising the reserve from twice to three times an order's demand left `delay-pads` at 6.0%. Each stream still learns the delay by itself, which takes several orders.
+
+With 300 operators on 32 cores and ten flooders per committee, pads alone gave 1.23 times the keys (199,000 to 221,000 an hour against 123,000 to 178,000; three alternating runs of 15 s, 13% to 23% steal time). That was before the fixes of the warm-up, and on coordinators: 9% to 12% of the justifications lacked pads, and the last seconds ran 1.5 times as fast as the old version's.
+
 ## The worst cost
 
 `TestSearchCostStrategies -strategy-count 120` runs random strategies of ten colluders against a busy cluster with pads, in one process and on Ed25519. None made an honest dealer encrypt, or excluded one. The median costs 1.13 times a flood.

@@ -39,7 +39,7 @@ type sentOrder struct {
 	time   time.Duration
 }
 
-// recordDemand raises the reserve to twice what one order's delay has needed, whether the load or a slow recipient is
+// recordDemand raises the reserve to thrice what one order's delay has needed, whether the load or a slow recipient is
 // the cause. It repeats an overdue order only here, so that an unused stream causes no traffic.
 func (v *Inventory) recordDemand(s *stream) {
 	s.demand++
@@ -48,7 +48,7 @@ func (v *Inventory) recordDemand(s *stream) {
 		return
 	}
 	s.order.demand++
-	s.reserve = min(max(s.reserve, 2*s.order.demand+1), protocol.MaxPadBatchSize-1)
+	s.reserve = min(max(s.reserve, 3*s.order.demand), protocol.MaxPadBatchSize-1)
 	if !s.order.isUnsent && v.config.Loop.Now() >= s.order.sendTime+relayTimeout {
 		v.broadcastOrder(s)
 	}
