@@ -56,6 +56,7 @@ The limiter sees one load signal, the CPU utilization of the busiest role. It no
   | Both | 0.84; 0.83 | 2.7 |
 
 - **Trusting the CPU utilization.** On a machine that other programs kept full, real processes with slow disks had 16% of their rate. If a comparison finds no queueing although no core was idle, and the work takes twice its target, the controller now ignores the utilization. That gave 29% in the first 20 s on the same machine, still rising (single runs). From a cold start, one of 16 modeled runs first sank to the minimum, and needed over a minute to leave it.
+- **Rising without a backlog.** With 32 outstanding creates that took 775 ms, real processes raised the limit to 109, which the next burst would have filled. Late work now raises it only while other work waits.
 - **Overdue work as a sample.** Its duration is always the threshold, which looked like a latency that ignores the concurrency. The limit then rose while nothing completed.
 - **A bounded fall.** Falling by at most 40% per generation took over a minute after the model lost 99% of its capacity. A busy cluster's step is now half the logarithm of the lateness.
 
@@ -75,7 +76,7 @@ On 32 cores with 300 operators, ten flooding members per committee and three tim
 ## Beside the limiter
 
 - **The first request after a burst** took 638 ms instead of 283 with silent members, in virtual time. The complaint window follows the runner's mean delay, which forgets a sixteenth per session. Runners now keep one set of estimates for a busy cluster and one for an idle one.
-- **A lost failure domain beside ten faulty members** left fewer than 21 to acknowledge. Each open session then waited for two followers and the leader to give up: 11.6 s on real processes. The leader now draws again once the runner reports a stall and a member has gone offline since the draw. The report carries the headers, because an abort without them makes 31 members report 31 [late headers](bugs/starved-cluster-makes-no-progress.md) each. Aborting every overdue session with an offline member was rejected: faulty members could then buy a second draw by going offline.
+- **A lost failure domain beside ten faulty members** left fewer than 21 to acknowledge. Each open session then waited for two followers and the leader to give up: 11.6 s on real processes. The leader now draws again once the runner reports a stall and a member has gone offline since the draw. It first covered only the acknowledgements, and a member that died before its justification still cost 14 s. The report carries the headers, because an abort without them makes 31 members report 31 [late headers](bugs/starved-cluster-makes-no-progress.md) each. Aborting every overdue session with an offline member was rejected: faulty members could then buy a second draw by going offline.
 
 ## For repair
 

@@ -37,6 +37,8 @@ type sample struct {
 	startLoad, endLoad float64
 	// lateness is its duration, divided by its target.
 	lateness float64
+	// hasBacklog is set if other work waits for the limit.
+	hasBacklog bool
 }
 
 // generation holds sums, or means, of the logarithms of the concurrency and the lateness of its samples.
@@ -91,26 +93,28 @@ func (c *controller) addSample(s sample) {
 		gain = max(gain, minGain)
 	}
 	if c.finding != findingQueueing {
-		gain = max(gain, c.computeUtilizationGain(s.endLoad, gain))
+		gain = max(gain, c.computeUtilizationGain(s, gain))
 	}
 	c.setLimit(c.limit * math.Exp(s.share*min(gain, maxGain)))
 }
 
 // computeUtilizationGain reaches latencyGain at 100%, which says nothing about the length of the queues. It is not
-// positive for a load beyond that which the finding supports.
-func (c *controller) computeUtilizationGain(load, latencyGain float64) float64 {
+// positive without a backlog, or for a load beyond that which the finding supports.
+func (c *controller) computeUtilizationGain(s sample, latencyGain float64) float64 {
 	gain, maxRise := math.Log(targetPercent/float64(max(c.utilizationPercent, 1))), trialStep
 	switch {
+	case c.finding != findingForeignLoad && c.utilizationPercent > targetPercent:
+		return latencyGain * float64(c.utilizationPercent-targetPercent) / (100 - targetPercent)
+	case !s.hasBacklog:
+		return 0
 	case c.finding == findingForeignLoad:
 		gain = max(gain, foreignLoadGain)
-	case c.utilizationPercent > targetPercent:
-		return latencyGain * float64(c.utilizationPercent-targetPercent) / (100 - targetPercent)
 	case c.reference.sampleCount == 0 && c.limit < InitialLimit*math.Exp(confirmedStep):
 		return gain
 	case c.finding == findingNoQueueing:
 		maxRise = confirmedStep
 	}
-	if math.Log(load) >= c.reference.concurrency+maxRise {
+	if math.Log(s.endLoad) >= c.reference.concurrency+maxRise {
 		return 0
 	}
 	return gain

@@ -246,7 +246,7 @@ func (p *Permit) Release() {
 		excess := lateness - l.typicalLateness
 		l.typicalLateness += min(excess/riseSampleCount, excess/fallSampleCount)
 		if share, isInUse := p.computeShare(); isInUse {
-			l.controller.addSample(sample{share, float64(p.startLoad), float64(l.total.weight), lateness})
+			l.controller.addSample(sample{share, float64(p.startLoad), float64(l.total.weight), lateness, l.queue.length > 0})
 		}
 	}
 	p.Cancel()

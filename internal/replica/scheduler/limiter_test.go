@@ -62,6 +62,20 @@ func TestUnusedLimitDoesNotChange(t *testing.T) {
 	}
 }
 
+func TestLateWorkRaisesNoLimitThatNothingWaitsFor(t *testing.T) {
+	f := newFixture()
+	for range 20 {
+		permits := f.enqueueWork("tenant", sessionCost, PriorityLive, 3*InitialLimit/4)
+		f.loop.Advance(5 * sessionCost.Target / 4)
+		for _, p := range permits {
+			p.Release()
+		}
+	}
+	if f.GetLimit() > InitialLimit {
+		t.Fatalf("the limit is %d, expected at most %d", f.GetLimit(), InitialLimit)
+	}
+}
+
 func TestLimitCountsWeightsAndDiscountsTheTimeInTransit(t *testing.T) {
 	requireRunningCount(t, newFixture().enqueueWork("tenant", heavyCost, PriorityLive, 100), InitialLimit/4)
 	f := newFixture()

@@ -173,8 +173,8 @@ func (m *SessionAbort) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.MissingMembers)
 }
 
-// StallNotice (from a runner) tells its replica, once, that t members have not accepted any dealing in the usual time.
-// The session continues.
+// StallNotice (from a runner) tells its replica, once, that t members have not accepted a dealing, or t dealers have not
+// qualified, in the usual time. The session continues.
 type StallNotice struct {
 	SessionID protocol.SessionID
 	// Headers is that of SessionAbort. Every member would report each header that an abort's record lacks.

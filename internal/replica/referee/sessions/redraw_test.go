@@ -10,11 +10,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-// In a committee of seven with threshold 5, faultyCount members acknowledge nothing. Another one is cut off as soon as
-// the first session starts.
-func createWithLostMember(t *testing.T, faultyCount int) *refereetest.Cluster {
+// In a committee of seven with threshold 5, faultyCount members neither acknowledge nor justify. Another one is cut off
+// in the first session, from its first message of type M.
+func createWithLostMember[M message.Message](t *testing.T, faultyCount int) *refereetest.Cluster {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 12, CommitteeSize: 7, Threshold: 5})
 	var members []signature.PublicKey
+	isLost := false
 	c.Intercept = func(m *refereetest.Message) {
 		if assignment, isAssignment := m.Content.(*message.Assignment); isAssignment && members == nil {
 			for _, member := range assignment.Signed.Descriptor.Members {
@@ -22,8 +23,10 @@ func createWithLostMember(t *testing.T, faultyCount int) *refereetest.Cluster {
 			}
 		}
 		index := slices.Index(members, m.From)
-		m.IsDropped = index == 0 ||
-			index > 0 && index <= faultyCount && refereetest.HasType[*message.AcknowledgementSubmission](m)
+		isLost = isLost || index == 0 && refereetest.HasType[M](m)
+		m.IsDropped = index == 0 && isLost || index > 0 && index <= faultyCount &&
+			(refereetest.HasType[*message.AcknowledgementSubmission](m) ||
+				refereetest.HasType[*message.JustificationSubmission](m))
 	}
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 2500*time.Millisecond))
 	c.Loop.Advance(5 * time.Second)
@@ -31,12 +34,19 @@ func createWithLostMember(t *testing.T, faultyCount int) *refereetest.Cluster {
 }
 
 func TestSessionThatLosesAMemberBesideTheFaultLimitIsDrawnAgainAtOnce(t *testing.T) {
-	c := createWithLostMember(t, 2)
-	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 1)
-	c.RequireEqual("the number of late headers", len(refereetest.ListSent[*message.LateHeader](c)), 0)
+	for name, createKey := range map[string]func(*testing.T, int) *refereetest.Cluster{
+		"before its dealing":       createWithLostMember[*message.DealResponse],
+		"before its justification": createWithLostMember[*message.JustificationSubmission],
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := createKey(t, 2)
+			c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 1)
+			c.RequireEqual("the number of late headers", len(refereetest.ListSent[*message.LateHeader](c)), 0)
+		})
+	}
 }
 
 func TestSessionThatLosesAMemberWithinTheFaultLimitKeepsItsDraw(t *testing.T) {
-	c := createWithLostMember(t, 1)
+	c := createWithLostMember[*message.DealResponse](t, 1)
 	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 0)
 }

@@ -42,7 +42,7 @@ type disputeClock struct {
 	// isBusy is the cluster's state at startTime.
 	isBusy               bool
 	startTime, abortTime time.Duration
-	// stallTime is when a dispute before roundJustifying reports a stall. It is zero afterwards.
+	// stallTime is when a dispute without t qualified dealers reports a stall. It is zero afterwards.
 	stallTime time.Duration
 	// dealingGrace follows the t-th dealing, and headerGrace the t-th answer to the headers.
 	dealingGrace, headerGrace gracePeriod
@@ -151,7 +151,7 @@ func (d *dispute) evaluateRounds() {
 	if d.repeatJustifications(result.expected) || d.closeIfDecided(result) {
 		return
 	}
-	if d.round < roundJustifying && d.stallTime != 0 && d.hasPassed(d.stallTime) {
+	if result.qualified.Count() < int(s.Threshold) && d.stallTime != 0 && d.hasPassed(d.stallTime) {
 		d.stallTime = 0
 		d.runner.sendToReplica(&message.StallNotice{SessionID: s.SessionID, Headers: d.listHeaders(s.GetAllIndices())})
 	}
@@ -253,6 +253,9 @@ func (d *dispute) startJustifying(quorumTime time.Duration) {
 	estimator.AddSample(min(elapsed, d.now-d.lastRetransmitTime))
 	d.round, d.observedDelay = roundJustifying, max(elapsed, estimator.GetMean())
 	d.justifyingStartTime = d.now
+	if d.stallTime != 0 {
+		d.stallTime = d.now + d.getComplaintWindow() + max(2*d.runner.justifyingDuration, minRetransmitInterval)
+	}
 	timeout := max(8*d.getComplaintWindow(), 2*d.runner.justifyingDuration)
 	d.abortTime = max(d.abortTime, d.now+minJustificationTimeout+min(timeout, maxAbortTimeout))
 	// The t answers show that the runner's own links work, so the silence of the others is an observation.
