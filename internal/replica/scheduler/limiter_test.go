@@ -63,16 +63,14 @@ func TestUnusedLimitDoesNotChange(t *testing.T) {
 }
 
 func TestLateWorkRaisesNoLimitThatNothingWaitsFor(t *testing.T) {
-	f := newFixture()
-	for range 20 {
-		permits := f.enqueueWork("tenant", sessionCost, PriorityLive, 3*InitialLimit/4)
-		f.loop.Advance(5 * sessionCost.Target / 4)
-		for _, p := range permits {
-			p.Release()
+	for _, hasBacklog := range []bool{false, true} {
+		c := &controller{limit: InitialLimit}
+		for range InitialLimit {
+			c.addSample(sample{share: 1.0 / InitialLimit, startLoad: 24, endLoad: 24, lateness: 2, hasBacklog: hasBacklog})
 		}
-	}
-	if f.GetLimit() > InitialLimit {
-		t.Fatalf("the limit is %d, expected at most %d", f.GetLimit(), InitialLimit)
+		if hasRisen := c.limit > InitialLimit; hasRisen != hasBacklog {
+			t.Errorf("with hasBacklog=%t, the limit goes from %d to %.0f", hasBacklog, InitialLimit, c.limit)
+		}
 	}
 }
 
