@@ -43,6 +43,7 @@ Rejected for 1.5% of a key's CPU: the verifier checks only the unweighted sum of
 ## What failed
 
 - **The first warm-up collapsed.** The burst of first orders took longer than the 2 s after which all five replicas repeat an order, and 300 operators issued 1 to 16 keys a second for 6 s. Orders that no justification waits for now have 20 s, and a window of 512 pads per recipient. We had sized the work, about 40 CPU-seconds, but not its feedback.
+- **One relay was too few for the warm-up.** On two-core replicas, the leader and another follower each relayed 630,000 pads again, so the relay had probably exceeded the timeout, then 10 s. The followers now share those first orders, by recipient. That is not measured on such machines.
 - **Invalid pads went unreported.** A request to deal omits the exchange proofs, so the dealers of a new key did not dare to complain, and encrypted forever. The unit tests passed the proofs. A scenario ejected the cheaters only after 16 s, through a reshare.
 - **Credit from receipts.** A dealer's credit first grew with the recipients in committed records. Under `withhold-answer` no record has any, and 20% of the CPU went to encryptions. Colluders that acknowledge after the justifications could have done that to every honest dealer. Every session now adds credit, and the list follows orders.
 - **Ten dealers could make an operator offline,** by spending their credit on it: 17,000 pads a second, which is 40% of a core. Found by reading. A recipient now owes each dealer at most 256 pads.

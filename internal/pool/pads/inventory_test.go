@@ -106,7 +106,9 @@ func TestMissingPadSpendsNoOtherAndOrdersForListedRecipients(t *testing.T) {
 		h.HandleRecipientList(4, &message.PadRecipientList{Next: message.PadRecipientQuery{Scope: scope},
 			Recipients: members})
 	}
-	h.HandleDelivery(4, h.answerOrders(4))
+	for _, replica := range []int{4, 2, 1} { // The prefetches for operators 2 and 3 go to the last two.
+		h.HandleDelivery(replica, h.answerOrders(replica))
+	}
 	if h.takePads(0b0001100) == nil || h.takePads(0b1100000) == nil || h.takePads(0b0010000) != nil {
 		t.Error("expected pads for members 3, 4, 6 and 7, and none for member 5")
 	}
@@ -118,8 +120,8 @@ func TestInvalidDeliveryIsIgnoredAndOtherReplicasSupplyThePads(t *testing.T) {
 	forged := h.answerOrders(4)
 	forged.Batches[0].Commitments[5] ^= 1
 	h.HandleDelivery(4, forged)
-	if h.CountPads() != 0 || h.findRelay() != 3 || len(h.answerOrders(0).Batches) != 0 {
-		t.Fatalf("%d pads are stored, and the relay is replica %d; expected 0 and 3", h.CountPads(), h.findRelay())
+	if h.CountPads() != 0 || h.listRelays()[0] != 3 || len(h.answerOrders(0).Batches) != 0 {
+		t.Fatalf("%d pads are stored, and the relay is replica %d; expected 0 and 3", h.CountPads(), h.listRelays()[0])
 	}
 	h.loop.Advance(relayTimeout)
 	h.HandleDelivery(0, h.answerOrders(0))

@@ -85,7 +85,8 @@ func (v *Inventory) flushOrders() {
 	now := v.config.Loop.Now()
 	v.sent = v.broadcastOverdue(v.sent, now-relayTimeout)
 	v.prefetched = v.broadcastOverdue(v.prefetched, now-prefetchTimeout)
-	var first, repeated []message.PadOrder
+	var orders [protocol.RefereeCount][]message.PadOrder
+	relays := v.listRelays()
 	for _, s := range v.unsent {
 		if !s.order.isUnsent { // The batch has arrived meanwhile, or the stream was evicted.
 			continue
@@ -93,22 +94,22 @@ func (v *Inventory) flushOrders() {
 		s.order.isUnsent, s.order.sendTime = false, now
 		order := message.PadOrder{Scope: s.scope.PadScope, Recipient: s.recipient.Operator,
 			RecipientEpoch: s.recipient.Epoch, Start: s.end, Count: s.getBatchSize(), IsPrefetch: s.demand == 0}
+		relay := relays[0]
 		switch {
 		case s.order.isBroadcast:
-			repeated = append(repeated, order)
-		case !order.IsPrefetch:
-			first, v.sent = append(first, order), append(v.sent, sentOrder{s, now})
+		case order.IsPrefetch: // A burst for the whole pool would take one small replica several seconds.
+			relay, v.prefetched = relays[int(order.Recipient)%len(relays)], append(v.prefetched, sentOrder{s, now})
 		default:
-			first, v.prefetched = append(first, order), append(v.prefetched, sentOrder{s, now})
+			v.sent = append(v.sent, sentOrder{s, now})
+		}
+		for replica := range orders {
+			if replica == relay || s.order.isBroadcast {
+				orders[replica] = append(orders[replica], order)
+			}
 		}
 	}
-	relay := v.findRelay()
 	for index, replica := range v.config.Genesis.Referees {
-		orders := repeated
-		if index == relay {
-			orders = slices.Concat(repeated, first)
-		}
-		for chunk := range slices.Chunk(orders, message.MaxPadListLength) {
+		for chunk := range slices.Chunk(orders[index], message.MaxPadListLength) {
 			v.config.Sender.Send(replica.Key, &message.PadOrders{Nonce: v.nonce, Orders: chunk})
 		}
 	}
@@ -132,24 +133,29 @@ func (v *Inventory) broadcastOverdue(orders []sentOrder, maxSendTime time.Durati
 	return nil
 }
 
-// findRelay returns the index of the last usable follower, or else of any replica. Most dealers thus choose the same
-// one, which lets a recipient sign their batches together.
-func (v *Inventory) findRelay() (relay int) {
+// listRelays returns the indices of the usable followers in descending order, or else that of one other replica. Most
+// dealers thus choose the same relay for a recipient, which then signs their batches together.
+func (v *Inventory) listRelays() (relays []int) {
+	fallback := 0
 	for index, replica := range slices.Backward(v.config.Genesis.Referees) {
-		if !v.config.Links.IsConnected(index) || v.config.Loop.Now() < v.distrustEnd[index] {
-			continue
-		}
-		if relay = index; !v.config.Links.IsLeader(replica.Key) {
-			break
+		switch {
+		case !v.config.Links.IsConnected(index) || v.config.Loop.Now() < v.distrustEnd[index]:
+		case v.config.Links.IsLeader(replica.Key):
+			fallback = index
+		default:
+			relays = append(relays, index)
 		}
 	}
-	return relay
+	if len(relays) == 0 {
+		return []int{fallback}
+	}
+	return relays
 }
 
 // handleMiss sends the waiting orders at once. It also asks for the recipients that other dealers have met, so that
 // this one need not miss a pad for each.
 func (v *Inventory) handleMiss(scope *scope) {
-	now, relay := v.config.Loop.Now(), v.findRelay()
+	now, relay := v.config.Loop.Now(), v.listRelays()[0]
 	if now < scope.nextQueryTime {
 		return
 	}
