@@ -26,7 +26,11 @@ func (n *Node) IsReplicaImpaired(index int) bool {
 // isSaturatedByDemand reports whether the load explains this replica's latency, which would then follow the lead to any
 // other replica. See journal/leader-health.md.
 func (n *Node) isSaturatedByDemand() bool {
-	return n.isClusterSaturated() || n.options.IsSaturatedByOwnWork != nil && n.options.IsSaturatedByOwnWork()
+	return n.isClusterSaturated() || host{n}.IsSaturatedByOwnWork()
+}
+
+func (h host) IsSaturatedByOwnWork() bool {
+	return h.options.IsSaturatedByOwnWork != nil && h.options.IsSaturatedByOwnWork()
 }
 
 func (n *Node) addImpairments(replica *status.Replica) {

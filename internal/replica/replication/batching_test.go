@@ -101,3 +101,24 @@ func TestReadIndexOfAnEarlierBootConfirmsNothing(t *testing.T) {
 		t.Fatal("the response to this boot did not confirm the read")
 	}
 }
+
+func TestSaturatedLeaderSendsLargerBatches(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.getReplica(ids[0]).node.config.IsSaturatedByOwnWork = func() bool { return true }
+	appendCount := 0
+	c.intercept = func(_, to ReplicaID, content body, _ func()) bool {
+		if m, isRaft := content.(*raftMessage); isRaft && to == ids[1] && len(m.entries) > 0 {
+			appendCount++
+		}
+		return false
+	}
+	var isDone *bool
+	for range 300 {
+		isDone = c.proposeCommand(ids[0])
+		c.clock.Advance(time.Millisecond)
+	}
+	c.clock.Advance(2 * saturatedProposalInterval)
+	if limit := int(300*time.Millisecond/saturatedProposalInterval) + maxProposalBurst; appendCount > limit || !*isDone {
+		t.Fatalf("a follower received %d appends, expected at most %d; the last is applied: %t", appendCount, limit, *isDone)
+	}
+}

@@ -115,6 +115,8 @@ type Config struct {
 	OnAppend func(commands [][]byte)
 	// IsSaturated, if set, reports whether the load takes all processor time, so that any leader would be slow.
 	IsSaturated func() bool
+	// IsSaturatedByOwnWork, if set, reports whether this replica limits the rate, so that larger batches raise it.
+	IsSaturatedByOwnWork func() bool
 	// Threshold is the number of operators that a session needs, and FaultLimit the number that may be faulty.
 	Threshold, FaultLimit uint32
 	// OnFailure is called once, when a storage or Apply error has stopped the node for

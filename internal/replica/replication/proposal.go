@@ -26,6 +26,8 @@ const maxPendingProposalBytes = 64 << 20
 const (
 	minProposalInterval = 10 * time.Millisecond
 	maxProposalBurst    = 4
+	// saturatedProposalInterval replaces minProposalInterval while the leader limits the rate.
+	saturatedProposalInterval = 30 * time.Millisecond
 )
 
 type proposal struct {
@@ -76,8 +78,11 @@ func (n *Node) submitProposals() {
 		n.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	now := n.config.Loop.Now()
-	n.burstResetTime = max(n.burstResetTime, now) + minProposalInterval
+	now, interval := n.config.Loop.Now(), minProposalInterval
+	if n.config.IsSaturatedByOwnWork != nil && n.config.IsSaturatedByOwnWork() {
+		interval = saturatedProposalInterval
+	}
+	n.burstResetTime = max(n.burstResetTime, now) + interval
 	if delay := n.burstResetTime - (maxProposalBurst-1)*minProposalInterval - now; delay > 0 {
 		n.proposalTimer = n.config.Loop.Schedule(delay, func() {
 			n.proposalTimer = nil

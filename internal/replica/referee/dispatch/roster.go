@@ -32,6 +32,8 @@ const (
 	warmUpTickCount = 5 * ticksPerSecond
 	// minStateInterval separates the states that report a change of the ledger.
 	minStateInterval = 10 * time.Millisecond
+	// busyStateInterval replaces it in a busy cluster, where each Raft batch would send every worker a packet.
+	busyStateInterval = 50 * time.Millisecond
 )
 
 // WorkersConfigured replaces the replica's own separate workers, which it holds by name.
@@ -316,6 +318,9 @@ func (r *roster) scheduleState() {
 	r.isStateScheduled = true
 	r.Schedule(max(0, r.nextStateTime-r.Now()), func() {
 		r.isStateScheduled, r.nextStateTime = false, r.Now()+minStateInterval
+		if r.IsBusy() {
+			r.nextStateTime = r.Now() + busyStateInterval
+		}
 		r.sendState()
 	})
 }

@@ -54,6 +54,8 @@ type Host interface {
 	GetWitnessCondition() WitnessCondition
 	// IsDiskLow reports whether free disk space is below Settings.MinFreeDiskBytes.
 	IsDiskLow() bool
+	// IsSaturatedByOwnWork reports whether this replica limits the cluster's rate, so that larger batches raise it.
+	IsSaturatedByOwnWork() bool
 	scheduler.Load
 	// GetReplicaLink and GetCoordinatorLink take an index in the genesis. Only the leader knows coordinators' round trips.
 	GetReplicaLink(index int) scheduler.Link

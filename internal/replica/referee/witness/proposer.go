@@ -13,6 +13,8 @@ const (
 	// busyProposalInterval follows a busy cluster's segment, unless that is full. Each segment costs the cluster about
 	// 25 ms of processor time, whatever its size. See journal/light-leader.md.
 	busyProposalInterval = 50 * time.Millisecond
+	// saturatedProposalInterval replaces it while the leader limits the rate.
+	saturatedProposalInterval = 100 * time.Millisecond
 	// idleProposalDelay is how long entries that nobody awaits stay without a proposal.
 	idleProposalDelay = time.Second
 	// realignmentTimeout is how long the followers may stay at a size at which no proposal starts.
@@ -60,7 +62,7 @@ func (w *writer) proposeSegment() {
 		return
 	}
 	p.isBlocked = true
-	if delay := p.proposalTime + busyProposalInterval - w.Now(); delay > 0 && w.IsBusy() {
+	if delay := p.proposalTime + w.getProposalInterval() - w.Now(); delay > 0 {
 		w.Schedule(delay, func() { w.resumeProposer(p) })
 		return
 	}
@@ -91,6 +93,16 @@ func (w *writer) proposeSegment() {
 			w.resumeProposer(p)
 		}
 	})
+}
+
+func (w *writer) getProposalInterval() time.Duration {
+	switch {
+	case !w.IsBusy():
+		return 0
+	case w.IsSaturatedByOwnWork():
+		return saturatedProposalInterval
+	}
+	return busyProposalInterval
 }
 
 func (w *writer) resumeProposer(p *proposer) {
