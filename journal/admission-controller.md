@@ -64,6 +64,20 @@ The limiter sees one load signal, the CPU utilization of the busiest role. It no
 
 On 32 cores with 300 operators, ten flooding members per committee and three times the capacity, a small tenant's median and slowest create were 841 and 1,258 ms with a target of 500 ms, and 420 and 624 ms with 300 ms. The target omits the API, the witnesses and the certification. With everyone honest, 250 ms gave 718,000 keys an hour and 500 ms 763,000. These are single runs with 4 to 16% steal time. We chose 400 ms.
 
+## Real processes
+
+One run each with 300 operators on 32 cores and an earlier controller, which lacked the repeated trial. Steal time was about 5 to 8%.
+
+| scenario | result | limit |
+|---|---|---|
+| `slow-disks`: 200 ms per sync on every node | 121 keys a second in 30 s, or 55% of the rate before | 50% |
+| `seventy-percent-faulty`, at 70 keys a second | p99 269 ms. The slowest create took 199 ms when the leader was killed, and 245 ms when a follower was | 1 s; 3 s |
+| The same when a failure domain was killed | **15.7 s**, before the redraw below | 3 s |
+
+A second series with a later controller had 20 to 50% steal time, and says nothing about the limits. `overload-faulty` has no valid run: its first phase measured the capacity while dealers still lacked signed pads, so the second offered too little or completed three times as much. That phase now lasts 24 s.
+
+A permit ends at the commit of its key. The witnesses and the certification take up to 475 ms more on saturated 2-core replicas, so a small tenant's p99 there probably exceeds 1 s. Holding the permit until the certification would bound the sum, and was not tried.
+
 ## Rejected on paper
 
 | option | why not |

@@ -769,3 +769,16 @@ Reviewed by a model that did not write them, by reading.
 | `TestSelectionWaitsForItsConditionsAndForceForAnArchiveAndAQuorumOfWitnesses` | Stricter. It keeps each earlier assertion, and adds two refusals of a forced selection: without an archive, and after its report has expired |
 | `TestDataDirectoriesOfFormat1StayUsable` | It runs an archive and forces the selection, and drops no assertion. The tests of `compatibility` select without `--force`, except for the cluster of version 2 |
 | `TestProfileWithoutACheckpointFileHasTheLatestChainInEveryDirectory` | It drops the check that no file appears beside the profile, because an enrollment now [writes one](bugs/ephemeral-home-loses-chain.md). `TestEnrollmentReachesAProfileWithAnotherHomeDirectory` keeps that check for opening a profile before an enrollment |
+
+### The admission controller
+
+Not yet reviewed by a model that did not write them.
+
+| test | change |
+|---|---|
+| `TestStalledSessionsAreBounded` | It required more than 32 open sessions and at most 128, because permits expired. It now requires exactly 32 |
+| `TestStalledWorkLowersTheLimitAndBlocksNothingForGood` | Replaced by `TestOverdueWorkOfACongestedClusterKeepsItsCapacityAndLowersTheLimit` and `TestOverdueWorkOfAnIdleClusterBlocksOnlyItsOwnFlow` |
+| `TestQueuesAreShortOnlyWhileASmallFlowGainsFromThat` | Queues are always short: `TestSmallTenantIsServedFromItsFirstRequestDuringAnOverload` |
+| `TestLimitConvergesToPeakRateWithBoundedLatency`, `TestBottleneckThatTheLoadSignalMissesHasABoundedQueue` | The same bounds for a steady state, on a model with noisy and late reports, and with more workloads |
+| `TestAbandonedRequestsLeaveTheQueueWithoutAStart` | It counted requests at an instant at which an opening is now in flight. It requires the same counts within 25 ms |
+| The limiter's tests of pauses, reservations and speculation | Deleted with those mechanisms |

@@ -26,6 +26,8 @@ With all three, nine of nine runs on two cores passed, in 30 to 60 s, with at mo
 
 The leader of such a cluster still falls behind its operators' heartbeats, and marks them offline for a few seconds. That costs aborted sessions, but ends by itself.
 
+**A lower bound on processor time remains.** When about 200 other runnable threads shared the 32-core machine, five of six runs on two of its cores had not finished after 150 s, and clock samples were again a minute late. Probes, announcements and Raft heartbeats are sent on timers, about 180 messages a second to the leader, whether or not it has handled the earlier ones. Sending each only after the previous one is answered would remove that bound. It was not built, because probes also renew the exclusions on which a rejoin relies.
+
 | rejected on paper | why not |
 |---|---|
 | Run the test alone in CI | The stall needs no race detector, only an abort and a slow leader |

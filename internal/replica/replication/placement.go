@@ -78,7 +78,8 @@ func (n *Node) tickPlacement() {
 	s, now := &n.placement, n.getUptime()
 	s.demand -= min(s.demand, s.demand/demandDecayDivisor+1)
 	better := n.listBetterPlacedPeers()
-	if !n.isLeader() || len(better) < 2 || n.raft.BasicStatus().LeadTransferee != raft.None {
+	// The round trips of a slow replica say nothing about its site.
+	if !n.isLeader() || len(better) < 2 || n.health.score > 0 || n.raft.BasicStatus().LeadTransferee != raft.None {
 		s.wellPlacedTime = now
 		return
 	}
