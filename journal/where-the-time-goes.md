@@ -57,3 +57,34 @@ With everyone honest and 256 outstanding, the cluster issued 165 keys a second, 
 ## With signed pads and workers
 
 The question is now whether separate workers raise the rate toward 1,000 keys a second, and which role stops it.
+
+This is ae27c15d, with 100 pool machines and 10 or 40 workers, all with two cores. The virtual machines' own agents took 0.4 to 0.5 cores of a busy replica, and other guests 5 to 40% of a core, which left its process 0.85 cores. The limit of the rate is now 940 keys a second: the remaining 1.5 cores, at the 1.6 ms per key that the design allows a replica.
+
+| | `accusation-flood`, 8 a second | `worst-delay`, 8 a second | `accusation-flood`, 512 outstanding |
+|---|---|---|---|
+| Keys traced | 152 | 110 | 516 |
+| **Result; limit** | **p50 94, p99 796 ms; 29** | **p50 337, p99 404 ms; 304** | **342 a second; 940** |
+| *Half; 90%; all of the machines had finished, in ms, for the typical key (for the slowest 1%)* | | | |
+| The session is assigned | 7 (71) | 6 (21) | 187 (2,999) |
+| Dealings arrived | 12; 14; 19 (186; 291; 291) | 13; 37; 43 (36; 126; 130) | 194; 196; 219 (3,042) |
+| Acknowledgements arrived | 28; 29; 35 (320; 321; 327) | 49; 50; 55 (105; 109; 128) | 226; 231; 251 (3,075) |
+| Justifications arrived | 43; 46; 47 (471; 621; 624) | 90; 115; 222 (215; 401; 495) | 260; 263; 278 (3,096) |
+| The draft is final | 74 (780) | 317 (384) | 431 (3,280) |
+| *The critical path, in mean ms, for the fastest 90% (for the slowest 1%)* | | | |
+| Computing | 17 (97) | 10 (31) | 40 (49) |
+| Sending | 62 (335) | 44 (79) | 395 (555) |
+| On disk | 6 (6) | 4 (3) | 38 (48) |
+| Waiting for a core or an event loop | 7 (7) | 7 (7) | 141 (292) |
+| Waiting for timers | 2 (360) | 255 (287) | 161 (525) |
+| Waiting for admission or other keys | 0 (0) | 15 (0) | 298 (2,305) |
+| *The median machine's time, in percent: user; kernel; I/O wait; idle* | | | |
+| Replicas | 8; 20; 1; 56 | 13; 19; 1; 65 | 38; 34; 2; 10 |
+| 40 workers | 2; 5; 0; 92 | 2; 5; 0; 92 | 19; 11; 0; 69 |
+| Pool machines | 1; 4; 1; 93 | 1; 4; 0; 94 | 10; 12; 1; 75 |
+| MB of the session's messages per key | 0.6 | 1.5 | 0.6 |
+| Why the last were last | A slow worker: its session took 250 ms more, and another was replaced only after 360 ms | The faulty members' own delays | Admission: the replicas are full |
+
+- **The rate grew elevenfold, and the replicas limit it again.** Ten workers gave 330 keys a second at 83% of their cores, and 40 gave 342 to 355. A replica sends 42 to 68 MB a second, and nearly half of its busy time is in the kernel.
+- **`worst-delay` is now also the dearest behavior for replicas.** It saturated at 109 to 160 keys a second, with 6.2 ms per key on each.
+- **A burst starts slowly.** The first 15 to 20 s gave 116 and 194 keys a second, while the limit rose and pads were exchanged.
+- The traced window at saturation is short. It omits the requests that ended after it, so it understates the typical wait for admission.
