@@ -71,3 +71,20 @@ is the slowest session in ms, and the sum of excluded honest dealers.
    and an existing test caught it.
 
 The rest of the 310 ms is the grace period of 25 ms and the complaint window of 250 ms.
+
+## What the first fleet showed
+
+Five two-core replicas, 40 workers and 100 pool machines, with ten flooding members per committee. The replicas were the
+limit, at 350 keys a second. Three findings belong here:
+
+- **Every disputed draft was signed twice** by the verifier's replica: once when the runner sent it ahead, and once when
+  it asked. That was 3.1 records and offsets per key in place of 2. The runner no longer repeats a prepared draft.
+- **The leader's workers ran 40% of the sessions,** because their round trip is zero. They now rank like the farthest
+  healthy follower once more than eight sessions are open.
+- **One worker on a machine with 50% steal** set the p99 at 8 keys a second to 800 ms, beside a median of 94. Fewest
+  unfinished sessions says nothing when all have none. A replica now compares its workers' peak delays. A mean would
+  hide a worker that is only sometimes slow, and sessions alone would miss one that only verifies.
+
+Not done: the verifier could check the runner's 21 combined commitments under secret 48-bit weights, instead of
+computing them. The combination is 26% of a worker's time under `flood`, and counting additions suggests that this saves
+a quarter of that, on secp256k1 only.

@@ -44,6 +44,8 @@ type contact struct {
 	// sentInputs is what the worker was sent last, or nil. attemptCount selects another worker after a failure.
 	sentInputs   *protocol.DisputeInputs
 	attemptCount uint64
+	// preparedDigest is that of the latest draft if no round has used its answer, and otherwise zero.
+	preparedDigest protocol.Digest
 }
 
 // verifierState is the part of one replica in a round.
@@ -128,6 +130,19 @@ func (c *collector) sendDraft(s *collection, draft *protocol.KeyDraft, inputs *p
 	if target.sentInputs == nil || !slices.Contains(candidates, target.key) {
 		hash := binary.BigEndian.Uint64(s.SessionID[:]) >> 1
 		target.key, target.sentInputs = candidates[(hash+target.attemptCount)%uint64(len(candidates))], nil
+	}
+	var digest protocol.Digest
+	if draft != nil {
+		digest = draft.ComputeDigest()
+	}
+	// The replica keeps the signature of a prepared draft, and a second one would cost two replicas another offset.
+	isRepeated := draft != nil && target.preparedDigest == digest && target.sentInputs != nil &&
+		target.sentInputs.Dealings == inputs.Dealings && target.sentInputs.Justifications == inputs.Justifications
+	if target.preparedDigest = digest; s.round != nil {
+		target.preparedDigest = protocol.Digest{}
+	}
+	if isRepeated {
+		return
 	}
 	request, sent := &message.KeyVerificationRequest{Descriptor: *s.Descriptor, Draft: draft}, target.sentInputs
 	for index := range s.Members {
@@ -246,6 +261,9 @@ func (c *collector) scheduleRetry(s *collection) {
 
 func (c *collector) handleReceipt(receipt *message.DraftReceipt) {
 	s := c.collections[receipt.SessionID]
+	if s != nil && !receipt.IsSigned {
+		s.contacts[receipt.Verifier].preparedDigest = protocol.Digest{}
+	}
 	if s == nil || s.round == nil || s.round.draftDigest != receipt.DraftDigest {
 		return
 	}

@@ -135,7 +135,7 @@ func (t *Table) setWorkers(changed *list, workers []message.ListedWorker) {
 	previous := changed.workers
 	changed.workers, changed.readyKeys = workers, nil
 	for _, worker := range workers {
-		if worker.IsReady {
+		if worker.IsReady && !worker.IsSlow {
 			changed.readyKeys = append(changed.readyKeys, worker.Key)
 		}
 	}

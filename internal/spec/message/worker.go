@@ -10,14 +10,16 @@ import (
 // ListedWorker is an entry of a WorkerList.
 type ListedWorker struct {
 	protocol.Delegation
-	// IsReady is set if the worker takes work. Operators do not learn it.
-	IsReady bool
+	// IsReady is set if the worker can take work, and IsSlow if it gets none because its replica has much faster ones.
+	// Operators learn neither.
+	IsReady, IsSlow bool
 }
 
 // Transcode implements wire.Value.
 func (w *ListedWorker) Transcode(c *wire.Codec) {
 	w.Delegation.Transcode(c)
 	c.Bool(&w.IsReady)
+	c.Bool(&w.IsSlow)
 }
 
 // WorkerList (from a replica) replaces that replica's separate workers. Its link authenticates it. Only a worker takes

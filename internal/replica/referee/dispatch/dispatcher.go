@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -34,6 +35,7 @@ type run struct {
 	*protocol.Session
 	assignment message.Assignment
 	worker     signature.PublicKey
+	assignTime time.Duration
 	status     message.SessionStatus
 	progress   message.SessionProgress
 	// isJudging is set while a member's evidence holds the session, and holdCount counts the runner's own.
@@ -130,6 +132,7 @@ func (d *dispatcher) assignWorker(r *run) {
 		})
 	}
 	d.runCounts[r.worker]++
+	r.assignTime = d.Now()
 	d.Send(r.worker, &message.WorkerAssignment{SessionStatus: r.status, Signed: r.assignment.Signed,
 		SkippedDealers: r.assignment.SkippedDealers})
 }

@@ -84,7 +84,10 @@ type separateWorker struct {
 	// silentTickCount counts from the latest report, and activeTickCount from the end of the latest silence.
 	silentTickCount, activeTickCount int
 	// report is nil unless the worker has reported on its current link, and has not been silent since.
-	report *message.WorkerReport
+	report     *message.WorkerReport
+	reportTime time.Duration
+	// reportDelay samples how late the reports are, which also shows a starved machine that only verifies.
+	draftDelay, reportDelay peakDelay
 }
 
 func startRoster(c *Context, config RosterConfig, sessions *openSessions) *roster {
@@ -93,6 +96,7 @@ func startRoster(c *Context, config RosterConfig, sessions *openSessions) *roste
 	machine.HandleEvent(c, r.configureWorkers)
 	machine.HandleEvent(c, r.handleLinkChange)
 	machine.HandleEvent(c, r.addProblems)
+	machine.HandleEvent(c, r.recordDraftDelay)
 	machine.HandleMessage(c, machine.RoleReplica, r.handleList)
 	machine.HandleMessage(c, machine.RoleWorker, r.handleReport)
 	machine.HandleEvent(c, func(peer machine.Connected) {
@@ -113,9 +117,21 @@ func startRoster(c *Context, config RosterConfig, sessions *openSessions) *roste
 	})
 	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
 		query.AddSample("referee_workers", "Separate workers that this replica lists.", uint64(len(r.workers)))
-		query.AddSample("referee_ready_workers", "Those that take work.", uint64(len(c.ListWorkers(c.ReplicaIndex))))
+		readyCount := r.countReadyWorkers(c.ReplicaIndex)
+		query.AddSample("referee_ready_workers", "Those that can take work.", uint64(readyCount))
+		query.AddSample("referee_slow_workers", "Ready workers that get no work, because others are much faster.",
+			uint64(readyCount-len(c.ListWorkers(c.ReplicaIndex))))
 	})
 	return r
+}
+
+func (r *roster) countReadyWorkers(replica int) (count int) {
+	for _, w := range r.Table.GetList(replica).Workers {
+		if w.IsReady {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *roster) findWorker(key signature.PublicKey) *separateWorker {
@@ -146,6 +162,7 @@ func (r *roster) configureWorkers(configured WorkersConfigured) {
 
 // publishLists sends the replica's list to those who lack it. With isRefresh, all replicas get it.
 func (r *roster) publishLists(isRefresh bool) {
+	r.markSlowWorkers()
 	var workers, dialed []message.ListedWorker
 	for _, w := range r.workers {
 		workers = append(workers, w.ListedWorker)
@@ -230,7 +247,10 @@ func (r *roster) handleReport(from machine.Peer, report *message.WorkerReport) {
 		return
 	}
 	wasUnlisted, wasReady := w.silentTickCount >= unlistedTickCount, w.IsReady
-	w.report, w.silentTickCount = report, 0
+	if w.report != nil {
+		w.reportDelay.addSample(max(1, r.Now()-w.reportTime-message.WorkerReportInterval), r.Now())
+	}
+	w.report, w.reportTime, w.silentTickCount = report, r.Now(), 0
 	requiredPercent := readyPercent
 	if wasReady || w.activeTickCount >= warmUpTickCount {
 		requiredPercent = minLinkPercent
@@ -349,7 +369,7 @@ func (r *roster) addProblems(replica *status.Replica) {
 	for index, party := range r.Genesis.Referees {
 		workers := r.Table.GetList(index).Workers
 		replica.WorkerCount += len(workers)
-		replica.ReadyWorkerCount += len(r.ListWorkers(index))
+		replica.ReadyWorkerCount += r.countReadyWorkers(index)
 		for _, w := range workers {
 			if !w.IsReady && index != r.ReplicaIndex {
 				replica.AddNodeProblem(party.Name, status.Degraded, "`keyforge status --endpoint` of its replica says why",

@@ -80,7 +80,7 @@ func TestSeparateWorkersRunAndVerifyEverySession(t *testing.T) {
 			c.CreateKeys(c.Leader, keyCount)
 			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 330*time.Millisecond))
 			c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "vault", 0), time.Second))
-			runners := make(map[int]bool)
+			runners := make(map[int]int)
 			for _, m := range c.Sent {
 				switch m.Content.(type) {
 				case *message.DealResponse, *message.KeyVerificationRequest, *message.JustificationSubmission:
@@ -88,10 +88,13 @@ func TestSeparateWorkersRunAndVerifyEverySession(t *testing.T) {
 						t.Fatalf("a replica received a %T", m.Content)
 					}
 				case *message.FinalDraft:
-					runners[c.replicas[m.From]] = true
+					runners[c.replicas[m.From]]++
 				}
 			}
 			c.RequireEqual("the number of replicas whose workers ran sessions", len(runners), protocol.RefereeCount)
+			if count := runners[slices.Index(c.Replicas, c.Leader)]; count > keyCount/3 {
+				t.Errorf("the leader's workers ran %d sessions, expected at most %d", count, keyCount/3)
+			}
 			c.Loop.Advance(2 * message.WorkerReportInterval)
 			c.RequireEqual("the number of sessions", c.sumMetric("referee_run_sessions_total"), keyCount+2)
 		})
@@ -257,5 +260,67 @@ func TestReplicaSignsOnlyForItsOwnWorkers(t *testing.T) {
 			(replica == c.replicas[verified.From]) {
 			t.Errorf("hasAnswer is %t for %s", hasAnswer, c.names[key])
 		}
+	}
+}
+
+func TestSlowWorkerGetsNoWorkUntilItsDelayHasDecayed(t *testing.T) {
+	c := startWorkerCluster(t)
+	createKeys := func(count int) {
+		for range count {
+			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, fmt.Sprint(c.Loop.Now())), time.Second))
+			c.Loop.Advance(message.WorkerReportInterval)
+		}
+	}
+	createKeys(20)
+	slow := c.Sent[slices.IndexFunc(c.Sent, refereetest.HasType[*message.FinalDraft])].From
+	c.Intercept = func(m *refereetest.Message) {
+		if m.From == slow && refereetest.HasType[*message.DealRequest](m) {
+			m.Delay += 120 * time.Millisecond
+		}
+	}
+	createKeys(30)
+	c.RequireEqual("the number of slow workers", c.sumMetric("referee_slow_workers"), 1)
+	hasWork := func(m *refereetest.Message) bool {
+		return m.To == slow && (refereetest.HasType[*message.WorkerAssignment](m) ||
+			refereetest.HasType[*message.KeyVerificationRequest](m))
+	}
+	c.Sent, c.Intercept = nil, nil
+	if createKeys(30); slices.ContainsFunc(c.Sent, hasWork) {
+		t.Fatal("the slow worker got work")
+	}
+	c.Loop.Advance(time.Minute)
+	if createKeys(30); !slices.ContainsFunc(c.Sent, hasWork) {
+		t.Fatal("the worker got no work after a minute")
+	}
+}
+
+func TestWorkerWithLateReportsIsSlowOnlyInAnIdleCluster(t *testing.T) {
+	c := startWorkerCluster(t)
+	c.Loop.Advance(time.Second)
+	slow, isDelayed := protocoltest.NewKey("worker-0").GetPublicKey(), false
+	c.Intercept = func(m *refereetest.Message) {
+		if m.From == slow && !isDelayed {
+			m.Delay, isDelayed = 90*time.Millisecond, true
+		}
+	}
+	c.Loop.Advance(time.Second)
+	c.RequireEqual("the number of slow workers", c.sumMetric("referee_slow_workers"), 1)
+	c.SaturateProcessors()
+	c.Loop.Advance(2 * message.WorkerReportInterval)
+	c.RequireEqual("the number of slow workers in a busy cluster", c.sumMetric("referee_slow_workers"), 0)
+}
+
+func TestVerifierSignsAPreparedDraftOnce(t *testing.T) {
+	c := startWorkerCluster(t)
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = c.names[m.To] != "" && m.From == c.Genesis.Operators[0].SigningKey
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Second))
+	signedDrafts := make(map[protocol.Digest]bool)
+	for _, verification := range refereetest.ListSent[*message.KeyVerification](c.Cluster) {
+		if signedDrafts[verification.DraftDigest] {
+			t.Fatal("a draft was signed twice")
+		}
+		signedDrafts[verification.DraftDigest] = true
 	}
 }

@@ -43,6 +43,9 @@ func (d *dispatcher) handleVerifiedDraft(from machine.Peer, draft *message.Verif
 	if int(draft.Runner) != d.ReplicaIndex {
 		d.signAsVerifier(draft)
 	} else if r := d.findRun(draft.SessionID, from); r != nil && draft.Record != nil {
+		if r.latest == nil && from.Role == machine.RoleWorker {
+			d.Publish(draftBuilt{from.Key, d.Now() - r.assignTime})
+		}
 		r.latest = draft
 		d.signAsRunner(draft)
 	}

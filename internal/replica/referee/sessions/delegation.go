@@ -22,9 +22,25 @@ const (
 	// each one that it already runs.
 	minWideAreaDistance = 20 * time.Millisecond
 	localSessionDelay   = 5 * time.Millisecond
+	// Beyond maxPreferredSessionCount open sessions, the leader no longer prefers its own separate workers on a local
+	// network. Each of their sessions costs it an offset and four approvals.
+	maxPreferredSessionCount = 8
 	// adoptionDelay, plus two round trips, is the time that followers have to report the sessions that they still run.
 	adoptionDelay = 50 * time.Millisecond
 )
+
+// getRunnerLink is the link by which the leader ranks a replica as a runner.
+func (m *manager) getRunnerLink(replica int) scheduler.Link {
+	link := m.GetReplicaLink(replica)
+	if replica == m.ReplicaIndex && len(m.sessions) > maxPreferredSessionCount && m.GetDistance() < minWideAreaDistance {
+		for other := range protocol.RefereeCount {
+			if otherLink := m.GetReplicaLink(other); otherLink.IsConnected && !otherLink.IsImpaired {
+				link.RoundTrip = max(link.RoundTrip, otherLink.RoundTrip)
+			}
+		}
+	}
+	return link
+}
 
 func (s *session) findRunner(replica int) *scheduler.Task {
 	if index := slices.IndexFunc(s.runners, func(t *scheduler.Task) bool { return t.Worker == replica }); index >= 0 {

@@ -48,8 +48,8 @@ func Start(c *Context, limiter *scheduler.Limiter) {
 		pool:           machine.TrackPoolCondition(c),
 		reachability:   machine.TrackReachability(c),
 		replicaReports: machine.TrackReplicaReports(c),
-		runners:        scheduler.NewPool(c, c, protocol.RefereeCount, c.GetReplicaLink),
 	}
+	m.runners = scheduler.NewPool(c, c, protocol.RefereeCount, m.getRunnerLink)
 	machine.HandleEvent(c, m.handleDisconnect)
 	machine.HandleEvent(c, m.handleHold)
 	machine.HandleEvent(c, m.handleRunnerAbort)

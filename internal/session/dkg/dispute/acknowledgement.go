@@ -31,6 +31,12 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 			// The two rounds share the floor, so faulty members cannot use it twice.
 			usedGrace := d.collectionEndTime - d.dealingGrace.quorumTime
 			d.startGracePeriod(&d.headerGrace, &d.getDelays().headers, max(0, d.addSlack(dkg.MinGracePeriod)-usedGrace))
+			if !d.isBusy { // Bodies that are sent too early cost only idle processor time.
+				period := &d.headerGrace
+				minGrace := max((period.quorumTime-period.roundStartTime)/2, dkg.MinGracePeriod-usedGrace)
+				period.deadline = min(period.deadline,
+					max(period.deadline-min(usedGrace, dkg.MinGracePeriod), period.quorumTime+minGrace))
+			}
 		} else if d.answered == s.GetAllIndices() {
 			d.sampleLastAnswer(&d.headerGrace, &d.getDelays().headers)
 		}
