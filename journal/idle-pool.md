@@ -65,3 +65,16 @@ The status and the repair planner still pass over the registry's slice, once and
 |---|---|
 | 3edc7299 | 0.96; 0.74; 0.84 |
 | ed5f0dd0 | 0.49; 0.43; 0.55 |
+
+**3,000 operators,** of which 30 are `silent`, at 7c54c4f3 on the same machine. This is `large-pool` with shorter phases, three times:
+
+| | runs | limit |
+|---|---|---|
+| Start, s | 27; 30; 22 | |
+| Threads on the machine, in thousands | 27; 27; 25 | 32.8 |
+| 12 s at 4 keys a second: cores | 5.4; 5.4; 4.9 | |
+| Its median and its slowest key, ms | 51 and 433; 47 and 317; 44 and 318 | 350 |
+| 8 s at 100 keys a second: p99, ms | 3,510; 1,305; 865 | |
+| 10 s with 512 outstanding, thousand keys an hour | 370; 393; 403 | 1,000, **missed** |
+
+Every key was issued, and every share was valid. Operators took 181 to 199 ms per key. The runs had about 2,400 keys, or 25 sessions per operator, so nearly every pair key and every table was computed for the first time. And at one session a second, no sync, checkpoint or wake-up is shared. We did not separate these causes, and did not run the full scenarios.

@@ -62,3 +62,30 @@ An operator with an old disk, a replay and a reset still read everything. With t
 ## Witnesses' messages
 
 Acknowledgements and head reports have no budget at a replica, and need none. An acknowledgement is compared with at most 256 pending digests, which costs no more than a budget's lookup. A head report is processed once per request, and the transport limits an operator to 5,000 messages a second. A budget could instead drop the acknowledgements of an honest witness.
+
+## Roofline
+
+An honest key with 70% secp256k1, from the best timings of the primitives on one idle AMD EPYC core:
+
+| work of one member | µs |
+|---|---|
+| 22 fixed-base products | 270 |
+| The dealing's encoding, proof, shares and pads | 65 |
+| Three signatures, and 1.5 verifications | 60 |
+| The combination of pads, and the check of its share | 85 |
+| Two messages received and answered, and one write of headers | 130 |
+| **Total** | **610** |
+
+That is 19 ms for 31 members. Witnesses add 2.4 ms at 310 keys a second, for 40 segments a second. The primitives take up to 1.8 times longer when all cores are busy, which makes the limit 21 to 38 ms.
+
+## Result
+
+`DURATION=5 scripts/measure.sh mixed` with 300 operators on 32 otherwise idle cores, in three alternating runs with at most 1% steal time. The later commit also has one round per session, signed pads and another limiter, so the gains are not only this entry's.
+
+| | 3edc7299 | 7c54c4f3 |
+|---|---|---|
+| Operators' CPU per key, ms | 90; 85; 79 | 51; 51; 48 |
+| All nodes' | 138; 130; 121 | 88; 87; 82 |
+| Thousand keys an hour | 653; 670; 732 | 1,092; 1,097; 1,174 |
+
+Operators are at 1.3 times the busy limit, and 2.3 times the idle one. Their profile under `accusation-flood` is now flat, apart from the fixed-base products at 27%. Next come syncs and file writes at 7%, allocation at 6%, and the runtime's monitor thread, which each file write wakes, at 3%. Garbage collection is 1%.

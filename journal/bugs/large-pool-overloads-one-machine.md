@@ -26,7 +26,7 @@ Neither repeated in a comparison with the previous release, one run each, on 32 
 
 ## Open
 
-No fix was attempted. An overload of 400 operators on four busy cores issued 443 of 3,517 keys, but had no missing share.
+At 7c54c4f3, [an idle pool costs less than half as much](../idle-pool.md#result), and three shortened runs started within 30 s, issued every key and had no violation. They completed about 110 keys a second, so the third phase still misses its target.
 
 ## Test
 
