@@ -1,5 +1,7 @@
 # Damage to the end of a log after a power loss passed as an old disk
 
+> **Superseded in part** by [light-leader](../light-leader.md): a replica no longer syncs the checksum.
+
 ## Found by
 
 A model that reviewed [the checks of the write-ahead log](truncated-older-wal-leaves-gap.md) (WAL).
