@@ -151,8 +151,9 @@ func NewNode(options Options) (*Node, error) {
 		ID: getReplicaID(config.ReplicaIndex), GenesisDigest: genesis.ComputeDigest(), StateMachine: (*replicatedLedger)(n),
 		Loop: options.Loop, Storage: options.Storage, Random: options.Random, Logger: options.Logger,
 		Limits: options.ReplicationLimits, OnLeadershipChange: n.handleLeadershipChange, OnFailure: n.stopOnError,
-		OnAppend: n.precomputeCommands, IsSaturated: n.isSaturatedByDemand, IsSaturatedByOwnWork: options.IsSaturatedByOwnWork,
-		Threshold: uint32(genesis.Threshold), FaultLimit: uint32(genesis.CommitteeSize - genesis.Threshold),
+		OnAppend: n.precomputeCommands, IsSaturated: n.isSaturatedByDemand,
+		IsSaturatedByOwnWork: options.IsSaturatedByOwnWork,
+		Threshold:            uint32(genesis.Threshold), FaultLimit: uint32(genesis.CommitteeSize - genesis.Threshold),
 		Send: func(to replication.ReplicaID, payload []byte) {
 			n.sender.Send(genesis.Referees[to-1].Key, &message.Replication{Payload: payload})
 		},
