@@ -54,6 +54,8 @@ The design also ended an attempt after 10 s. On starved processors the first sig
 
 Letting a late attempt continue beside its replacement would make false timeouts harmless for latency. It was not built: it doubles the load exactly when the load caused the timeout, and a member would need two joins per run.
 
+A partial signature that arrived after its round's timeout was first dropped. An abandoned attempt now judges it for 10 s. That was a wrong guess at why four cheaters stayed in the pool in a third of the runs: each had flipped the same bit of w, and the errors canceled in a valid signature. Verifying the proofs of every successful attempt would cost 5%, to convict cheaters that did no harm.
+
 ## Choosing signers
 
 - A burst of 12 signatures on a new key ran 12 fresh passes, and took 18 s. Now one attempt creates the setups while the others wait.

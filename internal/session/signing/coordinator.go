@@ -58,6 +58,7 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 			c.handleAssignment(from, received)
 		}
 	case message.RunMessage:
+		c.ecdsa.handleLateAnswer(from, received)
 		if r, index := c.findHolder(received.GetRunID(), from); index != 0 {
 			r.handleMessage(index, received)
 		}

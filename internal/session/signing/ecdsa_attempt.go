@@ -345,7 +345,7 @@ func (a *ecdsaAttempt) combinePartials() {
 	})
 }
 
-// abandonAttempt still judges the partial signatures that have arrived, so that a silent signer cannot hide a cheater.
+// abandonAttempt still judges the partial signatures that have arrived or follow, so that no delay hides a cheater.
 func (a *ecdsaAttempt) abandonAttempt() {
 	eventloop.StopTimer(a.round.timer)
 	a.forwardSlot.releaseSlot()
@@ -355,6 +355,8 @@ func (a *ecdsaAttempt) abandonAttempt() {
 	}
 	if a.round.step.Round == dkls.RoundSign && !a.round.isJudged {
 		a.judgeArrivedPartials()
+		a.abandonedAttempts[a.number] = a
+		a.config.Loop.Schedule(runTimeout, func() { delete(a.abandonedAttempts, a.number) })
 	}
 }
 

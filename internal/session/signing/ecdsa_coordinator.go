@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -36,6 +37,8 @@ type ecdsaCoordinator struct {
 	attemptSlots, forwardSlots slotQueue
 	// coldAttempts lists the running attempts that create many setups.
 	coldAttempts []*ecdsaAttempt
+	// abandonedAttempts holds those that ended without some partial signatures, for runTimeout.
+	abandonedAttempts map[message.AttemptNumber]*ecdsaAttempt
 	// meanStragglerDelay averages the time between the middle and the last answer of the completed rounds.
 	meanStragglerDelay time.Duration
 	// A timely signature clears both penalties of a signer. That for one key survives good conduct with the others.
@@ -69,6 +72,7 @@ func newECDSACoordinator(c *Coordinator) *ecdsaCoordinator {
 		keyPenalties:      newPenaltyTable[keyHolder](c.config.Loop),
 		faultPenalties:    newPenaltyTable[keyHolder](c.config.Loop),
 		resetPenalties:    newPenaltyTable[signerPair](c.config.Loop),
+		abandonedAttempts: make(map[message.AttemptNumber]*ecdsaAttempt),
 		isConvicted:       make(map[signature.PublicKey]bool),
 		relayLimiters:     make(map[signature.PublicKey]*rate.Limiter),
 	}
@@ -84,6 +88,20 @@ func (c *ecdsaCoordinator) estimateStragglerTimeout() time.Duration {
 
 func (c *ecdsaCoordinator) sampleStragglerDelay(delay time.Duration) {
 	c.meanStragglerDelay += (min(delay, maxStragglerTimeout) - c.meanStragglerDelay) / 16
+}
+
+// handleLateAnswer judges a partial signature of an abandoned attempt. It ignores any other message.
+func (c *ecdsaCoordinator) handleLateAnswer(from signature.PublicKey, received message.RunMessage) {
+	answer, isAnswer := received.(*message.ECDSAAnswer)
+	if !isAnswer || c.abandonedAttempts[answer.AttemptNumber] == nil {
+		return
+	}
+	a := c.abandonedAttempts[answer.AttemptNumber]
+	holder := protocol.Index(slices.Index(a.session.Committee, from) + 1)
+	if holder != 0 && a.round.pending.Contains(holder) && answer.Step == a.round.step {
+		a.round.pending.Remove(holder)
+		a.judgeAnswer(a.signers.CountBelow(holder), answer)
+	}
 }
 
 // convictSigner takes verified evidence.

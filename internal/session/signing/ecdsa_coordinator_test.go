@@ -78,6 +78,22 @@ func TestSilentSignerHidesNoInvalidPartialSignature(t *testing.T) {
 	}
 }
 
+func TestInvalidPartialSignatureEjectsAlsoIfItArrivesAfterTheRun(t *testing.T) {
+	f := newECDSAFixture(t, 3, 2)
+	f.preferHolders(0)
+	f.holders[0].cheat = signingtest.Cheat{Kind: signingtest.Invalid, Round: dkls.RoundSign}
+	f.filter = func(d *delivery) {
+		if answer, isAnswer := d.message.(*message.ECDSAAnswer); isAnswer && d.from == f.committee[0] &&
+			answer.Step.Round == dkls.RoundSign {
+			d.delay = runTimeout / 2
+		}
+	}
+	f.requireSignature(2, 2)
+	if f.loop.Advance(runTimeout); len(f.verdicts) != 1 || len(f.coordinator.ecdsa.abandonedAttempts) > 0 {
+		t.Errorf("the verdicts are %v, expected one and no remaining attempt", f.verdicts)
+	}
+}
+
 func TestPastDelaysOrderHoldersAndNeverExcludeThem(t *testing.T) {
 	f := newECDSAFixture(t, 3, 2)
 	f.exchangeSetups()

@@ -47,6 +47,6 @@ func (c Cheater) ReplaceBroadcast(envelope *dkls.Envelope, broadcast []byte) *dk
 func CorruptValue(encoded []byte) []byte {
 	const position = 40 // In the salt, in Q and in w.
 	encoded = slices.Clone(encoded)
-	encoded[position] ^= 1
+	encoded[position]++ // Flipped bits of several partial signatures could cancel, and yield a valid signature.
 	return encoded
 }
