@@ -20,7 +20,9 @@ A batch of 21 takes 1.29 ms on secp256k1 and 0.75 ms on Ed25519, against 5.0 and
 An idle cluster still asks all 31 holders, because the first 21 responses give the lowest latency. In a busy one, a faulty
 holder among the 21 costs at most 200 ms per round, after which the run continues as plain ROAST.
 
-The leader's limit of 256 jobs capped the rate at 533 a second with a round trip of 80 ms. It is now 512.
+The leader's limit of 256 jobs capped the rate at 533 a second with a round trip of 80 ms. It is now 512, but one
+run of `wide-area-signing` made only 457 a second, at a p50 of 944 ms against 650 ms under a light load. The cause is not
+known. The limit of the scheduler starts low, and may need much of those 20 s to rise.
 
 ## Rejected
 

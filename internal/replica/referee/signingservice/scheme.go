@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxSchnorrJobCount keeps concurrent signatures below the runs that a coordinator holds. At a round trip of 80 ms,
-	// it allows about 1,000 a second.
+	// it allows at most 800 a second.
 	maxSchnorrJobCount = 512
 	// maxECDSAJobsPerCoordinator bounds a coordinator's memory: it relays 35 MB per signature.
 	maxECDSAJobsPerCoordinator = 12
@@ -28,10 +28,10 @@ const (
 // jobCost covers the commit, its certification and two signing rounds.
 var jobCost = scheduler.Cost{Weight: 1, Target: 400 * time.Millisecond}
 
-// ecdsaJobCost is that of about 0.8 s of CPU time.
+// ecdsaJobCost is that of about 1.1 s of CPU time.
 var ecdsaJobCost = scheduler.Cost{Weight: 4, Target: time.Second}
 
-// schemeQueue admits the jobs of one scheme. An ECDSA signature costs about 40 times a Schnorr signature, so each
+// schemeQueue admits the jobs of one scheme. An ECDSA signature costs about 35 times a Schnorr signature, so each
 // scheme has its own flows, job limit and coordinator timeouts, and neither delays the other's admission.
 type schemeQueue struct {
 	flowPrefix string
