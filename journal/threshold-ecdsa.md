@@ -46,6 +46,14 @@ The batched check needs one lock for all checks of a step. With a lock per peer 
 
 A wrong guess: the members were expected to dominate the latency. But a local coordinator had two threads, and spends 120 ms per signature on relaying 34 MB. It now has eight.
 
+On 32 idle threads with 40 operators, one run each: fa7fdb7b made 24.0 signatures a second at 1,186 ms of processor time, and had a median of 145 ms at a low load. With the batched check and the eight threads, a8c5b687 made 25.0 a second, and had a median of 115 ms. The two changes were not measured apart. [Performance](../docs/performance.md) has the current figures. Three targets are missed: the p99 of 150 ms, the first signature against ten liars in 1.5 s, and 6 s against forced resets.
+
+What remains to try:
+
+- A member sends its 20 products only when all are computed, and the coordinator forwards them only when all 21 members have. Streaming both would overlap the transfer with the computation.
+- The sender's commitments take two inversions per pair, and every run decodes the key's commitments again: about 4% together, by estimate.
+- The receiver's half of a setup takes 13 ms, mostly for 256 variable-base multiplications. That is why 300 operators on one machine had not finished their setups after 55 s.
+
 ## Timeouts
 
 The design had one timeout T from the start of a round, 50 ms at first. On a wide-area network or a loaded machine, every member would miss it, and each false timeout costs a whole attempt, which adds load. So the timeout starts with the eleventh answer, which ten liars cannot delay, and grows with the concurrent attempts.
