@@ -44,7 +44,7 @@ func TestResetDropsAnAuthorityChangeThatARestoreHasLost(t *testing.T) {
 			requireError(t, s.runCreateCommand(t, "new"), client.ErrVerification, "different authority changes with number 1")
 			resetCheckpoint(5)
 		}
-		protocoltest.Require(s.openProcess(t, client.Config{}).CreateKey(t.Context(), "new", client.CreateOptions{}))
+		requireSuccess(t, s.runCreateCommand(t, "new"))
 		if resetCheckpoint(5) {
 			t.Error("the reset has dropped an authority change that the ledger holds")
 		}
