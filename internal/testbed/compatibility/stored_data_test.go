@@ -4,6 +4,7 @@ package compatibility
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -184,10 +185,26 @@ func (f *fixture) requireArchivedAuditEvents() {
 
 var cursorPattern = regexp.MustCompile(`,"cursor":"?[0-9]+"?`)
 
+// requireArchivedKeys compares every field of each key. Only if isRepairing, a key may instead have a later generation.
+func (f *fixture) requireArchivedKeys(isRepairing bool) {
+	f.Helper()
+	actual := decodeLines[json.RawMessage](f, f.listKeys())
+	expected := decodeLines[json.RawMessage](f, f.readFile(keysName))
+	if len(actual) != len(expected) {
+		f.Fatalf("the tenants have %d keys, expected %d", len(actual), len(expected))
+	}
+	for index := range expected {
+		key, archived := decodeJSON[client.Key](f, actual[index]), decodeJSON[client.Key](f, expected[index])
+		if !isRepairing || checkSuccessor(key, archived, archived.Generation+1) != nil {
+			f.requireNoError(compareOutput("key "+archived.VaultID, actual[index], expected[index]))
+		}
+	}
+}
+
 // requireArchivedLedger reads through the archived checkpoint file, which the ledger must extend.
 func (f *fixture) requireArchivedLedger(isRecovered bool) {
 	f.Helper()
-	f.requireNoError(compareOutput("keys", f.listKeys(), f.readFile(keysName)))
+	f.requireArchivedKeys(isRecovered)
 	verdicts := f.readFile(verdictsName)
 	if isRecovered { // A cursor also identifies the latest recovery.
 		verdicts = cursorPattern.ReplaceAll(verdicts, nil)
