@@ -133,7 +133,7 @@ func (n *Node) hasCurrentReport(p *peer) bool {
 func (n *Node) sendProbe(p *peer) {
 	now := n.getUptime()
 	n.sendMessage(p, &probe{sendTime: now, Health: n.health.Health, isSlow: n.health.score > 0 || n.health.isDiskLow,
-		loadLatency: n.handover.loadLatency, transitTime: n.estimateTransitTime(), demand: n.placement.demand,
+		loadLatency: n.handover.loadLatency, transitTime: n.placement.transitTime, demand: n.placement.demand,
 		exclusion: n.promiseExclusion(p, now), applied: n.applied})
 }
 

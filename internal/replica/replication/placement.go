@@ -13,6 +13,8 @@ import (
 const (
 	// The round trips of a create in sequence, besides that from the replica which the client calls.
 	quorumRoundTripCount, poolRoundTripCount = 3, 2
+	// estimateTicks is the period of estimates.
+	estimateTicks = 5 * probeTicks
 	// maxTransitTime bounds an estimate.
 	maxTransitTime = (quorumRoundTripCount + poolRoundTripCount + 1) * maxSample
 	// A request adds requestWeight to its replica's demand, which loses 1/demandDecayDivisor per probe: a time constant of
@@ -26,8 +28,9 @@ const (
 )
 
 type placementState struct {
-	poolRoundTrip time.Duration
-	demand        uint32
+	// transitTime is the latest result of estimateTransitTime.
+	poolRoundTrip, transitTime time.Duration
+	demand                     uint32
 	// delay is the one that preceded the last handover, at handoverTime.
 	delay, handoverTime time.Duration
 	// wellPlacedTime is the last time at which the replica did not lead, or had no two better peers.
@@ -58,13 +61,15 @@ func (n *Node) estimateTransitTime() time.Duration {
 		min(time.Duration(weightedSum/max(totalDemand, minDemand)), maxSample)
 }
 
-// listBetterPlacedPeers returns the healthy ones, best first.
+// listBetterPlacedPeers returns the healthy ones, best first, if this replica leads.
 func (n *Node) listBetterPlacedPeers() (better []*peer) {
-	transitTime := n.estimateTransitTime()
+	if !n.isLeader() {
+		return nil
+	}
 	for _, p := range n.peers {
 		report := &p.health.report
 		if n.hasCurrentReport(p) && !report.isSlow &&
-			transitTime > report.transitTime+max(report.transitTime/10, 2*n.computeTolerance()) {
+			n.placement.transitTime > report.transitTime+max(report.transitTime/10, 2*n.computeTolerance()) {
 			better = append(better, p)
 		}
 	}
@@ -77,9 +82,12 @@ func (n *Node) listBetterPlacedPeers() (better []*peer) {
 func (n *Node) tickPlacement() {
 	s, now := &n.placement, n.getUptime()
 	s.demand -= min(s.demand, s.demand/demandDecayDivisor+1)
+	if n.tickCount%estimateTicks == 0 {
+		s.transitTime = n.estimateTransitTime()
+	}
 	better := n.listBetterPlacedPeers()
 	// The round trips of a slow replica say nothing about its site.
-	if !n.isLeader() || len(better) < 2 || n.health.score > 0 || n.raft.BasicStatus().LeadTransferee != raft.None {
+	if len(better) < 2 || n.health.score > 0 || n.raft.BasicStatus().LeadTransferee != raft.None {
 		s.wellPlacedTime = now
 		return
 	}
@@ -93,7 +101,7 @@ func (n *Node) tickPlacement() {
 	if now >= s.wellPlacedTime+delay {
 		s.delay, s.handoverTime, s.wellPlacedTime = delay, now, now
 		n.config.Logger.Info("two replicas are nearer to the clients, the pool or a quorum", "transit_time",
-			n.estimateTransitTime(), "best_transit_time", better[0].health.report.transitTime)
+			s.transitTime, "best_transit_time", better[0].health.report.transitTime)
 		n.startHandover(better[0])
 	}
 }

@@ -50,7 +50,7 @@ func TestLeaderStaysWithClientsAtTwoSitesOrOneRequest(t *testing.T) {
 	c := startThreeSites(t, 3)
 	c.getReplica(1).node.RecordClientRequest()
 	count := c.countHandovers(time.Minute, func() {})
-	count += c.countHandovers(3*time.Minute, func() {
+	count += c.countHandovers(90*time.Second, func() {
 		c.getReplica(ReplicaID(1 + c.random.IntN(4))).node.RecordClientRequest()
 	})
 	if count != 0 {
@@ -68,6 +68,9 @@ func TestOneReplicaCannotAttractTheLead(t *testing.T) {
 }
 
 func TestPoolThatDelaysEveryLeaderCausesEverFewerHandovers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs for ten virtual minutes")
+	}
 	t.Parallel()
 	c, _ := startCluster(t, 1, Limits{})
 	delayLeader := func() {

@@ -80,7 +80,8 @@ func (p *Pool) ChooseWorker(isCandidate func(worker int) bool) (chosen int, foun
 		if p.load.IsBusy() {
 			link.RoundTrip = link.RoundTrip.Truncate(busyRoundTripResolution)
 		}
-		rank := [3]int{1, p.countTasksPerMachine(worker) + int((link.RoundTrip+delayPerTask-1)/delayPerTask), state.lastChoice}
+		transitTaskCount := int((link.RoundTrip + delayPerTask - 1) / delayPerTask)
+		rank := [3]int{1, p.countTasksPerMachine(worker) + transitTaskCount, state.lastChoice}
 		if p.IsReliable(worker) {
 			rank[0] = 0
 		}
