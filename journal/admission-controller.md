@@ -74,7 +74,7 @@ One run each with 300 operators on 32 cores and an earlier controller, which lac
 | `seventy-percent-faulty`, at 70 keys a second | p99 269 ms. The slowest create took 199 ms when the leader was killed, and 245 ms when a follower was | 1 s; 3 s |
 | The same when a failure domain was killed | **15.7 s**, before the redraw below | 3 s |
 
-A second series with a later controller had 20 to 50% steal time, and says nothing about the limits. `overload-faulty` has no valid run: its first phase measured the capacity while dealers still lacked signed pads, so the second offered too little or completed three times as much. That phase now lasts 24 s.
+On a machine that other work kept overloaded, a small tenant's slowest create under `overload-faulty` with 80 operators took 657 ms (one run). A second series with a later controller had 20 to 50% steal time, and says nothing about the limits. `overload-faulty` has no valid run: its first phase measured the capacity while dealers still lacked signed pads, so the second offered too little or completed three times as much. That phase now lasts 24 s.
 
 A permit ends at the commit of its key. The witnesses and the certification take up to 475 ms more on saturated 2-core replicas, so a small tenant's p99 there probably exceeds 1 s. Holding the permit until the certification would bound the sum, and was not tried.
 
@@ -90,7 +90,7 @@ A permit ends at the commit of its key. The witnesses and the certification take
 ## Beside the limiter
 
 - **The first request after a burst** took 638 ms instead of 283 with silent members, in virtual time. The complaint window follows the runner's mean delay, which forgets a sixteenth per session. Runners now keep one set of estimates for a busy cluster and one for an idle one.
-- **A lost failure domain beside ten faulty members** left fewer than 21 to acknowledge. Each open session then waited for two followers and the leader to give up: 11.6 s on real processes. The leader now draws again once the runner reports a stall and a member has gone offline since the draw. It first covered only the acknowledgements, and a member that died before its justification still cost 14 s. The report carries the headers, because an abort without them makes 31 members report 31 [late headers](bugs/starved-cluster-makes-no-progress.md) each. Aborting every overdue session with an offline member was rejected: faulty members could then buy a second draw by going offline.
+- **A lost failure domain beside ten faulty members** left fewer than 21 to acknowledge. Each open session then waited for two followers and the leader to give up: 11.6 s on real processes. The leader now draws again once the runner reports a stall, a member has gone offline since the draw, and more than f are offline or have refused. Without that last condition, ten killed members and a slow honest one lost their draw in CI. With it, three such sessions on real processes took at most 940 ms. But ten silent members beside a lost domain still cost the 11 s. It first covered only the acknowledgements, and a member that died before its justification still cost 14 s. The report carries the headers, because an abort without them makes 31 members report 31 [late headers](bugs/starved-cluster-makes-no-progress.md) each. Aborting every overdue session with an offline member was rejected: faulty members could then buy a second draw by going offline.
 
 ## For repair
 

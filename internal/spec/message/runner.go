@@ -173,10 +173,12 @@ func (m *SessionAbort) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.MissingMembers)
 }
 
-// StallNotice (from a runner) tells its replica, once, that t members have not accepted a dealing, or t dealers have not
-// qualified, in the usual time. The session continues.
+// StallNotice (from a runner) tells its replica, once, that t members have not accepted a dealing, or t dealers
+// have not qualified, in the usual time. The session continues.
 type StallNotice struct {
 	SessionID protocol.SessionID
+	// RefusingMembers have answered, but without accepting t dealings. The set is not empty.
+	RefusingMembers protocol.IndexSet
 	// Headers is that of SessionAbort. Every member would report each header that an abort's record lacks.
 	Headers []protocol.Header
 }
@@ -184,6 +186,7 @@ type StallNotice struct {
 // Transcode implements wire.Value.
 func (m *StallNotice) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
+	wire.Uint(c, &m.RefusingMembers)
 	wire.List(c, &m.Headers, protocol.MaxCommitteeSize)
 }
 

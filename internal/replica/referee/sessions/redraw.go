@@ -7,7 +7,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -19,22 +18,23 @@ func (m *manager) handleStall(from machine.Peer, report *message.StallReport) {
 	}
 }
 
-// checkRedraw aborts a request's first session if offline members keep it from finishing: more than f, or any beside
-// faulty ones. Faulty members alone cause no stall, so they gain no other draw by going offline.
+// checkRedraw aborts a request's first session once fewer than t members are online and have not refused. Faulty
+// members alone cannot cause that, and slow ones never do.
 func (m *manager) checkRedraw(s *session) {
 	if !s.allowRedraw || s.hasResult {
 		return
 	}
-	var headers []protocol.Header
+	offline := dkg.SelectIndices(s.Members, m.isOffline)
+	var stall message.StallReport
 	if s.stall != nil {
-		headers = s.stall.Headers
+		stall = *s.stall
 	}
-	if dkg.SelectIndices(s.Members, m.isOffline).Count() > s.GetFaultLimit() {
+	if offline.Count() > s.GetFaultLimit() {
 		s.allowRedraw = false
-		m.queueAbort(s, fmt.Sprintf("more than %d members went offline", s.GetFaultLimit()), headers)
-	} else if s.stall != nil && m.hasLostMember(s) {
+		m.queueAbort(s, fmt.Sprintf("more than %d members went offline", s.GetFaultLimit()), stall.Headers)
+	} else if (offline|stall.RefusingMembers&s.GetAllIndices()).Count() > s.GetFaultLimit() && m.hasLostMember(s) {
 		s.allowRedraw = false
-		m.queueAbort(s, fmt.Sprintf("a member went offline, and fewer than %d answered in time", s.Threshold), headers)
+		m.queueAbort(s, fmt.Sprintf("more than %d members went offline or refused", s.GetFaultLimit()), stall.Headers)
 	}
 }
 

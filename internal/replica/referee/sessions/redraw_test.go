@@ -10,8 +10,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-// In a committee of seven with threshold 5, faultyCount members neither acknowledge nor justify. Another one is cut off
-// in the first session, from its first message of type M.
+// In a committee of seven with threshold 5, faultyCount members reject every dealing and never justify. Another one
+// is cut off in the first session, from its first message of type M.
 func createWithLostMember[M message.Message](t *testing.T, faultyCount int) *refereetest.Cluster {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 12, CommitteeSize: 7, Threshold: 5})
 	var members []signature.PublicKey
@@ -24,9 +24,12 @@ func createWithLostMember[M message.Message](t *testing.T, faultyCount int) *ref
 		}
 		index := slices.Index(members, m.From)
 		isLost = isLost || index == 0 && refereetest.HasType[M](m)
-		m.IsDropped = index == 0 && isLost || index > 0 && index <= faultyCount &&
-			(refereetest.HasType[*message.AcknowledgementSubmission](m) ||
-				refereetest.HasType[*message.JustificationSubmission](m))
+		m.IsDropped = index == 0 && isLost ||
+			index > 0 && index <= faultyCount && refereetest.HasType[*message.JustificationSubmission](m)
+		if update, isUpdate := m.Content.(*message.DisputeUpdate); isUpdate && slices.Index(members, m.To) > 0 &&
+			slices.Index(members, m.To) <= faultyCount {
+			update.Held = 0
+		}
 	}
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 2500*time.Millisecond))
 	c.Loop.Advance(5 * time.Second)
@@ -48,5 +51,21 @@ func TestSessionThatLosesAMemberBesideTheFaultLimitIsDrawnAgainAtOnce(t *testing
 
 func TestSessionThatLosesAMemberWithinTheFaultLimitKeepsItsDraw(t *testing.T) {
 	c := createWithLostMember[*message.DealResponse](t, 1)
+	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 0)
+}
+
+func TestSlowMembersBesideTheFaultLimitOfLostOnesKeepTheirDraw(t *testing.T) {
+	c := startCluster(t)
+	c.SaturateProcessors()
+	c.Intercept = delayAnswers(c, silent, silent, newUniformDelays(1500*time.Millisecond))
+	call := c.StartCreate(c.Leader, "vault")
+	c.Loop.Advance(10 * time.Millisecond)
+	delay := c.Intercept
+	c.Intercept = func(m *refereetest.Message) {
+		delay(m)
+		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey || m.From == c.Genesis.Operators[1].SigningKey
+	}
+	disconnectOperators(c, 2)
+	c.RequireSuccess(c.WaitForCall(call, time.Minute))
 	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 0)
 }

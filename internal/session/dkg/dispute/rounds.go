@@ -152,8 +152,7 @@ func (d *dispute) evaluateRounds() {
 		return
 	}
 	if result.qualified.Count() < int(s.Threshold) && d.stallTime != 0 && d.hasPassed(d.stallTime) {
-		d.stallTime = 0
-		d.runner.sendToReplica(&message.StallNotice{SessionID: s.SessionID, Headers: d.listHeaders(s.GetAllIndices())})
+		d.reportStall()
 	}
 	if d.isDraftDue(result) {
 		d.updateDraft(result.expected)
@@ -170,6 +169,23 @@ func (d *dispute) evaluateRounds() {
 			d.timerDeadline = 0
 			d.evaluateRounds()
 		})
+	}
+}
+
+// reportStall waits for a member that refuses, because those that are only silent may be honest and slow.
+func (d *dispute) reportStall() {
+	s := d.session
+	notice := &message.StallNotice{SessionID: s.SessionID}
+	for member := range s.GetAllIndices().All() {
+		state := &d.members[member-1]
+		isAnswered := state.needsDealings || state.acknowledgement != nil || state.rejected != 0
+		if isAnswered && (d.firstServed&^state.getAccepted()).Count() > s.GetFaultLimit() {
+			notice.RefusingMembers.Add(member)
+		}
+	}
+	if notice.RefusingMembers != 0 {
+		d.stallTime, notice.Headers = 0, d.listHeaders(s.GetAllIndices())
+		d.runner.sendToReplica(notice)
 	}
 }
 
