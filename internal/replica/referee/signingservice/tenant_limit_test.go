@@ -36,11 +36,11 @@ func TestStalledSignaturesOfOneTenantLeaveJobsForAnother(t *testing.T) {
 			m.IsDropped, stalledIndices[assignment.Request.Request.Index] = true, true
 		}
 	}
-	for range 600 {
-		f.Loop.Advance(time.Second / 100)
-		f.startSignature(f.newRequest(protocol.PurposeSign))
+	var last *refereetest.Call
+	for range 1000 { // Only a backlog raises the limit.
+		last = f.startSignature(f.newRequest(protocol.PurposeSign))
 	}
-	f.Loop.Advance(4 * time.Second)
+	f.RequireSuccess(f.WaitForCall(last, time.Minute))
 	isStalled = true
 	for range 600 {
 		f.startSignature(f.newRequest(protocol.PurposeSign))
