@@ -86,7 +86,8 @@ func (e *Endpoint) serveAcceptedLink(l *link) {
 
 func (e *Endpoint) acceptLink(ctx context.Context, tcpConn net.Conn, config *tls.Config) (*link, error) {
 	wrap := func(socket *socket) *tls.Conn { return tls.Server(socket, config) }
-	return establishLink(ctx, tcpConn, wrap, func(conn *tls.Conn, socket *socket) (*link, error) {
+	timeout := e.options.handshakeTimeout
+	return establishLink(ctx, tcpConn, timeout, wrap, func(conn *tls.Conn, socket *socket) (*link, error) {
 		remote, err := readHello(conn)
 		if err != nil {
 			return nil, err

@@ -144,7 +144,8 @@ func (e *Endpoint) secureDialedLink(
 		socket.onFirstRead = onFirstRead
 		return tls.Client(socket, config)
 	}
-	return establishLink(ctx, conn, wrap, func(conn *tls.Conn, socket *socket) (*link, error) {
+	timeout := e.options.handshakeTimeout
+	return establishLink(ctx, conn, timeout, wrap, func(conn *tls.Conn, socket *socket) (*link, error) {
 		if conn.ConnectionState().PeerCertificates[0].Equal(excludedLeaf) {
 			return nil, errSameCertificate
 		}

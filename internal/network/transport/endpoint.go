@@ -9,6 +9,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,7 @@ func New(options Options) (*Endpoint, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	options.handshakeTimeout = cmp.Or(options.handshakeTimeout, handshakeTimeout)
 	e := &Endpoint{
 		options:  options,
 		logger:   options.Logger,

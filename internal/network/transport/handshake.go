@@ -85,13 +85,12 @@ func configureLinkTLS(config *tls.Config, otherProtocols ...string) *tls.Config 
 }
 
 // establishLink runs the TLS handshake on tcpConn, then exchangeHellos. It closes tcpConn if either
-// fails, if handshakeTimeout passes, or if ctx is done first.
+// fails, if timeout passes, or if ctx is done first.
 func establishLink[T any](
-	ctx context.Context, tcpConn net.Conn, wrap func(*socket) *tls.Conn,
+	ctx context.Context, tcpConn net.Conn, timeout time.Duration, wrap func(*socket) *tls.Conn,
 	exchangeHellos func(*tls.Conn, *socket) (*T, error),
 ) (l *T, err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, fmt.Errorf("the handshake took more than %s",
-		handshakeTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the handshake took more than %s", timeout))
 	defer cancel()
 	stopWatching := context.AfterFunc(ctx, func() { tcpConn.Close() })
 	defer func() {

@@ -111,4 +111,6 @@ type Options struct {
 	Metrics prometheus.Registerer
 	// KeepaliveInterval is required, and must be equal at both ends.
 	KeepaliveInterval time.Duration
+	// handshakeTimeout, unless 0, replaces the constant of that name in a test that delays handshakes.
+	handshakeTimeout time.Duration
 }

@@ -30,7 +30,7 @@ func (p *Prober) ProbeReplica(ctx context.Context, target Peer) (protocol.Versio
 	defer tcpConn.Close()
 	config := configureLinkTLS(p.Identity.NewDialConfig(target.Key), previousLinkProtocol)
 	wrap := func(socket *socket) *tls.Conn { return tls.Client(socket, config) }
-	remote, err := establishLink(ctx, tcpConn, wrap, func(conn *tls.Conn, _ *socket) (*hello, error) {
+	remote, err := establishLink(ctx, tcpConn, handshakeTimeout, wrap, func(conn *tls.Conn, _ *socket) (*hello, error) {
 		if err := (&hello{ClusterID: p.ClusterID, IsProbe: true}).writeFrame(conn); err != nil {
 			return nil, err
 		}

@@ -15,14 +15,14 @@ type testProxy struct {
 }
 
 // dialThroughProxy returns a replica that dials the key of server at a new proxy.
-func dialThroughProxy(t *testing.T, server *testNode) (*testNode, *testProxy) {
+func dialThroughProxy(t *testing.T, server *testNode, customize ...func(*Options)) (*testNode, *testProxy) {
 	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	replica := startNode(t, 2, func(options *Options) { options.IsReplica = true })
+	replica := startNode(t, 2, append(customize, func(options *Options) { options.IsReplica = true })...)
 	replica.Dial(Peer{Name: "server", Key: server.key, Role: RoleReferee, Address: listener.Addr().String()})
 	return replica, &testProxy{t, listener}
 }
@@ -105,9 +105,11 @@ func TestReplicaKeepsLinkToSilentPeerThatHasNotRestarted(t *testing.T) {
 
 func TestReplicaUsesFirstAnsweredHandshake(t *testing.T) {
 	t.Parallel()
+	// The unanswered connection must close although its handshake does not time out within the test.
+	extendTimeout := func(options *Options) { options.handshakeTimeout = 4 * testTimeout }
 	for answeredIndex := range 2 {
-		server := startNode(t, 1)
-		replica, proxy := dialThroughProxy(t, server)
+		server := startNode(t, 1, extendTimeout)
+		replica, proxy := dialThroughProxy(t, server, extendTimeout)
 		connections := []net.Conn{proxy.acceptConnection(), proxy.acceptConnection()}
 		proxy.forwardConnection(connections[answeredIndex], server)
 		replica.waitForEvents(t, 1, 0)
