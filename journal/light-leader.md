@@ -38,7 +38,7 @@ Each replica had two virtual EPYC cores of its own, beside 300 operators on one 
 
 At 20 keys a second, a create without its session took 15.8 ms at the median, and 23.6 ms without the changes.
 
-**The loop meets its target. The total meets it for unanimous keys, and misses it with faulty members.** It is 2.3 times the roofline, whose timings are those of one thread with a warm cache. Copying memory is 13% of the profile: a follower copies a record about 45 times.
+**The loop meets its target. The total meets it for unanimous keys, and misses it with faulty members.** It is 2.3 times the roofline, whose timings are those of one thread with a warm cache. Copying memory is 13% of the profile: by our reading of the code, a follower copies a record about 45 times.
 
 ## Each change
 
@@ -55,7 +55,9 @@ Each was switched off alone, at 500 keys a second with 100 operators, on a share
 | Segments encoded in stripes | 2.25 | 436 KB allocated, against 382 |
 | All of these | 3.12 | 2,284 KB allocated |
 
-Three changes shorten an unloaded key: one sync per commit instead of two, a burst of four Raft batches without the 10 ms between them, and followers that divide the witnesses when idle too. A busy cluster's segments are 50 ms apart instead of 25, because each costs the witnesses and the replicas about 25 ms of CPU time. A reshare's confirmations are verified in one batch, and before their commit.
+Stripes are 8 to 23% slower than whole pieces in `BenchmarkEncode`, whose memory stays in the cache, and took 16% less in one pair of profiles of a loaded replica. So their gain in time is not established.
+
+Three changes, measured only together, shorten an unloaded key: one sync per commit instead of two, a burst of four Raft batches without the 10 ms between them, and followers that divide the witnesses when idle too. A busy cluster's segments are 50 ms apart instead of 25, because each costs the witnesses and the replicas about 25 ms of CPU time. A reshare's confirmations are verified in one batch, and before their commit.
 
 **Why one sync suffices.** The second sync [kept a damaged log from passing as an old disk](bugs/damaged-wal-end-passes-as-old-disk.md), which mattered to `recover --intact`. That option is gone. A replica treats its disk as old after every start, and the witnesses detect three old disks. Operators keep both syncs.
 
