@@ -72,6 +72,25 @@ is the slowest session in ms, and the sum of excluded honest dealers.
 
 The rest of the 310 ms is the grace period of 25 ms and the complaint window of 250 ms.
 
+## Real processes
+
+`bench --curve mixed --faulty-per-committee 10` with 300 operators and embedded workers, on 32 otherwise idle vCPUs.
+Each cell is the range of three alternating runs. The later commit also has an hour of other work on pads, operators and
+admission, so the difference is not this change's alone.
+
+| | 2b977f75, before | c44e8bdb |
+|---|---|---|
+| `flood`, `--concurrency 128`, 6 s after 6 s: keys an hour | 311,000-452,000 | 609,000-680,000 |
+| CPU per key, ms | 212-300 | 141-151 |
+| `worst-delay`, 10 keys a second, 15 s after 2 s: p50, ms | 314-319 | 302-303 |
+| p99, which is the second slowest of 150 keys, ms | 435-459 | **465-593** |
+
+**That p99 misses the target of 330 ms, and is no better than before.** The search's 310 ms assumes its computation.
+These runs were not traced. One suspect is the new pool: a key cost 700 ms of CPU, five times as much as under `flood`,
+and pair keys and pads are still being made at that age. A traced run of several minutes would tell. On the fleet below,
+after its bursts, 110 keys at 7 a second had a p50 of 337 ms and a p99 of 404 ms, before the two grace periods were
+shared.
+
 ## What the first fleet showed
 
 Five two-core replicas, 40 workers and 100 pool machines, with ten flooding members per committee. The replicas were the
