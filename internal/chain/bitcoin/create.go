@@ -44,7 +44,7 @@ type Withdrawal struct {
 	Payments []Payment
 	// FeeRate is in satoshis per virtual byte.
 	FeeRate float64
-	// ChangeIndex selects the change address, m/1/ChangeIndex.
+	// ChangeIndex selects the change address, m/1/ChangeIndex. It is below ScanCount.
 	ChangeIndex uint32
 	// ScanCount bounds the index i of the addresses m/0/i and m/1/i at which deposits are found.
 	ScanCount uint32
@@ -65,6 +65,10 @@ func (w *Wallet) CreatePSBT(ctx context.Context, withdrawal *Withdrawal) (*PSBT,
 		return nil, err
 	}
 	hasChange := remainder == nil
+	if scanCount := cmp.Or(withdrawal.ScanCount, DefaultScanCount); hasChange && withdrawal.ChangeIndex >= scanCount {
+		return nil, fmt.Errorf("the change index is %d, expected less than the scan count, %d, or no later withdrawal "+
+			"finds the change", withdrawal.ChangeIndex, scanCount)
+	}
 	if hasChange {
 		key, err := w.deriveKey(bip32.Path{ChangeBranch, withdrawal.ChangeIndex}, nil)
 		if err != nil {

@@ -153,7 +153,8 @@ func TestCreatePSBT(t *testing.T) {
 		"foreign deposit": {func(w *Withdrawal) {
 			w.Deposits[0] = encodeTransaction(&wire.MsgTx{TxIn: spending.TxIn, TxOut: spending.TxOut[:1]})
 		}, "pays neither"},
-		"zero rate": {func(w *Withdrawal) { w.FeeRate = 0 }, "fee rate"},
+		"zero rate":              {func(w *Withdrawal) { w.FeeRate = 0 }, "fee rate"},
+		"change beyond the scan": {func(w *Withdrawal) { w.ScanCount, w.ChangeIndex = 10, 10 }, "less than the scan count"},
 	} {
 		withdrawal := f.newWithdrawal()
 		c.modify(withdrawal)

@@ -15,8 +15,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 )
 
-// maxChangeDistance is how far the index of change may exceed the highest index among the inputs. No wallet would find
-// an output far beyond them, so its creator could demand a ransom for the path.
+// maxChangeDistance is how far the index of change may exceed that of inputs with half of the vault's amount. No wallet
+// would find an output far beyond them, so its creator could demand a ransom for the path. The highest index would not
+// do, because that creator can make a small deposit at any.
 const maxChangeDistance = 100_000
 
 // Review describes what the signatures of a PSBT allow. They are invalid unless all of it is true.
@@ -185,7 +186,7 @@ func (w *Wallet) findInputRequest(fields fieldMap, script []byte) (*InputRequest
 
 func (w *Wallet) reviewOutputs(p *PSBT, requests []InputRequest, inputAmount Amount, review *Review) error {
 	var outputAmount Amount
-	isChangePath := w.newChangeFilter(requests)
+	isChangePath := w.newChangeFilter(requests, review.Inputs)
 	for index, output := range p.transaction.TxOut {
 		if err := addAmount(&outputAmount, output.Value); err != nil {
 			return fmt.Errorf("output %d: %w", index, err)
@@ -207,19 +208,24 @@ func (w *Wallet) reviewOutputs(p *PSBT, requests []InputRequest, inputAmount Amo
 	return nil
 }
 
-func (w *Wallet) newChangeFilter(requests []InputRequest) func(bip32.Path) bool {
+func (w *Wallet) newChangeFilter(requests []InputRequest, inputs []Input) func(bip32.Path) bool {
 	isScanned := func(path bip32.Path) bool { return len(path) == 2 && path[0] <= ChangeBranch }
-	var maxIndex uint32
-	for _, request := range requests {
-		if isScanned(request.Path) {
-			maxIndex = max(maxIndex, request.Path[1])
+	isNearInputs := func(index uint32) bool {
+		var nearAmount, distantAmount Amount
+		for _, request := range requests {
+			if index <= maxChangeDistance || isScanned(request.Path) && index <= request.Path[1]+maxChangeDistance {
+				nearAmount += inputs[request.Index].Amount
+			} else {
+				distantAmount += inputs[request.Index].Amount
+			}
 		}
+		return nearAmount >= distantAmount
 	}
 	// Under a forged chain code, no signature spends from a real child address. It can spend from the vault's own.
 	spendsOwnKey := slices.ContainsFunc(requests, func(r InputRequest) bool { return len(r.Path) == 0 })
 	trustsChildren := !w.IsChainCodeUnverified || !spendsOwnKey
 	return func(path bip32.Path) bool {
-		return len(path) == 0 || trustsChildren && isScanned(path) && path[1] <= maxIndex+maxChangeDistance
+		return len(path) == 0 || trustsChildren && isScanned(path) && isNearInputs(path[1])
 	}
 }
 

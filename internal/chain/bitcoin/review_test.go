@@ -126,6 +126,23 @@ func TestOnlyASpendableAndDiscoverableOutputIsChange(t *testing.T) {
 	}
 }
 
+// Anyone who knows the descriptor can make a small deposit at any index.
+func TestSmallInputAtADistantIndexMakesNoOutputChange(t *testing.T) {
+	for amount, expectedPath := range map[int64]string{546: "", satoshisPerBitcoin - 1: "",
+		satoshisPerBitcoin: "m/1/2000000000"} {
+		f := newFixture(t, false, bip32.Path{0, 5})
+		input := protocoltest.Require(f.deriveKey(bip32.Path{0, 2_000_000_000}, nil))
+		deposit := &wire.MsgTx{TxIn: f.deposit.TxIn, TxOut: []*wire.TxOut{wire.NewTxOut(amount, input.script)}}
+		f.addInput(f.psbt, wire.OutPoint{Hash: deposit.TxHash()}, deposit, input)
+		change := protocoltest.Require(f.deriveKey(bip32.Path{1, 2_000_000_000}, nil))
+		f.psbt.outputs[1], f.psbt.transaction.TxOut[1].PkScript = nil, change.script
+		f.addDerivation(&f.psbt.outputs[1], outputTypes, change)
+		if review, _, err := f.reviewPSBT(); err != nil || review.Outputs[1].ChangePath != expectedPath {
+			t.Errorf("with %d satoshis, expected the change path %q in\n%s(%v)", amount, expectedPath, review, err)
+		}
+	}
+}
+
 func TestScriptWithoutAnAddressIsShownAsAScript(t *testing.T) {
 	f := newFixture(t, false, nil)
 	key := f.privateKey.PubKey().SerializeCompressed()

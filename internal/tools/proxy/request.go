@@ -38,7 +38,8 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64) 
 }
 
 // decodeRequest refuses whatever could silently select another vault, key or default than the caller means: an unknown
-// or repeated field, invalid UTF-8, and an empty string, as from an unset variable. An empty body has no fields.
+// or repeated field, invalid UTF-8, and an empty string or null, as from an unset variable. An empty body has no
+// fields.
 func decodeRequest(body []byte, request any) error {
 	if len(body) == 0 {
 		return nil
@@ -70,8 +71,8 @@ func checkFields(body []byte) error {
 			return fmt.Errorf("unknown field %.40q", name)
 		case isSeen[name]:
 			return fmt.Errorf("the field %.40s occurs twice", name)
-		case string(value) == `""` && name != "after":
-			return fmt.Errorf("the field %.40s is empty; omit it for its default", name)
+		case (string(value) == `""` || string(value) == "null") && name != "after":
+			return fmt.Errorf("the field %.40s is empty or null; omit it for its default", name)
 		default:
 			isSeen[name] = true
 		}
@@ -105,6 +106,14 @@ func (id *requestIDField) UnmarshalText(text []byte) error {
 		return fmt.Errorf("request_id is %.40q, expected %d bytes in hex, or a UUID", text, client.RequestIDSize)
 	}
 	return nil
+}
+
+// paymentField is decoded as strictly as the request around it.
+type paymentField client.Payment
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (p *paymentField) UnmarshalJSON(text []byte) error {
+	return decodeRequest(text, (*client.Payment)(p))
 }
 
 type vaultRequest struct {

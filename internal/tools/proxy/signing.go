@@ -58,11 +58,11 @@ func (c *call) signMessage(r *signRequest) (*client.Signature, error) {
 
 type createPSBTRequest struct {
 	networkRequest
-	Deposits    []hexField       `json:"deposits"`
-	Payments    []client.Payment `json:"payments"`
-	FeeRate     float64          `json:"fee_rate"`
-	ChangeIndex uint32           `json:"change_index"`
-	ScanCount   uint32           `json:"scan_count"`
+	Deposits    []hexField     `json:"deposits"`
+	Payments    []paymentField `json:"payments"`
+	FeeRate     float64        `json:"fee_rate"`
+	ChangeIndex uint32         `json:"change_index"`
+	ScanCount   uint32         `json:"scan_count"`
 }
 
 func (c *call) createPSBT(r *createPSBTRequest) (map[string]any, error) {
@@ -70,8 +70,11 @@ func (c *call) createPSBT(r *createPSBTRequest) (map[string]any, error) {
 	if err != nil {
 		return nil, err
 	}
-	withdrawal := &client.Withdrawal{Payments: r.Payments, FeeRate: r.FeeRate, ChangeIndex: r.ChangeIndex,
+	withdrawal := &client.Withdrawal{FeeRate: r.FeeRate, ChangeIndex: r.ChangeIndex,
 		ScanCount: cmp.Or(r.ScanCount, bitcoin.DefaultScanCount)}
+	for _, payment := range r.Payments {
+		withdrawal.Payments = append(withdrawal.Payments, client.Payment(payment))
+	}
 	for _, deposit := range r.Deposits {
 		withdrawal.Deposits = append(withdrawal.Deposits, deposit)
 	}
