@@ -46,9 +46,9 @@ func (p ApprovalPolicy) encodePolicy(tenantKeys ...crypto.PublicKey) (_ *protoco
 // EnrollApprovers is ReplaceSpendingKey that also replaces the tenant's approvers. From then on Sign and SignPSBT fail,
 // and each signature needs a SignatureRequest. The zero policy removes all approvers.
 //
-// Pass a new spendingKey and destroy the earlier ones. Otherwise three replicas could present an earlier link, with its
-// approvers, to holders that lack this one. For a tenant without a vault or an enrollment, the call is also the first
-// enrollment, and names a discarded key in link 0.
+// Three replicas could present an earlier link to holders that lack this one. So the call fails with ErrConflict if
+// spendingKey has had a policy that allows more, and the caller must destroy the earlier keys. For a tenant without a
+// vault or an enrollment, the call is also the first enrollment, and names a discarded key in link 0.
 func (c *Client) EnrollApprovers(
 	ctx context.Context, spendingKey crypto.PublicKey, policy ApprovalPolicy, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {
@@ -101,8 +101,8 @@ func (c *Client) enrollDiscardedKey(
 // keepPolicy returns the policy of current, unless the client knows of a later one.
 func keepPolicy(trusted *TrustedChain, current protocol.ChainLink) (*protocol.ApprovalPolicy, error) {
 	if current.Sequence < trusted.PolicySequence {
-		return nil, newConflictError("the referee lacks link %d, with which this host enrolled approvers; name the "+
-			"approvers again", trusted.PolicySequence)
+		return nil, newConflictError("the referee lacks link %d, whose approvers this host has enrolled or confirmed; "+
+			"name the approvers again", trusted.PolicySequence)
 	}
 	return current.Policy, nil
 }

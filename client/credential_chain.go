@@ -220,8 +220,12 @@ func (c *Client) trustActiveChain(status *SpendingKeyStatus, spendingKey, recove
 		return newConflictError("tenant %s has spending key %s; only a signature by its recovery key replaces that",
 			trusted.Tenant, status.GetActiveKey())
 	}
-	if _, err := c.verifyHighestLink(status, trusted); err != nil {
+	chain, err := c.verifyHighestLink(status, trusted)
+	if err != nil {
 		return err
+	}
+	if link := chain.GetHighestLink(); link.Policy != nil {
+		trusted.PolicySequence = max(trusted.PolicySequence, link.Sequence)
 	}
 	return c.chains.saveEnrolledChain(trusted)
 }
@@ -311,6 +315,9 @@ func (c *Client) extendChain(
 		} else if err != nil && !errors.Is(err, ErrConflict) {
 			return nil, err
 		}
+	}
+	if err := link.CheckKeyReuse(chain.ListLinks()...); err != nil {
+		return nil, newConflictError("%v", err)
 	}
 	// The time outranks any link that the tenant signed earlier, also one that this ledger has lost or never received.
 	link.Sequence = max(link.Sequence+1, uint64(max(time.Now().UnixMilli(), 0)))

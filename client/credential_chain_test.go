@@ -230,6 +230,7 @@ func TestOfflineMachineRefusesARequestThatHidesItsEffect(t *testing.T) {
 		"is invalid":         &linkStatement{forgedChain, protocol.ChainLink{Sequence: math.MaxUint64}},
 		"expected an export": &exportStatement{protocol.Authorization{Purpose: protocol.PurposeSign}},
 		"reopens a vault":    closing,
+		"with a new key":     &linkStatement{Link: protocol.ChainLink{Sequence: 1, Policy: new(protocol.ApprovalPolicy)}},
 	} {
 		// Encoding ignores the failures that decoding reports.
 		text := hex.EncodeToString(wire.Append(nil, &encodedRequest{statement: s}))

@@ -152,7 +152,8 @@ func ParseRecoveryRequest(text string) (*RecoveryRequest, error) {
 		return nil, newArgumentError(fmt.Errorf("the request is not one for a recovery key: %w", err))
 	}
 	if link, isLink := request.statement.(*linkStatement); isLink {
-		if err := link.checkSequence(request.clusterID); err != nil {
+		if err := cmp.Or(link.checkSequence(request.clusterID),
+			link.Link.CheckKeyReuse(link.Chain.ListLinks()...)); err != nil {
 			return nil, newArgumentError(err)
 		}
 	}

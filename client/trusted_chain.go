@@ -26,8 +26,8 @@ type TrustedChain struct {
 	WasActive bool `json:"was_active,omitempty"`
 	// StartIndex is the ledger index after which every session pins the chain.
 	StartIndex uint64 `json:"start_index"`
-	// PolicySequence is that of the latest link with approvers that the host has submitted, or 0. A replacement of the
-	// spending key does not copy the approvers of an earlier link.
+	// PolicySequence is that of the latest link with approvers that the host has submitted or confirmed, or 0. A
+	// replacement of the spending key does not copy the approvers of an earlier link.
 	PolicySequence uint64 `json:"policy_sequence,omitempty"`
 }
 

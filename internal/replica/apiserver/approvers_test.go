@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"crypto"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -51,6 +52,47 @@ func TestOfflineMachineIsShownThePolicyOfEachLink(t *testing.T) {
 	})
 }
 
+func TestNoSpendingKeyGetsAStricterPolicyThanAnEarlierLinkGaveIt(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		c, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
+		protocoltest.Require(c.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
+			SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
+		for _, name := range []string{"second", "third"} {
+			protocoltest.Require(c.ReplaceSpendingKey(t.Context(), derivePublicKey(name), recoveryKey))
+		}
+		requireRefusal := func(call func() (*client.SpendingKeyStatus, error)) {
+			t.Helper()
+			size := s.fixture.GetView().Size
+			_, err := call()
+			if requireError(t, err, client.ErrConflict, "with a new key"); s.fixture.GetView().Size != size {
+				t.Error("the refused call has added a record")
+			}
+		}
+		// The SDK refuses the keys that it knows of without a signature, so it needs no honest replica for those.
+		refusingSigner := &client.OfflineSigner{PublicKey: recoveryKey.Public(),
+			RequestSignature: func(string) (client.Hex, error) { return nil, errors.New("a signature was requested") }}
+		for name, signer := range map[string]crypto.Signer{"first": refusingSigner, "second": recoveryKey,
+			"third": refusingSigner} {
+			requireRefusal(func() (*client.SpendingKeyStatus, error) {
+				return c.EnrollApprovers(t.Context(), derivePublicKey(name), twoApprovers, signer)
+			})
+		}
+		protocoltest.Require(c.EnrollApprovers(t.Context(), derivePublicKey("fourth"), twoApprovers, recoveryKey))
+		for _, name := range []string{"first", "second", "third"} { // A replacement copies the policy.
+			requireRefusal(func() (*client.SpendingKeyStatus, error) {
+				return c.ReplaceSpendingKey(t.Context(), derivePublicKey(name), recoveryKey)
+			})
+		}
+		weakerPolicy := client.ApprovalPolicy{Quorum: 2,
+			Approvers: append([]crypto.PublicKey{derivePublicKey("third approver")}, twoApprovers.Approvers...)}
+		protocoltest.Require(c.EnrollApprovers(t.Context(), derivePublicKey("fourth"), weakerPolicy, recoveryKey))
+		requireRefusal(func() (*client.SpendingKeyStatus, error) {
+			return c.EnrollApprovers(t.Context(), derivePublicKey("fourth"), twoApprovers, refusingSigner)
+		})
+	})
+}
+
 func TestReplacementDoesNotCopyThePolicyOfAnEarlierLink(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
@@ -65,6 +107,21 @@ func TestReplacementDoesNotCopyThePolicyOfAnEarlierLink(t *testing.T) {
 		_, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("next"), recoveryKey)
 		requireError(t, err, client.ErrConflict, "name the approvers again")
 		status := protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("next"), twoApprovers, recoveryKey))
+		if actual := host.GetTrustedChain().PolicySequence; actual != status.GetLinkSequence() {
+			t.Errorf("the host remembers link %d, expected %d", actual, status.GetLinkSequence())
+		}
+	})
+}
+
+func TestHostThatConfirmsAnEnrollmentRemembersItsApprovers(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		recoveryKey, spendingKey := ledgertest.GetRecoveryKey("alice"), protocoltest.NewKey("spending").GetSigner()
+		status := protocoltest.Require(s.connectClient(t, "alice", s.endpoints...).EnrollApprovers(t.Context(),
+			spendingKey.Public(), twoApprovers, recoveryKey))
+		host := s.connectClient(t, "alice", s.endpoints...)
+		protocoltest.Require(host.EnrollCredentials(t.Context(),
+			client.Enrollment{SpendingKey: client.NewPrivateKey(spendingKey), RecoveryKey: recoveryKey.Public()}))
 		if actual := host.GetTrustedChain().PolicySequence; actual != status.GetLinkSequence() {
 			t.Errorf("the host remembers link %d, expected %d", actual, status.GetLinkSequence())
 		}

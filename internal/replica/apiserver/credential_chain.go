@@ -37,6 +37,21 @@ func parseOptionalSignature(source *keyforgev1.SpendingSignature, name string) (
 	return parsed, copySpendingSignature(parsed, source, name)
 }
 
+// checkKeyReuse compares a new link with all of the tenant's earlier ones. The SDK knows only the first and the highest.
+func checkKeyReuse(view *ledger.View, chain *protocol.CredentialChain, link *protocol.ChainLink) error {
+	if link.Policy == nil || link.Sequence <= chain.GetHighestLink().Sequence {
+		return nil
+	}
+	links, err := view.ListRecordedLinks(chain.Root.Tenant)
+	if err != nil {
+		return err
+	}
+	if err := link.CheckKeyReuse(append(links, chain.ListLinks()...)...); err != nil {
+		return refusal.New(refusal.Rejected, "%v", err)
+	}
+	return nil
+}
+
 // ReplaceSpendingKey implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) ReplaceSpendingKey(
 	ctx context.Context, request *keyforgev1.ReplaceSpendingKeyRequest,
@@ -69,6 +84,9 @@ func (s *server) ReplaceSpendingKey(
 			Root: enrollment.Chain.Root,
 			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value,
 				Policy: policy}}}
+		if err := checkKeyReuse(s.Backend.GetView(), enrollment.Chain, body.Chain.Latest); err != nil {
+			return nil, err
+		}
 		response := new(keyforgev1.ReplaceSpendingKeyResponse)
 		response.LedgerIndex, err = s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
 		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Rejected {

@@ -68,6 +68,33 @@ func (p *ApprovalPolicy) HasApprover(key SpendingKey) bool {
 	return containsKey(p.Approvers, key) || containsKey(p.RequiredApprovers, key)
 }
 
+// acceptsEveryQuorumOf reports whether each set of approvals that satisfies earlier also satisfies p. Either may be nil.
+func (p *ApprovalPolicy) acceptsEveryQuorumOf(earlier *ApprovalPolicy) bool {
+	if p == nil || earlier == nil {
+		return p == nil
+	}
+	countKeysOutside := func(keys, others []SpendingKey) int {
+		return len(slices.DeleteFunc(slices.Clone(keys), func(key SpendingKey) bool { return containsKey(others, key) }))
+	}
+	// The worst quorum of earlier has as many keys as it can that do not count toward p.Quorum.
+	minCount := max(int(earlier.Quorum)-countKeysOutside(earlier.Approvers, p.Approvers), 0) +
+		len(earlier.RequiredApprovers) - countKeysOutside(earlier.RequiredApprovers, p.Approvers)
+	return minCount >= int(p.Quorum) && countKeysOutside(p.RequiredApprovers, earlier.RequiredApprovers) == 0
+}
+
+// CheckKeyReuse refuses a link whose spending key needs an approval that it does not need under an earlier link.
+// Replicas could present the earlier link to holders that lack l, so they could not enforce that approval.
+func (l *ChainLink) CheckKeyReuse(earlierLinks ...ChainLink) error {
+	for _, earlier := range earlierLinks {
+		if bytes.Equal(earlier.SpendingKey, l.SpendingKey) && !l.Policy.acceptsEveryQuorumOf(earlier.Policy) {
+			return fmt.Errorf("link %d lets spending key %x sign without these approvers, and replicas could present that "+
+				"link to holders; enroll the approvers with a new key from `keyforge spending-key create`, and destroy this one",
+				earlier.Sequence, l.SpendingKey)
+		}
+	}
+	return nil
+}
+
 // CheckQuorum returns an error unless the keys of signatures are distinct approvers that suffice. It verifies none.
 func (p *ApprovalPolicy) CheckQuorum(signatures []SpendingSignature) error {
 	var signers []SpendingKey

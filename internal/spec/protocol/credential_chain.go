@@ -115,6 +115,11 @@ func (h *CredentialChain) GetHighestLink() ChainLink {
 	return *h.Latest
 }
 
+// ListLinks returns link 0 and the highest link, which may be the same.
+func (h *CredentialChain) ListLinks() []ChainLink {
+	return []ChainLink{{SpendingKey: h.Root.SpendingKey}, h.GetHighestLink()}
+}
+
 // GetAuthorizingKey returns the only key whose signature authorizes purpose.
 func (h *CredentialChain) GetAuthorizingKey(purpose Purpose) SpendingKey {
 	if purpose.IsSigning() {

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"crypto"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -75,10 +73,6 @@ func (c *clientInvocation) enrollApprovers(
 	if err != nil {
 		return nil, err
 	}
-	encodedKey, err := protocol.NewSpendingKey(spendingKey)
-	if err != nil {
-		return nil, err
-	}
 	if keys.recovery == nil {
 		return nil, command.NewUsageError("only the recovery key names approvers; pass it in --recovery-key, or create " +
 			"one with `keyforge spending-key create recovery.pem` if the tenant has none")
@@ -93,12 +87,10 @@ func (c *clientInvocation) enrollApprovers(
 		return nil, err
 	}
 	status, err := c.client.EnrollApprovers(ctx, spendingKey, policy, keys.recovery)
-	isReused := slices.Contains([]string{previous.GetActiveKey(), previous.GetFirstSpendingKey()},
-		hex.EncodeToString(encodedKey))
-	if err == nil && isReused && !flags.removesApprovers && status.GetLinkSequence() != previous.GetLinkSequence() {
-		fmt.Fprintln(c.stderr, "note: an earlier link names the same spending key without these approvers, and three "+
-			"replicas could present it to holders that lack the new link. To exclude that, repeat the command with a new "+
-			"spending key, and destroy this one")
+	if replacedKey := previous.GetActiveKey(); err == nil && replacedKey != "" && replacedKey != status.GetActiveKey() &&
+		!flags.removesApprovers {
+		fmt.Fprintf(c.stderr, "Destroy every copy of the replaced spending key, %s. With three replicas, it could still "+
+			"sign under its earlier policy.\n", replacedKey)
 	}
 	return status, err
 }

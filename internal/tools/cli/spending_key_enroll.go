@@ -35,7 +35,7 @@ enrollment delay, seven days by default. Pass a spending key that an earlier rel
 Every later enrollment needs a signature by the recovery key, and takes effect at once. A public key then suffices.
 
 With --approver and --quorum, the recovery key also names approvers, and the holders sign nothing without them. Such an
-enrollment replaces all earlier approvers. One without these flags keeps them.
+enrollment replaces all earlier approvers. One without these flags keeps them. A stricter policy needs a new key.
 
 Repeat the command on each of the tenant's hosts. From then on that host refuses keys that pin other credentials.`,
 		Args: cobra.ExactArgs(1),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -32,6 +33,26 @@ func (v *View) ListAuditEvents(
 		events = append(events, event)
 	}
 	return events, nextIndex, nil
+}
+
+// ListRecordedLinks returns the links of tenant's credential chain after link 0, in ledger order.
+func (v *View) ListRecordedLinks(tenant string) (links []protocol.ChainLink, _ error) {
+	appendLink := func(entry *record.Record) bool {
+		if body, isLink := entry.Body.(*record.ExtendChain); isLink && body.Chain.Root.Tenant == tenant {
+			links = append(links, body.Chain.GetHighestLink())
+		}
+		return true
+	}
+	prefix, indexedSize := table.NewAuditPrefix(table.ScopeEnrollments, tenant), max(v.AuditIndexSize, 1)
+	if err := v.Rows.Scan(prefix, binary.BigEndian.AppendUint64(bytes.Clone(prefix), indexedSize),
+		func(key, _ []byte) (bool, error) {
+			entry, err := v.GetRecord(binary.BigEndian.Uint64(bytes.TrimPrefix(key, prefix)))
+			return err == nil && appendLink(entry), err
+		}); err != nil {
+		return nil, err
+	}
+	err := table.ScanRows(v.Rows, table.Entries.NewIndexKey(indexedSize), table.Entries.NewIndexKey(v.Size), appendLink)
+	return links, err
 }
 
 // listEntryIndices is ListAuditEvents for ledger indices. includesKeys adds the key records of filter.Tenant, and needs
