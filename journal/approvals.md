@@ -40,8 +40,8 @@ one with the approvers and present link 0, which has the same spending key and n
 |---|---|
 | Put the policy in link 0, and so in the pin | It could never change, and existing tenants could have none |
 | Have the SDK collect each holder's acknowledgement | Replicas can reshare to operators that join later, and a holder can lose its disk |
-| Refuse approvers unless the spending key is new | Safe once the old key is destroyed, which no program can check. Each change of staff would replace the key on every host |
-| Recommend a new key, and discard the key of link 0 in a first enrollment (chosen) | A new tenant has no link without approvers whose key exists. Others get a note if they keep their key |
+| Refuse a stricter policy unless the spending key is new (chosen after a [review](bugs/approvers-keep-the-spending-key.md)) | Safe once the old key is destroyed, which no program can check. Each change of staff would replace the key on every host |
+| Recommend a new key, and discard the key of link 0 in a first enrollment (chosen first) | A new tenant has no link without approvers whose key exists. Others only got a note if they kept their key |
 
 `RememberChain` skipped the verification of a link whose sequence, key and signature equaled the stored one's. With a
 policy in the link, replicas could have removed it and kept those three. It now compares the whole statement, and

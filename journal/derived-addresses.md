@@ -39,7 +39,7 @@ key as the address of its hash. So an address is shown or paid only if it encode
 The first draft called every output change whose script derives from the vault's key. Three cases make that misleading:
 
 - A path such as m/1/2000000000 is spendable, but only by whoever remembers it. Change is therefore limited to the two
-  standard branches, within 100,000 indices of the highest input. A fixed bound would not suit a vault with millions of addresses.
+  standard branches, within 100,000 indices of [half of the inputs' amount](bugs/small-deposit-hides-change.md). A fixed bound would not suit a vault with millions of addresses.
 - An output with a script tree has the vault's internal key, and another party's script.
 - An approver without a profile takes the chain code from the request. A forged one yields no valid signature for a real
   child, but it does for the vault's own address. If an input spends from that, no child counts as change.
