@@ -37,7 +37,7 @@ func parseOptionalSignature(source *keyforgev1.SpendingSignature, name string) (
 	return parsed, copySpendingSignature(parsed, source, name)
 }
 
-// checkKeyReuse compares a new link with all of the tenant's earlier ones. The SDK knows only the first and the highest.
+// checkKeyReuse compares a new link with each earlier one. The SDK knows only the first and the highest.
 func checkKeyReuse(view *ledger.View, chain *protocol.CredentialChain, link *protocol.ChainLink) error {
 	if link.Policy == nil || link.Sequence <= chain.GetHighestLink().Sequence {
 		return nil

@@ -68,7 +68,7 @@ func (p *ApprovalPolicy) HasApprover(key SpendingKey) bool {
 	return containsKey(p.Approvers, key) || containsKey(p.RequiredApprovers, key)
 }
 
-// acceptsEveryQuorumOf reports whether each set of approvals that satisfies earlier also satisfies p. Either may be nil.
+// acceptsEveryQuorumOf reports whether all approvals that satisfy earlier also satisfy p. Either may be nil.
 func (p *ApprovalPolicy) acceptsEveryQuorumOf(earlier *ApprovalPolicy) bool {
 	if p == nil || earlier == nil {
 		return p == nil
