@@ -144,6 +144,9 @@ func TestHungLeaderOfASaturatedClusterHandsOver(t *testing.T) {
 }
 
 func TestThreeSitesSeeNoElection(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs for 30 virtual minutes")
+	}
 	t.Parallel()
 	siteByID := [ReplicaCount + 1]int{1: 0, 2: 0, 3: 1, 4: 1, 5: 2}
 	roundTrips := [3][3]int{{1, 70, 200}, {70, 1, 140}, {200, 140, 1}}
