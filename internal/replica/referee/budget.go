@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/verdicts"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
@@ -57,11 +58,15 @@ func (n *Node) chargeBudget(peer machine.Peer, received message.Message) (isAdmi
 		}
 		return limiters[peer.Key].AllowN(eventloop.ConvertLoopTime(now), 1)
 	}
+	var forwardingWorker signature.PublicKey
 	if forwarded, isForwarded := received.(*message.RunnerEvidence); isForwarded &&
 		forwarded.Accuser != (signature.PublicKey{}) && peer.Role == machine.RoleWorker &&
 		peer.Index == n.config.ReplicaIndex {
-		accuser, _ := n.FindPeer(forwarded.Accuser)
-		return accuser.Role == machine.RoleOperator && n.chargeBudget(accuser, &forwarded.EvidenceSubmission)
+		forwardingWorker = peer.Key
+		if peer, _ = n.FindPeer(forwarded.Accuser); peer.Role != machine.RoleOperator {
+			return false
+		}
+		received = &forwarded.EvidenceSubmission
 	}
 	switch received.(type) {
 	case *message.Heartbeat, *message.LeaderQuery:
@@ -69,7 +74,7 @@ func (n *Node) chargeBudget(peer machine.Peer, received message.Message) (isAdmi
 	case *message.EpochRegistration:
 		isAdmitted = takeToken(n.budgets.registrations, 1, 10)
 	default:
-		cost := n.estimateCost(peer, received)
+		cost := n.estimateCost(peer, forwardingWorker, received)
 		isAdmitted = cost == 0 || n.budgets.requests.AdmitWork(peer.Key, cost, now)
 	}
 	if !isAdmitted {
@@ -82,11 +87,11 @@ func (n *Node) chargeResponse(response machine.ResponseBuilt) {
 	n.budgets.requests.ChargeWork(response.Peer, time.Duration(response.Size)*responseByteCost, n.options.Loop.Now())
 }
 
-// estimateCost returns 0 for a message that is always handled.
-func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Duration {
+// estimateCost returns 0 for a message that is always handled. worker is that of dispute.EvidenceSource.
+func (n *Node) estimateCost(peer machine.Peer, worker signature.PublicKey, received message.Message) time.Duration {
 	switch received := received.(type) {
 	case *message.EvidenceSubmission:
-		return n.estimateEvidenceCost(peer, received)
+		return n.estimateEvidenceCost(peer, worker, received)
 	case *message.SigningEvidenceSubmission:
 		return proofCost
 	case *message.ECDSAEvidenceSubmission:
@@ -121,8 +126,11 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 	return 0
 }
 
-func (n *Node) estimateEvidenceCost(peer machine.Peer, submission *message.EvidenceSubmission) time.Duration {
-	query := &verdicts.EvidenceAllowanceQuery{From: peer.Key, Submission: submission}
+func (n *Node) estimateEvidenceCost(
+	peer machine.Peer, worker signature.PublicKey, submission *message.EvidenceSubmission,
+) time.Duration {
+	query := &verdicts.EvidenceAllowanceQuery{Source: dispute.EvidenceSource{Accuser: peer.Key, Worker: worker},
+		Submission: submission}
 	n.router.DeliverEvent(query)
 	switch {
 	case query.IsExempt || n.GetView().Registry.IsEjected(submission.Culprit):

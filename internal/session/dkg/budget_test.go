@@ -29,7 +29,7 @@ func TestJustificationIsNoExemptEvidence(t *testing.T) {
 	h.startSession(s)
 	submission := &message.EvidenceSubmission{Evidence: *s.NewDealingEvidence(s.Dealings[1])}
 	submission.Evidence.Justification = s.Justify(2, 0b1)
-	if h.arbiter.HasEvidenceAllowance(s.GetMember(1).SigningKey, submission) {
+	if h.arbiter.HasEvidenceAllowance(getDirectSource(s.GetMember(1).SigningKey), submission) {
 		t.Fatal("a member's justification is exempt from the budget")
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -35,6 +37,10 @@ func TestEvidenceBeyondTheJudgmentLimitStillDisqualifies(t *testing.T) {
 	h.requireEjected(last, 0x1ff, protocol.OffenseInvalidShare)
 }
 
+func getDirectSource(accuser signature.PublicKey) dispute.EvidenceSource {
+	return dispute.EvidenceSource{Accuser: accuser}
+}
+
 func TestFalseEvidenceEndsTheAllowance(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
 	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
@@ -45,13 +51,13 @@ func TestFalseEvidenceEndsTheAllowance(t *testing.T) {
 	h.startSession(s)
 	falseAccuser := s.GetMember(7).SigningKey
 	h.arbiter.HandleMessage(falseAccuser, accuseDealer(1))
-	if h.arbiter.HasEvidenceAllowance(falseAccuser, accuseDealer(1)) || !h.arbiter.HasEvidenceAllowance(falseAccuser,
-		accuseDealer(2)) {
+	if h.arbiter.HasEvidenceAllowance(getDirectSource(falseAccuser), accuseDealer(1)) ||
+		!h.arbiter.HasEvidenceAllowance(getDirectSource(falseAccuser), accuseDealer(2)) {
 		t.Fatal("expected one allowance per dealer")
 	}
 	h.loop.Advance(linkDelay)
-	if h.arbiter.HasEvidenceAllowance(falseAccuser, accuseDealer(2)) ||
-		!h.arbiter.HasEvidenceAllowance(s.GetMember(6).SigningKey, accuseDealer(2)) {
+	if h.arbiter.HasEvidenceAllowance(getDirectSource(falseAccuser), accuseDealer(2)) ||
+		!h.arbiter.HasEvidenceAllowance(getDirectSource(s.GetMember(6).SigningKey), accuseDealer(2)) {
 		t.Fatal("expected only the false accuser to lose its allowance")
 	}
 	h.requireKey(s, allSeven)

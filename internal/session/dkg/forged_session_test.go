@@ -89,7 +89,7 @@ func TestJudgeReplacesAForgedSession(t *testing.T) {
 	judge := dispute.NewJudge(dispute.JudgeConfig{SetHold: func(protocol.SessionID, bool) {}})
 	judge.StartSession(forgeSession(newHarness(t, cluster), s, func(d *protocol.Descriptor) { d.OpenIndex++ }).Session)
 	judge.StartSession(s.Session)
-	if !judge.HasEvidenceAllowance(s.GetMember(2).SigningKey,
+	if !judge.HasEvidenceAllowance(getDirectSource(s.GetMember(2).SigningKey),
 		&message.EvidenceSubmission{Evidence: *s.NewDealingEvidence(s.SignDealing(1, nil, nil))}) {
 		t.Error("a member of the ledger's session has no evidence allowance")
 	}

@@ -172,7 +172,7 @@ func TestOnlyEvidenceOfAMemberAboutItsSessionIsExemptFromTheBudget(t *testing.T)
 	hasAllowance := func(from signature.PublicKey, dealer protocol.Index, openIndex uint64) bool {
 		evidence := protocol.Evidence{Descriptor: *s.Descriptor, Header: protocol.Header{Dealer: dealer}}
 		evidence.Descriptor.OpenIndex = openIndex
-		return h.arbiter.HasEvidenceAllowance(from, &message.EvidenceSubmission{Evidence: evidence})
+		return h.arbiter.HasEvidenceAllowance(getDirectSource(from), &message.EvidenceSubmission{Evidence: evidence})
 	}
 	memberKey := s.GetMember(1).SigningKey
 	results := []bool{hasAllowance(memberKey, 2, s.OpenIndex), hasAllowance(h.getNonMemberKey(), 2, s.OpenIndex),

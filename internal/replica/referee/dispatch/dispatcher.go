@@ -204,7 +204,8 @@ func (d *dispatcher) sendStatus(r *run) {
 // handleEvidence has the replica's own judge decide. The runner's findings hold its session like a member's.
 func (d *dispatcher) handleEvidence(from machine.Peer, submission *message.RunnerEvidence) {
 	if submission.Accuser != (signature.PublicKey{}) {
-		d.Publish(machine.EvidenceForwarded{Accuser: submission.Accuser, Submission: &submission.EvidenceSubmission})
+		d.Publish(machine.EvidenceForwarded{Accuser: submission.Accuser, Worker: from.Key,
+			Submission: &submission.EvidenceSubmission})
 		return
 	}
 	request := machine.VerdictRequested{Evidence: &submission.Evidence, Culprit: submission.Culprit, Done: func() {}}

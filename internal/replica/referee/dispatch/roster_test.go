@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
@@ -179,11 +178,8 @@ func TestEvidenceThatOnlyASeparateWorkerReceivesDisqualifies(t *testing.T) {
 		case *message.DealRequest:
 			session = protocoltest.Require(protocol.NewSession(&content.Signed.Descriptor))
 		case *message.DealResponse:
-			if dealing := &content.Dealing; m.From == cheater.SigningKey {
-				victim := int(protocol.FindIndex(session.Members, c.Genesis.Operators[2].SigningKey))
-				dealing.Body[len(dealing.Body)-(len(session.Members)-victim+1)*group.ScalarSize] ^= 1
-				dealing.Header.BodyDigest = protocol.ComputeBodyDigest(dealing.Body)
-				dealing.Header.Signature = protocoltest.NewKey(cheater.Name).Sign(session.ComputeHeaderDigest(&dealing.Header))
+			if m.From == cheater.SigningKey {
+				corruptShare(session, &content.Dealing, cheater, c.Genesis.Operators[2])
 			}
 		case *message.EvidenceSubmission:
 			m.IsDropped = c.names[m.To] == "" && !protocol.ContainsParty(c.Genesis.Referees, m.From)

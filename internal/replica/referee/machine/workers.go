@@ -17,8 +17,8 @@ type RunAborted struct {
 
 // EvidenceForwarded reports evidence that a member has sent to one of this replica's separate workers.
 type EvidenceForwarded struct {
-	Accuser    signature.PublicKey
-	Submission *message.EvidenceSubmission
+	Accuser, Worker signature.PublicKey
+	Submission      *message.EvidenceSubmission
 }
 
 // LateDealingReceived reports a dealing for a session that the worker which received it does not run.

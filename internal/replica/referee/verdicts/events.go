@@ -1,13 +1,13 @@
 package verdicts
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
 // EvidenceAllowanceQuery asks whether a submission is exempt from its sender's budget.
 type EvidenceAllowanceQuery struct {
-	From       signature.PublicKey
+	Source     dispute.EvidenceSource
 	Submission *message.EvidenceSubmission
 	IsExempt   bool
 }

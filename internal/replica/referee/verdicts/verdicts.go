@@ -28,10 +28,10 @@ func Start(c *Context) {
 		v.judge.ProposeVerdict(request.Evidence, request.Culprit, func() { c.Defer(request.Done) })
 	})
 	machine.HandleEvent(c, func(event machine.EvidenceForwarded) {
-		v.judge.HandleMessage(event.Accuser, event.Submission)
+		v.judge.HandleEvidence(dispute.EvidenceSource{Accuser: event.Accuser, Worker: event.Worker}, event.Submission)
 	})
 	machine.HandleEvent(c, func(query *EvidenceAllowanceQuery) {
-		query.IsExempt = v.judge.HasEvidenceAllowance(query.From, query.Submission)
+		query.IsExempt = v.judge.HasEvidenceAllowance(query.Source, query.Submission)
 	})
 	machine.HandleMessage(c, machine.RoleOperator, v.handleEvidence)
 	machine.HandleMessage(c, machine.RoleCoordinator, v.handleEvidence)

@@ -57,8 +57,8 @@ type Judge struct {
 	pendingJudgments map[signature.PublicKey]int
 	// pendingVerdicts holds, by culprit, a queue of evidence whose first element is being proposed.
 	pendingVerdicts map[signature.PublicKey][]pendingVerdict
-	// falseAccusers lists the members that lost their evidence allowance. No honest member is ever among them.
-	falseAccusers map[signature.PublicKey]bool
+	// falseAccusers lists the sources that lost their evidence allowance. No honest one is ever among them.
+	falseAccusers map[EvidenceSource]bool
 	// proposedHeaders holds the late headers whose proposals are in flight.
 	proposedHeaders map[message.HeaderID]*protocol.Header
 }
@@ -69,8 +69,16 @@ type judgedSession struct {
 	accusations []accusation
 }
 
+// EvidenceSource is the origin of a submission. A worker can name any accuser, so what it forwards uses an allowance of
+// its own, and never affects that of the accuser's direct link or of another worker.
+type EvidenceSource struct {
+	Accuser signature.PublicKey
+	// Worker is the separate worker that has forwarded the submission, or zero.
+	Worker signature.PublicKey
+}
+
 type judgment struct {
-	accuser    signature.PublicKey
+	source     EvidenceSource
 	submission *message.EvidenceSubmission
 	// holdsSession is set if the submission has used an evidence allowance.
 	holdsSession bool
@@ -84,7 +92,7 @@ func NewJudge(config JudgeConfig) *Judge {
 		judgments:        make(map[protocol.SessionID][]*judgment),
 		pendingJudgments: make(map[signature.PublicKey]int),
 		pendingVerdicts:  make(map[signature.PublicKey][]pendingVerdict),
-		falseAccusers:    make(map[signature.PublicKey]bool),
+		falseAccusers:    make(map[EvidenceSource]bool),
 		proposedHeaders:  make(map[message.HeaderID]*protocol.Header),
 	}
 }
@@ -102,9 +110,9 @@ func (j *Judge) StartSession(session *protocol.Session) {
 
 // useAllowance makes pending hold its session, if its accuser has an allowance for it.
 func (j *Judge) useAllowance(pending *judgment) {
-	if evidence := &pending.submission.Evidence; j.HasEvidenceAllowance(pending.accuser, pending.submission) {
+	if evidence := &pending.submission.Evidence; j.HasEvidenceAllowance(pending.source, pending.submission) {
 		s := j.sessions[evidence.Descriptor.SessionID]
-		s.accusations = append(s.accusations, accusation{pending.accuser, evidence.Header.Dealer})
+		s.accusations = append(s.accusations, accusation{pending.source, evidence.Header.Dealer})
 		pending.holdsSession = true
 	}
 }
@@ -120,7 +128,7 @@ func (j *Judge) FinishSession(id protocol.SessionID) { delete(j.sessions, id) }
 func (j *Judge) HandleMessage(from signature.PublicKey, received message.Message) {
 	switch received := received.(type) {
 	case *message.EvidenceSubmission:
-		j.handleEvidence(from, received)
+		j.HandleEvidence(EvidenceSource{Accuser: from}, received)
 	case *message.LateHeader:
 		j.handleLateHeader(from, received, false)
 	}
@@ -144,22 +152,24 @@ func (j *Judge) releaseJudgment(peer signature.PublicKey) {
 
 // accusation identifies one member's evidence against one dealer of a session.
 type accusation struct {
-	accuser signature.PublicKey
-	dealer  protocol.Index
+	source EvidenceSource
+	dealer protocol.Index
 }
 
 // HasEvidenceAllowance reports whether submission is exempt from every limit, because dropping it could let a
-// cheater qualify. A member has one such submission per dealer of each open session, until one of them is false.
+// cheater qualify. A source has one such submission per dealer of each open session, until one of them is false.
 // Members receive no justifications, so those are never exempt.
-func (j *Judge) HasEvidenceAllowance(from signature.PublicKey, submission *message.EvidenceSubmission) bool {
+func (j *Judge) HasEvidenceAllowance(source EvidenceSource, submission *message.EvidenceSubmission) bool {
 	evidence := &submission.Evidence
 	s, dealer := j.sessions[evidence.Descriptor.SessionID], evidence.Header.Dealer
-	return s != nil && !j.falseAccusers[from] && protocol.FindIndex(s.Members, from) != 0 &&
+	return s != nil && !j.falseAccusers[source] && protocol.FindIndex(s.Members, source.Accuser) != 0 &&
 		s.GetAllIndices().Contains(dealer) && evidence.Justification == nil &&
-		!slices.Contains(s.accusations, accusation{from, dealer}) && evidence.Descriptor.ComputeContext() == s.Context
+		!slices.Contains(s.accusations, accusation{source, dealer}) && evidence.Descriptor.ComputeContext() == s.Context
 }
 
-func (j *Judge) handleEvidence(from signature.PublicKey, submission *message.EvidenceSubmission) {
+// HandleEvidence judges submission, and proposes its verdict.
+func (j *Judge) HandleEvidence(source EvidenceSource, submission *message.EvidenceSubmission) {
+	from := source.Accuser
 	reportIfSettled := func() bool {
 		isSettled := j.config.Ledger.IsEjected(submission.Culprit)
 		if isSettled {
@@ -171,7 +181,7 @@ func (j *Judge) handleEvidence(from signature.PublicKey, submission *message.Evi
 		return
 	}
 	// The session that the evidence names does not close until the verdict is applied.
-	id, pending := submission.Evidence.Descriptor.SessionID, &judgment{accuser: from, submission: submission}
+	id, pending := submission.Evidence.Descriptor.SessionID, &judgment{source: source, submission: submission}
 	j.useAllowance(pending)
 	if pending.holdsSession {
 		j.config.SetHold(id, true)
@@ -193,7 +203,7 @@ func (j *Judge) handleEvidence(from signature.PublicKey, submission *message.Evi
 	var err error
 	j.offloadJudgment(from, func() { verdict, err = submission.Evidence.Judge() }, func() {
 		if pending.holdsSession && (err != nil || verdict.Culprit.SigningKey != submission.Culprit) {
-			j.falseAccusers[from] = true
+			j.falseAccusers[source] = true
 		}
 		if err != nil {
 			j.config.Logger.Debug("refused evidence", "sender", from, "error", err)
