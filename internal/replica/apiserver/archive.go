@@ -44,16 +44,8 @@ func (s *server) ReadArchivePage(
 	if request.GetFollow() {
 		s.Backend.ReportArchive(getCaller(ctx).key, start)
 	}
-	log, err := s.Backend.WaitForCertification(ctx, max(view.Size, start))
-	if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.TooFewOperators {
-		// While the witnesses are absent, a backup is the only other copy of the certified entries.
-		log, err = s.Backend.WaitForCertification(ctx, start)
-	}
-	if err != nil {
-		return nil, err
-	}
 	maxPageBytes := min(cmp.Or(request.GetMaxPageBytes(), archive.MaxPageSize), archive.MaxPageSize)
-	page, err := archive.ReadPage(log, start, int(maxPageBytes))
+	page, err := s.readCertifiedPage(ctx, start, view.Size, int(maxPageBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -61,4 +53,26 @@ func (s *server) ReadArchivePage(
 	approval := protocol.Approval{Signer: uint8(s.ownIndex),
 		Signature: s.Keys.SigningKey.Sign(archive.ComputePageDigest(s.Genesis.ClusterID, encoded))}
 	return &keyforgev1.ReadArchivePageResponse{Page: encoded, Approval: wire.Encode(&approval)}, nil
+}
+
+// readCertifiedPage returns the page at start, under a checkpoint of at least size entries unless too few witnesses can
+// certify those. A backup is then the only other copy of the certified entries, so only its last page waits for more.
+func (s *server) readCertifiedPage(ctx context.Context, start, size uint64, maxBytes int) (*archive.Page, error) {
+	readPage := func(minSize uint64) (*archive.Page, error) {
+		log, err := s.Backend.WaitForCertification(ctx, minSize)
+		if err != nil {
+			return nil, err
+		}
+		return archive.ReadPage(log, start, maxBytes)
+	}
+	if s.Backend.GetStatus().WitnessShortage != nil {
+		if page, err := readPage(start); err != nil || page.GetEnd() < page.Checkpoint.Size {
+			return page, err
+		}
+	}
+	page, err := readPage(max(size, start))
+	if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.TooFewOperators {
+		return readPage(start)
+	}
+	return page, err
 }

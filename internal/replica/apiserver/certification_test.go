@@ -17,6 +17,7 @@ var errTooFewWitnesses = refusal.New(refusal.TooFewOperators, "too few witnesses
 func (b fixtureBackend) WaitForCertification(_ context.Context, size uint64) (*ledger.CertifiedLog, error) {
 	view := b.witnessedView.Load()
 	if view != nil && view.Size < size {
+		b.certificationTimeoutCount.Add(1)
 		return nil, errTooFewWitnesses
 	}
 	return ledgertest.CertifyView(cmp.Or(view, b.GetView()), record.CertificationQuorum), nil

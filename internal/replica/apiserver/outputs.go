@@ -67,7 +67,7 @@ var outputClasses = map[string]outputClass{
 }
 
 // prefixProcedures return certified entries, and do not claim that no later ones exist. They stay available without a
-// read lease, so that an outage of the witnesses blocks no export and no backup.
+// read lease. Those with wholeLedgerOutput still fail while an outage of the witnesses leaves any entry uncertified.
 var prefixProcedures = []string{
 	keyforgev1.KeyforgeServiceBackUpRefereeProcedure,
 	keyforgev1.KeyforgeServiceExportEvidenceProcedure,

@@ -2,17 +2,20 @@ package apiserver_test
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 const uncertifiedText = "REASON_TOO_FEW_OPERATORS"
@@ -102,6 +105,28 @@ func TestStreamsWaitForTheirContentAndTheirRefusals(t *testing.T) {
 func TestCertifiedEntriesCanBeArchivedWithoutWitnesses(t *testing.T) {
 	s := startServiceWithoutWitnesses(t)
 	s.requireResponseAs(t, s.fixture.Genesis.Administrators[0].Name, "ReadArchivePage", `{}`, `"approval"`)
+}
+
+func TestOnlyTheLastArchivePageWaitsForAbsentWitnesses(t *testing.T) {
+	s := startServiceWithoutWitnesses(t)
+	s.witnessShortage.Store(errTooFewWitnesses)
+	link, certifiedSize := s.connectAs(t, s.fixture.Genesis.Administrators[0].Name), s.witnessedView.Load().Size
+	requirePage := func(maxPageBytes uint32, expectedEnd uint64, expectedTimeoutCount int32) {
+		t.Helper()
+		response, err := link.ReadArchivePage(t.Context(), &keyforgev1.ReadArchivePageRequest{MaxPageBytes: maxPageBytes})
+		var page archive.Page
+		err = errors.Join(err, wire.Decode(response.GetPage(), &page))
+		if count := s.certificationTimeoutCount.Swap(0); err != nil || page.GetEnd() != expectedEnd ||
+			count != expectedTimeoutCount {
+			t.Errorf("the page ends at %d after %d timeouts with error %v, expected %d after %d", page.GetEnd(), count, err,
+				expectedEnd, expectedTimeoutCount)
+		}
+	}
+	requirePage(1, 2, 0)
+	requirePage(0, certifiedSize, 1)
+	// A replica that only lacks links to the witnesses still ends the archive with every committed entry.
+	s.witnessedView.Store(nil)
+	requirePage(0, s.fixture.GetView().Size, 0)
 }
 
 func TestOnlyExportsBackupsAndTheStatusNeedNoReadLease(t *testing.T) {

@@ -31,7 +31,9 @@ func (s *service) connectAs(t *testing.T, name string) keyforgev1.KeyforgeServic
 	return link.Service
 }
 
-func (fixtureBackend) GetStatus() *status.Replica { return new(status.Replica) }
+func (b fixtureBackend) GetStatus() *status.Replica {
+	return &status.Replica{WitnessShortage: b.witnessShortage.Load()}
+}
 
 func sendEmptyRequest[Request, Response any](
 	ctx context.Context, method func(context.Context, *Request) (*Response, error),

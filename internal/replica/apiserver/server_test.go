@@ -46,6 +46,9 @@ type service struct {
 	leadership atomic.Pointer[context.Context]
 	// witnessedView, if set, holds the only entries that become certified.
 	witnessedView atomic.Pointer[ledger.View]
+	// witnessShortage is that of the status. certificationTimeoutCount counts the waits for entries beyond witnessedView.
+	witnessShortage           atomic.Pointer[refusal.Error]
+	certificationTimeoutCount atomic.Int32
 	// isPoolUnreachable keeps holders from proving their shares.
 	isPoolUnreachable    atomic.Bool
 	rejectsTenantRecords atomic.Bool
