@@ -182,6 +182,7 @@ Each file records one design decision: the problem, the options with their figur
 | [one-replica-review](one-replica-review.md) | Review against one compromised replica | |
 | [version-4-review](version-4-review.md) | Review of pins, deal probes and the cheaper disputes | |
 | [pads-and-workers-review](pads-and-workers-review.md) | Review of signed pads, workers, the operators' storage and read leases | |
+| [runner-test-review](runner-test-review.md) | Review of the tests that the single runner replaced, the batched base products and the per-key tables | |
 | [speed-review](speed-review.md) | Review of the public field, the skipped verifications and the paused permits | |
 | [custody-review](custody-review.md) | Review of withdrawals, approvals and ECDSA's state rules | |
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |

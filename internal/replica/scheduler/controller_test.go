@@ -58,13 +58,18 @@ func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
 		"round trip grows":        {honestWorkload, distantWorkload},
 		"cores are removed":       {honestWorkload, smallWorkload},
 	} {
-		runSeeds(t, name, func(t *testing.T, m *model) {
-			for _, w := range workloads {
-				m.runWorkload(w, time.Minute)
-				r := m.runWorkload(w, 30*time.Second)
-				requireResult(t, r, 0.9, r.durations["large"], time.Second)
-			}
-		})
+		for _, hasSmallFlow := range []bool{false, true} {
+			runSeeds(t, fmt.Sprint(name, ", hasSmallFlow=", hasSmallFlow), func(t *testing.T, m *model) {
+				for _, w := range workloads {
+					if hasSmallFlow {
+						w = w.addSource(source{job: w.sources[0].job, flow: "small", rate: 1})
+					}
+					m.runWorkload(w, time.Minute)
+					r := m.runWorkload(w, 30*time.Second)
+					requireResult(t, r, 0.9, r.durations["large"], time.Second)
+				}
+			})
+		}
 	}
 }
 

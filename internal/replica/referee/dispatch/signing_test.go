@@ -25,3 +25,14 @@ func TestReplicaSignsNoDraftOfAnotherReplica(t *testing.T) {
 	c.Loop.Advance(time.Second)
 	c.RequireEqual("the number of signatures", len(refereetest.ListSent[*message.KeyVerification](c)), 0)
 }
+
+// An approval lets a runner use up the dealers' recipients.
+func TestReplicaApprovesOnlyItsLeaderAsARunner(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	for expectedCount, from := range []signature.PublicKey{c.Followers[1].GetIdentityKey(), c.Leader.GetIdentityKey()} {
+		c.SendMessage(from, c.Followers[0].GetIdentityKey(), new(message.RunnerApprovalRequest))
+		c.Loop.Advance(time.Second)
+		c.RequireEqual("the number of approvals", len(refereetest.ListSent[*message.RunnerApprovalResponse](c)),
+			expectedCount)
+	}
+}

@@ -10,15 +10,25 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// One member is silent. In each dispute that it is assigned, a follower asks for justifications for two others.
+// Signed pads have no limit of recipients, so this test delivers none.
 func TestKeysAreIssuedAlthoughAnAssignedFollowerUsesUpRecipients(t *testing.T) {
+	if issueBesideFaultyFollower(t, false) == 0 {
+		t.Fatal("the follower has aborted no session")
+	}
+}
+
+func TestKeysAreIssuedAlthoughAnAssignedFollowerUsesUpPads(t *testing.T) {
+	issueBesideFaultyFollower(t, true)
+}
+
+// issueBesideFaultyFollower requires 16 keys while one member is silent. In each session that it is assigned, a
+// follower asks for justifications for two others.
+func issueBesideFaultyFollower(t *testing.T, hasPads bool) (abortedCount int) {
 	c := startCluster(t)
 	dropAnswers, faulty := delayAnswers(c, silent), c.Followers[0].GetIdentityKey()
 	c.Intercept = func(m *refereetest.Message) {
 		dropAnswers(m)
-		if refereetest.HasType[*message.PadDelivery](m) { // Signed pads have no limit of recipients.
-			m.IsDropped = true
-		}
+		m.IsDropped = m.IsDropped || !hasPads && refereetest.HasType[*message.PadDelivery](m)
 		assignment, isAssignment := m.Content.(*message.Assignment)
 		if !isAssignment || m.To != faulty {
 			return
@@ -40,7 +50,5 @@ func TestKeysAreIssuedAlthoughAnAssignedFollowerUsesUpRecipients(t *testing.T) {
 	for _, call := range calls {
 		c.RequireSuccess(c.WaitForCall(call, time.Minute))
 	}
-	if c.GetMetric(c.Leader, "referee_sessions_aborted_total") == 0 {
-		t.Fatal("the follower has aborted no session")
-	}
+	return c.GetMetric(c.Leader, "referee_sessions_aborted_total")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // oneDeadline is a grace period, a complaint window and the network delays of a session at a low load.
@@ -216,6 +217,12 @@ func TestThreeSitesCauseNoDispute(t *testing.T) {
 		m.Delay += time.Duration(roundTrips[sites[m.From]][sites[m.To]]) * time.Millisecond / 2
 	}
 	c.RequireEqual("the number of disputed keys", requireLatency(c, 40, time.Second, time.Second), 0)
+	knownissue.Bug{Name: "distant-members-cause-justifications"}.ExpectFailure(t, func() error {
+		if count := countDisputes(c); count > 0 {
+			return fmt.Errorf("%d sessions needed bodies or justifications, expected none", count)
+		}
+		return nil
+	})
 	if count := c.GetMetric(c.Leader, "referee_runner_stalls_total"); count > 1 {
 		t.Errorf("%d stalls, expected at most that of the first session", count)
 	}

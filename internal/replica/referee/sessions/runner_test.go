@@ -94,12 +94,18 @@ func TestDisputeSurvivesALeaderChange(t *testing.T) {
 	})
 }
 
-func TestFaultyRunnerIsReplaced(t *testing.T) {
+func TestFaultyRunnerIsReplaced(t *testing.T) { checkFaultyRunners(t, false) }
+
+func TestFaultyRunnerIsReplacedWithSignedPads(t *testing.T) { checkFaultyRunners(t, true) }
+
+func checkFaultyRunners(t *testing.T, hasPads bool) {
 	for name, corruptResult := range map[string]func(*refereetest.Message, *message.SessionResult){
 		"no result":     func(m *refereetest.Message, _ *message.SessionResult) { m.IsDropped = true },
 		"another key":   func(_ *refereetest.Message, r *message.SessionResult) { r.Record.PublicKey[0] ^= 1 },
 		"one signature": func(_ *refereetest.Message, r *message.SessionResult) { r.Verifications = r.Verifications[:1] },
-		"no recovery":   func(_ *refereetest.Message, r *message.SessionResult) { r.Recovery = nil },
+		"no recovery": func(_ *refereetest.Message, r *message.SessionResult) {
+			r.Recovery, r.Record.PadDifferences = nil, nil
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
@@ -107,9 +113,7 @@ func TestFaultyRunnerIsReplaced(t *testing.T) {
 			hasResult := make(map[protocol.SessionID]bool)
 			c.Intercept = func(m *refereetest.Message) {
 				dropAnswers(m)
-				if refereetest.HasType[*message.PadDelivery](m) { // A key with signed pads has no recovery data.
-					m.IsDropped = true
-				}
+				m.IsDropped = m.IsDropped || !hasPads && refereetest.HasType[*message.PadDelivery](m)
 				if result, isResult := m.Content.(*message.SessionResult); isResult &&
 					(isEveryRunnerFaulty || !hasResult[result.SessionID]) {
 					hasResult[result.SessionID] = true

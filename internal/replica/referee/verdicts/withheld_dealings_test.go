@@ -2,6 +2,7 @@ package verdicts_test
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,6 +95,12 @@ func TestDealerWhoseBodyNoHonestNodeHoldsDoesNotQualify(t *testing.T) {
 		return m.From == firstRunner && len(refereetest.ListSent[*message.AcknowledgementSubmission](r.Cluster)) > 0
 	})
 	r.Loop.Advance(10 * time.Second)
+	if !slices.ContainsFunc(r.Sent, func(m *refereetest.Message) bool {
+		answer, isAnswer := m.Content.(*message.AcknowledgementSubmission)
+		return isAnswer && m.From == r.victim && m.To == firstRunner && answer.Acknowledgement.Accepted.Contains(1)
+	}) {
+		t.Fatal("the victim did not answer the cheater's header")
+	}
 	r.RequireEqual("the verdict count", len(r.Leader.GetView().Registry.Verdicts), 0)
 	publicKey := r.GetKey(r.Leader, "vault").Record.PublicKey
 	r.RequireSharing(r.ExportShares(publicKey), publicKey, 0, len(r.session.Members))
