@@ -88,3 +88,42 @@ This is ae27c15d, with 100 pool machines and 10 or 40 workers, all with two core
 - **`worst-delay` is now also the dearest behavior for replicas.** It saturated at 109 to 160 keys a second, with 6.2 ms per key on each.
 - **A burst starts slowly.** The first 15 to 20 s gave 116 and 194 keys a second, while the limit rose and pads were exchanged.
 - The traced window at saturation is short. It omits the requests that ended after it, so it understates the typical wait for admission.
+
+## With fewer packets, and with larger replicas
+
+Do fewer packets raise the rate of two-core replicas, and does the rest of the fleet reach 1,000 keys a second once the replicas have four cores?
+
+This is 2317d390, on other machines of the same sizes, with 40 workers and `accusation-flood`. **Neither question has a yes.** Each column is one run.
+
+| | Two cores, 8 a second | Two cores, 300 a second offered | Four cores, 768 outstanding |
+|---|---|---|---|
+| Keys traced | 124 | 1,225 | 8 |
+| **Result; limit** | **p50 120, p99 241 ms; 29** | **265 a second; 940** | **411 a second, then 132; 2,190** |
+| *Half; 90%; all of the machines had finished, in ms, for the typical key (for the slowest 1%)* | | | |
+| The session is assigned | 9 (24) | 181 (2,912) | 197 (2,577) |
+| Dealings arrived | 15; 17; 27 (46; 60; 67) | 191; 199; 282 (2,969) | 202; 330; 801 (2,598) |
+| Acknowledgements arrived | 36; 37; 46 (129; 151; 152) | 256; 261; 357 (3,135) | 302; 483; 1,068 (2,615) |
+| Justifications arrived | 54; 58; 66 (164; 168; 168) | 348; 357; 415 (3,244) | 756; 849; 860 (2,629) |
+| The draft is final | 93 (214) | 551 (3,367) | 1,462 (2,795) |
+| *The critical path, in mean ms, for the fastest 90% (for the slowest 1%)* | | | |
+| Computing | 21 (58) | 56 (76) | 36 (35) |
+| Sending | 82 (165) | 317 (641) | 985 (1,415) |
+| On disk | 6 (4) | 19 (25) | 1 (11) |
+| Waiting for a core or an event loop | 9 (13) | 141 (368) | 184 (1,036) |
+| Waiting for timers, admission or other keys | 3 (6) | 886 (2,649) | 1,446 (784) |
+| *The median machine's time, in percent: user; kernel; I/O wait; idle* | | | |
+| Replicas | 11; 24; 1; 56 | 35; 34; 2; 18 | 33; 29; 1; 24 |
+| Workers | 2; 5; 0; 91 | 16; 11; 0; 67 | 25; 20; 0; 39 |
+| Pool machines | 1; 4; 1; 92 | 10; 11; 1; 73 | 33; 21; 1; 17 |
+| Why the last were last | One worker's computing, and one pool machine's links | Admission: the replicas are full | The leader's event loop, and overloaded members and witnesses |
+
+- **Fewer packets show no gain.** The closed loop reached 237 keys a second, against 342 on the earlier machines. We did not run both builds on the same machines, so this may be a regression. The leader took 4.0 ms per key over the whole run, against 3.6.
+- **With four cores, the cluster overloads itself.** The limit rose to 556 sessions. By the 34th second the leader had aborted 480 of 12,861, and the rate then fell to 132 a second, with a p99 of 14 s. Tracing began in that phase and adds load, but 7 to 10% of the seats were already left unqualified before it. The traced keys needed 90 acknowledgements instead of 32, and 752 KB of updates instead of 118. So a late honest member makes its session dearer, which makes more members late. We infer that loop from eight keys, and did not test it.
+- Every key was issued and verified, and no history had a violation. Shares were not audited on the fleet.
+
+## What stands in the way
+
+1. **The replicas' bytes and packets.** A follower sends about 150 KB per key, of which 110 are outcomes for the members. About half of its busy time is in the kernel. Workers could relay the outcomes.
+2. **Admission does not see the pool's overload** until sessions stall, and its permits end before the witnesses have the key.
+3. **Sending dominates an unloaded key:** 62 to 82 ms, where its round trips need 10. A runner writes to 31 links in each of three rounds, and sends 180 KB to the verifier.
+4. **With silent members, timers are 255 of 337 ms.** Only a shorter complaint window would change that.
