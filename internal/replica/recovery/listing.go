@@ -140,6 +140,19 @@ func (r *Reader) isFenceOutdated() bool {
 	return passedCount > r.getMaxFaultCount()
 }
 
+// areFenceSignersRefused reports whether more witnesses have refused the fence than can lie, and it is invalid under
+// the latest authority that any of them has shown.
+func (r *Reader) areFenceSignersRefused() bool {
+	refusalCount := 0
+	for _, w := range r.witnesses {
+		if w.report != nil && w.report.Refusal != "" {
+			refusalCount++
+		}
+	}
+	_, err := segment.VerifyFence(r.options.Authority, r.options.Fence)
+	return err != nil && refusalCount > r.getMaxFaultCount()
+}
+
 func (r *Reader) handleHeaderList(w *witness, page *message.HeaderList) {
 	if !w.isMember || !w.isFenced || w.isSettled() || w.isVerifying || page.Request != w.request ||
 		!r.checkTerm(w, &page.WitnessState) {

@@ -34,6 +34,9 @@ var (
 	ErrUnprovable = errors.New("the restored ledger may lack acknowledged entries")
 	// ErrOutdatedFence accompanies ErrUnprovable if a correct witness has passed the fence, so that only a new one helps.
 	ErrOutdatedFence = errors.New("the fence is outdated")
+	// ErrFenceSigners accompanies ErrUnprovable if a correct witness has refused the fence, and its signers are no quorum
+	// of the administrators that the witnesses and the replica know.
+	ErrFenceSigners = errors.New("the witnesses know other administrators than the fence's signers")
 )
 
 // Options are the ports and the inputs of a Reader.
@@ -207,6 +210,8 @@ func (r *Reader) runStep() {
 		r.waitReason = wait
 	case isWait && r.isFenceOutdated():
 		r.finish(fmt.Errorf("%w: %w: %s", ErrUnprovable, ErrOutdatedFence, wait.Error()))
+	case isWait && r.areFenceSignersRefused():
+		r.finish(fmt.Errorf("%w: %w: %s", ErrUnprovable, ErrFenceSigners, wait.Error()))
 	case isWait:
 		r.finish(fmt.Errorf("%w: %s", ErrUnprovable, wait.Error()))
 	case err != nil || next == nil:

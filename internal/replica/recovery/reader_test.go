@@ -306,6 +306,9 @@ func TestRestoreRefusesAUsedOrUnsignedFence(t *testing.T) {
 		if isOutdated := errors.Is(err, recovery.ErrOutdatedFence); isOutdated != (fence != unsigned) {
 			t.Fatalf("the error %q wraps ErrOutdatedFence: %t, expected that only for a signed fence", err, isOutdated)
 		}
+		if blamesSigners := errors.Is(err, recovery.ErrFenceSigners); blamesSigners != (fence == unsigned) {
+			t.Fatalf("the error %q wraps ErrFenceSigners: %t, expected that only for an unsigned fence", err, blamesSigners)
+		}
 	}
 	c.requireMarker(c.restoreBackup())
 }

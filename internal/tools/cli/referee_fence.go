@@ -24,7 +24,7 @@ The file has no effect until then, and never expires, so keep it private. Every 
 docs/disaster-recovery.md has an example.`}
 	path := cmd.Flags().String("output", "", "write the fence to the new `FILE` (required)")
 	authorityPath := cmd.Flags().String("authority", "",
-		"an operator's .authority `FILE`, if the profile does not know the current administrators")
+		"an operator's .authority `FILE`, if the profile knows other administrators than the operators")
 	term := addTermFlag(cmd, "")
 	return newAdminSubcommand(cmd, func(_ context.Context, call *adminInvocation) error {
 		if *path == "" {

@@ -71,6 +71,9 @@ func newUnprovableError(report *refereed.WitnessReport, dataDirectory string) er
 	if errors.Is(report.Refusal, recovery.ErrOutdatedFence) {
 		remedy = "Repeat this command with the latest fence if no recovery has used that, or else with a new one from " +
 			"`keyforge referee fence`"
+	} else if errors.Is(report.Refusal, recovery.ErrFenceSigners) {
+		remedy = "Sign a new fence with `keyforge referee fence --authority FILE`, where FILE is the longest .authority " +
+			"file of the operators, and repeat this command"
 	}
 	return fmt.Errorf("%w\n%s %s. %s", report.Refusal, dataDirectory, content, remedy)
 }
