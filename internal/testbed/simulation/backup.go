@@ -63,6 +63,18 @@ func (s *simulation) takeBackupBefore(next func()) {
 	})
 }
 
+// ensureBackupBeyondGenesis takes a backup unless one has an entry after the genesis. Without that, the loss of all
+// disks and witness stores leaves no ledger for the last resort.
+func (s *simulation) ensureBackupBeyondGenesis() {
+	if latest := s.findLatestBackup(); latest != nil && latest.size > 1 {
+		return
+	}
+	wereStopped := s.backups.areStopped
+	s.backups.areStopped = false
+	s.runTask("a backup has an entry after the genesis", s.takeBackupBefore)
+	s.backups.areStopped = wereStopped
+}
+
 func signBackup(view *ledger.View, authority *protocol.Authority) record.Body {
 	return protocoltest.Require(archive.SignRecord(view, protocoltest.NewKey(authority.Administrators[0].Name)))
 }
@@ -143,6 +155,7 @@ func (s *simulation) copyLog(log *ledger.CertifiedLog) (*ledger.View, error) {
 	if protocoltest.Require(archive.MayLackRelease(b.archive.GetView(), settledSize)) {
 		return nil, errors.New("the archive lacks recovery data that a later entry may have released")
 	}
+	s.logger.Info("backup", "size", b.archive.GetSize())
 	b.taken = append(b.taken, &backup{b.archive, b.archive.GetSize(), b.archive.GetView().ComputeCheckpoint().Root,
 		b.archive.GetView().GetTerm(), len(b.archive.Pages)})
 	return b.archive.GetView(), nil

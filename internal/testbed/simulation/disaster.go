@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -47,6 +48,9 @@ func (s *simulation) runDisaster() {
 			return nil
 		})
 	} else {
+		if s.allowsWitnessLoss {
+			s.ensureBackupBeyondGenesis()
+		}
 		s.addSettledKeys(s.history.view)
 		s.advanceBy(propagationDelay)
 	}
@@ -93,9 +97,9 @@ type recoveryRun struct {
 	restoredClosings []log.Owner
 }
 
-func (s *simulation) signFence() (*record.SignedAction, uint64) {
+func (s *simulation) signFence(authority *protocol.Authority) (*record.SignedAction, uint64) {
 	term := s.chooseRestartTerm()
-	return signAction(s.findLatestAuthority(), 0, &record.Fence{Term: term}), term
+	return signAction(authority, 0, &record.Fence{Term: term}), term
 }
 
 // drawHonestReplicas returns count of them.
@@ -107,7 +111,7 @@ func (s *simulation) drawHonestReplicas(count int) []*node {
 
 // attemptUnderFaults reports whether the referee serves. Otherwise it leaves the replicas stopped.
 func (r *recoveryRun) attemptUnderFaults() bool {
-	fence, term := r.signFence()
+	fence, term := r.signFence(r.findLatestAuthority())
 	restorers, liar := r.drawHonestReplicas(drawElement(r.simulation, []int{2, 2, 3})), r.findLyingReplica()
 	if liar != nil && r.ending == endingDisaster && r.drawBool(0.7) {
 		r.forgeMarker(liar, r.drawBackup(true), term)
@@ -164,13 +168,18 @@ func (r *recoveryRun) recoverWithoutFaults() {
 	})
 	r.advanceBy(2 * maxRecoveryFaultDuration)
 	latest := r.findLatestBackup()
-	fence, _ := r.signFence()
+	signers := r.findLatestAuthority()
+	fence, _ := r.signFence(signers)
 	restorers := r.drawHonestReplicas(2)
 	if liar := r.findLyingReplica(); liar != nil {
 		liar.disk = newEmptyDisk(len(liar.disk))
 	}
 	err := r.runRestores(restorers, fence, func() *backup { return latest })
 	if errors.Is(err, errRestoreInterrupted) && r.isReplacingNodeKey { // Its owner has restarted it with a new key.
+		err = r.runRestores(restorers, fence, func() *backup { return latest })
+	}
+	if known := r.findOperatorAuthority(); errors.Is(err, recovery.ErrFenceSigners) && known.Number < signers.Number {
+		fence, _ = r.signFence(known) // The change that names signers has reached neither an operator nor a restorer.
 		err = r.runRestores(restorers, fence, func() *backup { return latest })
 	}
 	request := recovery.Request{AcceptsLoss: err != nil}

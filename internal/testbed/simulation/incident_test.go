@@ -22,7 +22,11 @@ import (
 // newHonestSimulation returns a simulation with clients, but without faults or cheaters.
 func newHonestSimulation(t *testing.T) *simulation {
 	t.Parallel()
-	s := newSimulation(1, Options{})
+	return newSimulationWithoutCheaters(Options{})
+}
+
+func newSimulationWithoutCheaters(options Options) *simulation {
+	s := newSimulation(1, options)
 	s.coalition = coalition{simulation: s, plan: cheat.Plan{StartTime: startTime}}
 	for _, n := range s.nodes {
 		n.isCheater, n.witnessLies = false, 0

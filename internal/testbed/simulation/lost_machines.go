@@ -47,6 +47,7 @@ func (r *recoveryRun) connectLostMachines(replicas []*node) (disconnect func()) 
 			if n.process != nil {
 				r.clock.Schedule(0, n.process.runDueTimers)
 			}
+			n.reloadWorkers() // The delegation files may have changed while the machine was disconnected.
 			r.startNode(n)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
@@ -137,6 +139,67 @@ func TestAdministratorsRepeatARestoreThatAKeyReplacementInterrupts(t *testing.T)
 	s.clock.Schedule(faultDuration, restartRestorer)
 	if result := s.requirePromises(t); result.Restores != 4 || result.LastResorts != 0 {
 		t.Errorf("result is %+v, expected four restores and no last resort", result)
+	}
+}
+
+// The change has reached only one replica. At most two of the three candidates restore, and pass it to the witnesses.
+func TestAdministratorsSignAnotherFenceIfNoWitnessKnowsTheirChange(t *testing.T) {
+	t.Parallel()
+	for replicaIndex, isRepeated := 0, false; !isRepeated; replicaIndex++ {
+		if replicaIndex == 3 {
+			t.Fatal("every first fence was accepted, expected a refusal")
+		}
+		s := newSimulationWithoutCheaters(Options{})
+		s.ending, s.isSimple = endingDisaster, true
+		var learnChange func()
+		learnChange = func() {
+			if !s.isRecovering {
+				s.clock.Schedule(monitorInterval, learnChange)
+				return
+			}
+			previous := s.history.view.GetAuthority()
+			change := signAction(previous, 0, ledgertest.NewAdministratorChange(previous, "administrator-new"))
+			validity.LearnAuthority(s.referees[replicaIndex].authority, [][]byte{wire.Encode(change)})
+		}
+		s.clock.Schedule(faultDuration, learnChange)
+		result := s.requirePromises(t)
+		if isRepeated = result.Refusals == 2; result.LastResorts != 0 {
+			t.Fatalf("result is %+v, expected no last resort", result)
+		}
+	}
+}
+
+func TestLossOfAllWitnessStoresFollowsABackupBeyondTheGenesis(t *testing.T) {
+	s := newHonestSimulation(t)
+	s.ending, s.isSimple, s.allowsWitnessLoss, s.losesWitnesses = endingDisaster, true, true, true
+	s.backups.areStopped = true
+	if result := s.requirePromises(t); result.LastResorts != 1 {
+		t.Errorf("result is %+v, expected the last resort", result)
+	}
+}
+
+func TestReplicaListsAWorkerThatWasAddedWhileItsLostMachineWasConnected(t *testing.T) {
+	t.Parallel()
+	s := newSimulationWithoutCheaters(Options{HasWorkers: true})
+	s.requirePromises(t)
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Errorf("%v: %v", cause, s.result.Violation)
+		}
+	}()
+	added, r := s.workers[0], &recoveryRun{simulation: s}
+	for _, n := range s.referees {
+		r.machines = append(r.machines, machineState{disk: n.disk.cloneStores(), isStopped: true})
+	}
+	added.unlistedUntil = s.clock.Now() + time.Second
+	added.replica.reloadWorkers()
+	s.advanceBy(time.Second / 2)
+	disconnect := r.connectLostMachines([]*node{added.replica})
+	s.advanceBy(time.Second)
+	disconnect()
+	s.advanceBy(15 * time.Second)
+	if err := s.checkWorkers(); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -31,8 +31,17 @@ type restore struct {
 
 // findLatestAuthority returns that of the administrators, who know every change that has reached any node.
 func (s *simulation) findLatestAuthority() *protocol.Authority {
-	latest := s.history.view.GetAuthority()
-	for _, n := range s.nodes {
+	return findLatestKnownAuthority(s.history.view.GetAuthority(), s.nodes)
+}
+
+// findOperatorAuthority returns that of the longest .authority file of the operators.
+func (s *simulation) findOperatorAuthority() *protocol.Authority {
+	return findLatestKnownAuthority(s.genesis.GetAuthority(), s.operators)
+}
+
+// findLatestKnownAuthority returns latest unless one of nodes knows a later authority.
+func findLatestKnownAuthority(latest *protocol.Authority, nodes []*node) *protocol.Authority {
+	for _, n := range nodes {
 		if known := n.authority.GetAuthority(); known.Number > latest.Number {
 			latest = known
 		}

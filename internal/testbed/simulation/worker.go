@@ -43,13 +43,16 @@ func (s *simulation) unlistWorker(n *node) {
 	duration := s.limitDuration(s.drawDuration(5 * time.Second))
 	n.unlistedUntil = s.clock.Now() + duration
 	n.markImpaired(n.unlistedUntil)
-	reloadWorkers := func() {
-		if p := n.replica.process; p != nil {
-			p.Schedule(0, p.loadWorkers)
-		}
+	s.logger.Info("unlist", "node", n.name, "duration", duration)
+	n.replica.reloadWorkers()
+	s.clock.Schedule(duration, n.replica.reloadWorkers)
+}
+
+// reloadWorkers stands for a running replica's next poll of its delegation files.
+func (n *node) reloadWorkers() {
+	if p := n.process; p != nil {
+		p.Schedule(0, p.loadWorkers)
 	}
-	reloadWorkers()
-	s.clock.Schedule(duration, reloadWorkers)
 }
 
 // loadWorkers gives a replica its delegations.
