@@ -37,7 +37,8 @@ type runnerSession struct {
 	replacements []replacement
 	// hasDroppedDealings is set once a verifier's request has lacked its dealings.
 	hasDroppedDealings bool
-	// forgedDigest is that of an invalid draft which the other replicas were sent, or zero.
+	// forgedDigest is that of an invalid draft which the other replicas were sent, or zero. It covers neither dealings
+	// nor bases, so the draft uses only authentic ones. Otherwise the valid draft could have the same digest.
 	forgedDigest protocol.Digest
 }
 
@@ -70,7 +71,8 @@ func (r *runner) HandleMessage(from signature.PublicKey, received message.Messag
 	case *message.DealResponse:
 		s, dealer := r.findSession(m.SessionID), m.Dealing.Header.Dealer
 		isAdmitted = !r.censorMessage(s, from)
-		if s != nil && isAdmitted && selectKey(s.GetDealers(), from).Contains(dealer) && s.dealings[dealer-1] == nil {
+		if s != nil && isAdmitted && selectKey(s.GetDealers(), from).Contains(dealer) && s.dealings[dealer-1] == nil &&
+			(s.behavior != cheat.ForgeCheck || s.AuthenticateDealing(&m.Dealing) == nil) {
 			s.dealings[dealer-1] = new(m.Dealing) // The node replaces the hints outside the loop.
 		}
 	case *message.AcknowledgementSubmission:
@@ -81,13 +83,20 @@ func (r *runner) HandleMessage(from signature.PublicKey, received message.Messag
 		}
 	case *message.KeyVerification:
 		if s := r.findSession(m.SessionID); s != nil && s.forgedDigest == m.DraftDigest &&
-			m.Signature != (signature.Signature{}) {
+			m.Signature != (signature.Signature{}) && !r.isLyingReplica(s, from) {
 			r.reportCheat(s.sessionPlan, r.key, cheat.StageSucceeded, 0)
 		}
 	}
 	if isAdmitted {
 		r.Handler.HandleMessage(from, received)
 	}
+}
+
+// isLyingReplica reports whether key belongs to a replica that replaces its own refusals with arbitrary signatures.
+func (r *runner) isLyingReplica(s *runnerSession, key signature.PublicKey) bool {
+	return slices.ContainsFunc(s.plan.Groups, func(group cheat.Group) bool {
+		return group.Behavior == cheat.LyingReplica && slices.Contains(group.Nodes, r.names[key])
+	})
 }
 
 func (r *runner) findSession(id protocol.SessionID) *runnerSession {
@@ -299,7 +308,8 @@ func (r *runner) sendToReplicas(sent message.Message) {
 // collectAcknowledgement asks the other replicas to sign a unanimous key, once every member has acknowledged the
 // headers and some share is invalid.
 func (r *runner) collectAcknowledgement(s *runnerSession, from signature.PublicKey, received protocol.Acknowledgement) {
-	if !selectKey(s.Members, from).Contains(received.Member) || s.answered.Contains(received.Member) {
+	if !selectKey(s.Members, from).Contains(received.Member) || s.answered.Contains(received.Member) ||
+		!s.honestMembers.Contains(received.Member) && !s.verifyAcknowledgement(&received) {
 		return
 	}
 	s.answered.Add(received.Member)
@@ -310,14 +320,38 @@ func (r *runner) collectAcknowledgement(s *runnerSession, from signature.PublicK
 	draft := &protocol.KeyDraft{Qualified: s.GetAllIndices(),
 		Dispute: &protocol.DisputeRecord{Acknowledgements: s.acknowledgements}}
 	request := &message.KeyVerificationRequest{Descriptor: *s.Descriptor, Draft: draft}
-	inputs := new(protocol.DisputeInputs)
-	for index, dealing := range s.dealings {
-		inputs.Dealings[index], _ = s.ParseBody(dealing) // VerifyDraft refuses a malformed one.
+	for _, dealing := range s.dealings {
 		request.Dealings = append(request.Dealings, *dealing)
 	}
-	if _, err := s.VerifyDraft(draft, inputs); err != nil {
+	if _, err := s.VerifyDraft(draft, s.parseDealings()); err != nil {
 		r.reportInjection(s)
 		s.forgedDigest = draft.ComputeDigest()
 		r.sendToReplicas(request)
 	}
+}
+
+// parseDealings leaves out the dealings that are missing or malformed.
+func (s *runnerSession) parseDealings() *protocol.DisputeInputs {
+	inputs := new(protocol.DisputeInputs)
+	for index, dealing := range s.dealings {
+		if dealing != nil {
+			inputs.Dealings[index], _ = s.ParseBody(dealing)
+		}
+	}
+	return inputs
+}
+
+// verifyAcknowledgement reports whether both signatures of acknowledgement are valid for s.dealings.
+func (s *runnerSession) verifyAcknowledgement(acknowledgement *protocol.Acknowledgement) bool {
+	if (acknowledgement.Accepted|acknowledgement.Basis.Combined)&^s.GetAllIndices() != 0 {
+		return false
+	}
+	var headerDigests protocol.HeaderDigests
+	for index, dealing := range s.dealings {
+		if dealing != nil {
+			headerDigests[index] = s.ComputeHeaderDigest(&dealing.Header)
+		}
+	}
+	combination := s.CombineInputPads(acknowledgement.Basis.Combined, s.parseDealings())
+	return s.VerifyAcknowledgements(&headerDigests, combination, acknowledgement)
 }

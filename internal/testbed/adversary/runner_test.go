@@ -22,6 +22,8 @@ type interceptedCluster struct {
 	plan         cheat.Plan
 	events       []cheat.Event
 	isForwarding bool
+	// rewrite is nil, or returns the messages that a node sends in place of one.
+	rewrite func(*refereetest.Message) []message.Message
 }
 
 func (c *interceptedCluster) GetPlan() *cheat.Plan          { return &c.plan }
@@ -52,11 +54,9 @@ func (p clusterPort) HandleMessage(from signature.PublicKey, m message.Message) 
 	p.cluster.isForwarding = false
 }
 
-// issueWithCheatingRunners creates a key while the runners of all followers have behavior, and the cheaters of
-// cheaterNames have dealerBehavior, unless that is empty.
-func issueWithCheatingRunners(
-	t *testing.T, seed uint64, behavior, dealerBehavior cheat.Behavior,
-) (*interceptedCluster, protocol.IndexSet) {
+// startWithCheatingRunners gives the runners of all followers behavior, and the cheaters of cheaterNames
+// dealerBehavior, unless that is empty.
+func startWithCheatingRunners(t *testing.T, seed uint64, behavior, dealerBehavior cheat.Behavior) *interceptedCluster {
 	c := &interceptedCluster{Cluster: refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})}
 	runners := cheat.Group{Behavior: behavior, Probability: 1}
 	senders, handlers := make(map[signature.PublicKey]Interceptor), make(map[signature.PublicKey]message.Handler)
@@ -84,9 +84,23 @@ func issueWithCheatingRunners(
 			m.Delay = 0
 		} else if senders[m.From] != nil && senders[m.To] != nil {
 			m.IsDropped = true
-			senders[m.From].Send(m.To, m.Content)
+			contents := []message.Message{m.Content}
+			if c.rewrite != nil {
+				contents = c.rewrite(m)
+			}
+			for _, content := range contents {
+				senders[m.From].Send(m.To, content)
+			}
 		}
 	}
+	return c
+}
+
+// issueWithCheatingRunners creates a key in the cluster of startWithCheatingRunners, and returns the excluded dealers.
+func issueWithCheatingRunners(
+	t *testing.T, seed uint64, behavior, dealerBehavior cheat.Behavior,
+) (*interceptedCluster, protocol.IndexSet) {
+	c := startWithCheatingRunners(t, seed, behavior, dealerBehavior)
 	c.CreateKeyOnce("vault", 30*time.Second)
 	c.Loop.Advance(5 * time.Second)
 	key := c.GetKey(c.Leader, "vault")
@@ -140,5 +154,81 @@ func TestCheatingRunnersCannotHideInvalidShares(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func (c *interceptedCluster) hasEvent(behavior cheat.Behavior, stage cheat.Stage) bool {
+	return slices.ContainsFunc(c.events, func(e cheat.Event) bool { return e.Behavior == behavior && e.Stage == stage })
+}
+
+func TestForgeCheckSucceedsOnlyWithAnHonestReplicasSignature(t *testing.T) {
+	for _, isLying := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLying=", isLying), func(t *testing.T) {
+			c := startWithCheatingRunners(t, 0, cheat.ForgeCheck, cheat.CancelingShares)
+			// The plan lists a lying replica in both cases.
+			signer, liar := c.Leader.GetIdentityKey(), c.plan.Groups[0].Runners[0]
+			for _, party := range c.Genesis.Referees {
+				if isLying && party.Key == signer {
+					liar = party.Name
+				}
+			}
+			c.plan.Groups = append(c.plan.Groups, cheat.Group{Behavior: cheat.LyingReplica, Nodes: []string{liar}})
+			replacedCount := 0
+			c.rewrite = func(m *refereetest.Message) []message.Message {
+				response, isResponse := m.Content.(*message.KeyVerification)
+				if !isResponse || m.From != signer || response.Signature != (signature.Signature{}) {
+					return []message.Message{m.Content}
+				}
+				replacedCount++
+				signed := *response
+				signed.Signature[0] = 1
+				return []message.Message{&signed}
+			}
+			c.CreateKeyOnce("vault", 30*time.Second)
+			requireEqual(t, "whether a refusal was replaced", replacedCount > 0, true)
+			requireEqual(t, "whether the attack succeeded", c.hasEvent(cheat.ForgeCheck, cheat.StageSucceeded), !isLying)
+		})
+	}
+}
+
+// A draft's digest covers neither dealings nor bases. With a mutated copy of either, the forged draft would have the
+// digest of the valid one.
+func TestForgeCheckIgnoresMutatedCopies(t *testing.T) {
+	for name, mutate := range map[string]func(message.Message) message.Message{
+		"body": func(original message.Message) message.Message {
+			if response, isResponse := original.(*message.DealResponse); isResponse {
+				mutated := *response
+				mutated.Dealing.Body = mutated.Dealing.Body[1:]
+				return &mutated
+			}
+			return nil
+		},
+		"basis": func(original message.Message) message.Message {
+			if submission, isSubmission := original.(*message.AcknowledgementSubmission); isSubmission {
+				mutated := *submission
+				mutated.Acknowledgement.Basis.Combined ^= 1
+				return &mutated
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithCheatingRunners(t, 0, cheat.ForgeCheck, cheat.CancelingShares)
+			c.plan.Groups[1].Probability = 0 // Every share is valid.
+			cheater, mutatedCount := c.KeyFiles[cheaterNames[0]].SigningKey.GetPublicKey(), 0
+			c.rewrite = func(m *refereetest.Message) []message.Message {
+				if mutated := mutate(m.Content); mutated != nil && m.From == cheater {
+					mutatedCount++
+					return []message.Message{mutated, m.Content}
+				}
+				return []message.Message{m.Content}
+			}
+			c.CreateKeyOnce("vault", 30*time.Second)
+			requireEqual(t, "whether a copy was mutated", mutatedCount > 0, true)
+			requireEqual(t, "whether a draft was forged", c.hasEvent(cheat.ForgeCheck, cheat.StageInjected), false)
+			publicKey := c.GetKey(c.Leader, "vault").Record.PublicKey
+			c.Loop.Advance(5 * time.Second)
+			c.RequireSharing(c.ExportShares(publicKey), publicKey, 0, len(c.Operators))
+		})
 	}
 }
