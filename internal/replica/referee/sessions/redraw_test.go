@@ -1,6 +1,7 @@
 package sessions_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // In a committee of seven with threshold 5, faultyCount members reject every dealing and never justify. Another one
@@ -68,4 +70,34 @@ func TestSlowMembersBesideTheFaultLimitOfLostOnesKeepTheirDraw(t *testing.T) {
 	disconnectOperators(c, 2)
 	c.RequireSuccess(c.WaitForCall(call, time.Minute))
 	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 0)
+}
+
+// In a committee of seven with threshold 5, two members stay online and never answer. A third goes offline.
+func TestKnownIssueLostMemberBesideSilentOnesDelaysTheRedraw(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 12, CommitteeSize: 7, Threshold: 5})
+	var members []signature.PublicKey
+	c.Intercept = func(m *refereetest.Message) {
+		if assignment, isAssignment := m.Content.(*message.Assignment); isAssignment && members == nil {
+			for _, member := range assignment.Signed.Descriptor.Members {
+				members = append(members, member.SigningKey)
+			}
+		}
+		index := slices.Index(members, m.From)
+		switch m.Content.(type) {
+		case *message.DealResponse, *message.AcknowledgementSubmission, *message.DealingRejection,
+			*message.JustificationSubmission:
+			m.IsDropped = index >= 0 && index <= 2
+		default:
+			m.IsDropped = index == 0
+		}
+	}
+	startTime := c.Loop.Now()
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 30*time.Second))
+	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 1)
+	knownissue.Bug{Name: "silent-members-delay-the-redraw"}.ExpectFailure(t, func() error {
+		if duration := c.Loop.Now() - startTime; duration > 5*time.Second {
+			return fmt.Errorf("the create took %v, expected at most 5s", duration)
+		}
+		return nil
+	})
 }

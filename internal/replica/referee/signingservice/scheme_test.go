@@ -1,6 +1,7 @@
 package signingservice_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // schemeFixture adds an ECDSA vault.
@@ -81,6 +83,33 @@ func TestSetupProgressPostponesTheSecondCoordinatorForALimitedTime(t *testing.T)
 		f.Loop.Advance(time.Second - 10*time.Millisecond)
 	}
 	f.RequireSuccess(f.WaitForCall(call, time.Second))
+}
+
+// All setups are cached, so no report is true. Without the reports, a second coordinator joins after 3 s.
+func TestKnownIssueFalseSetupProgressDelaysAnECDSASignature(t *testing.T) {
+	f := startClusterWithBothSchemes(t)
+	f.Loop.Advance(2 * time.Second)
+	f.RequireEqual("the number of Setup rounds", f.requireECDSASignature(), 0)
+	var first *refereetest.Message
+	f.Intercept = func(m *refereetest.Message) {
+		if refereetest.HasType[*message.SigningAssignment](m) && first == nil {
+			first, m.IsDropped = m, true
+		}
+	}
+	call, startTime := f.startChildSignature(), f.Loop.Now()
+	f.WaitUntil("a coordinator is assigned", time.Second, func() bool { return first != nil })
+	assignment := first.Content.(*message.SigningAssignment)
+	for !call.IsFinished && f.Loop.Now()-startTime < time.Minute {
+		f.SendMessage(assignment.Coordinator, first.From, &message.SetupProgress{RunID: assignment.Request.RunID})
+		f.Loop.Advance(time.Second)
+	}
+	f.RequireSuccess(f.WaitForCall(call, time.Second))
+	knownissue.Bug{Name: "false-setup-progress-delays-a-signature"}.ExpectFailure(t, func() error {
+		if duration := f.Loop.Now() - startTime; duration > 6*time.Second {
+			return fmt.Errorf("the signature took %v, expected at most 6s", duration)
+		}
+		return nil
+	})
 }
 
 func TestStalledECDSASignaturesDelayNeitherCreatesNorSchnorrSignatures(t *testing.T) {
