@@ -4,16 +4,20 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func derivePublicKey(name string) crypto.PublicKey {
@@ -110,6 +114,50 @@ func TestReplacementDoesNotCopyThePolicyOfAnEarlierLink(t *testing.T) {
 		if actual := host.GetTrustedChain().PolicySequence; actual != status.GetLinkSequence() {
 			t.Errorf("the host remembers link %d, expected %d", actual, status.GetLinkSequence())
 		}
+	})
+}
+
+// observedSigner calls beforeSignature before each signature.
+type observedSigner struct {
+	crypto.Signer
+	beforeSignature func()
+}
+
+func (s observedSigner) Sign(random io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+	s.beforeSignature()
+	return s.Signer.Sign(random, digest, options)
+}
+
+// The replicas report the link before the approvers, until the recovery key signs.
+func TestKnownIssueHostThatNeverSawTheApproversCopiesAnEarlierPolicy(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		// An earlier view of s.fixture would show later rows, so earlierLedger is a copy.
+		earlierLedger, recoveryKey := newService().fixture, ledgertest.GetRecoveryKey("alice")
+		earlierLedger.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		c, host := s.connectClient(t, "alice", s.endpoints...), s.connectClient(t, "alice", s.endpoints...)
+		for _, enrolled := range []*client.Client{c, host} {
+			protocoltest.Require(enrolled.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
+				SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
+		}
+		for index, view := earlierLedger.GetView().Size, s.fixture.GetView(); index < view.Size; index++ {
+			earlierLedger.CommitCommand(state.NewCommand(time.Now(), protocoltest.Require(view.GetRecord(index)).Body))
+		}
+		protocoltest.Require(c.EnrollApprovers(t.Context(), derivePublicKey("second"), twoApprovers, recoveryKey))
+		time.Sleep(time.Second) // A link's sequence is the time of its signature.
+		s.staleView.Store(earlierLedger.GetView())
+		_, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("third"),
+			observedSigner{recoveryKey, func() { s.staleView.Store(nil) }})
+		if !errors.Is(err, client.ErrConflict) {
+			requireSuccess(t, err)
+		}
+		link := protocoltest.Require(s.fixture.GetView().GetEnrollment("alice")).Chain.GetHighestLink()
+		knownissue.Bug{Name: "replacement-copies-an-earlier-policy"}.ExpectFailure(t, func() error {
+			if link.Policy == nil {
+				return fmt.Errorf("link %d has no approvers, expected a quorum of %d", link.Sequence, twoApprovers.Quorum)
+			}
+			return nil
+		})
 	})
 }
 
