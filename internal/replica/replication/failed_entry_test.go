@@ -119,6 +119,7 @@ func TestLaggingReplicaSkipsEntryBesideAPeerThatCopiedTheState(t *testing.T) {
 }
 
 func TestFailingCommandsUnderMessageLossAndLeaderCrashes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		c, ids := startCluster(t, seed, smallLimits)
 		c.lossRate, c.jitter = 0.05, 5*time.Millisecond

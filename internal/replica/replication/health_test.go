@@ -93,6 +93,7 @@ func TestImpairmentEnds(t *testing.T) {
 }
 
 func TestLoadOfLeadingCausesOneHandover(t *testing.T) {
+	t.Parallel()
 	c, _ := startCluster(t, 1, Limits{})
 	termCount := len(c.leaders)
 	for range 1200 {

@@ -64,6 +64,7 @@ func (old *replacedProcess) hideSupersession(e *envelope) bool {
 }
 
 func TestReplacedProcessNeverVotesAgain(t *testing.T) {
+	t.Parallel()
 	for name, restartPeers := range map[string]func(c *testCluster, ids []ReplicaID, oldDisks []testDisk){
 		"one at a time": func(c *testCluster, ids []ReplicaID, _ []testDisk) {
 			for _, id := range ids[3:] {

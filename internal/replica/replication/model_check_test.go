@@ -39,6 +39,7 @@ func checkModels(t *testing.T, models map[string]model) {
 }
 
 func TestModelIsSafe(t *testing.T) {
+	t.Parallel()
 	t.Run("real replicas", checkRollbackSchedules)
 	checkModels(t, map[string]model{
 		"three replicas": threeReplicas,

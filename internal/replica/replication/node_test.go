@@ -71,6 +71,7 @@ func TestFailoverTakesAboutOneSecond(t *testing.T) {
 }
 
 func TestStarvedReplicasStopElecting(t *testing.T) {
+	t.Parallel()
 	c, _ := startCluster(t, 1, Limits{})
 	c.maxWriteDelay = 400 * time.Millisecond
 	for c.clock.Now() < 5*time.Minute {

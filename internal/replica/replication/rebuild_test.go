@@ -102,6 +102,7 @@ func TestRestoredReplicaAdoptsTheStateOfItsPeers(t *testing.T) {
 }
 
 func TestLossyRecoveryResumesAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		c, ids := startCluster(t, seed, Limits{})
 		c.commitCommands(ids[0], 20)
@@ -200,6 +201,7 @@ func TestDiskWithLostHistoryIsKept(t *testing.T) {
 }
 
 func TestPowerLossDuringARecoveryKeepsTheSurvivingDisk(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		c, ids := startCluster(t, seed, smallLimits)
 		c.keepOneDisk(ids)

@@ -104,6 +104,7 @@ func TestAcknowledgementOfEarlierBootIsDropped(t *testing.T) {
 }
 
 func TestPowerLossOfAllReplicas(t *testing.T) {
+	t.Parallel()
 	var slowest time.Duration
 	for seed := range uint64(20) {
 		c, ids := startCluster(t, seed, Limits{})

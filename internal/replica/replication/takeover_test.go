@@ -101,6 +101,7 @@ func TestTwoPeersAtOnceDoNotAdmitRestartedOldMachine(t *testing.T) {
 
 // Only the replacement holds the last command. Its peers reach the old machine before it has dialed them.
 func TestPeersThatMissedReplacementDoNotAdmitOldMachine(t *testing.T) {
+	t.Parallel()
 	for _, clockOffset := range []time.Duration{0, -time.Hour} {
 		for _, restartsReplacement := range []bool{false, true} {
 			for _, hasOldDisks := range []bool{false, true} {
