@@ -16,7 +16,8 @@
 #   ecdsa-first-BEHAVIOR        one ECDSA signature at a time, with 10 other faulty members for each key
 #   reads, pool-3000, reshare, peak-round-trip, or the name of a file in scenarios/
 # CURVE (mixed) is the curve of the closed-loop workloads with faulty members.
-# DURATION (15) and PEAK_DURATION (300) are the lengths in seconds of closed-loop and peak workloads.
+# DURATION (12) and PEAK_DURATION (300) are the lengths in seconds of closed-loop and peak workloads.
+# A file in scenarios/, such as peak-worst-delay, sets its own length.
 set -euo pipefail
 
 scenario_directory=$(dirname "$0")/../scenarios
@@ -25,7 +26,7 @@ trap 'rm -rf "$output_directory"' EXIT
 report_path=$output_directory/report.json
 
 run_bench() {
-	bin/keyforge-testbed bench --report "$report_path" --duration "${DURATION:-15}s" "$@"
+	bin/keyforge-testbed bench --report "$report_path" --duration "${DURATION:-12}s" "$@"
 }
 
 # run_peak runs scenarios/peak.json with 70% secp256k1, modified by the jq filter $1.
@@ -73,11 +74,11 @@ run_workload() {
 	peak-round-trip) run_peak '.cluster.round_trip_ms = 80' ;;
 	peak-*) run_peak ".adversaries = [{behavior: \"$(resolve_behavior "${name#peak-}")\", per_committee: 10}]" ;;
 	[0-9]*-*)
-		run_bench --concurrency "${concurrency:-256}" --faulty-operators "${name%%-*}" --warmup 10s \
+		run_bench --concurrency "${concurrency:-256}" --faulty-operators "${name%%-*}" --warmup 15s \
 			--fault-mode "$(resolve_behavior "${name#*-}")" --curve "${CURVE:-mixed}"
 		;;
 	*)
-		run_bench --concurrency "${concurrency:-40}" --faulty-per-committee 10 \
+		run_bench --concurrency "${concurrency:-256}" --faulty-per-committee 10 --warmup 15s \
 			--fault-mode "$(resolve_behavior "$name")" --curve "${CURVE:-mixed}"
 		;;
 	esac

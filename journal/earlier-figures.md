@@ -1,0 +1,269 @@
+# Figures of earlier designs
+
+Signed pads, workers and the new admission have outdated these measurements. [Performance](../docs/performance.md) and [Scaling](../docs/scaling.md) have the current ones. "This release" means the commit that a section names. Semicolons separate runs.
+
+## One machine
+
+300 operators on 32 AMD EPYC vCPUs, with 70% secp256k1, measured by `scripts/measure.sh`.
+
+### Witnesses, before the speed work
+
+Three runs at commit 5025d888, each after a run of the previous release, c5569bf2. Steal time was at most 12%. [Witnessing](witness-cost.md) adds one round trip and one sync to a key or a signature. Members no longer sync a share before they endorse, which more than pays for that in one region.
+
+```sh
+DURATION=12 PEAK_DURATION=25 scripts/measure.sh mixed flood peak-honest peak-worst-delay peak-round-trip
+```
+
+| workload | figure | this release | c5569bf2 | ratio of medians |
+|---|---|---|---|---|
+| Everyone honest | Thousand keys an hour | 758; 617; 760 | 624; 538; 576 | 1.32 |
+| | CPU per key, ms | 115; 131; 117 | 141; 144; 138 | 0.83 |
+| 10 per committee, `flood` | Thousand keys an hour | 220; 193; 211 | 183; 160; 179 | 1.18 |
+| | CPU per key, ms | 425; 457; 436 | 497; 514; 489 | 0.88 |
+| `worst-delay` of 10 members per committee, 136 keys at 4,000 an hour | p99, ms, with a target of 350 | 333; 332; 333 | 353; 342; 350 | 0.95 |
+| Everyone honest, 21 keys at 4,000 an hour | p50, ms | 52; 55; 52 | 52; 56; 54 | 0.97 |
+| The same with a round trip of 80 ms | p50, ms | 667; 663; 662 | 579; 578; 578 | 1.15 |
+
+A key takes 9.8 KB of each replica's ledger, or 15.3 KB with a dispute in every committee.
+
+### Throughput
+
+Three runs of 30 s at commit bf1c390, each after a run of the previous release (cb8afe3). A `silent` operator sends
+heartbeats but cannot deal, so the referee soon stops drawing it. A `selectively-silent` one also answers the referee's
+probes, and stays in the draw. In `flood`, the cheaters accuse every honest dealer, and `worst-cost` is the costliest
+behavior that a search found.
+
+**Only the third pair of runs had the whole machine.** Steal time was 20 to 41% in this release's first run, 8 to 22% in
+its second and 0% in its third. For cb8afe3 it was 34 to 48%, 15 to 21% and at most 1%. It fell over time, which
+favors this release in most ratios of medians, so the table also has the ratio of the third runs.
+
+| workload | thousand keys an hour | at cb8afe3 | ratio of medians | ratio of third runs | target |
+|---|---|---|---|---|---|
+| 9 of 300 `silent` | 438; 923; 1,720 | 123; 304; 462 | 3.03 | 3.73 | 3 |
+| 30 of 300 `silent` | 565; 959; 1,693 | 101; 203; 354 | 4.73 | 4.78 | 3 |
+| 10 of 300 `selectively-silent` | 460; 530; 883 | 119; 272; 501 | 1.95 | 1.76 | 1.75 |
+| 10 per committee, `flood` | 188; 220; 340 | 81; 146; 251 | 1.51 | 1.35 | 1.25 |
+| 10 per committee, `worst-cost` | 181; 227; 315 | 66; 89; 163 | 2.57 | 1.93 | 1.5 |
+
+Both ratios meet every target, but the margin with 10 liars of 300 is smaller than the variation between runs.
+
+With `silent` operators, the target is also 80% of the healthy rate. With 9 the cluster kept 77; 84; 97%, a **miss** in
+the first run, and with 30 it kept 99; 87; 96%.
+
+| workload | p99, ms | CPU per key, ms | CPU per key at cb8afe3, ms |
+|---|---|---|---|
+| 9 of 300 `silent` | 4,444; 1,752; 891 | 113; 77; 56 | 407; 284; 233 |
+| 30 of 300 `silent` | 5,122; 1,652; 915 | 99; 76; 57 | 546; 411; 305 |
+| 10 of 300 `selectively-silent` | 4,179; 3,096; 1,824 | 168; 157; 117 | 422; 300; 217 |
+| 10 per committee, `flood` | 1,171; 933; 624 | 427; 399; 301 | 724; 582; 419 |
+| 10 per committee, `worst-cost` | 1,446; 905; 601 | 433; 394; 312 | 1,050; 947; 665 |
+
+A key under `worst-cost` takes at most 1.04 times the CPU time of one under `flood`, and the target is 1.4.
+
+No honest dealer was excluded with 10 cheaters per committee.
+
+### Latency at 4,000 keys an hour
+
+Poisson arrivals with 10 faulty members per committee, at commit b0e4b71, with at most 2% steal time. `worst-delay` is
+the slowest collusion that a [search of 120 strategies](idle-latency.md) found. The grace period and the
+complaint window are 275 ms of its time. In `peak-changing-tactics`, the liars use six behaviors for 20 s each. With so
+few keys, the p99 is the slowest or second slowest key.
+
+| behavior | keys per run | p50, ms | p99, ms | slowest, ms | target p99 |
+|---|---|---|---|---|---|
+| `peak-changing-tactics`, for 120 s | 145 | 297; 297; 303 | 329; 325; 348 | 329; 337; 376 | 350 |
+| `flood`, for 45 s | 49 | 76; 74; 71 | 108; 106; 112 | 108; 106; 112 | 150 |
+
+### A degraded pool
+
+Three runs of each [scenario](../docs/testing.md) at commit b0e4b71, with at most 3% steal time.
+
+| scenario | measured | target |
+|---|---|---|
+| `slow-machine-outstanding`: 700 ms on one machine of twelve, 1,344 creates outstanding | 312; 315; 329 keys a second, or 100; 93; 96% of the rate in the run's first 20 s, which are healthy and include the warm-up | 80% |
+| `wide-area-burst`: 100 creates beside 100 signatures a second, at an 80 ms round trip | Slowest create 1.22; 1.28; 1.18 s | 3 s |
+| `small-tenant-degraded`: single creates beside another tenant's burst of 10,000, while 10 of 300 flood | The small tenant's p99 is 1.69; 1.45; 1.75 s, and its median 0.72; 0.75; 0.86 s | p99 1 s, **missed** |
+
+The following scenarios ran once each at the same commit, on a 32-core development machine.
+
+| scenario | measured | limit |
+|---|---|---|
+| `slow-machine`: 150 keys a second, with 700 ms on one failure domain | p99 2.0 s | 2.5 s |
+| `slow-machine-saturated`: the same fault at the saturation rate | 286 keys a second, against 285 before the fault; p99 2.5 s | 80% of the rate |
+| `failover`: the leader, a coordinator and a failure domain are killed in turn, at 171 keys a second | Slowest create 0.5 s | 3 s |
+| `failover-partition`: the same nodes are partitioned, at 133 keys a second | Slowest create 1.6 s | 3 s |
+| `burst`: 5,000 creates at once | 399 keys a second, against 325 before | 80% of the rate |
+| `overload`: three times the saturation rate for 10 s | 373 keys a second, against 337 before | 80% of the rate |
+| `slow-domain-onset`: one failure domain of ten becomes slow, at 100 keys a second | p99 1.7 s | 2 s |
+| `idle-cliff`: a tenth of the pool is 1.4 s slow, at 5, 20, 30, 38 and 50 keys a second | p99 328, 358, 385, 493 and 3,040 ms | 1 s, **missed** at 50 |
+| `round-trip-silent`, with 7% steal time | p99 1,055 ms | 1 s, **missed** |
+| `peak-always-silent`: 10 of 300 `silent` at 4,000 keys an hour | p99 48 ms | 150 ms |
+| `pool-mixed-behaviors` | p99 323 ms | 350 ms |
+| `peak-mixed-behaviors`, beside two other clusters | p99 324 ms | 350 ms |
+| `idle`: resident memory of an operator, built with `CGO_ENABLED=0` | 27 MB | 30 MB |
+
+In one run each at commit 8456ece, beside light other work, `cheaters-cpu-starved` **missed** its limit with a p99 of
+ejections of 1.53 s against 1 s, and `slow-machine` with a p99 of 2.95 s against 2.5 s.
+
+In one run each at commit 59b1556a, `pool-mixed-behaviors` **missed** its limit with a p99 of 367 ms against 350 ms, and
+`round-trip-silent` with 1,032 ms against 1 s.
+
+In one run each at commit e1c3588a, `slowness-70-percent` **missed** its limit on
+[excluded honest members](bugs/log-rotation-stalls-operator.md), with 0.137% against 0.1%. With 8 to 9% steal
+time, `peak-changing-tactics` **missed** with a p99 of 471 ms against 350 ms, and `small-tenant-degraded` with 7.5 s against 1 s.
+
+The 30 minutes of `random-faults` passed once, at commit 3b85f19. On a machine that other work keeps full, requests can
+still wait for admission at its end. Such a backlog is overload, and [drains](bugs/known-22-admission-backlog.md).
+
+`keyforge-testbed sweep --output docs/plots/sweep.tsv` varies the faults and the load, and
+[plots.gnuplot](../docs/plots/plots.gnuplot) draws the result. It has not been run with this release's scheduler.
+
+## Separate machines
+
+Unless a section says otherwise, a cluster had five 2-core referees, twelve 8-core pool machines with 25 operators and one coordinator each, and an 8-core client, with round trips of 2 to 3 ms. A rate covers 30 s on a new cluster, after a warm-up. Every run that completed the client's final check had no violation and no unissued key.
+
+### Saturation
+
+Keys a second at commit bf1c390. `concurrency` is 448, or 256 with liars. Every row **misses** its target.
+
+| pool of 300 | measured | target |
+|---|---|---|
+| Healthy | 484; 309; 350 | 500 |
+| 9 `silent` | 307; 331; 347 | 400 |
+| 10 `selectively-silent` | 67; 71; 68 | 170 |
+| 10 `accusation-flood` | 69; 69; 68 | 170 |
+
+The leader's machine sets the rate. In every run but the first, the leader was on a machine that lost 10 to 19% of its
+time to other guests and was busy for nearly all the rest, while the followers were 51 to 76% busy and the pool
+machines at most a third. A saturated leader does not hand over to a faster machine. The earlier commit 524d71b reached
+515, 429, 90 and 77 on other machines, and [the journal](separate-machines.md) compares the two.
+
+With liars, about 70% of the sessions are disputes. With silent operators, the p99 is 7 s, because the runs include
+the sessions that opened before those went offline.
+
+### One slow machine
+
+With `concurrency` 1,344 and the same leader, two healthy runs issued 296 and 286 keys a second, with a p99 of 8.8 s.
+Adding 700 ms to everything that one pool machine sends meets the target of 80% in four runs, and **misses** it in one:
+
+| keys a second | 244 | 230 | 312 | 256 | 242 |
+|---|---|---|---|---|---|
+| share of the healthy mean | 84% | **79%** | 107% | 88% | 83% |
+| p99, s | 10.4 | 11.4 | 10.6 | 11.0 | 10.8 |
+
+In each run, the leader and its term were the same at the start and after 30 s.
+
+### More machines
+
+Ed25519 keys a second at commit 0f64422, with 300 operators and alternating sizes. `concurrency` is 192 on three
+machines and 448 on twelve (761 with 8-core referees).
+
+| referees | 3 pool machines | 12 pool machines | ratio of medians (target 3) |
+|---|---|---|---|
+| 2 cores | 300; 336; 343 | 502; 515; about 250 | 1.5: **missed** |
+| 8 cores | 387; 391; 379 | 1,448; 1,412; 1,416 | 3.7 |
+
+The 2-core referees are the limit with twelve pool machines, which are then 70% idle. We stopped the cluster too early
+for the final check in every run on twelve machines and in two on three, so those rates count the requests that the
+closed loop sent. The run of about 250 left no report: it sent 9,122 requests in 36 s, and the cause is unknown.
+
+At 20,000 linearizable reads a second beside half of the twelve-machine rate, no read failed, but the p99 **misses**
+the target of 20 ms. With 8-core referees it was 108 ms and the median 17 ms, in one run without the final check,
+although the two replicas that we looked at were over 60% idle. It was not measured with 2-core referees.
+
+### Machine failures
+
+The slowest request in ms at commit 0f64422, with one run per fault and rate. Every machine has 2 cores. A killed
+machine loses its unsynced writes and restarts after 10 s. Other faults last 12 s, or 25 s in the last three rows.
+At 4,000 keys an hour, a short outage can fall between two requests, so the table also has a higher rate.
+
+| fault | 4,000 keys an hour | target | 20 keys a second |
+|---|---|---|---|
+| Leader killed / paused / partitioned | 380 / 504 / 435 | 700 | 1,071 / 1,545 / 730 |
+| Follower killed / paused / partitioned | 95 / 234 / 257 | 700 | 532 / 251 / 269 |
+| Pool machine killed / paused / partitioned | 266 / 498 / 299 | 700 | 556 / 623 / 641 |
+| Leader's disk limited to 15 operations a second | 995 | 3,000 | 1,045 |
+| Leader's file system frozen | 742 | 3,000 | 1,307 |
+| Leader's link with 150 ms of delay and 5% loss | 329 | 3,000 | 1,415 |
+
+The impaired leader handed over each time. The target for later requests is the healthy p99, which we did not measure
+on these machines, so it is **not shown to be met**. From the fifth second of those three faults on, the medians were
+62 to 82 ms. The p99 was 123, 210 and 289 ms at 20 keys a second, and the slowest request took 327, 127 and 329 ms at
+4,000 keys an hour.
+
+### Three sites
+
+The sites have round trips of 70 (A-B), 140 (A-C) and 200 ms (B-C), with two, two and one referees and four pool
+machines each. Every machine has 2 cores. A client at A sends 8 creates a second for 60 s, at commit 0f64422.
+
+| packet loss | median, ms | p99, ms | target |
+|---|---|---|---|
+| None | 527; 528; 528 | 619; 608; 647 | 650 |
+| 0.1% | 541; 533; 535 | 727; 723; 780 | 800 |
+
+`keyforge referee transfer-leader` moved the leader to the client's site before each run. The leader now
+[moves there by itself](../docs/referee.md#where-the-leader-runs), because one at B adds at least its 70 ms to every key. One run of 30 minutes with packet loss, at
+commit e0bf90f, had no election.
+
+### 3,000 operators
+
+Both runs had five 8-core referees, six coordinators and 30 `silent` operators, and each ran once. On 1,000 machines, 988
+one-core machines had three or four operators each, and each coordinator had a 4-core machine. Ten more machines were
+dead, and ten had 700 ms added to everything that they sent. The twelve machines had neither fault.
+
+| phase, in order | 12 pool machines, 0f64422 | 1,000 machines, bf1c390 | target |
+|---|---|---|---|
+| The first 25 s, at 100 keys a second: p99 | 352 ms | 14 s | |
+| 4,000 keys an hour: median; p99, which is the slowest of 64 and 99 keys | 56; 85 ms | 104; **660 ms: missed** | p99 350 ms |
+| A burst of 30 s with `concurrency` 768, in keys an hour | 2,157,000 | 1,316,000 | 1,000,000 |
+| The leader and 1 or 99 pool machines fail, at 20 keys a second: slowest request | 794 ms | 4.2 s | |
+| Shares afterwards, all valid and none missing | 681,752 | 465,465 | all |
+
+The failing machines froze at the same moment, lost their unsynced writes, and restarted after the load. The silent
+operators were restarted as honest ones before the audit. On 1,000 machines:
+
+- The leader handed over 6 s into the first phase, because its round trip to a quorum had reached 582 ms.
+- At 4,000 keys an hour, 24 of the 99 keys took over 330 ms, and 15 over 350 ms. About a quarter of the committees have
+  a slow member.
+- The burst slowed from about 590 to about 300 keys a second, although no replica was over 43% busy. Its slowest
+  request took 23 s.
+- At 20 keys a second, the p99 was 1.5 s before the failure and 1.6 s from 5 s after it. That is two round trips to a
+  slow member.
+
+### Thirty minutes at saturation
+
+One run at commit 63c11a7 had five 4-core referees, six 8-core pool machines with 50 operators each, a following
+[archive](../docs/backups.md) on an 8-core machine, `concurrency` 448, and 90% Ed25519 keys. It had 48 random faults of 6 to
+12 s: a replica with a slow and lossy link or a slow disk, a pool machine with a slow or thin link, or a pause of either.
+
+All 830,827 keys were issued, at 322 to 623 a second in each minute, with a p99 of 3.6 s and at most 29 s. The table has
+the range over the machines of each one's median in five minutes.
+
+| minutes | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 |
+|---|---|---|---|---|---|
+| A replica's memory, MB | 687-746 | 714-769 | 763-777 | 744-795 | 741-789 |
+| A replica's file descriptors | 471-495 | 475-508 | 477-511 | 479-525 | 482-538 |
+| A pool machine's memory, GB | 3.2 | 3.2-3.3 | 3.3 | 3.3 | 3.3 |
+| A pool machine's file descriptors | 1,764-1,804 | 1,808-1,814 | 1,814-1,860 | 1,815-1,849 | 1,864-1,895 |
+
+Memory is flat, and no replica exceeded 873 MB. The descriptors still rose by up to 13%, within the limit of 128 open
+files per store. On replicas, the likely cause is the files of deleted Raft entries, which are
+[now freed](replica-memory.md). The run was not repeated with that change. Single samples reached 800 descriptors. These counts include the connections of 300 operators and of the clients, which [a replica's limit](../docs/referee.md#capacity) excludes.
+
+The shares were audited in part, because listing a million keys takes a client over ten minutes: those of all 300
+operators in one tenant's 100,095 keys, and those of 150 operators in 371,571 more keys. All 8.9 million were valid,
+and none was missing.
+
+### A million keys
+
+That cluster then continued to 1,001,320 keys, with at most 900 MB of memory per replica. Its archive kept up on
+about 0.6 cores and 380 MB, and has 8.7 GiB.
+
+| `keyforge referee restore` of that archive without verifying its keys, at commit 7888876 | measured | target |
+|---|---|---|
+| Time on 8 cores, from a cold page cache | 415 s | 600 s |
+| Peak memory | 321 MiB | bounded |
+| Restored keys; data directory | 1,001,320; 9.3 GiB | |
+
+That is one run, with mostly Ed25519 keys. With protocol version 2, a wiped 8-core replica copied a million keys from
+its peers in 165 s under load.
