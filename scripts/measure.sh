@@ -69,7 +69,7 @@ run_workload() {
 		;;
 	reads) run_bench --concurrency "${concurrency:-256}" --reads-per-second 20000 ;;
 	pool-3000) run_bench --concurrency "${concurrency:-256}" --operators 3000 --warmup 60s ;;
-	reshare) run_bench --concurrency "${concurrency:-64}" --reshare --warmup 12s ;;
+	reshare) run_bench --concurrency "${concurrency:-128}" --reshare --warmup 12s ;;
 	peak-honest) run_peak . ;;
 	peak-round-trip) run_peak '.cluster.round_trip_ms = 80' ;;
 	peak-*) run_peak ".adversaries = [{behavior: \"$(resolve_behavior "${name#peak-}")\", per_committee: 10}]" ;;
@@ -78,6 +78,8 @@ run_workload() {
 			--fault-mode "$(resolve_behavior "${name#*-}")" --curve "${CURVE:-mixed}"
 		;;
 	*)
+		# Sessions with silent members wait for timers, so saturation needs more outstanding requests.
+		[[ $name != *silent ]] || concurrency=${concurrency:-512}
 		run_bench --concurrency "${concurrency:-256}" --faulty-per-committee 10 --warmup 15s \
 			--fault-mode "$(resolve_behavior "$name")" --curve "${CURVE:-mixed}"
 		;;
