@@ -81,6 +81,7 @@ Each file records one design decision: the problem, the options with their figur
 | [ledger-split](ledger-split.md) | The ledger's packages, and its table of rules | |
 | [recovery-records](recovery-records.md) | The witness set, the two kinds of recovery, and suspended tenants | |
 | [rejoin](rejoin.md) | Old and empty disks | |
+| [log-retention](log-retention.md) | Keeping the Raft log for a replica that copies the ledger | |
 | [one-process-per-replica](one-process-per-replica.md) | A replaced machine that returns | |
 | [machine-generations](machine-generations.md) | A replaced machine that starts a new process | [one-running-version](one-running-version.md) |
 | [handover-cascade](handover-cascade.md) | Saturated leaders that handed over in turn, and load reports that never counted | |

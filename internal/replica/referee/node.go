@@ -285,4 +285,5 @@ func (n *Node) SetFreeDiskSpace(freeBytes uint64) {
 	}
 	n.isDiskLow = isLow
 	n.replica.SetDiskLow(isLow)
+	n.replica.SetSpareDiskSpace(freeBytes - min(freeBytes, n.config.Settings.MinFreeDiskBytes))
 }

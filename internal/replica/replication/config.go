@@ -131,8 +131,8 @@ type Limits struct {
 	// MinLogBytes of applied entries stay in the log even if no replica needs them.
 	// The default is 64 MiB.
 	MinLogBytes uint64
-	// MaxLogBytes of applied entries stay in the log for a replica that is down or slow.
-	// One that falls further behind copies the whole state. The default is 4 GiB.
+	// MaxLogBytes of applied entries stay in the log for a replica that is down. One that falls further behind copies
+	// the whole state. The default is 4 GiB. Node.compactLog keeps more for one that catches up.
 	MaxLogBytes uint64
 	// MaxDegradedLogBytes replaces MaxLogBytes while two replicas are that far behind. The default is 8 GiB.
 	MaxDegradedLogBytes uint64
@@ -150,7 +150,7 @@ func (l Limits) applyDefaults() Limits {
 		l.MaxLogBytes = 4 << 30
 	}
 	if l.MaxDegradedLogBytes == 0 {
-		l.MaxDegradedLogBytes = 8 << 30
+		l.MaxDegradedLogBytes = max(8<<30, l.MaxLogBytes)
 	}
 	if l.ChunkBytes == 0 || l.ChunkBytes > maxChunkBytes {
 		l.ChunkBytes = maxChunkBytes

@@ -244,14 +244,13 @@ func (l *replicaLog) resetEntries(entryID EntryID) {
 	l.compacted, l.lastIndex = entryID, entryID.Index
 }
 
-// compactSegments drops the oldest segments, within limits. Entries after appliedIndex always
-// stay, and those after neededIndex stay unless the log exceeds limits.MaxLogBytes.
-func (l *replicaLog) compactSegments(appliedIndex, neededIndex uint64, limits Limits) {
+// compactSegments drops the oldest segments, down to minBytes or to the first that isKept accepts. isKept receives the
+// segment's last index, and the size of the log that starts with it.
+func (l *replicaLog) compactSegments(minBytes uint64, isKept func(lastIndex, logBytes uint64) bool) {
 	previousIndex, total := l.compacted.Index, l.countBytes()
 	for len(l.segments) > 1 {
 		oldest, last := l.segments[0], l.segments[1].first.Index-1
-		if last > appliedIndex || total-oldest.byteCount < limits.MinLogBytes || last > neededIndex &&
-			total <= limits.MaxLogBytes {
+		if total-oldest.byteCount < minBytes || isKept(last, total) {
 			break
 		}
 		l.compacted = EntryID{Term: oldest.first.Term, Index: last}

@@ -29,7 +29,7 @@ func TestEachLogCompactionDeletesOneRangeFromIndexZero(t *testing.T) {
 	for range segmentCount {
 		log.appendEntries(log.lastIndex+1, []entry{{term: 1}})
 		for range 2 {
-			log.compactSegments(log.lastIndex, log.lastIndex, Limits{})
+			log.compactSegments(0, func(_, _ uint64) bool { return false })
 		}
 	}
 	var recorder deletionRecorder

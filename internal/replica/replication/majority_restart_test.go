@@ -27,11 +27,13 @@ func TestFourReplicasServeAfterAllFiveHaveStopped(t *testing.T) {
 	c.waitForConvergence(ids...)
 }
 
-// Only the leader keeps the latest state, and no second replica can confirm the digest of its copy.
-func TestTwoEmptyDisksRejoinBeyondMaxDegradedLogBytes(t *testing.T) {
+// loseTwoDisksAfterALongOutage leaves the latest state only to the leader. The two replicas that were down need its log
+// to confirm the digest of a copy.
+func loseTwoDisksAfterALongOutage(t *testing.T, spareBytes uint64) (*testCluster, []ReplicaID) {
 	limits := smallLimits
 	limits.MaxDegradedLogBytes = 2 * limits.MaxLogBytes
 	c, ids := startCluster(t, 1, limits)
+	c.setSpareDiskSpace(spareBytes)
 	c.crashReplicas(ids[3:]...)
 	c.commitCommands(ids[0], 1000)
 	c.clock.Advance(time.Second)
@@ -40,6 +42,16 @@ func TestTwoEmptyDisksRejoinBeyondMaxDegradedLogBytes(t *testing.T) {
 		c.replaceDisk(id, newEmptyDisk())
 	}
 	c.startReplicas(ids[1:]...)
+	return c, ids
+}
+
+func TestTwoEmptyDisksRejoinBeyondMaxDegradedLogBytes(t *testing.T) {
+	c, ids := loseTwoDisksAfterALongOutage(t, 1<<20)
+	c.waitForConvergence(ids...)
+}
+
+func TestKnownIssueTwoEmptyDisksRejoinAfterTheLogHasOutgrownTheFreeSpace(t *testing.T) {
+	c, ids := loseTwoDisksAfterALongOutage(t, 0)
 	c.clock.Advance(5 * time.Minute)
 	knownissue.Bug{Name: "copy-stalls-beyond-the-log-limit"}.ExpectFailure(t, func() error {
 		succeeded := c.readState(ids[1])

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -66,6 +65,8 @@ type Node struct {
 	applied EntryID
 	// syncedIndex is an applied index that is durable in the state.
 	syncedIndex uint64
+	// spareBytes is the argument of SetSpareDiskSpace.
+	spareBytes uint64
 	// failedEntry is nil unless applying is suspended. skippedEntries holds those that have failed at a quorum.
 	failedEntry    *failedEntry
 	skippedEntries map[EntryID]bool
@@ -310,29 +311,6 @@ func (n *Node) handleTick() {
 	n.tickFailedEntry()
 	n.tickReads()
 	n.tickSupersession()
-}
-
-// compactLog drops the entries that are durable in the state and that no peer needs,
-// and syncs the state for the next call. An entry stays until four replicas have applied it,
-// up to Limits.MaxDegradedLogBytes, so two can confirm a state transfer after two disks are lost.
-func (n *Node) compactLog() {
-	if n.phase != phaseRunning {
-		return
-	}
-	var indices []uint64
-	for _, p := range n.peers {
-		indices = append(indices, p.appliedIndex)
-	}
-	slices.Sort(indices)
-	limits := n.config.Limits
-	n.log.compactSegments(min(n.syncedIndex, indices[1]), indices[0], limits)
-	limits.MaxLogBytes = limits.MaxDegradedLogBytes
-	if n.log.countBytes() > limits.MaxLogBytes {
-		n.log.compactSegments(n.syncedIndex, 0, limits)
-	}
-	if index := n.applied.Index; index > n.syncedIndex && !n.stateWrites.busy {
-		n.stateWrites.requestSync(func() { n.syncedIndex = index })
-	}
 }
 
 // SyncState calls done once all applied commands are durable in the state, where no leader can replace them.

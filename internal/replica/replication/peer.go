@@ -44,6 +44,8 @@ type peer struct {
 	appliedGrowth uint64
 	// downTick is the time from which the peer counts as down.
 	downTick uint64
+	// logRetentionEndTick is the time from which the log is kept for the peer only up to Limits.MaxLogBytes.
+	logRetentionEndTick uint64
 	// rejoinDeadlineTick is the time from which the peer counts as down if its rejoin makes no progress.
 	rejoinDeadlineTick uint64
 	// failedCatchUpCount covers boot until it runs. It is at least 1 if the local rejoin has omitted boot.
@@ -199,6 +201,9 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 		p.appliedGrowth = 0
 	}
 	n.updateRejoinDeadline(p, m.phase)
+	if m.phase == phaseCatchingUp || m.phase == phaseRunning {
+		p.logRetentionEndTick = n.tickCount + logRetentionTicks
+	}
 	p.phase, p.appliedIndex, p.reachableUntil = m.phase, m.appliedIndex, n.tickCount+reachabilityTicks
 	if n.exclusion.replicas.containsReplica(p.id) && !n.listDownReplicas().containsReplica(p.id) {
 		n.sendProbes() // The holders must confirm the withdrawal before they stop, which they may once p is ready.

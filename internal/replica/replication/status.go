@@ -61,7 +61,8 @@ func (n *Node) describeWait() string {
 		case c.transfer != nil && !c.transfer.isConfirmed():
 			return "waiting for two replicas to report the same state digest; start and upgrade the other replicas"
 		case c.transfer != nil:
-			return fmt.Sprintf("copying the state from %s: %d MiB so far", n.getName(c.source.id), c.transfer.byteCount>>20)
+			return fmt.Sprintf("copying the state from %s: %d of %d MiB", n.getName(c.source.id), c.transfer.byteCount>>20,
+				c.transfer.expected.byteCount>>20)
 		default:
 			return fmt.Sprintf("copying the log from %s: entry %d of %d", n.getName(c.source.id), c.previous.Index,
 				c.target.Index)
