@@ -1,62 +1,57 @@
 package referee
 
 import (
+	"math"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-// maxDeferral is how long a deferred message waits for another one. In a busy cluster, Raft messages leave for the
-// leader or each follower every 10 ms.
-const maxDeferral = 25 * time.Millisecond
+// busyDeferral is how long a busy follower's requests and reports wait for a Raft message to the leader.
+const busyDeferral = 25 * time.Millisecond
 
-// coalescingSender makes a busy replica's per-key messages share the packets of others: it defers them
-// until the next message to the same peer. It preserves each peer's order. See journal/referee-load.md.
-type coalescingSender struct {
-	network  message.Sender
-	loop     eventloop.Loop
-	isBusy   func() bool
-	deferred map[signature.PublicKey]*deferredMessages
+// rateMeter estimates the sessions that close per second, with a time constant of one second.
+type rateMeter struct {
+	rate       float64
+	sampleTime time.Duration
 }
 
-type deferredMessages struct {
-	messages []message.Message
-	timer    eventloop.Timer
+func (m *rateMeter) getRate(now time.Duration) float64 {
+	return m.rate * math.Exp((m.sampleTime - now).Seconds())
 }
 
-func newCoalescingSender(network message.Sender, loop eventloop.Loop, isBusy func() bool) *coalescingSender {
-	return &coalescingSender{network, loop, isBusy, make(map[signature.PublicKey]*deferredMessages)}
-}
-
-func isDeferrable(m message.Message) bool {
-	switch m.(type) {
-	case *message.KeyRequest, *message.ProgressReport:
-		return true
-	}
-	return false
-}
-
-// Send implements message.Sender.
-func (s *coalescingSender) Send(to signature.PublicKey, m message.Message) {
-	if !isDeferrable(m) || !s.isBusy() {
-		s.flushMessages(to)
-		s.network.Send(to, m)
-		return
-	}
-	if s.deferred[to] == nil {
-		s.deferred[to] = &deferredMessages{timer: s.loop.Schedule(maxDeferral, func() { s.flushMessages(to) })}
-	}
-	s.deferred[to].messages = append(s.deferred[to].messages, m)
-}
-
-func (s *coalescingSender) flushMessages(to signature.PublicKey) {
-	if deferred := s.deferred[to]; deferred != nil {
-		delete(s.deferred, to)
-		deferred.timer.Stop()
-		for _, m := range deferred.messages {
-			s.network.Send(to, m)
+func (m *rateMeter) recordCommit(results []state.Result, now time.Duration) {
+	m.rate, m.sampleTime = m.getRate(now), now
+	for index := range results {
+		if results[index].ClosedSession != nil {
+			m.rate++
 		}
 	}
+}
+
+// GetSessionRate implements machine.Host.
+func (n *Node) GetSessionRate() int {
+	rate := int(n.sessionRate.getRate(n.options.Loop.Now()))
+	if n.options.GetMinSessionRate != nil {
+		return max(rate, n.options.GetMinSessionRate())
+	}
+	return rate
+}
+
+// getSendDelay returns how long m may wait to share a packet with other messages.
+func (n *Node) getSendDelay(m message.Message) time.Duration {
+	switch m.(type) {
+	case *message.KeyRequest, *message.ProgressReport:
+		if n.IsBusy() || n.GetSessionRate() >= machine.HighSessionRate {
+			return busyDeferral
+		}
+	case *message.Assignment, *message.WorkerAssignment, *message.DraftReceipt, *message.KeyVerification,
+		*message.SessionResult, *message.RunnerApprovalRequest, *message.RunnerApprovalResponse, *message.SessionStatus:
+		return machine.ComputeSendDelay(n.GetSessionRate())
+	case *message.Release, *message.ReplicaState: // No session waits for them.
+		return 3 * machine.ComputeSendDelay(n.GetSessionRate())
+	}
+	return 0
 }

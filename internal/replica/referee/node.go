@@ -13,6 +13,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
+	"github.com/fuller-keyforge/keyforge/internal/node/coalescing"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -54,6 +55,8 @@ type Options struct {
 	MeasureLoad func() int
 	// IsSaturatedByOwnWork, if set, is the method of the same cpuload.Meter.
 	IsSaturatedByOwnWork func() bool
+	// GetMinSessionRate, if set, raises machine.Host.GetSessionRate, so that a test needs no high rate.
+	GetMinSessionRate func() int
 	// IsReceiving, if set, reports whether a message from a peer has partly arrived.
 	IsReceiving func(peer signature.PublicKey) bool
 	// RunsPreviousRelease, if set, reports whether a dialed peer has no link because it runs an earlier release.
@@ -82,7 +85,7 @@ type Node struct {
 	options Options
 	config  *machine.Config
 	vrfKeys *identity.VRFKeyring
-	sender  message.Sender
+	sender  *coalescing.Sender
 	router  *machine.Router
 	// process is the scope of every replica's machines, and term that of the leader's, or nil unless this replica leads.
 	process, term *machine.Scope
@@ -92,6 +95,7 @@ type Node struct {
 	busyDeadline time.Duration
 	// leaderLimit is message.LoadRequest.Limit of the latest leader.
 	leaderLimit int
+	sessionRate rateMeter
 
 	replica    *replication.Node
 	leadership replication.Leadership
@@ -142,7 +146,7 @@ func NewNode(options Options) (*Node, error) {
 		connected: make(map[signature.PublicKey]bool), budgets: newPeerBudgets()}
 	n.workers = delegation.NewTable(options.Authority, options.OnWorker)
 	n.witnessCondition.Store(new(machine.WitnessCondition))
-	n.sender = newCoalescingSender(options.Sender, options.Loop, n.IsBusy)
+	n.sender = coalescing.NewSender(options.Sender, options.Loop, n.getSendDelay)
 	n.router = machine.NewRouter(n.executeEffect, n.GetView)
 	n.vrfKeys = identity.NewVRFKeyring(options.Keys, config.ReplicaIndex)
 

@@ -73,6 +73,7 @@ func (n *Node) GetQueueSize(operator signature.PublicKey) int {
 
 // HandleDisconnect implements message.Handler.
 func (n *Node) HandleDisconnect(key signature.PublicKey) {
+	n.sender.DiscardMessages(key)
 	delete(n.connected, key)
 	delete(n.connectedOperators, key)
 	n.replica.SetOperatorCount(len(n.connectedOperators))

@@ -182,6 +182,7 @@ func (m *replicatedLedger) HandleCommit() {
 	results := n.applied
 	n.applied = nil
 	n.ledger.Publish()
+	n.sessionRate.recordCommit(results, n.options.Loop.Now())
 	if len(results) > 0 {
 		synced := machine.LedgerSynced{Size: n.GetView().Size}
 		n.replica.SyncState(func() { n.router.DeliverEvent(synced) })

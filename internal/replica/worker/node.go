@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/coalescing"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -46,6 +47,7 @@ type NodeOptions struct {
 type Node struct {
 	options    NodeOptions
 	replicaKey signature.PublicKey
+	sender     *coalescing.Sender
 	worker     *Worker
 	workers    *delegation.Table
 	state      message.ReplicaState
@@ -69,9 +71,21 @@ func NewNode(options NodeOptions) *Node {
 		operators[admission.SigningKey] = true
 	}
 	n.operators.Store(&operators)
+	n.sender = coalescing.NewSender(options.Sender, options.Loop, n.getSendDelay)
 	n.worker = New(Config{Genesis: genesis, ReplicaIndex: options.ReplicaIndex, Loop: options.Loop,
-		Sender: options.Sender, Host: nodeHost{n}, Logger: options.Logger})
+		Sender: n.sender, Host: nodeHost{n}, Logger: options.Logger})
 	return n
+}
+
+// getSendDelay returns how long m may wait to share a packet with other messages.
+func (n *Node) getSendDelay(m message.Message) time.Duration {
+	switch m.(type) {
+	case *message.VerifiedDraft, *message.FinalDraft:
+		return n.state.SendDelay
+	case *message.UnusedDealings: // The next report takes them along.
+		return min(10*n.state.SendDelay, message.WorkerReportInterval)
+	}
+	return 0
 }
 
 // IsOperator reports whether key is that of an operator in the pool. It is safe outside the loop.
@@ -110,7 +124,7 @@ func (n *Node) sendReport() {
 	if percent := n.options.MeasureLoad(); percent >= 0 {
 		report.UtilizationPercent = uint8(percent)
 	}
-	n.options.Sender.Send(n.replicaKey, report)
+	n.sender.Send(n.replicaKey, report)
 }
 
 // HandleMessage implements message.Handler.
@@ -123,7 +137,7 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 	} else if response, isDealing := received.(*message.DealResponse); isDealing &&
 		!n.worker.HasSession(response.SessionID) && n.IsOperator(from) &&
 		n.lateDealings.AdmitWork(from, lateDealingCost, n.options.Loop.Now()) {
-		n.options.Sender.Send(n.replicaKey, &message.UnusedDealings{SessionID: response.SessionID,
+		n.sender.Send(n.replicaKey, &message.UnusedDealings{SessionID: response.SessionID,
 			Dealings: []message.UncheckedDealing{{Dealing: &response.Dealing}}})
 	}
 	n.worker.HandleMessage(from, received)
@@ -174,6 +188,7 @@ func (n *Node) HandleDisconnect(peer signature.PublicKey) {
 		n.operatorCount--
 	}
 	delete(n.isOperatorByLink, peer)
+	n.sender.DiscardMessages(peer)
 	if peer == n.replicaKey {
 		n.state.IsWorkerReady = false
 		n.worker.DropSessions()

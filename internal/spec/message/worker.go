@@ -47,6 +47,8 @@ type ReplicaState struct {
 	// IsWorkerReady is ListedWorker.IsReady of the receiver.
 	IsWorkerReady, IsBusy bool
 	Distance              time.Duration
+	// SendDelay is how long the worker's drafts may wait to share a packet.
+	SendDelay time.Duration
 	// Leader is the leader's index in the genesis plus 1, or 0 if it is unknown.
 	Leader     uint8
 	Links      [protocol.RefereeCount]ReplicaLink
@@ -67,6 +69,7 @@ func (m *ReplicaState) Transcode(c *wire.Codec) {
 	c.Bool(&m.IsWorkerReady)
 	c.Bool(&m.IsBusy)
 	transcodeDuration(c, &m.Distance)
+	transcodeDuration(c, &m.SendDelay)
 	wire.Uint(c, &m.Leader)
 	for index := range m.Links {
 		c.Bool(&m.Links[index].IsConnected)

@@ -338,7 +338,7 @@ func (r *roster) scheduleState() {
 	r.isStateScheduled = true
 	r.Schedule(max(0, r.nextStateTime-r.Now()), func() {
 		r.isStateScheduled, r.nextStateTime = false, r.Now()+minStateInterval
-		if r.IsBusy() {
+		if r.IsBusy() || r.GetSessionRate() >= machine.HighSessionRate {
 			r.nextStateTime = r.Now() + busyStateInterval
 		}
 		r.sendState()
@@ -348,7 +348,8 @@ func (r *roster) scheduleState() {
 func (r *roster) sendState() {
 	open := slices.Sorted(maps.Keys(r.sessions.isOpen))
 	current := message.ReplicaState{IsBusy: r.IsBusy(), Distance: r.GetDistance(), LedgerSize: r.sessions.ledgerSize,
-		OpenIndices: open[max(0, len(open)-message.MaxListedSessionCount):]}
+		OpenIndices: open[max(0, len(open)-message.MaxListedSessionCount):],
+		SendDelay:   machine.ComputeSendDelay(r.GetSessionRate())}
 	if leader, isKnown := r.GetLeader(); isKnown {
 		current.Leader = uint8(leader + 1)
 	}

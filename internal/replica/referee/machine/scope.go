@@ -56,6 +56,8 @@ type Host interface {
 	IsDiskLow() bool
 	// IsSaturatedByOwnWork reports whether this replica limits the cluster's rate, so that larger batches raise it.
 	IsSaturatedByOwnWork() bool
+	// GetSessionRate returns the number of sessions that have closed in about the last second.
+	GetSessionRate() int
 	scheduler.Load
 	// GetReplicaLink and GetCoordinatorLink take an index in the genesis. Only the leader knows coordinators' round trips.
 	GetReplicaLink(index int) scheduler.Link

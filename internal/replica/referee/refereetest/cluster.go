@@ -59,6 +59,8 @@ type Cluster struct {
 	UtilizationPercent int
 	// SaturatedReplica, if set, measures that its own work takes all its processor time.
 	SaturatedReplica *referee.Node
+	// MinSessionRate is the lowest rate of sessions that every replica measures.
+	MinSessionRate int
 	// ClockReadDuration separates any two times that one replica reads, as on a real clock.
 	ClockReadDuration time.Duration
 	// WallClockOffset moves the wall clock of all nodes.
@@ -141,7 +143,8 @@ func (c *Cluster) startReplica(index int) {
 		Random:    protocoltest.NewRandom(party.Name + strings.Repeat("+", c.startCounts[index])),
 		WallClock: func() time.Time { return c.ReadWallClock().Add(c.ReplicaClockOffsets[index]) },
 		Logger:    slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
-		MeasureLoad: c.measureLoad, IsSaturatedByOwnWork: func() bool { return c.SaturatedReplica == c.Replicas[index] },
+		GetMinSessionRate: func() int { return c.MinSessionRate },
+		MeasureLoad:       c.measureLoad, IsSaturatedByOwnWork: func() bool { return c.SaturatedReplica == c.Replicas[index] },
 	}))
 	c.startCounts[index]++
 	c.RequireSuccess(c.Replicas[index].Start())

@@ -24,3 +24,15 @@ func TestBusyClusterProposesFewerSegments(t *testing.T) {
 			busyCount, saturatedCount)
 	}
 }
+
+func TestHighSessionRateLengthensTheProposalInterval(t *testing.T) {
+	f := startFixture(t)
+	f.MinSessionRate = 1000
+	startCount := f.GetMetric(f.Leader, "referee_proposed_segments_total")
+	for end := f.Loop.Now() + time.Second; f.Loop.Now() < end; {
+		f.commitEntry()
+	}
+	if count := f.GetMetric(f.Leader, "referee_proposed_segments_total") - startCount; count < 9 || count > 11 {
+		t.Errorf("the leader proposed %d segments a second, expected 9 to 11", count)
+	}
+}

@@ -13,8 +13,11 @@ const (
 	// busyProposalInterval follows a busy cluster's segment, unless that is full. Each segment costs the cluster about
 	// 25 ms of processor time, whatever its size. See journal/light-leader.md.
 	busyProposalInterval = 50 * time.Millisecond
-	// saturatedProposalInterval replaces it while the leader limits the rate.
-	saturatedProposalInterval = 100 * time.Millisecond
+	// maxProposalInterval replaces it while the leader limits the rate.
+	maxProposalInterval = 100 * time.Millisecond
+	// Every session per second above unpacedSessionRate adds proposalIntervalPerSession, whatever the load.
+	unpacedSessionRate         = 20
+	proposalIntervalPerSession = 400 * time.Microsecond
 	// idleProposalDelay is how long entries that nobody awaits stay without a proposal.
 	idleProposalDelay = time.Second
 	// realignmentTimeout is how long the followers may stay at a size at which no proposal starts.
@@ -70,7 +73,7 @@ func (w *writer) proposeSegment() {
 	view, s := w.GetView(), &pendingSegment{set: set, proposal: new(message.SegmentProposal)}
 	var err error
 	w.Offload(func() {
-		encoded, encodeErr := w.encodeSegment(view, set, startIndex, view.GetSize(), targetSegmentSize, 0)
+		encoded, encodeErr := w.encodeSegment(view, set, startIndex, view.GetSize(), set.getSegmentSize(), 0)
 		if err = encodeErr; err == nil {
 			s.header, s.digest = encoded.Header, encoded.Header.ComputeDigest()
 			s.proposal.Header, s.proposal.Signature = s.header, w.SigningKey.Sign(s.digest)
@@ -96,13 +99,15 @@ func (w *writer) proposeSegment() {
 }
 
 func (w *writer) getProposalInterval() time.Duration {
+	interval := min(time.Duration(max(w.GetSessionRate()-unpacedSessionRate, 0))*proposalIntervalPerSession,
+		maxProposalInterval)
 	switch {
 	case !w.IsBusy():
-		return 0
+		return interval
 	case w.IsSaturatedByOwnWork():
-		return saturatedProposalInterval
+		return maxProposalInterval
 	}
-	return busyProposalInterval
+	return max(interval, busyProposalInterval)
 }
 
 func (w *writer) resumeProposer(p *proposer) {

@@ -16,11 +16,12 @@ import (
 )
 
 const (
-	// targetSegmentSize bounds the bytes of a proposed segment with more than one entry.
-	targetSegmentSize = 512 << 10
+	// A proposed segment with more than one entry is limited to targetPieceSize per data piece, within these bounds.
+	targetPieceSize                          = 256 << 10
+	minSegmentSizeLimit, maxSegmentSizeLimit = 512 << 10, 2 << 20
 	// maxWindowLength and maxWindowSize bound the count and the plaintext bytes of a replica's pending segments.
 	maxWindowLength = 64
-	maxWindowSize   = 4 << 20
+	maxWindowSize   = 8 << 20
 	// readSizeMargin lets one View.ReadSegment, which overestimates entries, return a small segment.
 	readSizeMargin = 512
 )
@@ -33,6 +34,11 @@ type witnessSet struct {
 	quorum segment.Quorum
 	// endIndex is the ledger index of the first entry that the next set witnesses.
 	endIndex uint64
+}
+
+// getSegmentSize returns the limit of a proposed segment's bytes.
+func (s *witnessSet) getSegmentSize() int {
+	return min(max(s.quorum.DataPieceCount*targetPieceSize, minSegmentSizeLimit), maxSegmentSizeLimit)
 }
 
 // findSet returns the set that witnesses the entry at index, which is at most the ledger size, or nil if it needs none.
