@@ -26,6 +26,17 @@ func isECDSACheaterSeed(seed uint64) bool { return seed%8 == 6 }
 var ecdsaBehaviors = []cheat.Behavior{cheat.InvalidExtension, cheat.InvalidProduct, cheat.InvalidPartial,
 	cheat.MalformedSigning, cheat.DelaySigning, cheat.ForceResets, cheat.MalformedSigning}
 
+// isHonestInECDSA reports whether coordinator sends no mutated copy of m after the faults. A signature is required even
+// if both coordinators mutate, but ECDSA promises one only with a coordinator that relays an attempt faithfully. See
+// journal/bugs/simulation-has-no-honest-coordinator.md.
+func (s *simulation) isHonestInECDSA(coordinator *node, m message.Message) bool {
+	switch m.(type) {
+	case *message.ECDSAJoinRequest, *message.ECDSAParts, *message.ECDSARequest:
+		return coordinator == s.coordinators[0]
+	}
+	return false
+}
+
 // scheduleECDSAKey enrolls a tenant as early as it can, and then creates its ECDSA key.
 func (s *simulation) scheduleECDSAKey() {
 	t := drawElement(s, s.tenants[:len(s.genesis.Tenants)])

@@ -105,8 +105,8 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 	if p.node.role == roleWorker {
 		mayMutate, mutationRate = s.clock.Now() < faultDuration, workerMutationRate
 	}
-	if p.node.role == roleCoordinator { // An ECDSA signature needs one coordinator that mutates nothing.
-		mayMutate = s.clock.Now() < faultDuration || s.coalition.cheatsAfterFaults(p.node)
+	if p.node.role == roleCoordinator {
+		mayMutate = s.clock.Now() < faultDuration || s.coalition.cheatsAfterFaults(p.node) && !s.isHonestInECDSA(p.node, m)
 	}
 	if p.node.isCheater && mayMutate && s.drawBool(mutationRate) {
 		if mutated := s.mutateMessage(m); mutated != nil {
