@@ -81,6 +81,8 @@ type SessionStatus struct {
 	// Number grows with each change.
 	Number                         uint32
 	EjectedDealers, EjectedMembers protocol.IndexSet
+	// OfflineDealers lists those that the ledger records as offline. The runner does not wait for their justifications.
+	OfflineDealers protocol.IndexSet
 	// IsHeld is set while evidence that names the session is being judged or proposed.
 	IsHeld bool
 	// Approval is that of DisputeUpdate.
@@ -93,6 +95,7 @@ func (m *SessionStatus) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Number)
 	wire.Uint(c, &m.EjectedDealers)
 	wire.Uint(c, &m.EjectedMembers)
+	wire.Uint(c, &m.OfflineDealers)
 	c.Bool(&m.IsHeld)
 	wire.Optional(c, &m.Approval)
 }
@@ -173,12 +176,12 @@ func (m *SessionAbort) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.MissingMembers)
 }
 
-// StallNotice (from a runner) tells its replica, once, that t members have not accepted a dealing, or t dealers
-// have not qualified, in the usual time. The session continues.
+// StallNotice (from a runner) tells its replica that t dealers have not qualified in the usual time. It replaces the
+// previous one, and the session continues.
 type StallNotice struct {
 	SessionID protocol.SessionID
-	// RefusingMembers have answered, but without accepting t dealings. The set is not empty.
-	RefusingMembers protocol.IndexSet
+	// FailingMembers have answered without accepting t dealings, or have left a request unanswered for 2 s.
+	FailingMembers protocol.IndexSet
 	// Headers is that of SessionAbort. Every member would report each header that an abort's record lacks.
 	Headers []protocol.Header
 }
@@ -186,7 +189,7 @@ type StallNotice struct {
 // Transcode implements wire.Value.
 func (m *StallNotice) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
-	wire.Uint(c, &m.RefusingMembers)
+	wire.Uint(c, &m.FailingMembers)
 	wire.List(c, &m.Headers, protocol.MaxCommitteeSize)
 }
 

@@ -60,10 +60,12 @@ func transcodeHintedDealing(dealing *protocol.Dealing, c *wire.Codec) {
 
 // DisputeUpdate (from a runner) tells an operator what a session needs from it. It is idempotent.
 type DisputeUpdate struct {
-	// Signed is nil in a first request that follows the DealRequest. SessionID and Context then name the session.
+	// Signed is nil if the operator should have it. SessionID and Context then name the session.
 	Signed    *protocol.SignedDescriptor
 	SessionID protocol.SessionID
 	Context   protocol.Digest
+	// ExchangeProofs stands in for those of Signed.
+	ExchangeProofs protocol.ExchangeProofs
 	// NeedDealing asks the operator for its dealing.
 	NeedDealing bool
 	// Held lists the dealers whose dealings the runner serves. An acknowledgement accepts no others.
@@ -96,6 +98,15 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Recipients)
 	wire.List(c, &m.Headers, protocol.MaxCommitteeSize)
 	wire.Optional(c, &m.Approval)
+	m.ExchangeProofs.Transcode(c)
+}
+
+// GetExchangeProofs returns the proofs that a complaint needs. The result is empty if the update has none.
+func (m *DisputeUpdate) GetExchangeProofs() protocol.ExchangeProofs {
+	if len(m.ExchangeProofs) == 0 && m.Signed != nil {
+		return m.Signed.ExchangeProofs
+	}
+	return m.ExchangeProofs
 }
 
 // AcknowledgementSubmission carries a member's acknowledgement to a runner.

@@ -73,14 +73,36 @@ func (s *Session) NewRecovery(checks []*JustificationCheck) *Recovery {
 
 // FitsRecoveryLimit reports whether receipts and their recovery data take no more bytes than if t dealers had justified
 // for the same f members. That keeps a key of 21 of 31 below 20 KB. It does not apply to a reshare.
-// It counts signed pads like the larger verifiable encryptions.
+// Signed pads need no recovery data, so all n dealers can use them. They never count as more than encryptions.
 func (s *Session) FitsRecoveryLimit(receipts []Receipt) bool {
-	computeSize := func(receiptCount, tagCount, groupCount, recipientCount int) int {
-		const receiptOverhead, groupOverhead = 72, 14
-		rowSize := pve.ChunkCount * s.getEncryptionScheme().KeyGroup.GetPointSize()
-		return receiptCount*receiptOverhead + tagCount*PadTagSize + groupCount*(groupOverhead+rowSize) +
-			recipientCount*(rowSize+group.ScalarSize)
+	threshold, faultLimit := int(s.Threshold), s.GetFaultLimit()
+	limit := s.computeDisputeSize(threshold, threshold*faultLimit, 1, faultLimit)
+	if s.computeEncryptionSize(receipts) <= limit {
+		return true
 	}
+	var encryptions []Receipt
+	padSize := (&DisputeRecord{Receipts: receipts}).GetPadRecipients().Count() * group.ScalarSize
+	for _, receipt := range receipts {
+		if receipt.UsesPads() {
+			padSize += receiptOverhead + len(receipt.PadTags)
+		} else {
+			encryptions = append(encryptions, receipt)
+		}
+	}
+	return padSize+s.computeEncryptionSize(encryptions) <= limit
+}
+
+// receiptOverhead and groupOverhead are the bytes of a Receipt and a RecoveryGroup beside their lists' elements.
+const receiptOverhead, groupOverhead = 72, 14
+
+func (s *Session) computeDisputeSize(receiptCount, tagCount, groupCount, recipientCount int) int {
+	rowSize := pve.ChunkCount * s.getEncryptionScheme().KeyGroup.GetPointSize()
+	return receiptCount*receiptOverhead + tagCount*PadTagSize + groupCount*(groupOverhead+rowSize) +
+		recipientCount*(rowSize+group.ScalarSize)
+}
+
+// computeEncryptionSize returns the bytes of receipts and their recovery data, if all are of verifiable encryptions.
+func (s *Session) computeEncryptionSize(receipts []Receipt) int {
 	var recipients IndexSet
 	tagCount := 0
 	for _, receipt := range receipts {
@@ -91,9 +113,7 @@ func (s *Session) FitsRecoveryLimit(receipts []Receipt) bool {
 	for recipient := range recipients.All() {
 		recovery.addRecipient(recipient, receipts)
 	}
-	threshold, faultLimit := int(s.Threshold), s.GetFaultLimit()
-	return computeSize(len(receipts), tagCount, len(recovery.Groups), recipients.Count()) <=
-		computeSize(threshold, threshold*faultLimit, 1, faultLimit)
+	return s.computeDisputeSize(len(receipts), tagCount, len(recovery.Groups), recipients.Count())
 }
 
 func (r *Recovery) addRecipient(recipient Index, receipts []Receipt) {

@@ -16,6 +16,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
+// maxStallCount bounds the notices of one session that a worker can have its replica send to the leader.
+const maxStallCount = protocol.MaxCommitteeSize
+
 // dispatcher holds nothing durable. Its sessions continue across a change of the leader.
 type dispatcher struct {
 	*Context
@@ -23,6 +26,8 @@ type dispatcher struct {
 	runs     map[protocol.SessionID]*run
 	// runCounts holds the number of sessions of each worker that has any.
 	runCounts map[signature.PublicKey]int
+	// registry is the one from which the runs' statuses derive.
+	registry *state.Registry
 	// isReportScheduled is set while a timer for the next message.ProgressReport runs.
 	isReportScheduled bool
 	// unapplied holds, by the runner's replica, the drafts that wait for the record that opens their session.
@@ -44,8 +49,9 @@ type run struct {
 	signatures
 	// result is what the leader was sent, or nil.
 	result *message.SessionResult
-	// stall is the runner's notice, or nil.
-	stall *message.StallReport
+	// stall is the runner's latest notice, or nil. stallCount counts all of them.
+	stallCount int
+	stall      *message.StallReport
 }
 
 // Start starts the machine of every replica.
@@ -115,6 +121,7 @@ func (d *dispatcher) handleAssignment(from machine.Peer, assignment *message.Ass
 	r.status = message.SessionStatus{SessionID: r.SessionID, Approval: assignment.Approval}
 	r.progress = message.SessionProgress{SessionID: r.SessionID, MissingMembers: r.GetAllIndices()}
 	r.status.EjectedDealers, r.status.EjectedMembers = d.selectEjected(r)
+	r.status.OfflineDealers = d.selectOfflineDealers(r)
 	d.runs[r.SessionID] = r
 	d.assignWorker(r)
 	d.Publish(machine.SessionStarted{Session: r.Session})
@@ -184,11 +191,24 @@ func (d *dispatcher) selectEjected(r *run) (dealers, members protocol.IndexSet) 
 	return dkg.SelectIndices(r.GetDealers(), isEjected), members
 }
 
+func (d *dispatcher) selectOfflineDealers(r *run) (offline protocol.IndexSet) {
+	registry := d.GetView().GetRegistry()
+	for index, dealer := range r.GetDealers() {
+		if operator := registry.FindOperator(dealer.Operator); operator != nil && operator.IsUnavailable() {
+			offline.Add(protocol.Index(index + 1))
+		}
+	}
+	return offline
+}
+
 // updateStatus tells the worker of a change, and withdraws a result that it may have outdated.
 func (d *dispatcher) updateStatus(r *run) {
 	status := r.status
 	status.IsHeld = r.isJudging || r.holdCount > 0
 	status.EjectedDealers, status.EjectedMembers = d.selectEjected(r)
+	if r.result == nil {
+		status.OfflineDealers = d.selectOfflineDealers(r)
+	}
 	if status != r.status {
 		r.status = status
 		d.sendStatus(r)
@@ -242,8 +262,8 @@ func (d *dispatcher) sendResult(r *run) {
 }
 
 func (d *dispatcher) handleStall(from machine.Peer, notice *message.StallNotice) {
-	if r := d.findRun(notice.SessionID, from); r != nil && r.stall == nil {
-		r.stall = &message.StallReport{StallNotice: *notice}
+	if r := d.findRun(notice.SessionID, from); r != nil && r.result == nil && r.stallCount < maxStallCount {
+		r.stall, r.stallCount = &message.StallReport{StallNotice: *notice}, r.stallCount+1
 		d.sendResult(r)
 	}
 }
@@ -260,14 +280,15 @@ func (d *dispatcher) handleAbort(from machine.Peer, abort *message.SessionAbort)
 
 func (d *dispatcher) handleCommit(event machine.Committed) {
 	for index := range event.Results {
-		switch result := &event.Results[index]; {
-		case result.Verdict != nil:
-			for _, r := range d.listRuns() {
-				d.updateStatus(r)
-			}
-		case result.ClosedSession != nil && d.runs[result.Session.ID] != nil:
+		if result := &event.Results[index]; result.ClosedSession != nil && d.runs[result.Session.ID] != nil {
 			r := d.runs[result.Session.ID]
 			d.releaseRun(r, r.selectRecorded(result))
+		}
+	}
+	if registry := d.GetView().GetRegistry(); registry != d.registry { // It has the verdicts and the availabilities.
+		d.registry = registry
+		for _, r := range d.listRuns() {
+			d.updateStatus(r)
 		}
 	}
 	d.signAppliedDrafts()

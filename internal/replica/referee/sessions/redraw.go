@@ -18,10 +18,10 @@ func (m *manager) handleStall(from machine.Peer, report *message.StallReport) {
 	}
 }
 
-// checkRedraw aborts a request's first session once fewer than t members are online and have not refused. Faulty
-// members alone cannot cause that, and slow ones never do.
+// checkRedraw aborts a session once fewer than t members are online and have not failed. Faulty members alone cannot
+// cause that, and members that answer within 2 s never do.
 func (m *manager) checkRedraw(s *session) {
-	if !s.allowRedraw || s.hasResult {
+	if s.isRedrawn || s.hasResult {
 		return
 	}
 	offline := dkg.SelectIndices(s.Members, m.isOffline)
@@ -29,12 +29,13 @@ func (m *manager) checkRedraw(s *session) {
 	if s.stall != nil {
 		stall = *s.stall
 	}
-	if offline.Count() > s.GetFaultLimit() {
-		s.allowRedraw = false
+	if offline.Count() > s.GetFaultLimit() && s.request.attemptCount == 1 {
+		s.isRedrawn = true
 		m.queueAbort(s, fmt.Sprintf("more than %d members went offline", s.GetFaultLimit()), stall.Headers)
-	} else if (offline|stall.RefusingMembers&s.GetAllIndices()).Count() > s.GetFaultLimit() && m.hasLostMember(s) {
-		s.allowRedraw = false
-		m.queueAbort(s, fmt.Sprintf("more than %d members went offline or refused", s.GetFaultLimit()), stall.Headers)
+	} else if (offline|stall.FailingMembers&s.GetAllIndices()).Count() > s.GetFaultLimit() && m.hasLostMember(s) {
+		s.isRedrawn = true
+		m.queueAbort(s, fmt.Sprintf("more than %d members went offline, refused or stayed silent", s.GetFaultLimit()),
+			stall.Headers)
 	}
 }
 

@@ -1,7 +1,6 @@
 package sessions_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // In a committee of seven with threshold 5, faultyCount members reject every dealing and never justify. Another one
@@ -73,7 +72,7 @@ func TestSlowMembersBesideTheFaultLimitOfLostOnesKeepTheirDraw(t *testing.T) {
 }
 
 // In a committee of seven with threshold 5, two members stay online and never answer. A third goes offline.
-func TestKnownIssueLostMemberBesideSilentOnesDelaysTheRedraw(t *testing.T) {
+func TestSessionThatLosesAMemberBesideSilentOnesIsDrawnAgain(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 12, CommitteeSize: 7, Threshold: 5})
 	var members []signature.PublicKey
 	c.Intercept = func(m *refereetest.Message) {
@@ -91,13 +90,31 @@ func TestKnownIssueLostMemberBesideSilentOnesDelaysTheRedraw(t *testing.T) {
 			m.IsDropped = index == 0
 		}
 	}
-	startTime := c.Loop.Now()
-	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 30*time.Second))
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 3*time.Second))
 	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 1)
-	knownissue.Bug{Name: "silent-members-delay-the-redraw"}.ExpectFailure(t, func() error {
-		if duration := c.Loop.Now() - startTime; duration > 5*time.Second {
-			return fmt.Errorf("the create took %v, expected at most 5s", duration)
+}
+
+// Two members accept only their own dealings, and so qualify. Another one is cut off before its justification.
+func TestLostDealerIsNotAwaitedOnceThresholdDealersQualify(t *testing.T) {
+	c := startCluster(t)
+	var flooders protocol.IndexSet
+	isLost := false
+	c.Intercept = func(m *refereetest.Message) {
+		switch content := m.Content.(type) {
+		case *message.Assignment:
+			for _, operator := range c.Genesis.Operators[:2] {
+				flooders.Add(protocol.FindIndex(content.Signed.Descriptor.Members, operator.SigningKey))
+			}
+		case *message.DisputeUpdate:
+			if m.To == c.Genesis.Operators[0].SigningKey || m.To == c.Genesis.Operators[1].SigningKey {
+				content.Held = flooders
+			}
+		case *message.JustificationSubmission:
+			isLost = isLost || m.From == c.Genesis.Operators[2].SigningKey
 		}
-		return nil
-	})
+		m.IsDropped = isLost && m.From == c.Genesis.Operators[2].SigningKey
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 3*time.Second))
+	c.RequireEqual("the number of qualified dealers", c.GetKey(c.Leader, "vault").Record.GetQualified().Count(), 6)
+	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 0)
 }

@@ -39,8 +39,8 @@ type session struct {
 	startTime time.Duration
 	// isResumed is set if an earlier leader opened the session.
 	isResumed bool
-	// allowRedraw permits an abort for offline members. Only a request's first attempt has it.
-	allowRedraw bool
+	// isRedrawn is set once checkRedraw has aborted the session.
+	isRedrawn bool
 	// stall is the latest report of one of its runners, or nil.
 	stall *message.StallReport
 	// approvals is set for a reshare.
@@ -124,7 +124,7 @@ func (m *manager) startSession(opened *state.Session, isResumed bool) {
 			keyType: opened.GetKeyType(), priority: scheduler.PriorityBulk, attemptCount: 1}
 		m.addRequest(r)
 	}
-	s := &session{opened: opened, request: r, startTime: m.Now(), isResumed: isResumed, allowRedraw: r.attemptCount == 1}
+	s := &session{opened: opened, request: r, startTime: m.Now(), isResumed: isResumed}
 	r.session, m.sessions[opened.ID] = s, s
 	m.RecordMetric(peakOpenSessionsMetric, len(m.sessions))
 	if opened.Version < protocol.LatestVersion {

@@ -47,9 +47,9 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 }
 
 // verifyDueAcknowledgements keeps at most one batch running. An idle runner starts with the t-th answer. A busy one
-// waits for the members that were sent the headers, because one batch takes less processor time than several.
+// waits for the running members, because one batch takes less processor time than several.
 func (d *dispute) verifyDueAcknowledgements() {
-	isDue := d.headerGrace.isStarted && (!d.isBusy || d.sentHeaders&^d.answered == 0) || d.hasExpired(&d.headerGrace) ||
+	isDue := d.headerGrace.isStarted && (!d.isBusy || d.findRunningMembers()&^d.answered == 0) || d.hasExpired(&d.headerGrace) ||
 		d.lastRetransmitTime > d.firstServeTime
 	if !isDue || d.combination == nil || d.isVerifyingAcknowledgements {
 		return
@@ -90,8 +90,8 @@ func (d *dispute) recordAcknowledgement(acknowledgement *protocol.Acknowledgemen
 	case previous&^acknowledgement.Accepted != 0:
 		// The member has restarted, and must check the earlier dealings again to sign one complete acknowledgement.
 		operator := d.session.GetMember(member).SigningKey
-		update := d.newUpdate(operator)
-		update.Signed, update.Dealings = d.session.Signed, d.listDealings(previous)
+		update := d.newUpdate(operator, true)
+		update.ExchangeProofs, update.Dealings = d.session.Signed.ExchangeProofs, d.listDealings(previous)
 		d.runner.config.Sender.Send(operator, update)
 	default:
 		state.acknowledgement = acknowledgement

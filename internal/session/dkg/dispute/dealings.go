@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -20,19 +19,17 @@ func (d *dispute) addDealing(from signature.PublicKey, dealing *protocol.Dealing
 		return
 	}
 	isFirst := !d.arrived.Contains(dealer)
-	d.arrived.Add(dealer)
+	if d.arrived.Add(dealer); isFirst {
+		d.dealers[dealer-1].arrivalTime = d.runner.config.Loop.Now()
+	}
 	d.dealers[dealer-1].received, d.unvalidated = dealing, append(d.unvalidated, dealing)
-	switch delays := &d.getDelays().dealings; {
+	switch {
 	case !isFirst:
 	case d.arrived.Count() == int(s.Threshold):
-		floor := d.addSlack(dkg.MinGracePeriod)
-		if s.IsReshare() {
-			floor = minReshareGracePeriod
-		}
-		d.startGracePeriod(&d.dealingGrace, delays, floor)
+		d.startDealingGrace()
 		d.postponeAbort(d.dealingGrace.deadline)
 	case d.arrived == s.GetAllIndices():
-		d.sampleLastAnswer(&d.dealingGrace, delays)
+		d.sampleLastAnswer(&d.dealingGrace, &d.getDelays().dealings)
 	}
 	if d.dealingGrace.isStarted || d.isValidationDue() {
 		d.evaluateRounds()
@@ -71,12 +68,6 @@ func (d *dispute) collectDealings() {
 	if hasQuorum && d.validationCount == 0 {
 		d.serveHeaders()
 	}
-}
-
-// needsLateDealings reports whether to use the dealings that have missed the first round. Any t dealers suffice for a
-// reshare, and each late one costs every member another acknowledgement.
-func (d *dispute) needsLateDealings() bool {
-	return !d.session.IsReshare() || d.isDisputed || (d.served&^d.ejectedDealers).Count() < int(d.session.Threshold)
 }
 
 func (d *dispute) validateDealings() {

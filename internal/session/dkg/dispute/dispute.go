@@ -58,6 +58,14 @@ type dispute struct {
 	unreachableMembers protocol.IndexSet
 	// recipients is the set of the latest request for a justification.
 	recipients protocol.IndexSet
+	// hasQuorum is set once t members have accepted all of firstServed.
+	hasQuorum bool
+	// lateBatchCount counts the batches of dealings that were served after firstServed.
+	lateBatchCount int
+	// lateDealers is the result of selectLateDealers in the running evaluation.
+	lateDealers protocol.IndexSet
+	// failingMembers is that of the latest message.StallNotice.
+	failingMembers protocol.IndexSet
 	// trimmed lists the dealers that trimDealers has left out of any draft.
 	trimmed protocol.IndexSet
 	// pendingCount counts running verifications, and validationCount those of them that are of dealings.
@@ -118,8 +126,8 @@ type dealerState struct {
 	// substitute is the answer of a dealer whose earlier recipients leave no room for the requested ones, or nil.
 	substitute *protocol.Justification
 	// hasOwnRecipients is set once the runner has followed a substitute.
-	hasOwnRecipients                               bool
-	serveTime, quorumTime, requestTime, answerTime time.Duration
+	hasOwnRecipients                                 bool
+	arrivalTime, quorumTime, requestTime, answerTime time.Duration
 }
 
 func newDispute(runner *Runner, s dkg.SignedSession, skippedDealers protocol.IndexSet) *dispute {

@@ -119,8 +119,7 @@ func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol
 		return false
 	}
 	for dealer := range (content.Qualified &^ (current.Qualified | d.trimmed)).All() {
-		state := &d.dealers[dealer-1]
-		if cmp.Or(state.answerTime, d.now) <= d.computeAnswerDeadline(state) {
+		if cmp.Or(d.dealers[dealer-1].answerTime, d.now) <= d.computeAnswerDeadline(dealer) {
 			return false
 		}
 	}

@@ -1,9 +1,11 @@
 package dispute
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // minReshareGracePeriod applies to a reshare's dealings, because an undisputed reshare leaves out the late ones.
@@ -15,6 +17,8 @@ type roundDelays struct {
 	dealings, headers dkg.DelayEstimator
 	// acknowledgements is the time from serving a session's dealings to t valid acknowledgements.
 	acknowledgements dkg.DelayEstimator
+	// neededDealings samples the t-th dealing of the members that then accepted all of the first.
+	neededDealings dkg.DelayEstimator
 }
 
 // getDelays returns those of a busy cluster also for the first sessions of a burst, which start before it is known.
@@ -54,6 +58,33 @@ func (d *dispute) sampleLastAnswer(period *gracePeriod, delays *dkg.DelayEstimat
 		delay = quorumDelay
 	}
 	delays.AddSample(min(delay, 4*quorumDelay, dkg.MaxMemberWait))
+}
+
+// startDealingGrace follows the t-th dealing. Members that deal at once and then accept nothing make that the dealing
+// of the median honest member, although the session needs the slowest one's acknowledgement. Waiting for its dealing
+// then saves all members a round.
+func (d *dispute) startDealingGrace() {
+	period, delays, floor := &d.dealingGrace, d.getDelays(), d.addSlack(dkg.MinGracePeriod)
+	if d.session.IsReshare() {
+		floor = minReshareGracePeriod
+	}
+	d.startGracePeriod(period, &delays.dealings, floor)
+	if d.savesWork && !d.session.IsReshare() {
+		period.deadline = max(period.deadline, d.startTime+min(delays.neededDealings.GetUpperBound(), dkg.MaxMemberWait))
+	}
+}
+
+// sampleNeededDealings takes t or more members. Faulty ones cannot raise the sample above the slowest honest dealing,
+// unless an honest member is missing.
+func (d *dispute) sampleNeededDealings(members protocol.IndexSet) {
+	var times []time.Duration
+	for dealer := range (members & d.arrived).All() {
+		times = append(times, d.dealers[dealer-1].arrivalTime)
+	}
+	if threshold := int(d.session.Threshold); len(times) >= threshold && !d.session.IsReshare() {
+		slices.Sort(times)
+		d.getDelays().neededDealings.AddSample(min(times[threshold-1]-d.startTime, dkg.MaxMemberWait))
+	}
 }
 
 func (d *dispute) hasExpired(period *gracePeriod) bool {

@@ -104,7 +104,7 @@ func (d *dispute) requestJustification(dealer protocol.Index, recipients protoco
 		d.recipients = recipients
 	}
 	operator := s.GetDealer(dealer).SigningKey
-	update := d.newUpdate(operator)
+	update := d.newUpdate(operator, false)
 	d.markDisputed()
 	update.Recipients, state.requestTime = recipients, d.runner.config.Loop.Now()
 	d.runner.config.Sender.Send(operator, update)

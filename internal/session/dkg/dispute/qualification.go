@@ -28,6 +28,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	if !s.IsReshare() {
 		candidates &= d.acknowledged
 	}
+	d.lateDealers = d.selectLateDealers()
 	d.updateProofDeadline(candidates)
 	if d.answered&^d.checked == 0 { // Otherwise the recipients would include members whose answers have arrived.
 		d.requestJustifications(candidates)
@@ -46,18 +47,25 @@ func (d *dispute) qualifyDealers() (result qualification) {
 		if !needsProof || state.stage == stageJustified && d.hasPassed(windowEnd) {
 			result.qualified.Add(dealer)
 		}
-		answerDeadline := d.computeAnswerDeadline(state)
+		answerDeadline := d.computeAnswerDeadline(dealer)
 		isLate := needsProof && d.proofDeadline != 0 && state.answerTime > answerDeadline
-		if isLate || d.isLateDealing(state) && windowEnd > max(d.now, d.getDeadline()) {
+		if isLate || d.lateDealers.Contains(dealer) && windowEnd > max(d.now, d.getDeadline()) {
 			continue
 		}
 		timely.Add(dealer)
 		isProving := (state.stage == stageAccepted || state.stage == stageRequested) &&
-			(d.proofDeadline == 0 || !d.hasPassed(answerDeadline))
+			(d.proofDeadline == 0 || !d.hasPassed(answerDeadline)) && !d.status.OfflineDealers.Contains(dealer)
 		if needsProof && (isProving || state.justification != nil && !result.qualified.Contains(dealer)) {
 			pending.Add(dealer)
 			result.isProving = result.isProving || isProving
 		}
+	}
+
+	if d.proofDeadline == 0 && !s.IsReshare() {
+		// The honest dealers alone supply t cooperative answers, so faulty ones cannot lengthen this wait.
+		cooperative := d.selectCooperative(d.arrived & d.acknowledged &^ (d.ejectedDealers | d.status.OfflineDealers))
+		awaited := cooperative &^ (d.lateDealers | answered)
+		pending, result.isProving = pending|awaited, result.isProving || awaited != 0
 	}
 
 	// Late dealers count only if they are needed: the verifier would start to verify them after the deadline.
@@ -77,19 +85,14 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	return result
 }
 
-// isLateDealing reports whether a dealing followed the first t by more than two of the dispute's round trips.
-// The runner repeats its request with the bodies, which takes one.
-func (d *dispute) isLateDealing(state *dealerState) bool {
-	return state.serveTime > d.firstServeTime+d.addSlack(2*d.observedDelay)
-}
-
 // computeAnswerDeadline returns when a dealer's justification is due. Faulty members can make a dealer the last to be
 // asked, so unless its dealing was late, its time also counts from when its request is due.
-func (d *dispute) computeAnswerDeadline(state *dealerState) time.Duration {
-	if d.isLateDealing(state) {
+func (d *dispute) computeAnswerDeadline(dealer protocol.Index) time.Duration {
+	if d.lateDealers.Contains(dealer) {
 		return d.proofDeadline
 	}
-	return max(d.proofDeadline, state.quorumTime+d.getGracePeriod()+max(d.proofTimeout, d.getComplaintWindow()/2))
+	return max(d.proofDeadline,
+		d.dealers[dealer-1].quorumTime+d.getGracePeriod()+max(d.proofTimeout, d.getComplaintWindow()/2))
 }
 
 // computeWindowEnd returns when the last member's time to complain about a served dealing ends. A member's window

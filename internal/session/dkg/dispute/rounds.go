@@ -20,6 +20,8 @@ const (
 	// busySlack multiplies the waits for members that are running, if the cluster is busy. The slowest answer from a
 	// saturated machine takes several times as long as the t-th, and waiting uses no processor time.
 	busySlack = 3
+	// maxIdleSessionCount reacts to late members before the cluster's load does: they make a runner's sessions accumulate.
+	maxIdleSessionCount = 16
 	// The interval between retransmissions doubles within these limits.
 	minRetransmitInterval = 600 * time.Millisecond
 	maxRetransmitInterval = 5 * time.Second
@@ -40,9 +42,11 @@ const (
 // disputeClock holds the times from which a dispute derives its deadline.
 type disputeClock struct {
 	// isBusy is the cluster's state at startTime.
-	isBusy               bool
+	isBusy bool
+	// savesWork is set if the cluster was busy, or the runner had more than maxIdleSessionCount sessions.
+	savesWork            bool
 	startTime, abortTime time.Duration
-	// stallTime is when a dispute without t qualified dealers reports a stall. It is zero afterwards.
+	// stallTime is when a dispute without t qualified dealers next checks for a stall.
 	stallTime time.Duration
 	// dealingGrace follows the t-th dealing, and headerGrace the t-th answer to the headers.
 	dealingGrace, headerGrace gracePeriod
@@ -103,8 +107,9 @@ func (d *dispute) startRounds() {
 	expectedDelay := d.getDelays().acknowledgements.GetUpperBound()
 	d.startTime = d.runner.config.Loop.Now()
 	d.dealingGrace.roundStartTime, d.isBusy = d.startTime, d.runner.config.Host.IsBusy()
+	d.savesWork = d.isBusy || len(d.runner.disputes) > maxIdleSessionCount
 	d.postponeAbort(d.startTime)
-	d.stallTime = d.startTime + max(4*expectedDelay, minRetransmitInterval)
+	d.stallTime = d.startTime + dkg.ClampDuration(4*expectedDelay, minRetransmitInterval, silenceTimeout/2)
 	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)
 	d.retransmitTime = d.startTime + d.retransmitInterval
 	request := &message.DealRequest{Signed: d.withoutProofs}
@@ -151,7 +156,7 @@ func (d *dispute) evaluateRounds() {
 	if d.repeatJustifications(result.expected) || d.closeIfDecided(result) {
 		return
 	}
-	if result.qualified.Count() < int(s.Threshold) && d.stallTime != 0 && d.hasPassed(d.stallTime) {
+	if result.qualified.Count() < int(s.Threshold) {
 		d.reportStall()
 	}
 	if d.isDraftDue(result) {
@@ -169,23 +174,6 @@ func (d *dispute) evaluateRounds() {
 			d.timerDeadline = 0
 			d.evaluateRounds()
 		})
-	}
-}
-
-// reportStall waits for a member that refuses, because those that are only silent may be honest and slow.
-func (d *dispute) reportStall() {
-	s := d.session
-	notice := &message.StallNotice{SessionID: s.SessionID}
-	for member := range s.GetAllIndices().All() {
-		state := &d.members[member-1]
-		isAnswered := state.needsDealings || state.acknowledgement != nil || state.rejected != 0
-		if isAnswered && (d.firstServed&^state.getAccepted()).Count() > s.GetFaultLimit() {
-			notice.RefusingMembers.Add(member)
-		}
-	}
-	if notice.RefusingMembers != 0 {
-		d.stallTime, notice.Headers = 0, d.listHeaders(s.GetAllIndices())
-		d.runner.sendToReplica(notice)
 	}
 }
 
@@ -239,6 +227,10 @@ func (d *dispute) markAcceptedDealings() {
 	for dealer := range (d.firstServed &^ d.ejectedDealers).All() {
 		unserved |= d.findUnserved(&d.dealers[dealer-1])
 	}
+	if !d.hasQuorum && unserved.Count() <= faultLimit {
+		d.hasQuorum = true
+		d.sampleNeededDealings(d.session.GetAllIndices() &^ unserved)
+	}
 	for dealer := range (d.served &^ d.ejectedDealers).All() {
 		state := &d.dealers[dealer-1]
 		if state.stage != stageUnaccepted || (d.findUnserved(state)|d.ejectedMembers).Count() > faultLimit {
@@ -251,6 +243,12 @@ func (d *dispute) markAcceptedDealings() {
 			state.stage, state.quorumTime = stageAccepted, d.now
 		}
 	}
+}
+
+// isAwaitingQuorum reports whether fewer than t members have accepted all of the first dealings, and still may without
+// any further message.
+func (d *dispute) isAwaitingQuorum() bool {
+	return !d.hasQuorum && d.lastRetransmitTime <= d.firstServeTime
 }
 
 // getSplitTime returns the time from which dealers may be asked for different recipients. Such sets can exceed a new
@@ -269,9 +267,8 @@ func (d *dispute) startJustifying(quorumTime time.Duration) {
 	estimator.AddSample(min(elapsed, d.now-d.lastRetransmitTime))
 	d.round, d.observedDelay = roundJustifying, max(elapsed, estimator.GetMean())
 	d.justifyingStartTime = d.now
-	if d.stallTime != 0 {
-		d.stallTime = d.now + d.getComplaintWindow() + max(2*d.runner.justifyingDuration, minRetransmitInterval)
-	}
+	d.stallTime = d.now + min(d.getComplaintWindow()+max(2*d.runner.justifyingDuration, minRetransmitInterval),
+		silenceTimeout/2)
 	timeout := max(8*d.getComplaintWindow(), 2*d.runner.justifyingDuration)
 	d.abortTime = max(d.abortTime, d.now+minJustificationTimeout+min(timeout, maxAbortTimeout))
 	// The t answers show that the runner's own links work, so the silence of the others is an observation.

@@ -8,9 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// serveInterval batches dealings that arrive one by one, so that members sign few acknowledgements.
-const serveInterval = 20 * time.Millisecond
-
 // stragglerFactor multiplies the time that most members took to answer the headers.
 const stragglerFactor = 3
 
@@ -21,8 +18,10 @@ func (d *dispute) serveHeaders() {
 	d.round, d.firstServeTime, d.headerGrace.roundStartTime = roundAcknowledging, d.now, d.now
 	d.postponeAbort(d.now)
 	d.retransmitTime = d.now + d.retransmitInterval
-	d.markServed()
-	d.firstServed, d.sentHeaders = d.served, d.findRunningMembers()
+	d.served, d.firstServed, d.sentHeaders = d.held, d.held, d.findRunningMembers()
+	if d.savesWork {
+		d.sentHeaders = s.GetAllIndices() &^ (d.ejectedMembers | d.unresponsiveMembers)
+	}
 	if !s.IsReshare() {
 		d.dealtInTime = d.served
 	}
@@ -47,24 +46,10 @@ func (d *dispute) findRunningMembers() protocol.IndexSet {
 	return members &^ (d.ejectedMembers | d.unresponsiveMembers)
 }
 
-func (d *dispute) markServed() {
-	for dealer := range (d.held &^ d.served).All() {
-		d.dealers[dealer-1].serveTime = d.now
-	}
-	d.served = d.held
-}
-
 // serveDealings sends each member the dealings that it has neither answered nor been sent, unless it may still
 // acknowledge their headers.
 func (d *dispute) serveDealings() {
-	if d.validationCount == 0 && d.needsLateDealings() {
-		d.validateDealings()
-	}
-	if missing, _ := d.findMissing(); d.held != d.served &&
-		(missing&^d.unresponsiveDealers == 0 || d.hasPassed(max(d.firstServeTime, d.lastServeTime)+serveInterval)) {
-		d.lastServeTime = d.now
-		d.markServed()
-	}
+	d.releaseLateDealings()
 	for member := range (d.session.GetAllIndices() &^ d.ejectedMembers).All() {
 		state := &d.members[member-1]
 		unsent := d.served &^ (state.sent | state.getAccepted() | state.rejected | d.ejectedDealers)
@@ -81,6 +66,9 @@ func (d *dispute) serveDealings() {
 // isOverdue reports whether member has had its time to acknowledge the headers. With f silent members, the t-th answer
 // is that of the slowest honest one, and the complaint windows must not wait for it.
 func (d *dispute) isOverdue(member protocol.Index) bool {
+	if d.savesWork {
+		return !d.isAwaitingQuorum() && (!d.findRunningMembers().Contains(member) || d.hasExpired(&d.headerGrace))
+	}
 	if d.hasExpired(&d.headerGrace) {
 		return true
 	}
@@ -91,12 +79,17 @@ func (d *dispute) isOverdue(member protocol.Index) bool {
 	return d.hasPassed(d.firstServeTime + 2*d.runner.config.Host.GetRoundTrip(d.session.GetMember(member).SigningKey))
 }
 
-func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate {
-	// The operator may have restarted, so it gets the descriptor.
-	update := &message.DisputeUpdate{SessionID: d.session.SessionID, Context: d.session.Context, Signed: d.withoutProofs,
-		Held: d.served, AllowUnsigned: !d.runner.requiresSignature(operator), Approval: d.status.Approval}
+// newUpdate omits the descriptor for an operator that has answered in this session. One that restarts gets it with the
+// repeated requests.
+func (d *dispute) newUpdate(operator signature.PublicKey, isRepeated bool) *message.DisputeUpdate {
+	update := &message.DisputeUpdate{SessionID: d.session.SessionID, Context: d.session.Context, Held: d.served,
+		AllowUnsigned: !d.runner.requiresSignature(operator), Approval: d.status.Approval}
+	if dealer, member := d.session.FindRoles(operator); isRepeated ||
+		!d.acknowledged.Contains(member) && (member != 0 || !d.held.Contains(dealer)) {
+		update.Signed = d.withoutProofs
+	}
 	if !update.AllowUnsigned { // A dealer that signs checks its pads, and needs the proofs to complain about one.
-		update.Signed = d.session.Signed
+		update.ExchangeProofs = d.session.Signed.ExchangeProofs
 	}
 	return update
 }
@@ -105,7 +98,7 @@ func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate
 // With repeatRequests, it also asks for a dealing or a justification that the operator has not sent.
 func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
 	s := d.session
-	update := d.newUpdate(operator)
+	update := d.newUpdate(operator, repeatRequests)
 	dealer, member := s.FindRoles(operator)
 	if dealer != 0 && !d.ejectedDealers.Contains(dealer) {
 		state := &d.dealers[dealer-1]
@@ -126,7 +119,7 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 		}
 		state.sent |= offered
 		if offered != 0 {
-			update.Signed, update.Dealings = s.Signed, d.listDealings(offered)
+			update.ExchangeProofs, update.Dealings = s.Signed.ExchangeProofs, d.listDealings(offered)
 			state.roundTrip = d.runner.config.Host.GetRoundTrip(operator)
 			d.markDisputed()
 		}

@@ -41,10 +41,7 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 	}
 	if update.Recipients != 0 && m.checkRunner(s, runner, update.Approval) {
 		s.requested = &justificationRequest{runner: runner, recipients: update.Recipients,
-			allowUnsigned: update.AllowUnsigned}
-		if update.Signed != nil {
-			s.requested.proofs = update.Signed.ExchangeProofs
-		}
+			allowUnsigned: update.AllowUnsigned, proofs: update.GetExchangeProofs()}
 	}
 	if m.isKnownOpen(s, runner) {
 		m.sendJustification(s)
@@ -124,7 +121,7 @@ func (m *Member) acceptDealings(
 			continue
 		}
 		state.dealers.Remove(dealer)
-		if m.checkDealing(s, dealing, update.Signed.ExchangeProofs) {
+		if m.checkDealing(s, dealing, update.GetExchangeProofs()) {
 			state.dealers.Add(dealer)
 			state.digests[dealer-1] = digest
 		}

@@ -46,7 +46,7 @@ func (m *Member) openUpdatedSession(runner signature.PublicKey, update *message.
 	replica := m.config.FindReplica(runner)
 	if update.Signed != nil {
 		s = m.openRunnerSession(runner, update.Signed)
-	} else if m.hasCredit(replica) && len(update.Dealings) == 0 { // A complaint needs the exchange proofs.
+	} else if m.hasCredit(replica) && (len(update.Dealings) == 0 || len(update.ExchangeProofs) > 0) { // For a complaint.
 		s = m.findSession(update.SessionID, update.Context)
 	}
 	if s == nil {

@@ -1,0 +1,71 @@
+package dispute
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// minServeInterval batches dealings that arrive one by one, so that members sign few acknowledgements.
+const minServeInterval = 20 * time.Millisecond
+
+// needsLateDealings reports whether to use the dealings that have missed the first round. Any t dealers suffice for a
+// reshare, and each late one costs every member another acknowledgement.
+func (d *dispute) needsLateDealings() bool {
+	return !d.session.IsReshare() || d.isDisputed || (d.served&^d.ejectedDealers).Count() < int(d.session.Threshold)
+}
+
+// releaseLateDealings lets serveDealings send the dealings that have missed the first round, once their batch is due.
+func (d *dispute) releaseLateDealings() {
+	if d.validationCount == 0 && d.needsLateDealings() {
+		d.validateDealings()
+	}
+	if d.held != d.served && d.isLateBatchDue() {
+		d.served, d.lastServeTime, d.lateBatchCount = d.held, d.now, d.lateBatchCount+1
+	}
+}
+
+// isLateBatchDue keeps the number of batches low, because each costs all members a message and two signatures. A
+// member's dealing precedes its acknowledgement, and no dealer qualifies before t acknowledgements. So the first batch
+// waits for those, and then holds the dealings of all members that the session cannot do without.
+func (d *dispute) isLateBatchDue() bool {
+	if missing, _ := d.findMissing(); missing&^d.unresponsiveDealers == 0 {
+		return true
+	}
+	if !d.isAwaitingQuorum() {
+		interval := minServeInterval << min(d.lateBatchCount, 4)
+		return d.validationCount == 0 && d.hasPassed(max(d.firstServeTime, d.lastServeTime)+d.addSlack(interval))
+	}
+	return false
+}
+
+// selectLateDealers returns those whose dealings arrived after getDealingCutoff. It omits the earliest cooperative ones
+// while fewer than t cooperative dealers are in time. The honest dealers alone are t, so faulty ones are among those
+// only in place of an honest dealer that is later still.
+func (d *dispute) selectLateDealers() (late protocol.IndexSet) {
+	cutoff := d.getDealingCutoff()
+	for dealer := range (d.arrived &^ d.firstServed).All() {
+		if d.dealers[dealer-1].arrivalTime > cutoff {
+			late.Add(dealer)
+		}
+	}
+	if late == 0 || d.session.IsReshare() {
+		return late
+	}
+	cooperative := d.selectCooperative(d.arrived &^ d.ejectedDealers)
+	candidates := slices.SortedStableFunc((late & cooperative).All(), func(a, b protocol.Index) int {
+		return cmp.Compare(d.dealers[a-1].arrivalTime, d.dealers[b-1].arrivalTime)
+	})
+	missingCount := int(d.session.Threshold) - (cooperative &^ late).Count()
+	for _, dealer := range candidates[:min(max(missingCount, 0), len(candidates))] {
+		late.Remove(dealer)
+	}
+	return late
+}
+
+// getDealingCutoff allows for two of the dispute's round trips, since the runner repeats its request with the bodies.
+func (d *dispute) getDealingCutoff() time.Duration {
+	return d.firstServeTime + d.addSlack(2*d.observedDelay)
+}

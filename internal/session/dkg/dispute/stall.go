@@ -1,0 +1,57 @@
+package dispute
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// silenceTimeout is how long a request must stay unanswered before its member counts as failing. With the next
+	// draw's session, it stays below the 3 s that a create may take when a failure domain is lost.
+	silenceTimeout = 2 * time.Second
+	// stallCheckInterval separates the checks of a stalled session, and so its notices.
+	stallCheckInterval = 100 * time.Millisecond
+)
+
+// reportStall tells the replica which members keep a session from t qualified dealers, whenever that set has changed.
+func (d *dispute) reportStall() {
+	if !d.hasPassed(d.stallTime) {
+		return
+	}
+	d.stallTime = d.now + stallCheckInterval
+	d.hasPassed(d.stallTime)
+	var failing protocol.IndexSet
+	for member := range d.session.GetAllIndices().All() {
+		if d.isRefusing(member) || d.isSilent(member) {
+			failing.Add(member)
+		}
+	}
+	if failing != d.failingMembers {
+		d.failingMembers = failing
+		d.runner.sendToReplica(&message.StallNotice{SessionID: d.session.SessionID, FailingMembers: failing,
+			Headers: d.listHeaders(d.session.GetAllIndices())})
+	}
+}
+
+// isRefusing reports whether member has answered, but without accepting more than f of the first dealings.
+func (d *dispute) isRefusing(member protocol.Index) bool {
+	state := &d.members[member-1]
+	isAnswered := state.needsDealings || state.acknowledgement != nil || state.rejected != 0
+	return isAnswered && (d.firstServed&^state.getAccepted()).Count() > d.session.GetFaultLimit()
+}
+
+// isSilent reports whether member has left a request unanswered for silenceTimeout.
+func (d *dispute) isSilent(member protocol.Index) bool {
+	requestTime := d.now
+	switch dealer := &d.dealers[member-1]; {
+	case !d.session.IsReshare() && !d.arrived.Contains(member):
+		requestTime = d.startTime
+	case d.round >= roundAcknowledging && !d.answered.Contains(member):
+		requestTime = d.firstServeTime
+	case !d.session.IsReshare() && dealer.stage == stageRequested:
+		requestTime = dealer.requestTime
+	}
+	return d.now >= requestTime+silenceTimeout
+}

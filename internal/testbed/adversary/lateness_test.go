@@ -1,0 +1,141 @@
+package adversary
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+)
+
+var lateSessionCount = flag.Int("late-session-count", 0, "the number of sessions per row of TestMeasureLateMembers")
+
+// runnerWork counts the messages between runners and operators.
+type runnerWork struct {
+	acknowledgementCount, justificationCount, bodyCount, updateByteCount int
+}
+
+// measureLateSession runs a session in which each answer of operator i takes delays[i] longer.
+func (c *colludingCluster) measureLateSession(delays []time.Duration) (cost sessionCost, work runnerWork) {
+	c.Helper()
+	delayByKey := make(map[signature.PublicKey]time.Duration)
+	for index, delay := range delays {
+		delayByKey[c.Genesis.Operators[index].SigningKey] = delay
+	}
+	c.Intercept = func(m *refereetest.Message) {
+		if c.interceptMessage(m); m.IsDropped {
+			return
+		}
+		switch content := m.Content.(type) {
+		case *message.DisputeUpdate:
+			work.bodyCount += len(content.Dealings)
+			work.updateByteCount += len(message.Append(nil, content))
+			return
+		case *message.AcknowledgementSubmission:
+			work.acknowledgementCount++
+		case *message.JustificationSubmission:
+			work.justificationCount++
+		case *message.DealResponse, *message.DealingRejection:
+		default:
+			return
+		}
+		m.Delay += delayByKey[m.From]
+	}
+	cost = c.measureSession()
+	c.Loop.Advance(time.Second)
+	c.Sent = nil
+	return cost, work
+}
+
+// startLateCluster returns a cluster whose dealers hold pads, and in which f operators have behavior, unless that is
+// empty.
+func startLateCluster(t *testing.T, faultLimit int, behavior cheat.Behavior, isBusy bool) *colludingCluster {
+	c := startColludingCluster(t, faultLimit, floodParameters)
+	if isBusy {
+		c.SaturateProcessors()
+	}
+	if c.plan.Groups[0].Behavior = behavior; behavior == "" {
+		c.plan.Groups = nil
+		clear(c.colluders)
+	}
+	c.measureLateSession(nil)
+	return c
+}
+
+// With -v and -late-session-count, it logs the mean work per session. In each one, every operator is late with the
+// given probability, by 30 to 600 ms per answer.
+func TestMeasureLateMembers(t *testing.T) {
+	if *lateSessionCount == 0 {
+		t.Skip("-late-session-count is 0")
+	}
+	for _, behavior := range []cheat.Behavior{cheat.AccusationFlood, cheat.SelectivelySilent, ""} {
+		for _, isBusy := range []bool{true, false} {
+			for _, probability := range []float64{0, 0.1, 0.3} {
+				t.Run(fmt.Sprintf("%s,busy=%t,%v", behavior, isBusy, probability), func(t *testing.T) {
+					logLateSessions(startLateCluster(t, 10, behavior, isBusy), probability)
+				})
+			}
+		}
+	}
+}
+
+func logLateSessions(c *colludingCluster, probability float64) {
+	random, count := rand.New(rand.NewPCG(1, 1)), *lateSessionCount
+	var total runnerWork
+	var latencies []time.Duration
+	excludedCount := 0
+	for range count {
+		delays := make([]time.Duration, len(c.Operators))
+		for index := range delays {
+			if delay := time.Duration(30+random.IntN(570)) * time.Millisecond; random.Float64() < probability {
+				delays[index] = delay
+			}
+		}
+		cost, work := c.measureLateSession(delays)
+		total = runnerWork{total.acknowledgementCount + work.acknowledgementCount,
+			total.justificationCount + work.justificationCount, total.bodyCount + work.bodyCount,
+			total.updateByteCount + work.updateByteCount}
+		latencies, excludedCount = append(latencies, cost.latency), excludedCount+cost.excludedCount
+	}
+	slices.Sort(latencies)
+	c.Logf("%s: %d acknowledgements, %d justifications, %d bodies, %d KB of updates; %d excluded in all; "+
+		"median %d ms, maximum %d ms", c.Name(), total.acknowledgementCount/count, total.justificationCount/count,
+		total.bodyCount/count, total.updateByteCount/count/1000, excludedCount, latencies[count/2].Milliseconds(),
+		latencies[count-1].Milliseconds())
+}
+
+// newLateDelays makes the last three of ten operators, which are honest, late by different times.
+func newLateDelays() []time.Duration {
+	return []time.Duration{7: 120 * time.Millisecond, 8: 300 * time.Millisecond, 9: 450 * time.Millisecond}
+}
+
+func TestFloodExcludesNoLateHonestDealer(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		t.Run(fmt.Sprint("busy=", isBusy), func(t *testing.T) {
+			c := startLateCluster(t, 3, cheat.AccusationFlood, isBusy)
+			cost, _ := c.measureLateSession(newLateDelays())
+			requireNoExclusion(c, cost)
+		})
+	}
+}
+
+// The first late dealings reach the members in one batch. Later sessions wait for them.
+func TestLateMembersCostABusyRunnerOneMoreRoundAtMost(t *testing.T) {
+	c := startLateCluster(t, 3, cheat.AccusationFlood, true)
+	_, expected := c.measureLateSession(nil)
+	_, work := c.measureLateSession(newLateDelays())
+	c.RequireEqual("the number of acknowledgements", work.acknowledgementCount, 2*expected.acknowledgementCount)
+	c.RequireEqual("the number of bodies", work.bodyCount, 3*len(c.Operators))
+	for range 4 {
+		_, work = c.measureLateSession(newLateDelays())
+	}
+	if work != expected {
+		t.Fatalf("the work is %+v, expected %+v as without late members", work, expected)
+	}
+}
