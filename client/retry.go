@@ -18,6 +18,8 @@ const (
 	minRetryDelay = 20 * time.Millisecond
 	// maxRetryDelay limits the client's own backoff. The referee may ask for a longer delay.
 	maxRetryDelay = 250 * time.Millisecond
+	// minOutageDuration exceeds the time before a deadline in which replicas have too little of it to reach a quorum.
+	minOutageDuration = time.Second
 )
 
 // ErrClosed is returned by requests of a Client after Close.
@@ -29,8 +31,13 @@ type serviceClient = keyforgev1.KeyforgeServiceClient
 type retryState struct {
 	// cause is the most informative explanation so far.
 	cause error
-	// failoverCount is the number of failovers since a replica with a quorum last responded.
-	failoverCount int
+	// refusal is the latest temporary one of a replica with a quorum, or nil.
+	refusal *Error
+	// failoverCount is the number of failovers since refusal, and firstFailoverTime the time of the first.
+	failoverCount     int
+	firstFailoverTime time.Time
+	// hasTriedEveryLink is set once failoverCount has reached the number of links.
+	hasTriedEveryLink bool
 	// wrongServers holds the indices of the links whose consecutive failures were apilink.ErrWrongServer.
 	wrongServers []int32
 	// invalidCount counts the responses that failed verification, and divergedCount the refusals of the pin.
@@ -107,7 +114,7 @@ func (s *retryState) handleFailure(
 	case refusal != nil && !refusal.isRetryable():
 		return 0, refusal
 	case refusal != nil && !errors.Is(refusal, ErrUnavailable):
-		s.cause, s.failoverCount, s.wrongServers = refusal, 0, nil
+		s.cause, s.refusal, s.failoverCount, s.hasTriedEveryLink, s.wrongServers = refusal, refusal, 0, false, nil
 		return s.computeDelay(refusal.RetryAfter), nil
 	case refusal != nil:
 		s.cause, s.wrongServers = fmt.Errorf("%w: %w", ErrUnavailable, refusal), nil
@@ -126,8 +133,10 @@ func (s *retryState) handleFailure(
 		}
 	}
 	replicas.failOver(index)
-	s.failoverCount++
-	if s.failoverCount < len(replicas.links) {
+	if s.failoverCount++; s.failoverCount == 1 {
+		s.firstFailoverTime = time.Now()
+	}
+	if s.hasTriedEveryLink = s.failoverCount >= len(replicas.links); !s.hasTriedEveryLink {
 		return 0, nil
 	}
 	return s.computeDelay(0), nil
@@ -167,8 +176,13 @@ func (s *retryState) computeDelay(retryAfter time.Duration) time.Duration {
 	return delay + rand.N(delay/2) //nolint:gosec // Jitter needs no secure randomness.
 }
 
+// explainTimeout reports an outage after a refusal only once every link has failed, for minOutageDuration. A failure of
+// one replica, or of an attempt just before the deadline, is not why the request has waited.
 func (s *retryState) explainTimeout(contextError error) error {
+	isOutage := s.hasTriedEveryLink && time.Since(s.firstFailoverTime) >= minOutageDuration
 	switch {
+	case s.refusal != nil && errors.Is(s.cause, ErrUnavailable) && !isOutage:
+		return fmt.Errorf("%w (%w)", s.refusal, contextError)
 	case s.cause != nil:
 		return fmt.Errorf("%w (%w)", s.cause, contextError)
 	case errors.Is(contextError, context.DeadlineExceeded):
