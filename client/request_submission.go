@@ -68,7 +68,29 @@ func (c *Client) CreateSignatureRequest(
 	if _, err := r.getAnyPlan(); err != nil {
 		return nil, err
 	}
+	if _, err := c.updateApprovers(ctx, r); err != nil {
+		return nil, err
+	}
 	return r, nil
+}
+
+// updateApprovers returns the tenant's current policy, or nil, and lists its keys in r.
+func (c *Client) updateApprovers(ctx context.Context, r *SignatureRequest) (*protocol.ApprovalPolicy, error) {
+	status, err := c.readSpendingKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	policy, err := apilink.ParseApprovalPolicy(status.GetApprovalPolicy())
+	if err != nil {
+		return nil, newVerificationError("the spending key's status: %w", err)
+	}
+	r.file.Approvers = []Hex{}
+	if policy != nil {
+		for _, key := range slices.Concat(policy.Approvers, policy.RequiredApprovers) {
+			r.file.Approvers = append(r.file.Approvers, Hex(key))
+		}
+	}
+	return policy, nil
 }
 
 func (content *RequestContent) checkScheme(key *Key) error {
@@ -96,8 +118,16 @@ func (c *Client) getCurrentKey(ctx context.Context, vaultID string, needsChainCo
 }
 
 // VerifySignatureRequest checks that the request's key and chain code are those of the tenant's vault that it names.
-// Its later reviews then have IsVerified.
+// Its later reviews then have IsVerified, and Approve accepts exactly the tenant's current approvers.
 func (c *Client) VerifySignatureRequest(ctx context.Context, r *SignatureRequest) error {
+	if err := c.verifyRequestKey(ctx, r); err != nil {
+		return err
+	}
+	_, err := c.updateApprovers(ctx, r)
+	return err
+}
+
+func (c *Client) verifyRequestKey(ctx context.Context, r *SignatureRequest) error {
 	f := &r.file
 	if f.ClusterID != c.getClusterID() {
 		return newConflictError("the request is for cluster %s, and the profile for %s", f.ClusterID, c.getClusterID())
@@ -132,14 +162,18 @@ func (c *Client) SubmitSignatureRequest(
 	if err := cmp.Or(err, r.CheckExpiry()); err != nil {
 		return nil, err
 	}
-	if err := c.VerifySignatureRequest(ctx, r); err != nil {
+	if err := c.verifyRequestKey(ctx, r); err != nil {
 		return nil, err
 	}
 	plan, err := r.buildPlan(options.Network)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.attachApprovals(ctx, plan, r.listSignatures()); err != nil {
+	policy, err := c.updateApprovers(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	if err := attachApprovals(plan, policy, r.listSignatures()); err != nil {
 		return nil, err
 	}
 	signed := new(SignedRequest)
@@ -157,18 +191,11 @@ func (c *Client) SubmitSignatureRequest(
 	return signed, nil
 }
 
-// attachApprovals gives each job those of signatures whose keys are the tenant's current approvers.
-func (c *Client) attachApprovals(
-	ctx context.Context, plan *requestPlan, signatures []protocol.SpendingSignature,
+// attachApprovals gives each job those of signatures whose keys are approvers of policy, which may be nil.
+func attachApprovals(
+	plan *requestPlan, policy *protocol.ApprovalPolicy, signatures []protocol.SpendingSignature,
 ) error {
-	status, err := c.readSpendingKey(ctx)
-	if err != nil {
-		return err
-	}
-	policy, err := apilink.ParseApprovalPolicy(status.GetApprovalPolicy())
-	if err != nil {
-		return newVerificationError("the spending key's status: %w", err)
-	} else if policy == nil {
+	if policy == nil {
 		for _, job := range plan.jobs {
 			job.approvals = nil
 		}

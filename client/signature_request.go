@@ -46,7 +46,9 @@ type requestFile struct {
 	PSBT       string          `json:"psbt,omitempty"`
 	Salt       protocol.Digest `json:"salt"`
 	Expiry     time.Time       `json:"expiry"`
-	Approvals  []fileApproval  `json:"approvals"`
+	// Approvers lists the tenant's approvers when a client last read them. No approval covers it, and no holder reads it.
+	Approvers []Hex          `json:"approvers"`
+	Approvals []fileApproval `json:"approvals"`
 }
 
 type fileApproval struct {
@@ -217,11 +219,28 @@ func (r *SignatureRequest) CheckExpiry() error {
 	return nil
 }
 
+// CheckApprover fails with ErrConflict unless publicKey is among the approvers that the tenant had at the request's
+// creation, or at its latest VerifySignatureRequest.
+func (r *SignatureRequest) CheckApprover(publicKey crypto.PublicKey) error {
+	key, err := protocol.NewSpendingKey(publicKey)
+	switch {
+	case err != nil:
+		return newArgumentError(err)
+	case slices.ContainsFunc(r.file.Approvers, func(approver Hex) bool { return bytes.Equal(approver, key) }):
+		return nil
+	case r.isVerified:
+		return newConflictError("key %x is not an approver; `keyforge spending-key status` lists the approvers", key)
+	}
+	return newConflictError("key %x is not an approver that the request lists; if it has become one since, approve with "+
+		"a profile, or ask for a new request", key)
+}
+
 // Approve adds the approval of an Ed25519 or P-256 key, which signs one 32-byte digest. Call Review first. Until the
 // request expires, the approval allows exactly its signatures, any number of times. Nothing withdraws it.
+// The key must pass CheckApprover.
 func (r *SignatureRequest) Approve(approver crypto.Signer) error {
 	plan, err := r.getAnyPlan()
-	if err := cmp.Or(err, r.CheckExpiry()); err != nil {
+	if err := cmp.Or(err, r.CheckExpiry(), r.CheckApprover(approver.Public())); err != nil {
 		return err
 	}
 	signed, err := protocol.NewSpendingSignature(approver, plan.digest)

@@ -160,7 +160,8 @@ func (f *approvalFlags) approveRequest(cmd *cobra.Command, path string) error {
 		return err
 	}
 	cmd.PrintErr(review)
-	if err := cmp.Or(request.CheckExpiry(), f.checkExpectations(review)); err != nil {
+	if err := cmp.Or(request.CheckExpiry(), f.checkExpectations(review),
+		request.CheckApprover(approver.Public())); err != nil {
 		return err
 	}
 	if !f.isConfirmed && f.confirmedDigest == "" {
