@@ -46,8 +46,8 @@ func (p ApprovalPolicy) encodePolicy(tenantKeys ...crypto.PublicKey) (_ *protoco
 // EnrollApprovers is ReplaceSpendingKey that also replaces the tenant's approvers. From then on Sign and SignPSBT fail,
 // and each signature needs a SignatureRequest. The zero policy removes all approvers.
 //
-// Three replicas could present an earlier link to holders that lack this one. So the call fails with ErrConflict if
-// spendingKey has had a policy that allows more, and the caller must destroy the earlier keys. For a tenant without a
+// Three replicas could present an earlier link to operators that join later. So the call fails with ErrConflict if
+// spendingKey has had a policy that allows more, and the caller should destroy the earlier keys. For a tenant without a
 // vault or an enrollment, the call is also the first enrollment, and names a discarded key in link 0.
 func (c *Client) EnrollApprovers(
 	ctx context.Context, spendingKey crypto.PublicKey, policy ApprovalPolicy, recoveryKey crypto.Signer,
@@ -63,8 +63,7 @@ func (c *Client) EnrollApprovers(
 	if err != nil {
 		return nil, err
 	}
-	return c.extendChain(ctx, spendingKey, recoveryKey,
-		func(*TrustedChain, protocol.ChainLink) (*protocol.ApprovalPolicy, error) { return encoded, nil })
+	return c.extendChain(ctx, spendingKey, recoveryKey, &statedPolicy{encoded})
 }
 
 func (c *Client) enrollDiscardedKey(
@@ -96,13 +95,4 @@ func (c *Client) enrollDiscardedKey(
 	}
 	return newConflictError("tenant %s has a vault or a spending key, but no recovery key; enroll without approvers "+
 		"first, and name them once the enrollment delay has ended", status.GetTenant())
-}
-
-// keepPolicy returns the policy of current, unless the client knows of a later one.
-func keepPolicy(trusted *TrustedChain, current protocol.ChainLink) (*protocol.ApprovalPolicy, error) {
-	if current.Sequence < trusted.PolicySequence {
-		return nil, newConflictError("the referee lacks link %d, whose approvers this host has enrolled or confirmed; "+
-			"name the approvers again", trusted.PolicySequence)
-	}
-	return current.Policy, nil
 }

@@ -263,22 +263,38 @@ func (c *Client) submitLink(ctx context.Context, link protocol.ChainLink) (prece
 	return response.GetPrecedesRecovery(), err
 }
 
+// showsLink reports whether status shows the key and the policy of link, under any sequence.
+func showsLink(status *SpendingKeyStatus, link *protocol.ChainLink) bool {
+	active := convertHighestLink(status)
+	active.Sequence = link.Sequence
+	return active.HasSameStatement(link)
+}
+
+func newSupersededLinkError(status *SpendingKeyStatus) error {
+	return newConflictError("a later link has made %s the spending key, with its own approvers; check them with "+
+		"`keyforge spending-key status` before you repeat the request", status.GetActiveKey())
+}
+
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
 // may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
-// It keeps the tenant's approvers, which only EnrollApprovers changes.
-// After ErrIncomplete, repeat the call: the key may be replaced, but the witnesses have not stored that.
+// It keeps the tenant's approvers: its link never outranks one of EnrollApprovers that the referee did not report.
+// It succeeds only once so many operators have attested the link that no committee can sign under an earlier one.
+// After ErrIncomplete, repeat the call: the key may be replaced, but the witnesses or the operators have not stored
+// that. With an *UnattestedLinkError, the status is returned too.
 // If spendingKey is active already, the call confirms that, without a signature or a record. Only the first such call
-// after a recovery with a loss signs a link, which outranks any that the recovery has lost.
+// after a recovery with a loss signs a link, which outranks any lost one with the same approvers.
 func (c *Client) ReplaceSpendingKey(
 	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {
-	return c.extendChain(ctx, spendingKey, recoveryKey, keepPolicy)
+	return c.extendChain(ctx, spendingKey, recoveryKey, nil)
 }
 
-// extendChain is ReplaceSpendingKey with the policy that selectPolicy returns for the current link.
+// statedPolicy is an approval policy that the caller has named. Its field is nil for no approvers.
+type statedPolicy struct{ policy *protocol.ApprovalPolicy }
+
+// extendChain is ReplaceSpendingKey. It keeps the reported policy if stated is nil.
 func (c *Client) extendChain(
-	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
-	selectPolicy func(*TrustedChain, protocol.ChainLink) (*protocol.ApprovalPolicy, error),
+	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer, stated *statedPolicy,
 ) (*SpendingKeyStatus, error) {
 	key, keyErr := protocol.NewSpendingKey(spendingKey)
 	signerKey, signerErr := protocol.NewSpendingKey(recoveryKey.Public())
@@ -297,21 +313,20 @@ func (c *Client) extendChain(
 	if err != nil {
 		return nil, err
 	}
-	link := protocol.ChainLink{Sequence: status.GetLinkSequence(), SpendingKey: key}
-	if link.Policy, err = selectPolicy(trusted, chain.GetHighestLink()); err != nil {
-		return nil, err
+	current := chain.GetHighestLink()
+	link := protocol.ChainLink{Sequence: current.Sequence, SpendingKey: key, Policy: current.Policy}
+	computeSequence := current.ComputeNextSequence
+	if stated != nil {
+		highestKnown := protocol.ChainLink{Sequence: max(current.Sequence, trusted.PolicySequence)}
+		link.Policy, computeSequence = stated.policy, highestKnown.ComputeNextEpochSequence
+	} else if current.Sequence < trusted.PolicySequence {
+		return nil, newConflictError("the referee lacks link %d, whose approvers this host has enrolled or confirmed; "+
+			"name the approvers again", trusted.PolicySequence)
 	}
-	// isActive reports whether status shows the key and the policy of link, under any sequence.
-	isActive := func(status *SpendingKeyStatus) bool {
-		active := convertHighestLink(status)
-		active.Sequence = link.Sequence
-		return active.HasSameStatement(&link)
-	}
-	if isActive(status) && link.Sequence >= trusted.PolicySequence {
+	if showsLink(status, &link) && link.Sequence >= trusted.PolicySequence {
 		// After a rejection the status may be stale, which must not keep a leaked key active.
-		if precedesRecovery, err := c.submitLink(ctx, chain.GetHighestLink()); err == nil && !precedesRecovery {
-			c.saveActiveLink(ctx, trusted, &link)
-			return status, nil
+		if precedesRecovery, err := c.submitLink(ctx, current); err == nil && !precedesRecovery {
+			return c.confirmActiveLink(ctx, trusted, status)
 		} else if err != nil && !errors.Is(err, ErrConflict) {
 			return nil, err
 		}
@@ -319,8 +334,7 @@ func (c *Client) extendChain(
 	if err := link.CheckKeyReuse(chain.ListLinks()...); err != nil {
 		return nil, newConflictError("%v", err)
 	}
-	// The time outranks any link that the tenant signed earlier, also one that this ledger has lost or never received.
-	link.Sequence = max(link.Sequence+1, uint64(max(time.Now().UnixMilli(), 0)))
+	link.Sequence = computeSequence(time.Now())
 	signed, err := c.signStatement(ctx, recoveryKey, &linkStatement{Chain: chain, Link: link})
 	if err != nil {
 		return nil, err
@@ -334,22 +348,28 @@ func (c *Client) extendChain(
 	if status, err = c.readSpendingKey(ctx); err != nil {
 		return nil, err
 	}
-	if status.GetLinkSequence() > link.Sequence && !isActive(status) {
-		return nil, newConflictError("a later link has made %s the spending key, with its own approvers",
-			status.GetActiveKey())
+	if status.GetLinkSequence() > link.Sequence && !showsLink(status, &link) {
+		return nil, newSupersededLinkError(status)
 	}
-	if status.GetLinkSequence() < link.Sequence || !isActive(status) {
+	if status.GetLinkSequence() < link.Sequence || !showsLink(status, &link) {
 		return nil, cmp.Or(submitErr, newVerificationError(
 			"a replica confirmed the new spending key, but two others show key %s", status.GetActiveKey()))
 	}
-	c.saveActiveLink(ctx, trusted, &link)
-	return status, nil
+	return c.confirmActiveLink(ctx, trusted, status)
 }
 
-func (c *Client) saveActiveLink(ctx context.Context, trusted *TrustedChain, link *protocol.ChainLink) {
+// confirmActiveLink saves the link in status, and waits for the operators' attestations.
+func (c *Client) confirmActiveLink(
+	ctx context.Context, trusted *TrustedChain, status *SpendingKeyStatus,
+) (*SpendingKeyStatus, error) {
+	chain, err := c.verifyHighestLink(status, trusted)
+	if err != nil {
+		return nil, err
+	}
 	_ = c.pinLedger(ctx) // The link is active, even if that cannot be pinned.
-	if link.Policy != nil {
+	if link := chain.GetHighestLink(); link.Policy != nil {
 		trusted.PolicySequence = link.Sequence
 	}
 	logUnsavedChain(c.chains.saveChain(trusted))
+	return c.waitForAttestations(ctx, &chain.Root, status)
 }

@@ -230,7 +230,11 @@ func TestOfflineMachineRefusesARequestThatHidesItsEffect(t *testing.T) {
 		"is invalid":         &linkStatement{forgedChain, protocol.ChainLink{Sequence: math.MaxUint64}},
 		"expected an export": &exportStatement{protocol.Authorization{Purpose: protocol.PurposeSign}},
 		"reopens a vault":    closing,
-		"with a new key":     &linkStatement{Link: protocol.ChainLink{Sequence: 1, Policy: new(protocol.ApprovalPolicy)}},
+		"no later policy epoch": &linkStatement{Link: protocol.ChainLink{Sequence: 1, SpendingKey: []byte{1},
+			Policy: new(protocol.ApprovalPolicy)}},
+		"it encodes a time": &linkStatement{Link: protocol.ChainLink{
+			Sequence: new(protocol.ChainLink).ComputeNextEpochSequence(time.Now().Add(time.Hour))}},
+		"with a new key": &linkStatement{Link: protocol.ChainLink{Sequence: 1, Policy: new(protocol.ApprovalPolicy)}},
 	} {
 		// Encoding ignores the failures that decoding reports.
 		text := hex.EncodeToString(wire.Append(nil, &encodedRequest{statement: s}))

@@ -85,14 +85,21 @@ func (s *linkStatement) ComputeDigest(clusterID protocol.ClusterID) protocol.Dig
 // checkSequence keeps replicas or a compromised host from obtaining a link that outranks those that the tenant signs
 // later. They could withhold it, and bring its spending key back after a replacement.
 func (s *linkStatement) checkSequence(clusterID protocol.ClusterID) error {
-	now := time.Now()
-	limit := max(s.Chain.GetHighestLink().Sequence+1, uint64(max(now.Add(maxClockLag).UnixMilli(), 0)))
+	now, current := time.Now(), s.Chain.GetHighestLink()
+	limit := current.ComputeNextSequence(now.Add(maxClockLag))
+	if s.startsPolicyEpoch() {
+		limit = current.ComputeNextEpochSequence(now.Add(maxClockLag))
+	}
 	if s.Link.Sequence > limit {
-		return fmt.Errorf("the link's sequence is %d, expected at most %d; it is a time in milliseconds, so set this "+
+		return fmt.Errorf("the link's sequence is %d, expected at most %d; it encodes a time, so set this "+
 			"machine's clock if it is not %s now, and otherwise distrust the host that sent the request", s.Link.Sequence,
 			limit, now.UTC().Format(time.RFC3339))
 	}
 	return s.Chain.VerifyLink(clusterID)
+}
+
+func (s *linkStatement) startsPolicyEpoch() bool {
+	return s.Link.GetPolicyEpoch() > new(s.Chain.GetHighestLink()).GetPolicyEpoch()
 }
 
 func (s *linkStatement) describeEffect() string {
@@ -103,6 +110,8 @@ func (s *linkStatement) describeEffect() string {
 	text += fmt.Sprintf(", with signatures that need %s", auditlog.DescribePolicy(s.Link.Policy))
 	if current.Policy != nil && s.Link.Policy == nil {
 		text += ", which REMOVES the current approvers"
+	} else if s.startsPolicyEpoch() {
+		text += ", which REPLACES any current approvers"
 	}
 	return text
 }
@@ -153,7 +162,8 @@ func ParseRecoveryRequest(text string) (*RecoveryRequest, error) {
 	}
 	if link, isLink := request.statement.(*linkStatement); isLink {
 		if err := cmp.Or(link.checkSequence(request.clusterID),
-			link.Link.CheckKeyReuse(link.Chain.ListLinks()...)); err != nil {
+			link.Link.CheckKeyReuse(link.Chain.ListLinks()...),
+			link.Link.CheckPolicyEpoch(new(link.Chain.GetHighestLink()))); err != nil {
 			return nil, newArgumentError(err)
 		}
 	}

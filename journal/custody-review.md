@@ -8,14 +8,14 @@ It enrolled two of three approvers, derived addresses, and withdrew 12 inputs fr
 
 61 variants of a request, a PSBT, a deposit file and a key were read as the original or refused, and none was misread. A PEM file with bare carriage returns is refused. So are an empty `--expect`, `--path` or `--message`, malformed amounts, an endless file and an endless key command, each at once. [Three inputs](bugs/withdrawal-inputs-select-a-default.md) were wrongly accepted.
 
-`signature approve` accepts a key that is not an approver, even with a profile. `submit` names it, so that costs only time.
+`signature approve` accepts a key that is not an approver, even with a profile. `submit` names it, so that cost only time. It has been refused since.
 
 ## Fewer approvers than the quorum
 
 | attack | result |
 |---|---|
-| Withhold the link with the approvers, which keeps the spending key | [Fixed](bugs/approvers-keep-the-spending-key.md). A replaced key that is not destroyed remains a [known issue](../docs/known-issues.md) |
-| Report an earlier link during a replacement of the spending key | [Fixed](bugs/confirming-host-copies-an-earlier-policy.md) for hosts that have seen the later one |
+| Withhold the link with the approvers, which keeps the spending key | [Fixed](bugs/approvers-keep-the-spending-key.md). [withheld-links](withheld-links.md) has since covered a replaced key that is not destroyed |
+| Report an earlier link during a replacement of the spending key | [Fixed](bugs/confirming-host-copies-an-earlier-policy.md) for hosts that have seen the later one, and [since](withheld-links.md) for all |
 | One approver twice, the spending key as an approver, a link without its policy | Held. `CheckQuorum` and `RememberChain` refuse them at each holder |
 | Pass a node of the approval tree as a leaf | Held. The hashes have different tags |
 | Export shares, or close a vault, with the spending key | Held. A pinned key needs the recovery key. The spending key alone only redraws a committee, which keeps the pin |

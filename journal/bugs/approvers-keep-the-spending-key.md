@@ -28,4 +28,4 @@ A holder cannot know of a link that it has not received, so every earlier link s
 
 ## Cost
 
-Removing an approver replaces the spending key. No program can check that the old key is destroyed: `TestKnownIssueReplacedSpendingKeyAvoidsTheApproversOfAWithheldLink`.
+Removing an approver replaces the spending key. No program can check that the old key is destroyed. [withheld-links](../withheld-links.md) covers a key that is not.

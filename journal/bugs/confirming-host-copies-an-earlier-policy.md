@@ -14,7 +14,7 @@ A host that repeated the enrollment verified the link with the approvers, but sa
 
 ## Fix
 
-It also saves that link's sequence. A host that has never seen the link cannot tell, so the manual says to pass the approvers there. The offline machine shows the policy in any case.
+It also saves that link's sequence. A host that has never seen the link cannot tell, which [withheld-links](../withheld-links.md) has since made harmless. The offline machine shows the policy in any case.
 
 ## Test
 

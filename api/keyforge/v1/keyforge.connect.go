@@ -80,6 +80,9 @@ const (
 	// KeyforgeServiceReplaceSpendingKeyProcedure is the fully-qualified name of the KeyforgeService's
 	// ReplaceSpendingKey RPC.
 	KeyforgeServiceReplaceSpendingKeyProcedure = "/keyforge.v1.KeyforgeService/ReplaceSpendingKey"
+	// KeyforgeServiceAttestLinkProcedure is the fully-qualified name of the KeyforgeService's
+	// AttestLink RPC.
+	KeyforgeServiceAttestLinkProcedure = "/keyforge.v1.KeyforgeService/AttestLink"
 	// KeyforgeServiceListVerdictsProcedure is the fully-qualified name of the KeyforgeService's
 	// ListVerdicts RPC.
 	KeyforgeServiceListVerdictsProcedure = "/keyforge.v1.KeyforgeService/ListVerdicts"
@@ -165,6 +168,8 @@ type KeyforgeServiceClient interface {
 	CancelEnrollment(context.Context, *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error)
 	// Adds a link to the tenant's credential chain, at once. A revoked certificate may call it.
 	ReplaceSpendingKey(context.Context, *ReplaceSpendingKeyRequest) (*ReplaceSpendingKeyResponse, error)
+	// Returns the operators' signatures that they store the tenant's highest link. A revoked certificate may call it.
+	AttestLink(context.Context, *AttestLinkRequest) (*AttestLinkResponse, error)
 	// Returns one page of verdicts in ledger order, optionally waiting for one.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Returns the credentials that verify the members of a key certificate.
@@ -314,6 +319,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("ReplaceSpendingKey")),
 			connect.WithClientOptions(opts...),
 		),
+		attestLink: connect.NewClient[AttestLinkRequest, AttestLinkResponse](
+			httpClient,
+			baseURL+KeyforgeServiceAttestLinkProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("AttestLink")),
+			connect.WithClientOptions(opts...),
+		),
 		listVerdicts: connect.NewClient[ListVerdictsRequest, ListVerdictsResponse](
 			httpClient,
 			baseURL+KeyforgeServiceListVerdictsProcedure,
@@ -426,6 +437,7 @@ type keyforgeServiceClient struct {
 	enrollSpendingKey  *connect.Client[EnrollSpendingKeyRequest, EnrollSpendingKeyResponse]
 	cancelEnrollment   *connect.Client[CancelEnrollmentRequest, CancelEnrollmentResponse]
 	replaceSpendingKey *connect.Client[ReplaceSpendingKeyRequest, ReplaceSpendingKeyResponse]
+	attestLink         *connect.Client[AttestLinkRequest, AttestLinkResponse]
 	listVerdicts       *connect.Client[ListVerdictsRequest, ListVerdictsResponse]
 	getCredentials     *connect.Client[GetCredentialsRequest, GetCredentialsResponse]
 	exportEvidence     *connect.Client[ExportEvidenceRequest, ExportEvidenceResponse]
@@ -596,6 +608,15 @@ func (c *keyforgeServiceClient) ReplaceSpendingKey(ctx context.Context, req *Rep
 	return nil, err
 }
 
+// AttestLink calls keyforge.v1.KeyforgeService.AttestLink.
+func (c *keyforgeServiceClient) AttestLink(ctx context.Context, req *AttestLinkRequest) (*AttestLinkResponse, error) {
+	response, err := c.attestLink.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListVerdicts calls keyforge.v1.KeyforgeService.ListVerdicts.
 func (c *keyforgeServiceClient) ListVerdicts(ctx context.Context, req *ListVerdictsRequest) (*ListVerdictsResponse, error) {
 	response, err := c.listVerdicts.CallUnary(ctx, connect.NewRequest(req))
@@ -757,6 +778,8 @@ type KeyforgeServiceHandler interface {
 	CancelEnrollment(context.Context, *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error)
 	// Adds a link to the tenant's credential chain, at once. A revoked certificate may call it.
 	ReplaceSpendingKey(context.Context, *ReplaceSpendingKeyRequest) (*ReplaceSpendingKeyResponse, error)
+	// Returns the operators' signatures that they store the tenant's highest link. A revoked certificate may call it.
+	AttestLink(context.Context, *AttestLinkRequest) (*AttestLinkResponse, error)
 	// Returns one page of verdicts in ledger order, optionally waiting for one.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Returns the credentials that verify the members of a key certificate.
@@ -902,6 +925,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("ReplaceSpendingKey")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyforgeServiceAttestLinkHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceAttestLinkProcedure,
+		svc.AttestLink,
+		connect.WithSchema(keyforgeServiceMethods.ByName("AttestLink")),
+		connect.WithHandlerOptions(opts...),
+	)
 	keyforgeServiceListVerdictsHandler := connect.NewUnaryHandlerSimple(
 		KeyforgeServiceListVerdictsProcedure,
 		svc.ListVerdicts,
@@ -1028,6 +1057,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceCancelEnrollmentHandler.ServeHTTP(w, r)
 		case KeyforgeServiceReplaceSpendingKeyProcedure:
 			keyforgeServiceReplaceSpendingKeyHandler.ServeHTTP(w, r)
+		case KeyforgeServiceAttestLinkProcedure:
+			keyforgeServiceAttestLinkHandler.ServeHTTP(w, r)
 		case KeyforgeServiceListVerdictsProcedure:
 			keyforgeServiceListVerdictsHandler.ServeHTTP(w, r)
 		case KeyforgeServiceGetCredentialsProcedure:
@@ -1133,6 +1164,10 @@ func (UnimplementedKeyforgeServiceHandler) CancelEnrollment(context.Context, *Ca
 
 func (UnimplementedKeyforgeServiceHandler) ReplaceSpendingKey(context.Context, *ReplaceSpendingKeyRequest) (*ReplaceSpendingKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ReplaceSpendingKey is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) AttestLink(context.Context, *AttestLinkRequest) (*AttestLinkResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.AttestLink is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error) {

@@ -2869,7 +2869,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\x9c\x15\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xeb\x15\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -2890,7 +2890,9 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x0eGetSpendingKey\x12\".keyforge.v1.GetSpendingKeyRequest\x1a#.keyforge.v1.GetSpendingKeyResponse\x12b\n" +
 	"\x11EnrollSpendingKey\x12%.keyforge.v1.EnrollSpendingKeyRequest\x1a&.keyforge.v1.EnrollSpendingKeyResponse\x12_\n" +
 	"\x10CancelEnrollment\x12$.keyforge.v1.CancelEnrollmentRequest\x1a%.keyforge.v1.CancelEnrollmentResponse\x12e\n" +
-	"\x12ReplaceSpendingKey\x12&.keyforge.v1.ReplaceSpendingKeyRequest\x1a'.keyforge.v1.ReplaceSpendingKeyResponse\x12S\n" +
+	"\x12ReplaceSpendingKey\x12&.keyforge.v1.ReplaceSpendingKeyRequest\x1a'.keyforge.v1.ReplaceSpendingKeyResponse\x12M\n" +
+	"\n" +
+	"AttestLink\x12\x1e.keyforge.v1.AttestLinkRequest\x1a\x1f.keyforge.v1.AttestLinkResponse\x12S\n" +
 	"\fListVerdicts\x12 .keyforge.v1.ListVerdictsRequest\x1a!.keyforge.v1.ListVerdictsResponse\x12Y\n" +
 	"\x0eGetCredentials\x12\".keyforge.v1.GetCredentialsRequest\x1a#.keyforge.v1.GetCredentialsResponse\x12Y\n" +
 	"\x0eExportEvidence\x12\".keyforge.v1.ExportEvidenceRequest\x1a#.keyforge.v1.ExportEvidenceResponse\x12J\n" +
@@ -2985,23 +2987,25 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*EnrollSpendingKeyRequest)(nil),   // 58: keyforge.v1.EnrollSpendingKeyRequest
 	(*CancelEnrollmentRequest)(nil),    // 59: keyforge.v1.CancelEnrollmentRequest
 	(*ReplaceSpendingKeyRequest)(nil),  // 60: keyforge.v1.ReplaceSpendingKeyRequest
-	(*GetStatusRequest)(nil),           // 61: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),          // 62: keyforge.v1.GetSessionRequest
-	(*ReadArchivePageRequest)(nil),     // 63: keyforge.v1.ReadArchivePageRequest
-	(*GetVaultResponse)(nil),           // 64: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),         // 65: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),           // 66: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),               // 67: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),    // 68: keyforge.v1.AuthorizeExportResponse
-	(*ListAuditEventsResponse)(nil),    // 69: keyforge.v1.ListAuditEventsResponse
-	(*ListEventsResponse)(nil),         // 70: keyforge.v1.ListEventsResponse
-	(*GetSpendingKeyResponse)(nil),     // 71: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil),  // 72: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),   // 73: keyforge.v1.CancelEnrollmentResponse
-	(*ReplaceSpendingKeyResponse)(nil), // 74: keyforge.v1.ReplaceSpendingKeyResponse
-	(*GetStatusResponse)(nil),          // 75: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),         // 76: keyforge.v1.GetSessionResponse
-	(*ReadArchivePageResponse)(nil),    // 77: keyforge.v1.ReadArchivePageResponse
+	(*AttestLinkRequest)(nil),          // 61: keyforge.v1.AttestLinkRequest
+	(*GetStatusRequest)(nil),           // 62: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),          // 63: keyforge.v1.GetSessionRequest
+	(*ReadArchivePageRequest)(nil),     // 64: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),           // 65: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),         // 66: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),           // 67: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),               // 68: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),    // 69: keyforge.v1.AuthorizeExportResponse
+	(*ListAuditEventsResponse)(nil),    // 70: keyforge.v1.ListAuditEventsResponse
+	(*ListEventsResponse)(nil),         // 71: keyforge.v1.ListEventsResponse
+	(*GetSpendingKeyResponse)(nil),     // 72: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil),  // 73: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),   // 74: keyforge.v1.CancelEnrollmentResponse
+	(*ReplaceSpendingKeyResponse)(nil), // 75: keyforge.v1.ReplaceSpendingKeyResponse
+	(*AttestLinkResponse)(nil),         // 76: keyforge.v1.AttestLinkResponse
+	(*GetStatusResponse)(nil),          // 77: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),         // 78: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),    // 79: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
@@ -3067,55 +3071,57 @@ var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	58, // 60: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
 	59, // 61: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
 	60, // 62: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
-	20, // 63: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 64: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 65: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 66: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 67: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
-	31, // 68: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	61, // 69: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	62, // 70: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	33, // 71: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	35, // 72: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	63, // 73: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
-	37, // 74: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	39, // 75: keyforge.v1.KeyforgeService.ValidateRecovery:input_type -> keyforge.v1.ValidateRecoveryRequest
-	43, // 76: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	41, // 77: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
-	4,  // 78: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 79: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 80: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 81: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 82: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 83: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	64, // 84: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	65, // 85: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	66, // 86: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	67, // 87: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	68, // 88: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	69, // 89: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
-	70, // 90: keyforge.v1.KeyforgeService.ListEvents:output_type -> keyforge.v1.ListEventsResponse
-	71, // 91: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	72, // 92: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	73, // 93: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	74, // 94: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
-	21, // 95: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 96: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 97: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 98: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 99: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
-	32, // 100: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	75, // 101: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	76, // 102: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	34, // 103: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	36, // 104: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	77, // 105: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
-	38, // 106: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	40, // 107: keyforge.v1.KeyforgeService.ValidateRecovery:output_type -> keyforge.v1.ValidateRecoveryResponse
-	44, // 108: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	42, // 109: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
-	78, // [78:110] is the sub-list for method output_type
-	46, // [46:78] is the sub-list for method input_type
+	61, // 63: keyforge.v1.KeyforgeService.AttestLink:input_type -> keyforge.v1.AttestLinkRequest
+	20, // 64: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 65: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 66: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 67: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 68: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
+	31, // 69: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	62, // 70: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	63, // 71: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	33, // 72: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	35, // 73: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	64, // 74: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	37, // 75: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	39, // 76: keyforge.v1.KeyforgeService.ValidateRecovery:input_type -> keyforge.v1.ValidateRecoveryRequest
+	43, // 77: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	41, // 78: keyforge.v1.KeyforgeService.AcceptLoss:input_type -> keyforge.v1.AcceptLossRequest
+	4,  // 79: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 80: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 81: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 82: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 83: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 84: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	65, // 85: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	66, // 86: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	67, // 87: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	68, // 88: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	69, // 89: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	70, // 90: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
+	71, // 91: keyforge.v1.KeyforgeService.ListEvents:output_type -> keyforge.v1.ListEventsResponse
+	72, // 92: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	73, // 93: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	74, // 94: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	75, // 95: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
+	76, // 96: keyforge.v1.KeyforgeService.AttestLink:output_type -> keyforge.v1.AttestLinkResponse
+	21, // 97: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 98: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 99: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 100: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 101: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
+	32, // 102: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	77, // 103: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	78, // 104: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	34, // 105: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	36, // 106: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	79, // 107: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	38, // 108: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	40, // 109: keyforge.v1.KeyforgeService.ValidateRecovery:output_type -> keyforge.v1.ValidateRecoveryResponse
+	44, // 110: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	42, // 111: keyforge.v1.KeyforgeService.AcceptLoss:output_type -> keyforge.v1.AcceptLossResponse
+	79, // [79:112] is the sub-list for method output_type
+	46, // [46:79] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name

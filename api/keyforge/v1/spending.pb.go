@@ -1009,13 +1009,14 @@ func (x *EnrollSpendingKeyResponse) GetLedgerIndex() uint64 {
 
 type ReplaceSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Above GetSpendingKeyResponse.link_sequence. Use the Unix time in milliseconds if that is higher.
+	// Above GetSpendingKeyResponse.link_sequence. Use the Unix time in milliseconds if that is higher. A link that changes
+	// approval_policy needs a later policy epoch: use the Unix time in seconds times 2^32.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// 32 bytes for Ed25519, or an uncompressed P-256 point.
 	SpendingKey []byte `protobuf:"bytes,2,opt,name=spending_key,json=spendingKey,proto3" json:"spending_key,omitempty"`
 	// The recovery key's signature of the link digest.
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	// Part of the link. Without it, the link removes the tenant's approvers.
+	// Part of the link. Copy GetSpendingKeyResponse.approval_policy to keep the tenant's approvers.
 	ApprovalPolicy *ApprovalPolicy `protobuf:"bytes,4,opt,name=approval_policy,json=approvalPolicy,proto3" json:"approval_policy,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1133,6 +1134,169 @@ func (x *ReplaceSpendingKeyResponse) GetPrecedesRecovery() bool {
 	return false
 }
 
+type AttestLinkRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 random bytes.
+	Nonce         []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestLinkRequest) Reset() {
+	*x = AttestLinkRequest{}
+	mi := &file_keyforge_v1_spending_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestLinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestLinkRequest) ProtoMessage() {}
+
+func (x *AttestLinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_spending_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestLinkRequest.ProtoReflect.Descriptor instead.
+func (*AttestLinkRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AttestLinkRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+// LinkAttestation is one operator's answer.
+type LinkAttestation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Canonical encoding of the operator's admission. Empty for an operator of the genesis.
+	Admission []byte `protobuf:"bytes,1,opt,name=admission,proto3" json:"admission,omitempty"`
+	// Of the attestation digest in docs/signing-protocol.md. Empty if the operator did not answer within 2 s.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkAttestation) Reset() {
+	*x = LinkAttestation{}
+	mi := &file_keyforge_v1_spending_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkAttestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkAttestation) ProtoMessage() {}
+
+func (x *LinkAttestation) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_spending_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkAttestation.ProtoReflect.Descriptor instead.
+func (*LinkAttestation) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LinkAttestation) GetAdmission() []byte {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+func (x *LinkAttestation) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type AttestLinkResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The siblings from the nonce to the root that the operators have signed.
+	NonceProof [][]byte `protobuf:"bytes,1,rep,name=nonce_proof,json=nonceProof,proto3" json:"nonce_proof,omitempty"`
+	// One for each operator of the genesis, in its order, and then one for each other active operator.
+	Attestations []*LinkAttestation `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// Canonical encodings of the records that have retired or ejected operators of the genesis.
+	Removals      [][]byte `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestLinkResponse) Reset() {
+	*x = AttestLinkResponse{}
+	mi := &file_keyforge_v1_spending_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestLinkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestLinkResponse) ProtoMessage() {}
+
+func (x *AttestLinkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_spending_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestLinkResponse.ProtoReflect.Descriptor instead.
+func (*AttestLinkResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AttestLinkResponse) GetNonceProof() [][]byte {
+	if x != nil {
+		return x.NonceProof
+	}
+	return nil
+}
+
+func (x *AttestLinkResponse) GetAttestations() []*LinkAttestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+func (x *AttestLinkResponse) GetRemovals() [][]byte {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
 type CancelEnrollmentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// GetSpendingKeyResponse.sequence. If that enrollment was discarded already, the request changes nothing, and
@@ -1146,7 +1310,7 @@ type CancelEnrollmentRequest struct {
 
 func (x *CancelEnrollmentRequest) Reset() {
 	*x = CancelEnrollmentRequest{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[15]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1322,7 @@ func (x *CancelEnrollmentRequest) String() string {
 func (*CancelEnrollmentRequest) ProtoMessage() {}
 
 func (x *CancelEnrollmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[15]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1335,7 @@ func (x *CancelEnrollmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelEnrollmentRequest.ProtoReflect.Descriptor instead.
 func (*CancelEnrollmentRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{15}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelEnrollmentRequest) GetSequence() uint64 {
@@ -1197,7 +1361,7 @@ type CancelEnrollmentResponse struct {
 
 func (x *CancelEnrollmentResponse) Reset() {
 	*x = CancelEnrollmentResponse{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[16]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1373,7 @@ func (x *CancelEnrollmentResponse) String() string {
 func (*CancelEnrollmentResponse) ProtoMessage() {}
 
 func (x *CancelEnrollmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[16]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1386,7 @@ func (x *CancelEnrollmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelEnrollmentResponse.ProtoReflect.Descriptor instead.
 func (*CancelEnrollmentResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{16}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelEnrollmentResponse) GetLedgerIndex() uint64 {
@@ -1326,7 +1490,17 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x0fapproval_policy\x18\x04 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\"l\n" +
 	"\x1aReplaceSpendingKeyResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12+\n" +
-	"\x11precedes_recovery\x18\x02 \x01(\bR\x10precedesRecovery\"s\n" +
+	"\x11precedes_recovery\x18\x02 \x01(\bR\x10precedesRecovery\")\n" +
+	"\x11AttestLinkRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"M\n" +
+	"\x0fLinkAttestation\x12\x1c\n" +
+	"\tadmission\x18\x01 \x01(\fR\tadmission\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x93\x01\n" +
+	"\x12AttestLinkResponse\x12\x1f\n" +
+	"\vnonce_proof\x18\x01 \x03(\fR\n" +
+	"nonceProof\x12@\n" +
+	"\fattestations\x18\x02 \x03(\v2\x1c.keyforge.v1.LinkAttestationR\fattestations\x12\x1a\n" +
+	"\bremovals\x18\x03 \x03(\fR\bremovals\"s\n" +
 	"\x17CancelEnrollmentRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12<\n" +
 	"\tsignature\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\tsignature\"=\n" +
@@ -1345,7 +1519,7 @@ func file_keyforge_v1_spending_proto_rawDescGZIP() []byte {
 	return file_keyforge_v1_spending_proto_rawDescData
 }
 
-var file_keyforge_v1_spending_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_keyforge_v1_spending_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_keyforge_v1_spending_proto_goTypes = []any{
 	(*SpendingSignature)(nil),          // 0: keyforge.v1.SpendingSignature
 	(*Tweak)(nil),                      // 1: keyforge.v1.Tweak
@@ -1362,8 +1536,11 @@ var file_keyforge_v1_spending_proto_goTypes = []any{
 	(*EnrollSpendingKeyResponse)(nil),  // 12: keyforge.v1.EnrollSpendingKeyResponse
 	(*ReplaceSpendingKeyRequest)(nil),  // 13: keyforge.v1.ReplaceSpendingKeyRequest
 	(*ReplaceSpendingKeyResponse)(nil), // 14: keyforge.v1.ReplaceSpendingKeyResponse
-	(*CancelEnrollmentRequest)(nil),    // 15: keyforge.v1.CancelEnrollmentRequest
-	(*CancelEnrollmentResponse)(nil),   // 16: keyforge.v1.CancelEnrollmentResponse
+	(*AttestLinkRequest)(nil),          // 15: keyforge.v1.AttestLinkRequest
+	(*LinkAttestation)(nil),            // 16: keyforge.v1.LinkAttestation
+	(*AttestLinkResponse)(nil),         // 17: keyforge.v1.AttestLinkResponse
+	(*CancelEnrollmentRequest)(nil),    // 18: keyforge.v1.CancelEnrollmentRequest
+	(*CancelEnrollmentResponse)(nil),   // 19: keyforge.v1.CancelEnrollmentResponse
 }
 var file_keyforge_v1_spending_proto_depIdxs = []int32{
 	1,  // 0: keyforge.v1.Authorization.tweaks:type_name -> keyforge.v1.Tweak
@@ -1378,12 +1555,13 @@ var file_keyforge_v1_spending_proto_depIdxs = []int32{
 	0,  // 9: keyforge.v1.EnrollSpendingKeyRequest.credential:type_name -> keyforge.v1.SpendingSignature
 	0,  // 10: keyforge.v1.EnrollSpendingKeyRequest.predecessor:type_name -> keyforge.v1.SpendingSignature
 	3,  // 11: keyforge.v1.ReplaceSpendingKeyRequest.approval_policy:type_name -> keyforge.v1.ApprovalPolicy
-	0,  // 12: keyforge.v1.CancelEnrollmentRequest.signature:type_name -> keyforge.v1.SpendingSignature
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 12: keyforge.v1.AttestLinkResponse.attestations:type_name -> keyforge.v1.LinkAttestation
+	0,  // 13: keyforge.v1.CancelEnrollmentRequest.signature:type_name -> keyforge.v1.SpendingSignature
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_spending_proto_init() }
@@ -1397,7 +1575,7 @@ func file_keyforge_v1_spending_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_spending_proto_rawDesc), len(file_keyforge_v1_spending_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -217,6 +217,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		return
 	case *message.LinkReceipt:
 		return
+	case *message.LinkQuery:
+		n.attestLink(from, received)
+		return
 	case *message.ImpairmentNotice:
 		n.stream.avoidReplica(replica)
 		return

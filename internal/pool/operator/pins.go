@@ -2,7 +2,9 @@ package operator
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -32,6 +34,17 @@ func (n *Node) rememberChain(chain *protocol.CredentialChain) {
 	if err := policy.RememberChain(chain); err != nil {
 		n.logger.Debug("ignored a credential chain", "error", err)
 	}
+}
+
+// attestLink signs the highest stored link of a chain, once no power loss can make the operator forget it.
+func (n *Node) attestLink(replica signature.PublicKey, query *message.LinkQuery) {
+	link, err := n.readLink(query.RootDigest)
+	if err != nil || link.Sequence == 0 || link.Sequence < query.Sequence {
+		return
+	}
+	attestation := &message.LinkAttestation{NonceRoot: query.NonceRoot,
+		Signature: n.options.Keys.SigningKey.Sign(link.ComputeAttestationDigest(query.RootDigest, query.NonceRoot))}
+	n.syncer.runAfterRequestedSyncs(func() { n.options.Sender.Send(replica, attestation) })
 }
 
 // readPin returns the pin that governs share, or zero.

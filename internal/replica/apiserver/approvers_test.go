@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"bytes"
 	"crypto"
 	"errors"
 	"fmt"
@@ -11,13 +12,13 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func derivePublicKey(name string) crypto.PublicKey {
@@ -128,36 +129,90 @@ func (s observedSigner) Sign(random io.Reader, digest []byte, options crypto.Sig
 	return s.Signer.Sign(random, digest, options)
 }
 
-// The replicas report the link before the approvers, until the recovery key signs.
-func TestKnownIssueHostThatNeverSawTheApproversCopiesAnEarlierPolicy(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		// An earlier view of s.fixture would show later rows, so earlierLedger is a copy.
-		earlierLedger, recoveryKey := newService().fixture, ledgertest.GetRecoveryKey("alice")
-		earlierLedger.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
-		c, host := s.connectClient(t, "alice", s.endpoints...), s.connectClient(t, "alice", s.endpoints...)
-		for _, enrolled := range []*client.Client{c, host} {
-			protocoltest.Require(enrolled.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
-				SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
-		}
-		for index, view := earlierLedger.GetView().Size, s.fixture.GetView(); index < view.Size; index++ {
-			earlierLedger.CommitCommand(state.NewCommand(time.Now(), protocoltest.Require(view.GetRecord(index)).Body))
-		}
-		protocoltest.Require(c.EnrollApprovers(t.Context(), derivePublicKey("second"), twoApprovers, recoveryKey))
-		time.Sleep(time.Second) // A link's sequence is the time of its signature.
-		s.staleView.Store(earlierLedger.GetView())
-		_, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("third"),
-			observedSigner{recoveryKey, func() { s.staleView.Store(nil) }})
-		if !errors.Is(err, client.ErrConflict) {
-			requireSuccess(t, err)
-		}
-		link := protocoltest.Require(s.fixture.GetView().GetEnrollment("alice")).Chain.GetHighestLink()
-		knownissue.Bug{Name: "replacement-copies-an-earlier-policy"}.ExpectFailure(t, func() error {
-			if link.Policy == nil {
-				return fmt.Errorf("link %d has no approvers, expected a quorum of %d", link.Sequence, twoApprovers.Quorum)
-			}
-			return nil
+// copyLedger returns a view of the records so far. An earlier view of s.fixture would show later rows.
+func (s *virtualService) copyLedger() *ledger.View {
+	copied := newService().fixture
+	copied.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	for index, view := copied.GetView().Size, s.fixture.GetView(); index < view.Size; index++ {
+		copied.CommitCommand(state.NewCommand(time.Now(), protocoltest.Require(view.GetRecord(index)).Body))
+	}
+	return copied.GetView()
+}
+
+// The replicas report the link before the latest approvers, which is the last one that the host has seen.
+func TestReplacementNeverOutranksApproversThatTheReplicasHide(t *testing.T) {
+	oneApprover := client.ApprovalPolicy{Quorum: 1, Approvers: twoApprovers.Approvers}
+	for name, c := range map[string]struct {
+		earlierPolicy *client.ApprovalPolicy
+		// isConcurrent enrolls the latest approvers while the recovery key signs the replacement.
+		isConcurrent bool
+	}{
+		"link 0":                   {},
+		"a link without approvers": {earlierPolicy: new(client.ApprovalPolicy)},
+		"a lower quorum":           {earlierPolicy: &oneApprover},
+		"a concurrent enrollment":  {earlierPolicy: &oneApprover, isConcurrent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runVirtualService(t, func(t *testing.T, s *virtualService) {
+				s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+				other, host := s.connectClient(t, "alice", s.endpoints...), s.connectClient(t, "alice", s.endpoints...)
+				ctx, recoveryKey := t.Context(), ledgertest.GetRecoveryKey("alice")
+				protocoltest.Require(host.EnrollCredentials(ctx, client.Enrollment{RecoveryKey: recoveryKey.Public(),
+					SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
+				if c.earlierPolicy != nil {
+					protocoltest.Require(host.EnrollApprovers(ctx, derivePublicKey("earlier"), *c.earlierPolicy, recoveryKey))
+				}
+				replaceKey := func(beforeSignature func()) error {
+					time.Sleep(time.Hour) // A link's sequence depends on the time of its signature.
+					return selectError(host.ReplaceSpendingKey(ctx, derivePublicKey("third"),
+						observedSigner{recoveryKey, beforeSignature}))
+				}
+				enrollApprovers := func() {
+					protocoltest.Require(other.EnrollApprovers(ctx, derivePublicKey("second"), twoApprovers, recoveryKey))
+				}
+				var err error
+				if c.isConcurrent {
+					err = replaceKey(enrollApprovers)
+				} else {
+					earlierLedger := s.copyLedger()
+					enrollApprovers()
+					s.staleView.Store(earlierLedger)
+					err = replaceKey(func() { s.staleView.Store(nil) })
+				}
+				requireError(t, err, client.ErrConflict, "a later link")
+				requireQuorum := func(spendingKey string) {
+					t.Helper()
+					link := protocoltest.Require(s.fixture.GetView().GetEnrollment("alice")).Chain.GetHighestLink()
+					if link.Policy == nil || link.Policy.Quorum != twoApprovers.Quorum ||
+						!bytes.Equal(link.SpendingKey, ledgertest.EncodeKey(deriveSigner(spendingKey))) {
+						t.Fatalf("the highest link is %+v, expected the %s key and a quorum of 2", link, spendingKey)
+					}
+				}
+				requireQuorum("second")
+				protocoltest.Require(host.ReplaceSpendingKey(ctx, derivePublicKey("fourth"), recoveryKey))
+				requireQuorum("fourth")
+			})
 		})
+	}
+}
+
+// The ledger lacks the link with the approvers throughout, as after a last resort or under five lying replicas.
+func TestReplacementFailsWhileOnlyTheOperatorsKnowTheApprovers(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
+		protocoltest.Require(host.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
+			SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
+		lostLink := protocol.ChainLink{Sequence: new(protocol.ChainLink).ComputeNextEpochSequence(time.Now())}
+		s.changeAttestation.Store(new(func(a *attestation) {
+			if a.link.Sequence < lostLink.Sequence {
+				a.link = lostLink
+			}
+		}))
+		time.Sleep(time.Hour)
+		_, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("third"), recoveryKey)
+		requireError(t, err, client.ErrIncomplete, "0 operators have attested it")
+		protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("fourth"), twoApprovers, recoveryKey))
 	})
 }
 

@@ -37,9 +37,16 @@ func parseOptionalSignature(source *keyforgev1.SpendingSignature, name string) (
 	return parsed, copySpendingSignature(parsed, source, name)
 }
 
-// checkKeyReuse compares a new link with each earlier one. The SDK knows only the first and the highest.
-func checkKeyReuse(view *ledger.View, chain *protocol.CredentialChain, link *protocol.ChainLink) error {
-	if link.Policy == nil || link.Sequence <= chain.GetHighestLink().Sequence {
+// checkNewLink compares a new link with each earlier one. The SDK knows only the first and the highest.
+func checkNewLink(view *ledger.View, chain *protocol.CredentialChain, link *protocol.ChainLink) error {
+	current := chain.GetHighestLink()
+	if link.Sequence <= current.Sequence {
+		return nil
+	}
+	if err := link.CheckPolicyEpoch(&current); err != nil {
+		return refusal.New(refusal.Rejected, "%v", err)
+	}
+	if link.Policy == nil {
 		return nil
 	}
 	links, err := view.ListRecordedLinks(chain.Root.Tenant)
@@ -84,7 +91,7 @@ func (s *server) ReplaceSpendingKey(
 			Root: enrollment.Chain.Root,
 			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value,
 				Policy: policy}}}
-		if err := checkKeyReuse(s.Backend.GetView(), enrollment.Chain, body.Chain.Latest); err != nil {
+		if err := checkNewLink(s.Backend.GetView(), enrollment.Chain, body.Chain.Latest); err != nil {
 			return nil, err
 		}
 		response := new(keyforgev1.ReplaceSpendingKeyResponse)

@@ -31,6 +31,7 @@ const (
 
 var outputClasses = map[string]outputClass{
 	keyforgev1.KeyforgeServiceAcceptLossProcedure:         wholeLedgerOutput,
+	keyforgev1.KeyforgeServiceAttestLinkProcedure:         wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceAuthorizeExportProcedure:    wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceBackUpRefereeProcedure:      wholeLedgerOutput,
 	keyforgev1.KeyforgeServiceCancelEnrollmentProcedure:   wholeLedgerOutput,

@@ -82,6 +82,7 @@ type server struct {
 	addressIndex  query.AddressIndex
 	unpinnedKeys  unpinnedKeyCounter
 	recentLinks   recentLinkIndex
+	retirements   retirementCache
 	quotas        requestQuotas
 	memory        *memoryBudget
 	connections   *connectionTable

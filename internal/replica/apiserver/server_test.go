@@ -57,6 +57,8 @@ type service struct {
 	leaseRefusal atomic.Pointer[refusal.Error]
 	// staleView, if set, is the ledger of every replica.
 	staleView atomic.Pointer[ledger.View]
+	// changeAttestation, if set, changes what each operator signs in AttestLink.
+	changeAttestation atomic.Pointer[func(*attestation)]
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.
 	onReadBarrier atomic.Pointer[func(ctx context.Context, index int) error]
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -28,12 +29,15 @@ type SpendingBackend interface {
 	// refuses a record that would follow the revocation of callerKey, which is zero where acceptsRevokedTenant holds.
 	// A follower returns refusal.ErrNotLeader, but keeps a valid reopening.
 	SubmitTenantRecord(ctx context.Context, callerKey signature.PublicKey, body record.Body) (uint64, error)
+	// AttestLink returns what the active operators have signed about the highest link of tenant. A follower serves it.
+	AttestLink(ctx context.Context, tenant string, nonce protocol.Digest) (linkattestation.Result, error)
 }
 
 // acceptsRevokedTenant reports whether a revoked certificate may call procedure. The ledger then decides by the
 // signature of a spending key or recovery key, so that administrators cannot silence those by a revocation.
 func acceptsRevokedTenant(procedure string) bool {
 	return procedure == keyforgev1.KeyforgeServiceGetSpendingKeyProcedure ||
+		procedure == keyforgev1.KeyforgeServiceAttestLinkProcedure ||
 		procedure == keyforgev1.KeyforgeServiceCancelEnrollmentProcedure ||
 		procedure == keyforgev1.KeyforgeServiceReplaceSpendingKeyProcedure
 }

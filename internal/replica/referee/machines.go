@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/dealingaudit"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/dispatch"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/erasure"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/outcomes"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/padrelay"
@@ -106,6 +107,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	dealingaudit.Start(c.dealingAudit)
 	restorer.Start(scope, n.options.Authority)
 	retention.Start(scope)
+	linkattestation.Start(scope)
 	certification.StartActionRelay(c.certification, n.isAwaitingRecovery)
 	erasure.Start(c.erasure)
 	signingservice.StartEnrollmentMonitor(c.spending)

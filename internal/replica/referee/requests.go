@@ -6,6 +6,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/relay"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -70,6 +71,11 @@ func (n *Node) CheckKey(owner log.Owner, done func(machine.CheckResult, error)) 
 				}
 			}})
 	}
+}
+
+// AttestLink passes to done what the active operators have signed about the highest link of tenant.
+func (n *Node) AttestLink(tenant string, nonce protocol.Digest, done func(linkattestation.Result, error)) {
+	n.router.DeliverEvent(linkattestation.Requested{Tenant: tenant, Nonce: nonce, Done: done})
 }
 
 // SubmitAdminAction commits a *record.Admit or a *record.SignedAction, and passes its ledger index to

@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -22,6 +24,15 @@ func (b *backend) SubmitTenantRecord(
 ) (uint64, error) {
 	return waitForResult(ctx, b.loop, func(done func(uint64, error)) func() {
 		b.node.SubmitTenantRecordAs(callerKey, body, done)
+		return nil
+	})
+}
+
+func (b *backend) AttestLink(
+	ctx context.Context, tenant string, nonce protocol.Digest,
+) (linkattestation.Result, error) {
+	return waitForResult(ctx, b.loop, func(done func(linkattestation.Result, error)) func() {
+		b.node.AttestLink(tenant, nonce, done)
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -41,4 +42,31 @@ type LinkReceipt struct {
 // Transcode implements wire.Value.
 func (m *LinkReceipt) Transcode(c *wire.Codec) {
 	wire.ListFunc(c, &m.RootDigests, MaxReportedLinkCount, func(d *protocol.Digest, c *wire.Codec) { c.Fixed(d[:]) })
+}
+
+// LinkQuery asks an operator for a LinkAttestation. One whose highest link is below Sequence does not answer.
+type LinkQuery struct {
+	RootDigest protocol.Digest
+	Sequence   uint64
+	NonceRoot  protocol.Digest
+}
+
+// Transcode implements wire.Value.
+func (m *LinkQuery) Transcode(c *wire.Codec) {
+	c.Fixed(m.RootDigest[:])
+	wire.Uint(c, &m.Sequence)
+	c.Fixed(m.NonceRoot[:])
+}
+
+// LinkAttestation answers the LinkQuery with NonceRoot.
+type LinkAttestation struct {
+	NonceRoot protocol.Digest
+	// Signature is that of ChainLink.ComputeAttestationDigest, for the operator's highest link.
+	Signature signature.Signature
+}
+
+// Transcode implements wire.Value.
+func (m *LinkAttestation) Transcode(c *wire.Codec) {
+	c.Fixed(m.NonceRoot[:])
+	c.Fixed(m.Signature[:])
 }

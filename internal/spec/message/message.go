@@ -113,6 +113,8 @@ var prototypes = map[byte]Message{
 	156: (*LinkReport)(nil),
 	157: (*LinkReceipt)(nil),
 	159: (*CoordinatorNotice)(nil),
+	160: (*LinkQuery)(nil),
+	161: (*LinkAttestation)(nil),
 
 	200: (*ECDSAJoinRequest)(nil),
 	201: (*ECDSAJoinResponse)(nil),

@@ -166,6 +166,15 @@ func BuildApprovalTree(leaves []Digest) (root Digest, proofs [][]Digest) {
 	return computeApprovalNode(leftRoot, rightRoot), proofs
 }
 
+// ComputeTreeRoot returns the root of BuildApprovalTree, given a leaf and its proof.
+func ComputeTreeRoot(leaf Digest, proof []Digest) Digest {
+	root := leaf
+	for _, sibling := range proof {
+		root = computeApprovalNode(root, sibling)
+	}
+	return root
+}
+
 // ComputeApproverDigest returns what an approver signs.
 func ComputeApproverDigest(clusterID ClusterID, root Digest, expiry uint64) Digest {
 	return ComputeDigest("spending-approval", clusterID[:], root[:], encodeInteger(expiry))
@@ -190,10 +199,7 @@ func (h *CredentialChain) VerifyApprovals(
 	case approvals.Expiry-authorization.Expiry > uint64(MaxApprovalLifetime.Milliseconds()):
 		return fmt.Errorf("the approvals expire more than %v after the authorization", MaxApprovalLifetime)
 	}
-	root := authorization.ComputeApprovalLeaf()
-	for _, sibling := range approvals.Proof {
-		root = computeApprovalNode(root, sibling)
-	}
+	root := ComputeTreeRoot(authorization.ComputeApprovalLeaf(), approvals.Proof)
 	digest, err := ComputeApproverDigest(clusterID, root, approvals.Expiry), policy.CheckQuorum(approvals.Signatures)
 	for index := 0; index < len(approvals.Signatures) && err == nil; index++ {
 		if err = approvals.Signatures[index].VerifyDigest(digest); err != nil {

@@ -33,7 +33,7 @@ func (r *ChainRoot) ComputeDigest(clusterID ClusterID) Digest {
 
 // ChainLink replaces the spending key of every link with a lower sequence.
 type ChainLink struct {
-	// Sequence is above 0, and need not be consecutive.
+	// Sequence is above 0, and need not be consecutive. See ComputeNextSequence.
 	Sequence    uint64
 	SpendingKey SpendingKey
 	// Signature is the recovery key's, of ComputeDigest.

@@ -69,6 +69,14 @@ func (r *Retire) Describe() string {
 	return "started the retirement of operator " + r.Operator
 }
 
+// ListRetirements returns nil unless action retires operators.
+func ListRetirements(action Action) []Retire {
+	if retire, isRetire := action.(*Retire); isRetire {
+		return []Retire{*retire}
+	}
+	return nil
+}
+
 // AddTenant gives an identity key access to the vaults of a tenant name. Adding a revoked name with
 // a new key rotates the tenant's key.
 type AddTenant struct {

@@ -89,8 +89,8 @@ func (c *clientInvocation) enrollApprovers(
 	status, err := c.client.EnrollApprovers(ctx, spendingKey, policy, keys.recovery)
 	if replacedKey := previous.GetActiveKey(); err == nil && replacedKey != "" && replacedKey != status.GetActiveKey() &&
 		!flags.removesApprovers {
-		fmt.Fprintf(c.stderr, "Destroy every copy of the replaced spending key, %s. With three replicas, it could still "+
-			"sign under its earlier policy.\n", replacedKey)
+		fmt.Fprintf(c.stderr, "Destroy every copy of the replaced spending key, %s. Three replicas could hide its "+
+			"replacement from operators that join later.\n", replacedKey)
 	}
 	return status, err
 }

@@ -33,6 +33,7 @@ enrollment delay, seven days by default. Pass a spending key that an earlier rel
 --spending-key, or its next signature cancels the enrollment.
 
 Every later enrollment needs a signature by the recovery key, and takes effect at once. A public key then suffices.
+The command exits with status 3 until enough operators have attested that they store the change. Repeat it then.
 
 With --approver and --quorum, the recovery key also names approvers, and the holders sign nothing without them. Such an
 enrollment replaces all earlier approvers. One without these flags keeps them. A stricter policy needs a new key.

@@ -37,6 +37,7 @@ var messageClasses = map[string]string{
 
 	"asks for something, or makes its receiver more cautious": `ClockSample ConfirmationRequest ConsistencyProof
 		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice Ping
+		LinkQuery
 		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece`,
 
 	"stays among the replicas, whose own outputs wait": `ApprovalRequest CheckpointRequest
@@ -49,7 +50,7 @@ var messageClasses = map[string]string{
 		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice
 		DealingRejection DealProbeResponse DealResponse EpochRegistration
 		EvidenceSubmission ExportQuery FenceResponse ForkNotice HeaderList HeadReport Heartbeat
-		BackupNotice Pong HostNotice BuildNotice
+		BackupNotice Pong LinkAttestation HostNotice BuildNotice
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof
 		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation

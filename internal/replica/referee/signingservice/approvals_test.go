@@ -2,7 +2,6 @@ package signingservice_test
 
 import (
 	"crypto"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 var (
@@ -183,36 +181,14 @@ func TestOperatorsReturnTheApproversThatALastResortHasLost(t *testing.T) {
 	f.RequireRefusal(f.WaitForCall(f.startSignature(f.newRequest(protocol.PurposeSign)), time.Second), refusal.Rejected)
 }
 
-// startClusterWithWithheldLink enrolls approvers with spendingKey. No holder receives that link.
-func startClusterWithWithheldLink(t *testing.T, spendingKey crypto.Signer) (*fixture, *protocol.PinOpening) {
-	f := startEnrolledCluster(t, refereetest.Options{})
-	f.Intercept = func(m *refereetest.Message) {
-		switch m.Content.(type) {
-		case *message.RetentionNotice, *message.RetainedRecords:
-			m.IsDropped = true
-		}
-	}
-	f.enrollApprovers(spendingKey)
-	f.Loop.Advance(2 * time.Second)
-	firstOpening := f.getOpening()
-	firstOpening.Chain.Latest = nil
-	return f, firstOpening
-}
-
-func TestKnownIssueReplacedSpendingKeyAvoidsTheApproversOfAWithheldLink(t *testing.T) {
-	f, firstOpening := startClusterWithWithheldLink(t, protocoltest.NewKey("next").GetSigner())
-	knownissue.Bug{Name: "replaced-key-avoids-withheld-approvers"}.ExpectFailure(t, func() error {
-		if f.signOutsideLedger(f.GetKey(f.Leader, "vault"), credential, firstOpening) {
-			return errors.New("the holders signed for the replaced spending key, without an approval")
-		}
-		return nil
-	})
-}
-
 // The SDK and the API accept a stricter policy only in this form, with a new spending key.
 func TestWithholdingTheLinkOfANewSpendingKeyAvoidsNoApprover(t *testing.T) {
 	spendingKey := protocoltest.NewKey("next").GetSigner()
-	f, firstOpening := startClusterWithWithheldLink(t, spendingKey)
+	f := startEnrolledCluster(t, refereetest.Options{})
+	firstOpening := f.getOpening()
+	f.withholdLinks(f.GetKey(f.Leader, "vault").Descriptor.Members)
+	f.enrollApprovers(spendingKey)
+	f.Loop.Advance(2 * time.Second)
 	if !f.signOutsideLedger(f.GetKey(f.Leader, "vault"), credential, firstOpening) {
 		t.Fatal("the holders know the link, so the test does not withhold it")
 	}

@@ -75,9 +75,8 @@ func (f *fixture) newAssignment(key *query.Key, grant *protocol.Grant, content [
 	return assignment
 }
 
-// submitOutsideLedger is signOutsideLedger for a grant.
-func (f *fixture) submitOutsideLedger(key *query.Key, grant *protocol.Grant) bool {
-	f.Helper()
+// sendOutsideLedger leaves the messages that a request with grant has caused in f.Sent.
+func (f *fixture) sendOutsideLedger(key *query.Key, grant *protocol.Grant) {
 	assignment := f.newAssignment(key, grant, signedMessage)
 	f.Sent = nil
 	for _, replica := range f.Genesis.Referees { // A coordinator accepts only the leader's copy.
@@ -86,6 +85,12 @@ func (f *fixture) submitOutsideLedger(key *query.Key, grant *protocol.Grant) boo
 		}
 	}
 	f.Loop.Advance(time.Second)
+}
+
+// submitOutsideLedger is signOutsideLedger for a grant.
+func (f *fixture) submitOutsideLedger(key *query.Key, grant *protocol.Grant) bool {
+	f.Helper()
+	f.sendOutsideLedger(key, grant)
 	if len(refereetest.ListSent[*message.NonceResponse](f.Cluster)) == 0 {
 		return false
 	}
