@@ -79,6 +79,15 @@ func BenchmarkOperations(b *testing.B) {
 	}
 }
 
+func BenchmarkSecpField(b *testing.B) {
+	value := secpBeta
+	runBenchmarkCases(b, "", []benchmarkCase{
+		{"multiply", func() { value.multiplyElements(&value, &secpGenerator.x) }},
+		{"invert", func() { value.invertElement(&value).addElements(&value, &secpBeta) }},
+		{"invertPublic", func() { value.invertPublicElement(&value).addElements(&value, &secpBeta) }},
+	})
+}
+
 // BenchmarkAlternativeEncodings measures the options in journal/point-encoding.md.
 func BenchmarkAlternativeEncodings(b *testing.B) {
 	var compressedEdwards curve.CompressedEdwardsY

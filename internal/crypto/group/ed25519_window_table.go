@@ -3,6 +3,7 @@
 package group
 
 import (
+	"crypto/subtle"
 	"unsafe"
 
 	"filippo.io/edwards25519/field"
@@ -11,22 +12,22 @@ import (
 const (
 	// edwardsDigitBits balances the scan of a window against the additions that combine the windows.
 	edwardsDigitBits  = 5
-	edwardsWindowSize = 1<<(edwardsDigitBits-1) + 1
+	edwardsWindowSize = 1 << (edwardsDigitBits - 1)
 )
 
-// nielsPoint is an affine point as y + x, y - x and 2dxy, padded to four blocks.
+// nielsPoint is an affine point as y + x, y - x and 2dxy, padded to two blocks.
 type nielsPoint struct {
 	sum, difference, product field.Element
 	_                        uint64
 }
 
 // This declaration compiles only if the two types have the same size.
-var _ [unsafe.Sizeof(nielsPoint{})]byte = [unsafe.Sizeof([4]limbBlock{})]byte{}
+var _ [unsafe.Sizeof(nielsPoint{})]byte = [unsafe.Sizeof([2]limbBlock{})]byte{}
 
-func (n *nielsPoint) getBlocks() *[4]limbBlock { return (*[4]limbBlock)(unsafe.Pointer(n)) }
+func (n *nielsPoint) getBlocks() *[2]limbBlock { return (*[2]limbBlock)(unsafe.Pointer(n)) }
 
-// edwardsWindowTable holds the nielsPoints of listWindowMultiples, in one slice for each of their blocks.
-type edwardsWindowTable [4][]limbBlock
+// edwardsWindowTable holds the windows of listWindowMultiples without the identity, for each block of a nielsPoint.
+type edwardsWindowTable [2][]scanTable
 
 // listNielsPoints returns listWindowMultiples of p without its torsion component, through which the encoding of a
 // product would reveal the low bits of the multiplier.
@@ -44,23 +45,29 @@ func listNielsPoints(p Point, maxBits, digitBits int) []nielsPoint {
 }
 
 func newEdwardsWindowTable(p Point, maxBits int) windowTable {
-	table := new(edwardsWindowTable)
-	for _, n := range listNielsPoints(p, maxBits, edwardsDigitBits) {
-		for part, block := range n.getBlocks() {
-			table[part] = append(table[part], block)
+	var blocks [2][]limbBlock
+	for index, n := range listNielsPoints(p, maxBits, edwardsDigitBits) {
+		if index%(edwardsWindowSize+1) != 0 {
+			blocks[0], blocks[1] = append(blocks[0], n.getBlocks()[0]), append(blocks[1], n.getBlocks()[1])
 		}
 	}
-	return table
+	return &edwardsWindowTable{newScanTables(blocks[0], edwardsWindowSize), newScanTables(blocks[1], edwardsWindowSize)}
 }
 
 func (t *edwardsWindowTable) addMultiple(sum Point, value *multiplier, bitCount int) {
 	p := getReducedCoordinates(sum)
 	var selected nielsPoint
+	var zero, one field.Element
+	one.One()
 	for window := range countWindows(bitCount, edwardsDigitBits) {
 		magnitude, isNegative := value.getBoothDigit(window, edwardsDigitBits)
-		for part, blocks := range t {
-			selectBlock(&selected.getBlocks()[part], blocks[window*edwardsWindowSize:][:edwardsWindowSize], int(magnitude))
+		for part, windows := range t {
+			windows[window].selectBlock(&selected.getBlocks()[part], int(magnitude)-1)
 		}
+		isZero := subtle.ConstantTimeEq(int32(magnitude), 0)
+		selected.sum.Select(&one, &selected.sum, isZero)
+		selected.difference.Select(&one, &selected.difference, isZero)
+		selected.product.Select(&zero, &selected.product, isZero)
 		// Negating x swaps y + x with y - x, and negates 2dxy.
 		var negated field.Element
 		selected.sum.Swap(&selected.difference, int(isNegative))

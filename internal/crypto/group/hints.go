@@ -1,15 +1,7 @@
 package group
 
-import "gitlab.com/yawning/secp256k1-voi"
-
 // HintSize is the length in bytes of a decoding hint: the coordinate that a point's encoding omits.
-const HintSize = secp256k1.CoordSize
-
-// The first bytes of SEC 1 encodings. The compressed one also has the parity of y.
-const (
-	compressedPrefix   = 2
-	uncompressedPrefix = 4
-)
+const HintSize = 32
 
 // AppendHintedPoints is AppendPoints that also returns hints for DecodeHintedPoints.
 func AppendHintedPoints(dst []byte, points []Point) (extended, hints []byte) {
@@ -50,12 +42,4 @@ func decodeHintedPoints[T any, P hintedPoint[T]](g Group, encoded, hints []byte)
 		points[i] = point
 	}
 	return points, nil
-}
-
-func (v *secpPoint) decodeHinted(compressed, y []byte) bool {
-	uncompressed := [secp256k1.UncompressedPointSize]byte{uncompressedPrefix}
-	copy(uncompressed[1:], compressed[1:])
-	copy(uncompressed[secp256k1.CompressedPointSize:], y)
-	_, err := v.value.SetUncompressedBytes(uncompressed[:])
-	return err == nil && compressed[0] == compressedPrefix|y[HintSize-1]&1
 }

@@ -2,6 +2,7 @@ package group
 
 import (
 	"slices"
+	_ "unsafe" // For go:linkname.
 
 	"gitlab.com/yawning/secp256k1-voi"
 )
@@ -14,10 +15,11 @@ type secpScalar struct {
 	value secp256k1.Scalar
 }
 
-type secpPoint struct{ value secp256k1.Point }
+// secpPointSize is that of a compressed SEC 1 encoding.
+const secpPointSize = 1 + HintSize
 
 // secpIdentityEncoding pads the one-byte SEC 1 encoding to the size of other points.
-var secpIdentityEncoding [secp256k1.CompressedPointSize]byte
+var secpIdentityEncoding [secpPointSize]byte
 
 // secpWordModulus is 2^256 modulo the group order.
 var secpWordModulus = func() *secp256k1.Scalar {
@@ -26,14 +28,9 @@ var secpWordModulus = func() *secp256k1.Scalar {
 }()
 
 func (secpGroup) GetID() ID         { return Secp256k1 }
-func (secpGroup) GetPointSize() int { return secp256k1.CompressedPointSize }
+func (secpGroup) GetPointSize() int { return secpPointSize }
 func (secpGroup) NewScalar() Scalar { return new(secpScalar) }
-
-func (secpGroup) NewPoint() Point {
-	point := new(secpPoint)
-	point.value.Identity()
-	return point
-}
+func (secpGroup) NewPoint() Point   { return new(secpIdentity) }
 
 func (secpGroup) DecodeScalar(encoded []byte) (Scalar, error) {
 	if err := checkLength(ErrInvalidScalar, encoded, ScalarSize); err != nil {
@@ -47,17 +44,17 @@ func (secpGroup) DecodeScalar(encoded []byte) (Scalar, error) {
 }
 
 func (secpGroup) DecodePoint(encoded []byte) (Point, error) {
-	if err := checkLength(ErrInvalidPoint, encoded, secp256k1.CompressedPointSize); err != nil {
+	if err := checkLength(ErrInvalidPoint, encoded, secpPointSize); err != nil {
 		return nil, err
 	}
-	if [secp256k1.CompressedPointSize]byte(encoded) == secpIdentityEncoding {
+	if [secpPointSize]byte(encoded) == secpIdentityEncoding {
 		return nil, ErrIdentity
 	}
 	var point affinePoint
 	if !point.decodeCompressed(encoded) {
 		return nil, errPointEncoding
 	}
-	return new(point.convertToJacobian()).convertToPoint(), nil
+	return new(point.convertToProjective()), nil
 }
 
 func (g secpGroup) DecodePublicPoint(encoded []byte) (Point, error) { return g.DecodePoint(encoded) }
@@ -70,18 +67,6 @@ func (secpGroup) ReduceScalar(wide *[64]byte) Scalar {
 	return s
 }
 
-func getSecpTerms(scalars []Scalar, points []Point) ([]*secp256k1.Scalar, []*secp256k1.Point) {
-	scalarPointers := make([]*secp256k1.Scalar, len(scalars))
-	for i, s := range scalars {
-		scalarPointers[i] = getSecpScalar(s)
-	}
-	pointPointers := make([]*secp256k1.Point, len(points))
-	for i, p := range points {
-		pointPointers[i] = getSecpPoint(p)
-	}
-	return scalarPointers, pointPointers
-}
-
 func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	if len(points) < minAffinePointCount {
 		return sumFewSecpProducts(scalars, points)
@@ -90,12 +75,10 @@ func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 }
 
 func (secpGroup) SumSecretProducts(scalars []Scalar, points []Point) Point {
-	sum := new(secpPoint)
-	sum.value.MultiScalarMult(getSecpTerms(scalars, points))
-	return sum
+	return new(sumSecretSecpProducts(scalars, points))
 }
 
-// secpTable precomputes nothing: the library exports no table type.
+// secpTable precomputes nothing, because only justifications before protocol version 3 used it.
 type secpTable struct{ point secpPoint }
 
 func (secpGroup) NewTable(p Point) Table {
@@ -107,7 +90,23 @@ func (secpGroup) NewTable(p Point) Table {
 func (t *secpTable) Multiply(s Scalar) Point { return new(secpPoint).Multiply(s, &t.point) }
 
 func getSecpScalar(s Scalar) *secp256k1.Scalar { return &s.(*secpScalar).value }
-func getSecpPoint(p Point) *secp256k1.Point    { return &p.(*secpPoint).value }
+
+// splitScalar returns k1 and k2 with s = k1 + k2 * lambda, in constant time. Each of them, or its negation, is below
+// 2^128. Linking fails if an upgrade of the library removes the method.
+//
+//go:linkname splitScalar gitlab.com/yawning/secp256k1-voi.(*Scalar).splitGLV
+func splitScalar(s *secp256k1.Scalar) (k1, k2 *secp256k1.Scalar)
+
+// splitMagnitudes returns the magnitudes of the results of splitScalar, and 1 for each that is negative.
+func splitMagnitudes(s Scalar) (magnitudes [2][ScalarSize]byte, isNegative [2]int) {
+	k1, k2 := splitScalar(getSecpScalar(s))
+	for i, half := range [...]*secp256k1.Scalar{k1, k2} {
+		isHigh := half.IsGreaterThanHalfN()
+		magnitudes[i], isNegative[i] = [ScalarSize]byte(half.ConditionalNegate(half, isHigh).Bytes()), int(isHigh)
+		half.Zero()
+	}
+	return magnitudes, isNegative
+}
 
 func (s *secpScalar) Set(a Scalar) Scalar {
 	s.value.Set(getSecpScalar(a))
@@ -153,60 +152,3 @@ func (s *secpScalar) AppendLittleEndian(dst []byte) []byte {
 	slices.Reverse(dst[len(dst)-ScalarSize:])
 	return dst
 }
-
-func (v *secpPoint) Set(p Point) Point {
-	v.value.Set(getSecpPoint(p))
-	return v
-}
-
-func (v *secpPoint) Add(p, q Point) Point {
-	v.value.Add(getSecpPoint(p), getSecpPoint(q))
-	return v
-}
-
-func (v *secpPoint) Subtract(p, q Point) Point {
-	v.value.Subtract(getSecpPoint(p), getSecpPoint(q))
-	return v
-}
-
-func (v *secpPoint) Negate(p Point) Point {
-	v.value.Negate(getSecpPoint(p))
-	return v
-}
-
-func (v *secpPoint) MultiplyByPowerOfTwo(exponent int, p Point) Point {
-	v.Set(p)
-	for range exponent {
-		v.value.Double(&v.value)
-	}
-	return v
-}
-
-func (v *secpPoint) Multiply(s Scalar, p Point) Point {
-	v.value.ScalarMult(getSecpScalar(s), getSecpPoint(p))
-	return v
-}
-
-func (v *secpPoint) MultiplyBase(s Scalar) Point {
-	var terms [baseWindowCount]normalizedPoint
-	getSecpBaseTable().selectTerms(terms[:], s)
-	v.setSum(terms[:])
-	clear(terms[:])
-	return v
-}
-
-func (v *secpPoint) Equal(q Point) bool { return v.value.Equal(getSecpPoint(q)) == 1 }
-func (v *secpPoint) IsIdentity() bool   { return v.value.IsIdentity() == 1 }
-
-func (v *secpPoint) Append(dst []byte) []byte {
-	if v.IsIdentity() {
-		return append(dst, secpIdentityEncoding[:]...)
-	}
-	if c := getSecpCoordinates(&v.value); areLimbsEqual(&c.z, &secpOne) { // A decoded point needs no inversion.
-		y := appendElement(make([]byte, 0, HintSize), &c.y)
-		return appendElement(append(dst, compressedPrefix|y[HintSize-1]&1), &c.x)
-	}
-	return append(dst, v.value.CompressedBytes()...)
-}
-
-func (v *secpPoint) AppendPublic(dst []byte) []byte { return v.Append(dst) }

@@ -2,67 +2,106 @@ package group
 
 import "slices"
 
-// affinePoint is a public secp256k1 point. The zero value is the identity, because no curve point has y = 0.
-type affinePoint struct{ x, y publicElement }
+// affinePoint is a secp256k1 point. The zero value is the identity, because no curve point has y = 0.
+type affinePoint struct{ x, y fieldElement }
+
+// compressedPrefix, with the parity of y, is the first byte of a compressed SEC 1 encoding.
+const compressedPrefix = 2
 
 func (p *affinePoint) isIdentity() bool { return p.y.isZero() }
 
-// decodeCompressed reports whether encoded, which has the point size, is the compressed SEC 1 encoding of a point.
-func (p *affinePoint) decodeCompressed(encoded []byte) bool {
-	p.x = loadLimbs((*[32]byte)(encoded[1:]))
-	var square publicElement
-	if encoded[0]&^1 != compressedPrefix || !square.setReduced(p.x[0], p.x[1], p.x[2], p.x[3], 0).isEqual(&p.x) {
-		return false
-	}
-	square.squareElement(&p.x).multiplyElements(&square, &p.x).addElements(&square, &publicElement{7})
-	isPoint := p.y.findSquareRoot(&square)
-	if byte(p.y[0])&1 != encoded[0]&1 {
-		p.y.negateElement(&p.y)
-	}
-	return isPoint
+// decodeX sets x from encoded, which has the point size. It returns what the square of y must be.
+func (p *affinePoint) decodeX(encoded []byte) (square fieldElement, isValid bool) {
+	isValid = p.x.decodeElement(encoded[1:]) && encoded[0]&^1 == compressedPrefix
+	square.squareElement(&p.x).multiplyElements(&square, &p.x).addElements(&square, &fieldElement{secpB})
+	return square, isValid
 }
 
-// loadAffinePoints takes public points.
-func loadAffinePoints(points []Point) []affinePoint {
-	affine := make([]affinePoint, len(points))
-	for i, point := range normalizePoints(points, invertPublicElement) {
-		affine[i].x.loadElement(&point.x)
-		affine[i].y.loadElement(&point.y)
+// decodeCompressed reports whether encoded, which has the point size, is the compressed SEC 1 encoding of a point.
+func (p *affinePoint) decodeCompressed(encoded []byte) bool {
+	square, isValid := p.decodeX(encoded)
+	isValid = isValid && p.y.findSquareRoot(&square)
+	p.y.negateIf(int(byte(p.y[0])^encoded[0]) & 1)
+	return isValid
+}
+
+// appendCompressed takes a point that is not the identity.
+func (p *affinePoint) appendCompressed(dst []byte) []byte {
+	return p.x.appendElement(append(dst, compressedPrefix|byte(p.y[0])&1))
+}
+
+func (p *affinePoint) convertToProjective() secpPoint {
+	if p.isIdentity() {
+		return secpIdentity
+	}
+	return secpPoint{p.x, p.y, fieldElement{1}}
+}
+
+// normalizePoints shares one inversion among the points that need one (Montgomery's trick). A decoded point does not.
+// The running time depends only on which points have a z of 0 or 1.
+func normalizePoints(points []Point) []affinePoint {
+	affine, product, needsInversion := make([]affinePoint, len(points)), fieldElement{1}, false
+	for i, point := range points {
+		if p := getSecpPoint(point); p.z.isOne() {
+			affine[i] = affinePoint{p.x, p.y}
+		} else if !p.z.isZero() {
+			affine[i].x, needsInversion = product, true
+			product.multiplyElements(&product, &p.z)
+		}
+	}
+	if !needsInversion {
+		return affine
+	}
+	var inverse fieldElement
+	product.invertElement(&product)
+	for i, point := range slices.Backward(points) {
+		if p := getSecpPoint(point); !p.z.isOne() && !p.z.isZero() {
+			inverse.multiplyElements(&affine[i].x, &product)
+			product.multiplyElements(&product, &p.z)
+			affine[i].x.multiplyElements(&p.x, &inverse)
+			affine[i].y.multiplyElements(&p.y, &inverse)
+		}
 	}
 	return affine
 }
 
-func convertToProjectivePoints(affine []affinePoint) []Point {
-	points := make([]Point, len(affine))
-	for i := range affine {
-		points[i] = new(affine[i].convertToJacobian()).convertToPoint()
+// appendSecpPoints runs in constant time, except for the identity, which has no hint, and for decoded points. The hints
+// are the y coordinates.
+func appendSecpPoints(dst []byte, points []Point) (extended, hints []byte) {
+	if len(points) == 0 || slices.ContainsFunc(points, Point.IsIdentity) {
+		return appendEachPoint(dst, points), nil
 	}
-	return points
+	dst, hints = slices.Grow(dst, len(points)*secpPointSize), make([]byte, 0, len(points)*HintSize)
+	for _, affine := range normalizePoints(points) {
+		dst, hints = affine.appendCompressed(dst), affine.y.appendElement(hints)
+	}
+	return dst, hints
 }
 
-// invertPublicElement is invertElement for a nonzero element, in variable time and less than half of the library's.
-func invertPublicElement(dst, a *secpElement) *secpElement {
-	var value publicElement
-	value.invertElement(value.loadElement(a)).storeElement(dst)
-	return dst
+func convertToProjectivePoints(affine []affinePoint) []Point {
+	values, points := make([]secpPoint, len(affine)), make([]Point, len(affine))
+	for i := range affine {
+		values[i], points[i] = affine[i].convertToProjective(), &values[i]
+	}
+	return points
 }
 
 // affineBatchSize keeps a batch in the first-level cache. Its inversion costs as much as 15 additions.
 const affineBatchSize = 256
 
 // affineBatch shares one inversion among independent additions of public points, in variable time. Each then takes 6
-// field multiplications, where the library's projective addition takes 14. See journal/affine-batches.md.
+// field multiplications, where a projective addition takes 12. See journal/affine-batches.md.
 type affineBatch struct {
 	additions []affineAddition
 	// product is that of the additions' denominators.
-	product publicElement
+	product fieldElement
 }
 
 type affineAddition struct {
 	sum     *affinePoint
-	addendX publicElement
+	addendX fieldElement
 	// The slope is numerator / (denominator * the denominators of all earlier additions).
-	numerator, denominator publicElement
+	numerator, denominator fieldElement
 }
 
 // addPoint adds addend to sum, at the latest in the next call of flushAdditions. Nothing else may use sum until then.
@@ -79,7 +118,7 @@ func (b *affineBatch) addPoint(sum, addend *affinePoint) {
 		return
 	}
 	if len(b.additions) == 0 {
-		b.additions, b.product = slices.Grow(b.additions, affineBatchSize), publicElement{1}
+		b.additions, b.product = slices.Grow(b.additions, affineBatchSize), fieldElement{1}
 	}
 	b.additions = b.additions[:len(b.additions)+1]
 	addition := &b.additions[len(b.additions)-1]
@@ -115,8 +154,8 @@ func (b *affineBatch) flushAdditions() {
 	if len(b.additions) == 0 {
 		return
 	}
-	var inverse, slope, x, rise publicElement
-	inverse.invertElement(&b.product)
+	var inverse, slope, x, rise fieldElement
+	inverse.invertPublicElement(&b.product)
 	for i := len(b.additions) - 1; i >= 0; i-- {
 		addition := &b.additions[i]
 		sum := addition.sum

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"testing"
 )
@@ -9,39 +8,36 @@ import (
 // drawRelatedPoints returns what a dealer can choose to reach special cases: small multiples, negations and
 // endomorphism images of one point whose x has edge limbs. Some have a z with edge limbs, and some are the identity.
 func drawRelatedPoints(random *rand.Rand, count int) []Point {
-	g, base := Secp256k1Group, new(secpPoint)
-	for err := ErrIdentity; err != nil; {
-		_, err = base.value.SetCompressedBytes(appendLimbs([]byte{compressedPrefix}, (*limbBlock)(drawEdgeElement(random))))
+	var base affinePoint
+	for !base.decodeCompressed(drawEdgeElement(random).appendElement([]byte{compressedPrefix})) {
 	}
 	points := make([]Point, count)
 	for i := range points {
-		points[i] = g.NewPoint().Set(base)
-		point := getSecpPoint(points[i])
+		point := new(base.convertToProjective())
 		switch random.IntN(6) {
 		case 0:
-			point.Identity()
+			*point = secpIdentity
 		case 1:
-			point.Double(point)
+			point.doublePoint(point)
 		case 2:
-			multiplyByLambda(point, point)
+			point.x.multiplyElements(&point.x, &secpBeta)
 		}
-		point.ConditionalNegate(point, random.Uint64N(2))
+		point.y.negateIf(random.IntN(2))
 		if z := drawEdgeElement(random); !z.isZero() && random.IntN(2) == 0 {
-			c := getSecpCoordinates(point)
-			for _, coordinate := range []*secpElement{&c.x, &c.y, &c.z} {
-				multiplyElements(coordinate, coordinate, (*secpElement)(z))
+			for _, coordinate := range []*fieldElement{&point.x, &point.y, &point.z} {
+				coordinate.multiplyElements(coordinate, z)
 			}
 		}
+		points[i] = point
 	}
 	return points
 }
 
-// requireLibrarySum compares actual with the library's constant-time sum, as a point and as an encoding.
 func requireLibrarySum(t *testing.T, name string, actual Point, scalars []Scalar, points []Point) {
 	t.Helper()
-	expected := Secp256k1Group.SumSecretProducts(scalars, points)
-	if !actual.Equal(expected) || !bytes.Equal(actual.Append(nil), expected.Append(nil)) {
-		t.Fatalf("%s of %x is %x, expected %x", name, appendEachPoint(nil, points), actual.Append(nil), expected.Append(nil))
+	if expected := sumLibraryProducts(scalars, points); !isLibraryPoint(actual, expected) {
+		t.Fatalf("%s of %x is %x, expected %x", name, appendEachPoint(nil, points), actual.Append(nil),
+			expected.CompressedBytes())
 	}
 }
 
@@ -54,7 +50,7 @@ func TestSumsOfChosenPointsMatchTheLibrary(t *testing.T) {
 		powers[0].SetUint64(1)
 		for i := range points {
 			powers[i+1].Multiply(powers[i], g.NewScalar().SetUint64(uint64(index)))
-			wide := appendLimbs(make([]byte, ScalarSize), (*limbBlock)(drawEdgeElement(random)))
+			wide := drawEdgeElement(random).appendElement(make([]byte, ScalarSize))
 			weights[i], rows[i] = g.ReduceScalar((*[64]byte)(wide)), points[i:i+1]
 			if random.IntN(2) == 0 {
 				weights[i] = weights[0]
@@ -62,6 +58,7 @@ func TestSumsOfChosenPointsMatchTheLibrary(t *testing.T) {
 		}
 		requireLibrarySum(t, "SumPowers", SumPowers(g, points, index), powers[1:], points)
 		requireLibrarySum(t, "TabulatePoints", TabulatePoints(g, points, index)[index-1], powers[:len(points)], points)
+		requireLibrarySum(t, "SumSecretProducts", g.SumSecretProducts(weights, points), weights, points)
 		requireLibrarySum(t, "MultiplyMany", g.MultiplyMany(weights, points), weights, points)
 		requireLibrarySum(t, "CombineRowsByScalars", CombineRowsByScalars(g, weights, rows)[0], weights, points)
 	}

@@ -2,72 +2,230 @@ package group
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
-	_ "unsafe" // For go:linkname.
-
-	"gitlab.com/yawning/secp256k1-voi"
 )
 
-// secpElement is a coordinate as secp256k1-voi stores it: four reduced limbs in Montgomery form, least significant
-// first. The library's field, which fiat-crypto generated with a proof, is in an internal package, so this file links
-// to its constant-time functions. Linking fails if an upgrade removes one. dst may alias an operand.
-type secpElement = limbBlock
+// fieldElement is an integer below secp256k1's field prime p, least significant limb first. Its methods run in constant
+// time, unless their documentation says otherwise, and the receiver may alias an operand. They use the special form of
+// p, which makes them faster than the library's Montgomery arithmetic. journal/one-field.md derives their bounds.
+type fieldElement [4]uint64
 
-//go:linkname subtractElements gitlab.com/yawning/secp256k1-voi/internal/fiat/secp256k1montgomery.Sub
-//go:noescape
-func subtractElements(dst, a, b *secpElement)
+// secpComplement is 2^256 - p.
+const secpComplement = 1<<32 + 977
 
-//go:linkname multiplyElements gitlab.com/yawning/secp256k1-voi/internal/fiat/secp256k1montgomery.Mul
-//go:noescape
-func multiplyElements(dst, a, b *secpElement)
-
-// invertElement maps zero to zero.
-//
-//go:linkname invertElement gitlab.com/yawning/secp256k1-voi/internal/field.(*Element).Invert
-//go:noescape
-func invertElement(dst, a *secpElement) *secpElement
-
-// addAffinePoint is the library's complete addition of p and an affine point, which cannot be the identity. It sets
-// only the coordinates of dst.
-//
-//go:linkname addAffinePoint gitlab.com/yawning/secp256k1-voi.(*Point).addMixed
-//go:noescape
-func addAffinePoint(dst, p *secpCoordinates, x, y *secpElement) *secpCoordinates
-
-// splitScalar returns k1 and k2 with s = k1 + k2 * lambda. Each of them, or its negation, is below 2^128.
-//
-//go:linkname splitScalar gitlab.com/yawning/secp256k1-voi.(*Scalar).splitGLV
-func splitScalar(s *secp256k1.Scalar) (k1, k2 *secp256k1.Scalar)
-
-// multiplyByLambda applies the curve's endomorphism, in one field multiplication.
-//
-//go:linkname multiplyByLambda gitlab.com/yawning/secp256k1-voi.(*Point).mulBeta
-//go:noescape
-func multiplyByLambda(dst, p *secp256k1.Point) *secp256k1.Point
-
-// appendElement appends the big-endian value of a, without the Montgomery factor.
-func appendElement(dst []byte, a *secpElement) []byte {
-	value := limbBlock{1}
-	multiplyElements(&value, &value, a)
-	return appendLimbs(dst, &value)
+// decodeElement reads a big-endian integer, and reports whether it is below p. Otherwise it stores the remainder.
+func (e *fieldElement) decodeElement(encoded []byte) (isCanonical bool) {
+	value := fieldElement(loadLimbs((*[32]byte)(encoded)))
+	return e.setReduced(value[0], value[1], value[2], value[3], 0).isEqual(&value)
 }
 
-func appendLimbs(dst []byte, limbs *limbBlock) []byte {
-	for _, limb := range slices.Backward(limbs[:]) {
+// appendElement appends 32 big-endian bytes.
+func (e *fieldElement) appendElement(dst []byte) []byte {
+	for _, limb := range slices.Backward(e[:]) {
 		dst = binary.BigEndian.AppendUint64(dst, limb)
 	}
 	return dst
 }
 
 // loadLimbs reads a big-endian integer.
-func loadLimbs(encoded *[32]byte) (limbs limbBlock) {
+func loadLimbs(encoded *[32]byte) (limbs [4]uint64) {
 	for i := range limbs {
 		limbs[i] = binary.BigEndian.Uint64(encoded[24-8*i:])
 	}
 	return limbs
 }
 
-// areLimbsEqual compares all limbs, unlike the operator ==.
-func areLimbsEqual(a, b *limbBlock) bool {
-	return (a[0]^b[0])|(a[1]^b[1])|(a[2]^b[2])|(a[3]^b[3]) == 0
+func (e *fieldElement) isZero() bool { return e[0]|e[1]|e[2]|e[3] == 0 }
+
+func (e *fieldElement) isOne() bool { return (e[0]^1)|e[1]|e[2]|e[3] == 0 }
+
+// isEqual compares all limbs, unlike the operator ==.
+func (e *fieldElement) isEqual(a *fieldElement) bool {
+	return (e[0]^a[0])|(e[1]^a[1])|(e[2]^a[2])|(e[3]^a[3]) == 0
+}
+
+// assignIf copies source if condition is 1, and not if it is 0.
+func (e *fieldElement) assignIf(condition int, source *fieldElement) {
+	e[0], e[1] = selectLimb(condition, source[0], e[0]), selectLimb(condition, source[1], e[1])
+	e[2], e[3] = selectLimb(condition, source[2], e[2]), selectLimb(condition, source[3], e[3])
+}
+
+// negateIf negates the element if condition is 1, and not if it is 0.
+func (e *fieldElement) negateIf(condition int) {
+	var negated fieldElement
+	e.assignIf(condition, negated.negateElement(e))
+}
+
+// setReduced stores carry * 2^256 + r, which must be below 2p. That is at least p exactly if it reaches 2^256 with the
+// complement of p.
+func (e *fieldElement) setReduced(r0, r1, r2, r3, carry uint64) *fieldElement {
+	_, overflow := bits.Add64(r0, secpComplement, 0)
+	_, overflow = bits.Add64(r1&r2&r3, 0, overflow)
+	e[0], carry = bits.Add64(r0, secpComplement&-(carry|overflow), 0)
+	e[1], carry = bits.Add64(r1, 0, carry)
+	e[2], carry = bits.Add64(r2, 0, carry)
+	e[3], _ = bits.Add64(r3, 0, carry)
+	return e
+}
+
+func (e *fieldElement) addElements(a, b *fieldElement) *fieldElement {
+	r0, carry := bits.Add64(a[0], b[0], 0)
+	r1, carry := bits.Add64(a[1], b[1], carry)
+	r2, carry := bits.Add64(a[2], b[2], carry)
+	r3, carry := bits.Add64(a[3], b[3], carry)
+	return e.setReduced(r0, r1, r2, r3, carry)
+}
+
+func (e *fieldElement) subtractElements(a, b *fieldElement) *fieldElement {
+	r0, borrow := bits.Sub64(a[0], b[0], 0)
+	r1, borrow := bits.Sub64(a[1], b[1], borrow)
+	r2, borrow := bits.Sub64(a[2], b[2], borrow)
+	r3, borrow := bits.Sub64(a[3], b[3], borrow)
+	// After a borrow, r is a - b + 2^256, which exceeds the result by the complement of p.
+	e[0], borrow = bits.Sub64(r0, secpComplement&-borrow, 0)
+	e[1], borrow = bits.Sub64(r1, 0, borrow)
+	e[2], borrow = bits.Sub64(r2, 0, borrow)
+	e[3], _ = bits.Sub64(r3, 0, borrow)
+	return e
+}
+
+func (e *fieldElement) negateElement(a *fieldElement) *fieldElement {
+	return e.subtractElements(&fieldElement{}, a)
+}
+
+// multiplyElements repeats the block of a row, because the compiler does not inline a function of that size. A block
+// adds a limb times four limbs to four limbs. The sum is below 2^320, so its highest limb cannot overflow.
+func (e *fieldElement) multiplyElements(a, b *fieldElement) *fieldElement {
+	h0, t0 := bits.Mul64(a[0], b[0])
+	h1, l1 := bits.Mul64(a[0], b[1])
+	h2, l2 := bits.Mul64(a[0], b[2])
+	h3, l3 := bits.Mul64(a[0], b[3])
+	t1, carry := bits.Add64(l1, h0, 0)
+	t2, carry := bits.Add64(l2, h1, carry)
+	t3, carry := bits.Add64(l3, h2, carry)
+	t4, _ := bits.Add64(h3, 0, carry)
+
+	h0, l0 := bits.Mul64(a[1], b[0])
+	h1, l1 = bits.Mul64(a[1], b[1])
+	h2, l2 = bits.Mul64(a[1], b[2])
+	h3, l3 = bits.Mul64(a[1], b[3])
+	l1, carry = bits.Add64(l1, h0, 0)
+	l2, carry = bits.Add64(l2, h1, carry)
+	l3, carry = bits.Add64(l3, h2, carry)
+	h3, _ = bits.Add64(h3, 0, carry)
+	t1, carry = bits.Add64(t1, l0, 0)
+	t2, carry = bits.Add64(t2, l1, carry)
+	t3, carry = bits.Add64(t3, l2, carry)
+	t4, carry = bits.Add64(t4, l3, carry)
+	t5, _ := bits.Add64(h3, 0, carry)
+
+	h0, l0 = bits.Mul64(a[2], b[0])
+	h1, l1 = bits.Mul64(a[2], b[1])
+	h2, l2 = bits.Mul64(a[2], b[2])
+	h3, l3 = bits.Mul64(a[2], b[3])
+	l1, carry = bits.Add64(l1, h0, 0)
+	l2, carry = bits.Add64(l2, h1, carry)
+	l3, carry = bits.Add64(l3, h2, carry)
+	h3, _ = bits.Add64(h3, 0, carry)
+	t2, carry = bits.Add64(t2, l0, 0)
+	t3, carry = bits.Add64(t3, l1, carry)
+	t4, carry = bits.Add64(t4, l2, carry)
+	t5, carry = bits.Add64(t5, l3, carry)
+	t6, _ := bits.Add64(h3, 0, carry)
+
+	h0, l0 = bits.Mul64(a[3], b[0])
+	h1, l1 = bits.Mul64(a[3], b[1])
+	h2, l2 = bits.Mul64(a[3], b[2])
+	h3, l3 = bits.Mul64(a[3], b[3])
+	l1, carry = bits.Add64(l1, h0, 0)
+	l2, carry = bits.Add64(l2, h1, carry)
+	l3, carry = bits.Add64(l3, h2, carry)
+	h3, _ = bits.Add64(h3, 0, carry)
+	t3, carry = bits.Add64(t3, l0, 0)
+	t4, carry = bits.Add64(t4, l1, carry)
+	t5, carry = bits.Add64(t5, l2, carry)
+	t6, carry = bits.Add64(t6, l3, carry)
+	t7, _ := bits.Add64(h3, 0, carry)
+
+	// 2^256 is congruent to the complement of p. After this block, t4 is at most the complement.
+	h0, l0 = bits.Mul64(t4, secpComplement)
+	h1, l1 = bits.Mul64(t5, secpComplement)
+	h2, l2 = bits.Mul64(t6, secpComplement)
+	h3, l3 = bits.Mul64(t7, secpComplement)
+	l1, carry = bits.Add64(l1, h0, 0)
+	l2, carry = bits.Add64(l2, h1, carry)
+	l3, carry = bits.Add64(l3, h2, carry)
+	h3, _ = bits.Add64(h3, 0, carry)
+	t0, carry = bits.Add64(t0, l0, 0)
+	t1, carry = bits.Add64(t1, l1, carry)
+	t2, carry = bits.Add64(t2, l2, carry)
+	t3, carry = bits.Add64(t3, l3, carry)
+	t4, _ = bits.Add64(h3, 0, carry)
+
+	// The rest is foldLimb, whose call would add a tenth to the time.
+	h0, l0 = bits.Mul64(t4+1, secpComplement)
+	t0, carry = bits.Add64(t0, l0, 0)
+	t1, carry = bits.Add64(t1, h0, carry)
+	t2, carry = bits.Add64(t2, 0, carry)
+	t3, carry = bits.Add64(t3, 0, carry)
+	e[0], carry = bits.Sub64(t0, secpComplement&(carry-1), 0)
+	e[1], carry = bits.Sub64(t1, 0, carry)
+	e[2], carry = bits.Sub64(t2, 0, carry)
+	e[3], _ = bits.Sub64(t3, 0, carry)
+	return e
+}
+
+// foldLimb stores t + t4 * 2^256 for a t4 below 2^63. That is congruent to u = t + t4 * secpComplement, which is below
+// 2p. The sum of u and the complement overflows exactly if u is at least p, and its low limbs are then u - p.
+func (e *fieldElement) foldLimb(t0, t1, t2, t3, t4 uint64) *fieldElement {
+	high, low := bits.Mul64(t4+1, secpComplement)
+	t0, carry := bits.Add64(t0, low, 0)
+	t1, carry = bits.Add64(t1, high, carry)
+	t2, carry = bits.Add64(t2, 0, carry)
+	t3, carry = bits.Add64(t3, 0, carry)
+	e[0], carry = bits.Sub64(t0, secpComplement&(carry-1), 0)
+	e[1], carry = bits.Sub64(t1, 0, carry)
+	e[2], carry = bits.Sub64(t2, 0, carry)
+	e[3], _ = bits.Sub64(t3, 0, carry)
+	return e
+}
+
+// scaleElement stores a times factor, which must be below 2^63.
+func (e *fieldElement) scaleElement(a *fieldElement, factor uint64) *fieldElement {
+	h0, t0 := bits.Mul64(a[0], factor)
+	h1, l1 := bits.Mul64(a[1], factor)
+	h2, l2 := bits.Mul64(a[2], factor)
+	h3, l3 := bits.Mul64(a[3], factor)
+	t1, carry := bits.Add64(l1, h0, 0)
+	t2, carry := bits.Add64(l2, h1, carry)
+	t3, carry := bits.Add64(l3, h2, carry)
+	t4, _ := bits.Add64(h3, 0, carry)
+	return e.foldLimb(t0, t1, t2, t3, t4)
+}
+
+func (e *fieldElement) squareElement(a *fieldElement) *fieldElement {
+	return e.multiplyElements(a, a)
+}
+
+// findSquareRoot stores a^((p+1)/4), and reports whether that is a square root of a.
+func (e *fieldElement) findSquareRoot(a *fieldElement) bool {
+	// appendBits returns high^(2^count) * low. The exponent is 223 ones, a zero, 22 ones, and 00001100.
+	appendBits := func(high fieldElement, count int, low fieldElement) fieldElement {
+		for range count {
+			high.squareElement(&high)
+		}
+		return *high.multiplyElements(&high, &low)
+	}
+	ones2 := appendBits(*a, 1, *a)
+	ones3 := appendBits(ones2, 1, *a)
+	ones11 := appendBits(appendBits(appendBits(ones3, 3, ones3), 3, ones3), 2, ones2)
+	ones22 := appendBits(ones11, 11, ones11)
+	ones44 := appendBits(ones22, 22, ones22)
+	ones88 := appendBits(ones44, 44, ones44)
+	ones223 := appendBits(appendBits(appendBits(ones88, 88, ones88), 44, ones44), 3, ones3)
+	root := appendBits(appendBits(appendBits(ones223, 23, ones22), 6, ones2), 2, fieldElement{1})
+	isRoot := new(fieldElement).squareElement(&root).isEqual(a)
+	*e = root
+	return isRoot
 }

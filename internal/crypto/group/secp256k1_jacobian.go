@@ -2,45 +2,41 @@ package group
 
 // jacobianPoint is the public secp256k1 point (x/z^2, y/z^3), or the identity if z is zero. It serves sequences of
 // dependent operations, which fill no affine batch. Its methods are those of Point, in variable time.
-type jacobianPoint struct{ x, y, z publicElement }
+type jacobianPoint struct{ x, y, z fieldElement }
 
 func (p *affinePoint) convertToJacobian() jacobianPoint {
 	if p.isIdentity() {
 		return jacobianPoint{}
 	}
-	return jacobianPoint{p.x, p.y, publicElement{1}}
+	return jacobianPoint{p.x, p.y, fieldElement{1}}
 }
 
 func newJacobianPoint() *jacobianPoint { return new(jacobianPoint) }
 
-// loadJacobianPoints takes public points. The library's coordinates (x, y, z) denote (x/z, y/z).
+func (v *secpPoint) convertToJacobian() jacobianPoint {
+	converted := jacobianPoint(*v)
+	if !v.z.isOne() {
+		converted.x.multiplyElements(&v.x, &v.z)
+		converted.y.multiplyElements(&v.y, &v.z).multiplyElements(&converted.y, &v.z)
+	}
+	return converted
+}
+
+// loadJacobianPoints takes public points.
 func loadJacobianPoints(points []Point) []*jacobianPoint {
 	values, loaded := make([]jacobianPoint, len(points)), make([]*jacobianPoint, len(points))
 	for i, point := range points {
-		p, c := &values[i], getSecpCoordinates(getSecpPoint(point))
-		p.x.loadElement(&c.x)
-		p.y.loadElement(&c.y)
-		p.z = publicElement{1}
-		if !areLimbsEqual(&c.z, &secpOne) {
-			p.x.multiplyElements(&p.x, p.z.loadElement(&c.z))
-			p.y.multiplyElements(&p.y, &p.z).multiplyElements(&p.y, &p.z)
-		}
-		loaded[i] = p
+		values[i], loaded[i] = getSecpPoint(point).convertToJacobian(), &values[i]
 	}
 	return loaded
 }
 
-// convertToPoint needs no Montgomery factor, because any common factor leaves projective coordinates the same point.
 func (v *jacobianPoint) convertToPoint() Point {
-	point := new(secpPoint)
-	c := getSecpCoordinates(point.value.Identity())
-	if v.z == (publicElement{1}) { // Encoding such a point takes no inversion.
-		v.x.storeElement(&c.x)
-		v.y.storeElement(&c.y)
-		c.z = secpOne
-	} else if !v.z.isZero() {
-		var x, z publicElement
-		c.x, c.y, c.z = *x.multiplyElements(&v.x, &v.z), v.y, *z.squareElement(&v.z).multiplyElements(&z, &v.z)
+	point := new(secpIdentity)
+	if !v.z.isZero() {
+		point.x.multiplyElements(&v.x, &v.z)
+		point.y = v.y
+		point.z.squareElement(&v.z).multiplyElements(&point.z, &v.z)
 	}
 	return point
 }
@@ -59,9 +55,9 @@ func (v *jacobianPoint) Add(p, q *jacobianPoint) *jacobianPoint {
 		return v.Set(p)
 	}
 	// Over a common z, p is (x, y) and q is (x + run, y + rise).
-	var square, run, rise publicElement
+	var square, run, rise fieldElement
 	x, y, z := p.x, p.y, p.z
-	if !q.z.isEqual(&publicElement{1}) {
+	if !q.z.isOne() {
 		x.multiplyElements(&x, square.squareElement(&q.z))
 		y.multiplyElements(&y, &square).multiplyElements(&y, &q.z)
 		z.multiplyElements(&z, &q.z)
@@ -71,7 +67,7 @@ func (v *jacobianPoint) Add(p, q *jacobianPoint) *jacobianPoint {
 	if run.isZero() && rise.isZero() {
 		return v.MultiplyByPowerOfTwo(1, p)
 	}
-	var cube publicElement
+	var cube fieldElement
 	cube.multiplyElements(square.squareElement(&run), &run)
 	x.multiplyElements(&x, &square)
 	v.z.multiplyElements(&z, &run) // It is zero for opposite points.
@@ -91,7 +87,7 @@ func (v *jacobianPoint) MultiplyByPowerOfTwo(exponent int, p *jacobianPoint) *ja
 	v.Set(p)
 	for range exponent {
 		// The tangent has the slope rise / run, or 3x^2 / 2y.
-		var square, run, rise, x, y publicElement
+		var square, run, rise, x, y fieldElement
 		square.squareElement(&v.x)
 		rise.addElements(&square, &square).addElements(&rise, &square)
 		run.addElements(&v.y, &v.y)

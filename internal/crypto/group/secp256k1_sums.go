@@ -5,8 +5,6 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
-
-	"gitlab.com/yawning/secp256k1-voi"
 )
 
 const (
@@ -30,7 +28,7 @@ type nafTerm struct{ pointIndex, digit int32 }
 // are independent of the other positions and so fill affine batches.
 func sumSecpProducts(weights []uint256, points []Point) Point {
 	var batch affineBatch
-	multiples, terms := tabulateOddMultiples(&batch, loadAffinePoints(points)), listNAFTerms(weights)
+	multiples, terms := tabulateOddMultiples(&batch, normalizePoints(points)), listNAFTerms(weights)
 	sums := make([]affinePoint, len(terms))
 	for round, isDone := 0, false; !isDone; round++ {
 		isDone = true
@@ -55,60 +53,53 @@ func sumSecpProducts(weights []uint256, points []Point) Point {
 // halves them.
 func sumFewSecpProducts(scalars []Scalar, points []Point) Point {
 	halves := make([]halfProduct, 0, 4) // The usual one or two points need no allocation.
-	var double secp256k1.Point
 	length := 0
 	for i, point := range points {
 		halves = append(halves, halfProduct{}, halfProduct{})
 		plain, mapped := &halves[2*i], &halves[2*i+1]
-		double.Double(plain.multiples[0].Set(getSecpPoint(point)))
+		plain.multiples[0] = getSecpPoint(point).convertToJacobian()
+		double := new(jacobianPoint).MultiplyByPowerOfTwo(1, &plain.multiples[0])
 		for j := range oddMultipleCount {
 			if j > 0 {
-				plain.multiples[j].Add(&plain.multiples[j-1], &double)
+				plain.multiples[j].Add(&plain.multiples[j-1], double)
 			}
-			multiplyByLambda(&mapped.multiples[j], &plain.multiples[j])
+			mapped.multiples[j] = plain.multiples[j]
+			mapped.multiples[j].x.multiplyElements(&plain.multiples[j].x, &secpBeta)
 		}
-		low, high := splitScalar(getSecpScalar(scalars[i]))
-		length = max(length, plain.setDigits(low), mapped.setDigits(high))
+		magnitudes, isNegative := splitMagnitudes(scalars[i])
+		length = max(length, plain.setDigits(&magnitudes[0], isNegative[0]), mapped.setDigits(&magnitudes[1], isNegative[1]))
 	}
-	total := new(secpPoint)
-	total.value.Identity()
+	var total jacobianPoint
 	for position := length - 1; position >= 0; position-- {
-		total.value.Double(&total.value)
+		total.MultiplyByPowerOfTwo(1, &total)
 		for i := range halves {
 			if digit := halves[i].digits[position]; digit > 0 {
-				total.value.Add(&total.value, &halves[i].multiples[digit/2])
+				total.Add(&total, &halves[i].multiples[digit/2])
 			} else if digit < 0 {
-				total.value.Subtract(&total.value, &halves[i].multiples[-digit/2])
+				total.Subtract(&total, &halves[i].multiples[-digit/2])
 			}
 		}
 	}
-	return total
+	return total.convertToPoint()
 }
 
 // halfProduct is a point's odd multiples, and the non-adjacent form of a result of splitScalar.
 type halfProduct struct {
-	multiples [oddMultipleCount]secp256k1.Point
+	multiples [oddMultipleCount]jacobianPoint
 	digits    [positionCount]int8
 }
 
-// setDigits expands half, or its negation with negated digits if that is shorter. It returns the number of positions.
-func (h *halfProduct) setDigits(half *secp256k1.Scalar) (length int) {
-	sign := int8(1)
-	if half.IsGreaterThanHalfN() == 1 {
-		sign = -1
-		half.Negate(half)
-	}
-	weight := uint256(loadLimbs((*[ScalarSize]byte)(half.Bytes())))
+// setDigits expands a big-endian magnitude, with negated digits if isNegative is 1. It returns the number of positions.
+func (h *halfProduct) setDigits(magnitude *[ScalarSize]byte, isNegative int) (length int) {
+	weight := uint256(loadLimbs(magnitude))
 	for position, digit := range enumerateNAFDigits(&weight) {
-		h.digits[position], length = sign*digit, position+1
+		h.digits[position], length = int8(1-2*isNegative)*digit, position+1
 	}
 	return length
 }
 
 var getPublicBaseTable = sync.OnceValue(func() []affinePoint {
-	generator := new(secpPoint)
-	generator.value.Generator()
-	return loadAffinePoints(listWindowMultiples(secpGroup{}, generator, 8*ScalarSize, publicBaseDigitBits))
+	return normalizePoints(listWindowMultiples(secpGroup{}, new(secpGenerator), 8*ScalarSize, publicBaseDigitBits))
 })
 
 // multiplySecpBasePublic implements MultiplyBaseEachPublic, in one batch per window.
@@ -189,7 +180,7 @@ func combineSecpRows(weights []uint256, rows [][]Point) []Point {
 	columnCount := len(rows[0])
 	registers := make([][]affinePoint, 0, len(rows)+1)
 	for _, row := range rows {
-		registers = append(registers, loadAffinePoints(row[:columnCount]))
+		registers = append(registers, normalizePoints(row[:columnCount]))
 	}
 	registers = append(registers, make([]affinePoint, columnCount))
 	for round := range generateAdditionChain(weights, secpRoundSize) {

@@ -4,13 +4,45 @@ import (
 	"bytes"
 	"math"
 	"math/big"
-	"reflect"
 	"slices"
 	"testing"
 
 	"gitlab.com/yawning/secp256k1-voi"
 	"pgregory.net/rapid"
 )
+
+// convertToLibrary uses only the library's field, and panics for a point that is not on the curve.
+func convertToLibrary(point Point) *secp256k1.Point {
+	p := getSecpPoint(point)
+	inverse := new(big.Int).ModInverse(convertFromElement(&p.z), secpPrime)
+	if inverse == nil && p.x.isZero() && !p.y.isZero() {
+		return secp256k1.NewIdentityPoint()
+	}
+	encoded := []byte{4}
+	for _, coordinate := range []*fieldElement{&p.x, &p.y} {
+		encoded = convertToElement(new(big.Int).Mul(convertFromElement(coordinate), inverse)).appendElement(encoded)
+	}
+	converted, err := secp256k1.NewPointFromBytes(encoded)
+	if err != nil {
+		panic(err)
+	}
+	return converted
+}
+
+// isLibraryPoint compares the coordinates and the encodings. The library encodes the identity as one zero byte.
+func isLibraryPoint(actual Point, expected *secp256k1.Point) bool {
+	encoded := make([]byte, secpPointSize)
+	copy(encoded, expected.CompressedBytes())
+	return convertToLibrary(actual).Equal(expected) == 1 && bytes.Equal(actual.Append(nil), encoded)
+}
+
+func sumLibraryProducts(scalars []Scalar, points []Point) *secp256k1.Point {
+	libraryScalars, libraryPoints := make([]*secp256k1.Scalar, len(points)), make([]*secp256k1.Point, len(points))
+	for i, point := range points {
+		libraryScalars[i], libraryPoints[i] = getSecpScalar(scalars[i]), convertToLibrary(point)
+	}
+	return new(secp256k1.Point).MultiScalarMultVartime(libraryScalars, libraryPoints)
+}
 
 // The points repeat, cancel and include the identity.
 func TestSecpSumOfProductsMatchesTheLibrary(t *testing.T) {
@@ -27,21 +59,11 @@ func TestSecpSumOfProductsMatchesTheLibrary(t *testing.T) {
 			distinct = append(distinct, point, g.NewPoint().Negate(point))
 		}
 		scalars[1], scalars[3] = g.NewScalar(), g.NewScalar().Negate(scalars[2].SetUint64(1))
-		points, expected := slices.Repeat(distinct, count/len(distinct)+1)[:count], new(secpPoint)
-		expected.value.MultiScalarMultVartime(getSecpTerms(scalars, points))
-		if !g.MultiplyMany(scalars,
-			points).Equal(expected) {
+		points := slices.Repeat(distinct, count/len(distinct)+1)[:count]
+		expected := sumLibraryProducts(scalars, points)
+		if !isLibraryPoint(g.MultiplyMany(scalars, points), expected) ||
+			count < 200 && !isLibraryPoint(g.SumSecretProducts(scalars, points), expected) {
 			t.Errorf("the sum of %d products differs from the library's", count)
-		}
-	}
-}
-
-// TestBatchEncodingMatchesSingleEncoding checks the order and the radix of the limbs.
-func TestSecpCoordinateLayout(t *testing.T) {
-	for index, name := range []string{"x", "y", "z", "isValid"} {
-		field, found := reflect.TypeFor[secp256k1.Point]().FieldByName(name)
-		if !found || field.Offset != uintptr(32*index) {
-			t.Errorf("field %s is missing or has the offset %d, expected %d", name, field.Offset, 32*index)
 		}
 	}
 }
@@ -72,11 +94,9 @@ func TestSecpBaseTableMatchesTheLibrary(t *testing.T) {
 		secretProducts = append(secretProducts, MultiplyBaseEach(g, remaining[:min(size, len(remaining))])...)
 	}
 	for i, s := range scalars {
-		expected := new(secpPoint)
-		expected.value.ScalarBaseMult(getSecpScalar(s))
-		if !bytes.Equal(g.NewPoint().MultiplyBase(s).Append(nil), expected.Append(nil)) ||
-			!bytes.Equal(publicProducts[i].Append(nil), expected.Append(nil)) ||
-			!bytes.Equal(secretProducts[i].Append(nil), expected.Append(nil)) {
+		expected := new(secp256k1.Point).ScalarBaseMult(getSecpScalar(s))
+		if !isLibraryPoint(g.NewPoint().MultiplyBase(s), expected) || !isLibraryPoint(publicProducts[i], expected) ||
+			!isLibraryPoint(secretProducts[i], expected) || !isLibraryPoint(g.NewPoint().Multiply(s, &secpGenerator), expected) {
 			t.Fatalf("the product for the scalar %x differs from the library's", s.Append(nil))
 		}
 	}
@@ -93,8 +113,8 @@ func TestAffineBatchAddsEveryPairOfSmallMultiples(t *testing.T) {
 	}
 	var batch affineBatch
 	var sums [][]affinePoint
-	for _, addend := range loadAffinePoints(multiples) {
-		row := loadAffinePoints(multiples)
+	for _, addend := range normalizePoints(multiples) {
+		row := normalizePoints(multiples)
 		for column := range row {
 			batch.addPoint(&row[column], &addend)
 		}

@@ -64,28 +64,6 @@ func listWindowMultiples(g Group, p Point, maxBits, digitBits int) (multiples []
 	return multiples
 }
 
-// limbBlock is as many limbs as selectBlock can keep in registers. With eight, it spills and takes twice as long.
-type limbBlock = [4]uint64
-
-// selectBlock stores blocks[index] in dst, or zeros if index is out of range. It reads every block and does not branch
-// on index.
-func selectBlock(dst *limbBlock, blocks []limbBlock, index int) {
-	var l0, l1, l2, l3 uint64
-	for candidate := range blocks {
-		block, isSelected := &blocks[candidate], subtle.ConstantTimeEq(int32(candidate), int32(index))
-		l0, l1 = selectLimb(isSelected, block[0], l0), selectLimb(isSelected, block[1], l1)
-		l2, l3 = selectLimb(isSelected, block[2], l2), selectLimb(isSelected, block[3], l3)
-	}
-	dst[0], dst[1], dst[2], dst[3] = l0, l1, l2, l3
-}
-
-// assignBlockIf copies source to dst if condition is 1, and not if it is 0, in constant time.
-func assignBlockIf(condition int, dst, source *limbBlock) {
-	for i, limb := range source {
-		dst[i] = selectLimb(condition, limb, dst[i])
-	}
-}
-
 // selectLimb is subtle.ConstantTimeSelect for 64 bits.
 func selectLimb(condition int, ifOne, ifZero uint64) uint64 {
 	if bits.UintSize == 64 {
