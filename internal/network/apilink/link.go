@@ -258,7 +258,8 @@ func (l *Link) dialConnection(dial DialFunc) (*http.ClientConn, error) {
 	}
 	ctx, cancel = context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	secured := tls.Client(newOwnedSocket(l.ctx, socket), l.options.TLS)
+	batching := NewBatchingConn(newOwnedSocket(l.ctx, socket))
+	secured := tls.Client(batching, l.options.TLS)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = secured.Close()
 		if ctx.Err() != nil {
@@ -266,6 +267,7 @@ func (l *Link) dialConnection(dial DialFunc) (*http.ClientConn, error) {
 		}
 		return nil, err
 	}
+	batching.StartBatching()
 	transport := &http.Transport{
 		DialTLSContext:     func(context.Context, string, string) (net.Conn, error) { return secured, nil },
 		Protocols:          new(http.Protocols),

@@ -167,7 +167,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	if s.Tunnels != nil {
 		go func() { _ = httpServer.ServeTLS(s.Tunnels, "", "") }() // Ends when Shutdown closes the listener.
 	}
-	if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := httpServer.ServeTLS(batchingListener{listener}, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	<-stopped
@@ -226,6 +226,7 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 			return
 		}
 		defer release()
+		startBatching(request)
 		ctx := context.WithValue(request.Context(), callMemoryContextKey{}, call)
 		writer := &deadlineWriter{ResponseWriter: response, timeout: writeTimeout}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callerContextKey{}, authenticated)))
