@@ -11,7 +11,7 @@ const maxBatchSize = 64 << 10
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// BatchingConn merges the writes that happen while a goroutine is waiting to send them. net/http flushes each part of an
+// BatchingConn merges the writes that happen before a goroutine sends them. net/http flushes each part of an
 // HTTP/2 call separately, and a packet costs a replica as much as a signature. See journal/replica-profile.md.
 //
 // Close discards unsent bytes. That suits only HTTP/2, where closing a connection is not the end of a response.
@@ -40,7 +40,7 @@ func (c *BatchingConn) StartBatching() {
 	c.isBatching = true
 }
 
-// Write implements net.Conn for one caller at a time, as tls.Conn is. A write deadline applies to the batch in progress.
+// Write implements net.Conn for one caller at a time. A write deadline applies to the batch in progress.
 func (c *BatchingConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	if !c.isBatching {
