@@ -36,6 +36,7 @@ require (
 	github.com/btcsuite/btcd/chainhash/v2 v2.0.0
 	github.com/btcsuite/btcd/txscript/v2 v2.0.0
 	github.com/btcsuite/btcd/wire/v2 v2.0.0
+	github.com/cloudflare/circl v1.7.0
 	github.com/klauspost/reedsolomon v1.15.1
 	maragu.dev/gomponents v1.4.0
 )

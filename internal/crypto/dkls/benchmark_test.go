@@ -16,12 +16,15 @@ func BenchmarkCachedSignature(b *testing.B) {
 	}
 }
 
-// BenchmarkRoofline runs only the SHA-256 compressions of one cached pair, at the rate of a long message.
+// BenchmarkRoofline runs only the Keccak permutations of one cached pair, and its SHA-256 as one long message.
 func BenchmarkRoofline(b *testing.B) {
-	const blockHashCount = 3*productRowCount*componentCount + 3*columnCount*columnDigestCount
+	const permutationCount = 3 * (productRowCount + columnCount) / laneCount
 	const messageSize = 3*(extendSize+multiplySize) + 2*(extendSize+productRowCount*scalarSize)
-	input := make([]byte, blockHashCount*sha256.BlockSize+messageSize)
+	input, hasher := make([]byte, messageSize), newBlockHasher(Digest{})
 	for b.Loop() {
+		for range permutationCount {
+			hasher.permutation.Permute()
+		}
 		sha256.Sum256(input)
 	}
 }

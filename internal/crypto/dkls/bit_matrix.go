@@ -43,6 +43,13 @@ func (b block) xorBlock(other block) block { return block{b.low ^ other.low, b.h
 
 func (c *column) getBit(index int) uint64 { return c[index/64] >> (index % 64) & 1 }
 
+func (c *column) xorColumn(other *column) *column {
+	for word, value := range other {
+		c[word] ^= value
+	}
+	return c
+}
+
 // xorBytes adds the encoded column if every bit of mask is set, and nothing if none is.
 func (c *column) xorBytes(encoded []byte, mask uint64) {
 	for word := range c {
@@ -73,15 +80,33 @@ func (m *columnMatrix) transposeInto(rows *rowMatrix) {
 	clear(high[:])
 }
 
-// transposeSquare swaps the off-diagonal quarters of ever smaller squares.
-func transposeSquare(square *[64]uint64) {
-	for width, mask := 32, uint64(1<<32-1); width > 0; width, mask = width/2, mask^mask<<(width/2) {
-		for upper := 0; upper < 64; upper = (upper + width + 1) &^ width {
-			lower := (upper + width) % 64
-			difference := (square[upper]>>(width%64) ^ square[lower]) & mask
-			square[upper] ^= difference << (width % 64)
-			square[lower] ^= difference
-		}
+// swapBits exchanges the bits of lower under mask with those of upper that are width positions higher.
+func swapBits(upper, lower uint64, width uint, mask uint64) (_, _ uint64) {
+	difference := (upper>>width ^ lower) & mask
+	return upper ^ difference<<width, lower ^ difference
+}
+
+// transposeSquare swaps the off-diagonal quarters of ever smaller squares. Each loop does that for two sizes, on four
+// words that stay in registers.
+func transposeSquare(s *[64]uint64) {
+	for i := range 16 {
+		a, c := swapBits(s[i], s[i+32], 32, 0x00000000ffffffff)
+		b, d := swapBits(s[i+16], s[i+48], 32, 0x00000000ffffffff)
+		s[i], s[i+16] = swapBits(a, b, 16, 0x0000ffff0000ffff)
+		s[i+32], s[i+48] = swapBits(c, d, 16, 0x0000ffff0000ffff)
+	}
+	for index := range 16 {
+		i := (index<<2&48 | index&3) & 51
+		a, c := swapBits(s[i], s[i+8], 8, 0x00ff00ff00ff00ff)
+		b, d := swapBits(s[i+4], s[i+12], 8, 0x00ff00ff00ff00ff)
+		s[i], s[i+4] = swapBits(a, b, 4, 0x0f0f0f0f0f0f0f0f)
+		s[i+8], s[i+12] = swapBits(c, d, 4, 0x0f0f0f0f0f0f0f0f)
+	}
+	for i := 0; i < 61; i += 4 {
+		a, c := swapBits(s[i], s[i+2], 2, 0x3333333333333333)
+		b, d := swapBits(s[i+1], s[i+3], 2, 0x3333333333333333)
+		s[i], s[i+1] = swapBits(a, b, 1, 0x5555555555555555)
+		s[i+2], s[i+3] = swapBits(c, d, 1, 0x5555555555555555)
 	}
 }
 
@@ -90,24 +115,34 @@ type checkMatrix [checkRowCount * checkRowSize]byte
 
 const checkRowSize = productRowCount / 8
 
+// sumTable holds the sum of each subset of four rows.
+type sumTable [16]block
+
+func (t *sumTable) fillTable(rows *[4]block) {
+	t[1], t[2], t[3] = rows[0], rows[1], rows[0].xorBlock(rows[1])
+	for index := range 4 {
+		t[4+index] = t[index].xorBlock(rows[2])
+		t[8+index], t[12+index] = t[index].xorBlock(rows[3]), t[4+index].xorBlock(rows[3])
+	}
+}
+
 // multiplyRows returns M times rows, by the method of the four Russians. Only M selects table entries.
 func (m *checkMatrix) multiplyRows(rows *rowMatrix) (product [checkRowCount]block) {
+	const chunkSize = 3 // It divides checkRowSize.
 	copy(product[:], rows[productRowCount:])
-	var low, high [16]block
-	for offset := range checkRowSize {
-		for bit := range 4 {
-			for index := range 1 << bit {
-				low[1<<bit|index] = low[index].xorBlock(rows[8*offset+bit])
-				high[1<<bit|index] = high[index].xorBlock(rows[8*offset+4+bit])
-			}
+	var tables [2 * chunkSize]sumTable
+	for offset := 0; offset < checkRowSize; offset += chunkSize {
+		for index := range tables {
+			tables[index].fillTable((*[4]block)(rows[8*offset+4*index:]))
 		}
 		for row := range product {
-			selector := m[row*checkRowSize+offset]
-			product[row] = product[row].xorBlock(low[selector&15].xorBlock(high[selector>>4]))
+			selectors := (*[chunkSize]byte)(m[row*checkRowSize+offset:])
+			a, b, c := selectors[0], selectors[1], selectors[2]
+			product[row] = product[row].xorBlock(tables[0][a&15]).xorBlock(tables[1][a>>4]).xorBlock(tables[2][b&15]).
+				xorBlock(tables[3][b>>4]).xorBlock(tables[4][c&15]).xorBlock(tables[5][c>>4])
 		}
 	}
-	clear(low[:])
-	clear(high[:])
+	clear(tables[:])
 	return product
 }
 
@@ -118,13 +153,21 @@ func (m *checkMatrix) multiplyColumn(c *column) (product [checkRowCount / 8]byte
 	c.storeBytes(encoded[:])
 	copy(product[:], encoded[checkRowSize:])
 	for row := range checkRowCount {
-		var sum byte
-		for offset, selector := range m[row*checkRowSize:][:checkRowSize] {
-			sum ^= selector & encoded[offset]
+		var selector [checkRowSize + 1]byte // The last byte completes a word.
+		copy(selector[:checkRowSize], m[row*checkRowSize:])
+		var sum uint64
+		for word := range len(selector) / 8 {
+			sum ^= binary.LittleEndian.Uint64(selector[8*word:]) & c[word]
 		}
-		sum ^= sum >> 4
-		sum ^= sum >> 2
-		product[row/8] ^= (sum ^ sum>>1) & 1 << (row % 8)
+		product[row/8] ^= computeParity(sum) << (row % 8)
 	}
 	return product
+}
+
+// computeParity does not use bits.OnesCount64, which indexes a table on some processors.
+func computeParity(word uint64) byte {
+	for width := 32; width > 0; width /= 2 {
+		word ^= word >> width
+	}
+	return byte(word & 1)
 }

@@ -86,7 +86,7 @@ func (a element) applyMask(mask uint64) element {
 // multiplyByRadix returns a·2^256, which cancels the division in productSum.divideByRadix.
 func (a element) multiplyByRadix() element {
 	var sum productSum
-	sum.addProduct(a, squaredRadix)
+	sum.addProduct(&a, &squaredRadix)
 	return sum.divideByRadix()
 }
 
@@ -103,50 +103,71 @@ func (a element) convertToScalar() group.Scalar {
 	return reduceDigest(encoded)
 }
 
-// productSum is an unreduced sum of up to 2^32 products, least significant limb first.
-type productSum [9]uint64
+// accumulator is an integer of three limbs.
+type accumulator struct{ low, middle, high uint64 }
 
-// multiplyAndAdd returns a·b + c + d.
-func multiplyAndAdd(a, b, c, d uint64) (high, low uint64) {
-	high, low = bits.Mul64(a, b)
-	low, carry := bits.Add64(low, c, 0)
-	high, _ = bits.Add64(high, 0, carry)
-	low, carry = bits.Add64(low, d, 0)
-	high, _ = bits.Add64(high, 0, carry)
-	return high, low
+func (s accumulator) addProduct(a, b uint64) accumulator {
+	high, low := bits.Mul64(a, b)
+	low, carry := bits.Add64(s.low, low, 0)
+	s.middle, carry = bits.Add64(s.middle, high, carry)
+	s.high, _ = bits.Add64(s.high, 0, carry)
+	return accumulator{low, s.middle, s.high}
 }
 
-func (s *productSum) addProduct(a, b element) {
-	var high, carry uint64
-	for i, limb := range [...]uint64{a.l0, a.l1, a.l2, a.l3} {
-		high, s[i] = multiplyAndAdd(limb, b.l0, s[i], 0)
-		high, s[i+1] = multiplyAndAdd(limb, b.l1, s[i+1], high)
-		high, s[i+2] = multiplyAndAdd(limb, b.l2, s[i+2], high)
-		high, s[i+3] = multiplyAndAdd(limb, b.l3, s[i+3], high)
-		s[i+4], carry = bits.Add64(s[i+4], high, carry)
-	}
-	s[8] += carry
+// addCarry adds previous divided by 2^64.
+func (s accumulator) addCarry(previous accumulator) accumulator {
+	low, carry := bits.Add64(s.low, previous.middle, 0)
+	s.middle, carry = bits.Add64(s.middle, previous.high, carry)
+	s.high, _ = bits.Add64(s.high, 0, carry)
+	return accumulator{low, s.middle, s.high}
+}
+
+// productSum is an unreduced sum of up to 2^32 products. Accumulator k has the weight 2^(64k), so that no carry chain
+// is longer than three limbs.
+type productSum [7]accumulator
+
+// addProduct also takes integers that are not below q.
+func (s *productSum) addProduct(a, b *element) {
+	s[0] = s[0].addProduct(a.l0, b.l0)
+	s[1] = s[1].addProduct(a.l0, b.l1).addProduct(a.l1, b.l0)
+	s[2] = s[2].addProduct(a.l0, b.l2).addProduct(a.l1, b.l1).addProduct(a.l2, b.l0)
+	s[3] = s[3].addProduct(a.l0, b.l3).addProduct(a.l1, b.l2).addProduct(a.l2, b.l1).addProduct(a.l3, b.l0)
+	s[4] = s[4].addProduct(a.l1, b.l3).addProduct(a.l2, b.l2).addProduct(a.l3, b.l1)
+	s[5] = s[5].addProduct(a.l2, b.l3).addProduct(a.l3, b.l2)
+	s[6] = s[6].addProduct(a.l3, b.l3)
+}
+
+// addMultiple adds a times factor.
+func (s *productSum) addMultiple(a *element, factor uint64) {
+	s[0], s[1] = s[0].addProduct(a.l0, factor), s[1].addProduct(a.l1, factor)
+	s[2], s[3] = s[2].addProduct(a.l2, factor), s[3].addProduct(a.l3, factor)
 }
 
 // divideByRadix returns the sum divided by 2^256 modulo q (Montgomery reduction), and resets the sum to zero.
 func (s *productSum) divideByRadix() element {
-	var high, carry uint64
-	for i := range 4 {
-		factor := s[i] * negatedOrderInverse
-		high, _ = multiplyAndAdd(factor, order0, s[i], 0)
-		high, s[i+1] = multiplyAndAdd(factor, order1, s[i+1], high)
-		high, s[i+2] = multiplyAndAdd(factor, order2, s[i+2], high)
-		high, s[i+3] = multiplyAndAdd(factor, order3, s[i+3], high)
-		s[i+4], carry = bits.Add64(s[i+4], high, carry)
-	}
-	// The top limb counts multiples of 2^256, which equals 2^128 + complement modulo q.
-	var result element
-	top := s[8] + carry
-	high, result.l0 = multiplyAndAdd(top, complement0, s[4], 0)
-	high, result.l1 = multiplyAndAdd(top, complement1, s[5], high)
-	result.l2, carry = bits.Add64(s[6], top+high, 0)
-	result.l3, carry = bits.Add64(s[7], 0, carry)
+	// The limbs f0 to f3 form the multiple of q whose addition clears the lowest four limbs.
+	f0 := s[0].low * negatedOrderInverse
+	sum := s[1].addCarry(s[0].addProduct(f0, order0)).addProduct(f0, order1)
+	f1 := sum.low * negatedOrderInverse
+	sum = s[2].addCarry(sum.addProduct(f1, order0)).addProduct(f0, order2).addProduct(f1, order1)
+	f2 := sum.low * negatedOrderInverse
+	sum = s[3].addCarry(sum.addProduct(f2, order0)).addProduct(f0, order3).addProduct(f1, order2).addProduct(f2, order1)
+	f3 := sum.low * negatedOrderInverse
+	sum = s[4].addCarry(sum.addProduct(f3, order0)).addProduct(f1, order3).addProduct(f2, order2).addProduct(f3, order1)
+	result := element{l0: sum.low}
+	sum = s[5].addCarry(sum).addProduct(f2, order3).addProduct(f3, order2)
+	result.l1 = sum.low
+	sum = s[6].addCarry(sum).addProduct(f3, order3)
 	*s = productSum{}
+
+	// The top limb counts multiples of 2^256, which equals 2^128 + complement modulo q.
+	folded := accumulator{}.addProduct(sum.high, complement0)
+	upper := accumulator{middle: sum.high}.addCarry(folded).addProduct(sum.high, complement1)
+	var carry uint64
+	result.l0, carry = bits.Add64(result.l0, folded.low, 0)
+	result.l1, carry = bits.Add64(result.l1, upper.low, carry)
+	result.l2, carry = bits.Add64(sum.low, upper.middle, carry)
+	result.l3, carry = bits.Add64(sum.middle, 0, carry)
 	return result.reduceOnce(carry)
 }
 

@@ -29,8 +29,13 @@ func checkElementArithmetic(t *testing.T, first, second []byte, count uint16) {
 	requireElement(t, "the conversion", convertScalar(a.convertToScalar()), x)
 	var sum productSum
 	for range count {
-		sum.addProduct(a, b)
+		sum.addProduct(&a, &b)
 	}
+	var multiple productSum
+	multiple.addMultiple(new(loadElement(first)), uint64(count))
+	requireElement(t, "the multiple", multiple.reduceSum(), new(big.Int).Mul(x, big.NewInt(int64(count))))
+	multiple.addProduct(new(loadElement(first)), new(loadElement(second)))
+	requireElement(t, "the product of unreduced integers", multiple.reduceSum(), new(big.Int).Mul(x, y))
 	requireElement(t, "the sum of products", sum.reduceSum(), y.Mul(y, x).Mul(y, big.NewInt(int64(count))))
 	if isCanonical := areScalarsCanonical(first[:scalarSize]); isCanonical != (x.Cmp(bigOrder) < 0) {
 		t.Fatalf("areScalarsCanonical(%x) is %v", first, isCanonical)

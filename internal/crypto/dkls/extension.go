@@ -17,9 +17,6 @@ const (
 	extendSize          = hashedRowsOffset + sha256.Size
 )
 
-// columnDigestCount digests cover one column.
-const columnDigestCount = (columnSize + sha256.Size - 1) / sha256.Size
-
 // receiverExtension is the receiver's result of an extension: β and the rows of V.
 type receiverExtension struct {
 	choices column
@@ -62,22 +59,15 @@ func (s *receiverSetup) buildExtension(pairID Digest, header []byte, salt Digest
 	extension, extend := new(receiverExtension), make([]byte, extendSize)
 	copy(extend, header)
 	copy(extend[saltOffset:], salt[:])
-	var columns columnMatrix
+	var columns, differences columnMatrix
 	hasher := newColumnHasher(pairID, extend)
-	for index := range columns {
-		columns[index].xorBytes(hasher.hashBlock(index, s.keys[index][0], columnDigestCount), ^uint64(0))
-		difference := columns[index]
-		difference.xorBytes(hasher.hashBlock(index, s.keys[index][1], columnDigestCount), ^uint64(0))
-		if index == 0 {
-			extension.choices = difference
-			continue
-		}
-		for word := range difference {
-			difference[word] ^= extension.choices[word]
-		}
-		difference.storeBytes(getCorrection(extend, index))
+	hasher.expandKeys(&s.keys[0], &columns)
+	hasher.expandKeys(&s.keys[1], &differences)
+	extension.choices = *differences[0].xorColumn(&columns[0])
+	for index := 1; index < columnCount; index++ {
+		differences[index].xorColumn(&columns[index]).xorColumn(&extension.choices).storeBytes(getCorrection(extend, index))
 	}
-	hasher.eraseSecrets()
+	clear(differences[:])
 	columns.transposeInto(&extension.rows)
 	clear(columns[:])
 
@@ -94,14 +84,10 @@ func (s *receiverSetup) buildExtension(pairID Digest, header []byte, salt Digest
 func (s *senderSetup) checkExtension(pairID Digest, extend []byte) *senderExtension {
 	extension := &senderExtension{delta: s.choices}
 	var columns columnMatrix
-	hasher := newColumnHasher(pairID, extend)
-	for index := range columns {
-		columns[index].xorBytes(hasher.hashBlock(index, s.keys[index], columnDigestCount), ^uint64(0))
-		if index > 0 {
-			columns[index].xorBytes(getCorrection(extend, index), -s.choices.getBit(index))
-		}
+	newColumnHasher(pairID, extend).expandKeys(&s.keys, &columns)
+	for index := 1; index < columnCount; index++ {
+		columns[index].xorBytes(getCorrection(extend, index), -s.choices.getBit(index))
 	}
-	hasher.eraseSecrets()
 	columns.transposeInto(&extension.rows)
 	clear(columns[:])
 

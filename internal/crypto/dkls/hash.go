@@ -5,9 +5,10 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"crypto/sha512"
-	"encoding"
 	"encoding/binary"
 	"hash"
+
+	"github.com/cloudflare/circl/simd/keccakf1600"
 )
 
 // Digest is a SHA-256 hash.
@@ -54,53 +55,77 @@ func expandDigest(output []byte, digest Digest) {
 	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(output, output)
 }
 
-// blockHasher computes SHA-256(prefix ‖ 16-bit index ‖ block ‖ 8-bit counter), which is one compression. The prefix is
-// a digest that holds the domain.
-//
-// These hashes are the largest part of a signature's cost, and hash.Hash.Sum takes longer than the compression. So the
-// input is padded once, and each digest is read from the marshaled state, whose format Go keeps compatible.
+// laneCount blocks are hashed at once.
+const laneCount = 4
+
+// blockHasher computes TurboSHAKE128(prefix ‖ block ‖ 16-bit index) of RFC 9861, with the default domain byte. The
+// prefix is a digest that holds the domain. These hashes are the largest part of a signature's cost. Each is one
+// permutation, and AVX2 computes four at once.
 type blockHasher struct {
-	state   hash.Hash
-	encoder encoding.BinaryAppender
-	input   [sha256.BlockSize]byte
-	// marshaled has room for the whole state, whose first bytes name the algorithm.
-	marshaled [2 * sha256.BlockSize]byte
-	output    [4 * sha256.Size]byte
+	permutation keccakf1600.StateX4
+	// state is that of permutation, and initialState holds the prefix and the padding.
+	state        *spongeState
+	initialState spongeState
 }
 
+// spongeState is indexed by the word, and then the lane.
+type spongeState [25 * laneCount]uint64
+
+// The words of a sponge after the prefix, and the padding of RFC 9861.
 const (
-	counterOffset     = sha256.Size + 2 + blockSize
-	algorithmNameSize = 4
+	blockWord, indexWord, lastRateWord = 4, 6, 20
+	domainByte, lastRateBit            = 0x1f, 1 << 63
 )
 
 func newBlockHasher(prefix Digest) *blockHasher {
-	hasher := &blockHasher{state: sha256.New()}
-	hasher.encoder = hasher.state.(encoding.BinaryAppender)
-	copy(hasher.input[:], prefix[:])
-	hasher.input[counterOffset+1] = 0x80
-	binary.BigEndian.PutUint64(hasher.input[sha256.BlockSize-8:], 8*(counterOffset+1))
-	return hasher
-}
-
-// hashBlock returns the digests for the first count counters. The next call overwrites them.
-func (h *blockHasher) hashBlock(index int, value block, count int) []byte {
-	binary.BigEndian.PutUint16(h.input[sha256.Size:], uint16(index))
-	value.storeBytes(h.input[sha256.Size+2:])
-	for counter := range count {
-		h.input[counterOffset] = byte(counter)
-		h.state.Reset()
-		h.state.Write(h.input[:])
-		marshaled, err := h.encoder.AppendBinary(h.marshaled[:0])
-		if err != nil {
-			panic(err) // crypto/sha256 documents that its state can be marshaled.
+	h := new(blockHasher)
+	h.state = (*spongeState)(h.permutation.Initialize(true))
+	for lane := range laneCount {
+		for word := range blockWord {
+			h.initialState[word*laneCount+lane] = binary.LittleEndian.Uint64(prefix[8*word:])
 		}
-		*(*Digest)(h.output[counter*sha256.Size:]) = Digest(marshaled[algorithmNameSize:])
+		h.initialState[lastRateWord*laneCount+lane] = lastRateBit
 	}
-	return h.output[:count*sha256.Size]
+	return h
 }
 
-// eraseSecrets also overwrites the hash's state.
-func (h *blockHasher) eraseSecrets() {
-	h.hashBlock(0, block{}, 1)
-	clear(h.output[:])
+// hashBlocks hashes the laneCount blocks from firstIndex, each after adding offset. The next call overwrites the result.
+func (h *blockHasher) hashBlocks(blocks []block, firstIndex int, offset block) *spongeState {
+	state := h.state
+	*state = h.initialState
+	for lane, value := range (*[laneCount]block)(blocks[firstIndex:]) {
+		state[blockWord*laneCount+lane] = value.low ^ offset.low
+		state[(blockWord+1)*laneCount+lane] = value.high ^ offset.high
+		state[indexWord*laneCount+lane] = uint64(firstIndex+lane) | domainByte<<16
+	}
+	h.permutation.Permute()
+	return state
+}
+
+func (h *blockHasher) eraseSecrets() { clear(h.state[:]) }
+
+// loadPads reads the first 96 bytes of a lane's output as little-endian scalars.
+func (s *spongeState) loadPads(lane int, pads *[componentCount]element) {
+	for component := range pads {
+		words := s[4*component*laneCount+lane%laneCount:][:3*laneCount+1]
+		pad := element{words[0], words[laneCount], words[2*laneCount], words[3*laneCount]}
+		if pad.l3&(pad.l2|1) == order3 { // A hash takes this branch with probability 2^-127, so its time reveals nothing.
+			pad = pad.reduceOnce(0)
+		}
+		pads[component] = pad
+	}
+}
+
+// expandKeys stores the first 104 bytes of each key's hash in its column.
+func (h *blockHasher) expandKeys(keys *[columnCount]block, columns *columnMatrix) {
+	for firstIndex := 0; firstIndex < columnCount; firstIndex += laneCount {
+		state := h.hashBlocks(keys[:], firstIndex, block{})
+		for lane := range laneCount {
+			expanded := &columns[firstIndex+lane]
+			for word := range expanded {
+				expanded[word] = state[word*laneCount+lane]
+			}
+		}
+	}
+	h.eraseSecrets()
 }

@@ -346,14 +346,15 @@ func (m *Member) signPartial(seed *Seed) ([]byte, error) {
 			sentShareSum = sentShareSum.addElement(secrets.sentShares[1])
 		}
 	}
-	products.addProduct(factor, m.secrets.inputs[0])
+	products.addProduct(&factor, &m.secrets.inputs[0])
 	u := nonceSum.addElement(products.reduceSum()).convertToScalar()
 
-	products.addProduct(factor, m.secrets.inputs[1])
-	products.addProduct(convertScalar(weights[m.offset]), sentShareSum.addElement(products.reduceSum()))
+	products.addProduct(&factor, &m.secrets.inputs[1])
+	sentShareSum = sentShareSum.addElement(products.reduceSum())
+	products.addProduct(new(convertScalar(weights[m.offset])), &sentShareSum)
 	for peer := range m.secrets.peers {
 		if peer != m.offset {
-			products.addProduct(convertScalar(weights[peer]), m.secrets.peers[peer].receivedShares[1])
+			products.addProduct(new(convertScalar(weights[peer])), &m.secrets.peers[peer].receivedShares[1])
 		}
 	}
 	v, mask := products.reduceSum().convertToScalar(), m.secrets.mask.convertToScalar()

@@ -34,7 +34,7 @@ func (o *SetupOffer) Transcode(c *wire.Codec) {
 
 // SetupReply finishes an exchange. The pair's receiver signs it.
 type SetupReply struct {
-	Point     [ristrettoPointSize]byte
+	Point     [otPointSize]byte
 	Signature signature.Signature
 }
 
@@ -107,7 +107,7 @@ func (c *SetupCache) AnswerOffer(peer signature.PublicKey, offer *SetupOffer, ra
 	}
 	defer eraseValue(setup)
 	c.addSetups(peer, generation, nil, setup)
-	reply := &SetupReply{Point: [ristrettoPointSize]byte(point)}
+	reply := &SetupReply{Point: [otPointSize]byte(point)}
 	reply.Signature = c.signingKey.Sign(computeReplyDigest(offerDigest, reply))
 	return reply, nil
 }

@@ -31,10 +31,12 @@ const (
 // productShares holds (c, c') at the sender, and (d, d') at the receiver.
 type productShares [inputCount]element
 
+type padMatrix [productRowCount][componentCount]element
+
 // voleWorkspace holds the large temporary values of one multiplication.
 type voleWorkspace struct {
 	// rows holds p at the sender, and o at the receiver.
-	rows [productRowCount][componentCount]element
+	rows padMatrix
 	// scalars first holds the input of μ, and then the gadget g.
 	scalars [productRowCount * scalarSize]byte
 }
@@ -51,10 +53,6 @@ func computeRowsDigest(extendDigest Digest, multiply []byte) Digest {
 	return computeDigest("product-rows", extendDigest[:], multiply[:etaOffset])
 }
 
-func newPadHasher(extendDigest Digest) *blockHasher {
-	return newBlockHasher(computeDigest("pads", extendDigest[:]))
-}
-
 // checkWeights holds the first two components of θ, each times 2^256.
 type checkWeights [inputCount]element
 
@@ -68,8 +66,8 @@ func deriveCheckWeights(rowsDigest Digest) (weights checkWeights) {
 // combineRow returns ⟨θ, row⟩.
 func (w *checkWeights) combineRow(row *[componentCount]element) element {
 	var sum productSum
-	sum.addProduct(w[0], row[0])
-	sum.addProduct(w[1], row[1])
+	sum.addProduct(&w[0], &row[0])
+	sum.addProduct(&w[1], &row[1])
 	return sum.divideByRadix().addElement(row[inputCount])
 }
 
@@ -81,16 +79,28 @@ func (w *voleWorkspace) computeMu(rowsDigest Digest) Digest {
 func (w *voleWorkspace) sumRows(rowsDigest Digest, multiply []byte, choices *column) (productShares, element) {
 	expandDigest(w.scalars[:], computeDigest("gadget", rowsDigest[:], multiply[etaOffset:gammaOffset]))
 	var sums [inputCount]productSum
-	var chi element
+	var chi productSum
 	for index := range w.rows {
-		weight := loadElement(w.scalars[index*scalarSize:]).reduceOnce(0)
-		sums[0].addProduct(weight, w.rows[index][0])
-		sums[1].addProduct(weight, w.rows[index][1])
+		weight := loadElement(w.scalars[index*scalarSize:])
+		sums[0].addProduct(&weight, &w.rows[index][0])
+		sums[1].addProduct(&weight, &w.rows[index][1])
 		if choices != nil {
-			chi = chi.addElement(weight.applyMask(-choices.getBit(index)))
+			chi.addMultiple(&weight, choices.getBit(index))
 		}
 	}
-	return productShares{sums[0].reduceSum(), sums[1].reduceSum()}, chi
+	return productShares{sums[0].reduceSum(), sums[1].reduceSum()}, chi.reduceSum()
+}
+
+// derivePads stores pad(m, rows[m] ⊕ offset) in pads[m], for each m.
+func derivePads(pads *padMatrix, extendDigest Digest, rows *rowMatrix, offset block) {
+	hasher := newBlockHasher(computeDigest("pads", extendDigest[:]))
+	defer hasher.eraseSecrets()
+	for firstIndex := 0; firstIndex < productRowCount; firstIndex += laneCount {
+		state := hasher.hashBlocks(rows[:], firstIndex, offset)
+		for lane := range laneCount {
+			state.loadPads(lane, &pads[firstIndex+lane])
+		}
+	}
 }
 
 // buildProduct returns the sender's Multiply part, computeRowsDigest of it, and the sender's shares.
@@ -103,21 +113,17 @@ func (e *senderExtension) buildProduct(
 		alpha[component] = computeElement("alpha", extendDigest[:], seed[:], []byte{byte(component)})
 	}
 	multiply = make([]byte, commitmentsOffset, multiplySize)
-	workspace, hasher := workspaces.Get().(*voleWorkspace), newPadHasher(extendDigest)
+	workspace, other := workspaces.Get().(*voleWorkspace), workspaces.Get().(*voleWorkspace)
 	defer workspace.releaseWorkspace()
-	defer hasher.eraseSecrets()
+	derivePads(&workspace.rows, extendDigest, &e.rows, block{})
+	derivePads(&other.rows, extendDigest, &e.rows, e.delta)
 	for index := range workspace.rows {
-		row, pads := &workspace.rows[index], hasher.hashBlock(index, e.rows[index], componentCount)
-		for component := range row {
-			row[component] = loadElement(pads[component*scalarSize:]).reduceOnce(0)
-		}
-		pads = hasher.hashBlock(index, e.rows[index].xorBlock(e.delta), componentCount)
-		for component := range row {
-			otherPad := loadElement(pads[component*scalarSize:]).reduceOnce(0)
-			row[component].subtractElement(otherPad).addElement(alpha[component]).
+		for component := range alpha {
+			workspace.rows[index][component].subtractElement(other.rows[index][component]).addElement(alpha[component]).
 				storeBytes(multiply[index*productRowSize+component*scalarSize:])
 		}
 	}
+	other.releaseWorkspace()
 
 	rowsDigest = computeRowsDigest(extendDigest, multiply)
 	weights := deriveCheckWeights(rowsDigest)
@@ -173,16 +179,15 @@ type receivedProduct struct {
 func (e *receiverExtension) receiveProduct(
 	extendDigest, rowsDigest Digest, p *product, inputs [inputCount]group.Point,
 ) *receivedProduct {
-	workspace, hasher := workspaces.Get().(*voleWorkspace), newPadHasher(extendDigest)
+	workspace := workspaces.Get().(*voleWorkspace)
 	defer workspace.releaseWorkspace()
-	defer hasher.eraseSecrets()
+	derivePads(&workspace.rows, extendDigest, &e.rows, block{})
 	weights, eta := deriveCheckWeights(rowsDigest), loadElement(p.encoded[etaOffset:])
 	for index := range workspace.rows {
 		row, mask := &workspace.rows[index], -e.choices.getBit(index)
-		pads := hasher.hashBlock(index, e.rows[index], componentCount)
 		for component := range row {
 			correction := loadElement(p.encoded[index*productRowSize+component*scalarSize:]).applyMask(mask)
-			row[component] = loadElement(pads[component*scalarSize:]).reduceOnce(0).addElement(correction)
+			row[component] = row[component].addElement(correction)
 		}
 		weights.combineRow(row).subtractElement(eta.applyMask(mask)).storeBytes(workspace.scalars[index*scalarSize:])
 	}
@@ -192,7 +197,7 @@ func (e *receiverExtension) receiveProduct(
 	result.shares, result.chi = workspace.sumRows(rowsDigest, p.encoded, &e.choices)
 	for component := range result.shares {
 		var sum productSum
-		sum.addProduct(result.chi, loadElement(p.encoded[gammaOffset+component*scalarSize:]))
+		sum.addProduct(&result.chi, new(loadElement(p.encoded[gammaOffset+component*scalarSize:])))
 		result.shares[component] = result.shares[component].addElement(sum.reduceSum())
 	}
 	return result

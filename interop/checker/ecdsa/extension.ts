@@ -13,7 +13,7 @@ const correctionsEnd = 64 + (columnCount - 1) * columnSize;
 export const extendSize = correctionsEnd + checkRowCount / 8 + 32;
 
 function expandKey(pairId: Uint8Array, salt: Uint8Array, column: number, key: bigint): bigint {
-  return bytesToNumberLE(concatBytes(...hashBlock(computeDigest('columns', pairId, salt), column, key, 4)).subarray(0, columnSize));
+  return bytesToNumberLE(hashBlock(computeDigest('columns', pairId, salt), key, column, columnSize));
 }
 
 function transposeColumns(columns: bigint[], rowCount: number): bigint[] {

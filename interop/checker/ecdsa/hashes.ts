@@ -1,8 +1,9 @@
 // docs/ecdsa-protocol.md, section "Hashes".
-import { createCipheriv, createHash } from 'node:crypto';
+import { createCipheriv } from 'node:crypto';
 import { mod } from '@noble/curves/abstract/modular.js';
 import { bytesToNumberBE, bytesToNumberLE, numberToBytesBE, numberToBytesLE } from '@noble/curves/utils.js';
 import { sha512 } from '@noble/hashes/sha2.js';
+import { turboshake128 } from '@noble/hashes/sha3-addons.js';
 import { concatBytes } from '@noble/hashes/utils.js';
 import { scalarSize, secp256k1Curve } from '../curves.ts';
 import { encodeField, hashFields } from '../encoding.ts';
@@ -28,8 +29,7 @@ export const readBlock = (bytes: Uint8Array) => bytesToNumberLE(bytes.subarray(0
 export const encodeBlock = (block: bigint) => numberToBytesLE(block, 16);
 export const getBit = (bits: bigint, index: number) => (bits >> BigInt(index)) & 1n;
 
-/** Computes B(prefix, index, block, counter) for the first `count` counters. */
-export function hashBlock(prefix: Uint8Array, index: number, block: bigint, count: number): Uint8Array[] {
-  const input = concatBytes(prefix, numberToBytesBE(index, 2), encodeBlock(block));
-  return Array.from({ length: count }, (_, counter) => createHash('sha256').update(input).update(Uint8Array.of(counter)).digest());
+/** Computes the first `size` bytes of B(prefix, block, index). */
+export function hashBlock(prefix: Uint8Array, block: bigint, index: number, size: number): Uint8Array {
+  return turboshake128(concatBytes(prefix, encodeBlock(block), numberToBytesLE(index, 2)), { dkLen: size });
 }

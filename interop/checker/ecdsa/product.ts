@@ -1,5 +1,5 @@
 // docs/ecdsa-protocol.md, sections "Multiply" and "Accept".
-import { equalBytes } from '@noble/curves/utils.js';
+import { bytesToNumberLE, equalBytes } from '@noble/curves/utils.js';
 import { concatBytes } from '@noble/hashes/utils.js';
 import { type Point, decodePoints, decodeScalars, multiplyPoint, scalarSize, secp256k1Curve as curve } from '../curves.ts';
 import { splitBlocks } from '../encoding.ts';
@@ -26,8 +26,8 @@ export function isProductValid(
 
   const [rowsDigest, padPrefix] = [computeRowsDigest(extendDigest, part), computeDigest('pads', extendDigest)];
   const bits = rows.map((_, row) => getBit(choices, row));
-  const outputs = rows.map((value, row) => hashBlock(padPrefix, row, value, 3)
-    .map((pad, component) => readScalar(pad) + getElement(bits, row) * getElement(corrections, 3 * row + component)));
+  const outputs = rows.map((value, row) => splitBlocks(hashBlock(padPrefix, value, row, 3 * scalarSize), scalarSize)
+    .map((pad, component) => bytesToNumberLE(pad) + getElement(bits, row) * getElement(corrections, 3 * row + component)));
   const theta = [...[0, 1].map((component) => readScalar(computeDigest('check-weight', rowsDigest, Uint8Array.of(component)))), 1n];
   const checkValues = outputs.map((output, row) => encodeScalar(sumProducts(theta, output) - getElement(bits, row) * eta));
   if (!equalBytes(computeDigest('product-check', rowsDigest, concatBytes(...checkValues)), mu)) return false;
