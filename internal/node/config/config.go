@@ -266,7 +266,7 @@ func ValidateAddress(key, address string) error {
 // Repair configures a referee's automatic resharing. A zero value selects its default.
 type Repair struct {
 	MinLiveHolders   uint     `toml:"min_live_holders,omitempty" range:"1..255" usage:"live holders below which a key is reshared (default 26 of 31)"`
-	Rate             uint     `toml:"rate,omitempty" range:"1..100000" usage:"limit on automatic reshares per second (default 100)"`
+	Rate             uint     `toml:"rate,omitempty" range:"1..100000" usage:"limit on automatic reshares per second (default none)"`
 	LostAfter        Duration `toml:"lost_after,omitempty" range:"1s..876000h" usage:"time offline after which an operator's shares stop counting (default 24h)"`
 	SampleInterval   Duration `toml:"sample_interval,omitempty" range:"10ms..876000h" usage:"time between possession checks of random keys (default 10s)"`
 	MinGenerationAge Duration `toml:"min_generation_age,omitempty" range:"1s..876000h" usage:"time between reshares of a key for rotations of a minority of the pool (default 2160h)"`

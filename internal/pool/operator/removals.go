@@ -74,20 +74,19 @@ func (r *retention) addRemoval(body record.Body, ledgerIndex uint64) {
 	added := removal{ledgerIndex: ledgerIndex, graceEnd: r.node.loop.Now() + removalGracePeriod}
 	switch body := body.(type) {
 	case *record.SignedAction:
-		retire, isRetire := body.Action.(*record.Retire)
-		if !isRetire {
-			return
+		for _, retirement := range record.ListRetirements(body.Action) {
+			added.name = retirement.Operator
+			r.insertRemoval(added)
 		}
-		added.name = retire.Operator
 	case record.Conviction:
-		verdict, err := body.GetProof().Judge()
-		if err != nil {
-			return
+		if verdict, err := body.GetProof().Judge(); err == nil {
+			added.signingKey = verdict.Culprit.SigningKey
+			r.insertRemoval(added)
 		}
-		added.signingKey = verdict.Culprit.SigningKey
-	default:
-		return
 	}
+}
+
+func (r *retention) insertRemoval(added removal) {
 	if !slices.ContainsFunc(r.removed.removals, func(known removal) bool {
 		return known.name == added.name && known.signingKey == added.signingKey
 	}) {

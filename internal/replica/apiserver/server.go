@@ -80,7 +80,6 @@ type server struct {
 	certifiedView atomic.Pointer[signedView]
 	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
 	addressIndex  query.AddressIndex
-	unpinnedKeys  unpinnedKeyCounter
 	recentLinks   recentLinkIndex
 	retirements   retirementCache
 	quotas        requestQuotas

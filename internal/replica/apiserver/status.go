@@ -74,7 +74,7 @@ func (s *server) GetStatus(
 		uint32(s.Genesis.CommitteeSize), uint32(s.Genesis.Threshold)
 	response.LedgerSize, response.KeyCount, response.VerdictCount = view.Size, view.Counters.Keys,
 		uint64(len(view.Registry.Verdicts))
-	response.UnpinnedKeyCount, _ = s.unpinnedKeys.countKeys(view) // An upper bound after a storage error.
+	response.UnpinnedKeyCount, _ = view.CountUnpinnedKeys() // An upper bound after a storage error.
 	response.ArchiveSize = replica.ArchiveSize
 	response.Builds = map[string]string{response.GetReplica(): buildinfo.GetVersion()}
 	maps.Copy(response.GetBuilds(), replica.Builds)

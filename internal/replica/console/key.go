@@ -80,9 +80,9 @@ func buildKeyListPage(s *snapshot, query url.Values) (page, error) {
 		}
 	}
 	var keys []keyMargin
-	nextIndex, err := s.ScanClosedSessions(startIndex, maxMarginRowCount, func(closed *state.ClosedSession) bool {
-		if closed.IsCurrent() && (holder == nil || state.FindMember(closed.Members, holder.ID) != 0) {
-			if key := s.computeMargin(closed.CloseIndex, closed.Members); key.Margin <= maxMargin {
+	nextIndex, err := s.ScanCurrentKeys(startIndex, s.Size, maxMarginRowCount, func(current *state.CurrentKey) bool {
+		if holder == nil || state.FindMember(current.Members, holder.ID) != 0 {
+			if key := s.computeMargin(current.IssueIndex, current.Members); key.Margin <= maxMargin {
 				keys = append(keys, key)
 			}
 		}

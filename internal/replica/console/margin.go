@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxMarginRowCount limits the closed sessions that one page load reads. A larger ledger takes several loads.
+	// maxMarginRowCount limits the current keys that one page load reads. A larger ledger takes several loads.
 	maxMarginRowCount = 1 << 20
 	listedKeyCount    = 10
 	maxScanPause      = 2 * time.Minute
@@ -80,7 +80,7 @@ type marginScanner struct {
 	lastRequestTime   time.Time
 }
 
-// advanceScan reads at most rowLimit closed sessions. It starts a scan of s unless an earlier one is incomplete.
+// advanceScan reads at most rowLimit current keys. It starts a scan of s unless an earlier one is incomplete.
 func (m *marginScanner) advanceScan(s snapshot, rowLimit int) (margins, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -98,10 +98,8 @@ func (m *marginScanner) advanceScan(s snapshot, rowLimit int) (margins, error) {
 	scan := cmp.Or(m.running, &marginScan{snapshot: s, KeyCountByMargin: make(map[int]int),
 		FailureCounts: make(map[protocol.OperatorID]int)})
 	m.running = nil // A failed scan is discarded.
-	nextIndex, err := scan.ScanClosedSessions(scan.nextIndex, rowLimit, func(closed *state.ClosedSession) bool {
-		if closed.IsCurrent() {
-			scan.addKey(closed)
-		}
+	nextIndex, err := scan.ScanCurrentKeys(scan.nextIndex, scan.Size, rowLimit, func(key *state.CurrentKey) bool {
+		scan.addKey(key)
 		return true
 	})
 	scan.nextIndex = nextIndex
@@ -116,13 +114,13 @@ func (m *marginScanner) advanceScan(s snapshot, rowLimit int) (margins, error) {
 	return margins{scan, 100}, nil
 }
 
-func (s *marginScan) addKey(closed *state.ClosedSession) {
-	key := s.computeMargin(closed.CloseIndex, closed.Members)
-	for index := range (s.getFailedHolders(closed.CloseIndex) & protocol.NewIndexRange(len(closed.Members))).All() {
-		s.FailureCounts[closed.Members[index-1].Operator]++
+func (s *marginScan) addKey(current *state.CurrentKey) {
+	key := s.computeMargin(current.IssueIndex, current.Members)
+	for index := range (s.getFailedHolders(current.IssueIndex) & protocol.NewIndexRange(len(current.Members))).All() {
+		s.FailureCounts[current.Members[index-1].Operator]++
 	}
 	s.KeyCountByMargin[key.Margin]++
-	if min(key.UsableCount, key.LiveCount) == len(closed.Members) {
+	if min(key.UsableCount, key.LiveCount) == len(current.Members) {
 		return
 	}
 	rank := sort.Search(len(s.Keys), func(index int) bool {

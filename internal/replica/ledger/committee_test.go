@@ -8,7 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -49,7 +48,7 @@ func (f fixture) abortNextSession(vaultID string) []record.EpochID {
 	return session.Members
 }
 
-func (f fixture) scanForRepairs(minLiveHolderCount int) *plan.RepairReport {
+func (f fixture) scanForRepairs(minLiveHolderCount int) *repairResult {
 	return runRepairScan(f.GetView(), minLiveHolderCount, 100)
 }
 
@@ -75,7 +74,7 @@ func TestKeyOfVersion2KeepsItsMembersAndReplacesEarlierDepartures(t *testing.T) 
 	before := f.commitUnsignedKey("vault").Members
 	f.retireOperator(before[0].Operator, true)
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
-	requireEqual(t, "the repair count at version 3", len(f.scanForRepairs(6).Repairable), 1)
+	requireEqual(t, "the repair count at version 3", len(f.scanForRepairs(6).keys), 1)
 	after := f.commitUnsignedKey("vault").Members
 	requireMembers(t, after[1:], before[1:])
 	requireEqual(t, "the index of the retired operator", state.FindMember(after, before[0].Operator), 0)
@@ -92,7 +91,7 @@ func TestReplacementDependsOnNeitherAttemptNorAbsence(t *testing.T) {
 	requireMembers(t, f.abortNextSession("vault"), expected)
 	f.CommitBody(f.newObservedTransition(expected[0].Operator, record.AvailabilityLost))
 	requireEqual(t, "the replacement after the first is lost", f.commitUnsignedKey("vault").Members[0], expected[1])
-	requireEqual(t, "the repair count after one reshare", f.scanForRepairs(7).RepairableCount, 0)
+	requireEqual(t, "the repair count after one reshare", f.scanForRepairs(7).Repairable.Count, 0)
 }
 
 func TestAbsenceOfANonMemberDoesNotChangeADraw(t *testing.T) {

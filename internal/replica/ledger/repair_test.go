@@ -14,19 +14,38 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-func runRepairScan(view *ledger.View, minLiveHolderCount, keyLimit int) (report *plan.RepairReport) {
-	scan := protocoltest.Require(plan.NewRepairScan(view, minLiveHolderCount, keyLimit))
-	for report == nil {
-		report = protocoltest.Require(scan.ScanNextPage())
+// repairResult is that of a complete scan.
+type repairResult struct {
+	plan.RepairReport
+	keys        []plan.RepairCandidate
+	Retirements []*record.CompleteRetirement
+}
+
+// readPages reads until the scan needs no further page.
+func readPages(scan *plan.RepairScan) {
+	for page := scan.PlanPage(); page != nil; page = scan.PlanPage() {
+		protocoltest.Require(page, page.ReadKeys())
+		scan.AddPage(page)
 	}
-	return report
+}
+
+func takeAllKeys(scan *plan.RepairScan) (keys []plan.RepairCandidate) {
+	for readPages(scan); !scan.IsExhausted(); readPages(scan) {
+		key, _ := scan.TakeKey()
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func runRepairScan(view *ledger.View, minLiveHolderCount, queueLength int) *repairResult {
+	scan := protocoltest.Require(plan.NewRepairScan(view, plan.ScanOptions{MinLiveHolderCount: minLiveHolderCount,
+		PageRowCount: queueLength, QueueLength: queueLength}))
+	keys := takeAllKeys(scan)
+	return &repairResult{scan.Report, keys, protocoltest.Require(view.ListDueRetirements())}
 }
 
 func TestRepairRanksKeysByLiveHolders(t *testing.T) {
-	keyCount := state.MaxScanRowCount + 100 // More than one step of the scan.
-	if testing.Short() {
-		keyCount = 300
-	}
+	const keyCount, queueLength = 300, 8 // Each queue is refilled many times.
 	f := newFixture(14, 7, 5)
 	var sessions []*state.Session
 	for number := range keyCount {
@@ -41,11 +60,10 @@ func TestRepairRanksKeysByLiveHolders(t *testing.T) {
 			IssueIndex: session.CloseIndex}, LiveHolderCount: liveCount}
 		keysByLiveHolders[liveCount] = append(keysByLiveHolders[liveCount], key)
 	}
-	repairable, keyLimit := slices.Concat(keysByLiveHolders[5:7]...), len(keysByLiveHolders[5])+10
-	report := runRepairScan(f.GetView(), 7, keyLimit)
-	requireEqual(t, "repairable keys match", slices.Equal(report.Repairable, repairable[:keyLimit]), true)
-	requireEqual(t, "repairable count", int(report.RepairableCount), len(repairable))
-	requireEqual(t, "count below the threshold", int(report.BelowThresholdCount), len(keysByLiveHolders[4]))
+	repairable, report := slices.Concat(keysByLiveHolders[5:7]...), runRepairScan(f.GetView(), 7, queueLength)
+	requireEqual(t, "repairable keys match", slices.Equal(report.keys, repairable), true)
+	requireEqual(t, "repairable count", int(report.Repairable.Count), len(repairable))
+	requireEqual(t, "count below the threshold", int(report.BelowThreshold.Count), len(keysByLiveHolders[4]))
 }
 
 func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {
@@ -69,7 +87,7 @@ func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {
 
 	f.commitUnsignedKey("vault")
 	report := runRepairScan(f.GetView(), 4, 10)
-	requireEqual(t, "repairable count", report.RepairableCount, 0)
+	requireEqual(t, "repairable count", report.Repairable.Count, 0)
 	f.CommitBody(report.Retirements[0])
 	requireEqual(t, "status", f.GetView().Registry.Operators[operator.ID].Status, state.StatusRetired)
 }
@@ -79,8 +97,8 @@ func TestRepairOmitsKeysThatNoDrawImproves(t *testing.T) {
 	f.commitUnsignedKey("vault")
 	f.setAvailability(record.AvailabilityLost, 0, 1)
 	report := runRepairScan(f.GetView(), 6, 10)
-	requireEqual(t, "repairable count", report.RepairableCount, 1)
-	requireEqual(t, "listed key count", len(report.Repairable), 0)
+	requireEqual(t, "repairable count", report.Repairable.Count, 1)
+	requireEqual(t, "listed key count", len(report.keys), 0)
 }
 
 func TestFindNextVaultWrapsAroundAndSkipsUnissuedVaults(t *testing.T) {

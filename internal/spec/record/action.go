@@ -47,7 +47,7 @@ func (s *SignedAction) ComputeDigest(clusterID protocol.ClusterID) protocol.Dige
 }
 
 // Retire removes an operator without a verdict. The operator is no longer drawn, and stays in
-// StatusRetiring until every key that it holds has its margin without it.
+// StatusRetiring until its keys are reshared.
 type Retire struct {
 	// Operator is the operator's name.
 	Operator string
@@ -63,10 +63,7 @@ func (r *Retire) Transcode(c *wire.Codec) {
 
 // Describe implements Action.
 func (r *Retire) Describe() string {
-	if r.Immediate {
-		return "retired operator " + r.Operator + " immediately"
-	}
-	return "started the retirement of operator " + r.Operator
+	return (&RetireOperators{[]string{r.Operator}, r.Immediate}).Describe()
 }
 
 // ListRetirements returns nil unless action retires operators.

@@ -77,6 +77,7 @@ var actionKinds = wire.NewUnion(map[uint8]Action{
 
 	27: (*RecoverLedger)(nil),
 	28: (*ResumeTenant)(nil),
+	29: (*RetireOperators)(nil),
 	15: (*RotatePool)(nil),
 
 	40: (*Fence)(nil),

@@ -42,10 +42,11 @@ type Admit struct {
 // Transcode implements wire.Value.
 func (a *Admit) Transcode(c *wire.Codec) { a.Admission.Transcode(c) }
 
-// CompleteRetirement retires an operator that a RepairScan reported as drained.
+// CompleteRetirement retires an operator that no open session and only exempt keys name.
 type CompleteRetirement struct {
 	Operator protocol.OperatorID
-	// ScanSize is the ledger size at which the scan started. A later change of live holders invalidates it.
+	// ScanSize is ignored from protocol version 6. Before, it was the ledger size at which the leader had scanned the
+	// keys, and a later change of live holders invalidated the record.
 	ScanSize uint64
 }
 

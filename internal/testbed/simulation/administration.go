@@ -43,17 +43,32 @@ func (s *simulation) replaceOperators() {
 	count := 1 + s.random.IntN(int(s.genesis.CommitteeSize-s.genesis.Threshold)+1)
 	departing := slices.DeleteFunc(slices.Clone(s.operators), func(n *node) bool { return n.isCheater })
 	s.random.Shuffle(len(departing), func(i, j int) { departing[i], departing[j] = departing[j], departing[i] })
+	if count == jointRetirementSize {
+		s.replaceJointly(departing[:count], count)
+		return
+	}
 	for _, n := range departing[:count] {
 		s.replaceOperator(n)
 	}
 }
 
-// replaceOperator ends with a backup, after which the retired operator erases its secrets.
-func (s *simulation) replaceOperator(n *node) {
-	s.admitOperator(func() {
-		n.isRetiring = true
-		s.commitAction(&record.Retire{Operator: n.name}, func() { s.delayStep(4*time.Second, s.takeBackup) })
-	})
+// jointRetirementSize is the number of operators that replaceOperators retires with one action.
+const jointRetirementSize = 2
+
+func (s *simulation) replaceOperator(n *node) { s.replaceJointly([]*node{n}, 1) }
+
+// replaceJointly admits admissionCount operators, and retires departing with one action. It ends with a backup, after
+// which the retired operators erase their secrets.
+func (s *simulation) replaceJointly(departing []*node, admissionCount int) {
+	if admissionCount > 0 {
+		s.admitOperator(func() { s.replaceJointly(departing, admissionCount-1) })
+		return
+	}
+	var names []string
+	for _, n := range departing {
+		n.isRetiring, names = true, append(names, n.name)
+	}
+	s.commitAction(record.NewRetirement(names, false), func() { s.delayStep(4*time.Second, s.takeBackup) })
 }
 
 func (s *simulation) signAdmission(view *ledger.View, name string) record.Body {

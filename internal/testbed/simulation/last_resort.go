@@ -58,18 +58,16 @@ func (s *simulation) repairLoss(lost *ledger.View) {
 			}
 		}
 	}
-	var retirements []*record.Retire
+	var retirements []record.Retire
 	for index := s.countMatchingOutputs(lost, lost.Size); index < lost.Size; index++ {
 		body := protocoltest.Require(lost.GetRecord(index)).Body
 		s.repeatChange(body)
 		if signed, isAction := body.(*record.SignedAction); isAction {
-			if retirement, isRetirement := signed.Action.(*record.Retire); isRetirement {
-				retirements = append(retirements, retirement)
-			}
+			retirements = append(retirements, record.ListRetirements(signed.Action)...)
 		}
 	}
 	for _, retirement := range retirements {
-		s.retryRetirement(retirement)
+		s.retryRetirement(&retirement)
 	}
 	s.advanceBy(s.drawDuration(2 * time.Second))
 	s.backups.areStopped = false

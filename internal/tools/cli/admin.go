@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -119,7 +120,9 @@ reshared all of its keys. It is then "retired". Name several at once: one reshar
 			if err := validateNameArgument("OPERATOR", name); err != nil {
 				return nil, err
 			}
-			actions = append(actions, &record.Retire{Operator: name, Immediate: *isImmediate})
+		}
+		for joint := range slices.Chunk(names, record.MaxRetiredOperatorCount) {
+			actions = append(actions, record.NewRetirement(joint, *isImmediate))
 		}
 		return actions, nil
 	})

@@ -132,8 +132,9 @@ func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administr
 				return state.ValidateAddress(action, c.genesis)
 			case *record.MoveNode:
 				return state.ValidateAddress(&action.SetAddress, c.genesis)
-			case *record.Retire:
-				operatorNames = append(operatorNames, action.Operator)
+			}
+			for _, retirement := range record.ListRetirements(signed.Action) {
+				operatorNames = append(operatorNames, retirement.Operator)
 			}
 		}
 	}

@@ -74,8 +74,8 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 // prepareAction is prepareMutation for an action whose approvals are valid.
 func prepareAction(view *View, signed *record.SignedAction, command *Command) (mutation, error) {
 	switch action := signed.Action.(type) {
-	case *record.Retire:
-		return prepareRetire(view, action)
+	case *record.Retire, *record.RetireOperators:
+		return prepareRetirements(view, action)
 	case *record.ExemptKeys:
 		return prepareExemptKeys(view, action)
 	case *record.ExemptBranchKeys:

@@ -41,7 +41,48 @@ func prepareSignedAction(view *View, s *record.SignedAction, command *Command) (
 	}, nil
 }
 
-func prepareRetire(view *View, r *record.Retire) (mutation, error) {
+// prepareRetirements skips the retirements that are in effect, and rejects the action if that leaves none.
+func prepareRetirements(view *View, action record.Action) (mutation, error) {
+	if _, isJoint := action.(*record.RetireOperators); isJoint && !view.Rules.RetiresJointly {
+		return nil, newRejection(ErrInvalid, "retiring several operators in one action needs protocol version 6")
+	}
+	var updates []*Operator
+	var drawableNames []string
+	remaining, repetition := view.Registry.clone(), newRejection(ErrInvalid, "the action names no operator")
+	for _, r := range record.ListRetirements(action) {
+		updated, err := computeRetiredOperator(view, r)
+		if errors.Is(err, ErrAlreadyApplied) {
+			repetition = err
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if !r.Immediate && remaining.Operators[updated.ID].IsDrawable() {
+			drawableNames = append(drawableNames, r.Operator)
+		}
+		updates, remaining.Operators[updated.ID] = append(updates, updated), updated
+	}
+	if len(updates) == 0 {
+		return nil, repetition
+	}
+	if len(drawableNames) > 0 {
+		if err := remaining.CheckPool(); err != nil && !view.isPoolAwaitingGenesisEpochs(remaining) {
+			return nil, newRejection(ErrNoCommittee,
+				"retiring %s leaves too few to draw from; admit a replacement first (%v)",
+				record.FormatOperators(drawableNames), err)
+		}
+	}
+	return func(t *transaction) {
+		for _, updated := range updates {
+			if updated.Status != view.Registry.Operators[updated.ID].Status {
+				t.putOperator(updated)
+			}
+		}
+	}, nil
+}
+
+// computeRetiredOperator returns the operator after r.
+func computeRetiredOperator(view *View, r record.Retire) (*Operator, error) {
 	operator := view.Registry.FindOperatorByName(r.Operator)
 	status := StatusRetiring
 	if r.Immediate {
@@ -51,7 +92,7 @@ func prepareRetire(view *View, r *record.Retire) (mutation, error) {
 	case operator == nil:
 		return nil, newRejection(ErrUnknownTarget, "no operator is named %q", r.Operator)
 	case r.Immediate && operator.Status == StatusRetired && view.Rules.RetiresRetiredOperators:
-		return prepareRetireOfRetiredOperator(view, r)
+		return operator, checkFirstImmediateRetirement(view, r)
 	case operator.Status == status || operator.Status == StatusRetired:
 		return nil, newRejection(ErrAlreadyApplied, "operator %s is %s", r.Operator, operator.Status)
 	case operator.Status == StatusEjected:
@@ -59,39 +100,33 @@ func prepareRetire(view *View, r *record.Retire) (mutation, error) {
 	}
 	updated := *operator
 	updated.Status = status
-	if !r.Immediate && operator.IsDrawable() {
-		remaining := view.Registry.clone()
-		remaining.Operators[operator.ID] = &updated
-		if err := remaining.CheckPool(); err != nil && !view.isPoolAwaitingGenesisEpochs(remaining) {
-			return nil, newRejection(ErrNoCommittee,
-				"retiring operator %s leaves too few to draw from; admit a replacement first (%v)", r.Operator, err)
-		}
-	}
-	return func(t *transaction) { t.putOperator(&updated) }, nil
+	return &updated, nil
 }
 
-// prepareRetireOfRetiredOperator records the operator's first immediate retirement, which changes no state. Its status
-// then stems from a record.CompleteRetirement, which operators do not copy.
-func prepareRetireOfRetiredOperator(view *View, r *record.Retire) (mutation, error) {
+// checkFirstImmediateRetirement accepts the first r of a retired operator, which changes no state. Its status then
+// stems from a record.CompleteRetirement, which operators do not copy.
+func checkFirstImmediateRetirement(view *View, r record.Retire) error {
 	indices, err := view.ListActionIndices()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, index := range slices.Backward(indices) {
 		entry, err := view.GetRecord(index)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if signed, isAction := entry.Body.(*record.SignedAction); isAction {
-			if earlier, isRetire := signed.Action.(*record.Retire); isRetire && earlier.Operator == r.Operator {
-				if earlier.Immediate {
-					return nil, newRejection(ErrAlreadyApplied, "operator %s is %s", r.Operator, StatusRetired)
-				}
-				break
-			}
+		signed, isAction := entry.Body.(*record.SignedAction)
+		if !isAction {
+			continue
+		}
+		switch earlier := record.ListRetirements(signed.Action); {
+		case slices.Contains(earlier, r):
+			return newRejection(ErrAlreadyApplied, "operator %s is %s", r.Operator, StatusRetired)
+		case len(earlier) == 1 && earlier[0].Operator == r.Operator: // A joint one may have skipped the operator.
+			return nil
 		}
 	}
-	return func(*transaction) {}, nil
+	return nil
 }
 
 // isPoolAwaitingGenesisEpochs reports whether remaining fills a committee once all genesis operators have an epoch.

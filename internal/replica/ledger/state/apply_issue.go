@@ -50,8 +50,7 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 		} else {
 			counters.Reshares++
 			pinEpochs(t)
-			session.previous.SupersededIndex = t.index
-			t.writeRow(table.ClosedSessions.NewIndexKey(session.Previous.IssueIndex), &session.previous)
+			t.supersedeGeneration(&session.previous)
 		}
 		if releaseRecovery != nil {
 			releaseRecovery(t)

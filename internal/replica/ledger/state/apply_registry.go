@@ -32,7 +32,7 @@ func prepareCompleteRetirement(view *View, r *record.CompleteRetirement) (mutati
 		return nil, err
 	case operator.Status != StatusRetiring:
 		return nil, newRejection(ErrStale, "operator %s is %s, expected retiring", operator.Name, operator.Status)
-	case view.HolderChangeIndex >= r.ScanSize || r.ScanSize > view.Size:
+	case !view.Rules.IgnoresScanSize && (view.HolderChangeIndex >= r.ScanSize || r.ScanSize > view.Size):
 		return nil,
 			newRejection(ErrStale, "the scan at ledger size %d does not reflect the change of live holders at index %d",
 				r.ScanSize, view.HolderChangeIndex)

@@ -210,6 +210,9 @@ func (t *transaction) closeSession(s *closingSession, state SessionState) {
 	t.writeRow(table.Sessions.NewIndexKey(s.OpenIndex), s.Session)
 	t.writeRow(table.Vaults.NewKey(s.VaultHash[:]), s.vault)
 	t.insertRow(table.ClosedSessions.NewIndexKey(t.index), closed)
+	if state.IsIssued() {
+		t.insertCurrentKey(closed.GetCurrentKey())
+	}
 	t.view.Registry.transferKeyReferences(closed)
 	t.view.Registry.addReferences(s.Members, 0, -1)
 	t.view.Counters.OpenSessions--

@@ -69,7 +69,11 @@ func (v *View) ListPendingClosings() ([]*Closing, error) {
 // ListClosings returns at most limit closings in state, in the order of their vault hashes from start on. It may
 // reflect entries beyond the view.
 func (v *View) ListClosings(state VaultState, start protocol.Digest, limit int) (closings []*Closing, err error) {
-	err = table.ScanRows(v.Rows, table.Closings.NewKey(start[:]), (table.Closings + 1).NewKey(nil),
+	source := table.Closings
+	if state == VaultClosing && v.hasClosingIndex {
+		source = table.PendingClosings
+	}
+	err = table.ScanRows(v.Rows, source.NewKey(start[:]), (source + 1).NewKey(nil),
 		func(row *Closing) bool {
 			if row.State == state {
 				closings = append(closings, row)
@@ -133,6 +137,12 @@ func (v *View) loadVaultToClose(publicKey []byte) (*Vault, error) {
 func (t *transaction) putClosing(vault *Vault, closing Closing) {
 	closing.ChangeIndex, t.result.Closing = t.index, &closing
 	t.writeRow(table.Closings.NewKey(vault.Hash[:]), &closing)
+	if t.view.hasClosingIndex {
+		t.indexClosing(closingRow{vault.Hash, &closing})
+		if closing.State == VaultClosed && !vault.IsPinned() {
+			t.view.closedUnpinnedCount++
+		}
+	}
 }
 
 // checkClosingSigners requires the recovery key of a tenant with a chain. For another tenant, it refuses an identity
@@ -228,13 +238,12 @@ func prepareKeyRelease(view *View, vault *Vault, closing Closing) (mutation, err
 		return nil, newRejection(ErrSessionOpen, "a reshare of the vault is open")
 	}
 	generation, last := vault.GetCurrentGeneration(), new(ClosedSession)
-	key := table.ClosedSessions.NewIndexKey(generation.IssueIndex)
 	return func(t *transaction) {
-		closing.State, last.SupersededIndex, view.HolderChangeIndex = VaultClosed, t.index, t.index
+		closing.State, view.HolderChangeIndex = VaultClosed, t.index
 		t.putClosing(vault, closing)
-		t.writeRow(key, last)
+		t.supersedeGeneration(last)
 		t.writer.Delete(table.Unconfirmed.NewIndexKey(generation.OpenIndex))
 		view.Registry.addReferences(last.Members, -1, 0)
 		t.result.ReleasedIssueIndex = generation.IssueIndex
-	}, view.Rows.ReadRow(key, last)
+	}, view.Rows.ReadRow(table.ClosedSessions.NewIndexKey(generation.IssueIndex), last)
 }

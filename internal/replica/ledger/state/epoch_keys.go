@@ -14,3 +14,14 @@ func (v *View) HasEpochKey(canonicalKeys ...[]byte) (bool, error) {
 	}
 	return false, nil
 }
+
+// GetEpochIndex returns the ledger index at which epoch was registered.
+func (v *View) GetEpochIndex(epoch *Epoch) (uint64, error) {
+	canonicalKeys, err := epoch.Keys.ListCanonicalKeys()
+	if err != nil {
+		return 0, err
+	}
+	var index table.IndexRow
+	err = v.Rows.ReadRow(table.EpochKeys.NewKey(canonicalKeys[0]), &index)
+	return uint64(index), err
+}

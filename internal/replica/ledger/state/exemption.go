@@ -14,7 +14,7 @@ import (
 // exemptionHistory is derived from the action records, because the tables of earlier versions lack these values.
 type exemptionHistory struct {
 	registry *Registry
-	// retirementIndices holds, by operator name, the ledger index of each record.Retire that is not immediate.
+	// retirementIndices holds, by operator name, the ledger index of each retirement that is not immediate.
 	retirementIndices map[string]uint64
 	// signedSizes holds, by issue index, the largest ledger size that an exemption of the generation names. That of a
 	// record.ExemptKeys is its own ledger index.
@@ -44,7 +44,7 @@ func (v *View) loadExemptionHistory(maxStatus Status) (*exemptionHistory, error)
 			return nil, err
 		}
 		signed, isAction := entry.Body.(*record.SignedAction)
-		if !isAction { // The table also holds each record.RequestRedraw.
+		if !isAction { // Before protocol version 6, the table also holds each record.RequestRedraw.
 			continue
 		}
 		switch action := signed.Action.(type) {
@@ -52,6 +52,15 @@ func (v *View) loadExemptionHistory(maxStatus Status) (*exemptionHistory, error)
 			if !action.Immediate {
 				history.retirementIndices[action.Operator] = index
 				delete(isMissing, action.Operator)
+			}
+		case *record.RetireOperators:
+			for _, name := range action.Operators { // The action has skipped those that had left before.
+				if departure, err := v.GetDeparture(v.Registry.FindOperatorByName(name).ID); err != nil {
+					return nil, err
+				} else if departure.LedgerIndex == index && !action.Immediate {
+					history.retirementIndices[name] = index
+					delete(isMissing, name)
+				}
 			}
 		case *record.ExemptKeys:
 			history.addExemption(action, index)

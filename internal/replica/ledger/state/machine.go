@@ -57,6 +57,8 @@ type Result struct {
 	Closing *Closing
 	// ReleasedIssueIndex is that of the last generation of a vault that the record closed, or 0.
 	ReleasedIssueIndex uint64
+	// Superseded is the generation that a reshare or a closing has ended.
+	Superseded *ClosedSession
 	// Verdict is set by a Convict.
 	Verdict *Verdict
 }
@@ -89,6 +91,9 @@ func (m *Machine) applyCommand(batch table.Batch, command *Command) (Result, err
 		err = fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
 	t := transaction{view: view, writer: batch, index: view.Size, result: Result{Command: command, Index: view.Size}}
+	if err == nil && view.Rules.IndexesCurrentState {
+		err = t.migrateIndices()
+	}
 	if err == nil {
 		applyBody(&t)
 		if t.changesWitnessEligibility && view.Rules.WitnessesEntries {

@@ -124,7 +124,12 @@ func prepareRequestRedraw(view *View, r *record.RequestRedraw, command *Command)
 	case uint64(r.Generation) >= uint64(len(vault.Generations)):
 		return nil, newRejection(ErrUnknownTarget, "the key has no generation %d", r.Generation)
 	}
-	isUsed, err := view.Rows.FindRow(table.Actions.NewKey(digest[:]), new(table.IndexRow))
+	digestKey := table.Actions.NewKey(digest[:])
+	isUsed, err := view.Rows.FindRow(digestKey, new(table.IndexRow))
+	if view.Rules.IndexesCurrentState && !isUsed && err == nil { // Each start reads all of table.Actions.
+		digestKey = table.RedrawDigests.NewKey(digest[:])
+		isUsed, err = view.Rows.FindRow(digestKey, new(table.IndexRow))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +150,7 @@ func prepareRequestRedraw(view *View, r *record.RequestRedraw, command *Command)
 		return nil, err
 	}
 	return func(t *transaction) {
-		t.insertIndexRow(table.Actions.NewKey(digest[:]), t.index)
+		t.insertIndexRow(digestKey, t.index)
 		t.putRedraw(vault, redrawRow{requestCount: latest.requestCount + 1})
 	}, nil
 }

@@ -41,20 +41,43 @@ func prepareDrainedRetirement(view *View, r *record.CompleteRetirement) (mutatio
 		return nil, err
 	}
 	operator := view.Registry.Operators[r.Operator]
-	keyCount, sessionCount := operator.CountKeys(), int64(0)
-	for _, key := range exemptKeys {
-		if index := FindMember(key.committee, operator.ID); index != 0 && key.ExemptMembers.Contains(index) {
-			keyCount--
-		}
-	}
-	for _, epoch := range operator.Epochs {
-		sessionCount += epoch.GetSessionCount()
-	}
-	if keyCount > 0 || sessionCount > 0 {
+	if keyCount, sessionCount := operator.countReferences(exemptKeys); keyCount > 0 || sessionCount > 0 {
 		return nil, newRejection(ErrEpochInUse, "%d keys and %d open sessions name operator %s", keyCount, sessionCount,
 			operator.Name)
 	}
 	return retire, nil
+}
+
+// countReferences counts the keys without an exemption for the operator, and the open sessions, that name it.
+func (o *Operator) countReferences(exemptKeys map[uint64]ExemptKey) (keyCount, sessionCount int64) {
+	keyCount = o.CountKeys()
+	for _, key := range exemptKeys {
+		if index := FindMember(key.committee, o.ID); index != 0 && key.ExemptMembers.Contains(index) {
+			keyCount--
+		}
+	}
+	for _, epoch := range o.Epochs {
+		sessionCount += epoch.GetSessionCount()
+	}
+	return keyCount, sessionCount
+}
+
+// ListDueRetirements returns a record for each retiring operator that no open session and only exempt keys name. It may
+// reflect entries beyond the view.
+func (v *View) ListDueRetirements() (retirements []*record.CompleteRetirement, err error) {
+	exemptKeys, err := v.LoadExemptKeys()
+	if err != nil {
+		return nil, err
+	}
+	for _, operator := range v.Registry.Operators {
+		if operator.Status != StatusRetiring {
+			continue
+		}
+		if keyCount, sessionCount := operator.countReferences(exemptKeys); keyCount <= 0 && sessionCount == 0 {
+			retirements = append(retirements, &record.CompleteRetirement{Operator: operator.ID, ScanSize: v.Size})
+		}
+	}
+	return retirements, nil
 }
 
 // LoadExemptKeys returns the current generations with an exemption and a retiring member, by issue index. They may be

@@ -114,6 +114,12 @@ type Rules struct {
 	BindsEpochsToRotation bool
 	// HasECDSAKeys accepts protocol.SchemeECDSA.
 	HasECDSAKeys bool
+	// IndexesCurrentState writes the tables CurrentKeys, PendingClosings, Departures and RedrawDigests.
+	IndexesCurrentState bool
+	// IgnoresScanSize completes a retirement from the reference counts alone.
+	IgnoresScanSize bool
+	// RetiresJointly accepts record.RetireOperators.
+	RetiresJointly bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
@@ -176,6 +182,10 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			MarksReturnedLinks:    since(protocol.Version6),
 			BindsEpochsToRotation: since(protocol.Version6),
 			HasECDSAKeys:          since(protocol.Version6),
+
+			IndexesCurrentState: since(protocol.Version6),
+			IgnoresScanSize:     since(protocol.Version6),
+			RetiresJointly:      since(protocol.Version6),
 		}
 	}
 	return rules

@@ -62,6 +62,9 @@ func (t *transaction) putOperator(operator *Operator) {
 		registry.appendOperator(operator)
 		return
 	}
+	if previous.Status == StatusActive && operator.Status != StatusActive && t.view.Rules.IndexesCurrentState {
+		t.putDeparture(operator)
+	}
 	if previous.IsLiveHolder() != operator.IsLiveHolder() {
 		t.view.HolderChangeIndex = t.index
 	}
@@ -76,6 +79,17 @@ func (t *transaction) putTenant(tenant *Tenant) {
 	registry := t.editRegistry()
 	registry.tenantsByKey = maps.Clone(registry.tenantsByKey)
 	registry.tenantsByKey[tenant.Key] = tenant
+}
+
+// migrateIndices adds the entries of earlier protocol versions to the indices of version 6. It skips the selection of
+// that version, which an earlier build may have applied.
+func (t *transaction) migrateIndices() error {
+	if !t.view.hasClosingIndex {
+		if err := t.createClosingIndex(); err != nil {
+			return err
+		}
+	}
+	return t.extendCurrentKeyIndex()
 }
 
 // indexEntry writes the index rows of protocol version 4.

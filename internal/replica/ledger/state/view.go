@@ -36,6 +36,11 @@ type head struct {
 	AuditIndexSize uint64
 	// VaultChangeIndexSize is the number of entries whose closings and redraws it covers.
 	VaultChangeIndexSize uint64
+	// currentKeyIndexSize is the number of entries that table.CurrentKeys covers.
+	currentKeyIndexSize uint64
+	// hasClosingIndex is set once table.PendingClosings and closedUnpinnedCount cover all closings.
+	hasClosingIndex     bool
+	closedUnpinnedCount uint64
 	// missingVersion is the lowest selected version that the stored head's writer lacked, or 0. It is not stored.
 	missingVersion protocol.Version
 }
@@ -67,6 +72,9 @@ func (h *headRow) Transcode(c *wire.Codec) {
 	}
 	if h.hasVersionFields(c, protocol.Version6) {
 		wire.Uint(c, &h.VaultChangeIndexSize)
+		wire.Uint(c, &h.currentKeyIndexSize)
+		c.Bool(&h.hasClosingIndex)
+		wire.Uint(c, &h.closedUnpinnedCount)
 	}
 }
 

@@ -15,5 +15,5 @@ func (v *View) GetRegistry() *Registry { return v.Registry }
 // GetProtocolVersion returns ProtocolVersion.
 func (v *View) GetProtocolVersion() protocol.Version { return v.ProtocolVersion }
 
-// GetHolderChangeIndex returns HolderChangeIndex.
-func (v *View) GetHolderChangeIndex() uint64 { return v.HolderChangeIndex }
+// GetCounters returns Counters.
+func (v *View) GetCounters() Counters { return v.Counters }

@@ -34,9 +34,6 @@ type KeyRequested struct{ *KeyRequest }
 // KeyCanceled withdraws a request's callback. An open session continues.
 type KeyCanceled struct{ *KeyRequest }
 
-// RequestAdmitted reports that the leader has taken on a request that joins no earlier one.
-type RequestAdmitted struct{ Priority scheduler.Priority }
-
 // CheckRequested asks the reachable members of a generation to prove possession against a fresh challenge.
 type CheckRequested struct {
 	// Requester has a limit on running checks. It is a tenant's name, or starts with a slash.

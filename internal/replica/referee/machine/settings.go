@@ -15,7 +15,7 @@ type Settings struct {
 	// MinLiveHolders is the number of live holders below which a key is reshared.
 	// The default is n - (n-t)/2, which is 26 for 21 of 31.
 	MinLiveHolders int
-	// RepairRate limits the reshares per second that the referee starts by itself. The default is 100.
+	// RepairRate limits the reshares per second that the referee starts by itself. By default only the scheduler does.
 	RepairRate int
 	// LostAfter is how long an operator is offline before its shares stop counting as live. The default is 24 hours.
 	LostAfter time.Duration
@@ -35,7 +35,6 @@ func (s Settings) ApplyDefaults(genesis *protocol.Genesis) (Settings, error) {
 	s.MinFreeDiskBytes = cmp.Or(s.MinFreeDiskBytes, 1<<30)
 	s.MinLiveHolders = cmp.Or(s.MinLiveHolders, committeeSize-(committeeSize-threshold)/2)
 	s.MinGenerationAge = cmp.Or(s.MinGenerationAge, 90*24*time.Hour)
-	s.RepairRate = cmp.Or(s.RepairRate, 100)
 	s.LostAfter = cmp.Or(s.LostAfter, 24*time.Hour)
 	s.SampleInterval = cmp.Or(s.SampleInterval, 10*time.Second)
 	if lowest := min(threshold+1, committeeSize); s.MinLiveHolders < lowest || s.MinLiveHolders > committeeSize {

@@ -16,7 +16,7 @@ type Ledger interface {
 	GetSession(openIndex uint64) (*state.Session, error)
 	GetSize() uint64
 	GetVault(hash protocol.Digest) (*state.Vault, error)
-	ScanClosedSessions(startIndex uint64, rowLimit int, visit func(*state.ClosedSession) bool) (uint64, error)
+	ScanCurrentKeys(startIndex, endIndex uint64, rowLimit int, visit func(*state.CurrentKey) bool) (uint64, error)
 }
 
 // Context holds the dependencies of this package's machines.

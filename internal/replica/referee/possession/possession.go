@@ -23,7 +23,7 @@ const (
 	maxCheckCount = 32
 	// maxProbeCount limits the operators that one maintenance step challenges.
 	maxProbeCount = 8
-	// maxSearchPageCount bounds the search for a key to challenge, in pages of state.MaxScanRowCount closed sessions.
+	// maxSearchPageCount bounds the search for a key to challenge, in pages of state.MaxScanRowCount current keys.
 	maxSearchPageCount = 16
 )
 

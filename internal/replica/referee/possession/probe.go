@@ -57,10 +57,10 @@ func findCurrentKey(
 ) (found *state.Session, err error) {
 	var openIndices []uint64
 	for pageCount := 0; pageCount < maxSearchPageCount && len(openIndices) <= len(failedVaults); pageCount++ {
-		index, err = view.ScanClosedSessions(index%view.GetSize(), state.MaxScanRowCount,
-			func(closed *state.ClosedSession) bool {
-				if closed.IsCurrent() && slices.Contains(closed.Members, epoch) {
-					openIndices = append(openIndices, closed.OpenIndex)
+		index, err = view.ScanCurrentKeys(index%view.GetSize(), view.GetSize(), state.MaxScanRowCount,
+			func(key *state.CurrentKey) bool {
+				if slices.Contains(key.Members, epoch) {
+					openIndices = append(openIndices, key.OpenIndex)
 				}
 				return len(openIndices) <= len(failedVaults)
 			})

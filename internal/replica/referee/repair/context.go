@@ -12,11 +12,11 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	plan.Ledger
-	GetHolderChangeIndex() uint64
-	GetRecord(index uint64) (*record.Record, error)
-	GetRetentionEndIndex() uint64
+	GetCounters() state.Counters
+	GetKeyRecord(issueIndex uint64) (*protocol.KeyRecord, error)
 	GetSession(openIndex uint64) (*state.Session, error)
 	GetVault(hash protocol.Digest) (*state.Vault, error)
+	ListDueRetirements() ([]*record.CompleteRetirement, error)
 	PrecedesPoolRotation(id record.EpochID) (bool, error)
 }
 

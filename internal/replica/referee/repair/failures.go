@@ -13,6 +13,9 @@ import (
 // urgentRepairInterval limits how often failed possession checks reshare one key beyond the per-key limit.
 const urgentRepairInterval = 24 * time.Hour
 
+// maxFailedKeyCount bounds the memory of planner.failures.
+const maxFailedKeyCount = 1 << 16
+
 // failedKey is a current generation with members that have failed a possession check and not passed one since.
 type failedKey struct {
 	session *state.Session
@@ -33,7 +36,7 @@ func (p *planner) observeCheck(check machine.KeyChecked) {
 		delete(p.failures, issueIndex)
 		return
 	}
-	if len(p.failures) < maxRepairListLength {
+	if len(p.failures) < maxFailedKeyCount {
 		p.failures[issueIndex] = key
 	}
 	if check.Proved.Count() < int(p.Genesis.Threshold) {
@@ -42,8 +45,16 @@ func (p *planner) observeCheck(check machine.KeyChecked) {
 	key.isDue = key.isDue || isWithinKeyLimit(key.session, p.WallClock(), p.Settings.MinGenerationAge) ||
 		p.claimUrgentRepair(key)
 	generation := state.Generation{OpenIndex: key.session.OpenIndex, IssueIndex: issueIndex}
-	if key.isDue && !slices.Contains(p.outdated, generation) {
-		p.outdated = slices.Insert(p.outdated, 0, generation)
+	if key.isDue && !slices.Contains(p.rotations.outdated, generation) {
+		p.rotations.outdated = slices.Insert(p.rotations.outdated, 0, generation)
+	}
+}
+
+func (p *planner) forgetSupersededFailures(event machine.Committed) {
+	for _, result := range event.Results {
+		if result.Superseded != nil {
+			delete(p.failures, result.Superseded.CloseIndex)
+		}
 	}
 }
 

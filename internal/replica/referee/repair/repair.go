@@ -9,177 +9,166 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 const (
-	// maxRepairListLength bounds the memory of one scan. More keys need further scans.
-	maxRepairListLength = 1 << 16
-	// maxRepairCount limits the repairs that are queued or open at once.
-	maxRepairCount = 128
-	// backgroundRepairCount is that limit for clientActivityTimeout after a client's request, because
-	// repairs that saturate the cluster delay every session. See journal/repair-policy.md.
-	backgroundRepairCount = 4
-	clientActivityTimeout = 5 * time.Second
-	// A key with at most urgentSpareHolderCount live holders above the threshold is exempt from it.
-	urgentSpareHolderCount = 1
+	// maxQueuedCount limits the repairs beyond the open sessions. The scheduler decides how many run, and this only keeps
+	// its queue from running empty between two ticks.
+	maxQueuedCount = 256
 	// After maxUncheckedAbortCount aborted sessions, each repair of a key waits until t holders prove possession.
 	// Otherwise a key whose holders lack their epoch secrets would add sessions to the ledger forever.
 	maxUncheckedAbortCount = 5
-	// A scan that leaves work behind is repeated after minRescanDelay, doubled for each scan without progress.
-	minRescanDelay = time.Second
-	maxRescanDelay = time.Minute
-	// idleScanFactor times a scan's duration is the shortest delay after one without progress.
-	idleScanFactor = 9
 )
 
 var repairsMetric = machine.NewMetric("referee_repairs_total",
 	"Reshares that the referee started and completed by itself.")
 
+// planner passes the keys from its two scanners to the scheduler.
 type planner struct {
 	*Context
-	// report is that of the last scan, less the repairs since.
-	report plan.RepairReport
+	margins   *marginScanner
+	rotations *rotationScanner
 	// failures holds the current generations whose last possession check had failures, by issue index.
 	failures map[uint64]*failedKey
 	// urgentRepairTimes holds when each vault last used its exception from the per-key limit.
 	urgentRepairTimes map[protocol.Digest]time.Duration
-	// belowMargin lists the rest of its keys, fewest live holders first.
-	belowMargin []plan.RepairCandidate
-	// outdated lists keys that name an old epoch or failed a possession check.
-	outdated   []state.Generation
-	isScanning bool
-	// running holds the generations whose repair is queued, open, or waits for its possession check.
+	// running holds the generations whose repair is being loaded, queued, open, or waits for its possession check.
 	running map[state.Generation]bool
-	// scanSize is the ledger size at the start of the last scan for keys below the margin.
-	scanSize uint64
-	// reportView is the view that report describes, and supersededKeys lists the reshares during the running scan.
-	reportView     Ledger
-	supersededKeys []supersededKey
-	// scanRegistry is the registry at scanSize, and freshHolderCount the live holders of a committee drawn from it.
-	scanRegistry     *state.Registry
-	freshHolderCount int
-	// repairIssueIndex is the ledger index of the latest generation that needed a repair when it was issued, or 0.
-	repairIssueIndex uint64
-	// outdatedCursor is the ledger index at which the scan for outdated keys continues, or 0 between passes.
-	outdatedCursor               uint64
-	nextRescanTime, nextPassTime time.Duration
-	rescanDelay                  time.Duration
-	retirementCount              int
-	hasProgress                  bool
-	// passRepairCount is repairCount at the start of the pass for outdated keys, and passStartTime that time.
-	repairCount, passRepairCount uint64
-	passStartTime                time.Duration
-	// retiredEpochCounts counts the epochs that this term has retired, by operator.
-	retiredEpochCounts map[protocol.OperatorID]int
-	termStartTime      time.Duration
-	// nextCountTime is the earliest start of a scan that no change of live holders requires.
-	nextCountTime time.Duration
-	// nextStartTime spaces repairs at Settings.RepairRate, and applies retirementDelay.
+	// nextStartTime spaces repairs at Settings.RepairRate.
 	nextStartTime time.Duration
-	// hasClientRequest is set from the admission of a client's request until the next tick.
-	hasClientRequest  bool
-	clientActivityEnd time.Duration
 }
 
-// Start starts the leader's machine.
+// repair is the reshare of one generation.
+type repair struct {
+	generation state.Generation
+	// lacksHolders is set for a key from the marginScanner.
+	lacksHolders bool
+	vault        *state.Vault
+}
+
+// Start starts the leader's machines.
 func Start(c *Context) {
-	p := &planner{Context: c, rescanDelay: minRescanDelay, retiredEpochCounts: make(map[protocol.OperatorID]int),
-		termStartTime: c.Now(), failures: make(map[uint64]*failedKey), running: make(map[state.Generation]bool),
+	p := &planner{Context: c, margins: newMarginScanner(c), rotations: newRotationScanner(c),
+		failures: make(map[uint64]*failedKey), running: make(map[state.Generation]bool),
 		urgentRepairTimes: make(map[protocol.Digest]time.Duration)}
-	machine.HandleEvent(c, p.resumeRetirementDelay)
-	machine.HandleEvent(c, p.planRepairs)
+	machine.HandleEvent(c, (&retirementCompleter{Context: c}).completeRetirements)
+	machine.HandleEvent(c, p.planScans)
 	machine.HandleEvent(c, p.startRepairs)
-	machine.HandleEvent(c, p.observeRequest)
 	machine.HandleEvent(c, p.observeCheck)
-	machine.HandleEvent(c, p.observeRecords)
+	machine.HandleEvent(c, p.forgetSupersededFailures)
+	machine.HandleEvent(c, p.margins.observeRecords)
 	machine.HandleEvent(c, p.addStatus)
 	machine.HandleEvent(c, p.addMetrics)
 }
 
-func (p *planner) observeRequest(event machine.RequestAdmitted) {
-	p.hasClientRequest = p.hasClientRequest || event.Priority != scheduler.PriorityRepair
+func (p *planner) planScans(machine.MaintenanceDue) {
+	p.margins.planScan(len(p.running) == 0 || len(p.rotations.outdated) > 0)
+	p.rotations.planScan(len(p.running) == 0)
 }
 
-// startRepairs queues reshares at the configured rate, behind all client requests.
-func (p *planner) startRepairs(machine.Tick) {
-	now := p.Now()
-	p.nextStartTime = max(p.nextStartTime, now-liveness.TickInterval)
-	if p.hasClientRequest {
-		p.hasClientRequest, p.clientActivityEnd = false, now+clientActivityTimeout
+// takeRepair returns nil if no key is known to need a reshare.
+func (p *planner) takeRepair() *repair {
+	if generation, isFound := p.margins.takeKey(); isFound {
+		return &repair{generation: generation, lacksHolders: true}
 	}
-	p.startDueRepairs(now)
-}
-
-// startDueRepairs takes one step per repair, so that a repair that is refused at once frees its slot for the next one.
-func (p *planner) startDueRepairs(now time.Duration) {
-	if p.nextStartTime > now || len(p.running) >= p.getRepairLimit() || len(p.belowMargin)+len(p.outdated) == 0 {
-		return
+	if generation, isFound := p.rotations.takeKey(); isFound {
+		return &repair{generation: generation}
 	}
-	var generation state.Generation
-	isBelowMargin := len(p.belowMargin) > 0
-	if isBelowMargin {
-		generation, p.belowMargin = p.belowMargin[0].Generation, p.belowMargin[1:]
-	} else {
-		generation, p.outdated = p.outdated[0], p.outdated[1:]
-	}
-	p.nextStartTime += time.Second / time.Duration(p.Settings.RepairRate)
-	if err := p.startRepair(generation, isBelowMargin); err != nil {
-		p.ReportFailure(err)
-		return
-	}
-	p.Defer(func() { p.startDueRepairs(now) })
-}
-
-func (p *planner) getRepairLimit() int {
-	isUrgent := len(p.belowMargin) > 0 && p.belowMargin[0].LiveHolderCount <= int(p.Genesis.Threshold)+
-		urgentSpareHolderCount
-	if isUrgent || p.Now() >= p.clientActivityEnd {
-		return maxRepairCount
-	}
-	return backgroundRepairCount
-}
-
-func (p *planner) startRepair(generation state.Generation, isBelowMargin bool) error {
-	view := p.GetView()
-	session, err := view.GetSession(generation.OpenIndex)
-	if err != nil {
-		return err
-	}
-	vault, err := view.GetVault(session.VaultHash)
-	if err != nil || vault.GetCurrentGeneration() != generation || p.running[generation] {
-		return err
-	}
-	p.running[generation] = true
-	requestReshare := func() {
-		p.Publish(machine.KeyRequested{KeyRequest: &machine.KeyRequest{VaultHash: vault.Hash, Owner: vault.Owner,
-			Generation: session.Generation + 1, Priority: scheduler.PriorityRepair,
-			IsRepair: isBelowMargin || p.failures[generation.IssueIndex] != nil,
-			Done:     func(err error) { p.finishRepair(generation, err) }}})
-	}
-	if vault.AbortCount < maxUncheckedAbortCount {
-		requestReshare()
-		return nil
-	}
-	// Each key is its own requester, so that slow checks cannot take the capacity for another key's.
-	p.Publish(machine.CheckRequested{Requester: fmt.Sprint("/repair/", generation.IssueIndex), Generation: generation,
-		Done: func(result machine.CheckResult, err error) {
-			if err == nil && result.Proved.Count() >= int(p.Genesis.Threshold) {
-				requestReshare()
-			} else {
-				delete(p.running, generation)
-			}
-		}})
 	return nil
 }
 
-func (p *planner) finishRepair(generation state.Generation, err error) {
-	delete(p.running, generation)
-	if err == nil {
-		p.hasProgress = true
-		p.repairCount++
-		p.RecordMetric(repairsMetric, 1)
+// startRepairs fills the scheduler's queue.
+func (p *planner) startRepairs(machine.Tick) {
+	view, now := p.GetView(), p.Now()
+	p.nextStartTime = max(p.nextStartTime, now-liveness.TickInterval)
+	var repairs []*repair
+	for p.nextStartTime <= now && len(p.running) < int(view.GetCounters().OpenSessions)+maxQueuedCount {
+		r := p.takeRepair()
+		if r == nil {
+			break
+		}
+		if p.running[r.generation] {
+			continue
+		}
+		p.running[r.generation], repairs = true, append(repairs, r)
+		if p.Settings.RepairRate > 0 {
+			p.nextStartTime += time.Second / time.Duration(p.Settings.RepairRate)
+		}
 	}
+	if len(repairs) > 0 {
+		p.loadRepairs(view, repairs)
+	}
+}
+
+// loadRepairs reads outside the loop, because the rows of an old key are in no cache.
+func (p *planner) loadRepairs(view Ledger, repairs []*repair) {
+	errs := make([]error, len(repairs))
+	p.Offload(func() {
+		for index, r := range repairs {
+			r.vault, errs[index] = loadVault(view, r.generation)
+		}
+	}, func() {
+		for index, r := range repairs {
+			switch {
+			case errs[index] != nil:
+				p.finishRepair(r, errs[index])
+				p.ReportFailure(errs[index])
+			case r.vault == nil:
+				delete(p.running, r.generation)
+			default:
+				p.startRepair(r)
+			}
+		}
+	})
+}
+
+// loadVault returns nil if generation is superseded. It also reads the key's record, which the session will need.
+func loadVault(view Ledger, generation state.Generation) (*state.Vault, error) {
+	session, err := view.GetSession(generation.OpenIndex)
+	if err != nil {
+		return nil, err
+	}
+	vault, err := view.GetVault(session.VaultHash)
+	if err != nil || vault.GetCurrentGeneration() != generation || vault.Closing.State == state.VaultClosed {
+		return nil, err
+	}
+	_, _ = view.GetKeyRecord(generation.IssueIndex) // The session meets an error again.
+	return vault, nil
+}
+
+func (p *planner) startRepair(r *repair) {
+	requestReshare := func() {
+		p.Publish(machine.KeyRequested{KeyRequest: &machine.KeyRequest{VaultHash: r.vault.Hash, Owner: r.vault.Owner,
+			Generation: uint32(len(r.vault.Generations)), Priority: scheduler.PriorityRepair,
+			IsRepair: r.lacksHolders || p.failures[r.generation.IssueIndex] != nil,
+			Done:     func(err error) { p.finishRepair(r, err) }}})
+	}
+	if r.vault.AbortCount < maxUncheckedAbortCount {
+		requestReshare()
+		return
+	}
+	// Each key is its own requester, so that slow checks cannot take the capacity for another key's.
+	p.Publish(machine.CheckRequested{Requester: fmt.Sprint("/repair/", r.generation.IssueIndex), Generation: r.generation,
+		Done: func(result machine.CheckResult, err error) {
+			if err == nil && result.Proved.Count() < int(p.Genesis.Threshold) {
+				err = fmt.Errorf("%d holders have proved possession", result.Proved.Count())
+			}
+			if err == nil {
+				requestReshare()
+			} else {
+				p.finishRepair(r, err)
+			}
+		}})
+}
+
+func (p *planner) finishRepair(r *repair, err error) {
+	delete(p.running, r.generation)
+	if err != nil {
+		p.margins.hasFailedRepair = p.margins.hasFailedRepair || r.lacksHolders
+		return
+	}
+	p.margins.hasProgress, p.rotations.hasProgress = true, true
+	p.RecordMetric(repairsMetric, 1)
 }

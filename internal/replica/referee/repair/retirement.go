@@ -1,38 +1,36 @@
 package repair
 
 import (
-	"time"
+	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-const (
-	// retirementDelay is the time after a retirement in which no repair starts. One command commits its retirements one
-	// by one, and a key that is reshared in between would need another reshare.
-	retirementDelay = 2 * time.Second
-	// retirementFailoverDelay replaces it on a new leader, which the command has yet to find. It runs from the record's
-	// time, so that repeated elections do not postpone repairs further.
-	retirementFailoverDelay = 10 * time.Second
-)
-
-func isRetirement(body record.Body) (result bool) {
-	if signed, isAction := body.(*record.SignedAction); isAction {
-		_, result = signed.Action.(*record.Retire)
-	}
-	return result
+// retirementCompleter ends the retirements of the operators that the reference counts show to be drained.
+type retirementCompleter struct {
+	*Context
+	// pendingCount counts the read and the proposals in flight.
+	pendingCount int
 }
 
-// resumeRetirementDelay applies if the last record that operators retain is a retirement.
-func (p *planner) resumeRetirementDelay(machine.TermStarted) {
-	view := p.GetView()
-	if view.GetRetentionEndIndex() == 0 {
+func (r *retirementCompleter) completeRetirements(machine.MaintenanceDue) {
+	view := r.GetView()
+	if r.pendingCount > 0 || !slices.ContainsFunc(view.GetRegistry().Operators, func(operator *state.Operator) bool {
+		return operator.Status == state.StatusRetiring
+	}) {
 		return
 	}
-	last, err := view.GetRecord(view.GetRetentionEndIndex() - 1)
-	if err != nil {
-		p.ReportFailure(err)
-	} else if age := p.WallClock().Sub(last.Time.ToTime()); isRetirement(last.Body) && age >= 0 {
-		p.nextStartTime = p.Now() + retirementFailoverDelay - age
-	}
+	var retirements []*record.CompleteRetirement
+	var err error
+	r.pendingCount++
+	r.Offload(func() { retirements, err = view.ListDueRetirements() }, func() {
+		if r.pendingCount = len(retirements); err != nil {
+			r.ReportFailure(err)
+		}
+		for _, retirement := range retirements {
+			r.ProposeRecord(retirement, func(error) { r.pendingCount-- }) // The next call repeats a rejected one.
+		}
+	})
 }

@@ -1,14 +1,18 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const (
+	// minOutdatedCount is the number of listed keys from which a pass waits for repairs.
+	minOutdatedCount = 4096
 	// maxEpochRetirementCount limits the RetireEpoch records in flight.
 	maxEpochRetirementCount = 64
 	// A term retires epochRetirementBurst epochs of one operator, and one more per epochRetirementInterval.
@@ -51,9 +55,9 @@ func newRotationPolicy(view Ledger, now time.Time, minAge time.Duration) rotatio
 	return policy
 }
 
-func (r rotationPolicy) isReshareDue(closed *state.ClosedSession) (bool, error) {
+func (r rotationPolicy) isReshareDue(key *state.CurrentKey) (bool, error) {
 	hasRotatedHolder := false
-	for _, member := range closed.Members {
+	for _, member := range key.Members {
 		if isRotated(r.view.GetRegistry(), member) {
 			// A rotation is exempt if it reaches the majority's epoch, or if the administrators required it. Epoch 0
 			// precedes the first epoch of every honest operator.
@@ -70,7 +74,7 @@ func (r rotationPolicy) isReshareDue(closed *state.ClosedSession) (bool, error) 
 	if !hasRotatedHolder {
 		return false, nil
 	}
-	session, err := r.view.GetSession(closed.OpenIndex)
+	session, err := r.view.GetSession(key.OpenIndex)
 	return err == nil && isWithinKeyLimit(session, r.now, r.minAge), err
 }
 
@@ -86,45 +90,92 @@ func clampTimestamp(value time.Time) record.Timestamp {
 	return record.NewTimestamp(time.UnixMilli(max(value.UnixMilli(), 0)))
 }
 
-// scanOutdated reads one page of a pass for the keys that rotationPolicy selects.
-func (p *planner) scanOutdated() {
-	var found []state.Generation
-	cursor, now, minAge := p.outdatedCursor, p.WallClock(), p.Settings.MinGenerationAge
-	p.isScanning = true
-	if cursor == 0 {
-		p.passStartTime, p.passRepairCount = p.Now(), p.repairCount
+// rotationScanner finds the keys that rotationPolicy selects, and retires the epochs that they have left.
+type rotationScanner struct {
+	*Context
+	// outdated lists keys that name an old epoch or failed a possession check.
+	outdated  []state.Generation
+	isReading bool
+	// cursor is the ledger index at which the pass continues, or 0 between passes.
+	cursor                      uint64
+	passStartTime, nextPassTime time.Duration
+	// hasProgress is set if a repair has completed since passStartTime.
+	hasProgress bool
+	// retirementCount counts the RetireEpoch records in flight.
+	retirementCount int
+	// retiredEpochCounts counts the epochs that this term has retired, by operator.
+	retiredEpochCounts map[protocol.OperatorID]int
+	termStartTime      time.Duration
+}
+
+func newRotationScanner(c *Context) *rotationScanner {
+	return &rotationScanner{Context: c, retiredEpochCounts: make(map[protocol.OperatorID]int), termStartTime: c.Now()}
+}
+
+func (p *rotationScanner) takeKey() (generation state.Generation, isFound bool) {
+	if isFound = len(p.outdated) > 0; isFound {
+		generation, p.outdated = p.outdated[0], p.outdated[1:]
 	}
-	p.offloadScan(func(view Ledger) (err error) {
-		var current []*state.ClosedSession
-		if cursor, err = view.ScanClosedSessions(cursor, state.MaxScanRowCount, func(closed *state.ClosedSession) bool {
-			if closed.IsCurrent() {
-				current = append(current, closed)
+	return generation, isFound
+}
+
+// planScan starts or continues a pass. isIdle is set if no repair is running.
+func (p *rotationScanner) planScan(isIdle bool) {
+	if !p.retireEpochs() || p.isReading {
+		return
+	}
+	if p.cursor > 0 {
+		p.readNextPage()
+	} else if isIdle && len(p.outdated) == 0 && p.Now() >= p.nextPassTime {
+		p.passStartTime, p.hasProgress = p.Now(), false
+		p.readNextPage()
+	}
+}
+
+// readNextPage continues the pass outside the loop, until outdated is long enough.
+func (p *rotationScanner) readNextPage() {
+	if len(p.outdated) >= minOutdatedCount {
+		return
+	}
+	var found []state.Generation
+	var err error
+	view, cursor, now := p.GetView(), p.cursor, p.WallClock()
+	p.isReading = true
+	p.Offload(func() {
+		found, cursor, err = newRotationPolicy(view, now, p.Settings.MinGenerationAge).findKeys(cursor)
+	},
+		func() {
+			if p.isReading = false; err != nil {
+				p.ReportFailure(err)
+				return
 			}
-			return true
-		}); cursor >= view.GetSize() {
-			cursor = 0
-		}
-		policy := newRotationPolicy(view, now, minAge)
-		for _, closed := range current {
-			if isDue, err := policy.isReshareDue(closed); err != nil {
-				return err
-			} else if isDue {
-				found = append(found, state.Generation{OpenIndex: closed.OpenIndex, IssueIndex: closed.CloseIndex})
+			if p.cursor, p.outdated = cursor, append(p.outdated, found...); cursor < view.GetSize() {
+				p.readNextPage()
+				return
 			}
+			now, delay := p.Now(), minRescanDelay
+			if !p.hasProgress {
+				delay = max(delay, idleScanFactor*(now-p.passStartTime))
+			}
+			p.cursor, p.nextPassTime = 0, now+delay
+		})
+}
+
+// findKeys reads one page of current keys.
+func (r rotationPolicy) findKeys(startIndex uint64) (found []state.Generation, nextIndex uint64, err error) {
+	var policyErr error
+	nextIndex, err = r.view.ScanCurrentKeys(startIndex, r.view.GetSize(), pageRowCount, func(key *state.CurrentKey) bool {
+		var isDue bool
+		if isDue, policyErr = r.isReshareDue(key); isDue {
+			found = append(found, key.Generation)
 		}
-		return err
-	}, func() {
-		p.isScanning, p.outdatedCursor, p.outdated = false, cursor, append(p.outdated, found...)
-		now, delay := p.Now(), minRescanDelay
-		if p.repairCount == p.passRepairCount {
-			delay = max(delay, idleScanFactor*(now-p.passStartTime))
-		}
-		p.nextPassTime = now + delay
+		return policyErr == nil && len(found) < minOutdatedCount
 	})
+	return found, nextIndex, cmp.Or(err, policyErr)
 }
 
 // retireEpochs proposes to retire each replaced epoch that nothing names, and reports whether keys still name one.
-func (p *planner) retireEpochs() (hasOutdatedKeys bool) {
+func (p *rotationScanner) retireEpochs() (hasOutdatedKeys bool) {
 	registry, canPropose := p.GetView().GetRegistry(), p.retirementCount == 0
 	retirementLimit := epochRetirementBurst + int((p.Now()-p.termStartTime)/epochRetirementInterval)
 	for _, operator := range registry.Operators {

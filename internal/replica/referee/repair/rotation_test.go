@@ -27,7 +27,7 @@ func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
 	requireDue := func(generation int, openedBefore time.Time, expected bool) {
 		t.Helper()
 		if isDue := protocoltest.Require(newRotationPolicy(f.GetView(),
-			openedBefore.Add(time.Hour), time.Hour).isReshareDue(generations[generation])); isDue != expected {
+			openedBefore.Add(time.Hour), time.Hour).isReshareDue(generations[generation].GetCurrentKey())); isDue != expected {
 			t.Fatalf("isReshareDue is %t for generation %d and openedBefore %v, expected %t", isDue, generation, openedBefore,
 				expected)
 		}
@@ -55,7 +55,7 @@ func TestRotationFromEpochZeroIsLimited(t *testing.T) {
 		closed = f.IssueKey("vault", group.Ed25519).ClosedSession
 	}
 	f.CommitBody(&record.RegisterEpoch{Keys: firstEpochKeys})
-	if protocoltest.Require(newRotationPolicy(f.GetView(), ledgertest.Now, time.Second).isReshareDue(closed)) {
+	if protocoltest.Require(newRotationPolicy(f.GetView(), ledgertest.Now, time.Second).isReshareDue(closed.GetCurrentKey())) {
 		t.Fatal("a rotation from epoch 0 is exempt from the per-key limit")
 	}
 }
@@ -81,7 +81,7 @@ func TestPoolRotationMovesKeysWhateverTheEpochNumbers(t *testing.T) {
 		f.CommitBody(&record.RegisterEpoch{Operator: id, Keys: *keys, Rotation: record.SignRotationClaim(f.Genesis.ClusterID,
 			operator.SigningKey, protocoltest.Require(f.GetView().GetRotationID()), keys)})
 	}
-	closed := &state.ClosedSession{Members: []record.EpochID{{Operator: 0, Epoch: 1}}}
+	closed := &state.CurrentKey{Members: []record.EpochID{{Operator: 0, Epoch: 1}}}
 	for range unrestrictedGenerationCount + 1 {
 		closed.OpenIndex = f.IssueKey("vault", group.Ed25519).ClosedSession.OpenIndex
 	}

@@ -10,44 +10,95 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// planRepairs starts the scan that is due, if any.
-func (p *planner) planRepairs(machine.MaintenanceDue) {
-	hasOutdatedKeys := p.retireEpochs()
-	if p.isScanning {
-		return
+const (
+	// pageRowCount is the number of current keys that a scan reads in one step, which takes a few milliseconds.
+	pageRowCount = 1 << 14
+	// maxQueueLength bounds the memory of a scan, for each count of live holders.
+	maxQueueLength = 1 << 16
+	// A scan that leaves work behind is repeated after minRescanDelay, doubled for each scan without progress.
+	minRescanDelay = time.Second
+	maxRescanDelay = time.Minute
+	// idleScanFactor times the duration of a pass is the shortest delay before one that no change of holders requires.
+	idleScanFactor = 9
+)
+
+// marginScanner finds and counts the keys that lack holders.
+type marginScanner struct {
+	*Context
+	// current supplies the keys. counted is the latest scan that has completed its pass. Both are nil while the registry
+	// shows that no key lacks holders.
+	current, counted *marginScan
+	// repairIssueIndex is the ledger index of the latest generation that needed a repair when it was issued, or 0.
+	repairIssueIndex uint64
+	// nextCountTime is the earliest start of a scan that no change of holders requires.
+	nextCountTime, nextRescanTime time.Duration
+	rescanDelay                   time.Duration
+	// hasProgress and hasFailedRepair describe the repairs since the start of the current scan.
+	hasProgress, hasFailedRepair bool
+}
+
+// marginScan is a scan with the pool that it describes.
+type marginScan struct {
+	*plan.RepairScan
+	registry *state.Registry
+	// freshHolderCount is the number of live holders of a committee that is drawn from registry.
+	freshHolderCount int
+	startTime        time.Duration
+}
+
+func newMarginScanner(c *Context) *marginScanner {
+	return &marginScanner{Context: c, rescanDelay: minRescanDelay}
+}
+
+// haveHoldersChanged reports whether a key can have other holders in registry than the scan assumes.
+func (s *marginScan) haveHoldersChanged(registry *state.Registry) bool {
+	for _, after := range registry.Operators {
+		before := s.registry.FindOperator(after.ID)
+		if before == nil {
+			before = new(state.Operator) // It is active and online at its admission.
+		}
+		if before.Status != after.Status ||
+			(before.Availability == record.AvailabilityLost) != (after.Availability == record.AvailabilityLost) {
+			return true
+		}
 	}
-	p.supersededKeys = nil
-	view, now := p.GetView(), p.Now()
-	pool := p.summarizePool(view)
-	needsRescan := p.report.RepairableCount+p.report.BelowThresholdCount > 0 || pool.hasRetiringOperator
-	if !pool.mayBeUnavailable {
-		p.report.Unavailable = plan.KeyGroup{}
-	}
-	isIdle := len(p.belowMargin) == 0 && (len(p.running) == 0 || len(p.outdated) > 0)
+	return false
+}
+
+// planScan starts the scan that is due, if any. isIdle is set if no repair of its keys can be running.
+func (m *marginScanner) planScan(isIdle bool) {
+	view, now, scan := m.GetView(), m.Now(), m.current
+	registry, pool := view.GetRegistry(), m.summarizePool()
 	switch {
-	case (pool.mayNeedRepair || needsRescan) && p.hasPoolChanged(view):
-		p.scanMargins(view)
-	case isIdle && now >= p.nextRescanTime && needsRescan,
-		isIdle && now >= p.nextCountTime && pool.mayNeedRepair && p.repairIssueIndex >= p.scanSize,
-		pool.mayBeUnavailable && now >= p.nextCountTime && (pool.availabilityIndex >= p.scanSize || p.hasPoolChanged(view)):
-		p.scanMargins(view)
-	case hasOutdatedKeys && len(p.outdated) < maxRepairCount && (p.outdatedCursor > 0 ||
-		len(p.outdated)+len(p.running) == 0 && now >= p.nextPassTime):
-		p.scanOutdated()
+	case !pool.mayNeedRepair && !pool.mayBeUnavailable:
+		m.current, m.counted = nil, nil
+	case scan == nil || scan.haveHoldersChanged(registry) || scan.freshHolderCount != plan.ComputeFreshHolderCount(registry):
+		if pool.mayNeedRepair || now >= m.nextCountTime {
+			m.hasProgress = true
+			m.startScan(view)
+		}
+	case scan.GetCountedSize() == 0:
+	case pool.mayBeUnavailable && pool.availabilityIndex >= scan.GetStartSize() && now >= m.nextCountTime,
+		scan.Report.HasWork() && isIdle && scan.IsExhausted() && now >= m.nextRescanTime,
+		// A long repair must not postpone the second attempt for a key with few holders.
+		m.hasFailedRepair && now >= max(m.nextCountTime, scan.startTime+maxRescanDelay):
+		m.startScan(view)
+	case m.repairIssueIndex >= scan.GetCountedSize():
+		scan.ExtendTo(view)
+		m.readNextPage()
 	}
 }
 
 // poolSummary is what the registry alone says about the keys.
 type poolSummary struct {
-	mayNeedRepair, mayBeUnavailable, hasRetiringOperator bool
+	mayNeedRepair, mayBeUnavailable bool
 	// availabilityIndex is the ledger index of the last change of any operator's availability.
 	availabilityIndex uint64
 }
 
-func (p *planner) summarizePool(view Ledger) (pool poolSummary) {
-	liveCount, onlineCount := int(p.Genesis.CommitteeSize), int(p.Genesis.CommitteeSize)
-	for _, operator := range view.GetRegistry().Operators {
-		pool.hasRetiringOperator = pool.hasRetiringOperator || operator.Status == state.StatusRetiring
+func (m *marginScanner) summarizePool() (pool poolSummary) {
+	liveCount, onlineCount := int(m.Genesis.CommitteeSize), int(m.Genesis.CommitteeSize)
+	for _, operator := range m.GetView().GetRegistry().Operators {
 		pool.availabilityIndex = max(pool.availabilityIndex, operator.AvailabilityIndex)
 		if !slices.ContainsFunc(operator.Epochs, (*state.Epoch).IsReferenced) {
 			continue
@@ -60,125 +111,109 @@ func (p *planner) summarizePool(view Ledger) (pool poolSummary) {
 			onlineCount--
 		}
 	}
-	pool.mayNeedRepair = pool.mayNeedRepair || liveCount < p.Settings.MinLiveHolders
-	pool.mayBeUnavailable = onlineCount < int(p.Genesis.Threshold)
+	pool.mayNeedRepair = pool.mayNeedRepair || liveCount < m.Settings.MinLiveHolders
+	pool.mayBeUnavailable = onlineCount < int(m.Genesis.Threshold)
 	return pool
 }
 
-// haveHoldersChanged reports whether a key can have other holders in view than in the ledger of scanSize entries, whose
-// registry is scanned. The ledger's index misses the changes of an operator that was no live holder before.
-func haveHoldersChanged(view Ledger, scanSize uint64, scanned *state.Registry) bool {
-	return view.GetHolderChangeIndex() >= scanSize || !slices.EqualFunc(scanned.Operators,
-		view.GetRegistry().Operators[:len(scanned.Operators)], func(before, after *state.Operator) bool {
-			return before.Status == after.Status &&
-				(before.Availability == record.AvailabilityLost) == (after.Availability == record.AvailabilityLost)
-		})
-}
-
-// hasPoolChanged reports whether the last scan had other holders or replacements than view.
-func (p *planner) hasPoolChanged(view Ledger) bool {
-	return haveHoldersChanged(view, p.scanSize, p.scanRegistry) ||
-		plan.ComputeFreshHolderCount(view.GetRegistry()) != p.freshHolderCount
-}
-
-func (p *planner) scanMargins(view Ledger) {
-	scan, err := plan.NewRepairScan(view, p.Settings.MinLiveHolders, maxRepairListLength)
+func (m *marginScanner) startScan(view Ledger) {
+	options := plan.ScanOptions{MinLiveHolderCount: m.Settings.MinLiveHolders, PageRowCount: pageRowCount,
+		QueueLength: maxQueueLength}
+	var scan *plan.RepairScan
+	var err error
+	if m.current != nil && !m.current.IsExhausted() {
+		options.StartIndex = m.current.GetResumeIndex()
+	} else {
+		options.StartIndex, err = plan.FindStartIndex(view)
+	}
+	if err == nil {
+		scan, err = plan.NewRepairScan(view, options)
+	}
 	if err != nil {
-		p.ReportFailure(err)
+		m.ReportFailure(err)
 		return
 	}
-	isChange := p.hasPoolChanged(view)
-	p.isScanning, p.scanSize, p.scanRegistry = true, view.GetSize(), view.GetRegistry()
-	p.freshHolderCount = plan.ComputeFreshHolderCount(view.GetRegistry())
-	p.rescanDelay = min(2*p.rescanDelay, maxRescanDelay)
-	if p.hasProgress || isChange {
-		p.rescanDelay, p.hasProgress = minRescanDelay, false
+	m.current = &marginScan{scan, view.GetRegistry(), plan.ComputeFreshHolderCount(view.GetRegistry()), m.Now()}
+	if m.rescanDelay = min(2*m.rescanDelay, maxRescanDelay); m.hasProgress {
+		m.rescanDelay = minRescanDelay
 	}
-	p.advanceScan(view, scan, p.Now())
+	m.hasProgress, m.hasFailedRepair = false, false
+	m.readNextPage()
 }
 
-// offloadScan runs one step of a scan outside the loop, and then done. An error ends the scan, and makes it due again.
-func (p *planner) offloadScan(read func(Ledger) error, done func()) {
-	view := p.GetView()
+// readNextPage continues the current scan outside the loop, until that needs no further page.
+func (m *marginScanner) readNextPage() {
+	scan := m.current
+	page := scan.PlanPage()
+	if page == nil {
+		return
+	}
 	var err error
-	p.Offload(func() { err = read(view) }, func() {
+	m.Offload(func() { err = page.ReadKeys() }, func() {
 		if err != nil {
-			p.isScanning, p.scanSize = false, 0
-			p.ReportFailure(err)
-		} else {
-			done()
+			m.ReportFailure(err)
 		}
-	})
-}
-
-func (p *planner) advanceScan(view Ledger, scan *plan.RepairScan, startTime time.Duration) {
-	var report *plan.RepairReport
-	p.offloadScan(func(Ledger) (err error) {
-		report, err = scan.ScanNextPage()
-		return err
-	}, func() {
-		if report == nil {
-			p.advanceScan(view, scan, startTime)
+		if scan != m.current {
+			return
+		} else if err != nil {
+			m.current = nil // The next maintenance starts another scan.
 			return
 		}
-		now, delay := p.Now(), p.rescanDelay
-		if delay > minRescanDelay {
-			delay = max(delay, idleScanFactor*(now-startTime))
+		if scan.AddPage(page); scan != m.counted && scan.GetCountedSize() > 0 {
+			now := m.Now()
+			m.counted, m.nextCountTime, m.nextRescanTime = scan, now+idleScanFactor*(now-scan.startTime), now+m.rescanDelay
+			if m.rescanDelay > minRescanDelay {
+				m.nextRescanTime = max(m.nextRescanTime, m.nextCountTime)
+			}
 		}
-		p.report, p.isScanning, p.nextRescanTime, p.belowMargin = *report, false, now+delay, report.Repairable
-		p.reportView, p.nextCountTime = view, now+idleScanFactor*(now-startTime)
-		for _, key := range p.supersededKeys {
-			p.removeFromReport(key)
-		}
-		for _, retirement := range report.Retirements {
-			p.ProposeRecord(retirement, func(error) {}) // The next scan repeats a stale one.
-		}
+		m.readNextPage()
 	})
 }
 
-// observeRecords keeps the counts of the report current between scans.
-func (p *planner) observeRecords(event machine.Committed) {
+func (m *marginScanner) takeKey() (state.Generation, bool) {
+	if m.current == nil {
+		return state.Generation{}, false
+	}
+	key, isFound := m.current.TakeKey()
+	m.readNextPage()
+	return key.Generation, isFound
+}
+
+// observeRecords keeps the counts of the scans current.
+func (m *marginScanner) observeRecords(event machine.Committed) {
 	for _, result := range event.Results {
 		switch result.Command.Body.(type) {
 		case *record.SignedAction, *record.RegisterEpoch: // An exemption or a new operator may unblock keys.
-			p.nextRescanTime = min(p.nextRescanTime, max(p.nextCountTime, p.Now()+minRescanDelay))
+			m.nextRescanTime = min(m.nextRescanTime, max(m.nextCountTime, m.Now()+minRescanDelay))
 		}
-		if isRetirement(result.Command.Body) {
-			p.nextStartTime = p.Now() + retirementDelay
+		if closed := result.ClosedSession; closed != nil && closed.State.IsIssued() &&
+			plan.NeedsRepair(m.GetView().GetRegistry(), closed.Members, m.Settings.MinLiveHolders) {
+			m.repairIssueIndex = result.Index
 		}
-		delete(p.failures, result.ReleasedIssueIndex)
-		closed := result.ClosedSession
-		if closed == nil || !closed.State.IsIssued() {
-			continue
-		}
-		if plan.NeedsRepair(p.GetView().GetRegistry(), closed.Members, p.Settings.MinLiveHolders) {
-			p.repairIssueIndex = result.Index
-		}
-		if result.Session.Generation > 0 {
-			superseded := supersededKey{result.Session.Previous.IssueIndex, closed.PreviousMembers}
-			delete(p.failures, superseded.issueIndex)
-			p.removeFromReport(superseded)
-			if p.isScanning {
-				p.supersededKeys = append(p.supersededKeys, superseded)
+		if superseded := result.Superseded; superseded != nil {
+			for _, scan := range slices.Compact([]*marginScan{m.current, m.counted}) {
+				if scan != nil {
+					scan.RemoveKey(superseded.CloseIndex, superseded.Members)
+				}
 			}
 		}
 	}
 }
 
-// supersededKey is a generation that a reshare has replaced.
-type supersededKey struct {
-	issueIndex uint64
-	members    []record.EpochID
-}
-
-func (p *planner) removeFromReport(key supersededKey) {
-	view, margin := p.reportView, p.Settings.MinLiveHolders
-	if view == nil || key.issueIndex >= view.GetSize() || !plan.NeedsRepair(view.GetRegistry(), key.members, margin) {
-		return
+// getReport returns the counts of the latest complete pass, and whether they are known. A count of 0 is unknown if a
+// change of the pool or a new generation may have raised it since.
+func (m *marginScanner) getReport() (report plan.RepairReport, isRepairCountKnown, isUnavailableCountKnown bool) {
+	pool, scan := m.summarizePool(), m.counted
+	if scan == nil {
+		return report, !pool.mayNeedRepair, !pool.mayBeUnavailable
 	}
-	// The counts lack a key that was below the threshold at the scan, so they can be 0.
-	p.report.RepairableCount = max(p.report.RepairableCount, 1) - 1
-	if view.GetRegistry().CountLiveHolders(key.members) < margin {
-		p.report.BelowMarginCount = max(p.report.BelowMarginCount, 1) - 1
+	if report = scan.Report; !pool.mayNeedRepair {
+		report = plan.RepairReport{Unavailable: report.Unavailable}
 	}
+	if !pool.mayBeUnavailable {
+		report.Unavailable = plan.KeyGroup{}
+	}
+	isCurrent := !scan.haveHoldersChanged(m.GetView().GetRegistry())
+	return report, !pool.mayNeedRepair || isCurrent && m.repairIssueIndex < scan.GetCountedSize() || report.HasWork(),
+		!pool.mayBeUnavailable || isCurrent && pool.availabilityIndex < scan.GetStartSize() || report.Unavailable.Count > 0
 }

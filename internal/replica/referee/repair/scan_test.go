@@ -60,7 +60,7 @@ func TestScanIsRepeatedAfterAReadError(t *testing.T) {
 			}
 		}, func() *ledger.View { return f.GetView() })
 		router.StartMachines(&machine.Config{Genesis: f.Genesis, WallClock: time.Now,
-			Settings: machine.Settings{MinLiveHolders: 4, RepairRate: 100}}, clockHost{loop: loop},
+			Settings: machine.Settings{MinLiveHolders: 4}}, clockHost{loop: loop},
 			func(scope *machine.Scope) { Start(NewContext(scope)) })
 		for range 3 {
 			router.DeliverEvent(machine.MaintenanceDue{})
@@ -72,3 +72,10 @@ func TestScanIsRepeatedAfterAReadError(t *testing.T) {
 		}
 	}
 }
+
+type clockHost struct {
+	machine.Host
+	loop *eventloop.Virtual
+}
+
+func (h clockHost) Now() time.Duration { return h.loop.Now() }

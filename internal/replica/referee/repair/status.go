@@ -20,33 +20,23 @@ func formatExamples(keys plan.KeyGroup) string {
 	return text
 }
 
-// checkReport says which counts of the report are known. A count of 0 is unknown if a change of the pool or a new
-// generation may have raised it since the scan.
-func (p *planner) checkReport() (isRepairCountKnown, isUnavailableCountKnown bool) {
-	view, report := p.GetView(), &p.report
-	pool := p.summarizePool(view)
-	isCurrent := report.ScanSize > 0 && !haveHoldersChanged(view, report.ScanSize, p.reportView.GetRegistry())
-	return !pool.mayNeedRepair || isCurrent && p.repairIssueIndex < report.ScanSize ||
-			report.RepairableCount+report.BelowThresholdCount > 0,
-		!pool.mayBeUnavailable || isCurrent && pool.availabilityIndex < report.ScanSize || report.Unavailable.Count > 0
-}
-
 func (p *planner) addStatus(replica *status.Replica) {
 	p.addFailureStatus(replica)
-	if isRepairCountKnown, isUnavailableCountKnown := p.checkReport(); !isRepairCountKnown || !isUnavailableCountKnown {
+	report, isRepairCountKnown, isUnavailableCountKnown := p.margins.getReport()
+	if !isRepairCountKnown || !isUnavailableCountKnown {
 		replica.AddProblem(status.Notice, "wait for the scan", "the leader is counting the keys that lack holders")
 	}
-	report, threshold := &p.report, p.Genesis.Threshold
+	threshold := p.Genesis.Threshold
 	if keys := report.Unavailable; keys.Count > 0 {
 		replica.AddProblem(status.Degraded, "bring offline operators back",
 			"%s fewer than %d holders online and cannot sign now: %s",
 			protocol.FormatCount(keys.Count, "key has", "keys have"), threshold, formatExamples(keys))
 	}
-	if count := report.BelowThresholdCount; count > 0 {
+	if count := report.BelowThreshold.Count; count > 0 {
 		replica.AddProblem(status.Degraded, "bring lost operators back with their key files",
 			"%s fewer than %d holders and cannot be reshared", protocol.FormatCount(count, "key has", "keys have"), threshold)
 	}
-	if count := report.BelowMarginCount; count > 0 {
+	if count := report.BelowMargin.Count; count > 0 {
 		replica.AddProblem(status.Degraded, "repair is running; admit operators if it does not progress",
 			"%s fewer than %d live holders", protocol.FormatCount(count, "key has", "keys have"), p.Settings.MinLiveHolders)
 	}
@@ -55,12 +45,12 @@ func (p *planner) addStatus(replica *status.Replica) {
 			"%s for an eligible replacement: %s", protocol.FormatCount(keys.Count, "key waits", "keys wait"),
 			formatExamples(keys))
 	}
-	if report.RepairableCount > report.BelowMarginCount {
+	if report.Repairable.Count > report.BelowMargin.Count {
 		replica.AddProblem(status.Notice, "repair is running; keep retiring operators running",
-			"%s a departed operator", protocol.FormatCount(report.RepairableCount-report.BelowMarginCount,
+			"%s a departed operator", protocol.FormatCount(report.Repairable.Count-report.BelowMargin.Count,
 				"key with enough live holders still names", "keys with enough live holders still name"))
 	}
-	if keys := report.BlockingRetirement; keys.Count > 0 && p.rescanDelay > minRescanDelay {
+	if keys := report.BlockingRetirement; keys.Count > 0 && p.margins.rescanDelay > minRescanDelay {
 		replica.AddProblem(status.Degraded, "bring their holders back, or give them up with `keyforge admin exempt-keys`",
 			"retirements wait for %s not move: %s", protocol.FormatCount(keys.Count, "key that does", "keys that do"),
 			formatExamples(keys))
@@ -112,18 +102,18 @@ func (p *planner) addMetrics(query *machine.MetricsQuery) {
 	query.AddSample("referee_keys_unprovable",
 		"Keys that this leader has checked, and of which fewer online holders than the threshold can prove a share.",
 		unprovableCount)
-	isRepairCountKnown, isUnavailableCountKnown := p.checkReport()
+	report, isRepairCountKnown, isUnavailableCountKnown := p.margins.getReport()
 	if isUnavailableCountKnown {
 		query.AddSample("referee_keys_unavailable", "Keys with fewer online holders than the threshold.",
-			p.report.Unavailable.Count)
+			report.Unavailable.Count)
 	}
 	if !isRepairCountKnown {
 		return
 	}
 	query.AddSample("referee_keys_awaiting_repair", "Keys below the repair margin or with a departed member.",
-		p.report.RepairableCount)
+		report.Repairable.Count)
 	query.AddSample("referee_keys_below_margin", "Keys below the repair margin that can be reshared.",
-		p.report.BelowMarginCount)
+		report.BelowMargin.Count)
 	query.AddSample("referee_keys_below_threshold", "Keys with fewer holders than the threshold.",
-		p.report.BelowThresholdCount)
+		report.BelowThreshold.Count)
 }

@@ -189,7 +189,6 @@ func (m *manager) addRequest(r *request) {
 	m.requestCount++
 	r.sequence = m.requestCount
 	m.requests[r.vaultHash] = r
-	m.Publish(machine.RequestAdmitted{Priority: r.priority})
 }
 
 func (m *manager) enqueueRequest(r *request) {

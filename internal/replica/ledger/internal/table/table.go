@@ -38,12 +38,15 @@ const (
 	EpochProgress     Table = 'W' // Operator ID: epochProgress.
 	WitnessSets       Table = 'X' // Start index: WitnessSet. Absent for that of the genesis.
 	MissingRecoveries Table = 'Y' // Issue index: the same index. Written only by a Rebuilder.
+	Departures        Table = 'Z' // Operator ID: Departure, from protocol version 6.
 	SessionIDs        Table = 'a' // Session ID: open index.
 	LateHeaders       Table = 'b' // Open index, dealer: protocol.Header.
 	Owners            Table = 'c' // Tenant, 0, vault ID: vault hash.
 	PublicKeys        Table = 'd' // Public key: open index of generation 0.
 	Vaults            Table = 'e' // Vault hash: Vault.
 	Closings          Table = 'g' // Vault hash: Closing.
+	PendingClosings   Table = 'h' // Vault hash: Closing in VaultClosing, from protocol version 6.
+	RedrawDigests     Table = 'i' // Request digest: ledger index. Those before protocol version 6 are in Actions.
 	Releases          Table = 'j' // Ledger index of a release, issue index: the issue index.
 	KeptRecoveries    Table = 'k' // Issue index: protocol.Recovery that is released.
 	Enrollments       Table = 'p' // Tenant name: Enrollment.
@@ -51,6 +54,7 @@ const (
 	ExportRequests    Table = 'r' // Public key: ledger index of its latest export request.
 	Redraws           Table = 'm' // Vault hash: redrawRow.
 	Exemptions        Table = 'n' // Issue index: the same index.
+	CurrentKeys       Table = 'u' // Issue index: CurrentKey, from protocol version 6.
 	ClosedSessions    Table = 'v' // Close index: ClosedSession.
 	Hashes            Table = 'w' // Ledger index: the Merkle hashes that the entry completes, from the leaf up.
 	Sessions          Table = 'x' // Open index: Session.
