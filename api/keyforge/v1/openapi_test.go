@@ -163,6 +163,8 @@ func buildValueSchema(field protoreflect.FieldDescriptor) object {
 		return object{"type": "string"}
 	case protoreflect.BytesKind:
 		return object{"type": "string", "contentEncoding": "base64"}
+	case protoreflect.DoubleKind:
+		return object{"type": "number", "format": "double"}
 	case protoreflect.Uint32Kind:
 		return object{"type": "integer", "format": "uint32"}
 	case protoreflect.Uint64Kind:

@@ -118,6 +118,60 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{0}
 }
 
+// RepairCause says why keys are reshared.
+type RepairCause int32
+
+const (
+	RepairCause_REPAIR_CAUSE_UNSPECIFIED RepairCause = 0
+	RepairCause_REPAIR_CAUSE_RETIREMENT  RepairCause = 1
+	RepairCause_REPAIR_CAUSE_EJECTION    RepairCause = 2
+	// The keys have fewer than repair.min_live_holders live holders.
+	RepairCause_REPAIR_CAUSE_MARGIN RepairCause = 3
+)
+
+// Enum value maps for RepairCause.
+var (
+	RepairCause_name = map[int32]string{
+		0: "REPAIR_CAUSE_UNSPECIFIED",
+		1: "REPAIR_CAUSE_RETIREMENT",
+		2: "REPAIR_CAUSE_EJECTION",
+		3: "REPAIR_CAUSE_MARGIN",
+	}
+	RepairCause_value = map[string]int32{
+		"REPAIR_CAUSE_UNSPECIFIED": 0,
+		"REPAIR_CAUSE_RETIREMENT":  1,
+		"REPAIR_CAUSE_EJECTION":    2,
+		"REPAIR_CAUSE_MARGIN":      3,
+	}
+)
+
+func (x RepairCause) Enum() *RepairCause {
+	p := new(RepairCause)
+	*p = x
+	return p
+}
+
+func (x RepairCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RepairCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_keyforge_v1_status_proto_enumTypes[1].Descriptor()
+}
+
+func (RepairCause) Type() protoreflect.EnumType {
+	return &file_keyforge_v1_status_proto_enumTypes[1]
+}
+
+func (x RepairCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RepairCause.Descriptor instead.
+func (RepairCause) EnumDescriptor() ([]byte, []int) {
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
 // WitnessHealth is the responding replica's assessment of a witness.
 type WitnessHealth int32
 
@@ -168,11 +222,11 @@ func (x WitnessHealth) String() string {
 }
 
 func (WitnessHealth) Descriptor() protoreflect.EnumDescriptor {
-	return file_keyforge_v1_status_proto_enumTypes[1].Descriptor()
+	return file_keyforge_v1_status_proto_enumTypes[2].Descriptor()
 }
 
 func (WitnessHealth) Type() protoreflect.EnumType {
-	return &file_keyforge_v1_status_proto_enumTypes[1]
+	return &file_keyforge_v1_status_proto_enumTypes[2]
 }
 
 func (x WitnessHealth) Number() protoreflect.EnumNumber {
@@ -181,7 +235,7 @@ func (x WitnessHealth) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WitnessHealth.Descriptor instead.
 func (WitnessHealth) EnumDescriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 type OperatorState int32
@@ -238,11 +292,11 @@ func (x OperatorState) String() string {
 }
 
 func (OperatorState) Descriptor() protoreflect.EnumDescriptor {
-	return file_keyforge_v1_status_proto_enumTypes[2].Descriptor()
+	return file_keyforge_v1_status_proto_enumTypes[3].Descriptor()
 }
 
 func (OperatorState) Type() protoreflect.EnumType {
-	return &file_keyforge_v1_status_proto_enumTypes[2]
+	return &file_keyforge_v1_status_proto_enumTypes[3]
 }
 
 func (x OperatorState) Number() protoreflect.EnumNumber {
@@ -251,7 +305,7 @@ func (x OperatorState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OperatorState.Descriptor instead.
 func (OperatorState) EnumDescriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 type SessionState int32
@@ -298,11 +352,11 @@ func (x SessionState) String() string {
 }
 
 func (SessionState) Descriptor() protoreflect.EnumDescriptor {
-	return file_keyforge_v1_status_proto_enumTypes[3].Descriptor()
+	return file_keyforge_v1_status_proto_enumTypes[4].Descriptor()
 }
 
 func (SessionState) Type() protoreflect.EnumType {
-	return &file_keyforge_v1_status_proto_enumTypes[3]
+	return &file_keyforge_v1_status_proto_enumTypes[4]
 }
 
 func (x SessionState) Number() protoreflect.EnumNumber {
@@ -311,7 +365,7 @@ func (x SessionState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionState.Descriptor instead.
 func (SessionState) EnumDescriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 type MemberState int32
@@ -369,11 +423,11 @@ func (x MemberState) String() string {
 }
 
 func (MemberState) Descriptor() protoreflect.EnumDescriptor {
-	return file_keyforge_v1_status_proto_enumTypes[4].Descriptor()
+	return file_keyforge_v1_status_proto_enumTypes[5].Descriptor()
 }
 
 func (MemberState) Type() protoreflect.EnumType {
-	return &file_keyforge_v1_status_proto_enumTypes[4]
+	return &file_keyforge_v1_status_proto_enumTypes[5]
 }
 
 func (x MemberState) Number() protoreflect.EnumNumber {
@@ -382,7 +436,7 @@ func (x MemberState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberState.Descriptor instead.
 func (MemberState) EnumDescriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 // ErrorDetail accompanies every error of the service.
@@ -567,8 +621,12 @@ type GetStatusResponse struct {
 	WorkerCount uint32 `protobuf:"varint,90,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
 	// Those of them that get work.
 	ReadyWorkerCount uint32 `protobuf:"varint,91,opt,name=ready_worker_count,json=readyWorkerCount,proto3" json:"ready_worker_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The retirements and other repairs that have keys left to reshare. Only the leader sets it.
+	Repairs []*RepairProgress `protobuf:"bytes,100,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	// The generations that have replaced an earlier one, since the genesis.
+	ReshareCount  uint64 `protobuf:"varint,101,opt,name=reshare_count,json=reshareCount,proto3" json:"reshare_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -860,6 +918,117 @@ func (x *GetStatusResponse) GetReadyWorkerCount() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetRepairs() []*RepairProgress {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetReshareCount() uint64 {
+	if x != nil {
+		return x.ReshareCount
+	}
+	return 0
+}
+
+// RepairProgress counts the keys that one cause requires to be reshared. A key can count for several causes.
+type RepairProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause RepairCause            `protobuf:"varint,1,opt,name=cause,proto3,enum=keyforge.v1.RepairCause" json:"cause,omitempty"`
+	// The operator that has left. Empty for REPAIR_CAUSE_MARGIN.
+	Operator string `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// In RFC 3339. For REPAIR_CAUSE_MARGIN, it and total_key_count start anew with each leader.
+	StartTime         string `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	TotalKeyCount     uint64 `protobuf:"varint,4,opt,name=total_key_count,json=totalKeyCount,proto3" json:"total_key_count,omitempty"`
+	RemainingKeyCount uint64 `protobuf:"varint,5,opt,name=remaining_key_count,json=remainingKeyCount,proto3" json:"remaining_key_count,omitempty"`
+	// The mean of the last minute.
+	KeysPerSecond float64 `protobuf:"fixed64,6,opt,name=keys_per_second,json=keysPerSecond,proto3" json:"keys_per_second,omitempty"`
+	// In RFC 3339, at that rate. Empty if it is 0.
+	ExpectedEndTime string `protobuf:"bytes,7,opt,name=expected_end_time,json=expectedEndTime,proto3" json:"expected_end_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RepairProgress) Reset() {
+	*x = RepairProgress{}
+	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairProgress) ProtoMessage() {}
+
+func (x *RepairProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairProgress.ProtoReflect.Descriptor instead.
+func (*RepairProgress) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RepairProgress) GetCause() RepairCause {
+	if x != nil {
+		return x.Cause
+	}
+	return RepairCause_REPAIR_CAUSE_UNSPECIFIED
+}
+
+func (x *RepairProgress) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *RepairProgress) GetStartTime() string {
+	if x != nil {
+		return x.StartTime
+	}
+	return ""
+}
+
+func (x *RepairProgress) GetTotalKeyCount() uint64 {
+	if x != nil {
+		return x.TotalKeyCount
+	}
+	return 0
+}
+
+func (x *RepairProgress) GetRemainingKeyCount() uint64 {
+	if x != nil {
+		return x.RemainingKeyCount
+	}
+	return 0
+}
+
+func (x *RepairProgress) GetKeysPerSecond() float64 {
+	if x != nil {
+		return x.KeysPerSecond
+	}
+	return 0
+}
+
+func (x *RepairProgress) GetExpectedEndTime() string {
+	if x != nil {
+		return x.ExpectedEndTime
+	}
+	return ""
+}
+
 // BackupCheck compares the replica's ledger with the recorded backups that its active operators report.
 type BackupCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -875,7 +1044,7 @@ type BackupCheck struct {
 
 func (x *BackupCheck) Reset() {
 	*x = BackupCheck{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	mi := &file_keyforge_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1056,7 @@ func (x *BackupCheck) String() string {
 func (*BackupCheck) ProtoMessage() {}
 
 func (x *BackupCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[3]
+	mi := &file_keyforge_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1069,7 @@ func (x *BackupCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCheck.ProtoReflect.Descriptor instead.
 func (*BackupCheck) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupCheck) GetConfirmingCount() uint32 {
@@ -940,7 +1109,7 @@ type RecoveryMarker struct {
 
 func (x *RecoveryMarker) Reset() {
 	*x = RecoveryMarker{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[4]
+	mi := &file_keyforge_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1121,7 @@ func (x *RecoveryMarker) String() string {
 func (*RecoveryMarker) ProtoMessage() {}
 
 func (x *RecoveryMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[4]
+	mi := &file_keyforge_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1134,7 @@ func (x *RecoveryMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryMarker.ProtoReflect.Descriptor instead.
 func (*RecoveryMarker) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveryMarker) GetRestartTerm() uint64 {
@@ -1011,7 +1180,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[5]
+	mi := &file_keyforge_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1192,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[5]
+	mi := &file_keyforge_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1205,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Problem) GetDescription() string {
@@ -1080,7 +1249,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[6]
+	mi := &file_keyforge_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1261,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[6]
+	mi := &file_keyforge_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1274,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1147,7 +1316,7 @@ type OperatorStatus struct {
 
 func (x *OperatorStatus) Reset() {
 	*x = OperatorStatus{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[7]
+	mi := &file_keyforge_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1328,7 @@ func (x *OperatorStatus) String() string {
 func (*OperatorStatus) ProtoMessage() {}
 
 func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[7]
+	mi := &file_keyforge_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1341,7 @@ func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorStatus.ProtoReflect.Descriptor instead.
 func (*OperatorStatus) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OperatorStatus) GetName() string {
@@ -1238,7 +1407,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[8]
+	mi := &file_keyforge_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1419,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[8]
+	mi := &file_keyforge_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1432,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -1307,7 +1476,7 @@ type GetSessionRequest struct {
 
 func (x *GetSessionRequest) Reset() {
 	*x = GetSessionRequest{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[9]
+	mi := &file_keyforge_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1488,7 @@ func (x *GetSessionRequest) String() string {
 func (*GetSessionRequest) ProtoMessage() {}
 
 func (x *GetSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[9]
+	mi := &file_keyforge_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1501,7 @@ func (x *GetSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSessionRequest.ProtoReflect.Descriptor instead.
 func (*GetSessionRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetSessionRequest) GetSessionId() string {
@@ -1358,7 +1527,7 @@ type GetSessionResponse struct {
 
 func (x *GetSessionResponse) Reset() {
 	*x = GetSessionResponse{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[10]
+	mi := &file_keyforge_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1539,7 @@ func (x *GetSessionResponse) String() string {
 func (*GetSessionResponse) ProtoMessage() {}
 
 func (x *GetSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[10]
+	mi := &file_keyforge_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1552,7 @@ func (x *GetSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSessionResponse.ProtoReflect.Descriptor instead.
 func (*GetSessionResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetSessionResponse) GetSession() *Session {
@@ -1418,7 +1587,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[11]
+	mi := &file_keyforge_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1599,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[11]
+	mi := &file_keyforge_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1612,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Session) GetSessionId() string {
@@ -1541,7 +1710,7 @@ type SessionMember struct {
 
 func (x *SessionMember) Reset() {
 	*x = SessionMember{}
-	mi := &file_keyforge_v1_status_proto_msgTypes[12]
+	mi := &file_keyforge_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1722,7 @@ func (x *SessionMember) String() string {
 func (*SessionMember) ProtoMessage() {}
 
 func (x *SessionMember) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_status_proto_msgTypes[12]
+	mi := &file_keyforge_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1735,7 @@ func (x *SessionMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionMember.ProtoReflect.Descriptor instead.
 func (*SessionMember) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SessionMember) GetIndex() uint32 {
@@ -1602,7 +1771,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\x84\x0e\n" +
+	"prefixSize\"\xe0\x0e\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1644,13 +1813,24 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\aserving\x18& \x01(\bR\aserving\x12;\n" +
 	"\fbackup_check\x18' \x01(\v2\x18.keyforge.v1.BackupCheckR\vbackupCheck\x12!\n" +
 	"\fworker_count\x18Z \x01(\rR\vworkerCount\x12,\n" +
-	"\x12ready_worker_count\x18[ \x01(\rR\x10readyWorkerCount\x1a@\n" +
+	"\x12ready_worker_count\x18[ \x01(\rR\x10readyWorkerCount\x125\n" +
+	"\arepairs\x18d \x03(\v2\x1b.keyforge.v1.RepairProgressR\arepairs\x12#\n" +
+	"\rreshare_count\x18e \x01(\x04R\freshareCount\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
 	"\vBuildsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b!\x10\"\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b!\x10\"\"\xa7\x02\n" +
+	"\x0eRepairProgress\x12.\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x18.keyforge.v1.RepairCauseR\x05cause\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x03 \x01(\tR\tstartTime\x12&\n" +
+	"\x0ftotal_key_count\x18\x04 \x01(\x04R\rtotalKeyCount\x12.\n" +
+	"\x13remaining_key_count\x18\x05 \x01(\x04R\x11remainingKeyCount\x12&\n" +
+	"\x0fkeys_per_second\x18\x06 \x01(\x01R\rkeysPerSecond\x12*\n" +
+	"\x11expected_end_time\x18\a \x01(\tR\x0fexpectedEndTime\"\x80\x01\n" +
 	"\vBackupCheck\x12)\n" +
 	"\x10confirming_count\x18\x01 \x01(\rR\x0fconfirmingCount\x12!\n" +
 	"\fsilent_count\x18\x02 \x01(\rR\vsilentCount\x12#\n" +
@@ -1731,7 +1911,12 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x12REASON_IN_PROGRESS\x10\f\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\r\x12\x18\n" +
 	"\x14REASON_LEDGER_BEHIND\x10\x0e\x12\x1c\n" +
-	"\x18REASON_CREATES_SUSPENDED\x10\x0f*\xe4\x01\n" +
+	"\x18REASON_CREATES_SUSPENDED\x10\x0f*|\n" +
+	"\vRepairCause\x12\x1c\n" +
+	"\x18REPAIR_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17REPAIR_CAUSE_RETIREMENT\x10\x01\x12\x19\n" +
+	"\x15REPAIR_CAUSE_EJECTION\x10\x02\x12\x17\n" +
+	"\x13REPAIR_CAUSE_MARGIN\x10\x03*\xe4\x01\n" +
 	"\rWitnessHealth\x12\x1e\n" +
 	"\x1aWITNESS_HEALTH_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WITNESS_HEALTH_HEALTHY\x10\x01\x12\x1f\n" +
@@ -1778,54 +1963,58 @@ func file_keyforge_v1_status_proto_rawDescGZIP() []byte {
 	return file_keyforge_v1_status_proto_rawDescData
 }
 
-var file_keyforge_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_keyforge_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_keyforge_v1_status_proto_goTypes = []any{
 	(Reason)(0),                // 0: keyforge.v1.Reason
-	(WitnessHealth)(0),         // 1: keyforge.v1.WitnessHealth
-	(OperatorState)(0),         // 2: keyforge.v1.OperatorState
-	(SessionState)(0),          // 3: keyforge.v1.SessionState
-	(MemberState)(0),           // 4: keyforge.v1.MemberState
-	(*ErrorDetail)(nil),        // 5: keyforge.v1.ErrorDetail
-	(*GetStatusRequest)(nil),   // 6: keyforge.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),  // 7: keyforge.v1.GetStatusResponse
-	(*BackupCheck)(nil),        // 8: keyforge.v1.BackupCheck
-	(*RecoveryMarker)(nil),     // 9: keyforge.v1.RecoveryMarker
-	(*Problem)(nil),            // 10: keyforge.v1.Problem
-	(*NodeStatus)(nil),         // 11: keyforge.v1.NodeStatus
-	(*OperatorStatus)(nil),     // 12: keyforge.v1.OperatorStatus
-	(*TenantStatus)(nil),       // 13: keyforge.v1.TenantStatus
-	(*GetSessionRequest)(nil),  // 14: keyforge.v1.GetSessionRequest
-	(*GetSessionResponse)(nil), // 15: keyforge.v1.GetSessionResponse
-	(*Session)(nil),            // 16: keyforge.v1.Session
-	(*SessionMember)(nil),      // 17: keyforge.v1.SessionMember
-	nil,                        // 18: keyforge.v1.GetStatusResponse.FailedHoldersEntry
-	nil,                        // 19: keyforge.v1.GetStatusResponse.BuildsEntry
+	(RepairCause)(0),           // 1: keyforge.v1.RepairCause
+	(WitnessHealth)(0),         // 2: keyforge.v1.WitnessHealth
+	(OperatorState)(0),         // 3: keyforge.v1.OperatorState
+	(SessionState)(0),          // 4: keyforge.v1.SessionState
+	(MemberState)(0),           // 5: keyforge.v1.MemberState
+	(*ErrorDetail)(nil),        // 6: keyforge.v1.ErrorDetail
+	(*GetStatusRequest)(nil),   // 7: keyforge.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),  // 8: keyforge.v1.GetStatusResponse
+	(*RepairProgress)(nil),     // 9: keyforge.v1.RepairProgress
+	(*BackupCheck)(nil),        // 10: keyforge.v1.BackupCheck
+	(*RecoveryMarker)(nil),     // 11: keyforge.v1.RecoveryMarker
+	(*Problem)(nil),            // 12: keyforge.v1.Problem
+	(*NodeStatus)(nil),         // 13: keyforge.v1.NodeStatus
+	(*OperatorStatus)(nil),     // 14: keyforge.v1.OperatorStatus
+	(*TenantStatus)(nil),       // 15: keyforge.v1.TenantStatus
+	(*GetSessionRequest)(nil),  // 16: keyforge.v1.GetSessionRequest
+	(*GetSessionResponse)(nil), // 17: keyforge.v1.GetSessionResponse
+	(*Session)(nil),            // 18: keyforge.v1.Session
+	(*SessionMember)(nil),      // 19: keyforge.v1.SessionMember
+	nil,                        // 20: keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	nil,                        // 21: keyforge.v1.GetStatusResponse.BuildsEntry
 }
 var file_keyforge_v1_status_proto_depIdxs = []int32{
 	0,  // 0: keyforge.v1.ErrorDetail.reason:type_name -> keyforge.v1.Reason
-	10, // 1: keyforge.v1.GetStatusResponse.problems:type_name -> keyforge.v1.Problem
-	11, // 2: keyforge.v1.GetStatusResponse.referees:type_name -> keyforge.v1.NodeStatus
-	11, // 3: keyforge.v1.GetStatusResponse.coordinators:type_name -> keyforge.v1.NodeStatus
-	12, // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
-	13, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
-	18, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
-	19, // 7: keyforge.v1.GetStatusResponse.builds:type_name -> keyforge.v1.GetStatusResponse.BuildsEntry
-	9,  // 8: keyforge.v1.GetStatusResponse.recovery_marker:type_name -> keyforge.v1.RecoveryMarker
-	8,  // 9: keyforge.v1.GetStatusResponse.backup_check:type_name -> keyforge.v1.BackupCheck
-	2,  // 10: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
-	1,  // 11: keyforge.v1.OperatorStatus.witness_health:type_name -> keyforge.v1.WitnessHealth
-	16, // 12: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
-	3,  // 13: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
-	17, // 14: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
-	0,  // 15: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
-	10, // 16: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
-	4,  // 17: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 1: keyforge.v1.GetStatusResponse.problems:type_name -> keyforge.v1.Problem
+	13, // 2: keyforge.v1.GetStatusResponse.referees:type_name -> keyforge.v1.NodeStatus
+	13, // 3: keyforge.v1.GetStatusResponse.coordinators:type_name -> keyforge.v1.NodeStatus
+	14, // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
+	15, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
+	20, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	21, // 7: keyforge.v1.GetStatusResponse.builds:type_name -> keyforge.v1.GetStatusResponse.BuildsEntry
+	11, // 8: keyforge.v1.GetStatusResponse.recovery_marker:type_name -> keyforge.v1.RecoveryMarker
+	10, // 9: keyforge.v1.GetStatusResponse.backup_check:type_name -> keyforge.v1.BackupCheck
+	9,  // 10: keyforge.v1.GetStatusResponse.repairs:type_name -> keyforge.v1.RepairProgress
+	1,  // 11: keyforge.v1.RepairProgress.cause:type_name -> keyforge.v1.RepairCause
+	3,  // 12: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
+	2,  // 13: keyforge.v1.OperatorStatus.witness_health:type_name -> keyforge.v1.WitnessHealth
+	18, // 14: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
+	4,  // 15: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
+	19, // 16: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
+	0,  // 17: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
+	12, // 18: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
+	5,  // 19: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_status_proto_init() }
@@ -1838,8 +2027,8 @@ func file_keyforge_v1_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_status_proto_rawDesc), len(file_keyforge_v1_status_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   15,
+			NumEnums:      6,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,7 +49,7 @@ func (s consoleSource) FindSession(ctx context.Context, sessionID string) *keyfo
 }
 
 func (s consoleSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*state.Vault, error) {
-	return s.addressIndex.SearchVault(ctx, &view.View, publicKey)
+	return s.Addresses.SearchVault(ctx, &view.View, publicKey)
 }
 
 func (s consoleSource) GetDelays() console.Delays {

@@ -26,6 +26,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity/identitytest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -162,7 +163,7 @@ func runVirtualServiceSerially(t *testing.T, test func(*testing.T, *virtualServi
 			go func() { // Serve fails when a test closes its host.
 				_ = apiserver.Serve(ctx, replica.Host, apiserver.Options{Backend: replica, Genesis: s.fixture.Genesis,
 					Keys: &keys, Settings: new(config.Referee), Logger: slog.New(slog.NewTextHandler(s, nil)),
-					Metrics: replica.metrics, IsImpaired: replica.isImpaired.Load})
+					Metrics: replica.metrics, IsImpaired: replica.isImpaired.Load, Addresses: ledgertest.NewAddressIndex()})
 			}()
 		}
 		test(t, s)

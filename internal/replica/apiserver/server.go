@@ -42,7 +42,9 @@ const (
 // Options configures Serve.
 type Options struct {
 	Backend Backend
-	Genesis *protocol.Genesis
+	// Addresses indexes the ledger of Backend.
+	Addresses *query.AddressIndex
+	Genesis   *protocol.Genesis
 	// Authority holds the authority changes that the replica knows. Nil starts from Genesis.
 	Authority *protocol.AuthorityTracker
 	Keys      *identity.KeyFile
@@ -79,7 +81,6 @@ type server struct {
 	// certifiedView is the last result of certifyPrefix.
 	certifiedView atomic.Pointer[signedView]
 	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
-	addressIndex  query.AddressIndex
 	recentLinks   recentLinkIndex
 	retirements   retirementCache
 	quotas        requestQuotas

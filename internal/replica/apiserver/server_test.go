@@ -168,7 +168,7 @@ func startService(t *testing.T) *service {
 		servers.Go(func() {
 			if err := apiserver.Serve(t.Context(), listeners[index], apiserver.Options{
 				Backend: fixtureBackend{service: s, index: index}, Genesis: s.fixture.Genesis, Keys: &keys, Settings: &settings,
-				Logger: slog.New(slog.DiscardHandler),
+				Logger: slog.New(slog.DiscardHandler), Addresses: ledgertest.NewAddressIndex(),
 			}); err != nil {
 				t.Error(err)
 			}

@@ -75,7 +75,7 @@ func (s *server) GetStatus(
 	response.LedgerSize, response.KeyCount, response.VerdictCount = view.Size, view.Counters.Keys,
 		uint64(len(view.Registry.Verdicts))
 	response.UnpinnedKeyCount, _ = view.CountUnpinnedKeys() // An upper bound after a storage error.
-	response.ArchiveSize = replica.ArchiveSize
+	response.ArchiveSize, response.ReshareCount = replica.ArchiveSize, view.Counters.Reshares
 	response.Builds = map[string]string{response.GetReplica(): buildinfo.GetVersion()}
 	maps.Copy(response.GetBuilds(), replica.Builds)
 	response.RecordedBackupSize, _ = view.GetBackupSize() // The status must answer despite a storage error.
@@ -93,6 +93,9 @@ func (s *server) GetStatus(
 		response.Operators = append(response.Operators, entry)
 	}
 	addWitnesses(response, replica)
+	for _, repair := range replica.Repairs {
+		response.Repairs = append(response.Repairs, convertRepair(repair, view.Registry))
+	}
 	if requireAuditor(ctx) == nil {
 		if request.GetIncludeFailedHolders() {
 			response.FailedHolders = make(map[uint64]uint64, len(replica.FailedHolders))
@@ -149,6 +152,21 @@ func getOperatorState(operator *state.Operator) keyforgev1.OperatorState {
 func convertProblem(problem status.Problem) *keyforgev1.Problem {
 	return &keyforgev1.Problem{Description: problem.Description, Remedy: problem.Remedy, Node: problem.Node,
 		StartTime: problem.StartTime.UTC().Format(time.RFC3339)}
+}
+
+func convertRepair(repair status.Repair, registry *state.Registry) *keyforgev1.RepairProgress {
+	progress := &keyforgev1.RepairProgress{Cause: keyforgev1.RepairCause_REPAIR_CAUSE_RETIREMENT,
+		Operator: repair.Operator, StartTime: repair.StartTime.UTC().Format(time.RFC3339), TotalKeyCount: repair.TotalCount,
+		RemainingKeyCount: repair.RemainingCount, KeysPerSecond: repair.KeysPerSecond}
+	if operator := registry.FindOperatorByName(repair.Operator); operator == nil {
+		progress.Cause = keyforgev1.RepairCause_REPAIR_CAUSE_MARGIN
+	} else if operator.Status == state.StatusEjected {
+		progress.Cause = keyforgev1.RepairCause_REPAIR_CAUSE_EJECTION
+	}
+	if !repair.ExpectedEndTime.IsZero() {
+		progress.ExpectedEndTime = repair.ExpectedEndTime.UTC().Format(time.RFC3339)
+	}
+	return progress
 }
 
 func convertNodes(replica *status.Replica, parties []protocol.Party) (nodes []*keyforgev1.NodeStatus) {

@@ -29,7 +29,7 @@ func (s *server) searchVault(ctx context.Context, encoded string) (found issuedV
 	if found.view, err = s.readView(ctx); err != nil {
 		return found, err
 	}
-	found.Vault, err = s.addressIndex.SearchVault(ctx, &found.view.View, publicKey)
+	found.Vault, err = s.Addresses.SearchVault(ctx, &found.view.View, publicKey)
 	return found, err
 }
 

@@ -25,7 +25,7 @@ func buildOverviewPage(s *snapshot, query url.Values) (page, error) {
 	margins, err := s.buildMargins()
 	domains := s.listDomains()
 	return newPage(title, s.buildProblems(), s.buildTotals(), buildOutages(domains), s.buildUnhealthyWitnesses(),
-		margins, activity, buildPool(domains), s.buildVerdicts()), cmp.Or(activityErr, err)
+		s.buildRepairs(), margins, activity, buildPool(domains), s.buildVerdicts()), cmp.Or(activityErr, err)
 }
 
 func buildConnectedCount(nodes []*keyforgev1.NodeStatus) g.Node {

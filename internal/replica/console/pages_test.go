@@ -15,7 +15,6 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -41,7 +40,7 @@ func (m *mockSource) ReadStatus(context.Context, bool) (*keyforgev1.GetStatusRes
 func (m *mockSource) FindSession(context.Context, string) *keyforgev1.Session { return nil }
 
 func (m *mockSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*state.Vault, error) {
-	return new(query.AddressIndex).SearchVault(ctx, &view.View, publicKey)
+	return ledgertest.NewAddressIndex().SearchVault(ctx, &view.View, publicKey)
 }
 
 func (m *mockSource) GetDelays() Delays { return Delays{Closing: 7 * time.Hour} }
@@ -126,4 +125,19 @@ func TestPagesShowTheHealthOfTheWitnesses(t *testing.T) {
 	m.requirePage(t, formatOperatorURL(operators[1].Name), "<dt>Witness</dt><dd>failing<")
 	m.status.Operators[2].WitnessHealth, m.hasQuorum = keyforgev1.WitnessHealth_WITNESS_HEALTH_FENCED, false
 	m.requirePage(t, "", `"critical">6 of 8<`, ">fenced<")
+}
+
+func TestOverviewShowsTheProgressOfEachRepair(t *testing.T) {
+	m := newMockSource()
+	if strings.Contains(m.requirePage(t, ""), "Expected end") {
+		t.Error("the overview has a table of repairs, expected none")
+	}
+	m.status.Repairs = []*keyforgev1.RepairProgress{
+		{Cause: keyforgev1.RepairCause_REPAIR_CAUSE_EJECTION, Operator: "operator-1", TotalKeyCount: 900,
+			RemainingKeyCount: 200, KeysPerSecond: 361.4, StartTime: "2027-01-01T00:00:00Z",
+			ExpectedEndTime: "2027-01-02T03:04:05Z"},
+		{Cause: keyforgev1.RepairCause_REPAIR_CAUSE_MARGIN, TotalKeyCount: 3, RemainingKeyCount: 3,
+			StartTime: "2027-01-01T00:00:00Z"}}
+	m.requirePage(t, "", `operator=operator-1">ejection of operator-1<`, ">700<", ">900<", ">361<",
+		"2027-01-02 03:04:05 UTC", "keys with too few live holders", "no recent progress")
 }

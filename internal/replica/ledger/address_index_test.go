@@ -8,13 +8,17 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
 func TestAddressIndexFindsKeysThatAreIssuedAfterASearch(t *testing.T) {
 	f := newFixture(4, 4, 3)
-	var index query.AddressIndex
+	index := ledgertest.NewAddressIndex()
 	requireFound := func(vaultID string, issueIndex uint64) {
 		t.Helper()
 		publicKey := protocoltest.Require(f.GetView().GetKeyRecord(issueIndex)).PublicKey
@@ -38,6 +42,41 @@ func TestAddressIndexFindsKeysThatAreIssuedAfterASearch(t *testing.T) {
 
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := new(query.AddressIndex).SearchVault(canceled, &f.GetView().View, make([]byte, 32))
+	_, err := ledgertest.NewAddressIndex().SearchVault(canceled, &f.GetView().View, make([]byte, 32))
 	requireEqual(t, "an interrupted search reports its context", errors.Is(err, context.Canceled), true)
+}
+
+// batchCounter counts the batches of a store.
+type batchCounter struct {
+	kv.Store
+	batchCount int
+}
+
+func (s *batchCounter) NewBatch() kv.Batch {
+	s.batchCount++
+	return s.Store.NewBatch()
+}
+
+func TestStoredAddressIndexOutlastsARestartOnlyWithItsLedger(t *testing.T) {
+	store := &batchCounter{Store: kvtest.NewMemory()}
+	searchAfterRestart := func(f fixture, payload []byte) (*state.Vault, error) {
+		return query.NewAddressIndex(store, ledgertest.AddressIndexPrefix).SearchVault(t.Context(), &f.GetView().View, payload)
+	}
+	otherPayload := make([]byte, address.KeyPayloadSize)
+	for index, vaultIDs := range [][]string{{"first", "second"}, {"same size", "other root"}, {"shorter"}} {
+		f := newFixture(4, 4, 3)
+		var payload []byte
+		for _, vaultID := range vaultIDs {
+			issueIndex := f.IssueKey(vaultID, group.Secp256k1).Index
+			keyRecord := protocoltest.Require(f.GetView().GetKeyRecord(issueIndex))
+			payload = protocoltest.Require(address.BitcoinTaproot.ComputePayload(keyRecord.PublicKey))
+		}
+		for range 2 {
+			requireEqual(t, "vault ID", protocoltest.Require(searchAfterRestart(f, payload)).Owner.VaultID,
+				vaultIDs[len(vaultIDs)-1])
+			requireEqual(t, "a key of the previous ledger is not found", isNotFound(searchAfterRestart(f, otherPayload)), true)
+			requireEqual(t, "the count of indexed pages", store.batchCount, index+1)
+		}
+		otherPayload = payload
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -103,7 +102,7 @@ func TestSchemeIsFixedByTheOpenSessionAndByTheKey(t *testing.T) {
 func TestAddressIndexFindsAKeyOnlyByAnAddressThatItCanSpendFrom(t *testing.T) {
 	f := newSpendingFixture(t, protocol.Version6)
 	f.enrollWithRecoveryKey()
-	var index query.AddressIndex
+	index := ledgertest.NewAddressIndex()
 	for _, keyType := range []protocol.KeyType{ecdsaKeyType, taprootKeyType} {
 		descriptor := f.issueTypedKey(keyType.Scheme.String(), keyType)
 		for _, chain := range []address.Chain{address.BitcoinTaproot, address.BitcoinSegwit, address.Ethereum, address.Tron} {

@@ -166,7 +166,9 @@ func TestWallClockJumpMarksNobodyLost(t *testing.T) {
 func TestRetirementMovesEveryKeyAndReportsProgress(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5, Settings: machine.Settings{RepairRate: 1}})
 	createGenerations(c, 10, 1)
+	totalCount := int(c.Leader.GetView().Registry.Operators[0].CountKeys())
 	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: "operator-1"}))
+	c.WaitUntil("a key has moved", 5*time.Second, func() bool { return c.Leader.GetView().Counters.Reshares > 0 })
 	c.RestartReplica(c.Leader)
 	c.WaitForLeader()
 	const metric = "referee_keys_below_margin"
@@ -174,15 +176,28 @@ func TestRetirementMovesEveryKeyAndReportsProgress(t *testing.T) {
 		return slices.ContainsFunc(c.Leader.ListMetrics(), func(sample machine.Sample) bool { return sample.Name == metric })
 	})
 	counts := make(map[int64]bool)
+	var lastRepair status.Repair
 	c.WaitUntil("the operator is retired", 30*time.Second, func() bool {
 		c.Loop.Advance(70 * time.Millisecond)
 		operator := c.Leader.GetView().Registry.Operators[0]
 		c.RequireEqual(metric, c.GetMetric(c.Leader, metric), int(operator.CountKeys()))
 		counts[operator.CountKeys()] = true
+		if repairs := c.Leader.GetStatus().Repairs; operator.CountKeys() > 0 {
+			c.RequireEqual("the total of the retirement", int(repairs[0].TotalCount), totalCount)
+			c.RequireEqual("its remaining keys", int(repairs[0].RemainingCount), int(operator.CountKeys()))
+			c.RequireEqual("the remaining keys below the margin", int(repairs[1].RemainingCount), int(operator.CountKeys()))
+			lastRepair = repairs[0]
+		} else {
+			c.RequireEqual("the count of repairs", len(repairs), 0)
+		}
 		return operator.Status == state.StatusRetired
 	})
 	if len(counts) < 3 || !counts[0] {
 		t.Fatalf("the operator's key counts were %v, expected several that end with 0", counts)
+	}
+	if delay := c.ReadWallClock().Sub(lastRepair.ExpectedEndTime); lastRepair.Operator != "operator-1" ||
+		lastRepair.KeysPerSecond < 0.5 || lastRepair.KeysPerSecond > 1.5 || delay.Abs() > 2*time.Second {
+		t.Fatalf("the last progress was %+v, %v from the end; expected that of operator-1 at repair.rate", lastRepair, delay)
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/host"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
@@ -150,6 +151,11 @@ func RunWithMiddleware(
 		closeLinks()
 		return nil
 	})
+	addresses := query.NewAddressIndex(storage.State, addressIndexPrefix)
+	tasks.Go(func() error {
+		addressIndexer{addresses, process, api.GetView, t.Logger}.runIndexer(ctx)
+		return nil
+	})
 	tasks.Go(func() error {
 		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
 			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
@@ -157,7 +163,7 @@ func RunWithMiddleware(
 			HostMemory:         process.Host.MemoryLimit,
 			IsImpaired:         node.GetReplica().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI,
 			UsesConfiguredAddress: process.UsesConfiguredAddress, PendingRecoveries: pendingRecoveries,
-			RecoveryMarker: marker})
+			RecoveryMarker: marker, Addresses: addresses})
 	})
 	tasks.Go(func() error {
 		for ticks := time.Tick(diskCheckInterval); ; {

@@ -66,14 +66,6 @@ func (r *Retire) Describe() string {
 	return (&RetireOperators{[]string{r.Operator}, r.Immediate}).Describe()
 }
 
-// ListRetirements returns nil unless action retires operators.
-func ListRetirements(action Action) []Retire {
-	if retire, isRetire := action.(*Retire); isRetire {
-		return []Retire{*retire}
-	}
-	return nil
-}
-
 // AddTenant gives an identity key access to the vaults of a tenant name. Adding a revoked name with
 // a new key rotates the tenant's key.
 type AddTenant struct {

@@ -111,6 +111,9 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 			writeRow("", "%d %s: %s", len(names), statustext.FormatEnum(health), protocol.FormatNames(names))
 		}
 	}
+	for _, line := range formatRepairs(status.GetRepairs()) {
+		writeRow("repair", "%s", line)
+	}
 	for _, line := range formatBuilds(status.GetBuilds()) {
 		writeRow("build", "%s", line)
 	}
@@ -118,6 +121,26 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 		text.WriteString(formatProblem(problem))
 	}
 	return text.String()
+}
+
+// formatRepairs returns one line for each of the repairs with the most remaining keys.
+func formatRepairs(repairs []*keyforgev1.RepairProgress) (lines []string) {
+	const maxLineCount = 10
+	for index, repair := range slices.SortedStableFunc(slices.Values(repairs), func(a, b *keyforgev1.RepairProgress) int {
+		return cmp.Compare(b.GetRemainingKeyCount(), a.GetRemainingKeyCount())
+	}) {
+		if index == maxLineCount {
+			return append(lines, fmt.Sprintf("%d more, which --json lists", len(repairs)-index))
+		}
+		rate := "no recent progress"
+		if repair.GetExpectedEndTime() != "" {
+			rate = statustext.FormatRepairRate(repair) + " a second, expected to end at " + repair.GetExpectedEndTime()
+		}
+		lines = append(lines, fmt.Sprintf("%s: %d of %s done, %s", statustext.FormatRepairCause(repair),
+			repair.GetTotalKeyCount()-repair.GetRemainingKeyCount(),
+			protocol.FormatCount(repair.GetTotalKeyCount(), "key", "keys"), rate))
+	}
+	return lines
 }
 
 func formatArchive(status *keyforgev1.GetStatusResponse) string {

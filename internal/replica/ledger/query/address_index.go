@@ -1,80 +1,87 @@
 package query
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
 const (
 	compressedKeySize = 33
-	// addressPageSize is the number of keys that an update derives between two checks of its context.
-	addressPageSize = 4096
+	// addressPageSize is the number of closed sessions that one call of ExtendIndex reads.
+	addressPageSize = 1024
+	// payloadPrefixSize is long enough that no two issued keys share a prefix. A searched key can still differ after it.
+	payloadPrefixSize = 16
 )
 
-// payloadPrefix is long enough that no two issued keys share one. A searched key can still differ after it.
-type payloadPrefix [16]byte
-
 // AddressIndex maps the payloads of secp256k1 keys' addresses to vaults. A Taproot output key takes a point
-// multiplication, which would slow down Apply, so the index is in memory and grows only when a search misses. It is
-// safe for concurrent use.
+// multiplication, so each replica derives the index by itself, after Apply. See journal/current-keys.md. It is safe for
+// concurrent use.
 type AddressIndex struct {
-	mutex       sync.Mutex
-	openIndices map[payloadPrefix]uint64
-	// completeSize is a ledger size such that every key whose session opened before it is indexed.
-	completeSize uint64
-	// cursor is the row at which an interrupted pass continues, or nil. passSize becomes completeSize after that pass.
-	cursor   []byte
-	passSize uint64
+	rows  table.Rows
+	store kv.Store
+	// keyPrefix is the key of the checkpoint of the indexed entries. Followed by a payload's prefix, it is the key of the
+	// open index of that key's generation 0.
+	keyPrefix []byte
+
+	mutex sync.Mutex
+	// indexedSize is the size of that checkpoint, or 0 until it has been compared with the ledger.
+	indexedSize uint64
 }
 
-// SearchVault is View.SearchVault for input that may also be the payload of an address. If ctx ends first, the next
-// call continues the indexing.
+// NewAddressIndex returns the index that store holds under keyPrefix, which may be empty or that of another ledger.
+func NewAddressIndex(store kv.Store, keyPrefix []byte) *AddressIndex {
+	return &AddressIndex{rows: table.Rows{Reader: store}, store: store, keyPrefix: keyPrefix}
+}
+
+func (x *AddressIndex) newPayloadKey(payload []byte) []byte {
+	return slices.Concat(x.keyPrefix, payload[:payloadPrefixSize])
+}
+
+// SearchVault is View.SearchVault for input that may also be the payload of an address. It indexes the missing entries
+// as far as it must. If ctx ends first, the next call continues with them.
 func (x *AddressIndex) SearchVault(ctx context.Context, view *View, publicKey []byte) (*state.Vault, error) {
 	vault, err := view.SearchVault(publicKey)
 	if !errors.Is(err, table.ErrNotFound) ||
 		len(publicKey) != address.KeyPayloadSize && len(publicKey) != address.HashPayloadSize {
 		return vault, err
 	}
-	for hasStartedPass := false; ctx.Err() == nil; {
-		x.mutex.Lock()
-		openIndex, isFound := x.openIndices[payloadPrefix(publicKey)]
-		isComplete := x.completeSize >= view.Size || hasStartedPass && x.cursor == nil
-		var indexErr error
-		if !isFound && !isComplete {
-			hasStartedPass = hasStartedPass || x.cursor == nil
-			indexErr = x.indexNextPage(view)
+	for isComplete := false; ctx.Err() == nil; {
+		if vault, err = x.findVault(view, publicKey); isComplete || !errors.Is(err, table.ErrNotFound) {
+			return vault, err
 		}
-		x.mutex.Unlock()
-		switch {
-		case indexErr != nil:
-			return nil, indexErr
-		case isFound && openIndex < view.Size:
-			return view.getAddressVault(openIndex, publicKey)
-		case isFound || isComplete:
+		if isComplete, err = x.ExtendIndex(view); err != nil {
 			return nil, err
 		}
 	}
 	return nil, context.Cause(ctx)
 }
 
-// getAddressVault is GetIssuedVault, but returns ErrNotFound unless the vault's key has an address with payload.
-func (v *View) getAddressVault(openIndex uint64, payload []byte) (*state.Vault, error) {
-	vault, err := v.GetIssuedVault(openIndex)
+// findVault checks the row's key against payload, so a row of another ledger has no effect.
+func (x *AddressIndex) findVault(view *View, payload []byte) (*state.Vault, error) {
+	openIndex, err := x.rows.FindIndex(x.newPayloadKey(payload), "address payload")
 	if err != nil {
 		return nil, err
 	}
-	keyRecord, err := v.GetKeyRecord(vault.Generations[0].IssueIndex)
+	vault, err := view.GetIssuedVault(openIndex)
+	if err != nil {
+		return nil, err
+	}
+	keyRecord, err := view.GetKeyRecord(vault.Generations[0].IssueIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -84,72 +91,92 @@ func (v *View) getAddressVault(openIndex uint64, payload []byte) (*state.Vault, 
 	return vault, nil
 }
 
-func (x *AddressIndex) indexNextPage(view *View) error {
-	if x.cursor == nil {
-		sessions, err := view.ListOpenSessions()
-		if err != nil {
-			return err
+// ExtendIndex adds one page of entries, and reports whether the index then covers view.
+func (x *AddressIndex) ExtendIndex(view *View) (isComplete bool, err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.indexedSize == 0 {
+		if x.indexedSize, err = x.loadIndexedSize(view); err != nil {
+			return false, err
 		}
-		x.cursor, x.passSize = table.PublicKeys.NewKey([]byte{2}), view.Size
-		for _, session := range sessions {
-			x.passSize = min(x.passSize, session.OpenIndex)
-		}
+	}
+	if x.indexedSize >= view.Size {
+		return true, nil
 	}
 	var keys []indexedKey
-	var nextCursor []byte
-	err := view.Rows.Scan(x.cursor, table.PublicKeys.NewKey([]byte{4}), func(key, value []byte) (bool, error) {
-		if len(keys) == addressPageSize {
-			nextCursor = bytes.Clone(key)
-			return false, nil
+	nextSize, err := view.ScanClosedSessions(x.indexedSize, addressPageSize, func(closed *state.ClosedSession) bool {
+		if closed.State.IsIssued() && len(closed.PreviousMembers) == 0 {
+			keys = append(keys, indexedKey{openIndex: closed.OpenIndex})
 		}
-		var openIndex table.IndexRow
-		err := table.DecodeRow(key, value, &openIndex)
-		if publicKey := key[2:]; len(publicKey) == compressedKeySize && uint64(openIndex) >= x.completeSize {
-			keys = append(keys, indexedKey{publicKey: bytes.Clone(publicKey), openIndex: uint64(openIndex)})
-		}
-		return true, err
+		return true
 	})
 	if err := cmp.Or(err, view.computePayloads(keys)); err != nil {
-		return err
+		return false, err
 	}
-	if x.openIndices == nil {
-		x.openIndices = make(map[payloadPrefix]uint64)
+	checkpoint, err := view.ComputePrefixCheckpoint(nextSize)
+	if err != nil {
+		return false, err
 	}
+	batch := x.store.NewBatch()
 	for _, key := range keys {
 		for _, payload := range key.payloads {
-			x.openIndices[payloadPrefix(payload)] = key.openIndex
+			batch.Set(x.newPayloadKey(payload), wire.Encode((*table.IndexRow)(&key.openIndex)))
 		}
 	}
-	x.cursor = nextCursor
-	if nextCursor == nil {
-		x.completeSize = max(x.completeSize, x.passSize)
+	batch.Set(x.keyPrefix, wire.Encode(checkpoint))
+	if err := batch.Commit(kv.NoSync); err != nil {
+		return false, err
 	}
-	return nil
+	x.indexedSize = nextSize
+	return nextSize == view.Size, nil
 }
 
-// indexedKey is a secp256k1 key, with the open index of the session that issued it.
+// loadIndexedSize returns 1 unless view extends the stored checkpoint. While a replica runs, its ledger only grows.
+func (x *AddressIndex) loadIndexedSize(view *View) (uint64, error) {
+	var stored record.Checkpoint
+	if isFound, err := x.rows.FindRow(x.keyPrefix, &stored); !isFound || err != nil || stored.Size > view.Size {
+		return 1, nil //nolint:nilerr // An invalid row is derived again.
+	}
+	prefix, err := view.ComputePrefixCheckpoint(stored.Size)
+	if err != nil {
+		return 0, err
+	}
+	if prefix.Root != stored.Root {
+		return 1, nil
+	}
+	return stored.Size, nil
+}
+
+// indexedKey is a key, with the open index of the session that issued it.
 type indexedKey struct {
-	publicKey []byte
 	openIndex uint64
 	payloads  [][]byte
 }
 
 // computePayloads uses half of the cores.
 func (v *View) computePayloads(keys []indexedKey) error {
-	workerCount := max(1, runtime.GOMAXPROCS(0)/2)
+	workerCount := min(max(1, runtime.GOMAXPROCS(0)/2), len(keys))
 	var workers errgroup.Group
 	for first := range workerCount {
-		workers.Go(func() error {
-			for index := first; index < len(keys); index += workerCount {
-				// The row is read directly, since a later view may search a key that this one lacks.
-				var session state.Session
-				if err := v.Rows.ReadRow(table.Sessions.NewIndexKey(keys[index].openIndex), &session); err != nil {
-					return err
-				}
-				keys[index].payloads = address.ListPayloads(session.GetKeyType(), keys[index].publicKey)
+		workers.Go(func() (err error) {
+			for index := first; index < len(keys) && err == nil; index += workerCount {
+				keys[index].payloads, err = v.listPayloads(keys[index].openIndex)
 			}
-			return nil
+			return err
 		})
 	}
 	return workers.Wait()
+}
+
+// listPayloads returns nil for an Ed25519 key, whose payload is its public key.
+func (v *View) listPayloads(openIndex uint64) ([][]byte, error) {
+	session, err := v.GetSession(openIndex)
+	if err != nil || session.Curve != group.Secp256k1 {
+		return nil, err
+	}
+	keyRecord, err := v.GetKeyRecord(session.CloseIndex)
+	if err != nil {
+		return nil, err
+	}
+	return address.ListPayloads(session.GetKeyType(), keyRecord.PublicKey), nil
 }

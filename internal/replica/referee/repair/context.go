@@ -13,6 +13,7 @@ import (
 type Ledger interface {
 	plan.Ledger
 	GetCounters() state.Counters
+	GetDeparture(operator protocol.OperatorID) (state.Departure, error)
 	GetKeyRecord(issueIndex uint64) (*protocol.KeyRecord, error)
 	GetSession(openIndex uint64) (*state.Session, error)
 	GetVault(hash protocol.Digest) (*state.Vault, error)

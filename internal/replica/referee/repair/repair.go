@@ -61,6 +61,9 @@ func Start(c *Context) {
 	machine.HandleEvent(c, p.margins.observeRecords)
 	machine.HandleEvent(c, p.addStatus)
 	machine.HandleEvent(c, p.addMetrics)
+	progress := &progressTracker{Context: c, margins: p.margins, departures: make(map[protocol.OperatorID]*progressMeter)}
+	machine.HandleEvent(c, progress.updateMeters)
+	machine.HandleEvent(c, progress.addStatus)
 }
 
 func (p *planner) planScans(machine.MaintenanceDue) {

@@ -42,6 +42,16 @@ type OperatorCounts struct {
 	ExclusionCount, LateDealingCount uint64
 }
 
+// Repair is the progress of the reshares that one cause requires.
+type Repair struct {
+	// Operator names the operator that has left. It is empty for the keys below the margin.
+	Operator                   string
+	TotalCount, RemainingCount uint64
+	KeysPerSecond              float64
+	// ExpectedEndTime is zero if KeysPerSecond is.
+	StartTime, ExpectedEndTime time.Time
+}
+
 // Replica is the status of one replica. It is also the query by which state machines add their parts.
 type Replica struct {
 	Name string
@@ -72,6 +82,7 @@ type Replica struct {
 	Operators                                                  map[protocol.OperatorID]OperatorCounts
 	// FailedHolders holds, by issue index, the members that failed the latest possession check of a current generation.
 	FailedHolders map[uint64]protocol.IndexSet
+	Repairs       []Repair
 	// IsRecoveryPending is set from the authorization of a recovery until the ledger records it.
 	IsRecoveryPending bool
 }
