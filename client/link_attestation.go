@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -45,6 +46,21 @@ func (e *UnattestedLinkError) Error() string {
 
 func (*UnattestedLinkError) Unwrap() error { return ErrIncomplete }
 
+// AttestLink succeeds once so many operators have attested the link in status that no committee can sign under an
+// earlier one. ReplaceSpendingKey and EnrollApprovers end with that check, and EnrollCredentials omits it. The result
+// is the latest status with the same spending key and approvers.
+func (c *Client) AttestLink(ctx context.Context, status *SpendingKeyStatus) (*SpendingKeyStatus, error) {
+	if status.GetLinkSequence() == 0 {
+		return status, nil
+	}
+	recoveryKey, _ := hex.DecodeString(status.GetRecoveryKey()) // selectChain refuses a malformed one.
+	trusted, err := c.selectChain(status, recoveryKey)
+	if err != nil {
+		return nil, err
+	}
+	return c.waitForAttestations(ctx, trusted.getRoot(), status)
+}
+
 // waitForAttestations returns the latest status once the operators have attested its link, whose key and policy are
 // those of status. It tries each replica once, because one can omit attestations.
 func (c *Client) waitForAttestations(
@@ -81,6 +97,8 @@ func (c *Client) waitForAttestations(
 
 // requestAttestations fails over to another replica unless the result is nil.
 func (c *Client) requestAttestations(ctx context.Context, root *protocol.ChainRoot, link *protocol.ChainLink) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
 	var nonce protocol.Digest
 	rand.Read(nonce[:])
 	var replicaIndex int32

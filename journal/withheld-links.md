@@ -41,6 +41,10 @@ The first draft took the list of operators from the response, where five replica
 lacked the link. The client now starts from the genesis, and drops an operator only for the administrators' signed
 retirement or for evidence against it.
 
+The first version skipped the check when the command was repeated with the public recovery key, as the runbook for a leak
+does, so the repetition succeeded falsely. On 60 operator processes of a loaded machine, a replacement took 0.05 s, and
+its confirmation 0.08 s with ten of 61 stopped. With eleven it failed after 10.3 s. Each is one run.
+
 The price is exit status 3 while more than 10 operators are offline. No lower number is safe, because the replicas choose
 the committees. The replacement is in effect at the referee meanwhile, as it was before.
 

@@ -87,8 +87,8 @@ func (c *clientInvocation) enrollApprovers(
 		return nil, err
 	}
 	status, err := c.client.EnrollApprovers(ctx, spendingKey, policy, keys.recovery)
-	if replacedKey := previous.GetActiveKey(); err == nil && replacedKey != "" && replacedKey != status.GetActiveKey() &&
-		!flags.removesApprovers {
+	if replacedKey := previous.GetActiveKey(); status != nil && replacedKey != "" &&
+		replacedKey != status.GetActiveKey() && !flags.removesApprovers {
 		fmt.Fprintf(c.stderr, "Destroy every copy of the replaced spending key, %s. Three replicas could hide its "+
 			"replacement from operators that join later.\n", replacedKey)
 	}

@@ -102,15 +102,20 @@ func (c *clientInvocation) enrollSpendingKey(
 		if enrollment.RecoveryKey, err = c.selectDefaultRecoveryKey(path, status); err != nil {
 			return nil, err
 		} else if enrollment.RecoveryKey == nil {
-			return c.client.EnrollSpendingKey(ctx, spendingKey, nil)
+			if status, err = c.client.EnrollSpendingKey(ctx, spendingKey, nil); err != nil {
+				return nil, err
+			}
+			return c.client.AttestLink(ctx, status)
 		}
 		enrollment.KeepPending = true
 	}
 	status, err = c.client.EnrollCredentials(ctx, enrollment)
 	if enrollment.KeepPending && errors.Is(err, client.ErrConflict) {
 		return nil, fmt.Errorf("the recovery key in %s%s was not enrolled: %w", path, recoveryKeySuffix, err)
+	} else if err != nil {
+		return nil, err
 	}
-	return status, err
+	return c.client.AttestLink(ctx, status) // The command may repeat a replacement that too few operators had attested.
 }
 
 // selectDefaultRecoveryKey returns the key beside spendingKeyPath, which it creates for a first enrollment. It returns
