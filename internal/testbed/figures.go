@@ -86,6 +86,7 @@ func (r *loadRun) reportLoad(isCheater func(operator, sessionID string) bool, ou
 		len(r.result.ReadLatencies), r.result.FailedReadCount
 	r.report.HonestSeats = total.exclusions.DrawnCount
 	r.reportRates(issued, byPhase)
+	r.reportDepartures()
 	r.reportSignatures(client.Schnorr, &r.report.SignatureFigures)
 	r.reportSignatures(client.ECDSA, &r.report.ECDSA)
 }

@@ -37,7 +37,10 @@ type loadRun struct {
 	driver   *load.Driver
 	report   *report.Report
 
-	result *load.Result
+	administratorProfile string
+
+	result     *load.Result
+	departures []departure
 	// keys and verdicts are the final state, which readFinalState reads.
 	keys []*client.Key
 	// owners maps the public key of each of keys to its tenant's auditor.
@@ -67,9 +70,10 @@ func newLoadRun(
 	}
 	recorder := history.NewRecorder()
 	return &loadRun{scenario: s, options: options, clients: clients, recorder: recorder,
-		driver:        load.NewDriver(s, clients.tenants, recorder),
-		report:        &report.Report{Name: s.Name, Seed: s.Seed, Injected: make(map[string]int)},
-		observedTimes: make(map[string]time.Time)}, nil
+		administratorProfile: administratorProfile,
+		driver:               load.NewDriver(s, clients.tenants, recorder),
+		report:               &report.Report{Name: s.Name, Seed: s.Seed, Injected: make(map[string]int)},
+		observedTimes:        make(map[string]time.Time)}, nil
 }
 
 // startObservers follows the verdicts, and optionally probes each replica, until stop is called.
@@ -99,7 +103,12 @@ func (r *loadRun) startObservers(ctx context.Context, probeReplicas bool) (stop 
 
 func (r *loadRun) sendLoad(ctx context.Context, onPhasesEnd func()) {
 	r.options.Logger.Info("sending load", "duration", r.scenario.GetDuration().ToDuration())
+	departureErrs := make(chan error)
+	go func() { departureErrs <- r.runDepartures(ctx) }()
 	r.result = r.driver.Run(ctx, onPhasesEnd)
+	if err := <-departureErrs; err != nil {
+		r.report.AddViolations(err.Error())
+	}
 	r.options.Logger.Info("load drained", "at", r.recorder.GetElapsed().Round(time.Millisecond), "request_count",
 		len(r.result.Requests))
 }

@@ -30,10 +30,19 @@ const (
 	ecdsaSignatureConcurrency = 32
 )
 
+// The load of --repair.
+const (
+	peakCreatesPerSecond = 4000.0 / 3600
+	// settlingTime ends the warmup, so that the cluster is idle when the first creates are measured.
+	settlingTime = 3 * time.Second
+)
+
 const curveFlagUsage = "ed25519, secp256k1, or mixed (70% secp256k1)"
 
 type benchFlags struct {
 	localFlags
+	roundTrip                                    time.Duration
+	departingCount                               int
 	duration, warmup                             time.Duration
 	curve, scheme                                string
 	faultModes                                   []string
@@ -54,7 +63,8 @@ func newBenchCommand() *cobra.Command {
 		Long: `Keeps a fixed number of creates outstanding, or sends them at a fixed rate, for fresh vaults of
 four unevenly busy tenants.
 The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N
-With --sign it is: signatures_per_s=N p99_ms=N cpu_ms_per_signature=N`,
+With --sign it is: signatures_per_s=N p99_ms=N cpu_ms_per_signature=N
+With --repair it is: reshares_per_s=N full_redundancy_s=N p99_ms=N baseline_p99_ms=N`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options, err := flags.buildOptions(cmd)
@@ -90,6 +100,9 @@ With --sign it is: signatures_per_s=N p99_ms=N cpu_ms_per_signature=N`,
 		"rate of signatures: with --sign instead of --concurrency, and otherwise beside the creates")
 	set.BoolVar(&flags.isReshare, "reshare", false,
 		"measure reshares of the keys that the first half of the warmup creates")
+	set.IntVar(&flags.departingCount, "repair", 0, "after the warmup's creates, send 4,000 an hour for --duration, "+
+		"and as long again while `N` operators at a time retire")
+	set.DurationVar(&flags.roundTrip, "round-trip", 0, "delay that proxies add to every link's round trip")
 	return cmd
 }
 
@@ -143,12 +156,26 @@ func (f *benchFlags) addSignatures(s *scenario.Scenario) {
 	delete(s.Expect, "keys_issued")
 }
 
+// addDepartures turns the only phase of s into the warmup. At most a third of the pool retires.
+func (f *benchFlags) addDepartures(s *scenario.Scenario) {
+	warmup := s.Phases[0]
+	warmup.Duration = scenario.Seconds((f.warmup - settlingTime).Seconds())
+	baseline := scenario.Phase{Duration: scenario.Seconds(f.duration.Seconds()),
+		CreatesPerSecond: cmp.Or(f.createsPerSecond, peakCreatesPerSecond)}
+	repair := baseline
+	repair.Departures = &scenario.Departures{Operators: f.departingCount, Count: f.operatorCount / 3 / f.departingCount}
+	s.Phases = []scenario.Phase{warmup, {Duration: scenario.Seconds(settlingTime.Seconds())}, baseline, repair}
+}
+
 func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	adversaries, err := f.buildAdversaries()
 	switch {
 	case err != nil:
 		return nil, err
-	case f.createsPerSecond != 0 && (f.concurrency != 0 || f.isReshare):
+	case f.departingCount != 0 && (f.isSigning || f.isReshare || f.warmup <= settlingTime):
+		return nil, command.NewUsageError("--repair excludes --sign and --reshare, and needs a --warmup above %v",
+			settlingTime)
+	case f.createsPerSecond != 0 && f.departingCount == 0 && (f.concurrency != 0 || f.isReshare):
 		return nil, command.NewUsageError("--creates-per-second excludes --concurrency and --reshare")
 	case f.isSigning && (f.isReshare || f.createsPerSecond != 0):
 		return nil, command.NewUsageError("--sign excludes --reshare and --creates-per-second")
@@ -160,7 +187,7 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	}
 	s := scenario.NewBenchmark("bench", f.curve)
 	s.Cluster.Operators, s.Cluster.Coordinators = f.operatorCount, f.coordinatorCount
-	s.Cluster.Workers = f.workerCount
+	s.Cluster.Workers, s.Cluster.RoundTrip = f.workerCount, scenario.Milliseconds(report.ToMilliseconds(f.roundTrip))
 	s.Expect = map[string]scenario.Range{"keys_issued": {Min: new(1.0)}, "keys_not_issued": {Max: new(0.0)},
 		"reads_failed": {Max: new(0.0)}, "signatures_failed": {Max: new(0.0)}, "ecdsa.signatures_failed": {Max: new(0.0)}}
 	concurrencyPerCore := honestConcurrencyPerCore
@@ -170,7 +197,9 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	s.Phases = []scenario.Phase{{Duration: scenario.Seconds((f.warmup + f.duration).Seconds()),
 		Concurrency: cmp.Or(f.concurrency, concurrencyPerCore*runtime.NumCPU()), ReadsPerSecond: f.readsPerSecond,
 		ReadZipf: 1.1}}
-	if f.createsPerSecond != 0 {
+	if f.departingCount != 0 {
+		f.addDepartures(s)
+	} else if f.createsPerSecond != 0 {
 		s.Phases[0].Concurrency, s.Phases[0].CreatesPerSecond = 0, f.createsPerSecond
 	}
 	f.addSignatures(s)

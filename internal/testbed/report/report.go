@@ -47,6 +47,8 @@ type Report struct {
 	ReadCount       int                    `json:"reads"`
 	FailedReadCount int                    `json:"reads_failed"`
 	Phases          []Phase                `json:"phases"`
+	// Repair is nil without departures.
+	Repair *Repair `json:"repair,omitempty"`
 
 	// SignatureFigures describes the Schnorr signatures.
 	SignatureFigures
@@ -120,6 +122,20 @@ type Phase struct {
 	Latency                 Percentiles            `json:"latency_ms"`
 	TenantLatencies         map[string]Percentiles `json:"tenant_latency_ms"`
 	HonestExclusionFraction float64                `json:"honest_exclusion_fraction"`
+}
+
+// Repair describes the departures of a run.
+type Repair struct {
+	DepartureCount    int     `json:"departures"`
+	ReshareCount      uint64  `json:"reshares"`
+	ResharesPerSecond float64 `json:"reshares_per_s"`
+	// FirstReshareSeconds and FullRedundancySeconds are the longest of any departure, from its submission.
+	FirstReshareSeconds   float64 `json:"first_reshare_s"`
+	FullRedundancySeconds float64 `json:"full_redundancy_s"`
+	// Latency covers the CreateCount open-loop creates during the departures, and BaselineLatency those before.
+	CreateCount     int         `json:"creates"`
+	Latency         Percentiles `json:"latency_ms"`
+	BaselineLatency Percentiles `json:"baseline_latency_ms"`
 }
 
 // Sessions counts the sessions in the ledger.
@@ -224,6 +240,11 @@ func findField(node any, path string) any {
 
 // FormatSummary returns the last line of the testbed's output.
 func (r *Report) FormatSummary() string {
+	if repair := r.Repair; repair != nil {
+		return fmt.Sprintf("reshares_per_s=%.1f full_redundancy_s=%.1f p99_ms=%.0f baseline_p99_ms=%.0f",
+			repair.ResharesPerSecond, repair.FullRedundancySeconds, math.Ceil(repair.Latency.P99),
+			math.Ceil(repair.BaselineLatency.P99))
+	}
 	if r.Name == SigningBenchmarkName {
 		figures := r.SignatureFigures
 		if r.ECDSA.SignatureCount > 0 {

@@ -101,8 +101,18 @@ type Phase struct {
 	SignaturesPerSecond  float64 `json:"signatures_per_s,omitempty"`
 	SignatureConcurrency int     `json:"signature_concurrency,omitempty"`
 	// ECDSASignaturesPerSecond and ECDSASignatureConcurrency do so with the ECDSA keys.
-	ECDSASignaturesPerSecond  float64 `json:"ecdsa_signatures_per_s,omitempty"`
-	ECDSASignatureConcurrency int     `json:"ecdsa_signature_concurrency,omitempty"`
+	ECDSASignaturesPerSecond  float64     `json:"ecdsa_signatures_per_s,omitempty"`
+	ECDSASignatureConcurrency int         `json:"ecdsa_signature_concurrency,omitempty"`
+	Departures                *Departures `json:"departures,omitempty"`
+}
+
+// Departures retires random online operators from the start of a phase.
+type Departures struct {
+	// Operators is the number of operators that leave together.
+	Operators int `json:"operators"`
+	// Count limits the departures. Each one starts when the previous one is repaired, if the phase has not ended.
+	Count       int  `json:"count,omitempty"`
+	IsImmediate bool `json:"immediate,omitempty"`
 }
 
 // Adversary is a group of cheaters. It sets exactly one of Operators, PerCommittee, Coordinators and Referees.
