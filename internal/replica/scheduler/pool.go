@@ -155,12 +155,27 @@ func (t *Task) waitForDeadline() {
 			t.waitForDeadline()
 			return
 		}
-		onStall := t.onStall
-		t.onStall = nil
-		t.pool.SuspectWorker(t.Worker)
-		onStall()
+		t.StartHedge()
 	})
 }
+
+// StartHedge ends the task's timeout now. It does nothing once the task has stalled, was answered or has finished.
+func (t *Task) StartHedge() {
+	if onStall := t.onStall; onStall != nil {
+		t.CancelHedge()
+		t.pool.SuspectWorker(t.Worker)
+		onStall()
+	}
+}
+
+// IsAwaited reports whether the task can still stall.
+func (t *Task) IsAwaited() bool { return t.onStall != nil }
+
+// GetAge returns the time since the task's start.
+func (t *Task) GetAge() time.Duration { return t.pool.loop.Now() - t.startTime }
+
+// RestartTimeout is RecordProgress for a caller that limits the task's age itself.
+func (t *Task) RestartTimeout() { t.deadline = t.pool.loop.Now() + t.timeout }
 
 // RecordProgress postpones the hedge of a long task whose worker is still running.
 func (t *Task) RecordProgress() {

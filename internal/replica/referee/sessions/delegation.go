@@ -138,7 +138,7 @@ func (m *manager) handleProgress(from machine.Peer, report *message.ProgressRepo
 		}
 		source := s.findRunner(from.Index)
 		if source != nil {
-			source.RecordProgress()
+			m.superviseRunner(s, source)
 		}
 		if source != nil || s.isLocal && from.Index == m.ReplicaIndex {
 			s.progress = progress
@@ -163,6 +163,7 @@ func (m *manager) handleResult(from machine.Peer, result *message.SessionResult)
 		s.cancelRunnerHedges()
 	}
 	if source != nil {
+		m.runDurations.AddSample(source.GetAge())
 		source.RecordAnswer() // A session's duration depends on its members, not on its runner.
 	}
 	m.issueKey(s, &protocol.VerifiedKey{Record: &result.Record, Recovery: result.Recovery,

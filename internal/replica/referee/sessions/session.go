@@ -52,6 +52,8 @@ type session struct {
 	runners  []*scheduler.Task
 	isLocal  bool
 	progress message.SessionProgress
+	// isHedged is set once superviseRunner has added a runner.
+	isHedged bool
 	// hasResult is set while a runner's key awaits the ledger's decision. lateDealers is that of its message.
 	hasResult   bool
 	lateDealers protocol.IndexSet
@@ -208,6 +210,9 @@ func (m *manager) finishSession(result *state.Result) {
 	}
 	if s.isLocal {
 		m.localCount--
+	}
+	if s.isHedged {
+		m.hedgedCount--
 	}
 	s.timer.StopTimer()
 	s.phase = phaseFinished

@@ -23,6 +23,9 @@ type manager struct {
 	// queuedCount counts the requests that wait for a session, and localCount the sessions in the leader's process.
 	queuedCount, localCount int
 	runners                 *scheduler.Pool
+	// runDurations samples the runners' times to a result, and hedgedCount counts the sessions with isHedged.
+	runDurations scheduler.Window
+	hedgedCount  int
 	// wasRefusing is whether checkAdmission failed at the last tick.
 	wasRefusing bool
 	statistics  map[protocol.OperatorID]*operatorStatistics
@@ -44,6 +47,7 @@ func Start(c *Context, limiter *scheduler.Limiter) {
 		waiters:        make(map[*machine.KeyRequest]waiter),
 		sessions:       make(map[protocol.SessionID]*session),
 		statistics:     make(map[protocol.OperatorID]*operatorStatistics),
+		runDurations:   scheduler.NewWindow(runDurationCount),
 		attempts:       machine.TrackAttempts(c),
 		pool:           machine.TrackPoolCondition(c),
 		reachability:   machine.TrackReachability(c),
