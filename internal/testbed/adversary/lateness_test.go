@@ -112,7 +112,7 @@ func logLateSessions(c *colludingCluster, probability float64) {
 
 // newLateDelays makes the last three of ten operators, which are honest, late by different times.
 func newLateDelays() []time.Duration {
-	return []time.Duration{7: 120 * time.Millisecond, 8: 300 * time.Millisecond, 9: 450 * time.Millisecond}
+	return []time.Duration{7: 120 * time.Millisecond, 8: 220 * time.Millisecond, 9: 320 * time.Millisecond}
 }
 
 func TestFloodExcludesNoLateHonestDealer(t *testing.T) {

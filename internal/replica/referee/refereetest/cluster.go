@@ -61,6 +61,8 @@ type Cluster struct {
 	SaturatedReplica *referee.Node
 	// MinSessionRate is the lowest rate of sessions that every replica measures.
 	MinSessionRate int
+	// GetRoundTrip, if set, returns what the kernel of a replica measures for its link to an operator.
+	GetRoundTrip func(replica, operator signature.PublicKey) time.Duration
 	// ClockReadDuration separates any two times that one replica reads, as on a real clock.
 	ClockReadDuration time.Duration
 	// WallClockOffset moves the wall clock of all nodes.
@@ -145,6 +147,12 @@ func (c *Cluster) startReplica(index int) {
 		Logger:    slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
 		GetMinSessionRate: func() int { return c.MinSessionRate },
 		MeasureLoad:       c.measureLoad, IsSaturatedByOwnWork: func() bool { return c.SaturatedReplica == c.Replicas[index] },
+		GetRoundTrip: func(operator signature.PublicKey) time.Duration {
+			if c.GetRoundTrip == nil {
+				return 0
+			}
+			return c.GetRoundTrip(party.Key, operator)
+		},
 	}))
 	c.startCounts[index]++
 	c.RequireSuccess(c.Replicas[index].Start())

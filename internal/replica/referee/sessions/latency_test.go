@@ -12,7 +12,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // oneDeadline is a grace period, a complaint window and the network delays of a session at a low load.
@@ -213,16 +212,12 @@ func TestThreeSitesCauseNoDispute(t *testing.T) {
 		sites[operator.SigningKey] = index % 3
 	}
 	roundTrips := [3][3]int{{0, 70, 140}, {70, 0, 200}, {140, 200, 0}}
-	c.Intercept = func(m *refereetest.Message) {
-		m.Delay += time.Duration(roundTrips[sites[m.From]][sites[m.To]]) * time.Millisecond / 2
+	c.GetRoundTrip = func(from, to signature.PublicKey) time.Duration {
+		return time.Duration(roundTrips[sites[from]][sites[to]]) * time.Millisecond
 	}
+	c.Intercept = func(m *refereetest.Message) { m.Delay += c.GetRoundTrip(m.From, m.To) / 2 }
 	c.RequireEqual("the number of disputed keys", requireLatency(c, 40, time.Second, time.Second), 0)
-	knownissue.Bug{Name: "distant-members-cause-justifications"}.ExpectFailure(t, func() error {
-		if count := countDisputes(c); count > 0 {
-			return fmt.Errorf("%d sessions needed bodies or justifications, expected none", count)
-		}
-		return nil
-	})
+	c.RequireEqual("the number of sessions with bodies or justifications", countDisputes(c), 0)
 	if count := c.GetMetric(c.Leader, "referee_runner_stalls_total"); count > 1 {
 		t.Errorf("%d stalls, expected at most that of the first session", count)
 	}

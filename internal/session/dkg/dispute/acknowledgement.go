@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -24,22 +23,7 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 	if !d.answered.Contains(member) {
 		d.answered.Add(member)
 		state.answerTime = d.runner.config.Loop.Now()
-		if d.answered.Count() == len(s.Members)/2+1 && !d.isBusy {
-			d.stragglerTime = d.firstServeTime + max(dkg.MinGracePeriod, stragglerFactor*(state.answerTime-d.firstServeTime))
-		}
-		if d.answered.Count() == int(s.Threshold) {
-			// The two rounds share the floor, so faulty members cannot use it twice.
-			usedGrace := d.collectionEndTime - d.dealingGrace.quorumTime
-			d.startGracePeriod(&d.headerGrace, &d.getDelays().headers, max(0, d.addSlack(dkg.MinGracePeriod)-usedGrace))
-			if !d.isBusy { // Bodies that are sent too early cost only idle processor time.
-				period := &d.headerGrace
-				minGrace := max((period.quorumTime-period.roundStartTime)/2, dkg.MinGracePeriod-usedGrace)
-				period.deadline = min(period.deadline,
-					max(period.deadline-min(usedGrace, dkg.MinGracePeriod), period.quorumTime+minGrace))
-			}
-		} else if d.answered == s.GetAllIndices() {
-			d.sampleLastAnswer(&d.headerGrace, &d.getDelays().headers)
-		}
+		d.countHeaderAnswer()
 	}
 	if d.headerGrace.isStarted || d.lastRetransmitTime > 0 || d.stragglerTime != 0 {
 		d.evaluateRounds()

@@ -18,18 +18,12 @@ func (d *dispute) addDealing(from signature.PublicKey, dealing *protocol.Dealing
 	if dealer == 0 || dealer != protocol.FindIndex(s.GetDealers(), from) || d.dealers[dealer-1].isKnown(dealing) {
 		return
 	}
-	isFirst := !d.arrived.Contains(dealer)
-	if d.arrived.Add(dealer); isFirst {
-		d.dealers[dealer-1].arrivalTime = d.runner.config.Loop.Now()
-	}
-	d.dealers[dealer-1].received, d.unvalidated = dealing, append(d.unvalidated, dealing)
-	switch {
-	case !isFirst:
-	case d.arrived.Count() == int(s.Threshold):
-		d.startDealingGrace()
-		d.postponeAbort(d.dealingGrace.deadline)
-	case d.arrived == s.GetAllIndices():
-		d.sampleLastAnswer(&d.dealingGrace, &d.getDelays().dealings)
+	state := &d.dealers[dealer-1]
+	state.received, d.unvalidated = dealing, append(d.unvalidated, dealing)
+	if !d.arrived.Contains(dealer) {
+		d.arrived.Add(dealer)
+		state.arrivalTime = d.runner.config.Loop.Now()
+		d.countDealing()
 	}
 	if d.dealingGrace.isStarted || d.isValidationDue() {
 		d.evaluateRounds()
@@ -54,7 +48,7 @@ func (d *dispute) isValidationDue() bool {
 func (d *dispute) collectDealings() {
 	s := d.session
 	missing := s.GetAllIndices() &^ (d.arrived | d.ejectedDealers | d.unresponsiveDealers)
-	if !d.dealingGrace.isStarted || missing != 0 && !d.hasExpired(&d.dealingGrace) {
+	if !d.dealingGrace.isStarted || missing != 0 && !d.hasExpiredFor(&d.dealingGrace, missing, s.GetDealer) {
 		if d.isValidationDue() {
 			d.validateDealings()
 		}

@@ -54,8 +54,9 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 		if state.stage == stageRequested && state.substitute != nil {
 			d.followSubstitute(dealer)
 		}
+		awaited := unserved & running &^ state.rejectedBy
 		if state.stage == stageAccepted && unserved != 0 &&
-			(unserved&running&^state.rejectedBy == 0 || d.hasPassed(state.quorumTime+d.getGracePeriod())) {
+			(awaited == 0 || d.hasPassed(state.quorumTime+d.getGracePeriod()) && d.areOverdue(awaited)) {
 			due.Add(dealer)
 		}
 	}

@@ -66,6 +66,10 @@ func (d *dispute) selectLateDealers() (late protocol.IndexSet) {
 }
 
 // getDealingCutoff allows for two of the dispute's round trips, since the runner repeats its request with the bodies.
+// In an idle cluster, one of them overlaps the grace period, and the other the round of the headers.
 func (d *dispute) getDealingCutoff() time.Duration {
-	return d.firstServeTime + d.addSlack(2*d.observedDelay)
+	if d.isBusy {
+		return d.firstServeTime + d.addSlack(2*d.typicalDelay)
+	}
+	return max(d.dealingGrace.quorumTime+2*d.typicalDelay, d.firstServeTime+3*d.dealingGrace.getTypicalDelay()/2)
 }

@@ -53,6 +53,9 @@ func (d *dispute) qualifyDealers() (result qualification) {
 			continue
 		}
 		timely.Add(dealer)
+		if state.stage == stageUnaccepted && !d.firstServed.Contains(dealer) && !d.hasPassed(windowEnd) {
+			pending.Add(dealer)
+		}
 		isProving := (state.stage == stageAccepted || state.stage == stageRequested) &&
 			(d.proofDeadline == 0 || !d.hasPassed(answerDeadline)) && !d.status.OfflineDealers.Contains(dealer)
 		if needsProof && (isProving || state.justification != nil && !result.qualified.Contains(dealer)) {
@@ -86,13 +89,17 @@ func (d *dispute) qualifyDealers() (result qualification) {
 }
 
 // computeAnswerDeadline returns when a dealer's justification is due. Faulty members can make a dealer the last to be
-// asked, so unless its dealing was late, its time also counts from when its request is due.
+// asked, so its time also counts from when its request is due. That is shorter for a dealing that missed the first
+// round, and does not apply to a late one, because the allowances for dealings and for proofs would add up.
 func (d *dispute) computeAnswerDeadline(dealer protocol.Index) time.Duration {
 	if d.lateDealers.Contains(dealer) {
 		return d.proofDeadline
 	}
-	return max(d.proofDeadline,
-		d.dealers[dealer-1].quorumTime+d.getGracePeriod()+max(d.proofTimeout, d.getComplaintWindow()/2))
+	timeout := d.getComplaintWindow() / 2
+	if d.firstServed.Contains(dealer) {
+		timeout = max(timeout, d.proofTimeout)
+	}
+	return max(d.proofDeadline, d.dealers[dealer-1].quorumTime+d.getGracePeriod()+timeout)
 }
 
 // computeWindowEnd returns when the last member's time to complain about a served dealing ends. A member's window
@@ -133,7 +140,7 @@ func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
 	}
 	slices.Sort(durations)
 	// On a saturated machine, the slowest of n proofs takes much longer than the slowest acknowledgement.
-	quorumDuration := max(d.observedDelay, durations[d.session.Threshold-1])
+	quorumDuration := max(d.typicalDelay, limitToMajority(durations[d.session.Threshold-1], durations[len(d.dealers)/2]))
 	timeout := d.addSlack(max(2*quorumDuration, d.addSlack(quorumDuration)))
 	if d.proofDeadline == 0 {
 		d.proofQuorumTime, d.proofTimeout = d.now, timeout

@@ -61,6 +61,9 @@ type disputeClock struct {
 	// observedDelay is the time that t members took to acknowledge, or the recent average if that is longer.
 	// It is zero until they have.
 	observedDelay time.Duration
+	// typicalDelay is observedDelay without the effect of a few slow members: see limitToMajority. Complaint windows derive
+	// from the former, and the other waits from this.
+	typicalDelay time.Duration
 	// proofDeadline ends the grace period of the t-th justification, which started at proofQuorumTime. It is zero until
 	// t dealers have answered.
 	proofDeadline, proofQuorumTime time.Duration
@@ -93,7 +96,7 @@ func (c *disputeClock) getProofCutoff() time.Duration {
 
 // getGracePeriod returns how long the dispute waits for further acknowledgements once it has t.
 func (c *disputeClock) getGracePeriod() time.Duration {
-	return max(dkg.MinGracePeriod, c.addSlack(c.observedDelay))
+	return max(dkg.MinGracePeriod, c.addSlack(c.typicalDelay))
 }
 
 func (c *disputeClock) addSlack(wait time.Duration) time.Duration {
@@ -266,6 +269,9 @@ func (d *dispute) startJustifying(quorumTime time.Duration) {
 	// The answers may follow a retransmission, whose timeout must not be sampled into its own estimate.
 	estimator.AddSample(min(elapsed, d.now-d.lastRetransmitTime))
 	d.round, d.observedDelay = roundJustifying, max(elapsed, estimator.GetMean())
+	majority, majorityDelay := &d.getDelays().majority, d.headerGrace.majorityTime-d.firstServeTime
+	majority.AddSample(min(majorityDelay, d.now-d.lastRetransmitTime))
+	d.typicalDelay = limitToMajority(d.observedDelay, max(majorityDelay, majority.GetMean()))
 	d.justifyingStartTime = d.now
 	d.stallTime = d.now + min(d.getComplaintWindow()+max(2*d.runner.justifyingDuration, minRetransmitInterval),
 		silenceTimeout/2)

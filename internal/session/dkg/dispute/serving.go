@@ -8,9 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// stragglerFactor multiplies the time that most members took to answer the headers.
-const stragglerFactor = 3
-
 // serveHeaders starts the second round. A running member acknowledges the first dealings without receiving their
 // bodies. serveDealings sends those to every other member.
 func (d *dispute) serveHeaders() {
@@ -54,7 +51,7 @@ func (d *dispute) serveDealings() {
 		state := &d.members[member-1]
 		unsent := d.served &^ (state.sent | state.getAccepted() | state.rejected | d.ejectedDealers)
 		if unsent&d.firstServed != 0 && d.sentHeaders.Contains(member) && !state.needsDealings &&
-			((d.answered &^ d.checked).Contains(member) || !d.isOverdue(member)) {
+			((d.answered &^ d.checked).Contains(member) || !d.areOverdue(1<<(member-1))) {
 			unsent &^= d.firstServed
 		}
 		if unsent != 0 {
@@ -63,20 +60,21 @@ func (d *dispute) serveDealings() {
 	}
 }
 
-// isOverdue reports whether member has had its time to acknowledge the headers. With f silent members, the t-th answer
-// is that of the slowest honest one, and the complaint windows must not wait for it.
-func (d *dispute) isOverdue(member protocol.Index) bool {
-	if d.savesWork {
-		return !d.isAwaitingQuorum() && (!d.findRunningMembers().Contains(member) || d.hasExpired(&d.headerGrace))
-	}
-	if d.hasExpired(&d.headerGrace) {
-		return true
-	}
-	if d.stragglerTime == 0 || d.headerGrace.isStarted && d.headerGrace.quorumTime <= d.stragglerTime ||
-		!d.hasPassed(d.stragglerTime) {
+// areOverdue reports whether members have had their time to acknowledge the headers. With f silent members, the t-th
+// answer is that of the slowest honest one, and an idle runner's complaint windows must not wait for it. Otherwise the
+// bodies wait for t acceptances: only the other members can be recipients, and bodies would make a slow one slower.
+func (d *dispute) areOverdue(members protocol.IndexSet) bool {
+	if d.savesWork && d.isAwaitingQuorum() {
 		return false
 	}
-	return d.hasPassed(d.firstServeTime + 2*d.runner.config.Host.GetRoundTrip(d.session.GetMember(member).SigningKey))
+	members &= d.findRunningMembers()
+	if members == 0 || d.hasExpiredFor(&d.headerGrace, members, d.session.GetMember) {
+		return true
+	}
+	if d.savesWork || d.stragglerTime == 0 || d.headerGrace.isStarted && d.headerGrace.quorumTime <= d.stragglerTime {
+		return false
+	}
+	return d.hasPassed(d.stragglerTime) && d.hasPassed(d.firstServeTime+2*d.findRoundTrip(members, d.session.GetMember))
 }
 
 // newUpdate omits the descriptor for an operator that has answered in this session. One that restarts gets it with the
