@@ -15,7 +15,7 @@ const (
 	auditInterval = 10 * time.Second
 	auditTimeout  = time.Second
 	// auditOutcomeCount starts an audit early, while the replicas still list the outcomes in memory.
-	auditOutcomeCount = message.MaxOutcomeBatchCount / 2
+	auditOutcomeCount = message.MaxAuditedOutcomeCount / 2
 )
 
 // outcomeAudit has a second replica report each range of the outcome stream, since a proof of inclusion does not
@@ -122,8 +122,8 @@ func (a *outcomeAudit) sendRequest() {
 	start, _ := slices.BinarySearch(a.knownIndices, after+1)
 	known := a.knownIndices[start:]
 	audit := &message.OutcomeAudit{Limit: s.node.shares.GetProgress().Cursor}
-	if len(known) > message.MaxOutcomeBatchCount {
-		known, audit.Limit = known[:message.MaxOutcomeBatchCount], known[message.MaxOutcomeBatchCount]-1
+	if len(known) > message.MaxAuditedOutcomeCount {
+		known, audit.Limit = known[:message.MaxAuditedOutcomeCount], known[message.MaxAuditedOutcomeCount]-1
 	}
 	audit.KnownIndices = slices.Clone(known)
 	a.pin = s.getPin()

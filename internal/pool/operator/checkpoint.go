@@ -63,6 +63,18 @@ type checkpointPin struct {
 	source *int
 }
 
+// verifyExtension checks that checkpoint, which is that of batch, extends the pin.
+func (p *checkpointPin) verifyExtension(
+	checkpoint *validity.CertifiedCheckpoint, batch *message.CertifiedOutcomeBatch,
+) error {
+	if p.certified != nil {
+		return checkpoint.VerifyExtension(p.certified, batch.PinnedRoot, batch.ConsistencyProof)
+	} else if p.Size > 0 {
+		return checkpoint.GetSigned().VerifyConsistency(&p.Checkpoint, batch.ConsistencyProof)
+	}
+	return nil
+}
+
 func (s *outcomeStream) getPin() checkpointPin {
 	progress := s.node.shares.GetProgress()
 	return checkpointPin{record.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot}, s.pinned, nil}
@@ -79,11 +91,7 @@ func (s *outcomeStream) verifyBatch(
 	if checkpoint.GetSize() < pin.Size {
 		s.audit.unrelated, s.audit.unrelatedSource = checkpoint, replica
 	}
-	if pin.certified != nil {
-		err = checkpoint.VerifyExtension(pin.certified, batch.PinnedRoot, batch.ConsistencyProof)
-	} else if pin.Size > 0 {
-		err = checkpoint.GetSigned().VerifyConsistency(&pin.Checkpoint, batch.ConsistencyProof)
-	}
+	err = pin.verifyExtension(checkpoint, batch)
 	if fork, isFork := errors.AsType[*validity.ForkError](err); isFork {
 		source := replica
 		if pin.source != nil {

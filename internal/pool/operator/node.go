@@ -122,11 +122,11 @@ type Node struct {
 	workers     *delegation.Table
 	workerTimer eventloop.DeadlineTimer
 
-	// otherLinks holds the connected peers that are neither replicas nor workers.
-	otherLinks         map[signature.PublicKey]bool
-	coordinatorNotices coordinatorNotices
-	lookups            []*lookup
-	isRecovering       bool
+	// isConnected holds the connected peers other than replicas, and otherLinks those of them that are no workers.
+	isConnected, otherLinks map[signature.PublicKey]bool
+	coordinatorNotices      coordinatorNotices
+	lookups                 []*lookup
+	isRecovering            bool
 }
 
 // NewNode loads the node's state from options.Database. It must be called inside the loop.
@@ -140,7 +140,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	}
 	n := &Node{
 		options: options, loop: options.Loop, logger: options.Logger, signingKey: options.Keys.SigningKey.GetPublicKey(),
-		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
+		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool), isConnected: make(map[signature.PublicKey]bool),
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
 	n.retention.node, n.links.node, n.headers.node = n, n, n
@@ -295,7 +295,9 @@ func (n *Node) HandleConnect(peer signature.PublicKey) {
 		n.witness.HandleConnect(replica)
 		n.options.Sender.Send(peer, n.retention.buildBackupNotice())
 		n.stream.handleLinkChange(replica)
-	} else if n.workers.FindReplica(peer) < 0 {
+		return
+	}
+	if n.isConnected[peer] = true; n.workers.FindReplica(peer) < 0 {
 		n.otherLinks[peer] = true
 		n.updateCoordinatorNotices()
 	}
@@ -308,6 +310,8 @@ func (n *Node) HandleDisconnect(peer signature.PublicKey) {
 		n.stream.handleLinkChange(replica)
 	} else {
 		delete(n.otherLinks, peer)
+		delete(n.isConnected, peer)
+		n.stream.handleRelayChange()
 		n.updateCoordinatorNotices()
 	}
 }

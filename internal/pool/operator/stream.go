@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -52,6 +53,7 @@ type outcomeStream struct {
 	audit  outcomeAudit
 
 	historySize historySize
+	streamRelay
 	// request is the one that is awaited or whose batch is being processed, or nil.
 	request *message.OutcomeRequest
 	// sentRequests holds each replica's last request since the last commit or rewind, unless its batch has arrived.
@@ -182,7 +184,10 @@ func (s *outcomeStream) sendRequest() {
 	if refused, isDue := s.takeRefusalRetry(); isDue {
 		replica = refused
 	}
-	if replica != s.replica || s.streamID == 0 {
+	s.relay = signature.PublicKey{}
+	if replica == s.replica && s.streamID != 0 { // The replica itself sees each new stream.
+		s.relay = s.findRelay()
+	} else {
 		var random [8]byte
 		if _, err := io.ReadFull(n.options.Random, random[:]); err != nil {
 			n.stopOnError(fmt.Errorf("generate a stream ID: %w", err))
@@ -193,13 +198,18 @@ func (s *outcomeStream) sendRequest() {
 	progress := n.shares.GetProgress()
 	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: progress.Cursor, PinnedSize: progress.PinnedSize,
 		AcceptsAbbreviated: !s.needsFullOutcomes, HistorySize: uint64(s.historySize)}
-	s.sentRequests[replica] = s.request
 	_, s.hadLeader = n.link.GetLeader()
 	s.requestTime = n.loop.Now()
 	request := &message.CertifiedOutcomeRequest{OutcomeRequest: *s.request}
 	if s.isCaughtUp && s.wasBatchEmpty && n.member.GetSessionCount() == 0 {
 		request.IdlePoolSize = n.link.GetPoolSize()
 	}
+	if s.usesRelay() {
+		n.options.Sender.Send(s.relay, request)
+		s.timer = n.loop.Schedule(request.ComputePollTimeout()+pollMargin, func() { s.leaveRelay(relayRetryDelay) })
+		return
+	}
+	s.sentRequests[replica] = s.request
 	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, request)
 	s.transfer.scheduleTimeout(n, &s.timer, replica, request.ComputePollTimeout()+pollMargin, s.switchReplica)
 }
@@ -247,12 +257,17 @@ func (s *outcomeStream) resumeAbandonedRequest(replica int, batch *message.Certi
 // receives this copy's batches, and the other way round; the stream ID tells them apart.
 func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcomeBatch) {
 	s.resumeAbandonedRequest(replica, batch)
-	n, request := s.node, s.request
-	if request == nil || s.isProcessing || replica != s.replica || batch.Request != *request {
+	if s.request == nil || s.isProcessing || replica != s.replica || batch.Request != *s.request {
 		s.audit.handleBatch(replica, batch)
 		return
 	}
-	checkpoint, claims, err := s.verifyBatch(replica, batch, s.getPin())
+	s.relay = signature.PublicKey{}
+	s.processBatch(batch)
+}
+
+func (s *outcomeStream) processBatch(batch *message.CertifiedOutcomeBatch) {
+	n, request := s.node, s.request
+	checkpoint, claims, err := s.verifyBatch(s.replica, batch, s.getPin())
 	if errors.Is(err, protocol.ErrReplacedKey) {
 		return // The request is repeated after its timeout.
 	}
@@ -299,6 +314,10 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcome
 }
 
 func (s *outcomeStream) refuseBatch(cause error) {
+	if s.usesRelay() {
+		s.refuseRelayedBatch(cause)
+		return
+	}
 	n, referee := s.node, s.node.options.Genesis.Referees[s.replica]
 	cause = fmt.Errorf("refused the ledger of %s: %w", referee.Name, cause)
 	r := &s.refusals[s.replica]

@@ -157,6 +157,10 @@ func (h host) FindReplica(peer signature.PublicKey) int { return h.workers.FindR
 
 func (h host) ListWorkers(index int) []signature.PublicKey { return h.workers.ListReadyWorkers(index) }
 
+func (h host) FindWorker(index int, duty message.Duty) (worker signature.PublicKey, found bool) {
+	return h.workers.FindWorker(index, duty)
+}
+
 func (h host) IsDiskLow() bool { return h.isDiskLow }
 
 func (n *Node) handleLeadershipChange(leadership replication.Leadership) {

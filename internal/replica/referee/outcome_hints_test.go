@@ -22,7 +22,7 @@ func TestMembersGetTheRunnersHints(t *testing.T) {
 	for _, batch := range refereetest.ListSent[*message.CertifiedOutcomeBatch](c) {
 		for _, claim := range protocoltest.Require(batch.DecodeClaims()) {
 			// The offset has changed the first commitment, whose hint no member uses.
-			if claim.Omitted != nil && bytes.HasSuffix(claim.Omitted.Hints, expected[group.HintSize:]) {
+			if claim.Omitted != nil && bytes.HasSuffix(claim.Hints, expected[group.HintSize:]) {
 				hintedCount++
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/replica/worker/outcomerelay"
 	"github.com/fuller-keyforge/keyforge/internal/session/delegation"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -58,6 +59,7 @@ type Node struct {
 	operatorCount    uint32
 	reported         message.RunnerStatistics
 	lateDealings     *fairshare.Meter
+	outcomes         *outcomerelay.Relay
 }
 
 // NewNode returns a worker without links, which admits the operators of the genesis until it has a directory.
@@ -72,6 +74,7 @@ func NewNode(options NodeOptions) *Node {
 	}
 	n.operators.Store(&operators)
 	n.sender = coalescing.NewSender(options.Sender, options.Loop, n.getSendDelay)
+	n.outcomes = outcomerelay.New(options.Loop, n.sender)
 	n.worker = New(Config{Genesis: genesis, ReplicaIndex: options.ReplicaIndex, Loop: options.Loop,
 		Sender: n.sender, Host: nodeHost{n}, Logger: options.Logger})
 	return n
@@ -121,6 +124,7 @@ func (n *Node) sendReport() {
 			Disputes: total.Disputes - n.reported.Disputes, Accusations: total.Accusations - n.reported.Accusations,
 			Justifications: total.Justifications - n.reported.Justifications}}
 	report.Sessions, n.reported = sessions[:min(len(sessions), message.MaxListedSessionCount)], total
+	report.SentOutcomeCount = n.outcomes.TakeSentCount()
 	if percent := n.options.MeasureLoad(); percent >= 0 {
 		report.UtilizationPercent = uint8(percent)
 	}
@@ -134,20 +138,36 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 		validity.LearnAuthority(n.options.Authority, announced.Changes)
 	} else if from == n.replicaKey {
 		n.handleReplicaMessage(received)
-	} else if response, isDealing := received.(*message.DealResponse); isDealing &&
-		!n.worker.HasSession(response.SessionID) && n.IsOperator(from) &&
-		n.lateDealings.AdmitWork(from, lateDealingCost, n.options.Loop.Now()) {
-		n.sender.Send(n.replicaKey, &message.UnusedDealings{SessionID: response.SessionID,
-			Dealings: []message.UncheckedDealing{{Dealing: &response.Dealing}}})
+	} else if n.IsOperator(from) {
+		n.handleOperatorMessage(from, received)
 	}
 	n.worker.HandleMessage(from, received)
+}
+
+func (n *Node) handleOperatorMessage(from signature.PublicKey, received message.Message) {
+	switch received := received.(type) {
+	case *message.DealResponse:
+		if !n.worker.HasSession(received.SessionID) && n.lateDealings.AdmitWork(from, lateDealingCost, n.options.Loop.Now()) {
+			n.sender.Send(n.replicaKey, &message.UnusedDealings{SessionID: received.SessionID,
+				Dealings: []message.UncheckedDealing{{Dealing: &received.Dealing}}})
+		}
+	case *message.CertifiedOutcomeRequest:
+		n.outcomes.HandleRequest(from, received)
+	}
 }
 
 func (n *Node) handleReplicaMessage(received message.Message) {
 	switch received := received.(type) {
 	case *message.ReplicaState:
+		if n.state.Duty == message.DutyOutcomes && received.Duty != message.DutyOutcomes {
+			n.outcomes.Reset()
+		}
 		n.state = *received
 		n.worker.HandleLedgerChange()
+	case *message.OutcomeFeed:
+		if err := n.outcomes.HandleFeed(received); err != nil {
+			n.options.Logger.Error("cannot relay outcomes", "error", err)
+		}
 	case *message.WorkerList:
 		if replica := int(received.Replica); replica < protocol.RefereeCount && replica != n.options.ReplicaIndex {
 			n.workers.ReplaceList(replica, received.Workers, n.options.Loop.Now())
@@ -192,6 +212,7 @@ func (n *Node) HandleDisconnect(peer signature.PublicKey) {
 	if peer == n.replicaKey {
 		n.state.IsWorkerReady = false
 		n.worker.DropSessions()
+		n.outcomes.Reset()
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	// receiver a verification, memory and connection attempts.
 	knownWorkerCount  = 4 * protocol.MaxWorkerCount
 	newWorkerInterval = time.Minute
+	// Among minDedicationCount ready workers, one with a duty takes no sessions: the duty then needs half of its time.
+	minDedicationCount = 6
 )
 
 // Change is called for each worker that enters or leaves the list of the replica at an index in the genesis.
@@ -77,6 +79,16 @@ func (t *Table) GetList(replica int) *message.WorkerList {
 // ListReadyWorkers returns those workers of replica that take work. The caller must not modify the result.
 func (t *Table) ListReadyWorkers(replica int) []signature.PublicKey {
 	return t.lists[replica].readyKeys
+}
+
+// FindWorker returns the worker to which replica has given duty.
+func (t *Table) FindWorker(replica int, duty message.Duty) (worker signature.PublicKey, found bool) {
+	for _, listed := range t.lists[replica].workers {
+		if listed.Duty == duty {
+			return listed.Key, true
+		}
+	}
+	return worker, false
 }
 
 // IsEmpty reports whether no replica lists a worker.
@@ -138,6 +150,13 @@ func (t *Table) setWorkers(changed *list, workers []message.ListedWorker) {
 		if worker.IsReady && !worker.IsSlow {
 			changed.readyKeys = append(changed.readyKeys, worker.Key)
 		}
+	}
+	if len(changed.readyKeys) >= minDedicationCount {
+		changed.readyKeys = slices.DeleteFunc(changed.readyKeys, func(key signature.PublicKey) bool {
+			return slices.ContainsFunc(workers, func(w message.ListedWorker) bool {
+				return w.Key == key && w.Duty != message.DutyNone
+			})
+		})
 	}
 	owners := make(map[signature.PublicKey]owner)
 	for index := range t.lists {

@@ -30,7 +30,7 @@ func (m *CertifiedOutcomeRequest) ComputePollTimeout() time.Duration {
 	return min(max(time.Duration(m.IdlePoolSize)*20*time.Millisecond, OutcomePollTimeout), maxOutcomePollTimeout)
 }
 
-// OutcomeAudit restricts a batch to the ledger indices up to Limit that are not in KnownIndices.
+// OutcomeAudit restricts a batch to the ledger indices up to Limit that are not in KnownIndices, which ascend.
 type OutcomeAudit struct {
 	Limit        uint64
 	KnownIndices []uint64
@@ -39,7 +39,7 @@ type OutcomeAudit struct {
 // Transcode implements wire.Value.
 func (a *OutcomeAudit) Transcode(c *wire.Codec) {
 	wire.Uint(c, &a.Limit)
-	wire.UintList(c, &a.KnownIndices, MaxOutcomeBatchCount)
+	wire.UintList(c, &a.KnownIndices, MaxAuditedOutcomeCount)
 }
 
 // CertifiedOutcomes holds closing records that share one checkpoint and one proof.

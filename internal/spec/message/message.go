@@ -67,6 +67,8 @@ var prototypes = map[byte]Message{
 	233: (*WorkerList)(nil),
 	234: (*ReplicaState)(nil),
 	235: (*WorkerReport)(nil),
+	210: (*OutcomeFeed)(nil),
+	211: (*OutcomeReferral)(nil),
 
 	32:  (*LeaderAnnouncement)(nil),
 	33:  (*Directory)(nil),

@@ -15,6 +15,12 @@ const (
 	maxOutcomePollTimeout = 8 * time.Second
 	// MaxOutcomeBatchCount is the most outcomes in one CertifiedOutcomeBatch.
 	MaxOutcomeBatchCount = 64
+	// MaxOutcomeBatchBytes ends a batch after the outcome that reaches it.
+	MaxOutcomeBatchBytes = 1 << 20
+	// MinOutcomeBatchInterval follows a batch with all outcomes, so that a busy operator gets several per message.
+	MinOutcomeBatchInterval = 500 * time.Millisecond
+	// MaxAuditedOutcomeCount is the most known indices in one OutcomeAudit.
+	MaxAuditedOutcomeCount = 1024
 	// MaxConfirmationCount is the most sessions in one ShareConfirmation.
 	MaxConfirmationCount = 256
 

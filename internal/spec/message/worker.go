@@ -7,12 +7,23 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
+// Duty is the work for single operators that one of a replica's workers does in its place.
+type Duty uint8
+
+// The duties.
+const (
+	DutyNone Duty = iota
+	// DutyOutcomes serves a follower's outcome streams.
+	DutyOutcomes
+)
+
 // ListedWorker is an entry of a WorkerList.
 type ListedWorker struct {
 	protocol.Delegation
 	// IsReady is set if the worker can take work, and IsSlow if it gets none because its replica has much faster ones.
 	// Operators learn neither.
 	IsReady, IsSlow bool
+	Duty            Duty
 }
 
 // Transcode implements wire.Value.
@@ -20,6 +31,7 @@ func (w *ListedWorker) Transcode(c *wire.Codec) {
 	w.Delegation.Transcode(c)
 	c.Bool(&w.IsReady)
 	c.Bool(&w.IsSlow)
+	wire.Uint(c, &w.Duty)
 }
 
 // WorkerList (from a replica) replaces that replica's separate workers. Its link authenticates it. Only a worker takes
@@ -46,7 +58,9 @@ type ReplicaLink struct {
 type ReplicaState struct {
 	// IsWorkerReady is ListedWorker.IsReady of the receiver.
 	IsWorkerReady, IsBusy bool
-	Distance              time.Duration
+	// Duty is ListedWorker.Duty of the receiver.
+	Duty     Duty
+	Distance time.Duration
 	// SendDelay is how long the worker's drafts may wait to share a packet.
 	SendDelay time.Duration
 	// Leader is the leader's index in the genesis plus 1, or 0 if it is unknown.
@@ -68,6 +82,7 @@ func transcodeDuration(c *wire.Codec, field *time.Duration) {
 func (m *ReplicaState) Transcode(c *wire.Codec) {
 	c.Bool(&m.IsWorkerReady)
 	c.Bool(&m.IsBusy)
+	wire.Uint(c, &m.Duty)
 	transcodeDuration(c, &m.Distance)
 	transcodeDuration(c, &m.SendDelay)
 	wire.Uint(c, &m.Leader)
@@ -88,6 +103,8 @@ type WorkerReport struct {
 	ProgressReport
 	// Statistics covers the time since the previous report.
 	Statistics RunnerStatistics
+	// SentOutcomeCount covers the same time.
+	SentOutcomeCount uint64
 	// OperatorCount is the number of operators with a link to the worker.
 	OperatorCount uint32
 	// UtilizationPercent is that of LoadReport.
@@ -98,6 +115,7 @@ type WorkerReport struct {
 func (m *WorkerReport) Transcode(c *wire.Codec) {
 	m.ProgressReport.Transcode(c)
 	m.Statistics.Transcode(c)
+	wire.Uint(c, &m.SentOutcomeCount)
 	wire.Uint(c, &m.OperatorCount)
 	wire.Uint(c, &m.UtilizationPercent)
 }

@@ -28,6 +28,8 @@ type OutcomeClaim struct {
 	// Recovery and ExchangeProofs are those of protocol.Outcome.
 	Recovery       *protocol.Recovery
 	ExchangeProofs protocol.ExchangeProofs
+	// Hints are those of the joint commitments, or empty. They spare each member a square root per point.
+	Hints protocol.DecodingHints
 }
 
 // NewOutcomeClaim returns the claim for outcome, whose closing record is entry.
@@ -44,6 +46,7 @@ func (o *OutcomeClaim) Transcode(c *wire.Codec) {
 	wire.Optional(c, &o.Descriptor)
 	wire.Optional(c, &o.Recovery)
 	o.ExchangeProofs.Transcode(c)
+	o.Hints.Transcode(c)
 }
 
 // OmittedHeaders stands for the headers of a key record, for a member that has acknowledged them.
@@ -53,8 +56,6 @@ type OmittedHeaders struct {
 	Offset uint32
 	// Dealers are the qualified ones.
 	Dealers protocol.IndexSet
-	// Hints are those of the joint commitments. They spare each member a square root per point.
-	Hints protocol.DecodingHints
 }
 
 // Transcode implements wire.Value.
@@ -62,7 +63,6 @@ func (o *OmittedHeaders) Transcode(c *wire.Codec) {
 	c.Fixed(o.SessionID[:])
 	wire.Uint(c, &o.Offset)
 	wire.Uint(c, &o.Dealers)
-	o.Hints.Transcode(c)
 }
 
 type headerList []protocol.Header
@@ -77,9 +77,9 @@ func AbbreviateClaim(index uint64, issued *Record) *OutcomeClaim {
 	issue := issued.Body.(KeyBody).GetIssue()
 	entry, headers := wire.Encode(issued), wire.Encode((*headerList)(&issue.Key.Headers))
 	offset := bytes.Index(entry, headers)
-	omitted := &OmittedHeaders{SessionID: issue.SessionID, Offset: uint32(offset), Dealers: issue.Key.GetQualified(),
+	omitted := &OmittedHeaders{SessionID: issue.SessionID, Offset: uint32(offset), Dealers: issue.Key.GetQualified()}
+	return &OutcomeClaim{Index: index, Entry: slices.Delete(entry, offset, offset+len(headers)), Omitted: omitted,
 		Hints: slices.Clone(issue.Key.Hints)}
-	return &OutcomeClaim{Index: index, Entry: slices.Delete(entry, offset, offset+len(headers)), Omitted: omitted}
 }
 
 // ListAcknowledgingMembers returns the members of a committee of memberCount that have acknowledged every header of the

@@ -78,7 +78,7 @@ func expandClaim(claim *record.OutcomeClaim, findHeaders HeaderFinder) (*Outcome
 	if key == nil || !slices.EqualFunc(key.Headers, seen.Headers, isSame) {
 		return nil, nil, errors.New("the record does not hold the acknowledged headers")
 	}
-	key.Hints = claim.Omitted.Hints
+	key.Hints = claim.Hints
 	return verified, entry, nil
 }
 
@@ -104,6 +104,7 @@ func decodeFullClaim(claim *record.OutcomeClaim) (*Outcome, error) {
 	if claim.Recovery != nil && (key.Dispute == nil || claim.Recovery.ComputeDigest() != key.Dispute.RecoveryDigest) {
 		return nil, errors.New("the key record does not name this recovery data")
 	}
+	key.Hints = claim.Hints
 	verified.outcome.Recovery, verified.outcome.ExchangeProofs = claim.Recovery, claim.ExchangeProofs
 	return verified, nil
 }

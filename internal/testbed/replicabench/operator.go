@@ -10,7 +10,7 @@ import (
 
 const (
 	// auditOutcomeCount is the number of outcomes after which an operator has another replica audit them.
-	auditOutcomeCount = message.MaxOutcomeBatchCount / 2
+	auditOutcomeCount = message.MaxAuditedOutcomeCount / 2
 	// auditStreamID is even, as the IDs of an operator's own audits are.
 	auditStreamID = 2
 )
@@ -70,7 +70,7 @@ func (f *outcomeFilter) auditBatch(source signature.PublicKey, batch *message.Ce
 		f.unauditedIndices = append(f.unauditedIndices, uint64(index))
 	}
 	for len(f.unauditedIndices) >= auditOutcomeCount {
-		known := f.unauditedIndices[:min(len(f.unauditedIndices), message.MaxOutcomeBatchCount)]
+		known := f.unauditedIndices[:min(len(f.unauditedIndices), message.MaxAuditedOutcomeCount)]
 		f.auditCount++
 		if auditor := f.replicas[f.auditCount%len(f.replicas)].Key; auditor != source {
 			audit := &message.OutcomeAudit{Limit: known[len(known)-1], KnownIndices: known}

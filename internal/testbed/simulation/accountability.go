@@ -44,6 +44,9 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 		}
 	case *message.CertifiedOutcomeBatch:
 		claims, _ := m.DecodeClaims()
+		if sender.role == roleWorker {
+			s.result.RelayedOutcomes += len(claims)
+		}
 		for _, claim := range claims {
 			if claim.Omitted != nil {
 				s.result.Abbreviated++

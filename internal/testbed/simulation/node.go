@@ -229,7 +229,8 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(),
 			Name: n.name, Authority: n.authority, Storage: n.disk.getStorage(), OnLeadershipChange: p.handleLeadership,
 			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
-			Settings: settings, ReplicationLimits: s.limits, OnFailure: p.handleFailure, MeasureLoad: p.measureLoad})
+			Settings: settings, ReplicationLimits: s.limits, OnFailure: p.handleFailure, MeasureLoad: p.measureLoad,
+			GetMinSessionRate: s.getMinSessionRate})
 		p.handler = p.referee
 		if err == nil {
 			err = p.referee.Start()

@@ -51,6 +51,8 @@ type Counters struct {
 	// ECDSASignatures is part of Signatures.
 	ECDSASignatures                 uint64
 	Relayed, Delegated, Abbreviated uint64
+	// RelayedOutcomes counts those that workers sent.
+	RelayedOutcomes int
 	// WorkerDrafts counts the final drafts of separate workers.
 	WorkerDrafts uint64
 	// Pads counts the signed pads that honest dealers have used.

@@ -53,4 +53,5 @@ func (s *Summary) AddResult(result Result) {
 	s.Relayed += result.Relayed
 	s.Delegated += result.Delegated
 	s.Abbreviated += result.Abbreviated
+	s.RelayedOutcomes += result.RelayedOutcomes
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/worker"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -23,6 +24,14 @@ type workerState struct {
 }
 
 func isWorkerSeed(seed uint64) bool { return slices.Contains([]uint64{2, 4, 5, 9}, seed%11) }
+
+// getMinSessionRate makes followers give their workers duties for 12 of every 16 seconds, in most seeds with workers.
+func (s *simulation) getMinSessionRate() int {
+	if len(s.workers) > 3 && s.clock.Now()%(16*time.Second) < 12*time.Second {
+		return machine.HighSessionRate
+	}
+	return 0
+}
 
 // createWorkers gives each replica up to two workers. Those of one replica may lie.
 func (s *simulation) createWorkers() {

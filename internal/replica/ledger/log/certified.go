@@ -45,10 +45,14 @@ func (c *Certified) ProveConsistency(oldSize uint64) (record.Proof, error) {
 }
 
 // ProveBatchInclusion returns one proof for indices, which ascend and are below the checkpoint's size.
-func (c *Certified) ProveBatchInclusion(indices []uint64) (proof record.Proof, err error) {
+func (c *Certified) ProveBatchInclusion(indices []uint64) (record.Proof, error) {
+	return proveBatchInclusion(tlog.HashReaderFunc(c.log.readStoredHashes), c.GetSize(), indices)
+}
+
+func proveBatchInclusion(hashes tlog.HashReader, size uint64, indices []uint64) (proof record.Proof, err error) {
 	skipLeaf := func() (unused tlog.Hash) { return unused }
-	record.FoldTree(0, c.GetSize(), indices, skipLeaf, func(start, end uint64) tlog.Hash {
-		hash, readErr := c.log.computeRangeHash(start, end)
+	record.FoldTree(0, size, indices, skipLeaf, func(start, end uint64) tlog.Hash {
+		hash, readErr := computeRangeHash(hashes, start, end)
 		proof, err = append(proof, hash[:]...), cmp.Or(err, readErr)
 		return hash
 	})

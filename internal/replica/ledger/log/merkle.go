@@ -128,15 +128,15 @@ func (l *Log) ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error) {
 }
 
 // computeRangeHash returns the hash of a subtree, which is incomplete only at the right edge of its tree.
-func (l *Log) computeRangeHash(start, end uint64) (tlog.Hash, error) {
+func computeRangeHash(hashes tlog.HashReader, start, end uint64) (tlog.Hash, error) {
 	level := bits.Len64(end-start) - 1
-	left, err := l.readStoredHashes([]int64{tlog.StoredHashIndex(level, int64(start>>level))})
+	left, err := hashes.ReadHashes([]int64{tlog.StoredHashIndex(level, int64(start>>level))})
 	if err != nil {
 		return tlog.Hash{}, err
 	}
 	if start+1<<level == end {
 		return left[0], nil
 	}
-	right, err := l.computeRangeHash(start+1<<level, end)
+	right, err := computeRangeHash(hashes, start+1<<level, end)
 	return tlog.NodeHash(left[0], right), err
 }

@@ -117,10 +117,15 @@ func startRoster(c *Context, config RosterConfig, sessions *openSessions) *roste
 	})
 	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
 		query.AddSample("referee_workers", "Separate workers that this replica lists.", uint64(len(r.workers)))
-		readyCount := r.countReadyWorkers(c.ReplicaIndex)
+		readyCount, slowCount := r.countReadyWorkers(c.ReplicaIndex), 0
+		for _, w := range r.workers {
+			if w.IsSlow {
+				slowCount++
+			}
+		}
 		query.AddSample("referee_ready_workers", "Those that can take work.", uint64(readyCount))
 		query.AddSample("referee_slow_workers", "Ready workers that get no work, because others are much faster.",
-			uint64(readyCount-len(c.ListWorkers(c.ReplicaIndex))))
+			uint64(slowCount))
 	})
 	return r
 }
@@ -163,6 +168,7 @@ func (r *roster) configureWorkers(configured WorkersConfigured) {
 // publishLists sends the replica's list to those who lack it. With isRefresh, all replicas get it.
 func (r *roster) publishLists(isRefresh bool) {
 	r.markSlowWorkers()
+	r.assignDuty()
 	var workers, dialed []message.ListedWorker
 	for _, w := range r.workers {
 		workers = append(workers, w.ListedWorker)
@@ -179,7 +185,7 @@ func (r *roster) publishLists(isRefresh bool) {
 	}
 	for _, listed := range list.Workers {
 		if r.findWorker(listed.Key).silentTickCount < unlistedTickCount {
-			dialed = append(dialed, message.ListedWorker{Delegation: listed.Delegation})
+			dialed = append(dialed, message.ListedWorker{Delegation: listed.Delegation, Duty: listed.Duty})
 		}
 	}
 	if !slices.Equal(dialed, r.operatorList.Workers) {
@@ -360,7 +366,7 @@ func (r *roster) sendState() {
 	}
 	for _, w := range r.workers {
 		if w.report != nil { // Nothing drains the queue of a silent worker.
-			current.IsWorkerReady = w.IsReady
+			current.IsWorkerReady, current.Duty = w.IsReady, w.Duty
 			r.Send(w.Key, new(current))
 		}
 	}

@@ -16,7 +16,8 @@ var messageClasses = map[string]string{
 
 	"waits for the certification of the record that it proves or depends on": `ApprovalResponse CertifiedAction
 		CertifiedOutcomeBatch CertifiedOutcomeResponse ClosedKeyProof EpochStatus ExportResponse LedgerSizeResponse
-		RelayedCheckpoint RetainedRecords SigningAssignment`,
+		RelayedCheckpoint RetainedRecords SigningAssignment
+		OutcomeFeed`,
 
 	"waits for the witnesses": `CheckpointSignature WitnessedPrefix`,
 
@@ -38,7 +39,8 @@ var messageClasses = map[string]string{
 	"asks for something, or makes its receiver more cautious": `ClockSample ConfirmationRequest ConsistencyProof
 		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice Ping
 		LinkQuery
-		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece`,
+		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece
+		OutcomeReferral`,
 
 	"stays among the replicas, whose own outputs wait": `ApprovalRequest CheckpointRequest
 		KeyCancellation KeyRequest KeyResponse KeyVerification

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -49,8 +50,8 @@ type Host interface {
 	IsConnected(peer signature.PublicKey) bool
 	// GetRoundTrip returns the round trip of the link to an operator, or 0 if it is unknown.
 	GetRoundTrip(operator signature.PublicKey) time.Duration
-	// GetQueueSize returns the unsent bytes on the link to an operator.
-	GetQueueSize(operator signature.PublicKey) int
+	// GetQueueSize returns the unsent bytes on the link to an operator or a worker.
+	GetQueueSize(peer signature.PublicKey) int
 	GetWitnessCondition() WitnessCondition
 	// IsDiskLow reports whether free disk space is below Settings.MinFreeDiskBytes.
 	IsDiskLow() bool
@@ -66,6 +67,8 @@ type Host interface {
 	FindReplica(peer signature.PublicKey) int
 	// ListWorkers returns the separate workers of the replica at index that take work.
 	ListWorkers(index int) []signature.PublicKey
+	// FindWorker returns the separate worker to which the replica at index has given duty.
+	FindWorker(index int, duty message.Duty) (worker signature.PublicKey, found bool)
 }
 
 // Scope is the common lifetime of some state machines, and collects their effects. It implements eventloop.Loop and

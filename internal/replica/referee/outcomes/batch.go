@@ -7,10 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-const (
-	minBatchBytes = 32 << 10
-	maxBatchBytes = 1 << 20
-)
+const minBatchBytes = 32 << 10
 
 // batchRead is the part of answering a request that runs outside the loop.
 type batchRead struct {
@@ -31,11 +28,20 @@ type batchRead struct {
 	outcomeCount int
 }
 
+// getKnownIndices returns the ledger indices whose outcomes the batch omits, in ascending order.
+func (r *batchRead) getKnownIndices() []uint64 {
+	if r.audit == nil {
+		return nil
+	}
+	return r.audit.KnownIndices
+}
+
 // visitOutcomes calls addOutcome for each closed session up to r.through, and lowers that if the batch is full.
 func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int, err error)) error {
 	limit := r.through
 	if r.needsScan {
-		page, err := r.view.ListOperatorClosedSessions(r.operator, r.request.After+1, message.MaxOutcomeBatchCount)
+		page, err := r.view.ListOperatorClosedSessions(r.operator, r.request.After+1,
+			message.MaxOutcomeBatchCount+len(r.getKnownIndices()))
 		if err != nil {
 			return err
 		}
@@ -52,8 +58,8 @@ func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int,
 		r.through = min(r.through, page.NextIndex-1)
 	}
 	batchBytes := 0
-	for index, closed := range r.closedSessions {
-		if closed.closeIndex > r.through || index == message.MaxOutcomeBatchCount || batchBytes >= r.maxBytes {
+	for _, closed := range r.closedSessions {
+		if closed.closeIndex > r.through || r.outcomeCount == message.MaxOutcomeBatchCount || batchBytes >= r.maxBytes {
 			r.through = min(r.through, closed.closeIndex-1)
 			break
 		}

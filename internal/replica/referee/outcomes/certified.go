@@ -11,15 +11,14 @@ import (
 )
 
 func (r *batchRead) readBatch() (message.Message, error) {
-	var knownIndices []uint64
 	r.through = r.log.GetSize() - 1
 	if r.audit != nil {
-		r.through, knownIndices = min(r.through, r.audit.Limit), r.audit.KnownIndices
+		r.through = min(r.through, r.audit.Limit)
 	}
 	batch := &message.CertifiedOutcomeBatch{Request: r.request}
 	var indices []uint64
 	err := r.visitOutcomes(func(closed listedOutcome) (byteCount int, err error) {
-		if slices.Contains(knownIndices, closed.closeIndex) {
+		if _, isKnown := slices.BinarySearch(r.getKnownIndices(), closed.closeIndex); isKnown {
 			return 0, nil
 		}
 		claim, err := r.readClaim(closed)
@@ -54,7 +53,9 @@ func proveClaims(outcomes *message.CertifiedOutcomes, log *ledger.CertifiedLog, 
 	return err
 }
 
-func encodeClaim(view Ledger, outcome *protocol.Outcome) ([]byte, error) {
+func encodeClaim(view Ledger, outcome *protocol.Outcome, hints protocol.DecodingHints) ([]byte, error) {
 	entry, err := view.GetEntry(outcome.LedgerIndex)
-	return wire.Encode(record.NewOutcomeClaim(outcome, entry)), err
+	claim := record.NewOutcomeClaim(outcome, entry)
+	claim.Hints = hints
+	return wire.Encode(claim), err
 }

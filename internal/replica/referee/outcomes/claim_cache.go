@@ -1,6 +1,7 @@
 package outcomes
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ type claimCache struct {
 type cachedSession struct {
 	closed    *state.ClosedSession
 	closeTime time.Duration
+	hints     protocol.DecodingHints
 	// expanders are the members that can use the result of abbreviate, which releases the record.
 	expanders  protocol.IndexSet
 	abbreviate func() []byte
@@ -41,7 +43,7 @@ func newClaimCache() *claimCache { return &claimCache{byCloseIndex: make(map[uin
 
 // addSession takes the result of a closing record, and evicts the oldest sessions.
 func (c *claimCache) addSession(result *state.Result, now time.Duration) {
-	session := &cachedSession{closed: result.ClosedSession, closeTime: now}
+	session := &cachedSession{closed: result.ClosedSession, closeTime: now, hints: copyHints(result)}
 	if issue, isIssue := result.Command.Body.(*record.Issue); isIssue {
 		index, entry := result.Index, result.Command.Record
 		session.expanders = issue.ListAcknowledgingMembers(len(session.closed.Members))
@@ -75,19 +77,27 @@ func (r *batchRead) readClaim(listed listedOutcome) ([]byte, error) {
 		if session.fullClaim != nil {
 			return session.fullClaim, nil
 		}
-		claim, err := r.readFullClaim(listed.openIndex)
+		claim, err := readFullClaim(r.view, listed.openIndex, session.hints)
 		if err == nil && len(claim) <= maxCachedClaimBytes {
 			session.fullClaim = claim
 		}
 		return claim, err
 	}
-	return r.readFullClaim(listed.openIndex)
+	return readFullClaim(r.view, listed.openIndex, nil)
 }
 
-func (r *batchRead) readFullClaim(openIndex uint64) ([]byte, error) {
-	outcome, err := r.view.GetOutcome(openIndex)
+// copyHints returns those of the key that result has issued, or nil. The original keeps its whole command in memory.
+func copyHints(result *state.Result) protocol.DecodingHints {
+	if issue, isIssue := result.Command.Body.(*record.Issue); isIssue {
+		return slices.Clone(issue.Key.Hints)
+	}
+	return nil
+}
+
+func readFullClaim(view Ledger, openIndex uint64, hints protocol.DecodingHints) ([]byte, error) {
+	outcome, err := view.GetOutcome(openIndex)
 	if err != nil {
 		return nil, err
 	}
-	return encodeClaim(r.view, outcome)
+	return encodeClaim(view, outcome, hints)
 }

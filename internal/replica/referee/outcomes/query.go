@@ -69,7 +69,7 @@ func readClaim(
 	if outcome == nil {
 		return proveClaims(result, log, nil)
 	}
-	claim, err := encodeClaim(view, outcome)
+	claim, err := encodeClaim(view, outcome, nil)
 	result.Claims = [][]byte{claim}
 	return cmp.Or(err, proveClaims(result, log, []uint64{outcome.LedgerIndex}))
 }

@@ -16,9 +16,7 @@ import (
 )
 
 const (
-	// minBatchInterval follows a batch with outcomes, so that a busy operator gets several per message and sync.
-	// The interval grows with the pool, so that all streams together need at most 2,000 batches a second.
-	minBatchInterval         = 500 * time.Millisecond
+	// The interval between batches grows with the pool, so that all streams together need at most 2,000 a second.
 	batchIntervalPerOperator = 500 * time.Microsecond
 	// An operator's next batch, on any of its streams, waits batchPause, plus outcomePause per outcome,
 	// plus scanPause per ledger entry that a scan has passed.
@@ -30,12 +28,17 @@ const (
 	targetBatchDuration = time.Second
 	// maxStreamCount allows an operator to run more than once, with a stream and an audit each.
 	maxStreamCount = 8
-	// maxRecentCount bounds the closed sessions that memory lists per operator. Older ones need a scan of the ledger.
-	maxRecentCount = 8 * message.MaxOutcomeBatchCount
+	// Memory lists an operator's last minRecentCount closed sessions, and those of the last recentEntryCount ledger
+	// entries, which cover its audits. Older ones need a scan of the ledger.
+	minRecentCount   = 4 * message.MaxOutcomeBatchCount
+	recentEntryCount = 1 << 15
 )
 
-var sentOutcomesMetric = machine.NewMetric("referee_sent_outcomes_total",
-	"Session outcomes that were sent to operators.")
+var (
+	sentOutcomesMetric    = machine.NewMetric("referee_sent_outcomes_total", "Session outcomes that were sent to operators.")
+	relayedOutcomesMetric = machine.NewMetric("referee_relayed_outcomes_total",
+		"Session outcomes that a worker has sent to operators in this replica's place.")
+)
 
 type server struct {
 	*Context
@@ -88,6 +91,10 @@ func Start(c *Context) {
 	})
 	machine.HandleMessage(c, machine.RoleOperator, o.handleRequest)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleQuery)
+	machine.HandleWorkerMessage(c, func(_ machine.Peer, report *message.WorkerReport) {
+		c.RecordMetric(relayedOutcomesMetric, int(report.SentOutcomeCount))
+	})
+	startFeeder(c)
 }
 
 // resetStreams drops all state after the ledger was replaced. Operators repeat their requests.
@@ -124,14 +131,14 @@ func (s *stream) cancelTimer() {
 func (s *stream) adjustBatchSize(now time.Duration) {
 	switch duration := now - s.fullBatchTime; {
 	case s.request.Audit != nil:
-		s.maxBytes = maxBatchBytes
+		s.maxBytes = message.MaxOutcomeBatchBytes
 	case s.fullBatchTime == 0:
 	case duration < targetBatchDuration:
 		s.maxBytes *= 2
 	case duration > 3*targetBatchDuration:
 		s.maxBytes /= 2
 	}
-	s.maxBytes, s.fullBatchTime = min(max(s.maxBytes, minBatchBytes), maxBatchBytes), 0
+	s.maxBytes, s.fullBatchTime = min(max(s.maxBytes, minBatchBytes), message.MaxOutcomeBatchBytes), 0
 }
 
 func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutcomeRequest) {
@@ -183,9 +190,10 @@ func (sub *subscriber) addClosedSession(listed listedOutcome) {
 	if sub.hasClosedSessionAfter(listed.closeIndex - 1) {
 		return // The operator is both a member and a dealer.
 	}
-	if len(sub.recent) == maxRecentCount {
-		sub.recentStart = sub.recent[maxRecentCount/2-1].closeIndex + 1
-		sub.recent = slices.Delete(sub.recent, 0, maxRecentCount/2)
+	if len(sub.recent) >= 2*minRecentCount &&
+		sub.recent[minRecentCount-1].closeIndex+recentEntryCount <= listed.closeIndex {
+		sub.recentStart = sub.recent[minRecentCount-1].closeIndex + 1
+		sub.recent = slices.Delete(sub.recent, 0, minRecentCount)
 	}
 	sub.recent = append(sub.recent, listed)
 }
@@ -291,7 +299,7 @@ func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
 				s.fullBatchTime = o.Now()
 			} else if read.outcomeCount > 0 {
 				poolInterval := time.Duration(len(read.view.GetRegistry().Operators)) * batchIntervalPerOperator
-				s.nextBatchTime = now + max(minBatchInterval, poolInterval)
+				s.nextBatchTime = now + max(message.MinOutcomeBatchInterval, poolInterval)
 			}
 		}
 		pause := time.Duration(read.outcomeCount) * outcomePause

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/worker"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -40,4 +41,15 @@ func (c *Cluster) AddWorker(replicaIndex int, name string) signature.PublicKey {
 func (c *Cluster) RemoveWorker(replicaIndex int, name string) {
 	delete(c.delegations[replicaIndex], name)
 	c.Replicas[replicaIndex].SetWorkers(maps.Clone(c.delegations[replicaIndex]))
+}
+
+// AddWorkersAtHighRate gives each replica a worker, and a rate of sessions at which that gets a duty. It returns the
+// workers' keys in the order of Replicas.
+func (c *Cluster) AddWorkersAtHighRate() (workers []signature.PublicKey) {
+	c.MinSessionRate = machine.HighSessionRate
+	for index, replica := range c.Genesis.Referees {
+		workers = append(workers, c.AddWorker(index, replica.Name+"-worker"))
+	}
+	c.Loop.Advance(2 * NetworkDelay)
+	return workers
 }
