@@ -27,7 +27,7 @@ func (s *outcomeStream) findRelay() signature.PublicKey {
 	if s.node.loop.Now() < s.relayRetryAt || s.failureCount > 0 || s.checkReplica(s.replica) != nil {
 		return signature.PublicKey{}
 	}
-	worker, _ := s.node.findWorker(s.replica, message.DutyOutcomes)
+	worker, _ := s.node.findWorker(s.replica, message.DutyFanOut)
 	return worker
 }
 

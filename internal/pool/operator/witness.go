@@ -10,6 +10,7 @@ func (n *Node) startWitness() (err error) {
 	n.witness, err = witness.New(witness.Options{
 		Authority: n.options.Authority, SigningKey: n.signingKey, Directory: n.options.WitnessDirectory, Loop: n.loop,
 		Sender: n.options.Sender, Random: n.options.Random, Logger: n.logger, DescribeLedger: n.describeLedger,
+		Sign: n.options.Keys.SigningKey.Sign,
 	})
 	return err
 }

@@ -44,6 +44,8 @@ func (n *Node) handleWorkerMessage(from signature.PublicKey, received message.Me
 		}
 	case *message.CertifiedOutcomeBatch:
 		n.stream.handleRelayedBatch(from, received)
+	case *message.SegmentPiece:
+		n.witness.HandleRelayedPiece(replica, from, received)
 	case *message.OutcomeReferral:
 		n.stream.handleReferral(from, received)
 	}

@@ -145,6 +145,8 @@ func (h *fileHeader) Transcode(c *wire.Codec) {
 type storedPiece struct {
 	header segment.SignedHeader
 	piece  segment.Piece
+	// worker is the one that has sent the piece, or zero. It is not stored.
+	worker signature.PublicKey
 }
 
 func (p *storedPiece) Transcode(c *wire.Codec) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
@@ -23,7 +24,7 @@ const (
 // segmentTracker holds what the witness knows about the recent segments of its term.
 type segmentTracker struct {
 	// recent has the header digest of each accepted segment.
-	recent *simplelru.LRU[protocol.Digest, recentSegment]
+	recent *simplelru.LRU[protocol.Digest, *recentSegment]
 	// forgottenEnd bounds the ends of the stored or deleted segments that recent lacks, except those of recentFileCount.
 	forgottenEnd segment.Position
 	// deferred holds a verified piece that ends by forgottenEnd, until a replica other than deferredSender sends one too.
@@ -40,6 +41,8 @@ type segmentTracker struct {
 type recentSegment struct {
 	end      segment.Position
 	isSynced bool
+	// isRelayed is set while only a worker has sent the segment, so that no replica expects an acknowledgement.
+	isRelayed bool
 }
 
 // unprovedPiece is a verified piece whose end is not known to be consistent with the head.
@@ -71,27 +74,24 @@ func newCache[K comparable, V any](size int) *simplelru.LRU[K, V] {
 }
 
 func (t *segmentTracker) resetSegments() {
-	*t = segmentTracker{recent: newCache[protocol.Digest, recentSegment](recentSegmentCount),
+	*t = segmentTracker{recent: newCache[protocol.Digest, *recentSegment](recentSegmentCount),
 		prefixes: newCache[segment.Boundary, struct{}](recentSegmentCount)}
 }
 
-func (t *segmentTracker) markSynced(digest protocol.Digest) {
-	if accepted, isRecent := t.recent.Peek(digest); isRecent {
-		t.recent.Add(digest, recentSegment{end: accepted.end, isSynced: true})
-	}
-}
-
-func (t *segmentTracker) addRecentSegment(header *segment.Header) {
+func (t *segmentTracker) addRecentSegment(piece *storedPiece) {
+	header := &piece.header.Header
 	if t.recent.Len() == recentSegmentCount {
 		_, oldest, _ := t.recent.RemoveOldest()
 		t.forgottenEnd = getLaterPosition(t.forgottenEnd, oldest.end)
 	}
-	t.recent.Add(header.ComputeDigest(), recentSegment{end: getSegmentProgress(header).lastPosition})
+	t.recent.Add(header.ComputeDigest(), &recentSegment{end: getSegmentProgress(header).lastPosition,
+		isRelayed: piece.worker != signature.PublicKey{}})
 	t.prefixes.Add(header.Start, struct{}{})
 	t.prefixes.Add(header.End, struct{}{})
 }
 
-func (w *Witness) handlePiece(replica int, received *message.SegmentPiece) {
+// handlePiece takes a zero worker if replica itself has sent the piece.
+func (w *Witness) handlePiece(replica int, worker signature.PublicKey, received *message.SegmentPiece) {
 	header := &received.Header
 	if header.Term < w.accepted.term {
 		w.reportHead(replica, 0)
@@ -102,8 +102,8 @@ func (w *Witness) handlePiece(replica int, received *message.SegmentPiece) {
 	}
 	digest := header.ComputeDigest()
 	if accepted, isRecent := w.segments.recent.Peek(digest); isRecent {
-		if accepted.isSynced {
-			w.sendMessage(replica, &message.SegmentAcknowledgement{HeaderDigest: digest})
+		if worker == (signature.PublicKey{}) {
+			w.acknowledgeRepetition(replica, digest, accepted)
 		}
 		return
 	}
@@ -114,7 +114,7 @@ func (w *Witness) handlePiece(replica int, received *message.SegmentPiece) {
 	if w.acceptTerm(header.Term); w.isAwaitingLeases() {
 		return // The followers resend it.
 	}
-	piece := &storedPiece{received.Header, received.Piece}
+	piece := &storedPiece{received.Header, received.Piece, worker}
 	if w.isConsistent(&header.Header) {
 		w.acceptPiece(replica, piece)
 		w.acceptProvedPieces()
@@ -151,7 +151,7 @@ func (w *Witness) queuePiece(piece *storedPiece) {
 	if writer.store == nil || writer.queuedSize >= maxQueuedSize || w.segments.recent.Contains(header.ComputeDigest()) {
 		return
 	}
-	w.segments.addRecentSegment(header)
+	w.segments.addRecentSegment(piece)
 	w.accepted.mergeProgress(getSegmentProgress(header))
 	writer.queued, writer.queuedSize = append(writer.queued, piece), writer.queuedSize+len(piece.piece.Data)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
@@ -73,8 +74,35 @@ func (w *Witness) startOperation() {
 }
 
 func (w *Witness) acknowledgePiece(piece *storedPiece) {
-	acknowledgement := &message.SegmentAcknowledgement{HeaderDigest: piece.header.ComputeDigest()}
-	w.segments.markSynced(acknowledgement.HeaderDigest)
+	digest := piece.header.ComputeDigest()
+	accepted, isRecent := w.segments.recent.Get(digest)
+	if isRecent {
+		accepted.isSynced = true
+	}
+	if piece.worker != (signature.PublicKey{}) {
+		w.options.Sender.Send(piece.worker, &message.SignedAcknowledgement{SegmentSignature: message.SegmentSignature{
+			HeaderDigest: digest, Signature: w.options.Sign(segment.ComputeAcknowledgementDigest(digest))}})
+	}
+	if !isRecent || !accepted.isRelayed {
+		w.broadcastAcknowledgement(digest)
+	}
+}
+
+// acknowledgeRepetition answers a replica's piece of a recent segment. A worker that has sent it first cannot keep the
+// acknowledgement from any replica.
+func (w *Witness) acknowledgeRepetition(replica int, digest protocol.Digest, accepted *recentSegment) {
+	switch {
+	case !accepted.isSynced:
+	case accepted.isRelayed:
+		w.broadcastAcknowledgement(digest)
+	default:
+		w.sendMessage(replica, &message.SegmentAcknowledgement{HeaderDigest: digest})
+	}
+	accepted.isRelayed = false
+}
+
+func (w *Witness) broadcastAcknowledgement(digest protocol.Digest) {
+	acknowledgement := &message.SegmentAcknowledgement{HeaderDigest: digest}
 	for replica := range w.replicas {
 		w.sendMessage(replica, acknowledgement)
 	}

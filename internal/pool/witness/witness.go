@@ -26,7 +26,9 @@ type Options struct {
 	Authority protocol.AuthoritySource
 	// SigningKey is the operator's identity.
 	SigningKey signature.PublicKey
-	Directory  filedir.Directory
+	// Sign signs with that key.
+	Sign      func(digest [32]byte) signature.Signature
+	Directory filedir.Directory
 	// Limits defaults to DefaultLimits.
 	Limits Limits
 	Loop   eventloop.Loop
@@ -81,7 +83,7 @@ func New(options Options) (*Witness, error) {
 func (w *Witness) HandleMessage(replica int, received message.Message) bool {
 	switch received := received.(type) {
 	case *message.SegmentPiece:
-		w.handlePiece(replica, received)
+		w.handlePiece(replica, signature.PublicKey{}, received)
 		w.requestAnchorEarly()
 	case *message.ConsistencyProof:
 		w.handleProof(replica, received)
@@ -98,6 +100,13 @@ func (w *Witness) HandleMessage(replica int, received message.Message) bool {
 	}
 	w.startOperation()
 	return true
+}
+
+// HandleRelayedPiece handles a piece from a worker of replica. Only that worker gets an acknowledgement, which is signed.
+func (w *Witness) HandleRelayedPiece(replica int, worker signature.PublicKey, received *message.SegmentPiece) {
+	w.handlePiece(replica, worker, received)
+	w.requestAnchorEarly()
+	w.startOperation()
 }
 
 // HandleConnect handles a new link to replica, which may be another process than before.

@@ -99,11 +99,11 @@ func (n *Node) estimateCost(peer machine.Peer, worker signature.PublicKey, recei
 			return queryCost
 		}
 		return ecdsaEvidenceCost
-	case *message.AuthorityChanges, *message.LinkReport, *message.RelayedCheckpoint:
+	case *message.AuthorityChanges, *message.LinkReport, *message.RelayedCheckpoint, *message.SegmentCertificate:
 		return evidenceCost
 	case *message.LateHeader:
 		return headerCost
-	case *message.ReopeningNotice:
+	case *message.ReopeningNotice, *message.SegmentSignature:
 		return signatureCost
 	case *message.ApprovalRequest:
 		if !n.process.IsLeader(peer.Index) {

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/replica/worker/outcomerelay"
+	"github.com/fuller-keyforge/keyforge/internal/replica/worker/segmentrelay"
 	"github.com/fuller-keyforge/keyforge/internal/session/delegation"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -37,6 +38,8 @@ type NodeOptions struct {
 	MeasureLoad func() int
 	// GetRoundTrip, if set, returns the round trip of the link to an operator.
 	GetRoundTrip func(operator signature.PublicKey) time.Duration
+	// GetQueueSize, if set, returns the unsent bytes on the link to an operator.
+	GetQueueSize func(operator signature.PublicKey) int
 	// OnDirectory, if set, receives each directory of the replica, and the operators that may no longer connect.
 	OnDirectory func(directory *message.Directory, removed []signature.PublicKey)
 	// OnWorker, if set, receives the changes of the other replicas' workers.
@@ -60,6 +63,7 @@ type Node struct {
 	reported         message.RunnerStatistics
 	lateDealings     *fairshare.Meter
 	outcomes         *outcomerelay.Relay
+	segments         *segmentrelay.Relay
 }
 
 // NewNode returns a worker without links, which admits the operators of the genesis until it has a directory.
@@ -75,6 +79,8 @@ func NewNode(options NodeOptions) *Node {
 	n.operators.Store(&operators)
 	n.sender = coalescing.NewSender(options.Sender, options.Loop, n.getSendDelay)
 	n.outcomes = outcomerelay.New(options.Loop, n.sender)
+	n.segments = segmentrelay.New(segmentrelay.Config{Genesis: genesis, Loop: options.Loop, Sender: n.sender,
+		Logger: options.Logger, GetQueueSize: options.GetQueueSize, GetLeader: nodeHost{n}.GetLeader})
 	n.worker = New(Config{Genesis: genesis, ReplicaIndex: options.ReplicaIndex, Loop: options.Loop,
 		Sender: n.sender, Host: nodeHost{n}, Logger: options.Logger})
 	return n
@@ -151,6 +157,8 @@ func (n *Node) handleOperatorMessage(from signature.PublicKey, received message.
 			n.sender.Send(n.replicaKey, &message.UnusedDealings{SessionID: received.SessionID,
 				Dealings: []message.UncheckedDealing{{Dealing: &received.Dealing}}})
 		}
+	case *message.SignedAcknowledgement:
+		n.segments.HandleAcknowledgement(from, received)
 	case *message.CertifiedOutcomeRequest:
 		n.outcomes.HandleRequest(from, received)
 	}
@@ -159,11 +167,13 @@ func (n *Node) handleOperatorMessage(from signature.PublicKey, received message.
 func (n *Node) handleReplicaMessage(received message.Message) {
 	switch received := received.(type) {
 	case *message.ReplicaState:
-		if n.state.Duty == message.DutyOutcomes && received.Duty != message.DutyOutcomes {
+		if n.state.Duty == message.DutyFanOut && received.Duty != message.DutyFanOut {
 			n.outcomes.Reset()
 		}
 		n.state = *received
 		n.worker.HandleLedgerChange()
+	case *message.SegmentRelayRequest:
+		n.segments.HandleRequest(received)
 	case *message.OutcomeFeed:
 		if err := n.outcomes.HandleFeed(received); err != nil {
 			n.options.Logger.Error("cannot relay outcomes", "error", err)

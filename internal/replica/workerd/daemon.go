@@ -42,7 +42,8 @@ func RunWithMiddleware(
 	}
 	node = worker.NewNode(worker.NodeOptions{Authority: process.Authority, ReplicaIndex: replicaIndex,
 		Loop: process.Loop, Sender: process.Sender, Logger: t.Logger, GetRoundTrip: process.Endpoint.GetRoundTrip,
-		MeasureLoad: cpuload.NewMeter(process.Loop).MeasureLoad,
+		GetQueueSize: process.Endpoint.GetQueueSize,
+		MeasureLoad:  cpuload.NewMeter(process.Loop).MeasureLoad,
 		OnDirectory: func(directory *message.Directory, removed []signature.PublicKey) {
 			process.ApplyDirectory(directory)
 			process.SetOperatorCount(len(directory.Operators))

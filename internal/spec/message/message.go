@@ -69,6 +69,11 @@ var prototypes = map[byte]Message{
 	235: (*WorkerReport)(nil),
 	210: (*OutcomeFeed)(nil),
 	211: (*OutcomeReferral)(nil),
+	212: (*SegmentAssignment)(nil),
+	213: (*SegmentSignature)(nil),
+	214: (*SegmentRelayRequest)(nil),
+	215: (*SignedAcknowledgement)(nil),
+	216: (*SegmentCertificate)(nil),
 
 	32:  (*LeaderAnnouncement)(nil),
 	33:  (*Directory)(nil),

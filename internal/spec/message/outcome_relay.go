@@ -10,7 +10,7 @@ import (
 // MaxFeedLength is the most ledger entries that one OutcomeFeed covers.
 const MaxFeedLength = 4096
 
-// OutcomeFeed (from a follower) gives its worker with DutyOutcomes the next certified ledger entries. A feed that does
+// OutcomeFeed (from a follower) gives its worker with DutyFanOut the next certified ledger entries. A feed that does
 // not continue the previous one replaces it.
 type OutcomeFeed struct {
 	// Start is the ledger index of the first entry.

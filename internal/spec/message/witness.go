@@ -7,7 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// SegmentPiece (from a replica) asks a witness to store its piece of a segment.
+// SegmentPiece (from a replica or its worker) asks a witness to store its piece of a segment.
 type SegmentPiece struct {
 	Header segment.SignedHeader
 	Piece  segment.Piece

@@ -13,8 +13,8 @@ type Duty uint8
 // The duties.
 const (
 	DutyNone Duty = iota
-	// DutyOutcomes serves a follower's outcome streams.
-	DutyOutcomes
+	// DutyFanOut serves a follower's outcome streams, and sends its segments to the witnesses.
+	DutyFanOut
 )
 
 // ListedWorker is an entry of a WorkerList.

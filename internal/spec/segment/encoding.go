@@ -51,6 +51,8 @@ func (*Keys) Format(state fmt.State, _ rune) { _, _ = fmt.Fprint(state, "segment
 type Encoded struct {
 	Header      Header
 	witnessKeys []signature.PublicKey
+	// data concatenates the data pieces.
+	data []byte
 	// shards holds the data pieces, and nil for each parity piece that was not kept.
 	shards [][]byte
 	paths  [][]tlog.Hash
@@ -85,18 +87,45 @@ func (k *Keys) EncodeForWitnesses(
 	}
 	header.PlaintextSize = uint32(len(plaintext))
 	header.PieceCount, header.DataPieceCount = uint8(quorum.WitnessCount), uint8(quorum.DataPieceCount)
-	encoded := &Encoded{Header: header, witnessKeys: witnessKeys, paths: make([][]tlog.Hash, quorum.WitnessCount)}
 	data := make([]byte, quorum.DataPieceCount*header.GetPieceSize())
 	k.encrypt(data[:0], plaintext)
+	return encodeDataPieces(header, witnessKeys, data, kept)
+}
+
+// GetDataPieces returns the padded ciphertext, from which ComputePieces derives every piece.
+func (e *Encoded) GetDataPieces() []byte { return e.data }
+
+// ComputePieces returns the segment of header, whose data pieces are concatenated in data. It needs no key.
+func ComputePieces(header Header, witnessKeys []signature.PublicKey, data []byte) (*Encoded, error) {
+	if err := header.Validate(); err != nil {
+		return nil, err
+	}
+	if size := int(header.DataPieceCount) * header.GetPieceSize(); len(witnessKeys) != int(header.PieceCount) ||
+		len(data) != size {
+		return nil, fmt.Errorf("a segment has %d bytes for %d witnesses, expected %d bytes for %d", len(data),
+			len(witnessKeys), size, header.PieceCount)
+	}
+	encoded := encodeDataPieces(header, witnessKeys, data, protocol.NewIndexRange(len(witnessKeys)))
+	if encoded.Header != header {
+		return nil, fmt.Errorf("the pieces of the segment from size %d to %d have the root %s, expected %s",
+			header.Start.Size, header.End.Size, encoded.Header.PieceRoot, header.PieceRoot)
+	}
+	return encoded, nil
+}
+
+// encodeDataPieces sets the PieceRoot of header.
+func encodeDataPieces(header Header, witnessKeys []signature.PublicKey, data []byte, kept protocol.IndexSet) *Encoded {
+	pieceCount, dataPieceCount := int(header.PieceCount), int(header.DataPieceCount)
+	encoded := &Encoded{Header: header, witnessKeys: witnessKeys, data: data, paths: make([][]tlog.Hash, pieceCount)}
 	var dataHashes [][sha256.Size]byte
-	if quorum.DataPieceCount == 1 {
+	if dataPieceCount == 1 {
 		// The Reed-Solomon code of one data piece repeats it, so all pieces share one buffer.
-		encoded.shards = slices.Repeat([][]byte{data}, quorum.WitnessCount)
-		dataHashes = slices.Repeat([][sha256.Size]byte{sha256.Sum256(data)}, quorum.WitnessCount)
+		encoded.shards = slices.Repeat([][]byte{data}, pieceCount)
+		dataHashes = slices.Repeat([][sha256.Size]byte{sha256.Sum256(data)}, pieceCount)
 	} else {
-		encoded.shards = make([][]byte, quorum.WitnessCount)
+		encoded.shards = make([][]byte, pieceCount)
 		for index := range encoded.shards {
-			if size := header.GetPieceSize(); index < quorum.DataPieceCount {
+			if size := header.GetPieceSize(); index < dataPieceCount {
 				encoded.shards[index] = data[index*size:][:size:size]
 			} else if kept.Contains(protocol.Index(index + 1)) {
 				encoded.shards[index] = make([]byte, size)
@@ -104,7 +133,7 @@ func (k *Keys) EncodeForWitnesses(
 		}
 		dataHashes = encoded.computeParity()
 	}
-	leaves := make([]tlog.Hash, quorum.WitnessCount)
+	leaves := make([]tlog.Hash, pieceCount)
 	for index, dataHash := range dataHashes {
 		leaves[index] = tlog.RecordHash(encodeLeaf(witnessKeys[index], dataHash))
 	}

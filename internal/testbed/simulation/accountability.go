@@ -42,6 +42,8 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 		if m.Signature != (signature.Signature{}) {
 			s.result.Delegated++
 		}
+	case *message.SegmentCertificate:
+		s.result.RelayedSegments++
 	case *message.CertifiedOutcomeBatch:
 		claims, _ := m.DecodeClaims()
 		if sender.role == roleWorker {

@@ -51,8 +51,8 @@ type Counters struct {
 	// ECDSASignatures is part of Signatures.
 	ECDSASignatures                 uint64
 	Relayed, Delegated, Abbreviated uint64
-	// RelayedOutcomes counts those that workers sent.
-	RelayedOutcomes int
+	// RelayedOutcomes counts those that workers sent, and RelayedSegments their messages with a certificate.
+	RelayedOutcomes, RelayedSegments int
 	// WorkerDrafts counts the final drafts of separate workers.
 	WorkerDrafts uint64
 	// Pads counts the signed pads that honest dealers have used.

@@ -53,5 +53,6 @@ func (s *Summary) AddResult(result Result) {
 	s.Relayed += result.Relayed
 	s.Delegated += result.Delegated
 	s.Abbreviated += result.Abbreviated
+	s.RelayedSegments += result.RelayedSegments
 	s.RelayedOutcomes += result.RelayedOutcomes
 }

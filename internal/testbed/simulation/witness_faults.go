@@ -118,6 +118,11 @@ func (w *lyingWitness) HandleMessage(from signature.PublicKey, received message.
 		for _, replica := range s.referees {
 			w.network.Send(replica.key, &message.SegmentAcknowledgement{HeaderDigest: m.Header.ComputeDigest()})
 		}
+		if digest := m.Header.ComputeDigest(); w.process.isWorkerDialed[from] {
+			signed := w.process.node.readKeyFile().SigningKey.Sign(segment.ComputeAcknowledgementDigest(digest))
+			w.network.Send(from, &message.SignedAcknowledgement{
+				SegmentSignature: message.SegmentSignature{HeaderDigest: digest, Signature: signed}})
+		}
 		if lies == deniesSegments {
 			return
 		}

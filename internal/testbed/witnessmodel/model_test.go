@@ -32,6 +32,7 @@ const (
 	ruleFence         rule = "a witness refuses earlier terms"
 	ruleHead          rule = "a witness refuses a segment that conflicts with its head"
 	ruleContiguity    rule = "the witnessed size advances only over contiguous segments"
+	ruleOwnSegment    rule = "a certificate counts only for a segment of the replica's term and ledger"
 	ruleOldSet        rule = "the old set witnesses a set change"
 	ruleHighestTerm   rule = "the reader takes the highest term"
 	ruleConflict      rule = "the reader fails on a conflict within a term"
@@ -133,10 +134,22 @@ func (m *model) listSegments(b branch) (segments []segment) {
 	return segments
 }
 
+// listCountedSegments returns the segments whose acknowledgements the replicas of b count. They need not have computed
+// one, because a worker can show them the certificate of any segment at any time.
+func (m *model) listCountedSegments(s *state, b branch) (segments []segment) {
+	if m.hasRule(ruleOwnSegment) {
+		return m.listSegments(b)
+	}
+	for _, other := range s.branches {
+		segments = append(segments, m.listSegments(other)...)
+	}
+	return slices.DeleteFunc(segments, func(other segment) bool { return len(other.ledger) > len(b.ledger) })
+}
+
 // getWitnessedLedger returns the longest prefix of b that its replicas can certify.
 func (m *model) getWitnessedLedger(s *state, b branch) string {
 	size := b.baseSize
-	for _, candidate := range m.listSegments(b) {
+	for _, candidate := range m.listCountedSegments(s, b) {
 		count, bit := 1, m.getSegmentBit(candidate)
 		for _, member := range m.getSegmentSet(candidate) {
 			if s.witnesses[member].acknowledged&bit != 0 {

@@ -66,6 +66,7 @@ func TestRemovingAnyRuleCausesAViolation(t *testing.T) {
 		ruleSecondMarker:  "three fences",
 		ruleContiguity:    "overlapping segments",
 		ruleHead:          "fork",
+		ruleOwnSegment:    "fork",
 		ruleConflict:      "fork",
 		ruleOldSet:        "fork at a set change",
 		ruleFirstPosition: "overlapping segments",

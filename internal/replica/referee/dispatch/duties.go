@@ -7,7 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-// minRelayedSessionRate is the rate below which a follower takes message.DutyOutcomes back.
+// minRelayedSessionRate is the rate below which a follower takes message.DutyFanOut back.
 const minRelayedSessionRate = machine.HighSessionRate / 4
 
 // assignDuty gives one ready worker the work that the replica would do for single operators.
@@ -22,7 +22,7 @@ func (r *roster) assignDuty() {
 	}
 	switch rate := r.GetSessionRate(); {
 	case index < 0 || r.IsLeader(r.ReplicaIndex):
-	case rate >= machine.HighSessionRate || previous == message.DutyOutcomes && rate >= minRelayedSessionRate:
-		r.workers[index].Duty = message.DutyOutcomes
+	case rate >= machine.HighSessionRate || previous == message.DutyFanOut && rate >= minRelayedSessionRate:
+		r.workers[index].Duty = message.DutyFanOut
 	}
 }

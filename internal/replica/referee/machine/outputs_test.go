@@ -19,7 +19,7 @@ var messageClasses = map[string]string{
 		RelayedCheckpoint RetainedRecords SigningAssignment
 		OutcomeFeed`,
 
-	"waits for the witnesses": `CheckpointSignature WitnessedPrefix`,
+	"waits for the witnesses": `CheckpointSignature SegmentCertificate WitnessedPrefix`,
 
 	"is acted on only after a StatementConfirmation": `LateHeaderSettled Registration`,
 
@@ -40,13 +40,14 @@ var messageClasses = map[string]string{
 		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice Ping
 		LinkQuery
 		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece
-		OutcomeReferral`,
+		OutcomeReferral SegmentRelayRequest`,
 
 	"stays among the replicas, whose own outputs wait": `ApprovalRequest CheckpointRequest
 		KeyCancellation KeyRequest KeyResponse KeyVerification
 		KeyVerificationRequest MissingPeers ObservationRequest ObservationResponse OwnerRequest OwnerResponse
 		RecoveryNotice RelayedChallenge RelayedProof ReopeningNotice ReplicaReport Replication ReturnReport
-		RootComparison RunnerApprovalRequest RunnerApprovalResponse SegmentProposal TunnelFrame`,
+		RootComparison RunnerApprovalRequest RunnerApprovalResponse SegmentProposal TunnelFrame
+		SegmentAssignment SegmentSignature`,
 
 	"originates at an operator or a coordinator": `AcknowledgementSubmission ActionRequest
 		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice
@@ -56,7 +57,7 @@ var messageClasses = map[string]string{
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof
 		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation
-		SetupProgress SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse`,
+		SignedAcknowledgement SetupProgress SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse`,
 }
 
 func TestEveryMessageTypeIsClassified(t *testing.T) {

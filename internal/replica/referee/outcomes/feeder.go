@@ -17,7 +17,7 @@ const (
 	maxUnfedCount    = 8192
 )
 
-// feeder sends each certified outcome once to the replica's worker with message.DutyOutcomes.
+// feeder sends each certified outcome once to the replica's worker with message.DutyFanOut.
 type feeder struct {
 	*Context
 	// feed is nil unless a worker has that duty.
@@ -45,7 +45,7 @@ func startFeeder(c *Context) {
 }
 
 func (f *feeder) handleCommit(event machine.Committed) {
-	worker, hasWorker := f.FindWorker(f.ReplicaIndex, message.DutyOutcomes)
+	worker, hasWorker := f.FindWorker(f.ReplicaIndex, message.DutyFanOut)
 	switch {
 	case !hasWorker:
 		f.feed = nil

@@ -34,6 +34,9 @@ type proposer struct {
 	segments []*pendingSegment
 	// nextIndex is the start of the next segment, or 0 for the witnessed size at that time.
 	nextIndex uint64
+	// proposalEnd is the end of the entries that the leader must propose, because followers may have signed an
+	// earlier assignment of them.
+	proposalEnd uint64
 	// isBlocked is set while a segment is encoded, or until the next one is due.
 	isBlocked bool
 	// proposalTime is when the last segment was started that reached the end of the ledger.
@@ -41,6 +44,11 @@ type proposer struct {
 	// commonSize is the result of findCommonSize at every tick since commonSizeTime.
 	commonSize     uint64
 	commonSizeTime time.Duration
+}
+
+// restartProposer starts a new sequence at nextIndex, or at the witnessed size if that is 0.
+func (w *writer) restartProposer(nextIndex uint64) {
+	w.proposer = &proposer{nextIndex: nextIndex, proposalEnd: w.GetView().GetSize()}
 }
 
 // findCommonSize returns the size that the leader and two followers know to be witnessed, or 0. Two correct replicas
@@ -64,11 +72,15 @@ func (w *writer) proposeSegment() {
 	if set == nil {
 		return
 	}
-	p.isBlocked = true
 	if delay := p.proposalTime + w.getProposalInterval() - w.Now(); delay > 0 {
+		p.isBlocked = true
 		w.Schedule(delay, func() { w.resumeProposer(p) })
 		return
 	}
+	if w.assignEntries(p, set) {
+		return
+	}
+	p.isBlocked = true
 	startTime := w.Now()
 	view, s := w.GetView(), &pendingSegment{set: set, proposal: new(message.SegmentProposal)}
 	var err error
@@ -134,17 +146,20 @@ func (w *writer) sendProposal(s *pendingSegment) {
 	}
 }
 
-// isBoundary reports whether a proposed segment, or the next one, starts at size.
+// isBoundary reports whether a proposed segment, or the next one, starts at size. Followers can divide assigned entries
+// at any size.
 func (p *proposer) isBoundary(size uint64) bool {
 	return size == p.nextIndex ||
-		slices.ContainsFunc(p.segments, func(s *pendingSegment) bool { return s.header.Start.Size == size })
+		slices.ContainsFunc(p.segments, func(s *pendingSegment) bool {
+			return s.header.Start.Size == size || s.proposal == nil && s.header.Start.Size < size && size < s.header.End.Size
+		})
 }
 
 // realignProposals follows an increase of the witnessed size. If the segments of an earlier leader have caused it,
 // followers accept only a segment that starts there.
 func (w *writer) realignProposals() {
 	if p := w.proposer; p != nil && !p.isBoundary(w.witnessed.Size) {
-		w.proposer = new(proposer)
+		w.restartProposer(0)
 	}
 }
 
@@ -159,11 +174,11 @@ func (w *writer) checkProposals() {
 		p.commonSize, p.commonSizeTime = commonSize, now
 	}
 	if age := now - p.commonSizeTime; age >= reencodingTimeout || age >= realignmentTimeout && !p.isBoundary(commonSize) {
-		p = &proposer{nextIndex: commonSize}
-		w.proposer = p
+		w.restartProposer(commonSize)
+		p = w.proposer
 	}
 	for _, s := range p.segments {
-		if now-s.startTime >= tickInterval {
+		if s.proposal != nil && now-s.startTime >= tickInterval {
 			w.sendProposal(s)
 		}
 	}

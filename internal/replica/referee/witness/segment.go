@@ -57,7 +57,8 @@ func (c *Context) findSet(index uint64) *witnessSet {
 	return set
 }
 
-// pendingSegment is a segment that the leader has proposed.
+// pendingSegment is a segment that the leader has proposed. For entries that it has assigned instead, the leader has one
+// without a proposal, whose header has only the sizes of Start and End.
 type pendingSegment struct {
 	header   segment.Header
 	digest   protocol.Digest
@@ -69,6 +70,7 @@ type pendingSegment struct {
 	// startTime is when this replica had computed the header.
 	startTime time.Duration
 
+	assignmentTimer eventloop.DeadlineTimer
 	// The remaining fields are set on a follower that has recomputed the header.
 	encoded     *segment.Encoded
 	signed      segment.SignedHeader
@@ -114,7 +116,7 @@ func (w *writer) handleAcknowledgement(from machine.Peer, acknowledgement *messa
 	isQuorumReached := false
 	for _, list := range lists {
 		for _, s := range list {
-			if s.digest != acknowledgement.HeaderDigest || !w.resolveSet(s) || s.isAcknowledged() {
+			if s.proposal == nil || s.digest != acknowledgement.HeaderDigest || !w.resolveSet(s) || s.isAcknowledged() {
 				continue
 			}
 			if index := slices.Index(s.set.members, from.Operator.ID); index >= 0 {

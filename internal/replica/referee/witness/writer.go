@@ -1,6 +1,7 @@
 // Package witness has the operators of the witness set store the ledger, and tracks how much of it they have stored.
 //
-// The leader proposes the header of each segment. Followers recompute and sign it, and send the pieces. A replica's
+// The leader proposes the header of each segment. Followers recompute and sign it, and send the pieces. At high rates,
+// it assigns the entries to two followers instead, and a worker sends the pieces and collects a certificate. A replica's
 // witnessed size covers the segments that enough witnesses have acknowledged, and bounds the checkpoints that package
 // certification signs. docs/witnesses.md is the specification.
 package witness
@@ -47,6 +48,9 @@ type writer struct {
 	// proposer is nil unless the leader's machines run.
 	proposer *proposer
 	senderState
+	assignerState
+	assigneeState
+	certificateState
 	peerState
 	headState
 	leaseState
@@ -68,13 +72,13 @@ func Start(context *Context, stored Prefix) {
 		w.scheduleStorage()
 	})
 	machine.HandleEvent(w, func(event machine.LeadershipChanged) {
-		w.proposer, w.queue, w.progressTime = nil, nil, w.Now()
+		w.proposer, w.queue, w.assignments, w.progressTime = nil, nil, nil, w.Now()
 		w.checkIsolation()
 		w.renewLeaseForNewLeader(event.Term)
 		w.announcePrefix()
 	})
 	machine.HandleEvent(w, func(machine.TermStarted) {
-		w.proposer = new(proposer)
+		w.restartProposer(0)
 		w.proposeSegment()
 	})
 	machine.HandleEvent(w, func(event machine.ArchiveSynced) { w.archiveSize = event.Size })
@@ -85,6 +89,9 @@ func Start(context *Context, stored Prefix) {
 	machine.HandleEvent(w, w.addStatus)
 	machine.HandleEvent(w, w.addMetrics)
 	machine.HandleMessage(w, machine.RoleReplica, w.handleProposal)
+	machine.HandleMessage(w, machine.RoleReplica, w.handleAssignment)
+	machine.HandleMessage(w, machine.RoleReplica, w.handleSegmentSignature)
+	machine.HandleMessage(w, machine.RoleWorker, w.handleCertificate)
 	machine.HandleMessage(w, machine.RoleReplica, w.handlePeerPrefix)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleAcknowledgement)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleHeadReport)
@@ -158,8 +165,9 @@ func (w *writer) resetTermState() {
 // discardSegments drops every segment that awaits acknowledgements.
 func (w *writer) discardSegments() {
 	w.discardSentSegments()
+	w.assigneeState, w.certified = assigneeState{}, nil
 	if w.proposer != nil {
-		w.proposer = new(proposer)
+		w.restartProposer(0)
 	}
 }
 
@@ -237,12 +245,17 @@ func (w *writer) handleTick() {
 // findWitnessedSize returns the largest size that the base size, the peers and the acknowledgements support.
 func (w *writer) findWitnessedSize() uint64 {
 	size := max(w.witnessed.Size, getBaseSize(w.GetView()), w.findPeerSize())
-	segments := w.listRecomputedSegments()
+	acknowledged := slices.Clone(w.certified)
+	for _, s := range w.listRecomputedSegments() {
+		if s.isAcknowledged() {
+			acknowledged = append(acknowledged, s.header)
+		}
+	}
 	for previousSize := uint64(0); previousSize != size; {
 		previousSize = size
-		for _, s := range segments {
-			if s.isAcknowledged() && s.header.Start.Size <= size {
-				size = max(size, s.header.End.Size)
+		for _, header := range acknowledged {
+			if header.Start.Size <= size {
+				size = max(size, header.End.Size)
 			}
 		}
 	}
@@ -278,6 +291,7 @@ func (w *writer) updateStateFrom(minSize uint64) {
 	w.publishSignableSize()
 	w.proposeSegment()
 	w.recomputeSegment()
+	w.encodeAssignment()
 }
 
 // publishSignableSize withholds a size that includes a set change until the replica has stored it, because the previous
