@@ -81,7 +81,7 @@ func (v *verifier) handleRequest(runner int, request *message.KeyVerificationReq
 	for index := range request.Dealings {
 		if dealing := &request.Dealings[index]; s.GetAllIndices().Contains(dealing.Header.Dealer) {
 			s.dealings[dealing.Header.Dealer-1] = dealing
-			if request.Draft == nil {
+			if request.Draft == nil && len(request.Justifications) == 0 {
 				s.announced.Add(dealing.Header.Dealer)
 			}
 		}
@@ -91,7 +91,8 @@ func (v *verifier) handleRequest(runner int, request *message.KeyVerificationReq
 			s.justifications[justification.Receipt.Dealer-1] = justification
 		}
 	}
-	s.hasRequest, s.draft, s.isAssembled = request.Draft != nil || s.announced != 0, request.Draft, false
+	s.hasRequest = request.Draft != nil || s.announced != 0 || len(request.Justifications) > 0
+	s.draft, s.isAssembled = request.Draft, false
 	v.serveRequest(s)
 }
 
@@ -206,6 +207,10 @@ func (v *verifier) verifyInputs(s *verifiedSession, draft *protocol.KeyDraft, do
 		}
 		if draft != nil {
 			announced = draft.FindCombinedDealers()
+		}
+		if announced == 0 {
+			finishPart()
+			return
 		}
 		v.Loop.Offload(func() { inputs.Combination = s.CombineInputPads(announced, inputs) }, finishPart)
 	})

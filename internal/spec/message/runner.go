@@ -128,7 +128,8 @@ func (m *Release) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.RecordedDealers)
 }
 
-// FinalDraft (from a runner) tells its replica that every complaint window of a verified draft has ended.
+// FinalDraft (from a runner) tells its replica that every complaint window of a draft has ended. The replica sends the
+// key to the leader once it has both signatures.
 type FinalDraft struct {
 	SessionID   protocol.SessionID
 	DraftDigest protocol.Digest

@@ -9,7 +9,7 @@ import (
 // KeyVerificationRequest (from a session's runner) asks a worker of another replica to verify a draft.
 type KeyVerificationRequest struct {
 	Descriptor protocol.Descriptor
-	// Draft is nil while the members acknowledge Dealings. The verifier then computes their combination in advance.
+	// Draft is nil while the members acknowledge Dealings or justify. The verifier then works on those in advance.
 	Draft *protocol.KeyDraft
 	// Dealings and Justifications are the inputs of Draft that the runner has not sent to this worker before.
 	Dealings       []protocol.Dealing

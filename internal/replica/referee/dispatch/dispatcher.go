@@ -242,13 +242,21 @@ func (d *dispatcher) handleEvidence(from machine.Peer, submission *message.Runne
 }
 
 func (d *dispatcher) handleFinalDraft(from machine.Peer, final *message.FinalDraft) {
-	r := d.findRun(final.SessionID, from)
-	if r == nil || final.StatusNumber != r.status.Number || r.status.IsHeld || r.draftDigest != final.DraftDigest ||
+	if r := d.findRun(final.SessionID, from); r != nil {
+		r.final = final
+		d.finishRun(r)
+	}
+}
+
+// finishRun sends the leader the key once its draft is final and has both signatures.
+func (d *dispatcher) finishRun(r *run) {
+	final := r.final
+	if final == nil || final.StatusNumber != r.status.Number || r.status.IsHeld || r.draftDigest != final.DraftDigest ||
 		len(r.key.Verifications) < protocol.VerificationQuorum {
 		return
 	}
-	r.result = &message.SessionResult{SessionID: r.SessionID, Record: *r.key.Record, Recovery: r.key.Recovery,
-		Verifications: r.key.Verifications, LateDealers: final.LateDealers}
+	r.final, r.result = nil, &message.SessionResult{SessionID: r.SessionID, Record: *r.key.Record,
+		Recovery: r.key.Recovery, Verifications: r.key.Verifications, LateDealers: final.LateDealers}
 	d.sendResult(r)
 }
 

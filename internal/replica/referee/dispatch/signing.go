@@ -25,6 +25,8 @@ const (
 type signatures struct {
 	// latest is the runner's latest draft, or nil.
 	latest *message.VerifiedDraft
+	// final is the runner's latest message until that has yielded a result, or nil.
+	final *message.FinalDraft
 	// key has the offset. It belongs to draftDigest, and signedDigest is what the replicas sign.
 	key                       protocol.VerifiedKey
 	draftDigest, signedDigest protocol.Digest
@@ -164,6 +166,7 @@ func (d *dispatcher) checkResponses(r *run, replica int) {
 		d.sendReceipt(r, response, replica, isSigned)
 		return true
 	})
+	d.finishRun(r)
 }
 
 func (d *dispatcher) sendReceipt(r *run, response *message.KeyVerification, verifier int, isSigned bool) {

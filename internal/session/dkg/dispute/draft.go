@@ -12,9 +12,8 @@ type draft struct {
 	*protocol.KeyDraft
 	inputs      *protocol.DisputeInputs
 	isVerifying bool
-	// The verification sets either isSigned or err.
-	isSigned bool
-	err      error
+	// err is set if the verification has failed.
+	err error
 }
 
 // newDraft returns the draft of a key from at least t qualified dealers, or nils if no t of them fit the size limit.
@@ -127,6 +126,19 @@ func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol
 		len(current.Dispute.ExcludedHeaders) == len(content.Dispute.ExcludedHeaders)
 }
 
+// streamJustifications lets an idle verifier work on the justifications while others are still awaited.
+func (d *dispute) streamJustifications() {
+	if d.savesWork || d.draft != nil {
+		return
+	}
+	inputs := new(protocol.DisputeInputs)
+	for dealer := range d.served.All() {
+		state := &d.dealers[dealer-1]
+		inputs.Dealings[dealer-1], inputs.Justifications[dealer-1] = state.dealing, state.justification
+	}
+	d.runner.config.Verifier.PrepareKey(d.session.Session, nil, inputs)
+}
+
 // verifyDraft has the key built and signed, usually before the deadline. The replica keeps the key until the draft is
 // final.
 func (d *dispute) verifyDraft(current *draft) {
@@ -135,8 +147,7 @@ func (d *dispute) verifyDraft(current *draft) {
 	}
 	current.isVerifying = true
 	d.runner.config.Verifier.VerifyKey(d.session.Session, current.KeyDraft, current.inputs, func(err error) {
-		current.isSigned, current.err = err == nil, err
-		if d.draft == current {
+		if current.err = err; err != nil && d.draft == current {
 			d.runner.sendFinalDraft(d)
 		}
 	})

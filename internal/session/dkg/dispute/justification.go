@@ -185,7 +185,9 @@ func (d *dispute) verifyDueJustifications() {
 	if len(checks) == 0 || !isFull && slices.ContainsFunc(d.dealers, isAwaited) && !d.hasPassed(dueTime) {
 		return
 	}
-	d.unverified = nil
+	if d.unverified = nil; isFull && slices.ContainsFunc(d.dealers, isAwaited) && !d.session.IsReshare() {
+		d.streamJustifications()
+	}
 	d.offloadVerification(func() { d.session.VerifyJustifications(checks) }, func() {
 		for _, check := range checks {
 			d.recordJustification(check)

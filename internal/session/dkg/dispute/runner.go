@@ -212,14 +212,14 @@ func (r *Runner) finishSession(d *dispute, recorded protocol.IndexSet) {
 
 func (r *Runner) sendToReplica(m message.Message) { r.config.Sender.Send(r.config.Replica, m) }
 
-// sendFinalDraft tells the replica of a final draft, if its verification has ended.
+// sendFinalDraft tells the replica of a final draft, whose signatures may still be missing.
 func (r *Runner) sendFinalDraft(d *dispute) {
 	switch id := d.session.SessionID; {
 	case !d.isClosing || d.isFinished:
 	case d.draft.err != nil:
 		r.config.Logger.Warn("the qualified dealings yield no valid key", "session", id, "error", d.draft.err)
 		r.abortDispute(d, message.AbortInvalidKey)
-	case d.draft.isSigned:
+	default:
 		r.sendToReplica(&message.FinalDraft{SessionID: id, DraftDigest: d.draft.ComputeDigest(),
 			StatusNumber: d.status.Number, LateDealers: d.session.GetAllIndices() &^ d.firstServed})
 	}

@@ -57,6 +57,7 @@ type session struct {
 	// keys holds the verified keys by the digests of their drafts, and proposed the one that was proposed last.
 	keys                   map[protocol.Digest]*protocol.VerifiedKey
 	proposed               *protocol.VerifiedKey
+	final                  *message.FinalDraft
 	isJudging, isProposing bool
 	holdCount              int
 }
@@ -106,12 +107,9 @@ func (l *Leader) updateStatus(s *session) {
 func (l *Leader) handleRunnerMessage(received message.Message) {
 	switch received := received.(type) {
 	case *message.FinalDraft:
-		if s := l.sessions[received.SessionID]; s != nil && s.status.Number == received.StatusNumber && !s.isProposing {
-			s.isProposing, s.proposed = true, s.keys[received.DraftDigest]
-			l.config.Ledger.ProposeIssue(s.Session, s.proposed, func(error) {
-				s.isProposing = false
-				l.updateStatus(s) // Only a rejection leaves the session open.
-			})
+		if s := l.sessions[received.SessionID]; s != nil {
+			s.final = received
+			l.proposeFinalKey(s)
 		}
 	case *message.SessionAbort:
 		if s := l.sessions[received.SessionID]; s != nil {
@@ -124,6 +122,17 @@ func (l *Leader) handleRunnerMessage(received message.Message) {
 	case *message.UnusedDealings:
 		l.UnusedDealings = append(l.UnusedDealings, received.Dealings...)
 	}
+}
+
+func (l *Leader) proposeFinalKey(s *session) {
+	if s.final == nil || s.final.StatusNumber != s.status.Number || s.keys[s.final.DraftDigest] == nil || s.isProposing {
+		return
+	}
+	s.isProposing, s.proposed = true, s.keys[s.final.DraftDigest]
+	l.config.Ledger.ProposeIssue(s.Session, s.proposed, func(error) {
+		s.isProposing = false
+		l.updateStatus(s) // Only a rejection leaves the session open.
+	})
 }
 
 func (l *Leader) changeHoldCount(s *session, difference int) {
@@ -218,6 +227,7 @@ func (p runnerPorts) VerifyKey(
 	p.leader.config.Loop.Offload(func() { key, err = session.BuildKey(draft, inputs, p.leader.config.VRFKey) }, func() {
 		if s := p.leader.sessions[session.SessionID]; s != nil {
 			s.keys[draft.ComputeDigest()] = key
+			p.leader.proposeFinalKey(s)
 		}
 		done(err)
 	})
