@@ -88,6 +88,13 @@ func startLoadMonitor(n *Node, c *machine.Scope, limiter *scheduler.Limiter) *lo
 	machine.HandleEvent(c, m.handleTick)
 	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
 		query.AddFlag("referee_busy", "1 if the leader, most replicas or most operators have no idle cores.", n.IsBusy())
+		condition := limiter.GetCondition()
+		query.AddSample("referee_utilization_percent", "CPU utilization of the busiest role.",
+			uint64(condition.UtilizationPercent))
+		query.AddSample("referee_lateness_percent", "Recent duration of admitted work, relative to its target.",
+			uint64(condition.LatenessPercent))
+		query.AddSample("referee_lateness_goal_percent", "Lateness at which the limit on sessions is stable.",
+			uint64(condition.GoalPercent))
 	})
 	return m
 }
@@ -135,7 +142,11 @@ func (m *loadMonitor) evaluateReports() {
 		m.isClusterSaturated = scheduler.IsSaturated(clusterPercent, m.isClusterSaturated)
 	}
 	m.isLeaderSaturated = scheduler.IsSaturated(leaderPercent, m.isLeaderSaturated)
-	m.limiter.RecordUtilization(max(clusterPercent, leaderPercent, m.estimateLinkPercent()))
+	busiestPercent := max(clusterPercent, leaderPercent, m.estimateLinkPercent())
+	if sorted := percents[machine.RoleReplica]; len(sorted) > 1 { // Any one replica may lie.
+		busiestPercent = max(busiestPercent, sorted[len(sorted)-2])
+	}
+	m.limiter.RecordUtilization(busiestPercent)
 
 	distance := m.node.replica.GetQuorumRoundTrip()
 	if len(roundTrips) > 0 {

@@ -1,6 +1,9 @@
 package scheduler
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // Bounds of the limit, in sessions on a local network.
 const (
@@ -11,163 +14,120 @@ const (
 
 const (
 	// A gain is the logarithm of the limit's change during one generation: the time in which a full limit of work ends.
-	minGain, maxGain = -0.5, 1.5
-	// targetPercent is the CPU utilization that the controller aims at while work does not queue.
+	minGain, maxGain = -1.0, 1.5
+	// overdueGain applies to the share of the limit that overdue work holds in a congested cluster.
+	overdueGain = -0.5
+	// Larger gains oscillate: any in a busy cluster, and negative ones at a bottleneck that only some of the work visits.
+	busyGainFactor, hiddenGainFactor = 0.5, 0.25
+	// targetPercent is the CPU utilization that the controller aims at while nothing queues.
 	targetPercent = 94
-	// Two generations are compared once the logarithms of their concurrency differ by minConcurrencyChange. Work queues
-	// if the logarithm of its latency has followed by at least minElasticity of that.
-	minConcurrencyChange, minElasticity = 0.25, 0.5
-	// A latency that doubles at the same concurrency needs a new comparison, for which the concurrency may rise by
-	// trialStep. After one that has found no queueing, it may rise by confirmedStep. All three are logarithms.
-	minLatencyJump           = math.Ln2
-	trialStep, confirmedStep = 0.4, 1.0
-	// foreignLoadGain is the gain of work that does not queue, while other programs keep the processors busy.
-	foreignLoadGain = 0.4
-	// After maxUncomparedCount generations without a comparison, a trial ends, or starts if cores are idle.
-	maxUncomparedCount = 6
-	// minGenerationSize is the least number of samples in a generation.
-	minGenerationSize = 16
+
+	// A rise is a gain per target duration, which is the time that a queue needs to show. The allowed rise is
+	// headroomRiseFactor times the gain that would reach targetPercent, within minRise and maxRise.
+	headroomRiseFactor, minRise, maxRise = 0.7, 0.2, 1.0
+	// Work that is faster than minRiseLateness raises the limit as if it took that long.
+	minRiseLateness = 0.75
+	// Above safeLoadFactor times the load at which a hidden bottleneck last queued, the allowed rise starts at
+	// minCautiousRise, and grows by cautiousRiseStep per target duration without a queue.
+	safeLoadFactor, minCautiousRise, cautiousRiseStep = 0.75, 0.02, 0.005
+	// Late work lowers the limit to the load at which it would have met the goal, within these factors of its own.
+	minLoadFactor, maxLoadFactor = 0.35, 0.7
 )
 
 // sample describes completed work.
 type sample struct {
-	// share is the work's part of the limit.
-	share float64
-	// startLoad and endLoad are the weights of all work that ran at those times, itself included.
-	startLoad, endLoad float64
+	// weight is that of the work. startLoad and endLoad are those of all work that ran at those times, itself included.
+	weight, startLoad, endLoad float64
+	startTime                  time.Duration
 	// lateness is its duration, divided by its target.
 	lateness float64
+	// phase is that of the baseEstimator at startTime.
+	phase int
+	// isLimitInUse is set if enough work runs for its lateness to say anything about the limit.
+	isLimitInUse bool
 	// hasBacklog is set if other work waits for the limit.
 	hasBacklog bool
 }
 
-// generation holds sums, or means, of the logarithms of the concurrency and the lateness of its samples.
-type generation struct {
-	concurrency, latency float64
-	sampleCount          int
-	// hasIdleCores is set if any sample found the cluster below BusyPercent.
-	hasIdleCores bool
-	share        float64
-}
-
-// finding explains the latency.
-type finding uint8
-
-const (
-	// findingUnknown allows a trial: a small rise of the limit, for a comparison.
-	findingUnknown finding = iota
-	findingQueueing
-	findingNoQueueing
-	// findingForeignLoad is findingNoQueueing for very late work, although no core was idle.
-	findingForeignLoad
-)
-
-// controller adjusts the limit. On a saturated cluster, latency is proportional to concurrency (Little's law), so work
-// that ends before its target raises the limit, and later work lowers it.
-//
-// That alone would close the cluster down when timers, disks or slow members make all work late. The controller
-// therefore observes whether latency follows its changes. If not, it raises the limit until the processors are busy.
+// controller adjusts the limit until the lateness is at the goal. On a saturated cluster, latency is proportional to
+// concurrency (Little's law). So that keeps the bottleneck busy and its queue short, whether or not a report shows it.
 // See journal/admission-controller.md.
 type controller struct {
+	baseEstimator
 	limit float64
-	// utilizationPercent is that of the cluster's busiest role.
-	utilizationPercent int
-	// finding is the result of the last comparison, whose later generation is reference.
-	finding            finding
-	reference, current generation
-	// recentLatency is generation.latency of about the last minGenerationSize samples.
-	recentLatency float64
-	// uncomparedCount is the number of generations since reference.
-	uncomparedCount int
+	// capacityFactor is the weight that one unit of the limit allows.
+	capacityFactor float64
+	// safeLimit is zero until work has queued in a cluster that is not busy.
+	safeLimit float64
+	// punctualTime is the number of target durations since it last did.
+	punctualTime float64
 }
+
+// getCapacity returns the weight that may run now.
+func (c *controller) getCapacity() float64 { return c.limit * c.capacityFactor * c.getProbeFactor() }
 
 func (c *controller) addSample(s sample) {
-	c.updateGeneration(s)
-	gain := 1 - s.lateness
-	if gain < 0 { // One outlier must not outweigh a generation.
-		gain = -math.Log(s.lateness)
+	if c.detectJump(s) {
+		c.setLimit(max(c.limit, s.startLoad/c.capacityFactor))
+		c.safeLimit = 0
 	}
-	if c.utilizationPercent >= BusyPercent { // Larger steps oscillate.
-		gain /= 2
-	} else { // A stall makes all work late.
-		gain = max(gain, minGain)
-	}
-	if c.finding != findingQueueing {
-		gain = max(gain, c.computeUtilizationGain(s, gain))
-	}
-	c.setLimit(c.limit * math.Exp(s.share*min(gain, maxGain)))
-}
-
-// computeUtilizationGain reaches latencyGain at 100%, which says nothing about the length of the queues. It is not
-// positive without a backlog, or for a load beyond that which the finding supports.
-func (c *controller) computeUtilizationGain(s sample, latencyGain float64) float64 {
-	gain, maxRise := math.Log(targetPercent/float64(max(c.utilizationPercent, 1))), trialStep
+	capacity := c.getCapacity()
+	lateness := c.recordSample(s, capacity)
 	switch {
-	case c.finding != findingForeignLoad && c.utilizationPercent > targetPercent:
-		return latencyGain * float64(c.utilizationPercent-targetPercent) / (100 - targetPercent)
-	case !s.hasBacklog:
-		return 0
-	case c.finding == findingForeignLoad:
-		gain = max(gain, foreignLoadGain)
-	case c.reference.sampleCount == 0 && c.limit < InitialLimit*math.Exp(confirmedStep):
-		return gain
-	case c.finding == findingNoQueueing:
-		maxRise = confirmedStep
+	case c.probe != nil:
+		if isQueueing := c.advanceProbe(s, capacity); isQueueing { // The base is then invalid, so another probe follows.
+			c.setLimit(c.limit / 2 / min(lateness, 2))
+		}
+	case !s.isLimitInUse || s.phase != c.phase || c.getProbeFactor() < 1:
+	case !c.renewBase(s, capacity):
+		c.adjustLimit(s, lateness, s.weight/capacity)
 	}
-	if math.Log(s.endLoad) >= c.reference.concurrency+maxRise {
-		return 0
-	}
-	return gain
 }
 
-// penalizeOverdueWork takes the share of work that a congested cluster has not completed in time. It may end by a
+// adjustLimit takes the part of the limit that s had.
+func (c *controller) adjustLimit(s sample, lateness, share float64) {
+	goal, startLimit := c.getGoal(), s.startLoad/c.capacityFactor
+	headroomGain := math.Log(targetPercent / float64(max(c.utilizationPercent, 1)))
+	c.punctualTime += share * lateness
+	if lateness > goal && s.hasBacklog && !c.isBusy() && c.base.load > 0 {
+		if c.punctualTime > 1 || c.safeLimit == 0 {
+			c.safeLimit = safeLoadFactor * startLimit
+		}
+		c.punctualTime = 0
+	}
+	rise := min(max(headroomRiseFactor*headroomGain, minRise), maxRise)
+	if c.safeLimit > 0 && c.limit > c.safeLimit {
+		rise = min(rise, minCautiousRise+cautiousRiseStep*c.punctualTime)
+	}
+	gain := min(max(c.computeGain(s, lateness, headroomGain), minGain), maxGain, rise*max(lateness, minRiseLateness))
+	lowestLimit := min(c.limit, startLimit*min(max(goal/lateness, minLoadFactor), maxLoadFactor))
+	c.setLimit(max(c.limit*math.Exp(share*gain), lowestLimit))
+}
+
+func (c *controller) computeGain(s sample, lateness, headroomGain float64) float64 {
+	gain := math.Log(c.getGoal() / lateness)
+	if !s.hasBacklog && lateness > 1 { // A limit that nothing waits for explains no lateness.
+		gain = min(gain, 0)
+	}
+	switch {
+	case c.base.hasIdleCores && c.utilizationPercent > targetPercent: // The work fills the cores, so it needs no queue.
+		saturation := float64(c.utilizationPercent-targetPercent) / (100 - targetPercent)
+		return busyGainFactor * min(gain, -math.Log(lateness)*saturation)
+	case c.utilizationPercent >= BusyPercent:
+		return busyGainFactor * gain
+	case gain < 0:
+		return hiddenGainFactor * gain
+	case s.hasBacklog && c.isAtBase(lateness):
+		return max(gain, headroomGain)
+	default:
+		return gain
+	}
+}
+
+// penalizeOverdueWork takes the weight of work that a congested cluster has not completed in time. It may end by a
 // timeout, which gives no sample.
-func (c *controller) penalizeOverdueWork(share float64) {
-	c.setLimit(c.limit * math.Exp(share*minGain))
+func (c *controller) penalizeOverdueWork(weight float64) {
+	c.setLimit(c.limit * math.Exp(overdueGain*weight/c.getCapacity()))
 }
 
 func (c *controller) setLimit(limit float64) { c.limit = min(max(limit, MinLimit), MaxLimit) }
-
-func (c *controller) updateGeneration(s sample) {
-	g := &c.current
-	g.concurrency += math.Log(s.startLoad*s.endLoad) / 2
-	latency := math.Log(max(s.lateness, 1e-3))
-	g.latency += latency
-	c.recentLatency += 2 * (latency - c.recentLatency) / minGenerationSize
-	g.share += s.share
-	g.sampleCount++
-	g.hasIdleCores = g.hasIdleCores || c.utilizationPercent < BusyPercent
-	if g.share < 0.5 || g.sampleCount < minGenerationSize {
-		return
-	}
-	g.concurrency /= float64(g.sampleCount)
-	g.latency /= float64(g.sampleCount)
-	c.compareGeneration(*g)
-	c.current = generation{}
-}
-
-// compareGeneration sets the finding, unless g says nothing new.
-func (c *controller) compareGeneration(g generation) {
-	concurrencyChange, latencyChange := g.concurrency-c.reference.concurrency, g.latency-c.reference.latency
-	isComparable, elasticity := math.Abs(concurrencyChange) >= minConcurrencyChange, latencyChange/concurrencyChange
-	hasChanged := latencyChange-concurrencyChange >= minLatencyJump || isComparable && elasticity < -minElasticity
-	isOutdated := !isComparable && c.uncomparedCount >= maxUncomparedCount
-	switch {
-	case c.reference.sampleCount == 0 || hasChanged || isOutdated && c.finding == findingQueueing && g.hasIdleCores:
-		c.finding, g.latency = findingUnknown, c.recentLatency // The cluster may have changed in the middle of g.
-	case isOutdated && c.finding == findingUnknown, c.limit == MaxLimit: // The next comparison needs a lower limit.
-		c.finding = findingQueueing
-	case isOutdated && c.limit == MinLimit && g.latency >= 2*minLatencyJump: // It needs a higher one.
-		c.finding = findingForeignLoad
-	case !isComparable:
-		c.uncomparedCount++
-		return
-	case elasticity >= minElasticity:
-		c.finding = findingQueueing
-	case !g.hasIdleCores && !c.reference.hasIdleCores && g.latency >= minLatencyJump:
-		c.finding = findingForeignLoad
-	default:
-		c.finding = findingNoQueueing
-	}
-	c.reference, c.uncomparedCount = g, 0
-}

@@ -183,3 +183,43 @@ func TestBackgroundClassFillsTheSpareCapacity(t *testing.T) {
 		requireResult(t, r, 0.9, r.latencies["small"], 500*time.Millisecond)
 	})
 }
+
+// addTenants returns w with four tenants that saturate it.
+func (w workload) addTenants() workload {
+	for _, flow := range []string{"second", "third", "fourth"} {
+		w = w.addSource(source{job: w.sources[0].job, flow: flow})
+	}
+	return w
+}
+
+// With ten faulty members in a committee, a session waits for its slowest honest member.
+func TestOneSlowMachineKeepsItsPeakRateWithAShortTail(t *testing.T) {
+	const coreCount, maxRate = 220, 500
+	for _, fixedDelay := range []time.Duration{150 * time.Millisecond, 320 * time.Millisecond} {
+		for _, requestFraction := range []float64{0.1, 0.4, 1} {
+			runSeeds(t, fmt.Sprint(fixedDelay, ",", requestFraction), func(t *testing.T, m *model) {
+				w := newWorkload(coreCount, job{sessionCost, 200 * time.Millisecond, fixedDelay}).addTenants()
+				w.speedSpread, w.slowMachine = 0.3, slowMachine{requestFraction, maxRate}
+				m.runWorkload(w, 5*time.Second)
+				r := m.runWorkload(w, time.Minute)
+				peakGoodput := maxRate * w.sources[0].cpuTime.Seconds() / coreCount
+				r.goodput /= peakGoodput
+				minGoodput, maxP99 := 0.8, time.Second
+				if requestFraction < 0.4 { // So few sessions hold the whole queue, and the limit oscillates.
+					minGoodput, maxP99 = 0.6, 6*time.Second
+				}
+				requireResult(t, r, minGoodput, r.durations["large"], maxP99)
+			})
+		}
+	}
+}
+
+func TestColdBurstReachesTheFullRateWithinThreeSeconds(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		w := fleetWorkload.addTenants()
+		w.speedSpread = 0.3
+		m.runWorkload(w, 3*time.Second)
+		r := m.runWorkload(w, 3*time.Second)
+		requireResult(t, r, 0.85, r.durations["large"], time.Second)
+	})
+}

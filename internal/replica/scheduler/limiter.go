@@ -12,10 +12,8 @@ const (
 	roundTripCount = 6
 	// localDuration is that of typical work on a busy local network.
 	localDuration = 300 * time.Millisecond
-	// Work is overdue after overdueFactor times its target, or times the typical duration if that is longer.
-	overdueFactor = 2
-	// That duration rises over riseSampleCount samples, and falls over fallSampleCount, so a stall is soon forgotten.
-	riseSampleCount, fallSampleCount = 16, 4
+	// Work is overdue at overdueFactor times the controller's goal, or at refusalFactor times if it is refusable.
+	overdueFactor, refusalFactor = 8, 2
 	// maxPacingLead is the time for which paced work may start at once. It covers two calls of HandleTick.
 	maxPacingLead = 100 * time.Millisecond
 	// maxOverdraftFactor bounds, relative to its share of the limit, the work of a class whose flows are below theirs.
@@ -36,6 +34,8 @@ type Work struct {
 	// Flow is the unit of fairness within a class, such as the signatures of one tenant.
 	Flow string
 	Cost Cost
+	// IsRefusable is set if a client can make nodes refuse the work. Until it completes, its lateness shows no queue.
+	IsRefusable bool
 	// CanStart, if set, is a condition beside the limit. While it is false, the work blocks its flow's queue.
 	CanStart func() bool
 }
@@ -58,9 +58,7 @@ type Limiter struct {
 	// running holds each *Permit in stateRunning.
 	running list.List
 	// nextStartTime spaces the starts of work that takes longer than its target, which would otherwise move in waves.
-	nextStartTime time.Duration
-	// typicalLateness is the recent ratio of the duration of completed work to its target.
-	typicalLateness                           float64
+	nextStartTime                             time.Duration
 	isCongested, isDispatchPending, isStopped bool
 }
 
@@ -99,6 +97,8 @@ type Permit struct {
 	startTime time.Duration
 	// startLoad is the weight of all started work at startTime.
 	startLoad int
+	// startPhase is the controller's phase at startTime.
+	startPhase int
 	// element is the permit's position in its flow's queue, or in Limiter.running.
 	element *list.Element
 }
@@ -117,9 +117,19 @@ func (l *Limiter) Stop() { l.isStopped = true }
 // GetLimit returns the limit in sessions on a local network.
 func (l *Limiter) GetLimit() int { return int(l.controller.limit) }
 
+// Condition describes the limiter's inputs, in percent. The lateness and its goal are relative to the work's target.
+type Condition struct{ UtilizationPercent, LatenessPercent, GoalPercent int }
+
+// GetCondition returns the values that explain the limit's changes.
+func (l *Limiter) GetCondition() Condition {
+	c := &l.controller
+	return Condition{c.utilizationPercent, int(100 * c.recent.getLateness()), int(100 * c.getGoal())}
+}
+
 // RecordUtilization must be called with each measurement of the utilization of the cluster's busiest resource.
 func (l *Limiter) RecordUtilization(percent int) {
-	l.controller.utilizationPercent, l.isCongested = percent, IsSaturated(percent, l.isCongested)
+	l.controller.recordUtilization(percent)
+	l.isCongested = IsSaturated(percent, l.isCongested)
 }
 
 // HasWork reports whether any permit has not ended.
@@ -132,7 +142,8 @@ func (l *Limiter) EstimateWait(cost Cost, workCount int) time.Duration {
 
 // computeCapacity adds the work that is in transit to the limit, which therefore does not depend on the distance.
 func (l *Limiter) computeCapacity() int {
-	return int(l.controller.limit * float64(localDuration+l.computeTransitTime()) / float64(localDuration))
+	l.controller.capacityFactor = float64(localDuration+l.computeTransitTime()) / float64(localDuration)
+	return int(l.controller.getCapacity())
 }
 
 // computeTransitTime is zero on a local network.
@@ -210,29 +221,50 @@ func (l *Limiter) dispatchWork() {
 		}
 		p.setState(stateRunning)
 		p.startTime, p.startLoad, p.element = l.loop.Now(), l.total.weight, l.running.PushBack(p)
+		p.startPhase = l.controller.phase
+		excessLateness := max(min(l.controller.base.lateness, l.controller.recent.completed.first)-1, 0)
 		l.nextStartTime = max(l.nextStartTime, p.startTime) +
-			time.Duration(max(l.typicalLateness-1, 0)*float64(p.Cost.Target)*float64(p.Cost.Weight)/float64(capacity))
+			time.Duration(excessLateness*float64(p.Cost.Target)*float64(p.Cost.Weight)/float64(capacity))
 		p.start()
 	}
 	l.isDispatchPending = false
 }
 
-// HandleTick must be called periodically. It finds the overdue work, and starts that whose CanStart has changed.
+// HandleTick must be called periodically. It finds the late work, and starts that whose CanStart has changed.
 func (l *Limiter) HandleTick() {
-	transitTime, maxLateness := l.computeTransitTime(), overdueFactor*max(l.typicalLateness, 1)
+	c := &l.controller
+	transitTime, goal := l.computeTransitTime(), c.getGoal()
+	var late latenessMoments
+	var punctualCount, earlierWeight float64
 	for element := l.running.Front(); element != nil; {
 		p := element.Value.(*Permit)
 		element = element.Next()
-		if p.computeLateness(transitTime) < maxLateness {
-			continue
+		if p.startPhase != c.phase && !p.IsRefusable {
+			earlierWeight += float64(p.Cost.Weight)
 		}
-		if share, isInUse := p.computeShare(); isInUse && l.isCongested {
-			l.controller.penalizeOverdueWork(share)
+		switch lateness := p.computeLateness(transitTime); {
+		case lateness >= overdueFactor*goal || p.IsRefusable && lateness >= refusalFactor*goal:
+			p.markOverdue()
+		case lateness <= goal || p.IsRefusable:
+			punctualCount++
+		default:
+			late.first, late.second = late.first+lateness, late.second+lateness*lateness
 		}
-		l.running.Remove(p.element)
-		p.setState(stateOverdue)
+	}
+	c.recent.late = latenessMoments{late.first / max(punctualCount, 1), late.second / max(punctualCount, 1)}
+	if c.probe != nil {
+		c.probe.earlierWeight = earlierWeight
 	}
 	l.scheduleDispatch()
+}
+
+func (p *Permit) markOverdue() {
+	l := p.limiter
+	if l.isLimitInUse() && l.isCongested {
+		l.controller.penalizeOverdueWork(float64(p.Cost.Weight))
+	}
+	l.running.Remove(p.element)
+	p.setState(stateOverdue)
 }
 
 // IsQueued reports whether the permit still waits. Like the methods below, it accepts a nil or an ended permit.
@@ -242,12 +274,9 @@ func (p *Permit) IsQueued() bool { return p != nil && p.state == stateQueued }
 func (p *Permit) Release() {
 	if p != nil && p.state >= stateRunning {
 		l := p.limiter
-		lateness := p.computeLateness(l.computeTransitTime())
-		excess := lateness - l.typicalLateness
-		l.typicalLateness += min(excess/riseSampleCount, excess/fallSampleCount)
-		if share, isInUse := p.computeShare(); isInUse {
-			l.controller.addSample(sample{share, float64(p.startLoad), float64(l.total.weight), lateness, l.queue.length > 0})
-		}
+		l.controller.addSample(sample{weight: float64(p.Cost.Weight), startLoad: float64(p.startLoad),
+			endLoad: float64(l.total.weight), startTime: p.startTime, lateness: p.computeLateness(l.computeTransitTime()),
+			phase: p.startPhase, isLimitInUse: l.isLimitInUse(), hasBacklog: l.queue.length > 0})
 	}
 	p.Cancel()
 }
@@ -274,12 +303,8 @@ func (p *Permit) Cancel() {
 	l.scheduleDispatch()
 }
 
-// computeShare returns the permit's part of the limit, and whether a third of the limit is in use. Latency says nothing
-// about any other limit.
-func (p *Permit) computeShare() (share float64, isInUse bool) {
-	capacity := p.limiter.computeCapacity()
-	return float64(p.Cost.Weight) / float64(capacity), 3*p.limiter.total.weight >= capacity
-}
+// isLimitInUse reports whether a third of the limit is in use. Latency says nothing about any other limit.
+func (l *Limiter) isLimitInUse() bool { return 3*l.total.weight >= l.computeCapacity() }
 
 // computeLateness returns the duration so far, divided by the target. Half of the target may be spent in transit.
 func (p *Permit) computeLateness(transitTime time.Duration) float64 {

@@ -17,9 +17,11 @@ var (
 // fixture is a limiter in virtual time, and the Load that it sees.
 type fixture struct {
 	*Limiter
-	loop     eventloop.Virtual
-	isBusy   bool
-	distance time.Duration
+	loop   eventloop.Virtual
+	isBusy bool
+	// isRefusable applies to the work of enqueueWork.
+	isRefusable bool
+	distance    time.Duration
 }
 
 func newFixture() *fixture {
@@ -34,7 +36,8 @@ func (f *fixture) GetDistance() time.Duration { return f.distance }
 // enqueueWork returns permitCount new permits, of which those that the limit allows are running.
 func (f *fixture) enqueueWork(flow string, cost Cost, priority Priority, permitCount int) (permits []*Permit) {
 	for range permitCount {
-		permits = append(permits, f.EnqueueWork(Work{Flow: flow, Cost: cost}, priority, func() {}))
+		work := Work{Flow: flow, Cost: cost, IsRefusable: f.isRefusable}
+		permits = append(permits, f.EnqueueWork(work, priority, func() {}))
 	}
 	f.loop.Advance(0)
 	return permits
@@ -64,9 +67,9 @@ func TestUnusedLimitDoesNotChange(t *testing.T) {
 
 func TestLateWorkRaisesNoLimitThatNothingWaitsFor(t *testing.T) {
 	for _, hasBacklog := range []bool{false, true} {
-		c := &controller{limit: InitialLimit}
+		c := &controller{limit: InitialLimit, capacityFactor: 1}
 		for range InitialLimit {
-			c.addSample(sample{share: 1.0 / InitialLimit, startLoad: 24, endLoad: 24, lateness: 2, hasBacklog: hasBacklog})
+			c.addSample(sample{weight: 1, startLoad: 24, lateness: 2, isLimitInUse: true, hasBacklog: hasBacklog})
 		}
 		if hasRisen := c.limit > InitialLimit; hasRisen != hasBacklog {
 			t.Errorf("with hasBacklog=%t, the limit goes from %d to %.0f", hasBacklog, InitialLimit, c.limit)
@@ -135,11 +138,25 @@ func TestOverdueWorkOfACongestedClusterKeepsItsCapacityAndLowersTheLimit(t *test
 
 func TestOverdueWorkOfAnIdleClusterBlocksOnlyItsOwnFlow(t *testing.T) {
 	f := newFixture()
+	f.isRefusable = true
 	stalled, others := f.enqueueWork("stalled", sessionCost, PriorityLive, 200), f.enqueueFlows(sessionCost, 150)
 	f.advanceTicks(time.Minute)
 	requireRunningCount(t, stalled, InitialLimit)
 	requireRunningCount(t, others, len(others))
 	requireRunningCount(t, f.enqueueWork("healthy", sessionCost, PriorityLive, 100), InitialLimit)
+}
+
+func TestLateSessionsKeepTheirCapacityForLongerThanRefusableWork(t *testing.T) {
+	for isRefusable, expectedCount := range map[bool]int{false: 0, true: InitialLimit} {
+		f := newFixture()
+		f.isRefusable = isRefusable
+		f.enqueueWork("late", sessionCost, PriorityLive, InitialLimit)
+		others := f.enqueueWork("other", sessionCost, PriorityBulk, 100)
+		f.advanceTicks(3 * time.Second)
+		requireRunningCount(t, others, expectedCount)
+		f.advanceTicks(time.Second)
+		requireRunningCount(t, others, InitialLimit)
+	}
 }
 
 func TestNewLimiterContinuesAtTheGivenLimitWithinItsBounds(t *testing.T) {

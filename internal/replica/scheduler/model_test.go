@@ -31,8 +31,20 @@ type workload struct {
 	hasForeignLoad bool
 	// isStalled keeps all work from advancing, as a disk that hangs does.
 	isStalled bool
-	sources   []source
+	// speedSpread is the fraction by which every machine's speed varies from one report to the next.
+	speedSpread float64
+	slowMachine slowMachine
+	sources     []source
 }
+
+// slowMachine is a machine that no report shows, and for which requestFraction of the requests wait after their first
+// half. It limits the cluster to maxRate requests per second.
+type slowMachine struct {
+	requestFraction, maxRate float64
+}
+
+// A request that has waited for the slow machine for retransmitTimeout costs it twice as much.
+const retransmitTimeout = time.Second
 
 func newWorkload(coreCount int, j job) workload {
 	return workload{coreCount: coreCount, sources: []source{{job: j, flow: "large"}}}
@@ -50,6 +62,8 @@ type modelRequest struct {
 	arrivalTime        time.Duration
 	cpuLeft, delayLeft time.Duration
 	isSecondHalf       bool
+	// slowWorkLeft is the number of requests' work that the slow machine has yet to do for this one.
+	slowWorkLeft float64
 }
 
 // model runs workloads on a Limiter, whose load reports are noisy and 200 to 400 ms old.
@@ -60,6 +74,8 @@ type model struct {
 	// busyTime is the CPU time since the last report, and nextPercent the report that is in transit.
 	busyTime    time.Duration
 	nextPercent int
+	// slowdown and slowMachineSlowdown are the current deviations of the speeds, within workload.speedSpread.
+	slowdown, slowMachineSlowdown float64
 }
 
 // result describes the requests that completed during one run.
@@ -140,6 +156,9 @@ func (m *model) reportLoad(w workload) {
 		percent = 200
 	}
 	m.nextPercent, m.busyTime = min(max(percent+m.random.IntN(9)-4, 0), 100), 0
+	if w.speedSpread > 0 {
+		m.slowdown, m.slowMachineSlowdown = w.speedSpread*(2*m.random.Float64()-1), w.speedSpread*(2*m.random.Float64()-1)
+	}
 }
 
 // advanceRequests runs one modelStep, and removes the requests that complete. One request can use eight cores.
@@ -147,18 +166,28 @@ func (m *model) advanceRequests(w workload) (completed []*modelRequest) {
 	if w.isStalled {
 		return nil
 	}
-	runnableCount := 0
+	runnableCount, slowCount := 0, 0
 	for _, request := range m.running {
 		if request.cpuLeft > 0 {
 			runnableCount++
+		} else if request.slowWorkLeft > 0 {
+			slowCount++
 		}
 	}
+	slowWork := w.slowMachine.maxRate * w.slowMachine.requestFraction * (1 - m.slowMachineSlowdown) * modelStep.Seconds()
 	m.running = slices.DeleteFunc(m.running, func(request *modelRequest) bool {
 		if request.cpuLeft > 0 {
 			usedCoreCount := min(w.coreCount, 8*runnableCount)
 			slice := min(modelStep*time.Duration(usedCoreCount)/time.Duration(runnableCount), request.cpuLeft)
-			request.cpuLeft -= slice
+			request.cpuLeft -= slice - time.Duration(float64(min(slice, request.cpuLeft-slice))*m.slowdown)
 			m.busyTime += slice
+			return false
+		}
+		if request.slowWorkLeft > 0 {
+			request.slowWorkLeft -= slowWork / float64(max(slowCount, 1))
+			if m.loop.Now()-request.permit.startTime == retransmitTimeout {
+				request.slowWorkLeft++
+			}
 			return false
 		}
 		request.delayLeft -= modelStep
@@ -167,6 +196,9 @@ func (m *model) advanceRequests(w workload) (completed []*modelRequest) {
 		}
 		if !request.isSecondHalf {
 			request.isSecondHalf = true
+			if w.slowMachine.maxRate > 0 && m.random.Float64() < w.slowMachine.requestFraction {
+				request.slowWorkLeft = 1
+			}
 			m.startHalf(request)
 			return false
 		}

@@ -261,9 +261,16 @@ func (c *collector) assembleCheckpoints(size uint64) {
 		if checkpoint == nil {
 			return
 		}
-		c.logByQuorum[quorum] = c.GetView().AttachCheckpoint(checkpoint)
-		c.completeRequests()
+		c.setCertifiedLog(quorum, c.GetView().AttachCheckpoint(checkpoint))
 	}
+}
+
+func (c *collector) setCertifiedLog(quorum int, log *ledger.CertifiedLog) {
+	c.logByQuorum[quorum] = log
+	if quorum == record.CertificationQuorum {
+		c.Publish(machine.LedgerCertified{Size: log.GetSize()})
+	}
+	c.completeRequests()
 }
 
 // collectSignatures returns nil unless quorum replicas have validly signed the local root of size.

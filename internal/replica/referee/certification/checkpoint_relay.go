@@ -63,8 +63,7 @@ func (c *collector) adoptCheckpoint(candidate *record.Checkpoint) {
 		return
 	}
 	if checkpoint := validity.AssembleCheckpoint(view, *candidate, record.CertificationQuorum); checkpoint != nil {
-		c.logByQuorum[record.CertificationQuorum] = view.AttachCheckpoint(checkpoint)
 		c.Publish(machine.CheckpointRelayed{Boundary: segment.NewBoundary(candidate)})
-		c.completeRequests()
+		c.setCertifiedLog(record.CertificationQuorum, view.AttachCheckpoint(checkpoint))
 	}
 }

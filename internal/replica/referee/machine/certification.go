@@ -10,6 +10,9 @@ import (
 // LedgerSynced reports that the first Size entries of the local ledger survive a power loss.
 type LedgerSynced struct{ Size uint64 }
 
+// LedgerCertified reports that the replica holds a certified checkpoint of Size entries.
+type LedgerCertified struct{ Size uint64 }
+
 // CertificationRequested is the event of Scope.RequestCertification.
 type CertificationRequested struct {
 	Size   uint64

@@ -3,6 +3,7 @@ package sessions
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 )
@@ -27,4 +28,24 @@ func (m *manager) canOpenSession() bool {
 	admittedCount := len(m.requests) - m.queuedCount // Unlike m.sessions, it includes uncommitted openings.
 	return m.pool.IsSettled && admittedCount < maxOpenSessionCount &&
 		admittedCount*committeeSize < dkg.MaxMemberSessions/2*max(m.pool.OnlineCount, committeeSize)
+}
+
+// uncertifiedKey is an issued key whose client still waits for the witnesses and the checkpoint.
+type uncertifiedKey struct {
+	ledgerSize uint64
+	permit     *scheduler.Permit
+}
+
+// holdPermitUntilCertified takes the permit of a request whose key is the ledger entry at index.
+func (m *manager) holdPermitUntilCertified(r *request, index uint64) {
+	if r.permit != nil && !r.permit.IsQueued() { // The permit of a resumed session may not have started.
+		m.uncertified, r.permit = append(m.uncertified, uncertifiedKey{index + 1, r.permit}), nil
+	}
+}
+
+func (m *manager) releaseCertifiedPermits(event machine.LedgerCertified) {
+	for len(m.uncertified) > 0 && m.uncertified[0].ledgerSize <= event.Size {
+		m.uncertified[0].permit.Release()
+		m.uncertified = m.uncertified[1:]
+	}
 }

@@ -1,10 +1,12 @@
 package sessions_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
@@ -29,4 +31,16 @@ func TestNoPermitOutlastsTheSessionsThatWaitedForAMember(t *testing.T) {
 			c.RequireEqual("the number of rounds of load requests in 2 s", len(sendTimes), 2)
 		})
 	}
+}
+
+func TestPermitsLastUntilTheKeysAreCertified(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.CheckpointSignature](m) }
+	for index := range scheduler.InitialLimit + 8 {
+		c.StartCreate(c.Leader, fmt.Sprint(index))
+	}
+	c.Loop.Advance(300 * time.Millisecond)
+	c.RequireEqual("the number of queued requests", c.Leader.GetStatus().QueuedRequestCount, 8)
+	c.Intercept = nil
+	c.WaitUntil("no request is queued", 2*time.Second, func() bool { return c.Leader.GetStatus().QueuedRequestCount == 0 })
 }

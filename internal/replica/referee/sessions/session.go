@@ -227,7 +227,7 @@ func (m *manager) finishSession(result *state.Result) {
 		m.reopenRequest(r, body.Reason)
 	case *record.Issue:
 		m.countExclusions(result.ClosedSession, &body.Key)
-		r.permit.Release()
+		m.holdPermitUntilCertified(r, result.Index)
 		m.finishRequest(r, nil)
 	}
 }

@@ -12,6 +12,8 @@ import (
 type manager struct {
 	*Context
 	limiter *scheduler.Limiter
+	// uncertified is in ledger order.
+	uncertified []uncertifiedKey
 	// registry is the one whose availabilities the open sessions were checked against.
 	registry *state.Registry
 	// requests holds, by vault hash, every request that is queued, in a session or between two.
@@ -65,6 +67,7 @@ func Start(c *Context, limiter *scheduler.Limiter) {
 	machine.HandleEvent(c, m.cancelRequest)
 	machine.HandleEvent(c, func(machine.Tick) { m.refuseWaitersIfUnavailable() })
 	machine.HandleEvent(c, m.handleCommit)
+	machine.HandleEvent(c, m.releaseCertifiedPermits)
 	// This is a separate step, so that the waiters which handleCommit has answered are gone.
 	machine.HandleEvent(c, m.endRevokedRequests)
 	machine.HandleEvent(c, m.addStatus)

@@ -129,7 +129,7 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 	default:
 		d.requestCount++
 		j := &job{SignRequest: request, queue: queue, sequence: d.requestCount}
-		work := scheduler.Work{Flow: flow, Cost: queue.cost,
+		work := scheduler.Work{Flow: flow, Cost: queue.cost, IsRefusable: true,
 			CanStart: func() bool { return queue.canAdmitJob(request.Record.Tenant) }}
 		d.jobs[request], j.permit = j, d.limiter.EnqueueWork(work, scheduler.PriorityLive, func() { d.startJob(j) })
 	}

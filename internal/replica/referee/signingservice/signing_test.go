@@ -143,8 +143,8 @@ func TestStalledSignaturesLeaveKeyCreationFreeAndEndWithARefusal(t *testing.T) {
 		calls = append(calls, f.startSignature(f.newRequest(protocol.PurposeSign)))
 	}
 	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "second"), 150*time.Millisecond))
-	f.RequireEqual("the assignment count", len(refereetest.ListSent[*message.SigningAssignment](f.Cluster)),
-		scheduler.InitialLimit)
+	f.RequireEqual("the assignment count, plus the permit of the uncertified key",
+		len(refereetest.ListSent[*message.SigningAssignment](f.Cluster))+1, scheduler.InitialLimit)
 	f.RequireRefusal(f.WaitForCall(calls[0], 10*time.Second), refusal.InProgress)
 	f.RestartReplica(f.Leader)
 	isOpen := func(call *refereetest.Call) bool { return !call.IsFinished }
