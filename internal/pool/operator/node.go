@@ -235,14 +235,8 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	case *message.CertifiedAction, *message.RestoredAddress, *message.AuthorityChanges, *message.HeartbeatRequest:
 		n.link.HandleMessage(from, received)
 		return
-	case *message.PadCommitmentRequest:
-		n.padCommitter.HandleRequest(replica, received)
-		return
-	case *message.PadRecipientList:
-		n.padInventory.HandleRecipientList(replica, received)
-		return
-	case *message.PadDelivery:
-		n.padInventory.HandleDelivery(replica, received)
+	case *message.PadCommitmentRequest, *message.PadRecipientList, *message.PadDelivery:
+		n.handlePadMessage(replica, from, received)
 		return
 	case *message.DealProbe:
 		n.handleDealProbe(from, received)

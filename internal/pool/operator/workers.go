@@ -46,6 +46,8 @@ func (n *Node) handleWorkerMessage(from signature.PublicKey, received message.Me
 		n.stream.handleRelayedBatch(from, received)
 	case *message.SegmentPiece:
 		n.witness.HandleRelayedPiece(replica, from, received)
+	case *message.PadCommitmentRequest, *message.PadRecipientList, *message.PadDelivery:
+		n.handlePadMessage(replica, from, received)
 	case *message.OutcomeReferral:
 		n.stream.handleReferral(from, received)
 	}

@@ -3,6 +3,7 @@ package pads
 import (
 	"golang.org/x/time/rate"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -34,8 +35,9 @@ func NewCommitter(config Config) *Committer {
 	return c
 }
 
-// HandleRequest answers a replica, unless the operator lacks the epoch or the replica has exceeded its rate.
-func (c *Committer) HandleRequest(replica int, request *message.PadCommitmentRequest) {
+// HandleRequest answers relay, which is replica or its worker, unless the operator lacks the epoch or the two together
+// have exceeded their rate.
+func (c *Committer) HandleRequest(replica int, relay signature.PublicKey, request *message.PadCommitmentRequest) {
 	keyring := c.config.GetKeyring(request.Epoch)
 	cost := max(protocol.CountPads(request.Ranges), rangeCost*len(request.Ranges))
 	if keyring == nil || !c.limiters[replica].AllowN(eventloop.ConvertLoopTime(c.config.Loop.Now()), cost) {
@@ -49,7 +51,7 @@ func (c *Committer) HandleRequest(replica int, request *message.PadCommitmentReq
 			c.config.Logger.Debug("refused a request for pads", "replica", party.Name, "error", err)
 			return
 		}
-		c.config.Sender.Send(party.Key, &message.PadCommitmentResponse{RequestID: request.RequestID,
+		c.config.Sender.Send(relay, &message.PadCommitmentResponse{RequestID: request.RequestID,
 			Commitments: *commitments})
 	})
 }

@@ -1,5 +1,5 @@
 // Package pads is an operator's part in the supply of signed pads. Its Inventory orders and spends them as a dealer,
-// and its Committer signs them as a recipient. Replicas relay between the two. Nothing is stored on a disk.
+// and its Committer signs them as a recipient. Replicas and workers relay between the two. Nothing is stored on a disk.
 package pads
 
 import (
@@ -40,6 +40,8 @@ type Config struct {
 	Loop    eventloop.Loop
 	Sender  message.Sender
 	Links   Links
+	// FindWorker, if set, returns the connected worker to which the replica at index has given message.DutyPads.
+	FindWorker func(index int) (worker signature.PublicKey, found bool)
 	// GetKeyring returns the keys of an epoch, or nil if the operator does not hold them.
 	GetKeyring func(epoch uint32) *protocol.Keyring
 	// Random must be cryptographically secure: two processes with one nonce would reuse pads.

@@ -137,12 +137,12 @@ func TestOneReplicaCannotDelayTheCommitmentsForAnother(t *testing.T) {
 		request.Ranges = append(request.Ranges, protocol.PadRange{})
 	}
 	for range padBurst / protocol.MaxPadCount {
-		committer.HandleRequest(1, request)
+		committer.HandleRequest(1, h.cluster.Genesis.Referees[1].Key, request)
 	}
 	request = &message.PadCommitmentRequest{Epoch: 1,
 		Ranges: []protocol.PadRange{{Dealer: h.session.Members[1], Curve: group.Ed25519, Count: 1}}}
-	committer.HandleRequest(1, request)
-	committer.HandleRequest(2, request)
+	committer.HandleRequest(1, h.cluster.Genesis.Referees[1].Key, request)
+	committer.HandleRequest(2, h.cluster.Genesis.Referees[2].Key, request)
 	h.loop.Advance(time.Second)
 	if len(h.sent[1]) != 0 || len(h.sent[2]) != 1 {
 		t.Errorf("the replicas received %d and %d responses, expected 0 and 1", len(h.sent[1]), len(h.sent[2]))

@@ -17,7 +17,10 @@ const (
 	// relayTimeout is how long an order waits for one replica. All then receive it, so that three can find its recipient
 	// silent.
 	relayTimeout = 2 * time.Second
-	// prefetchTimeout replaces it for a stream that no justification has needed. Such orders come in bursts, which
+	// workerTimeout replaces it while a worker is the relay. It exceeds what a recipient may take, so that late answers
+	// give the replicas no work.
+	workerTimeout = 3750 * time.Millisecond
+	// prefetchTimeout replaces both for a stream that no justification has needed. Such orders come in bursts, which
 	// would take five times as long if all replicas relayed them.
 	prefetchTimeout = 20 * time.Second
 	// distrustDuration is how long the deliveries of a replica are ignored after an invalid one.
@@ -49,7 +52,7 @@ func (v *Inventory) recordDemand(s *stream) {
 	}
 	s.order.demand++
 	s.reserve = min(max(s.reserve, 3*s.order.demand), protocol.MaxPadBatchSize-1)
-	if !s.order.isUnsent && v.config.Loop.Now() >= s.order.sendTime+relayTimeout {
+	if !s.order.isUnsent && v.config.Loop.Now() >= s.order.sendTime+v.getRelayTimeout() {
 		v.broadcastOrder(s)
 	}
 }
@@ -83,10 +86,12 @@ func (v *Inventory) scheduleFlush() {
 
 func (v *Inventory) flushOrders() {
 	now := v.config.Loop.Now()
-	v.sent = v.broadcastOverdue(v.sent, now-relayTimeout)
+	v.sent = v.broadcastOverdue(v.sent, now-v.getRelayTimeout())
 	v.prefetched = v.broadcastOverdue(v.prefetched, now-prefetchTimeout)
 	var orders [protocol.RefereeCount][]message.PadOrder
+	var workerOrders []message.PadOrder
 	relays := v.listRelays()
+	_, worker, hasWorker := v.findWorker()
 	for _, s := range v.unsent {
 		if !s.order.isUnsent { // The batch has arrived meanwhile, or the stream was evicted.
 			continue
@@ -102,6 +107,10 @@ func (v *Inventory) flushOrders() {
 		default:
 			v.sent = append(v.sent, sentOrder{s, now})
 		}
+		if hasWorker && !s.order.isBroadcast {
+			workerOrders = append(workerOrders, order)
+			continue
+		}
 		for replica := range orders {
 			if replica == relay || s.order.isBroadcast {
 				orders[replica] = append(orders[replica], order)
@@ -109,14 +118,37 @@ func (v *Inventory) flushOrders() {
 		}
 	}
 	for index, replica := range v.config.Genesis.Referees {
-		for chunk := range slices.Chunk(orders[index], message.MaxPadListLength) {
-			v.config.Sender.Send(replica.Key, &message.PadOrders{Nonce: v.nonce, Orders: chunk})
-		}
+		v.sendOrders(replica.Key, orders[index])
 	}
+	v.sendOrders(worker, workerOrders)
 	v.unsent = nil
 	if len(v.sent)+len(v.prefetched) > 0 {
 		v.scheduleFlush()
 	}
+}
+
+func (v *Inventory) sendOrders(relay signature.PublicKey, orders []message.PadOrder) {
+	for chunk := range slices.Chunk(orders, message.MaxPadListLength) {
+		v.config.Sender.Send(relay, &message.PadOrders{Nonce: v.nonce, Orders: chunk})
+	}
+}
+
+// findWorker returns the leader's worker that relays pads, and the leader's index. It takes the place of listRelays.
+func (v *Inventory) findWorker() (replica int, worker signature.PublicKey, found bool) {
+	for index, party := range v.config.Genesis.Referees {
+		if v.config.FindWorker != nil && v.config.Links.IsLeader(party.Key) && v.config.Loop.Now() >= v.distrustEnd[index] {
+			worker, found = v.config.FindWorker(index)
+			return index, worker, found
+		}
+	}
+	return 0, worker, false
+}
+
+func (v *Inventory) getRelayTimeout() time.Duration {
+	if _, _, hasWorker := v.findWorker(); hasWorker {
+		return workerTimeout
+	}
+	return relayTimeout
 }
 
 // broadcastOverdue repeats the open orders that were sent by maxSendTime, and returns the later ones.
@@ -155,17 +187,21 @@ func (v *Inventory) listRelays() (relays []int) {
 // handleMiss sends the waiting orders at once. It also asks for the recipients that other dealers have met, so that
 // this one need not miss a pad for each.
 func (v *Inventory) handleMiss(scope *scope) {
-	now, relay := v.config.Loop.Now(), v.listRelays()[0]
+	now := v.config.Loop.Now()
 	if now < scope.nextQueryTime {
 		return
+	}
+	relay, relayKey, hasWorker := v.findWorker()
+	if !hasWorker {
+		relay = v.listRelays()[0]
+		relayKey = v.config.Genesis.Referees[relay].Key
 	}
 	if relay != scope.listReplica {
 		scope.listReplica, scope.listIndex = relay, 0
 	}
 	scope.nextQueryTime, scope.isListAwaited = now+queryInterval, true
 	v.flushOrders()
-	v.config.Sender.Send(v.config.Genesis.Referees[relay].Key,
-		&message.PadRecipientQuery{Scope: scope.PadScope, StartIndex: scope.listIndex})
+	v.config.Sender.Send(relayKey, &message.PadRecipientQuery{Scope: scope.PadScope, StartIndex: scope.listIndex})
 }
 
 // HandleRecipientList orders a first batch for each recipient, if the list answers a query.

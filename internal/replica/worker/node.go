@@ -64,6 +64,7 @@ type Node struct {
 	lateDealings     *fairshare.Meter
 	outcomes         *outcomerelay.Relay
 	segments         *segmentrelay.Relay
+	pads             *padDuty
 }
 
 // NewNode returns a worker without links, which admits the operators of the genesis until it has a directory.
@@ -83,6 +84,7 @@ func NewNode(options NodeOptions) *Node {
 		Logger: options.Logger, GetQueueSize: options.GetQueueSize, GetLeader: nodeHost{n}.GetLeader})
 	n.worker = New(Config{Genesis: genesis, ReplicaIndex: options.ReplicaIndex, Loop: options.Loop,
 		Sender: n.sender, Host: nodeHost{n}, Logger: options.Logger})
+	n.pads = newPadDuty(n)
 	return n
 }
 
@@ -130,6 +132,7 @@ func (n *Node) sendReport() {
 			Disputes: total.Disputes - n.reported.Disputes, Accusations: total.Accusations - n.reported.Accusations,
 			Justifications: total.Justifications - n.reported.Justifications}}
 	report.Sessions, n.reported = sessions[:min(len(sessions), message.MaxListedSessionCount)], total
+	n.pads.addToReport(report)
 	report.SentOutcomeCount = n.outcomes.TakeSentCount()
 	if percent := n.options.MeasureLoad(); percent >= 0 {
 		report.UtilizationPercent = uint8(percent)
@@ -157,6 +160,8 @@ func (n *Node) handleOperatorMessage(from signature.PublicKey, received message.
 			n.sender.Send(n.replicaKey, &message.UnusedDealings{SessionID: received.SessionID,
 				Dealings: []message.UncheckedDealing{{Dealing: &received.Dealing}}})
 		}
+	case *message.PadRecipientQuery, *message.PadOrders, *message.PadCommitmentResponse:
+		n.pads.HandleMessage(from, received)
 	case *message.SignedAcknowledgement:
 		n.segments.HandleAcknowledgement(from, received)
 	case *message.CertifiedOutcomeRequest:
@@ -170,10 +175,13 @@ func (n *Node) handleReplicaMessage(received message.Message) {
 		if n.state.Duty == message.DutyFanOut && received.Duty != message.DutyFanOut {
 			n.outcomes.Reset()
 		}
+		n.pads.handleState(&n.state, received)
 		n.state = *received
 		n.worker.HandleLedgerChange()
 	case *message.SegmentRelayRequest:
 		n.segments.HandleRequest(received)
+	case *message.PadPool:
+		n.pads.setPool(received)
 	case *message.OutcomeFeed:
 		if err := n.outcomes.HandleFeed(received); err != nil {
 			n.options.Logger.Error("cannot relay outcomes", "error", err)
@@ -209,6 +217,7 @@ func (n *Node) HandleConnect(peer signature.PublicKey) {
 	if n.isOperatorByLink[peer] = n.IsOperator(peer); n.isOperatorByLink[peer] {
 		n.operatorCount++
 		n.worker.HandleConnect(peer)
+		n.pads.HandleConnect(peer)
 	}
 }
 

@@ -74,6 +74,7 @@ var prototypes = map[byte]Message{
 	214: (*SegmentRelayRequest)(nil),
 	215: (*SignedAcknowledgement)(nil),
 	216: (*SegmentCertificate)(nil),
+	217: (*PadPool)(nil),
 
 	32:  (*LeaderAnnouncement)(nil),
 	33:  (*Directory)(nil),

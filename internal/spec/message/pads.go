@@ -2,6 +2,7 @@ package message
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -11,6 +12,9 @@ const (
 	MaxPadListLength = 1024
 	// MaxPadRecipientCount limits a PadRecipientList.
 	MaxPadRecipientCount = 8192
+	// MaxPadEpochCount limits the epochs of a PadOperator. A dealer of an earlier one gets no pads.
+	MaxPadEpochCount = 64
+	maxPadPoolSize   = 1 << 20
 )
 
 // PadScope selects one of a dealer's epochs, and a curve.
@@ -117,3 +121,56 @@ type PadDelivery struct{ Batches []protocol.PadBatch }
 
 // Transcode implements wire.Value.
 func (m *PadDelivery) Transcode(c *wire.Codec) { wire.List(c, &m.Batches, MaxPadListLength) }
+
+// PadEpoch is an operator's epoch that is not retired.
+type PadEpoch struct {
+	Number      uint32
+	ExchangeKey []byte
+}
+
+// Transcode implements wire.Value.
+func (e *PadEpoch) Transcode(c *wire.Codec) {
+	wire.Uint(c, &e.Number)
+	c.Bytes(&e.ExchangeKey, maxPublicKeySize)
+}
+
+// PadOperator is what a relay of pads knows of an operator.
+type PadOperator struct {
+	SigningKey signature.PublicKey
+	// IsDrawable is set if new committees can name the last of Epochs.
+	IsRemoved, IsDrawable, IsOnline bool
+	// Epochs holds the latest MaxPadEpochCount, in ascending order.
+	Epochs []PadEpoch
+}
+
+// Transcode implements wire.Value.
+func (o *PadOperator) Transcode(c *wire.Codec) {
+	c.Fixed(o.SigningKey[:])
+	c.Bool(&o.IsRemoved)
+	c.Bool(&o.IsDrawable)
+	c.Bool(&o.IsOnline)
+	wire.List(c, &o.Epochs, MaxPadEpochCount)
+}
+
+// PadPool (from the leader) describes the pool to its worker with DutyPads.
+type PadPool struct {
+	// Revision is the size of the ledger that shows this pool.
+	Revision uint64
+	// Operators is indexed by operator ID.
+	Operators []PadOperator
+}
+
+// Transcode implements wire.Value.
+func (m *PadPool) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Revision)
+	wire.List(c, &m.Operators, maxPadPoolSize)
+}
+
+// PadStatistics counts a relay's work.
+type PadStatistics struct{ RelayedPads, RefusedOrders uint64 }
+
+// Transcode implements wire.Value.
+func (s *PadStatistics) Transcode(c *wire.Codec) {
+	wire.Uint(c, &s.RelayedPads)
+	wire.Uint(c, &s.RefusedOrders)
+}

@@ -15,6 +15,8 @@ const (
 	DutyNone Duty = iota
 	// DutyFanOut serves a follower's outcome streams, and sends its segments to the witnesses.
 	DutyFanOut
+	// DutyPads relays the signed pads of all dealers. Only the leader gives it.
+	DutyPads
 )
 
 // ListedWorker is an entry of a WorkerList.
@@ -67,6 +69,8 @@ type ReplicaState struct {
 	Leader     uint8
 	Links      [protocol.RefereeCount]ReplicaLink
 	LedgerSize uint64
+	// ClosedSessionCount counts from the start of the replica.
+	ClosedSessionCount uint64
 	// OpenIndices holds that of each open session, in ascending order.
 	OpenIndices []uint64
 }
@@ -92,6 +96,7 @@ func (m *ReplicaState) Transcode(c *wire.Codec) {
 		transcodeDuration(c, &m.Links[index].RoundTrip)
 	}
 	wire.Uint(c, &m.LedgerSize)
+	wire.Uint(c, &m.ClosedSessionCount)
 	wire.ListFunc(c, &m.OpenIndices, MaxListedSessionCount, func(index *uint64, c *wire.Codec) { wire.Uint(c, index) })
 }
 
@@ -103,8 +108,11 @@ type WorkerReport struct {
 	ProgressReport
 	// Statistics covers the time since the previous report.
 	Statistics RunnerStatistics
-	// SentOutcomeCount covers the same time.
+	// SentOutcomeCount and Pads cover the same time.
 	SentOutcomeCount uint64
+	Pads             PadStatistics
+	// PadPoolRevision is that of the worker's PadPool, or 0.
+	PadPoolRevision uint64
 	// OperatorCount is the number of operators with a link to the worker.
 	OperatorCount uint32
 	// UtilizationPercent is that of LoadReport.
@@ -116,6 +124,8 @@ func (m *WorkerReport) Transcode(c *wire.Codec) {
 	m.ProgressReport.Transcode(c)
 	m.Statistics.Transcode(c)
 	wire.Uint(c, &m.SentOutcomeCount)
+	m.Pads.Transcode(c)
+	wire.Uint(c, &m.PadPoolRevision)
 	wire.Uint(c, &m.OperatorCount)
 	wire.Uint(c, &m.UtilizationPercent)
 }

@@ -21,7 +21,9 @@ func (r *roster) assignDuty() {
 		index = slices.IndexFunc(r.workers, func(w *separateWorker) bool { return w.IsReady && !w.IsSlow })
 	}
 	switch rate := r.GetSessionRate(); {
-	case index < 0 || r.IsLeader(r.ReplicaIndex):
+	case index < 0:
+	case r.IsLeader(r.ReplicaIndex):
+		r.workers[index].Duty = message.DutyPads
 	case rate >= machine.HighSessionRate || previous == message.DutyFanOut && rate >= minRelayedSessionRate:
 		r.workers[index].Duty = message.DutyFanOut
 	}

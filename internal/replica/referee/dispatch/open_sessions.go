@@ -7,8 +7,8 @@ import (
 
 // openSessions mirrors which sessions the ledger shows as open, so that no worker's question reads a row.
 type openSessions struct {
-	ledgerSize uint64
-	isOpen     map[uint64]bool // By open index.
+	ledgerSize, closedCount uint64
+	isOpen                  map[uint64]bool // By open index.
 }
 
 // trackOpenSessions calls onChange after each change.
@@ -33,6 +33,7 @@ func trackOpenSessions(c *Context, onChange func()) *openSessions {
 		for index := range event.Results {
 			if result := &event.Results[index]; result.ClosedSession != nil {
 				delete(o.isOpen, result.ClosedSession.OpenIndex)
+				o.closedCount++
 			} else if result.Session != nil {
 				o.isOpen[result.Session.OpenIndex] = true
 			}

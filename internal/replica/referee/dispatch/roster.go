@@ -355,7 +355,7 @@ func (r *roster) sendState() {
 	open := slices.Sorted(maps.Keys(r.sessions.isOpen))
 	current := message.ReplicaState{IsBusy: r.IsBusy(), Distance: r.GetDistance(), LedgerSize: r.sessions.ledgerSize,
 		OpenIndices: open[max(0, len(open)-message.MaxListedSessionCount):],
-		SendDelay:   machine.ComputeSendDelay(r.GetSessionRate())}
+		SendDelay:   machine.ComputeSendDelay(r.GetSessionRate()), ClosedSessionCount: r.sessions.closedCount}
 	if leader, isKnown := r.GetLeader(); isKnown {
 		current.Leader = uint8(leader + 1)
 	}

@@ -29,7 +29,7 @@ var messageClasses = map[string]string{
 		DisputeUpdate SessionConfirmation DealingAuditRequest`,
 
 	"supplies signed pads, which depend on no record": `PadCommitmentRequest PadCommitmentResponse PadDelivery PadOrders
-		PadRecipientList PadRecipientQuery`,
+		PadPool PadRecipientList PadRecipientQuery`,
 
 	"belongs to an ECDSA signature, and originates at an operator or a coordinator": `ECDSAAnswer
 		ECDSAEvidenceSubmission ECDSAJoinRequest ECDSAJoinResponse ECDSAParts ECDSAProgress ECDSARequest SetupExchange`,

@@ -9,6 +9,7 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	GetRegistry() *state.Registry
+	GetSize() uint64
 }
 
 // Context holds the dependencies of this package's machine.

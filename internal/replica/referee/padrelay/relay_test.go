@@ -257,3 +257,52 @@ func TestMalformedOrdersReachNoRecipient(t *testing.T) {
 	c.Loop.Advance(5 * time.Second)
 	c.RequireEqual("the requests", len(refereetest.ListSent[*message.PadCommitmentRequest](c.Cluster)), 0)
 }
+
+// startClusterWithWorker returns a cluster whose leader's worker relays the pads.
+func startClusterWithWorker(t *testing.T, operatorCount int) (c *cluster, worker signature.PublicKey) {
+	c = startCluster(t, operatorCount)
+	worker = c.AddWorker(slices.Index(c.Replicas, c.Leader), "worker")
+	c.Loop.Advance(2 * message.WorkerReportInterval)
+	return c, worker
+}
+
+func (c *cluster) countOrdersToReplicas() (count int) {
+	for _, m := range c.Sent {
+		if refereetest.HasType[*message.PadOrders](m) && protocol.ContainsParty(c.Genesis.Referees, m.To) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLeadersWorkerRelaysThePadsEvenOfASlowRecipient(t *testing.T) {
+	c, _ := startClusterWithWorker(t, 4)
+	c.interceptAnswer = func(m *refereetest.Message) { m.Delay = 2900 * time.Millisecond }
+	for c.Loop.Now() < 20*time.Second {
+		c.createKeys(1)
+	}
+	c.RequireEqual("the encryptions after the warm-up", c.createKeys(20), 0)
+	c.RequireEqual("the orders to replicas", c.countOrdersToReplicas(), 0)
+	c.RequireEqual("the descriptions of the pool", len(refereetest.ListSent[*message.PadPool](c.Cluster)), 1)
+	if padCount := c.GetMetric(c.Leader, "referee_relayed_pads_total"); padCount < 60 {
+		t.Errorf("the leader counts %d relayed pads, expected at least 60", padCount)
+	}
+}
+
+func TestReplicasRelayWhatTheWorkerWithholds(t *testing.T) {
+	c, worker := startClusterWithWorker(t, 4)
+	c.interceptAnswer = func(m *refereetest.Message) { m.IsDropped = m.To == worker }
+	for c.Loop.Now() < 25*time.Second {
+		c.createKeys(1)
+	}
+	c.RequireEqual("the encryptions after the warm-up", c.createKeys(20), 0)
+	c.requireRecipientWasNeverSkipped()
+}
+
+func TestRecipientThatRefusesTheWorkerAndTheReplicasIsOffline(t *testing.T) {
+	c, _ := startClusterWithWorker(t, 5)
+	c.interceptAnswer = func(m *refereetest.Message) { m.IsDropped = true }
+	for c.createKeys(1) == 0 {
+	}
+	c.WaitUntil("the recipient is offline", 9*time.Second, c.isRecipientOffline)
+}

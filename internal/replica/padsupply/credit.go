@@ -1,9 +1,8 @@
-package padrelay
+package padsupply
 
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -22,13 +21,10 @@ const (
 // Every session adds credit, whatever its record shows: faulty members can make the dealers spend pads, and then
 // acknowledge so that the record has no receipt.
 type credits struct {
-	*Context
-	// earned is the credit that sessions have added for each operator.
-	earned   float64
-	accounts map[protocol.OperatorID]account
-	// operatorCount is that of registry.
-	registry      *state.Registry
-	operatorCount int
+	// earned is the credit that sessions have added for each operator, and newSessionCount counts those that it lacks.
+	earned          float64
+	newSessionCount uint64
+	accounts        map[protocol.OperatorID]account
 }
 
 // account holds the credit that a dealer had spent at time, when credits.earned had this value.
@@ -37,27 +33,16 @@ type account struct {
 	time         time.Duration
 }
 
-func (c *credits) recordSession() {
-	memberCount := int(c.Genesis.CommitteeSize)
-	c.earned += float64(creditPerUse*memberCount*(memberCount-int(c.Genesis.Threshold))) / float64(c.countOperators())
-}
-
-// countOperators returns the size of the pool, which is at least 1.
-func (c *credits) countOperators() int {
-	if registry := c.GetView().GetRegistry(); registry != c.registry {
-		c.registry, c.operatorCount = registry, 0
-		for _, operator := range registry.Operators {
-			if !operator.IsRemoved() {
-				c.operatorCount++
-			}
-		}
-	}
-	return max(c.operatorCount, 1)
-}
+// RecordSessions adds the credit of count closed sessions.
+func (r *Relay) RecordSessions(count uint64) { r.credits.newSessionCount += count }
 
 // spendCredit reports whether the dealer had padCount of credit.
-func (c *credits) spendCredit(dealer protocol.OperatorID, padCount int) bool {
-	limit, last, now := float64(baseCredit+creditPerOperator*c.countOperators()), c.accounts[dealer], c.Now()
+func (r *Relay) spendCredit(dealer protocol.OperatorID, padCount int) bool {
+	c, genesis, poolSize := &r.credits, r.config.Genesis, r.config.GetPool().getSize()
+	padsPerSession := int(genesis.CommitteeSize) * int(genesis.CommitteeSize-genesis.Threshold)
+	c.earned += float64(c.newSessionCount) * float64(creditPerUse*padsPerSession) / float64(poolSize)
+	c.newSessionCount = 0
+	limit, last, now := float64(baseCredit+creditPerOperator*poolSize), c.accounts[dealer], r.config.Loop.Now()
 	refill := c.earned - last.earned + limit*(now-last.time).Seconds()/creditRefillTime.Seconds()
 	debt := max(last.debt-refill, 0) + float64(padCount)
 	if debt <= limit {

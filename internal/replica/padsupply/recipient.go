@@ -1,10 +1,10 @@
-package padrelay
+package padsupply
 
 import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -81,7 +81,7 @@ func (t *recipient) removeRequest(position int) {
 }
 
 // sendRequests runs one round. A request also ages without a link, so that reconnecting avoids no timeout.
-func (r *relay) sendRequests(target *recipient) {
+func (r *Relay) sendRequests(target *recipient) {
 	if len(target.requests) > 0 && r.round >= target.requests[0].lastRound+resendRoundCount {
 		r.sendRequest(target, target.requests[0])
 	}
@@ -103,26 +103,30 @@ func (r *relay) sendRequests(target *recipient) {
 	}
 }
 
-func (r *relay) sendRequest(target *recipient, pending *request) {
+func (r *Relay) sendRequest(target *recipient, pending *request) {
 	pending.lastRound, pending.isAnswered = r.round, false
-	if r.IsConnected(target.member.SigningKey) {
-		r.Send(target.member.SigningKey, pending.PadCommitmentRequest)
+	if r.config.IsConnected(target.member.SigningKey) {
+		r.config.Sender.Send(target.member.SigningKey, pending.PadCommitmentRequest)
 	}
 }
 
-// repeatRequests lets an operator that returns answer at once.
-func (r *relay) repeatRequests(peer machine.Connected) {
-	if peer.Role != machine.RoleOperator || r.recipients[peer.Operator.ID] == nil {
+// HandleConnect lets an operator that returns answer at once.
+func (r *Relay) HandleConnect(peer signature.PublicKey) {
+	if len(r.recipients) == 0 {
 		return
 	}
-	target := r.recipients[peer.Operator.ID]
+	id, isKnown := r.config.GetPool().idByKey[peer]
+	target := r.recipients[id]
+	if !isKnown || target == nil {
+		return
+	}
 	for _, pending := range target.requests {
 		r.sendRequest(target, pending)
 	}
 }
 
-func (r *relay) handleResponse(from machine.Peer, response *message.PadCommitmentResponse) {
-	target := r.recipients[from.Operator.ID]
+func (r *Relay) handleResponse(id protocol.OperatorID, response *message.PadCommitmentResponse) {
+	target := r.recipients[id]
 	if target == nil {
 		return
 	}
@@ -134,8 +138,8 @@ func (r *relay) handleResponse(from machine.Peer, response *message.PadCommitmen
 	pending.isAnswered = true
 	var batches []protocol.PadBatch
 	var err error
-	r.Offload(func() {
-		batches, err = response.Commitments.SplitBatches(r.Genesis.ClusterID, &member, pending.Ranges)
+	r.config.Loop.Offload(func() {
+		batches, err = response.Commitments.SplitBatches(r.config.Genesis.ClusterID, &member, pending.Ranges)
 	}, func() {
 		if position := slices.Index(target.requests, pending); err == nil && position >= 0 {
 			target.removeRequest(position)
@@ -145,10 +149,10 @@ func (r *relay) handleResponse(from machine.Peer, response *message.PadCommitmen
 	})
 }
 
-func (r *relay) publishOverdue(target *recipient) {
+func (r *Relay) publishOverdue(target *recipient) {
 	isOverdue := len(target.requests) > 0 && r.round > target.requests[0].firstRound+timeoutRoundCount
-	if isOverdue != target.isOverdue {
+	if isOverdue != target.isOverdue && r.config.OnOverdue != nil {
 		target.isOverdue = isOverdue
-		r.Publish(machine.PadsOverdue{Operator: target.member.Operator, IsOverdue: isOverdue})
+		r.config.OnOverdue(target.member.Operator, isOverdue)
 	}
 }

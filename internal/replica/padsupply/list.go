@@ -1,9 +1,8 @@
-package padrelay
+package padsupply
 
 import (
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -44,45 +43,45 @@ func (l *recipientList) addEntry(id record.EpochID) {
 
 // recordOrder lists the whole pool once half of it is listed. Otherwise each dealer would miss a pad for each of the
 // last to be listed.
-func (r *relay) recordOrder(dealer protocol.OperatorID, recipient record.EpochID) {
+func (r *Relay) recordOrder(dealer protocol.OperatorID, recipient record.EpochID) {
 	c := r.list.openCandidate(recipient)
 	if c.isListed || slices.Contains(c.dealers, dealer) {
 		return
 	}
 	c.dealers = append(c.dealers, dealer)
-	if len(c.dealers) > max(int(r.Genesis.CommitteeSize-r.Genesis.Threshold), r.credits.countOperators()/listingDivisor) {
+	genesis, pool := r.config.Genesis, r.config.GetPool()
+	if len(c.dealers) > max(int(genesis.CommitteeSize-genesis.Threshold), pool.getSize()/listingDivisor) {
 		r.list.addEntry(recipient)
 	}
-	if r.list.isPoolAdded || 2*len(r.list.entries) <= r.credits.countOperators() {
+	if r.list.isPoolAdded || 2*len(r.list.entries) <= pool.getSize() {
 		return
 	}
 	r.list.isPoolAdded = true
-	for _, operator := range r.GetView().GetRegistry().Operators {
-		if operator.IsDrawable() {
-			r.list.addEntry(record.EpochID{Operator: operator.ID, Epoch: operator.GetCurrentEpoch().Keys.Epoch})
+	for id := range protocol.OperatorID(len(pool.Operators)) {
+		if epoch, isDrawable := pool.findDrawnEpoch(id); isDrawable {
+			r.list.addEntry(record.EpochID{Operator: id, Epoch: epoch})
 		}
 	}
 }
 
 // handleQuery charges a pad of credit for each entry that it reads.
-func (r *relay) handleQuery(from machine.Peer, query *message.PadRecipientQuery) {
+func (r *Relay) handleQuery(dealer protocol.OperatorID, query *message.PadRecipientQuery) {
 	start := query.StartIndex
 	if start > uint64(len(r.list.entries)) { // An earlier process gave the cursor.
 		start = 0
 	}
 	entries := r.list.entries[start:]
 	entries = entries[:min(len(entries), message.MaxPadRecipientCount)]
-	if !r.credits.spendCredit(from.Operator.ID, len(entries)) {
+	if !r.spendCredit(dealer, len(entries)) {
 		return
 	}
 	list := &message.PadRecipientList{
 		Next: message.PadRecipientQuery{Scope: query.Scope, StartIndex: start + uint64(len(entries))}}
-	registry := r.GetView().GetRegistry()
+	pool := r.config.GetPool()
 	for _, id := range entries {
-		operator := registry.FindOperator(id.Operator)
-		if epoch := findDrawnEpoch(operator, id.Epoch); epoch != nil {
-			list.Recipients = append(list.Recipients, newMember(operator, epoch))
+		if member, isDrawn := pool.findDrawnMember(id.Operator, id.Epoch); isDrawn {
+			list.Recipients = append(list.Recipients, member)
 		}
 	}
-	r.Send(from.Key, list)
+	r.config.Sender.Send(pool.Operators[dealer].SigningKey, list)
 }
