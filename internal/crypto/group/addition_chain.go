@@ -22,12 +22,28 @@ func CombineRows(g Group, weights []uint64, rows [][]Point) []Point {
 	return combineRows(g, integers, rows)
 }
 
-// CombineRowsByScalars is CombineRows for weights of any size.
+// maxEdwardsChainBits is the size of weights up to which a chain is faster than the library's vectorized sums.
+const maxEdwardsChainBits = 80
+
+// CombineRowsByScalars is CombineRows for weights of any size. It is faster if they or their negations are short.
 func CombineRowsByScalars(g Group, weights []Scalar, rows [][]Point) []Point {
-	if g.GetID() == Secp256k1 {
-		return combineRows(g, convertScalars(weights), rows)
+	negations := NewScalars(g, len(weights))
+	for i, weight := range weights {
+		negations[i].Negate(weight)
 	}
-	// From 128 bits, the library's vectorized sums are faster than a chain of its single additions.
+	integers, signedRows, areShort := convertScalars(weights), slices.Clone(rows), true
+	for i, negation := range convertScalars(negations) {
+		if negation.isBelow(&integers[i]) {
+			integers[i], signedRows[i] = negation, newPoints(g, len(rows[i]))
+			for column, point := range rows[i] {
+				signedRows[i][column].Negate(point)
+			}
+		}
+		areShort = areShort && integers[i].isBelow(&uint256{0, 1 << (maxEdwardsChainBits - 64)})
+	}
+	if g.GetID() == Secp256k1 || areShort {
+		return combineRows(g, integers, signedRows)
+	}
 	sums, points := make([]Point, len(rows[0])), make([]Point, len(rows))
 	for column := range sums {
 		for i, row := range rows {
@@ -40,22 +56,18 @@ func CombineRowsByScalars(g Group, weights []Scalar, rows [][]Point) []Point {
 
 func combineRows(g Group, integers []uint256, rows [][]Point) []Point {
 	if g.GetID() == Secp256k1 {
-		return combineSecpRows(integers, rows)
+		return combineAffineRows(integers, loadAffineRows(rows))
 	}
-	registers := make([]Point, len(rows)+1)
-	for i := range rows {
-		registers[i] = g.NewPoint()
-	}
+	registers := newPoints(g, len(rows)+1)
 	var chain []additionStep
 	for round := range generateAdditionChain(integers, 1) {
 		chain = append(chain, round...)
 	}
-	sums := make([]Point, len(rows[0]))
+	sums := newPoints(g, len(rows[0]))
 	for column := range sums {
 		for i, row := range rows {
 			registers[i].Set(row[column])
 		}
-		sums[column] = g.NewPoint()
 		registers[len(rows)] = sums[column]
 		for _, step := range chain {
 			registers[step.target].Add(registers[step.target], registers[step.source])

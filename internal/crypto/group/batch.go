@@ -21,6 +21,34 @@ func newScalars[T any, P interface {
 	return scalars
 }
 
+// newPoints returns count identities, in two allocations.
+func newPoints(g Group, count int) []Point {
+	if g.GetID() == Secp256k1 {
+		return listPointers(slices.Repeat([]secpPoint{secpIdentity}, count))
+	}
+	return listPointers(slices.Repeat([]edwardsPoint{edwardsIdentity}, count))
+}
+
+func listPointers[T any, P hintedPoint[T]](values []T) []Point {
+	points := make([]Point, len(values))
+	for i := range points {
+		points[i] = P(&values[i])
+	}
+	return points
+}
+
+// DecodeScalars applies DecodeScalar to concatenated encodings, in two allocations. With an error it returns the scalars
+// before the first invalid one.
+func DecodeScalars(g Group, encoded []byte) ([]Scalar, error) {
+	scalars := NewScalars(g, (len(encoded)+ScalarSize-1)/ScalarSize)
+	for i, s := range scalars {
+		if err := setCanonical(s, encoded[i*ScalarSize:min(len(encoded), (i+1)*ScalarSize)]); err != nil {
+			return scalars[:i], err
+		}
+	}
+	return scalars, nil
+}
+
 // DecodePoints applies DecodePoint to concatenated wire encodings. With an
 // error it returns the points before the first invalid one.
 func DecodePoints(g Group, encoded []byte) ([]Point, error) {
@@ -73,9 +101,9 @@ func MultiplyBaseEach(g Group, scalars []Scalar) []Point {
 	if g.GetID() == Secp256k1 {
 		return multiplySecpBaseEach(scalars)
 	}
-	products := make([]Point, len(scalars))
+	products := newPoints(g, len(scalars))
 	for i, s := range scalars {
-		products[i] = g.NewPoint().MultiplyBase(s)
+		products[i].MultiplyBase(s)
 	}
 	return products
 }

@@ -58,6 +58,8 @@ func BenchmarkOperations(b *testing.B) {
 			{"MultiplyMany31Short", func() { g.MultiplyMany(shortScalars, points) }},
 			{"CombineRows31x21", func() { CombineRows(g, weights, rows) }},
 			{"CombineRowsByScalars31x21", func() { CombineRowsByScalars(g, shortScalars, rows) }},
+			{"CombineRowsAtRandom21x31", func() { CombineRowsAtRandom(g, slices.Collect(slices.Chunk(decoded, 31))) }},
+			{"CombineRows21x31", func() { CombineRows(g, weights[:21], slices.Collect(slices.Chunk(decoded, 31))) }},
 			{"SumPowers20", func() { SumPowers(g, decoded[:20], 22) }},
 			{"TabulatePoints21x31", func() { TabulatePoints(g, points[:21], 31) }},
 			{"Add", func() { result.Add(result, p) }},

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"filippo.io/edwards25519"
@@ -23,6 +22,8 @@ type edwardsScalar struct {
 
 type edwardsPoint struct{ value curve.EdwardsPoint }
 
+var edwardsIdentity = edwardsPoint{*curve.NewEdwardsPoint()}
+
 var inverseCofactor = func() *edwardsScalar {
 	inverse := new(edwardsScalar)
 	inverse.Invert(inverse.SetUint64(8))
@@ -40,22 +41,10 @@ var smallOrderEncodings = func() (encodings []curve.CompressedEdwardsY) {
 func (edwardsGroup) GetID() ID         { return Ed25519 }
 func (edwardsGroup) GetPointSize() int { return curve.CompressedPointSize }
 func (edwardsGroup) NewScalar() Scalar { return new(edwardsScalar) }
-
-func (edwardsGroup) NewPoint() Point {
-	point := new(edwardsPoint)
-	point.value.Identity()
-	return point
-}
+func (edwardsGroup) NewPoint() Point   { return new(edwardsIdentity) }
 
 func (edwardsGroup) DecodeScalar(encoded []byte) (Scalar, error) {
-	if err := checkLength(ErrInvalidScalar, encoded, ScalarSize); err != nil {
-		return nil, err
-	}
-	s := new(edwardsScalar)
-	if _, err := s.value.SetCanonicalBytes(encoded); err != nil {
-		return nil, errScalarRange
-	}
-	return s, nil
+	return decodeScalar(new(edwardsScalar), encoded)
 }
 
 func (edwardsGroup) DecodePoint(encoded []byte) (Point, error) {
@@ -90,11 +79,7 @@ func (g edwardsGroup) DecodePublicPoint(encoded []byte) (Point, error) {
 	return point, nil
 }
 
-func (edwardsGroup) ReduceScalar(wide *[64]byte) Scalar {
-	s := new(edwardsScalar)
-	_, _ = s.value.SetUniformBytes(wide[:]) // fails only for a length other than 64
-	return s
-}
+func (edwardsGroup) ReduceScalar(wide *[64]byte) Scalar { return SetReduced(new(edwardsScalar), wide) }
 
 func (edwardsGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	converted := make([]voiscalar.Scalar, len(scalars))
@@ -153,12 +138,7 @@ func (s *edwardsScalar) Set(a Scalar) Scalar {
 	return s
 }
 
-func (s *edwardsScalar) SetUint64(value uint64) Scalar {
-	var encoded [ScalarSize]byte
-	binary.LittleEndian.PutUint64(encoded[:], value)
-	_, _ = s.value.SetCanonicalBytes(encoded[:]) // every uint64 is below the group order
-	return s
-}
+func (s *edwardsScalar) SetUint64(value uint64) Scalar { return SetUint128(s, 0, value) }
 
 func (s *edwardsScalar) Add(a, b Scalar) Scalar {
 	s.value.Add(getEdwardsScalar(a), getEdwardsScalar(b))

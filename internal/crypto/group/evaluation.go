@@ -52,11 +52,15 @@ func sumPowers[T publicPoint[T]](points []T, base int, newIdentity func() T) T {
 
 // TabulateScalars returns the values at 1 to count of a polynomial with at least one coefficient, constant term first.
 func TabulateScalars(g Group, coefficients []Scalar, count int) []Scalar {
-	factors := make([]Scalar, len(coefficients))
+	factors, zeros := NewScalars(g, len(coefficients)), NewScalars(g, len(coefficients)+count+1)
 	for factor := range factors {
-		factors[factor] = g.NewScalar().SetUint64(uint64(factor))
+		factors[factor].SetUint64(uint64(factor))
 	}
-	return tabulatePolynomial(coefficients, count, g.NewScalar, func(product, value Scalar, factor int) Scalar {
+	takeZero := func() (zero Scalar) {
+		zero, zeros = zeros[0], zeros[1:]
+		return zero
+	}
+	return tabulatePolynomial(coefficients, count, takeZero, func(product, value Scalar, factor int) Scalar {
 		return product.Multiply(value, factors[factor])
 	})
 }

@@ -20,6 +20,29 @@ func DecodeHintedPoints(g Group, encoded, hints []byte) ([]Point, error) {
 	return decodeHintedPoints[secpPoint](g, encoded, hints)
 }
 
+// DecodeHintedPoint is DecodeHintedPoints for exactly one point.
+func DecodeHintedPoint(g Group, encoded, hint []byte) (Point, error) {
+	if len(encoded) == g.GetPointSize() && len(hint) == HintSize {
+		if g.GetID() == Ed25519 {
+			if point := new(edwardsPoint); point.decodeHinted(encoded, hint) {
+				return point, nil
+			}
+		} else if point := new(secpPoint); point.decodeHinted(encoded, hint) {
+			return point, nil
+		}
+	}
+	return g.DecodePoint(encoded)
+}
+
+// Hint is the decoding hint of one point. The zero value is a valid absence.
+type Hint [HintSize]byte
+
+// GetHint returns the element at index of hints, or zero if there is none.
+func GetHint(hints []byte, index int) (hint Hint) {
+	copy(hint[:], hints[min(len(hints), index*HintSize):])
+	return hint
+}
+
 // hintedPoint is a pointer to the point type T.
 type hintedPoint[T any] interface {
 	*T

@@ -33,14 +33,7 @@ func (secpGroup) NewScalar() Scalar { return new(secpScalar) }
 func (secpGroup) NewPoint() Point   { return new(secpIdentity) }
 
 func (secpGroup) DecodeScalar(encoded []byte) (Scalar, error) {
-	if err := checkLength(ErrInvalidScalar, encoded, ScalarSize); err != nil {
-		return nil, err
-	}
-	s := new(secpScalar)
-	if _, err := s.value.SetCanonicalBytes((*[ScalarSize]byte)(encoded)); err != nil {
-		return nil, errScalarRange
-	}
-	return s, nil
+	return decodeScalar(new(secpScalar), encoded)
 }
 
 func (secpGroup) DecodePoint(encoded []byte) (Point, error) {
@@ -59,13 +52,7 @@ func (secpGroup) DecodePoint(encoded []byte) (Point, error) {
 
 func (g secpGroup) DecodePublicPoint(encoded []byte) (Point, error) { return g.DecodePoint(encoded) }
 
-func (secpGroup) ReduceScalar(wide *[64]byte) Scalar {
-	high, _ := secp256k1.NewScalarFromBytes((*[ScalarSize]byte)(wide[:ScalarSize]))
-	low, _ := secp256k1.NewScalarFromBytes((*[ScalarSize]byte)(wide[ScalarSize:]))
-	s := new(secpScalar)
-	s.value.Multiply(high, secpWordModulus).Add(&s.value, low)
-	return s
-}
+func (secpGroup) ReduceScalar(wide *[64]byte) Scalar { return SetReduced(new(secpScalar), wide) }
 
 func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	if len(points) < minAffinePointCount {
@@ -113,10 +100,7 @@ func (s *secpScalar) Set(a Scalar) Scalar {
 	return s
 }
 
-func (s *secpScalar) SetUint64(value uint64) Scalar {
-	s.value.Set(secp256k1.NewScalarFromUint64(value))
-	return s
-}
+func (s *secpScalar) SetUint64(value uint64) Scalar { return SetUint128(s, 0, value) }
 
 func (s *secpScalar) Add(a, b Scalar) Scalar {
 	s.value.Add(getSecpScalar(a), getSecpScalar(b))

@@ -1,6 +1,9 @@
 package group
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // affinePoint is a secp256k1 point. The zero value is the identity, because no curve point has y = 0.
 type affinePoint struct{ x, y fieldElement }
@@ -96,6 +99,11 @@ type affineBatch struct {
 	// product is that of the additions' denominators.
 	product fieldElement
 }
+
+// affineBatchPool holds batches without pending additions.
+var affineBatchPool = sync.Pool{New: func() any { return new(affineBatch) }}
+
+func getAffineBatch() *affineBatch { return affineBatchPool.Get().(*affineBatch) }
 
 type affineAddition struct {
 	sum     *affinePoint

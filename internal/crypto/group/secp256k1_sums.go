@@ -15,8 +15,9 @@ const (
 	positionCount = 8*ScalarSize + 1
 	// minAffinePointCount is the size from which a sum fills affine batches.
 	minAffinePointCount = 8
-	// secpRoundSize balances the length of an addition chain against its inversions, which are one per round.
-	secpRoundSize = 4
+	// A round has one step for every rowsPerStep rows, and at least minRoundSize. That balances the length of an addition
+	// chain against its inversions, which are one per round.
+	minRoundSize, rowsPerStep = 3, 7
 	// publicBaseDigitBits gives the generator a table of 272 KB, which only replicas and coordinators build.
 	publicBaseDigitBits = 8
 )
@@ -27,8 +28,9 @@ type nafTerm struct{ pointIndex, digit int32 }
 // sumSecpProducts implements MultiplyMany by the method of Straus. It first sums the terms of each bit position, which
 // are independent of the other positions and so fill affine batches.
 func sumSecpProducts(weights []uint256, points []Point) Point {
-	var batch affineBatch
-	multiples, terms := tabulateOddMultiples(&batch, normalizePoints(points)), listNAFTerms(weights)
+	batch := getAffineBatch()
+	defer affineBatchPool.Put(batch)
+	multiples, terms := tabulateOddMultiples(batch, normalizePoints(points)), listNAFTerms(weights)
 	sums := make([]affinePoint, len(terms))
 	for round, isDone := 0, false; !isDone; round++ {
 		isDone = true
@@ -104,7 +106,8 @@ var getPublicBaseTable = sync.OnceValue(func() []affinePoint {
 
 // multiplySecpBasePublic implements MultiplyBaseEachPublic, in one batch per window.
 func multiplySecpBasePublic(scalars []Scalar) []Point {
-	var batch affineBatch
+	batch := getAffineBatch()
+	defer affineBatchPool.Put(batch)
 	multipliers, sums := make([]multiplier, len(scalars)), make([]affinePoint, len(scalars))
 	for i, s := range scalars {
 		s.AppendLittleEndian(multipliers[i][:1])
@@ -174,16 +177,28 @@ func enumerateNAFDigits(weight *uint256) iter.Seq2[int, int8] {
 	}
 }
 
-// combineSecpRows implements combineRows with one affine batch per round of the chain, for all columns together.
-func combineSecpRows(weights []uint256, rows [][]Point) []Point {
-	var batch affineBatch
+// loadAffineRows returns the first len(rows[0]) points of each row, with room for as many further rows and one more.
+func loadAffineRows(rows [][]Point) [][]affinePoint {
 	columnCount := len(rows[0])
-	registers := make([][]affinePoint, 0, len(rows)+1)
+	points := make([]Point, 0, len(rows)*columnCount)
 	for _, row := range rows {
-		registers = append(registers, normalizePoints(row[:columnCount]))
+		points = append(points, row[:columnCount]...)
 	}
-	registers = append(registers, make([]affinePoint, columnCount))
-	for round := range generateAdditionChain(weights, secpRoundSize) {
+	affine, registers := normalizePoints(points), make([][]affinePoint, len(rows), 2*len(rows)+1)
+	for i := range registers {
+		registers[i] = affine[i*columnCount:][:columnCount]
+	}
+	return registers
+}
+
+// combineAffineRows implements combineRows with one affine batch per round of the chain, for all columns together. It
+// overwrites rows.
+func combineAffineRows(weights []uint256, rows [][]affinePoint) []Point {
+	batch := getAffineBatch()
+	defer affineBatchPool.Put(batch)
+	columnCount := len(rows[0])
+	registers := append(rows, make([]affinePoint, columnCount))
+	for round := range generateAdditionChain(weights, max(minRoundSize, len(weights)/rowsPerStep)) {
 		for _, step := range round {
 			for column := range columnCount {
 				batch.addPoint(&registers[step.target][column], &registers[step.source][column])

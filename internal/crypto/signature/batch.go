@@ -1,7 +1,6 @@
 package signature
 
 import (
-	"crypto/rand"
 	"crypto/sha512"
 	"slices"
 
@@ -10,15 +9,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 )
 
-// batchWeightSize gives an invalid signature a chance of 2^-128 to pass.
-const batchWeightSize = 16
-
-// Batch verifies several signatures faster than Verify, and accepts the same
-// signatures. The zero value is an empty batch.
+// Batch verifies several signatures faster than Verify, and accepts the same signatures. An invalid one passes with a
+// probability of 2^-64. The zero value is an empty batch.
 type Batch struct {
-	// NonceHints are those of group.DecodeHintedPoints for the signatures' nonce points. They are optional.
-	NonceHints []byte
-	entries    []batchEntry
+	entries []batchEntry
+	// hints is indexed like entries, and may be shorter.
+	hints []group.Hint
 	// verified may be nil.
 	verified *VerifiedSet
 }
@@ -48,15 +44,27 @@ type batchEntry struct {
 	signature Signature
 }
 
-func (e *batchEntry) computeChallenge() group.Scalar {
-	hashed := slices.Concat(e.signature.GetNoncePoint(), e.key[:], e.digest[:])
-	return group.Ed25519Group.ReduceScalar(new(sha512.Sum512(hashed)))
+// computeChallenge stores the challenge in dst.
+func (e *batchEntry) computeChallenge(dst group.Scalar) group.Scalar {
+	hashed := append(append(append(make([]byte, 0, 96), e.signature.GetNoncePoint()...), e.key[:]...), e.digest[:]...)
+	return group.SetReduced(dst, new(sha512.Sum512(hashed)))
 }
 
 // Add appends a signature to the batch.
 func (b *Batch) Add(key PublicKey, digest [32]byte, s Signature) {
 	if entry := (batchEntry{key, digest, s}); !b.verified.containsEntry(entry) {
 		b.entries = append(b.entries, entry)
+	}
+}
+
+// SetHint supplies the untrusted hint of SignEach for a signature that Add has received. It changes no result.
+func (b *Batch) SetHint(s Signature, hint group.Hint) {
+	for index := len(b.entries) - 1; index >= 0; index-- {
+		if b.entries[index].signature == s {
+			b.hints = append(b.hints, make([]group.Hint, cap(b.entries)-len(b.hints))...)
+			b.hints[index] = hint
+			return
+		}
 	}
 }
 
@@ -120,35 +128,29 @@ func newEquationSum(entryCount int) *equationSum {
 // signature: ZIP 215 also accepts non-canonical and small-order points, which are no wire points.
 func (s *equationSum) addBatch(b *Batch) bool {
 	g := group.Ed25519Group
-	encoded := make([]byte, 0, len(b.entries)*g.GetPointSize())
+	weights, challenges := group.DrawWeights(g, len(b.entries)), group.NewScalars(g, len(b.entries))
 	for i := range b.entries {
-		encoded = append(encoded, b.entries[i].signature.GetNoncePoint()...)
-	}
-	noncePoints, err := group.DecodeHintedPoints(g, encoded, b.NonceHints)
-	if err != nil {
-		return false
-	}
-	random := make([]byte, len(b.entries)*batchWeightSize)
-	rand.Read(random)
-	for i := range b.entries {
-		weight := group.ConvertBigEndian(g, random[i*batchWeightSize:][:batchWeightSize])
-		if !s.addEntry(&b.entries[i], noncePoints[i], weight) {
+		var hint []byte
+		if i < len(b.hints) {
+			hint = b.hints[i][:]
+		}
+		entry := &b.entries[i]
+		noncePoint, err := group.DecodeHintedPoint(g, entry.signature.GetNoncePoint(), hint)
+		if err != nil || !s.addEntry(entry, noncePoint, weights[i], entry.computeChallenge(challenges[i])) {
 			return false
 		}
 	}
 	return true
 }
 
-func (s *equationSum) addEntry(entry *batchEntry, noncePoint group.Point, weight group.Scalar) bool {
-	g := group.Ed25519Group
-	response, err := g.DecodeScalar(entry.signature[32:])
+// addEntry overwrites challenge.
+func (s *equationSum) addEntry(entry *batchEntry, noncePoint group.Point, weight, challenge group.Scalar) bool {
+	response, err := group.Ed25519Group.DecodeScalar(entry.signature[32:])
 	if err != nil {
 		return false
 	}
 	s.baseFactor.Add(s.baseFactor, response.Multiply(response, weight))
 	s.factors, s.points = append(s.factors, weight), append(s.points, noncePoint)
-
-	challenge := entry.computeChallenge()
 	challenge.Multiply(challenge, weight)
 	if factor, found := s.keyFactors[entry.key]; found {
 		factor.Add(factor, challenge)

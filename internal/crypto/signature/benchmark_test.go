@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 )
 
 func BenchmarkOperations(b *testing.B) {
@@ -40,15 +38,12 @@ func BenchmarkVerifyBatches(b *testing.B) {
 	batches := make([]*Batch, 48)
 	for index := range batches {
 		batches[index] = new(Batch)
-		var encoded []byte
 		for entryIndex, operator := range slices.Repeat(random.Perm(300)[:31], 2) {
 			key, digest := NewPrivateKey([32]byte{byte(operator), byte(operator >> 8)}), [32]byte{byte(index), byte(entryIndex)}
-			signed := key.Sign(digest)
+			signed, hint := key.SignHinted(digest)
 			batches[index].Add(key.GetPublicKey(), digest, signed)
-			encoded = append(encoded, signed.GetNoncePoint()...)
+			batches[index].SetHint(signed, hint)
 		}
-		noncePoints, _ := group.DecodePoints(group.Ed25519Group, encoded)
-		_, batches[index].NonceHints = group.AppendHintedPoints(nil, noncePoints)
 	}
 	for _, size := range []int{1, 2, 4, 8, 24} {
 		b.Run(fmt.Sprintf("size=%d", size), func(b *testing.B) {

@@ -66,7 +66,7 @@ func (e *batchEntry) satisfiesEquation(keyTable *group.PublicTable) bool {
 	if pointErr != nil || scalarErr != nil {
 		return false
 	}
-	keyTable.AddMultiple(sum, e.computeChallenge())
+	keyTable.AddMultiple(sum, e.computeChallenge(g.NewScalar()))
 	getBaseTable().AddMultiple(sum, response.Negate(response))
 	return sum.IsIdentity()
 }

@@ -5,6 +5,7 @@ package signature
 import (
 	"crypto"
 	stded25519 "crypto/ed25519"
+	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
 
@@ -24,25 +25,66 @@ type Signature [64]byte
 type PrivateKey struct {
 	// fmt cannot call Format through an unexported field, and then follows at
 	// most one pointer. The second one makes it print an address.
-	key **ed25519.PrivateKey
+	key **expandedKey
 }
+
+// expandedKey holds what RFC 8032 derives from a seed.
+type expandedKey struct {
+	encoded     ed25519.PrivateKey
+	scalar      group.Scalar
+	noncePrefix [32]byte
+}
+
+// cofactor converts a scalar to the multiplier whose product has the encoding of RFC 8032 as its wire encoding.
+var cofactor = group.Ed25519Group.NewScalar().SetUint64(8)
 
 // NewPrivateKey expands an RFC 8032 seed.
 func NewPrivateKey(seed [32]byte) *PrivateKey {
-	key := ed25519.NewKeyFromSeed(seed[:])
-	pointer := &key
-	return &PrivateKey{key: &pointer}
+	hashed := sha512.Sum512(seed[:])
+	key := &expandedKey{encoded: ed25519.NewKeyFromSeed(seed[:]), noncePrefix: [32]byte(hashed[32:])}
+	hashed[0], hashed[31] = hashed[0]&248, hashed[31]&127|64
+	clear(hashed[32:])
+	key.scalar = group.Ed25519Group.ReduceScalar(&hashed)
+	return &PrivateKey{key: &key}
 }
 
 // GetPublicKey returns the public key.
-func (k *PrivateKey) GetPublicKey() PublicKey { return PublicKey((**k.key)[ed25519.SeedSize:]) }
+func (k *PrivateKey) GetPublicKey() PublicKey { return PublicKey((*k.key).encoded[ed25519.SeedSize:]) }
 
 // GetSeed returns the secret from which NewPrivateKey recreates the key.
-func (k *PrivateKey) GetSeed() [32]byte { return [32]byte((**k.key)[:ed25519.SeedSize]) }
+func (k *PrivateKey) GetSeed() [32]byte { return [32]byte((*k.key).encoded[:ed25519.SeedSize]) }
 
 // Sign returns the deterministic signature of the message digest.
 func (k *PrivateKey) Sign(digest [32]byte) Signature {
-	return Signature(ed25519.Sign(**k.key, digest[:]))
+	signed, _ := k.SignHinted(digest)
+	return signed
+}
+
+// SignHinted is Sign that also returns the argument of Batch.SetHint.
+func (k *PrivateKey) SignHinted(digest [32]byte) (Signature, group.Hint) {
+	signatures, hints := k.SignEach(digest)
+	return signatures[0], group.GetHint(hints, 0)
+}
+
+// SignEach returns Sign of each digest, and the hints of their nonce points. The signatures share one field inversion.
+func (k *PrivateKey) SignEach(digests ...[32]byte) (signatures []Signature, hints []byte) {
+	g, key := group.Ed25519Group, *k.key
+	scalars := group.NewScalars(g, 2*len(digests))
+	nonces, temporaries := scalars[:len(digests)], scalars[len(digests):]
+	for i := range digests {
+		hashed := append(append(make([]byte, 0, 64), key.noncePrefix[:]...), digests[i][:]...)
+		temporaries[i].Multiply(group.SetReduced(nonces[i], new(sha512.Sum512(hashed))), cofactor)
+	}
+	noncePoints, hints := group.AppendHintedPoints(nil, group.MultiplyBaseEach(g, temporaries))
+	signatures = make([]Signature, len(digests))
+	for i := range digests {
+		entry := batchEntry{key: k.GetPublicKey(), digest: digests[i]}
+		copy(entry.signature[:g.GetPointSize()], noncePoints[i*g.GetPointSize():])
+		response := entry.computeChallenge(temporaries[i])
+		signatures[i] = entry.signature
+		response.Multiply(response, key.scalar).Add(response, nonces[i]).Append(signatures[i][:g.GetPointSize()])
+	}
+	return signatures, hints
 }
 
 // Signer is a PrivateKey, or a key outside the process, whose signatures can fail.
@@ -56,7 +98,9 @@ type Signer interface {
 func (k *PrivateKey) SignDigest(digest [32]byte) (Signature, error) { return k.Sign(digest), nil }
 
 // GetSigner returns the key as the type that crypto/x509 and crypto/tls accept.
-func (k *PrivateKey) GetSigner() crypto.Signer { return stded25519.NewKeyFromSeed((*k.key).Seed()) }
+func (k *PrivateKey) GetSigner() crypto.Signer {
+	return stded25519.NewKeyFromSeed((*k.key).encoded.Seed())
+}
 
 // Format implements fmt.Formatter.
 func (PrivateKey) Format(state fmt.State, _ rune) {

@@ -12,7 +12,7 @@ type VerifiedSet struct {
 	entries map[batchEntry]struct{}
 }
 
-// NewBatch returns an empty batch that uses and extends the set. It takes no NonceHints.
+// NewBatch returns an empty batch that uses and extends the set.
 func (v *VerifiedSet) NewBatch() *Batch { return &Batch{verified: v} }
 
 // containsEntry accepts a nil set, as does addEntries.

@@ -15,7 +15,7 @@ type VRFProof [80]byte
 
 // ProveVRF returns the deterministic proof for input.
 func (k *PrivateKey) ProveVRF(input []byte) VRFProof {
-	return VRFProof(ecvrf.Prove(**k.key, input))
+	return VRFProof(ecvrf.Prove((*k.key).encoded, input))
 }
 
 // VerifyVRF reports whether proof is valid for key and input.

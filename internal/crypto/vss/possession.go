@@ -11,17 +11,23 @@ const (
 	possessionNonceDomain     = "keyforge/v1/possession/nonce"
 	possessionChallengeDomain = "keyforge/v1/possession/challenge"
 	possessionAggregateDomain = "keyforge/v1/possession/aggregate"
-	possessionBatchDomain     = "keyforge/v1/possession/batch"
 )
 
 // ProvePossession returns a deterministic Schnorr proof R || s of knowledge of
 // secret. public is the wire encoding of secret times the generator and is
 // hashed as given. label binds the context, the author and the purpose.
 func ProvePossession(g group.Group, label []byte, secret group.Scalar, public []byte) []byte {
+	proof, _ := ProveHintedPossession(g, label, secret, public)
+	return proof
+}
+
+// ProveHintedPossession is ProvePossession that also returns the hint of R.
+func ProveHintedPossession(g group.Group, label []byte, secret group.Scalar, public []byte) ([]byte, group.Hint) {
 	nonce := group.NewTranscript(g, possessionNonceDomain).Append(secret.Append(nil), label, public).ComputeScalar()
-	proof := g.NewPoint().MultiplyBase(nonce).Append(make([]byte, 0, g.GetPointSize()+group.ScalarSize))
+	proof, hints := group.AppendHintedPoints(make([]byte, 0, g.GetPointSize()+group.ScalarSize),
+		[]group.Point{g.NewPoint().MultiplyBase(nonce)})
 	response := computePossessionChallenge(g, label, public, proof)
-	return response.Multiply(response, secret).Add(response, nonce).Append(proof)
+	return response.Multiply(response, secret).Add(response, nonce).Append(proof), group.GetHint(hints, 0)
 }
 
 // VerifyPossession reports whether proof shows knowledge of the discrete
@@ -83,33 +89,35 @@ func VerifyHintedPossession(g group.Group, labels, publics [][]byte, aggregate, 
 	return points[:count], verifyWeightedPossession(g, labels, publics, noncePoints, points, weights, response)
 }
 
-// VerifyPossessionBatch reports whether VerifyPossession accepts every proof. The slices have equal lengths, and points
-// holds the decoded publics. Unlike an aggregate's, its weights depend on the responses, so errors cannot cancel.
-func VerifyPossessionBatch(g group.Group, labels, publics, proofs [][]byte, points []group.Point) bool {
-	size := g.GetPointSize()
-	var noncePoints []byte
-	for _, proof := range proofs {
-		if len(proof) != size+group.ScalarSize {
-			return false
-		}
-		noncePoints = append(noncePoints, proof[:size]...)
-	}
-	nonces, err := group.DecodePoints(g, noncePoints)
-	if err != nil {
-		return false
-	}
-	weights := computeBatchWeights(g, labels, publics, proofs)
-	response, err := sumResponses(g, proofs, weights)
-	return err == nil &&
-		verifyWeightedPossession(g, labels, publics, noncePoints, slices.Concat(points, nonces), weights, response)
+// PossessionClaim holds the arguments of VerifyPossession, with the decoded Public and the untrusted hint of the proof's R.
+type PossessionClaim struct {
+	Label, Public, Proof []byte
+	Point                group.Point
+	Hint                 group.Hint
 }
 
-func computeBatchWeights(g group.Group, labels, publics, proofs [][]byte) []group.Scalar {
-	transcript := group.NewTranscript(g, possessionBatchDomain)
-	for i, proof := range proofs {
-		transcript.Append(labels[i], publics[i], proof)
+// VerifyPossessionBatch reports whether VerifyPossession accepts every claim. Unlike an aggregate's, its weights are
+// secret, so errors cannot cancel.
+func VerifyPossessionBatch(g group.Group, claims []PossessionClaim) bool {
+	size, count := g.GetPointSize(), len(claims)
+	labels, publics, proofs := make([][]byte, count), make([][]byte, count), make([][]byte, count)
+	noncePoints, points := make([]byte, 0, count*size), make([]group.Point, 2*count)
+	for i := range claims {
+		claim := &claims[i]
+		if len(claim.Proof) != size+group.ScalarSize {
+			return false
+		}
+		nonce, err := group.DecodeHintedPoint(g, claim.Proof[:size], claim.Hint[:])
+		if err != nil {
+			return false
+		}
+		labels[i], publics[i], proofs[i] = claim.Label, claim.Public, claim.Proof
+		points[i], points[count+i] = claim.Point, nonce
+		noncePoints = append(noncePoints, claim.Proof[:size]...)
 	}
-	return transcript.ComputeWeights(len(proofs))
+	weights := group.DrawWeights(g, count)
+	response, err := sumResponses(g, proofs, weights)
+	return err == nil && verifyWeightedPossession(g, labels, publics, noncePoints, points, weights, response)
 }
 
 // sumResponses takes proofs of the right size.

@@ -18,23 +18,25 @@ func TestPossessionBatchRefusesErrorsThatCancelUnderPredictableWeights(t *testin
 		labels, publics = append(labels, []byte{byte(index)}), append(publics, points[index].Append(nil))
 		proofs = append(proofs, ProvePossession(g, labels[index], secret, publics[index]))
 	}
-	if !VerifyPossessionBatch(g, labels, publics, proofs, points) {
+	verifyBatch := func(proofs [][]byte) bool {
+		return VerifyPossessionBatch(g, []PossessionClaim{
+			{Label: labels[0], Public: publics[0], Proof: proofs[0], Point: points[0]},
+			{Label: labels[1], Public: publics[1], Proof: proofs[1], Point: points[1]}})
+	}
+	if !verifyBatch(proofs) {
 		t.Fatal("the batch refuses valid proofs")
 	}
 	size := g.GetPointSize()
-	for _, hashedSize := range []int{size, len(proofs[0])} {
-		transcript := group.NewTranscript(g, possessionBatchDomain)
-		for index, proof := range proofs {
-			transcript.Append(labels[index], publics[index], proof[:hashedSize])
-		}
-		weights := transcript.ComputeWeights(2)
+	one := g.NewScalar().SetUint64(1)
+	for name, weights := range map[string][]group.Scalar{"equal": {one, one}, "earlier": group.DrawWeights(g, 2),
+		"the aggregate's": computeAggregateWeights(g, labels, publics, slices.Concat(proofs[0][:size], proofs[1][:size]))} {
 		var shifted [][]byte
 		for index, shift := range []group.Scalar{weights[1], g.NewScalar().Negate(weights[0])} {
 			response, _ := g.DecodeScalar(proofs[index][size:])
 			shifted = append(shifted, response.Add(response, shift).Append(slices.Clone(proofs[index][:size])))
 		}
-		if VerifyPossessionBatch(g, labels, publics, shifted, points) {
-			t.Errorf("the batch accepts errors that cancel if it hashes %d bytes of each valid proof", hashedSize)
+		if verifyBatch(shifted) {
+			t.Errorf("the batch accepts errors that cancel under %s weights", name)
 		}
 	}
 }

@@ -5,10 +5,13 @@ package vss
 
 import (
 	"fmt"
-	"math/bits"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 )
+
+// From minTabulatedCount indices up to maxTabulatedIndex, all public shares together cost less than the single ones.
+const minTabulatedCount, maxTabulatedIndex = 12, 64
 
 // Polynomial holds secret coefficients, constant term first.
 type Polynomial []group.Scalar
@@ -72,8 +75,16 @@ func (c Commitments) Evaluate(g group.Group, index int) group.Point {
 // EvaluateEach returns the public shares with the given non-negative indices.
 func (c Commitments) EvaluateEach(g group.Group, indices []int) []group.Point {
 	values := make([]group.Point, len(indices))
+	var table []group.Point
+	if len(c) > 0 && len(indices) >= minTabulatedCount && slices.Max(indices) <= maxTabulatedIndex {
+		table = c.ListPublicShares(g, slices.Max(indices))
+	}
 	for sliceIndex, index := range indices {
-		values[sliceIndex] = c.Evaluate(g, index)
+		if table != nil && index > 0 {
+			values[sliceIndex] = g.NewPoint().Set(table[index-1])
+		} else {
+			values[sliceIndex] = c.Evaluate(g, index)
+		}
 	}
 	return values
 }
@@ -86,65 +97,4 @@ func (c Commitments) ListPublicShares(g group.Group, count int) []group.Point {
 // VerifyShare reports whether share is the committed polynomial's value at index.
 func (c Commitments) VerifyShare(g group.Group, index int, share group.Scalar) bool {
 	return g.NewPoint().MultiplyBase(share).Equal(c.Evaluate(g, index))
-}
-
-// ComputeLagrangeWeights returns the weights that interpolate a polynomial at
-// zero from its values at indices, which must be positive and distinct.
-func ComputeLagrangeWeights(g group.Group, indices []int) []group.Scalar {
-	xs := make([]group.Scalar, len(indices))
-	numerator := g.NewScalar().SetUint64(1)
-	for i, index := range indices {
-		xs[i] = g.NewScalar().SetUint64(uint64(index))
-		numerator.Multiply(numerator, xs[i])
-	}
-	// weight[i] = numerator / (x[i] * product over j != i of (x[j] - x[i])).
-	// The prefix products of the denominators let one inversion serve all.
-	weights := make([]group.Scalar, len(xs))
-	denominators := make([]group.Scalar, len(xs))
-	product := g.NewScalar().SetUint64(1)
-	for i := range xs {
-		denominator := computeLagrangeDenominator(g, indices, i)
-		denominators[i] = denominator
-		weights[i] = g.NewScalar().Set(product)
-		product.Multiply(product, denominator)
-	}
-	product.Invert(product).Multiply(product, numerator)
-	for i := len(xs) - 1; i >= 0; i-- {
-		weights[i].Multiply(weights[i], product)
-		product.Multiply(product, denominators[i])
-	}
-	return weights
-}
-
-// computeLagrangeDenominator multiplies in machine words while the product fits one.
-func computeLagrangeDenominator(g group.Group, indices []int, i int) group.Scalar {
-	denominator, factor := g.NewScalar().SetUint64(1), g.NewScalar()
-	word, isNegative := uint64(indices[i]), false
-	for j, other := range indices {
-		if j == i {
-			continue
-		}
-		difference := other - indices[i]
-		magnitude := uint64(max(difference, -difference))
-		if overflow, _ := bits.Mul64(word, magnitude); overflow != 0 {
-			denominator.Multiply(denominator, factor.SetUint64(word))
-			word = 1
-		}
-		word, isNegative = word*magnitude, isNegative != (difference < 0)
-	}
-	denominator.Multiply(denominator, factor.SetUint64(word))
-	if isNegative {
-		denominator.Negate(denominator)
-	}
-	return denominator
-}
-
-// Interpolate returns the constant term of the polynomial whose value at
-// indices[i] is shares[i]. The indices must be positive and distinct.
-func Interpolate(g group.Group, indices []int, shares []group.Scalar) group.Scalar {
-	secret := g.NewScalar()
-	for i, weight := range ComputeLagrangeWeights(g, indices) {
-		secret.Add(secret, weight.Multiply(weight, shares[i]))
-	}
-	return secret
 }

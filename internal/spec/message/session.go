@@ -56,6 +56,8 @@ func (m *DealResponse) Transcode(c *wire.Codec) {
 func transcodeHintedDealing(dealing *protocol.Dealing, c *wire.Codec) {
 	dealing.Transcode(c)
 	dealing.Hints.Transcode(c)
+	c.Fixed(dealing.PossessionHint[:])
+	c.Fixed(dealing.SignatureHint[:])
 }
 
 // DisputeUpdate (from a runner) tells an operator what a session needs from it. It is idempotent.
@@ -72,7 +74,7 @@ type DisputeUpdate struct {
 	Held protocol.IndexSet
 	// Dealings are those to check and acknowledge. They carry their hints.
 	Dealings []protocol.Dealing
-	// Headers are those of dealings to acknowledge by a protocol.PadCombination.
+	// Headers are those of dealings to acknowledge by protocol.CombinedPads.
 	Headers []protocol.Header
 	// Recipients, unless empty, asks the operator to justify its dealing for these members.
 	Recipients protocol.IndexSet
@@ -150,6 +152,7 @@ func (m *JustificationSubmission) Transcode(c *wire.Codec) {
 func transcodeHintedJustification(justification *protocol.Justification, c *wire.Codec) {
 	justification.Transcode(c)
 	c.Bytes(&justification.Hints, protocol.MaxJustificationSize)
+	c.Fixed(justification.ReceiptHint[:])
 }
 
 // SessionQuery (from a dealer) asks a replica whether a session is open. Only a SessionConfirmation answers it.

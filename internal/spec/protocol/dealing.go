@@ -63,8 +63,10 @@ type Dealing struct {
 	// Body concatenates the other t-1 commitments, a proof of possession of the constant term, and n encrypted shares.
 	// It stays opaque until ParseDealing, so that a malformed body can serve as evidence.
 	Body []byte
-	// Hints are not part of the encoding. A message may carry them beside it.
-	Hints DecodingHints
+	// The hints are not part of the encoding. A message may carry them beside it. They are those of the commitments, of
+	// the proof of possession and of the header's signature.
+	Hints                         DecodingHints
+	PossessionHint, SignatureHint group.Hint
 }
 
 // Transcode implements wire.Value.
@@ -129,16 +131,12 @@ func (s *Session) ParseDealing(dealing *Dealing) (*ParsedDealing, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed := &ParsedDealing{Dealing: dealing, Commitments: commitments,
-		Possession:  dealing.Body[commitmentsEnd:possessionEnd],
-		Ciphertexts: make([]group.Scalar, len(s.Members))}
-	for index := range parsed.Ciphertexts {
-		if parsed.Ciphertexts[index], err = s.Group.DecodeScalar(getElement(dealing.Body[possessionEnd:], index,
-			group.ScalarSize)); err != nil {
-			return nil, fmt.Errorf("encrypted share %d: %w", index+1, err)
-		}
+	ciphertexts, err := group.DecodeScalars(s.Group, dealing.Body[possessionEnd:])
+	if err != nil {
+		return nil, fmt.Errorf("encrypted share %d: %w", len(ciphertexts)+1, err)
 	}
-	return parsed, nil
+	return &ParsedDealing{Dealing: dealing, Commitments: commitments, Ciphertexts: ciphertexts,
+		Possession: dealing.Body[commitmentsEnd:possessionEnd]}, nil
 }
 
 // ValidateDealing parses an authenticated dealing and checks its constant term. An error proves a malformed dealing.
@@ -147,18 +145,19 @@ func (s *Session) ValidateDealing(dealing *Dealing) (*ParsedDealing, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !s.verifyPossession(parsed) {
-		return nil, errors.New("the proof of possession of the constant term is invalid")
-	}
-	if err := s.checkResharedConstant(dealing.Header.Dealer, parsed.Commitments[0]); err != nil {
+	if err := s.verifyConstant(parsed); err != nil {
 		return nil, err
 	}
 	return parsed, nil
 }
 
-func (s *Session) verifyPossession(dealing *ParsedDealing) bool {
+// verifyConstant checks the proof of possession and, in a reshare, that the constant term is the dealer's public share.
+func (s *Session) verifyConstant(dealing *ParsedDealing) error {
 	header := &dealing.Header
-	return vss.VerifyPossession(s.Group, s.ComputePossessionLabel(header.Dealer), header.Constant, dealing.Possession)
+	if !vss.VerifyPossession(s.Group, s.ComputePossessionLabel(header.Dealer), header.Constant, dealing.Possession) {
+		return errors.New("the proof of possession of the constant term is invalid")
+	}
+	return s.checkResharedConstant(header.Dealer, dealing.Commitments[0])
 }
 
 // ComputePossessionLabel returns the label of a dealer's proof of possession.
@@ -198,10 +197,9 @@ func (k *Keyring) NewDealer(session *Session, previousShare group.Scalar) (*Deal
 	if err != nil {
 		return nil, err
 	}
-	dealer := &Dealer{participant: self, polynomial: make(vss.Polynomial, session.Threshold)}
-	for degree := range dealer.polynomial {
-		dealer.polynomial[degree] = deriveScalar(session.Group, "coefficient", &k.dealingKey, &session.Context,
-			byte(self.Index), byte(degree))
+	dealer := &Dealer{participant: self, polynomial: group.NewScalars(session.Group, int(session.Threshold))}
+	for degree, coefficient := range dealer.polynomial {
+		deriveScalar(coefficient, "coefficient", &k.dealingKey, &session.Context, byte(self.Index), byte(degree))
 	}
 	if session.IsReshare() {
 		if previousShare == nil {
@@ -224,12 +222,14 @@ func (d *Dealer) CreateDealing() *Dealing {
 	encoded, hints := group.AppendHintedPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+
 		(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
 	constant := encoded[:pointSize:pointSize]
-	body := append(encoded[pointSize:], vss.ProvePossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0],
-		constant)...)
+	possession, possessionHint := vss.ProveHintedPossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0],
+		constant)
+	body := append(encoded[pointSize:], possession...)
 	for index, share := range d.polynomial.ListShares(s.Group, len(d.pads)) {
 		body = share.Add(share, d.pads[index]).Append(body)
 	}
 	header := Header{Dealer: d.Index, Constant: constant, BodyDigest: ComputeBodyDigest(body)}
-	header.Signature = d.keyring.signingKey.Sign(s.ComputeHeaderDigest(&header))
-	return &Dealing{Header: header, Body: body, Hints: hints}
+	dealing := &Dealing{Header: header, Body: body, Hints: hints, PossessionHint: possessionHint}
+	dealing.Header.Signature, dealing.SignatureHint = d.keyring.signingKey.SignHinted(s.ComputeHeaderDigest(&header))
+	return dealing
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"errors"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 )
@@ -9,29 +11,39 @@ import (
 // returns: nil for a malformed one. It checks single signatures or proofs only if their batch fails.
 func (s *Session) ValidateDealings(dealings []*Dealing) (isAuthentic []bool, parsed []*ParsedDealing) {
 	isAuthentic, parsed = s.authenticateDealings(dealings), make([]*ParsedDealing, len(dealings))
-	var labels, constants, proofs [][]byte
-	var points []group.Point
+	var candidates []*ParsedDealing
 	for index, dealing := range dealings {
 		if !isAuthentic[index] {
 			continue
 		}
-		candidate, err := s.ParseDealing(dealing)
-		if err != nil || s.checkResharedConstant(dealing.Header.Dealer, candidate.Commitments[0]) != nil {
-			continue
+		if candidate, err := s.ParseDealing(dealing); err == nil {
+			parsed[index], candidates = candidate, append(candidates, candidate)
 		}
-		parsed[index], points = candidate, append(points, candidate.Commitments[0])
-		labels = append(labels, s.ComputePossessionLabel(dealing.Header.Dealer))
-		constants, proofs = append(constants, dealing.Header.Constant), append(proofs, candidate.Possession)
 	}
-	areAllValid := len(proofs) > 1 && vss.VerifyPossessionBatch(s.Group, labels, constants, proofs, points)
+	areAllValid := len(candidates) > 1 && s.verifyConstants(candidates) == nil
 	for index, candidate := range parsed {
-		if candidate != nil && (areAllValid || s.verifyPossession(candidate)) {
+		if candidate != nil && (areAllValid || s.verifyConstant(candidate) == nil) {
 			candidate.validatedIn = s
 		} else {
 			parsed[index] = nil
 		}
 	}
 	return isAuthentic, parsed
+}
+
+// verifyConstants is verifyConstant for all of dealings, at a lower cost.
+func (s *Session) verifyConstants(dealings []*ParsedDealing) error {
+	count := len(dealings)
+	claims, dealers, constants := make([]vss.PossessionClaim, count), make([]int, count), make([]group.Point, count)
+	for index, dealing := range dealings {
+		dealers[index], constants[index] = int(dealing.Header.Dealer), dealing.Commitments[0]
+		claims[index] = vss.PossessionClaim{Label: s.ComputePossessionLabel(dealing.Header.Dealer),
+			Public: dealing.Header.Constant, Proof: dealing.Possession, Point: constants[index], Hint: dealing.PossessionHint}
+	}
+	if count > 0 && !vss.VerifyPossessionBatch(s.Group, claims) {
+		return errors.New("a dealer's proof of possession is invalid")
+	}
+	return s.checkResharedConstants(dealers, constants)
 }
 
 func (s *Session) authenticateDealings(dealings []*Dealing) []bool {
@@ -42,6 +54,7 @@ func (s *Session) authenticateDealings(dealings []*Dealing) []bool {
 		isAuthentic[index] = s.GetAllIndices().Contains(header.Dealer) && dealing.checkBodyDigest() == nil
 		if isAuthentic[index] {
 			batch.Add(s.GetDealer(header.Dealer).SigningKey, s.ComputeHeaderDigest(header), header.Signature)
+			batch.SetHint(header.Signature, dealing.SignatureHint)
 		}
 	}
 	if len(dealings) > 1 && batch.Verify() {

@@ -30,8 +30,7 @@ func (a *Acknowledgement) Transcode(c *wire.Codec) {
 // HeaderDigests maps each dealer, by member index - 1, to the digest of its header.
 type HeaderDigests [MaxCommitteeSize]Digest
 
-func (h *HeaderDigests) concatenateDigests(dealers IndexSet) []byte {
-	digests := make([]byte, 0, dealers.Count()*len(Digest{}))
+func (h *HeaderDigests) appendDigests(digests []byte, dealers IndexSet) []byte {
 	for dealer := range dealers.All() {
 		digests = append(digests, h[dealer-1][:]...)
 	}
@@ -40,7 +39,9 @@ func (h *HeaderDigests) concatenateDigests(dealers IndexSet) []byte {
 
 // ComputeAcknowledgementDigest returns what member signs to accept the headers of the given dealers.
 func (s *Session) ComputeAcknowledgementDigest(member Index, accepted IndexSet, headerDigests *HeaderDigests) Digest {
-	return s.computeDigest("acknowledgement", member, encodeInteger(accepted), headerDigests.concatenateDigests(accepted))
+	var buffer [MaxCommitteeSize * len(Digest{})]byte
+	return s.computeDigest("acknowledgement", member, encodeInteger(accepted),
+		headerDigests.appendDigests(buffer[:0], accepted))
 }
 
 // DisputeRecord shows why each dealer of a disputed session is qualified.

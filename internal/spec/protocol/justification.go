@@ -100,6 +100,8 @@ type Justification struct {
 	// Hints are those of pve.EncryptHinted, then the recipients' pad commitments and their hints; or those of the
 	// signed pads. They are untrusted, and not part of the encoding. A message may carry them beside it.
 	Hints []byte
+	// ReceiptHint is that of the receipt's signature, and travels like Hints.
+	ReceiptHint group.Hint
 }
 
 // Transcode implements wire.Value.

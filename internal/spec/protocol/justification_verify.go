@@ -121,6 +121,7 @@ func (s *Session) authenticateJustifications(checks []*JustificationCheck) bool 
 		}
 		key := s.GetDealer(header.Dealer).SigningKey
 		batch.Add(key, s.ComputeReceiptDigest(header, receipt), receipt.Signature)
+		batch.SetHint(receipt.Signature, check.Justification.ReceiptHint)
 		if check.Justification.IsSigned() {
 			batch.Add(key, s.ComputeJustificationDigest(header, check.Justification), check.Justification.Signature)
 		}

@@ -138,18 +138,21 @@ func (s *Session) buildDisputedKey(draft *KeyDraft, inputs *DisputeInputs) (*Ver
 	if err := s.prepareDisputedCertificate(certificate, &dispute, signatures); err != nil {
 		return nil, err
 	}
-	if err := s.prepareBases(certificate, draft, inputs, bases); err != nil {
+	addSignatureHints(signatures, dealings, justified, dispute.Acknowledgements)
+	checkCommitments, err := s.prepareBases(certificate, draft, inputs, bases)
+	if err != nil {
 		return nil, err
 	}
+	var areCommitmentsCorrect bool
 	var isValid []bool
 	var dealerErr error
 	dispute.RecoveryDigest = (Digest{})
 	parallel.RunAll(func() { isValid = signature.VerifyBatches([]*signature.Batch{signatures, bases}) }, func() {
-		// The sum of validated dealings passes by construction. The verifier has validated none, and checks that.
-		if slices.ContainsFunc(dealings, func(dealing *ParsedDealing) bool { return dealing.validatedIn != s }) {
-			dealerErr = s.verifyDealers(certificate)
-		}
-	}, func() {
+		// The certificate of valid dealings passes verifyDealers by construction. The verifier has validated none.
+		dealerErr = s.verifyConstants(slices.DeleteFunc(slices.Clone(dealings), func(dealing *ParsedDealing) bool {
+			return dealing.validatedIn == s
+		}))
+	}, func() { areCommitmentsCorrect = checkCommitments() }, func() {
 		if key.Recovery = s.NewRecovery(justified); key.Recovery != nil {
 			dispute.RecoveryDigest = key.Recovery.ComputeDigest()
 		}
@@ -159,12 +162,27 @@ func (s *Session) buildDisputedKey(draft *KeyDraft, inputs *DisputeInputs) (*Ver
 		return nil, dealerErr
 	case !isValid[0]:
 		return nil, errDisputeSignature
-	case !isValid[1]:
+	case !isValid[1] || !areCommitmentsCorrect:
 		return nil, errors.New("the basis of an acknowledgement has an invalid signature, or covers an invalid share")
 	}
 	key.Record = &KeyRecord{Certificate: *certificate, Dispute: &dispute,
 		PadDifferences: s.SumPadDifferences(draft.Qualified, justified)}
 	return key, nil
+}
+
+// addSignatureHints supplies the hints that the messages carry beside the signatures of a key record.
+func addSignatureHints(
+	batch *signature.Batch, dealings []*ParsedDealing, justified []*JustificationCheck, acknowledgements []Acknowledgement,
+) {
+	for _, dealing := range dealings {
+		batch.SetHint(dealing.Header.Signature, dealing.SignatureHint)
+	}
+	for _, check := range justified {
+		batch.SetHint(check.Justification.Receipt.Signature, check.Justification.ReceiptHint)
+	}
+	for index := range acknowledgements {
+		batch.SetHint(acknowledgements[index].Signature, acknowledgements[index].Basis.AcknowledgementHint)
+	}
 }
 
 // listJustified returns the verified justification of each receipt of draft.

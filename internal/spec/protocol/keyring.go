@@ -30,7 +30,7 @@ func NewKeyring(clusterID ClusterID, signingKey *signature.PrivateKey, epoch uin
 	k.dealingKey = k.DeriveKey("dealing")
 	scalarSeed := k.DeriveKey("scalars")
 	for purpose, g := range groupByPurpose {
-		k.scalars[purpose] = deriveScalar(g, "epoch-key", &scalarSeed, &Digest{}, byte(purpose), 0)
+		k.scalars[purpose] = deriveScalar(g.NewScalar(), "epoch-key", &scalarSeed, &Digest{}, byte(purpose), 0)
 		k.public.Keys[purpose] = g.NewPoint().MultiplyBase(k.scalars[purpose]).Append(nil)
 		label := k.public.computeProofLabel(clusterID, signingKey.GetPublicKey(), keyPurpose(purpose))
 		k.public.Proofs[purpose] = vss.ProvePossession(g, label, k.scalars[purpose], k.public.Keys[purpose])
@@ -53,19 +53,24 @@ func (k *Keyring) DeriveKey(purpose string) Secret {
 		[]byte(purpose)))
 }
 
-// deriveScalar hashes fixed-size inputs to a uniform scalar. The input fits one SHA-512 block.
-func deriveScalar(g group.Group, tag string, key *Secret, context *Digest, first, second byte) group.Scalar {
+// deriveScalar hashes fixed-size inputs to a uniform scalar, which it stores in dst. The input fits one SHA-512 block.
+func deriveScalar(dst group.Scalar, tag string, key *Secret, context *Digest, first, second byte) group.Scalar {
 	const prefix = "keyforge/v1/"
 	input := append(make([]byte, 0, 128), byte(len(prefix)+len(tag)))
 	input = append(append(input, prefix...), tag...)
 	input = append(append(append(input, key[:]...), context[:]...), first, second)
 	wide := sha512.Sum512(input)
-	return g.ReduceScalar(&wide)
+	return group.SetReduced(dst, &wide)
 }
 
 // derivePad returns the scalar that encrypts dealer's share for member.
 func (s *Session) derivePad(pairKey *Secret, dealer, member Index) group.Scalar {
-	return deriveScalar(s.Group, "pad", pairKey, &s.Context, byte(dealer), byte(member))
+	return s.storePad(s.Group.NewScalar(), pairKey, dealer, member)
+}
+
+// storePad is derivePad that stores the pad in dst.
+func (s *Session) storePad(dst group.Scalar, pairKey *Secret, dealer, member Index) group.Scalar {
+	return deriveScalar(dst, "pad", pairKey, &s.Context, byte(dealer), byte(member))
 }
 
 // participant is an operator at one index of a session.
@@ -91,7 +96,7 @@ func (k *Keyring) newParticipant(
 
 // derivePads returns the pads that the participant shares with each operator of peers, by member index - 1.
 func (p *participant) derivePads(peers []Member, isDealer bool) ([]group.Scalar, error) {
-	pads := make([]group.Scalar, len(peers))
+	pads := group.NewScalars(p.Session.Group, len(peers))
 	for index := range peers {
 		pairKey, err := p.keyring.pairKeys.getPairKey(p.keyring.scalars[purposeExchange], &peers[index])
 		if err != nil {
@@ -101,7 +106,7 @@ func (p *participant) derivePads(peers []Member, isDealer bool) ([]group.Scalar,
 		if isDealer {
 			dealer, member = member, dealer
 		}
-		pads[index] = p.Session.derivePad(&pairKey, dealer, member)
+		p.Session.storePad(pads[index], &pairKey, dealer, member)
 	}
 	return pads, nil
 }

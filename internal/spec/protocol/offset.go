@@ -14,7 +14,7 @@ func DeriveOffset(g group.Group, context Digest, proof signature.VRFProof) (grou
 		return nil, fmt.Errorf("offset proof: %w", err)
 	}
 	seed := Secret(ComputeDigest("offset-seed", output[:]))
-	return deriveScalar(g, "offset", &seed, &context, 0, 0), nil
+	return deriveScalar(g.NewScalar(), "offset", &seed, &context, 0, 0), nil
 }
 
 // RemoveOffset returns the transcript of record as it was before the referee added the offset.

@@ -7,118 +7,86 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // AcknowledgementBasis says which of an acknowledgement's shares its member has left to the
 // two verifying replicas to check. See journal/cheaper-disputes.md.
 type AcknowledgementBasis struct {
-	// Combined lists the dealers of the PadCombination that Signature covers. It is empty if the member has checked every
-	// accepted share itself.
-	Combined  IndexSet
-	Signature signature.Signature
+	// Combined lists the dealers of the member's CombinedPads, and Commitment is its commitment. Both are empty if the
+	// member has checked every accepted share itself.
+	Combined   IndexSet
+	Commitment []byte
+	Signature  signature.Signature
+	// The hints are those of Commitment, of the acknowledgement's signature, and of Signature. Nothing signs them.
+	CommitmentHint, AcknowledgementHint, SignatureHint group.Hint
 }
 
 // Transcode implements wire.Value.
 func (b *AcknowledgementBasis) Transcode(c *wire.Codec) {
 	wire.Uint(c, &b.Combined)
+	c.Bytes(&b.Commitment, maxPointSize)
 	c.Fixed(b.Signature[:])
+	c.Fixed(b.CommitmentHint[:])
+	c.Fixed(b.AcknowledgementHint[:])
+	c.Fixed(b.SignatureHint[:])
 }
 
-// PadCombination holds members' commitments to a weighted sum of their pads. A member computes its own from its pads,
-// and anyone computes all of them from the dealings. The two agree only if each of the member's shares is valid,
-// because the weights have 128 bits and are hashed from all headers. It is immutable.
-type PadCombination struct {
+// CombinedPads is a member's commitment to a weighted sum of its pads. It agrees with the dealings only if each of the
+// member's shares is valid, because the weights have 128 bits and are hashed from all headers. It is immutable.
+type CombinedPads struct {
 	Dealers IndexSet
 	seed    Digest
-	// commitments holds public encodings, by member index - 1.
-	commitments [MaxCommitteeSize][]byte
+	// commitment is a wire encoding.
+	commitment []byte
+	hint       group.Hint
 }
 
 func (s *Session) computePadSeed(dealers IndexSet, headerDigests *HeaderDigests) Digest {
-	return ComputeDigest("pad-seed", s.Context[:], encodeInteger(dealers), headerDigests.concatenateDigests(dealers))
+	var buffer [MaxCommitteeSize * len(Digest{})]byte
+	return ComputeDigest("pad-seed", s.Context[:], encodeInteger(dealers), headerDigests.appendDigests(buffer[:0], dealers))
 }
 
-func (s *Session) derivePadWeights(combination *PadCombination) dealerWeights {
-	g, weights := s.Group, make(dealerWeights, 0, combination.Dealers.Count())
-	shift := g.NewScalar().SetUint64(1 << 32)
-	shift.Multiply(shift, shift)
-	for dealer := range combination.Dealers.All() {
-		digest := s.computeDigest("pad-weight", dealer, combination.seed[:])
-		weight := g.NewScalar().SetUint64(binary.LittleEndian.Uint64(digest[8:]))
-		weight.Multiply(weight, shift).Add(weight, g.NewScalar().SetUint64(binary.LittleEndian.Uint64(digest[:])))
-		weights = append(weights, weight)
+func (s *Session) derivePadWeights(dealers IndexSet, seed *Digest) dealerWeights {
+	weights := group.NewScalars(s.Group, dealers.Count())
+	for dealer := range dealers.All() {
+		digest := s.computeDigest("pad-weight", dealer, seed[:])
+		group.SetUint128(weights[dealers.CountBelow(dealer)], binary.LittleEndian.Uint64(digest[8:]),
+			binary.LittleEndian.Uint64(digest[:]))
 	}
 	return weights
 }
 
 // CombinePads returns this member's part of the combination of one or more dealers.
-func (r *Receiver) CombinePads(dealers IndexSet, headerDigests *HeaderDigests) *PadCombination {
+func (r *Receiver) CombinePads(dealers IndexSet, headerDigests *HeaderDigests) *CombinedPads {
 	s := r.Session
-	combination := &PadCombination{Dealers: dealers, seed: s.computePadSeed(dealers, headerDigests)}
-	sum := r.combinePads(dealers, s.derivePadWeights(combination))
-	combination.commitments[r.Index-1] = s.Group.NewPoint().MultiplyBase(sum).AppendPublic(nil)
-	return combination
+	combined := &CombinedPads{Dealers: dealers, seed: s.computePadSeed(dealers, headerDigests)}
+	sum := r.combinePads(dealers, s.derivePadWeights(dealers, &combined.seed))
+	commitment, hints := group.AppendHintedPoints(nil, []group.Point{s.Group.NewPoint().MultiplyBase(sum)})
+	combined.commitment, combined.hint = commitment, group.GetHint(hints, 0)
+	return combined
 }
 
-// CombinePads returns the combination under which every share of the dealings is valid. Those are at least one, in
-// ascending order, and match their headers. It returns cached, which may be nil, if that has the same headers.
-func (s *Session) CombinePads(dealings []*ParsedDealing, cached *PadCombination) *PadCombination {
-	combination, headerDigests := new(PadCombination), new(HeaderDigests)
-	for _, dealing := range dealings {
-		combination.Dealers.Add(dealing.Header.Dealer)
-		headerDigests[dealing.Header.Dealer-1] = s.ComputeHeaderDigest(&dealing.Header)
-	}
-	combination.seed = s.computePadSeed(combination.Dealers, headerDigests)
-	if cached != nil && cached.seed == combination.seed {
-		return cached
-	}
-	weights := s.derivePadWeights(combination)
-	combined := group.CombineRowsByScalars(s.Group, weights, listCommitments(dealings))
-	encoded := group.AppendPublicPoints(nil, s.computeCombinedPadCommitments(dealings, weights, combined))
-	for index := range s.Members {
-		combination.commitments[index] = getElement(encoded, index, s.Group.GetPointSize())
-	}
-	return combination
-}
-
-// computeCombinedPadCommitments returns, by member index - 1, the weighted sum of the commitments to the pads under
-// which the member's shares are valid. combined is the weighted sum of the dealings' commitments.
-func (s *Session) computeCombinedPadCommitments(
-	dealings []*ParsedDealing, weights dealerWeights, combined vss.Commitments,
-) []group.Point {
-	ciphertexts := make([]group.Scalar, len(s.Members))
-	for member := range s.GetAllIndices().All() {
-		ciphertexts[member-1] = weights.combineCiphertexts(s, dealings, member)
-	}
-	padCommitments := group.MultiplyBaseEachPublic(s.Group, ciphertexts)
-	for index, publicShare := range combined.ListPublicShares(s.Group, len(s.Members)) {
-		padCommitments[index].Subtract(padCommitments[index], publicShare)
-	}
-	return padCommitments
-}
-
-// SignAcknowledgement returns member's acknowledgement. combination is nil if it has checked every accepted share.
+// SignAcknowledgement returns member's acknowledgement. combined is nil if it has checked every accepted share.
 func (s *Session) SignAcknowledgement(
-	key *signature.PrivateKey, member Index, accepted IndexSet, headerDigests *HeaderDigests, combination *PadCombination,
+	key *signature.PrivateKey, member Index, accepted IndexSet, headerDigests *HeaderDigests, combined *CombinedPads,
 ) Acknowledgement {
-	digest := s.ComputeAcknowledgementDigest(member, accepted, headerDigests)
-	acknowledgement := Acknowledgement{Member: member, Accepted: accepted, Signature: key.Sign(digest)}
-	acknowledgement.Basis.Signature = key.Sign(s.computeBasisDigest(member, digest, combination))
-	if combination != nil {
-		acknowledgement.Basis.Combined = combination.Dealers
+	var basis AcknowledgementBasis
+	var seed []byte
+	if combined != nil {
+		basis.Combined, basis.Commitment, basis.CommitmentHint = combined.Dealers, combined.commitment, combined.hint
+		seed = combined.seed[:]
 	}
-	return acknowledgement
+	digest := s.ComputeAcknowledgementDigest(member, accepted, headerDigests)
+	signatures, hints := key.SignEach(digest, s.computeBasisDigest(member, digest, seed, basis.Commitment))
+	basis.Signature, basis.AcknowledgementHint, basis.SignatureHint = signatures[1], group.GetHint(hints, 0),
+		group.GetHint(hints, 1)
+	return Acknowledgement{Member: member, Accepted: accepted, Signature: signatures[0], Basis: basis}
 }
 
-// computeBasisDigest returns what member signs as the basis of the acknowledgement with acknowledgementDigest.
-// combination is nil if the member has checked every accepted share itself.
-func (s *Session) computeBasisDigest(member Index, acknowledgementDigest Digest, combination *PadCombination) Digest {
-	var seed, commitment []byte
-	if combination != nil {
-		seed, commitment = combination.seed[:], combination.commitments[member-1]
-	}
+// computeBasisDigest returns what member signs as the basis of the acknowledgement with acknowledgementDigest. seed and
+// commitment are empty if the member has checked every accepted share itself.
+func (s *Session) computeBasisDigest(member Index, acknowledgementDigest Digest, seed, commitment []byte) Digest {
 	return s.computeDigest("acknowledgement-basis", member, acknowledgementDigest[:], seed, commitment)
 }
 
@@ -127,27 +95,34 @@ func (s *Session) computeBasisDigest(member Index, acknowledgementDigest Digest,
 func (s *Session) addBasis(
 	batch *signature.Batch, acknowledgement *Acknowledgement, digest Digest, combination *PadCombination,
 ) bool {
-	switch combined := acknowledgement.Basis.Combined; {
-	case combined == 0:
-		combination = nil
-	case combination == nil || combination.Dealers != combined:
-		return false
+	basis, member := &acknowledgement.Basis, acknowledgement.Member
+	var seed, commitment []byte
+	if basis.Combined != 0 {
+		if combination == nil || combination.Dealers != basis.Combined {
+			return false
+		}
+		seed, commitment = combination.seed[:], basis.Commitment
 	}
-	member := acknowledgement.Member
-	batch.Add(s.GetMember(member).SigningKey, s.computeBasisDigest(member, digest, combination),
-		acknowledgement.Basis.Signature)
+	batch.Add(s.GetMember(member).SigningKey, s.computeBasisDigest(member, digest, seed, commitment), basis.Signature)
+	batch.SetHint(basis.Signature, basis.SignatureHint)
 	return true
 }
 
-// VerifyAcknowledgements reports whether both signatures of each acknowledgement are valid. Their member indices must
-// be. combination is that of the dealings, or nil. After a success, another call for any of them costs almost nothing.
+// VerifyAcknowledgements reports whether both signatures and the commitment of each acknowledgement are valid. Their member
+// indices must be. combination is that of the dealings, or nil. After a success, another call for any of them costs
+// almost nothing.
 func (s *Session) VerifyAcknowledgements(
 	headerDigests *HeaderDigests, combination *PadCombination, acknowledgements ...*Acknowledgement,
 ) bool {
+	// The commitments come first, because their test needs t of them, and the caller repeats a failed batch in parts.
+	if combination != nil && !combination.checkCommitments(acknowledgements) {
+		return false
+	}
 	batch := s.verified.NewBatch()
 	for _, acknowledgement := range acknowledgements {
 		digest := s.ComputeAcknowledgementDigest(acknowledgement.Member, acknowledgement.Accepted, headerDigests)
 		batch.Add(s.GetMember(acknowledgement.Member).SigningKey, digest, acknowledgement.Signature)
+		batch.SetHint(acknowledgement.Signature, acknowledgement.Basis.AcknowledgementHint)
 		if !s.addBasis(batch, acknowledgement, digest, combination) {
 			return false
 		}
@@ -178,22 +153,26 @@ func (s *Session) CombineInputPads(dealers IndexSet, inputs *DisputeInputs) *Pad
 	return s.CombinePads(dealings, inputs.Combination)
 }
 
-// prepareBases takes a draft that has passed prepareDisputedCertificate. It adds to batch the signatures which show
-// that each member has valid shares from the dealers that it accepts. The record keeps none, as it keeps no body.
+// prepareBases takes a draft that has passed prepareDisputedCertificate. The signatures that it adds to batch, and the
+// result of checkCommitments, show that each member has valid shares from the dealers that it accepts. The record keeps
+// neither, as it keeps no body.
 func (s *Session) prepareBases(
 	certificate *Certificate, draft *KeyDraft, inputs *DisputeInputs, batch *signature.Batch,
-) error {
+) (checkCommitments func() bool, err error) {
 	var headerDigests HeaderDigests
 	for _, header := range slices.Concat(certificate.Headers, draft.Dispute.ExcludedHeaders) {
 		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(&header)
 	}
 	combination := s.CombineInputPads(draft.FindCombinedDealers(), inputs)
-	for index := range draft.Dispute.Acknowledgements {
+	acknowledgements := make([]*Acknowledgement, len(draft.Dispute.Acknowledgements))
+	for index := range acknowledgements {
 		acknowledgement := &draft.Dispute.Acknowledgements[index]
 		digest := s.ComputeAcknowledgementDigest(acknowledgement.Member, acknowledgement.Accepted, &headerDigests)
 		if !s.addBasis(batch, acknowledgement, digest, combination) {
-			return fmt.Errorf("the acknowledgement of member %d rests on dealings that are missing", acknowledgement.Member)
+			return nil, fmt.Errorf("the acknowledgement of member %d rests on dealings that are missing",
+				acknowledgement.Member)
 		}
+		acknowledgements[index] = acknowledgement
 	}
-	return nil
+	return func() bool { return combination == nil || combination.checkCommitments(acknowledgements) }, nil
 }

@@ -59,18 +59,3 @@ func TestVerifierBuildsNoKeyFromAnInvalidCombinedShare(t *testing.T) {
 		requireError(t, buildKey(d), "rests on dealings that are missing")
 	}
 }
-
-func BenchmarkCombinePads(b *testing.B) {
-	for _, curve := range protocoltest.Curves {
-		s := protocoltest.NewCluster(31, 31, 21).NewSession(curve)
-		var dealings []*protocol.ParsedDealing
-		for _, dealing := range s.Dealings {
-			dealings = append(dealings, protocoltest.Require(s.ParseBody(dealing)))
-		}
-		b.Run(curve.String(), func(b *testing.B) {
-			for b.Loop() {
-				s.CombinePads(dealings, nil)
-			}
-		})
-	}
-}

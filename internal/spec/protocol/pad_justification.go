@@ -149,7 +149,8 @@ func (d *Dealer) CreatePadJustification(
 		pad.Subtract(d.pads[recipient-1], pad).Append(use.Difference[:0])
 	}
 	justification := s.EncodePadJustification(d.Index, recipients, content)
-	justification.Receipt.Signature = d.keyring.signingKey.Sign(s.ComputeReceiptDigest(header, &justification.Receipt))
+	justification.Receipt.Signature, justification.ReceiptHint = d.keyring.signingKey.SignHinted(
+		s.ComputeReceiptDigest(header, &justification.Receipt))
 	if isSigned {
 		justification.Signature = d.keyring.signingKey.Sign(s.ComputeJustificationDigest(header, justification))
 	}

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -129,9 +128,7 @@ func (s *Session) findInvalidPadUse(claims []*padClaim) Index {
 	combined := rows[0]
 	var weights dealerWeights
 	if len(claims) > 1 {
-		encoded := make([]byte, len(claims)*checkWeightSize)
-		rand.Read(encoded)
-		combined, weights = group.CombineRows(g, decodeCheckIntegers(encoded), rows), s.decodeCheckWeights(encoded)
+		weights, combined = group.CombineRowsAtRandom(g, rows)
 	}
 	ciphertexts, sums := group.NewScalars(g, len(claims)), make([]group.Scalar, 0, recipients.Count())
 	for recipient := range recipients.All() {

@@ -31,10 +31,13 @@ func TestBasisSignsTheSpecifiedCombination(t *testing.T) {
 		sum.Add(sum, pad.Multiply(protocoltest.Require(g.DecodeScalar(slices.Concat(digest[:16], make([]byte, 16)))), pad))
 	}
 	acknowledged := s.ComputeAcknowledgementDigest(member, dealers, digests)
-	expected := s.SignAsDealer(member, protocol.ComputeDigest("acknowledgement-basis", s.Context[:], []byte{member},
-		acknowledged[:], seed[:], sum.AppendPublic(nil)))
 	receiver := s.Receivers[member-1]
 	acknowledgement := receiver.CreateAcknowledgement(dealers, digests, receiver.CombinePads(dealers, digests))
+	if !protocoltest.Require(g.DecodePoint(acknowledgement.Basis.Commitment)).Equal(sum) {
+		t.Fatal("the basis has another commitment than the specified one")
+	}
+	expected := s.SignAsDealer(member, protocol.ComputeDigest("acknowledgement-basis", s.Context[:], []byte{member},
+		acknowledged[:], seed[:], acknowledgement.Basis.Commitment))
 	if acknowledgement.Basis.Signature != expected {
 		t.Fatal("the basis signs another digest than the specified one")
 	}

@@ -96,13 +96,21 @@ type OperatorID uint32
 // ComputeDigest hashes a domain separation tag and fields, each prefixed with its length.
 func ComputeDigest(tag string, fields ...[]byte) Digest {
 	const prefix = "keyforge/v1/"
+	// Most inputs fit the buffer, and each call of a hash costs about as much as one of its blocks.
+	buffer := binary.AppendUvarint(make([]byte, 0, 256), uint64(len(prefix)+len(tag)))
+	buffer = append(append(buffer, prefix...), tag...)
 	hash := sha256.New()
-	var scratch [64]byte
-	hash.Write(append(append(binary.AppendUvarint(scratch[:0], uint64(len(prefix)+len(tag))), prefix...), tag...))
 	for _, field := range fields {
-		hash.Write(binary.AppendUvarint(scratch[:0], uint64(len(field))))
+		buffer = binary.AppendUvarint(buffer, uint64(len(field)))
+		if len(field)+binary.MaxVarintLen64 <= cap(buffer)-len(buffer) {
+			buffer = append(buffer, field...)
+			continue
+		}
+		hash.Write(buffer)
 		hash.Write(field)
+		buffer = buffer[:0]
 	}
+	hash.Write(buffer)
 	var digest Digest
 	hash.Sum(digest[:0])
 	return digest

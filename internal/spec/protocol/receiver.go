@@ -84,7 +84,7 @@ func (r *Receiver) CreateComplaint(dealer Index, subject Digest) *Complaint {
 // CreateAcknowledgement accepts dealings that passed CheckDealing, and the unchecked ones of the member's own
 // combination, unless that is nil.
 func (r *Receiver) CreateAcknowledgement(
-	accepted IndexSet, headerDigests *HeaderDigests, combination *PadCombination,
+	accepted IndexSet, headerDigests *HeaderDigests, combination *CombinedPads,
 ) Acknowledgement {
 	return r.Session.SignAcknowledgement(r.keyring.signingKey, r.Index, accepted, headerDigests, combination)
 }

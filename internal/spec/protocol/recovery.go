@@ -150,8 +150,9 @@ func (s *Session) sumJustifications(target *RecoveryGroup, checks []*Justificati
 	}
 	g := s.getEncryptionScheme().KeyGroup
 	target.Points = group.AppendPoints(nil, group.CombineRows(g, slices.Repeat([]uint64{1}, len(rows)), rows))
+	sums := dealerWeights(nil).combineCiphertexts(s, dealings)
 	for recipient := range target.Recipients.All() {
-		target.Ciphertexts = dealerWeights(nil).combineCiphertexts(s, dealings, recipient).Append(target.Ciphertexts)
+		target.Ciphertexts = sums[recipient-1].Append(target.Ciphertexts)
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *Session) ComputePadStream(dealer, recipient Index, nonce PadNonce) PadS
 
 func (p PadStream) derivePad(g group.Group, pairKey *Secret, index uint32) group.Scalar {
 	context := ComputeDigest("pad-index", p[:], encodeInteger(index))
-	return deriveScalar(g, "signed-pad", pairKey, &context, 0, 0)
+	return deriveScalar(g.NewScalar(), "signed-pad", pairKey, &context, 0, 0)
 }
 
 func (p PadStream) computeLeaf(index uint32, commitment []byte) Digest {

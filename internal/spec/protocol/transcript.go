@@ -107,21 +107,26 @@ func listCommitments(dealings []*ParsedDealing) [][]group.Point {
 	return rows
 }
 
-// combineCommitments returns the weighted sum of the dealings' commitments.
-func (w dealerWeights) combineCommitments(s *Session, dealings []*ParsedDealing) vss.Commitments {
-	if w == nil {
-		return group.CombineRows(s.Group, slices.Repeat([]uint64{1}, len(dealings)), listCommitments(dealings))
+// combineCommitments returns the sum of the commitments of the dealings of qualified, under the weights of computeWeights.
+func (s *Session) combineCommitments(qualified IndexSet, dealings []*ParsedDealing) vss.Commitments {
+	if s.IsReshare() {
+		return vss.InterpolateRows(s.Group, qualified.ListIndices(), listCommitments(dealings))
 	}
-	return group.CombineRowsByScalars(s.Group, w, listCommitments(dealings))
+	return group.CombineRows(s.Group, slices.Repeat([]uint64{1}, len(dealings)), listCommitments(dealings))
 }
 
-// combineCiphertexts returns the weighted sum of the dealings' encrypted shares for member.
-func (w dealerWeights) combineCiphertexts(s *Session, dealings []*ParsedDealing, member Index) group.Scalar {
-	scalars := make([]group.Scalar, len(dealings))
+// combineCiphertexts returns the weighted sum of the dealings' encrypted shares, by member index - 1.
+func (w dealerWeights) combineCiphertexts(s *Session, dealings []*ParsedDealing) []group.Scalar {
+	sums, product := group.NewScalars(s.Group, len(s.Members)), s.Group.NewScalar()
 	for index, dealing := range dealings {
-		scalars[index] = dealing.Ciphertexts[member-1]
+		for member, ciphertext := range dealing.Ciphertexts {
+			if w != nil {
+				ciphertext = product.Multiply(ciphertext, w[index])
+			}
+			sums[member].Add(sums[member], ciphertext)
+		}
 	}
-	return w.combineScalars(s.Group, scalars)
+	return sums
 }
 
 // CombineDealings sums one or more dealings, which must have valid indices in ascending order.
@@ -130,10 +135,11 @@ func (s *Session) CombineDealings(dealings []*ParsedDealing) Transcript {
 	for index, dealing := range dealings {
 		transcript.Headers[index] = dealing.Header
 	}
-	weights := s.computeWeights(transcript.GetQualified())
-	transcript.Commitments, transcript.Hints = group.AppendHintedPoints(nil, weights.combineCommitments(s, dealings))
-	for member := range s.GetAllIndices().All() {
-		transcript.Ciphertexts = weights.combineCiphertexts(s, dealings, member).Append(transcript.Ciphertexts)
+	qualified := transcript.GetQualified()
+	transcript.Commitments, transcript.Hints = group.AppendHintedPoints(nil, s.combineCommitments(qualified, dealings))
+	transcript.Ciphertexts = make([]byte, 0, len(s.Members)*group.ScalarSize)
+	for _, sum := range s.computeWeights(qualified).combineCiphertexts(s, dealings) {
+		transcript.Ciphertexts = sum.Append(transcript.Ciphertexts)
 	}
 	return transcript
 }

@@ -21,7 +21,7 @@ type acceptance struct {
 	digests protocol.HeaderDigests
 	// unchecked lists those of dealers whose shares the runner checks, by combination.
 	unchecked   protocol.IndexSet
-	combination *protocol.PadCombination
+	combination *protocol.CombinedPads
 }
 
 func (a *acceptance) dropCombination() {
