@@ -102,7 +102,8 @@ func (w *Witness) HandleMessage(replica int, received message.Message) bool {
 	return true
 }
 
-// HandleRelayedPiece handles a piece from a worker of replica. Only that worker gets an acknowledgement, which is signed.
+// HandleRelayedPiece handles a piece from a worker of replica. Only that worker gets an acknowledgement, which is
+// signed.
 func (w *Witness) HandleRelayedPiece(replica int, worker signature.PublicKey, received *message.SegmentPiece) {
 	w.handlePiece(replica, worker, received)
 	w.requestAnchorEarly()

@@ -35,7 +35,7 @@ func waitForShares(c *refereetest.Cluster, timeout time.Duration, addedCount int
 	expected := int(c.Operators[0].GetStatus().ShareCount) + addedCount
 	add()
 	for _, n := range c.Operators {
-		c.WaitUntil("every operator has its shares", timeout, func() bool { return int(n.GetStatus().ShareCount) == expected })
+		c.WaitUntil("every share is stored", timeout, func() bool { return int(n.GetStatus().ShareCount) == expected })
 	}
 }
 

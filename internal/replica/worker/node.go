@@ -65,6 +65,7 @@ type Node struct {
 	outcomes         *outcomerelay.Relay
 	segments         *segmentrelay.Relay
 	pads             *padDuty
+	auditor          *dealingAuditor
 }
 
 // NewNode returns a worker without links, which admits the operators of the genesis until it has a directory.
@@ -82,8 +83,9 @@ func NewNode(options NodeOptions) *Node {
 	n.outcomes = outcomerelay.New(options.Loop, n.sender)
 	n.segments = segmentrelay.New(segmentrelay.Config{Genesis: genesis, Loop: options.Loop, Sender: n.sender,
 		Logger: options.Logger, GetQueueSize: options.GetQueueSize, GetLeader: nodeHost{n}.GetLeader})
+	n.auditor = newDealingAuditor(n)
 	n.worker = New(Config{Genesis: genesis, ReplicaIndex: options.ReplicaIndex, Loop: options.Loop,
-		Sender: n.sender, Host: nodeHost{n}, Logger: options.Logger})
+		Sender: n.auditor, Host: nodeHost{n}, Logger: options.Logger})
 	n.pads = newPadDuty(n)
 	return n
 }
@@ -133,6 +135,7 @@ func (n *Node) sendReport() {
 			Justifications: total.Justifications - n.reported.Justifications}}
 	report.Sessions, n.reported = sessions[:min(len(sessions), message.MaxListedSessionCount)], total
 	n.pads.addToReport(report)
+	n.auditor.addToReport(report)
 	report.SentOutcomeCount = n.outcomes.TakeSentCount()
 	if percent := n.options.MeasureLoad(); percent >= 0 {
 		report.UtilizationPercent = uint8(percent)
@@ -157,9 +160,10 @@ func (n *Node) handleOperatorMessage(from signature.PublicKey, received message.
 	switch received := received.(type) {
 	case *message.DealResponse:
 		if !n.worker.HasSession(received.SessionID) && n.lateDealings.AdmitWork(from, lateDealingCost, n.options.Loop.Now()) {
-			n.sender.Send(n.replicaKey, &message.UnusedDealings{SessionID: received.SessionID,
-				Dealings: []message.UncheckedDealing{{Dealing: &received.Dealing}}})
+			n.auditor.forwardLateDealing(from, received)
 		}
+	case *message.DealingAuditResponse:
+		n.auditor.handleResponse(from, received)
 	case *message.PadRecipientQuery, *message.PadOrders, *message.PadCommitmentResponse:
 		n.pads.HandleMessage(from, received)
 	case *message.SignedAcknowledgement:
@@ -180,6 +184,8 @@ func (n *Node) handleReplicaMessage(received message.Message) {
 		n.worker.HandleLedgerChange()
 	case *message.SegmentRelayRequest:
 		n.segments.HandleRequest(received)
+	case *message.WorkerAssignment:
+		n.auditor.descriptors.Add(received.SessionID, received.Signed)
 	case *message.PadPool:
 		n.pads.setPool(received)
 	case *message.OutcomeFeed:

@@ -33,8 +33,8 @@ func (m *UnusedDealings) Transcode(c *wire.Codec) {
 	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
 }
 
-// DealingAuditRequest (from any replica) asks a member of a closed session to check its shares of dealings that are in
-// no key. Descriptor needs no signature, because that of each header covers it.
+// DealingAuditRequest (from any replica or worker) asks a member to check its shares of dealings that are in no key.
+// Descriptor needs no signature, because that of each header covers it.
 type DealingAuditRequest struct {
 	Descriptor     protocol.Descriptor
 	ExchangeProofs protocol.ExchangeProofs

@@ -63,7 +63,7 @@ type ReplicaState struct {
 	// Duty is ListedWorker.Duty of the receiver.
 	Duty     Duty
 	Distance time.Duration
-	// SendDelay is how long the worker's drafts may wait to share a packet.
+	// SendDelay is how long the worker's drafts may wait to share a packet. It is 0 unless the rate is high.
 	SendDelay time.Duration
 	// Leader is the leader's index in the genesis plus 1, or 0 if it is unknown.
 	Leader     uint8
@@ -108,9 +108,9 @@ type WorkerReport struct {
 	ProgressReport
 	// Statistics covers the time since the previous report.
 	Statistics RunnerStatistics
-	// SentOutcomeCount and Pads cover the same time.
-	SentOutcomeCount uint64
-	Pads             PadStatistics
+	// These counts and Pads cover the same time.
+	SentOutcomeCount, AuditedDealingCount, DroppedDealingCount uint64
+	Pads                                                       PadStatistics
 	// PadPoolRevision is that of the worker's PadPool, or 0.
 	PadPoolRevision uint64
 	// OperatorCount is the number of operators with a link to the worker.
@@ -124,6 +124,8 @@ func (m *WorkerReport) Transcode(c *wire.Codec) {
 	m.ProgressReport.Transcode(c)
 	m.Statistics.Transcode(c)
 	wire.Uint(c, &m.SentOutcomeCount)
+	wire.Uint(c, &m.AuditedDealingCount)
+	wire.Uint(c, &m.DroppedDealingCount)
 	m.Pads.Transcode(c)
 	wire.Uint(c, &m.PadPoolRevision)
 	wire.Uint(c, &m.OperatorCount)

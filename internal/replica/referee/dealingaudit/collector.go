@@ -55,6 +55,10 @@ func Start(context *Context) {
 	machine.HandleWorkerMessage(c, func(_ machine.Peer, unused *message.UnusedDealings) {
 		c.addDealings(unused.SessionID, unused.Dealings, nil)
 	})
+	machine.HandleWorkerMessage(c, func(_ machine.Peer, report *message.WorkerReport) {
+		c.RecordMetric(sentMetric, int(report.AuditedDealingCount))
+		c.RecordMetric(droppedMetric, int(report.DroppedDealingCount))
+	})
 }
 
 func (c *collector) handleLateDealing(from machine.Peer, response *message.DealResponse) {

@@ -30,7 +30,7 @@ var (
 	storedMetric = machine.NewMetric("referee_unused_dealings_total",
 		"Dealings that are in no key, and that this replica has stored for members that had not checked them.")
 	sentMetric = machine.NewMetric("referee_audited_dealings_total",
-		"Unused dealings that this replica has sent to members, counted per member and attempt.")
+		"Unused dealings that this replica or its workers have sent to members, counted per member and attempt.")
 	droppedMetric = machine.NewMetric("referee_dropped_dealings_total",
 		"Unused dealings that exceeded their sender's budget, or the queue of one of their members.")
 )

@@ -35,7 +35,8 @@ const (
 )
 
 var (
-	sentOutcomesMetric    = machine.NewMetric("referee_sent_outcomes_total", "Session outcomes that were sent to operators.")
+	sentOutcomesMetric = machine.NewMetric("referee_sent_outcomes_total",
+		"Session outcomes that were sent to operators.")
 	relayedOutcomesMetric = machine.NewMetric("referee_relayed_outcomes_total",
 		"Session outcomes that a worker has sent to operators in this replica's place.")
 )

@@ -145,8 +145,9 @@ func (c *Cluster) startReplica(index int) {
 		Random:    protocoltest.NewRandom(party.Name + strings.Repeat("+", c.startCounts[index])),
 		WallClock: func() time.Time { return c.ReadWallClock().Add(c.ReplicaClockOffsets[index]) },
 		Logger:    slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
-		GetMinSessionRate: func() int { return c.MinSessionRate },
-		MeasureLoad:       c.measureLoad, IsSaturatedByOwnWork: func() bool { return c.SaturatedReplica == c.Replicas[index] },
+		GetMinSessionRate:    func() int { return c.MinSessionRate },
+		MeasureLoad:          c.measureLoad,
+		IsSaturatedByOwnWork: func() bool { return c.SaturatedReplica == c.Replicas[index] },
 		GetRoundTrip: func(operator signature.PublicKey) time.Duration {
 			if c.GetRoundTrip == nil {
 				return 0

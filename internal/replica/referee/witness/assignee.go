@@ -45,7 +45,9 @@ func (w *writer) handleAssignment(from machine.Peer, received *message.SegmentAs
 
 // encodeAssignment drops what is witnessed, and starts to encode the next segment if that is possible.
 func (w *writer) encodeAssignment() {
-	w.assigned = slices.DeleteFunc(w.assigned, func(s *assignedSegment) bool { return s.header.End.Size <= w.witnessed.Size })
+	w.assigned = slices.DeleteFunc(w.assigned, func(s *assignedSegment) bool {
+		return s.header.End.Size <= w.witnessed.Size
+	})
 	view, minStart, pendingSize := w.GetView(), w.witnessed.Size, 0
 	for _, s := range w.assigned {
 		minStart, pendingSize = s.header.End.Size, pendingSize+int(s.header.PlaintextSize)

@@ -66,8 +66,8 @@ func TestLeaderProposesWhatAnAssignmentFailsToWitness(t *testing.T) {
 			f, _ := startAssigningFixture(t)
 			f.Intercept = func(m *refereetest.Message) { m.IsDropped = isDropped(m) }
 			// Each failure excludes two of the four followers.
-			for _, limit := range []time.Duration{700, 700, 50, 50} {
-				if duration := f.measureCertification(); duration > limit*time.Millisecond {
+			for _, limit := range []int64{700, 700, 50, 50} {
+				if duration := f.measureCertification(); duration.Milliseconds() > limit {
 					t.Fatalf("the certification took %v, expected at most %d ms", duration, limit)
 				}
 			}
@@ -96,7 +96,9 @@ func TestForgedCertificatesWitnessNothing(t *testing.T) {
 	for name, forge := range map[string]func(*fixture, *segment.Certificate){
 		"valid":                    signHeader,
 		"too few acknowledgements": func(_ *fixture, c *segment.Certificate) { c.Acknowledgements = c.Acknowledgements[1:] },
-		"repeated witness":         func(_ *fixture, c *segment.Certificate) { c.Acknowledgements[1] = c.Acknowledgements[0] },
+		"repeated witness": func(_ *fixture, c *segment.Certificate) {
+			c.Acknowledgements[1] = c.Acknowledgements[0]
+		},
 		"unknown witness": func(_ *fixture, c *segment.Certificate) {
 			c.Acknowledgements[len(c.Acknowledgements)-1].Signer = segment.MaxWitnessCount
 		},

@@ -19,8 +19,8 @@ func (w *writer) isCertificateUseful(header *segment.Header) bool {
 		!slices.Contains(w.certified, *header) && w.containsBoundary(header.End) && w.containsBoundary(header.Start)
 }
 
-// handleCertificate does not recompute the segment. One of its two signers is correct, and has computed it from a ledger
-// with the same end.
+// handleCertificate does not recompute the segment. One of its two signers is correct, and has computed it from a
+// ledger with the same end.
 func (w *writer) handleCertificate(_ machine.Peer, certificate *message.SegmentCertificate) {
 	header := &certificate.Header.Header
 	if !w.isCertificateUseful(header) {

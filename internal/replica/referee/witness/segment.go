@@ -57,8 +57,8 @@ func (c *Context) findSet(index uint64) *witnessSet {
 	return set
 }
 
-// pendingSegment is a segment that the leader has proposed. For entries that it has assigned instead, the leader has one
-// without a proposal, whose header has only the sizes of Start and End.
+// pendingSegment is a segment that the leader has proposed. For entries that it has assigned instead, the leader has
+// one without a proposal, whose header has only the sizes of Start and End.
 type pendingSegment struct {
 	header   segment.Header
 	digest   protocol.Digest

@@ -1,9 +1,9 @@
 // Package witness has the operators of the witness set store the ledger, and tracks how much of it they have stored.
 //
 // The leader proposes the header of each segment. Followers recompute and sign it, and send the pieces. At high rates,
-// it assigns the entries to two followers instead, and a worker sends the pieces and collects a certificate. A replica's
-// witnessed size covers the segments that enough witnesses have acknowledged, and bounds the checkpoints that package
-// certification signs. docs/witnesses.md is the specification.
+// it assigns the entries to two followers instead, and a worker sends the pieces and collects a certificate. A
+// replica's witnessed size covers the segments that enough witnesses have acknowledged, and bounds the checkpoints that
+// package certification signs. docs/witnesses.md is the specification.
 package witness
 
 import (

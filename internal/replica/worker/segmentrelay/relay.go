@@ -1,7 +1,7 @@
 // Package segmentrelay sends a follower's segments to the witnesses from one of its separate workers, and turns their
-// signed acknowledgements into one certificate. The relay is not trusted: it sees only ciphertext, witnesses verify each
-// piece, and replicas each certificate. It repeats nothing, because the leader then falls back to its own proposals.
-// docs/witnesses.md is the specification.
+// signed acknowledgements into one certificate. The relay is not trusted: it sees only ciphertext, witnesses verify
+// each piece, and replicas each certificate. It repeats nothing, because the leader then falls back to its own
+// proposals. docs/witnesses.md is the specification.
 package segmentrelay
 
 import (
@@ -98,7 +98,9 @@ func (r *Relay) sendPieces(request *message.SegmentRelayRequest, encoded *segmen
 
 // HandleAcknowledgement verifies at most one answer per witness and segment.
 func (r *Relay) HandleAcknowledgement(witness signature.PublicKey, acknowledgement *message.SignedAcknowledgement) {
-	position := slices.IndexFunc(r.pending, func(s *pendingSegment) bool { return s.digest == acknowledgement.HeaderDigest })
+	position := slices.IndexFunc(r.pending, func(s *pendingSegment) bool {
+		return s.digest == acknowledgement.HeaderDigest
+	})
 	if position < 0 {
 		return
 	}
@@ -122,7 +124,9 @@ func (r *Relay) HandleAcknowledgement(witness signature.PublicKey, acknowledgeme
 
 // sendCertificate spares the leader, which adopts the size that two followers announce.
 func (r *Relay) sendCertificate(certificate segment.Certificate) {
-	slices.SortFunc(certificate.Acknowledgements, func(a, b protocol.Approval) int { return cmp.Compare(a.Signer, b.Signer) })
+	slices.SortFunc(certificate.Acknowledgements, func(a, b protocol.Approval) int {
+		return cmp.Compare(a.Signer, b.Signer)
+	})
 	leader, isKnown := r.config.GetLeader()
 	for index, replica := range r.config.Genesis.Referees {
 		if !isKnown || index != leader {

@@ -15,9 +15,9 @@ var auditLimits = fairshare.Limits{TotalRate: 0.1, PeerRate: 0.05, Burst: time.S
 // handleAuditRequest reports the offenses in dealings that are in no key. It keeps no state of their session. The
 // replica repeats the request until the response.
 func (m *Member) handleAuditRequest(from signature.PublicKey, request *message.DealingAuditRequest) {
-	replica := protocol.FindParty(m.config.Genesis.Referees, from)
+	replica := m.config.FindReplica(from)
 	cost := descriptorCost + time.Duration(len(request.Dealings))*dealingCost
-	if replica < 0 || !m.auditMeter.AdmitWork(from, cost, m.config.Loop.Now()) {
+	if replica < 0 || !m.auditMeter.AdmitWork(m.config.Genesis.Referees[replica].Key, cost, m.config.Loop.Now()) {
 		return
 	}
 	receiver, hasEvidence := m.newAuditReceiver(&request.Descriptor), false

@@ -1,0 +1,169 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// auditTimeout is how long the members have to check a session's unused dealings for the worker.
+	auditTimeout = 2 * time.Second
+	// A worker shows members auditRate dealings a second, of which a request uses auditRequestCost more. The burst covers
+	// an aborted session of the largest committee.
+	auditRate        = 2000
+	auditRequestCost = 3
+	auditBurst       = protocol.MaxCommitteeSize * (protocol.MaxCommitteeSize + auditRequestCost)
+	// At a high rate of sessions, each operator can make a worker forward forwardingBurst dealings, and then one per
+	// forwardingInterval. The burst covers the sessions of an absent member until the draw skips it.
+	forwardingBurst    = 128
+	forwardingInterval = 10 * time.Second
+	// maxAuditedSessionCount descriptors outlast their sessions by several seconds.
+	maxAuditedSessionCount = 1024
+)
+
+// dealingAuditor keeps the unused dealings of a separate worker from its replica while the rate of sessions is high. It
+// shows them to the members itself, and forwards only those that a member has not checked in time. See
+// journal/replica-traffic.md.
+type dealingAuditor struct {
+	node        *Node
+	descriptors *simplelru.LRU[protocol.SessionID, *protocol.SignedDescriptor]
+	audits      map[protocol.SessionID]*dealingAudit
+
+	auditLimiter *rate.Limiter
+	// forwardingLimiters is keyed by operator, so that one that never responds displaces nothing of another.
+	forwardingLimiters map[signature.PublicKey]*rate.Limiter
+	// sentCount and droppedCount cover the time since the last report.
+	sentCount, droppedCount uint64
+}
+
+type dealingAudit struct {
+	members  []protocol.Member
+	dealings []message.UncheckedDealing
+}
+
+func newDealingAuditor(n *Node) *dealingAuditor {
+	// NewLRU fails only for a size below 1.
+	descriptors, _ := simplelru.NewLRU[protocol.SessionID, *protocol.SignedDescriptor](maxAuditedSessionCount, nil)
+	return &dealingAuditor{node: n, descriptors: descriptors, audits: make(map[protocol.SessionID]*dealingAudit),
+		auditLimiter:       rate.NewLimiter(auditRate, auditBurst),
+		forwardingLimiters: make(map[signature.PublicKey]*rate.Limiter)}
+}
+
+func (a *dealingAuditor) isRateHigh() bool { return a.node.state.SendDelay > 0 }
+
+func (a *dealingAuditor) takeTokens(limiter *rate.Limiter, count int) bool {
+	return limiter.AllowN(eventloop.ConvertLoopTime(a.node.options.Loop.Now()), count)
+}
+
+// Send implements message.Sender for the Worker, and takes its unused dealings.
+func (a *dealingAuditor) Send(to signature.PublicKey, m message.Message) {
+	unused, isUnused := m.(*message.UnusedDealings)
+	var signed *protocol.SignedDescriptor
+	if isUnused && a.isRateHigh() && a.audits[unused.SessionID] == nil {
+		signed, _ = a.descriptors.Peek(unused.SessionID)
+	}
+	if signed == nil {
+		a.node.sender.Send(to, m)
+		return
+	}
+	audit := &dealingAudit{members: signed.Descriptor.Members, dealings: slices.Clone(unused.Dealings)}
+	a.audits[unused.SessionID] = audit
+	a.sendRequests(signed, audit)
+	a.node.options.Loop.Schedule(auditTimeout, func() {
+		delete(a.audits, unused.SessionID)
+		a.forwardUnchecked(unused.SessionID, audit)
+	})
+}
+
+// sendRequests sends all of a session's requests or none, since one unchecked member makes the replica audit a dealing.
+func (a *dealingAuditor) sendRequests(signed *protocol.SignedDescriptor, audit *dealingAudit) {
+	dealers, dealingsByMember := signed.Descriptor.GetDealers(), make([][]protocol.Dealing, len(audit.members))
+	dealingCount, requestCount := 0, 0
+	for offset, member := range audit.members {
+		index := protocol.Index(offset + 1)
+		for position := range audit.dealings {
+			unchecked := &audit.dealings[position]
+			if protocol.FindIndex(dealers, member.SigningKey) == unchecked.Dealing.Header.Dealer {
+				unchecked.CheckedBy.Add(index)
+			} else if !unchecked.CheckedBy.Contains(index) {
+				dealingsByMember[offset] = append(dealingsByMember[offset], *unchecked.Dealing)
+			}
+		}
+		dealingCount += len(dealingsByMember[offset])
+		requestCount += min(len(dealingsByMember[offset]), 1)
+	}
+	if !a.takeTokens(a.auditLimiter, dealingCount+auditRequestCost*requestCount) {
+		return
+	}
+	a.sentCount += uint64(dealingCount)
+	for offset, dealings := range dealingsByMember {
+		if len(dealings) > 0 {
+			a.node.sender.Send(audit.members[offset].SigningKey, &message.DealingAuditRequest{Descriptor: signed.Descriptor,
+				ExchangeProofs: signed.ExchangeProofs, Dealings: dealings})
+		}
+	}
+}
+
+func (a *dealingAuditor) handleResponse(from signature.PublicKey, response *message.DealingAuditResponse) {
+	audit := a.audits[response.SessionID]
+	if audit == nil {
+		return
+	}
+	member := protocol.FindIndex(audit.members, from)
+	for index := range audit.dealings {
+		if unchecked := &audit.dealings[index]; member != 0 && response.Dealers.Contains(unchecked.Dealing.Header.Dealer) {
+			unchecked.CheckedBy.Add(member)
+		}
+	}
+}
+
+// admitForwarding charges operator for one dealing, and reports whether that is within its budget.
+func (a *dealingAuditor) admitForwarding(operator signature.PublicKey) bool {
+	if a.forwardingLimiters[operator] == nil {
+		a.forwardingLimiters[operator] = rate.NewLimiter(rate.Every(forwardingInterval), forwardingBurst)
+	}
+	isAdmitted := !a.isRateHigh() || a.takeTokens(a.forwardingLimiters[operator], 1)
+	if !isAdmitted {
+		a.droppedCount++
+	}
+	return isAdmitted
+}
+
+// forwardUnchecked gives the replica what a member within its budget has not checked.
+func (a *dealingAuditor) forwardUnchecked(id protocol.SessionID, audit *dealingAudit) {
+	all, unused := protocol.NewIndexRange(len(audit.members)), &message.UnusedDealings{SessionID: id}
+	for _, unchecked := range audit.dealings {
+		for member := range (all &^ unchecked.CheckedBy).All() {
+			if !a.admitForwarding(audit.members[member-1].SigningKey) {
+				unchecked.CheckedBy.Add(member)
+			}
+		}
+		if all&^unchecked.CheckedBy != 0 {
+			unused.Dealings = append(unused.Dealings, unchecked)
+		}
+	}
+	if len(unused.Dealings) > 0 {
+		a.node.sender.Send(a.node.replicaKey, unused)
+	}
+}
+
+// forwardLateDealing gives the replica a dealing that has followed its session. Only the replica can compare it with
+// the closing record.
+func (a *dealingAuditor) forwardLateDealing(dealer signature.PublicKey, response *message.DealResponse) {
+	if a.admitForwarding(dealer) {
+		a.node.sender.Send(a.node.replicaKey, &message.UnusedDealings{SessionID: response.SessionID,
+			Dealings: []message.UncheckedDealing{{Dealing: &response.Dealing}}})
+	}
+}
+
+func (a *dealingAuditor) addToReport(report *message.WorkerReport) {
+	report.AuditedDealingCount, report.DroppedDealingCount, a.sentCount, a.droppedCount = a.sentCount, a.droppedCount, 0, 0
+}
