@@ -47,7 +47,7 @@ func findSessionID(value reflect.Value) protocol.SessionID {
 	return id
 }
 
-// findSessionIDPath returns the argument of reflect.Value.FieldByIndex for a structure's first session ID, or nil.
+// findSessionIDPath returns the argument of reflect.Value.FieldByIndex for a structure's session ID, or nil.
 func findSessionIDPath(structure reflect.Type, depth int) []int {
 	if structure.Kind() == reflect.Pointer {
 		structure = structure.Elem()
@@ -56,11 +56,13 @@ func findSessionIDPath(structure reflect.Type, depth int) []int {
 		return nil
 	}
 	for field := range structure.Fields() {
+		if field.IsExported() && field.Type == reflect.TypeFor[protocol.SessionID]() {
+			return field.Index
+		}
+	}
+	for field := range structure.Fields() { // A nested structure may be optional.
 		if !field.IsExported() {
 			continue
-		}
-		if field.Type == reflect.TypeFor[protocol.SessionID]() {
-			return field.Index
 		}
 		if path := findSessionIDPath(field.Type, depth-1); path != nil {
 			return append([]int{field.Index[0]}, path...)

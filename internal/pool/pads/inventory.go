@@ -75,6 +75,9 @@ type scope struct {
 	message.PadScope
 	group  group.Group
 	dealer protocol.Member
+	// streamCount counts the scope's streams, of which demand is the total.
+	streamCount int
+	demand      demandRate
 	// listIndex is the StartIndex of the next PadRecipientQuery to listReplica, which is not sent before nextQueryTime.
 	listReplica   int
 	listIndex     uint64
@@ -90,15 +93,12 @@ type stream struct {
 	recipient protocol.Member
 	batches   []*protocol.ParsedPadBatch
 	next, end uint32
-	// reserve is the number of unused pads at which the next batch is ordered.
+	// reserve is the least result of getReserve.
 	reserve uint32
 	// demand counts the justifications that have needed the stream.
 	demand uint32
 	order  order
 }
-
-// getBatchSize grows with the stream's use, so that at most a third of the pads that it has ordered can stay unused.
-func (s *stream) getBatchSize() uint32 { return max(s.reserve+1, min(s.demand/2, maxGrownBatchSize)) }
 
 func (s *stream) countPads() uint32 { return s.end - s.next }
 
@@ -110,6 +110,7 @@ func NewInventory(config Config) *Inventory {
 		v.startIndex = max(v.startIndex, s.end)
 		v.discardBatches(s)
 		s.order = order{}
+		s.scope.streamCount--
 	})
 	return v
 }
@@ -141,6 +142,7 @@ func (v *Inventory) TakePads(
 		}
 		v.recordDemand(s)
 	}
+	scope.demand.addDemand(len(streams), v.config.Loop.Now())
 	if !isComplete {
 		v.handleMiss(scope)
 	}
@@ -182,6 +184,7 @@ func (v *Inventory) openStream(scope *scope, recipient *protocol.Member) *stream
 	s, found := v.streams.Get(id)
 	if !found {
 		s = &stream{id: id, scope: scope, next: v.startIndex, end: v.startIndex, reserve: minReserve}
+		scope.streamCount++
 		v.streams.Add(id, s)
 	}
 	// A false list or descriptor may have named other numbers for these keys.

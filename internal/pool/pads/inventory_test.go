@@ -46,6 +46,10 @@ func (h *harness) Send(to signature.PublicKey, m message.Message) {
 // answerOrders waits for the next orders, and returns the batches for all that replica has not answered.
 func (h *harness) answerOrders(replica int) *message.PadDelivery {
 	h.loop.Advance(flushDelay)
+	return h.createDelivery(replica)
+}
+
+func (h *harness) createDelivery(replica int) *message.PadDelivery {
 	delivery := new(message.PadDelivery)
 	for _, sent := range h.sent[replica] {
 		orders, isOrders := sent.(*message.PadOrders)

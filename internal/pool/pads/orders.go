@@ -32,7 +32,9 @@ type order struct {
 	isOpen, isUnsent bool
 	// isBroadcast is set once the order goes to all replicas.
 	isBroadcast bool
-	sendTime    time.Duration
+	// isPrefetch is that of the latest message.PadOrder.
+	isPrefetch bool
+	sendTime   time.Duration
 	// demand counts the justifications that have needed the stream since the order was opened.
 	demand uint32
 }
@@ -52,13 +54,17 @@ func (v *Inventory) recordDemand(s *stream) {
 	}
 	s.order.demand++
 	s.reserve = min(max(s.reserve, 3*s.order.demand), protocol.MaxPadBatchSize-1)
-	if !s.order.isUnsent && v.config.Loop.Now() >= s.order.sendTime+v.getRelayTimeout() {
+	switch {
+	case s.order.isUnsent || v.config.Loop.Now() < s.order.sendTime+v.getRelayTimeout():
+	case s.order.isPrefetch: // It may only be waiting in the relay's queue, which an ordinary order bypasses.
+		v.enqueueOrder(s)
+	default:
 		v.broadcastOrder(s)
 	}
 }
 
 func (v *Inventory) replenishStream(s *stream) {
-	if !s.order.isOpen && s.countPads() <= s.reserve {
+	if !s.order.isOpen && s.countPads() <= s.getReserve(v.config.Loop.Now()) {
 		s.order.isOpen = true
 		v.enqueueOrder(s)
 	}
@@ -97,8 +103,9 @@ func (v *Inventory) flushOrders() {
 			continue
 		}
 		s.order.isUnsent, s.order.sendTime = false, now
+		s.order.isPrefetch = s.demand == 0
 		order := message.PadOrder{Scope: s.scope.PadScope, Recipient: s.recipient.Operator,
-			RecipientEpoch: s.recipient.Epoch, Start: s.end, Count: s.getBatchSize(), IsPrefetch: s.demand == 0}
+			RecipientEpoch: s.recipient.Epoch, Start: s.end, Count: s.getBatchSize(now), IsPrefetch: s.order.isPrefetch}
 		relay := relays[0]
 		switch {
 		case s.order.isBroadcast:

@@ -34,13 +34,22 @@ type account struct {
 }
 
 // RecordSessions adds the credit of count closed sessions.
-func (r *Relay) RecordSessions(count uint64) { r.credits.newSessionCount += count }
+func (r *Relay) RecordSessions(count uint64) {
+	if r.credits.newSessionCount += count; r.isRoundScheduled {
+		r.roundSessionCount += int(min(count, prefetchWindow))
+	}
+}
+
+// countPadsPerSession returns the most pads that the dealers of one session use.
+func (r *Relay) countPadsPerSession() int {
+	genesis := r.config.Genesis
+	return int(genesis.CommitteeSize) * int(genesis.CommitteeSize-genesis.Threshold)
+}
 
 // spendCredit reports whether the dealer had padCount of credit.
 func (r *Relay) spendCredit(dealer protocol.OperatorID, padCount int) bool {
-	c, genesis, poolSize := &r.credits, r.config.Genesis, r.config.GetPool().getSize()
-	padsPerSession := int(genesis.CommitteeSize) * int(genesis.CommitteeSize-genesis.Threshold)
-	c.earned += float64(c.newSessionCount) * float64(creditPerUse*padsPerSession) / float64(poolSize)
+	c, poolSize := &r.credits, r.config.GetPool().getSize()
+	c.earned += float64(c.newSessionCount) * float64(creditPerUse*r.countPadsPerSession()) / float64(poolSize)
 	c.newSessionCount = 0
 	limit, last, now := float64(baseCredit+creditPerOperator*poolSize), c.accounts[dealer], r.config.Loop.Now()
 	refill := c.earned - last.earned + limit*(now-last.time).Seconds()/creditRefillTime.Seconds()

@@ -22,6 +22,11 @@ const (
 	// prefetchWindow limits the prefetched pads that a recipient is asked for until it answers. They come in bursts for
 	// the whole pool, which would make the operators of a busy machine overdue.
 	prefetchWindow = protocol.MaxPadCount / 2
+	// A burst of prefetches takes prefetchRoundCount rounds, at minPrefetchCost pads or more per round. Each closed session
+	// pays for prefetchCostPerUse pads per pad that it can use, which is about what its encryptions may have cost.
+	prefetchRoundCount = int(10 * time.Second / roundInterval)
+	minPrefetchCost    = 48
+	prefetchCostPerUse = 16
 	// minRangeCost is the number of pads that a smaller range counts as.
 	minRangeCost = protocol.MaxPadCount / protocol.MaxPadRangeCount
 )
@@ -31,6 +36,8 @@ type recipient struct {
 	member protocol.Member
 	// queue and prefetchQueue hold the ranges that no request has.
 	queue, prefetchQueue []protocol.PadRange
+	// prefetchCost is that of all ranges that have entered prefetchQueue since it was last empty.
+	prefetchCost int
 	// owedCounts has the cost of each dealer's ranges in the queues and the requests.
 	owedCounts map[protocol.OperatorID]int
 	// requests are unanswered, and in the order of their first rounds.
@@ -57,6 +64,10 @@ func (t *recipient) hasRoom(padRange *protocol.PadRange) bool {
 func (t *recipient) enqueueRange(padRange protocol.PadRange, isPrefetch bool) {
 	t.owedCounts[padRange.Dealer.Operator] += getCost(&padRange)
 	if isPrefetch {
+		if len(t.prefetchQueue) == 0 {
+			t.prefetchCost = 0
+		}
+		t.prefetchCost += getCost(&padRange)
 		t.prefetchQueue = append(t.prefetchQueue, padRange)
 	} else {
 		t.queue = append(t.queue, padRange)
@@ -91,7 +102,7 @@ func (r *Relay) sendRequests(target *recipient) {
 	ranges, cost := dequeueRanges(&target.queue, protocol.MaxPadCount)
 	var prefetched []protocol.PadRange
 	if !slices.ContainsFunc(target.requests, func(pending *request) bool { return pending.hasPrefetch }) {
-		prefetched, _ = dequeueRanges(&target.prefetchQueue, min(prefetchWindow, protocol.MaxPadCount-cost))
+		prefetched, _ = dequeueRanges(&target.prefetchQueue, min(r.getPrefetchLimit(target), protocol.MaxPadCount-cost))
 	}
 	if ranges = append(ranges, prefetched...); len(ranges) > 0 {
 		r.lastRequestID++
@@ -101,6 +112,17 @@ func (r *Relay) sendRequests(target *recipient) {
 		target.requests = append(target.requests, added)
 		r.sendRequest(target, added)
 	}
+}
+
+// getPrefetchLimit returns the cost of the prefetches for target in this round. A new pool orders all streams within a
+// second or two. Computing them at once would delay the sessions more than their encryptions do, unless those are many.
+func (r *Relay) getPrefetchLimit(target *recipient) int {
+	if len(target.prefetchQueue) == 0 {
+		return 0
+	}
+	paidCost := r.roundSessionCount * prefetchCostPerUse * r.countPadsPerSession() / r.config.GetPool().getSize()
+	return min(max(minPrefetchCost, getCost(&target.prefetchQueue[0]), target.prefetchCost/prefetchRoundCount, paidCost),
+		prefetchWindow)
 }
 
 func (r *Relay) sendRequest(target *recipient, pending *request) {

@@ -36,7 +36,9 @@ type Relay struct {
 	// round counts the rounds, which run only while there is work.
 	round            int
 	isRoundScheduled bool
-	lastRequestID    uint64
+	// roundSessionCount counts the sessions that have closed since the previous round.
+	roundSessionCount int
+	lastRequestID     uint64
 	// recipients holds the operators with queued orders or unanswered requests, and roundOrder their IDs.
 	recipients map[protocol.OperatorID]*recipient
 	roundOrder []protocol.OperatorID
@@ -139,7 +141,7 @@ func (r *Relay) runRound() {
 		delete(r.recipients, id)
 		return true
 	})
-	if len(r.roundOrder) > 0 {
+	if r.roundSessionCount = 0; len(r.roundOrder) > 0 {
 		r.scheduleRound()
 	}
 }
