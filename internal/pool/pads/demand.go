@@ -20,8 +20,8 @@ const (
 type demandRate struct {
 	perSecond  float64
 	sampleTime time.Duration
-	// latestCount is not yet in perSecond, because one justification gives no rate.
-	latestCount int
+	// isStarted is set by the first justification, which alone gives no rate.
+	isStarted bool
 }
 
 func (r *demandRate) getRate(now time.Duration) float64 {
@@ -29,8 +29,10 @@ func (r *demandRate) getRate(now time.Duration) float64 {
 }
 
 func (r *demandRate) addDemand(padCount int, now time.Duration) {
-	r.perSecond += float64(r.latestCount) / demandTimeConstant.Seconds()
-	*r = demandRate{r.getRate(now), now, padCount}
+	if r.isStarted {
+		r.perSecond = r.getRate(now) + float64(padCount)/demandTimeConstant.Seconds()
+	}
+	r.sampleTime, r.isStarted = now, true
 }
 
 // estimateDemand returns the number of pads that the average stream of the scope needs within duration.
