@@ -25,6 +25,8 @@ const (
 	// Beyond maxPreferredSessionCount open sessions, the leader no longer prefers its own separate workers on a local
 	// network. Each of their sessions costs it an offset and four approvals.
 	maxPreferredSessionCount = 8
+	// From maxOwnRunnerSessionRate, the leader is the busiest replica, and its workers only verify.
+	maxOwnRunnerSessionRate = 400
 	// adoptionDelay, plus two round trips, is the time that followers have to report the sessions that they still run.
 	adoptionDelay = 50 * time.Millisecond
 )
@@ -32,6 +34,7 @@ const (
 // getRunnerLink is the link by which the leader ranks a replica as a runner.
 func (m *manager) getRunnerLink(replica int) scheduler.Link {
 	link := m.GetReplicaLink(replica)
+	link.IsImpaired = link.IsImpaired || replica == m.ReplicaIndex && m.GetSessionRate() >= maxOwnRunnerSessionRate
 	if replica == m.ReplicaIndex && len(m.sessions) > maxPreferredSessionCount && m.GetDistance() < minWideAreaDistance {
 		for other := range protocol.RefereeCount {
 			if otherLink := m.GetReplicaLink(other); otherLink.IsConnected && !otherLink.IsImpaired {
