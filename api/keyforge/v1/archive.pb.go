@@ -88,8 +88,10 @@ type ReadArchivePageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Canonical encoding of the page (docs/formats.md). It has no entries if the archive is current.
 	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	// The responding replica's signature of the page's owners and recovery data.
-	Approval      []byte `protobuf:"bytes,2,opt,name=approval,proto3" json:"approval,omitempty"`
+	// The responding replica's signature of the page's owners and recovery data, and of archive_secret.
+	Approval []byte `protobuf:"bytes,2,opt,name=approval,proto3" json:"approval,omitempty"`
+	// The 32-byte secret with which backups are encrypted. It is empty before protocol version 6.
+	ArchiveSecret []byte `protobuf:"bytes,3,opt,name=archive_secret,json=archiveSecret,proto3" json:"archive_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *ReadArchivePageResponse) GetApproval() []byte {
 	return nil
 }
 
+func (x *ReadArchivePageResponse) GetArchiveSecret() []byte {
+	if x != nil {
+		return x.ArchiveSecret
+	}
+	return nil
+}
+
 var File_keyforge_v1_archive_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_archive_proto_rawDesc = "" +
@@ -146,10 +155,11 @@ const file_keyforge_v1_archive_proto_rawDesc = "" +
 	"\x16ReadArchivePageRequest\x12\"\n" +
 	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12$\n" +
-	"\x0emax_page_bytes\x18\x03 \x01(\rR\fmaxPageBytes\"I\n" +
+	"\x0emax_page_bytes\x18\x03 \x01(\rR\fmaxPageBytes\"p\n" +
 	"\x17ReadArchivePageResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1a\n" +
-	"\bapproval\x18\x02 \x01(\fR\bapprovalB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
+	"\bapproval\x18\x02 \x01(\fR\bapproval\x12%\n" +
+	"\x0earchive_secret\x18\x03 \x01(\fR\rarchiveSecretB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
 	file_keyforge_v1_archive_proto_rawDescOnce sync.Once

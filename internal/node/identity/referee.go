@@ -22,6 +22,11 @@ func (k *KeyFile) DeriveSegmentSecret() Secret {
 	return deriveSubkey(k.RefereeSecret, "keyforge/v1/segment-secret")
 }
 
+// DeriveArchiveSecret returns the secret of archive.NewKey. It requires RefereeSecret.
+func (k *KeyFile) DeriveArchiveSecret() Secret {
+	return deriveSubkey(k.RefereeSecret, "keyforge/v1/archive-secret")
+}
+
 func deriveSubkey(s *Secret, label string) Secret {
 	mac := hmac.New(sha256.New, s[:])
 	mac.Write([]byte(label))

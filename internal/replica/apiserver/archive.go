@@ -49,10 +49,13 @@ func (s *server) ReadArchivePage(
 	if err != nil {
 		return nil, err
 	}
-	encoded := wire.Encode(page)
-	approval := protocol.Approval{Signer: uint8(s.ownIndex),
-		Signature: s.Keys.SigningKey.Sign(archive.ComputePageDigest(s.Genesis.ClusterID, encoded))}
-	return &keyforgev1.ReadArchivePageResponse{Page: encoded, Approval: wire.Encode(&approval)}, nil
+	response := &keyforgev1.ReadArchivePageResponse{Page: wire.Encode(page)}
+	if view.Rules.EncryptsBackups {
+		response.ArchiveSecret = new(s.Keys.DeriveArchiveSecret())[:]
+	}
+	response.Approval = wire.Encode(&protocol.Approval{Signer: uint8(s.ownIndex), Signature: s.Keys.SigningKey.Sign(
+		archive.ComputePageDigest(s.Genesis.ClusterID, response.GetPage(), response.GetArchiveSecret()))})
+	return response, nil
 }
 
 // readCertifiedPage returns the page at start, under a checkpoint of at least size entries unless too few witnesses can

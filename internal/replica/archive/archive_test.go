@@ -150,7 +150,7 @@ func TestInvalidKeyOfTwoReplicasFailsTheVerificationAndIsRestored(t *testing.T) 
 	for _, input := range [][]byte{file, file[:len(file)-1]} {
 		rebuilder := protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), f.Genesis, nil))
 		rebuilder.VerifiesKeys = true
-		err := archive.RestoreFile(t.Context(), bytes.NewReader(input), rebuilder, nil)
+		err := archive.RestoreFile(t.Context(), bytes.NewReader(input), nil, rebuilder, nil)
 		if err == nil || !strings.Contains(err.Error(), "(public key ") {
 			t.Errorf("the error is %v, expected one that names the invalid key", err)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -16,14 +17,28 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
-// extendDirectory appends the fixture's entries, one per page, in files of a few pages.
+func openDirectory(f *ledgertest.Fixture, directory string) archive.Files {
+	return archive.Files{Location: archive.Directory(directory), Genesis: f.Genesis, Key: archivetest.Key}
+}
+
+func checkDirectory(t *testing.T, f *ledgertest.Fixture, directory string) error {
+	return openDirectory(f, directory).CheckPages(t.Context(), f.GetView(), new(archive.CheckProgress))
+}
+
 func extendDirectory(t *testing.T, f *ledgertest.Fixture, directory string, replayed kv.Store) error {
-	writer, err := archive.OpenDirectory(directory, f.Genesis)
+	return extendArchive(t, f, openDirectory(f, directory), replayed)
+}
+
+// extendArchive appends the fixture's entries, one per page. A directory gets files of a few pages.
+func extendArchive(t *testing.T, f *ledgertest.Fixture, files archive.Files, replayed kv.Store) error {
+	writer, err := files.OpenWriter(t.Context())
 	if err != nil {
 		return err
 	}
 	defer writer.Close()
-	writer.FileSize = 2000
+	if directory, isDirectory := writer.(*archive.DirectoryWriter); isDirectory {
+		directory.FileSize = 2000
+	}
 	extended, err := writer.ResumeArchive(t.Context(), protocoltest.Require(ledger.NewRebuilder(replayed, f.Genesis, nil)))
 	for err == nil && extended.GetSize() < f.GetView().Size {
 		page := protocoltest.Require(archive.ReadPage(certifyLedger(f), extended.GetSize(), 1))
@@ -44,8 +59,12 @@ func createDirectory(t *testing.T, f *ledgertest.Fixture) (directory string, pat
 }
 
 func restoreDirectory(t *testing.T, f *ledgertest.Fixture, directory string) (size uint64, err error) {
+	return restoreArchive(t, f, openDirectory(f, directory))
+}
+
+func restoreArchive(t *testing.T, f *ledgertest.Fixture, files archive.Files) (size uint64, err error) {
 	rebuilder := protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), f.Genesis, nil))
-	err = archive.RestoreDirectory(t.Context(), directory, rebuilder)
+	err = files.RestoreLedger(t.Context(), rebuilder)
 	return rebuilder.GetView().Size, err
 }
 
@@ -73,7 +92,7 @@ func TestDamagedDirectoryIsReportedAndItsIntactPartRestores(t *testing.T) {
 		if !errors.Is(err, archive.ErrDamaged) || size < 2 || (size == f.GetView().Size) != (name == "a deleted head") {
 			t.Errorf("with %s, %d of %d entries restore with error %v", name, size, f.GetView().Size, err)
 		}
-		for _, err := range []error{archive.CheckDirectory(t.Context(), directory, f.GetView()),
+		for _, err := range []error{checkDirectory(t, f, directory),
 			extendDirectory(t, f, directory, kvtest.NewMemory())} {
 			if !errors.Is(err, archive.ErrDamaged) {
 				t.Errorf("with %s, the error is %v, expected ErrDamaged", name, err)
@@ -100,7 +119,7 @@ func TestInterruptedWriteIsNoDamageAndLosesNoCompletePage(t *testing.T) {
 		requireNoError(t, extendDirectory(t, f, directory, replayed))
 		requireWholeArchive()
 	}
-	requireNoError(t, archive.CheckDirectory(t.Context(), directory, f.GetView()))
+	requireNoError(t, checkDirectory(t, f, directory))
 }
 
 func TestArchiveIsNotConfusedWithAnotherLedgerOrDirectory(t *testing.T) {
@@ -111,13 +130,14 @@ func TestArchiveIsNotConfusedWithAnotherLedgerOrDirectory(t *testing.T) {
 	if err := extendDirectory(t, f, directory, other.Store); !errors.Is(err, archive.ErrForeignReplay) {
 		t.Errorf("the replay of another branch returned %v", err)
 	}
-	if err := archive.CheckDirectory(t.Context(), directory, other.GetView()); !errors.Is(err, archive.ErrDamaged) {
+	if err := checkDirectory(t, other, directory); !errors.Is(err, archive.ErrDamaged) {
 		t.Errorf("the check against another branch returned %v", err)
 	}
-	defer protocoltest.Require(archive.OpenDirectory(directory, f.Genesis)).Close()
+	defer protocoltest.Require(openDirectory(f, directory).OpenWriter(t.Context())).Close()
 	for expected, path := range map[string]string{"another process": directory,
 		"an empty directory": filepath.Dir(directory)} {
-		if _, err := archive.OpenDirectory(path, f.Genesis); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := openDirectory(f, path).OpenWriter(t.Context()); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("the error is %v, expected one with %q", err, expected)
 		}
 	}
@@ -149,7 +169,7 @@ func TestStoredCheckpointBeyondTheSizeLimitIsRefused(t *testing.T) {
 	requireNoError(t, extendDirectory(t, f, t.TempDir(), replayed))
 	page := protocoltest.Require(archive.ReadPage(certifyLedger(f), 1, archive.MaxPageSize))
 	page.Checkpoint.Size, page.Proof = 1<<62+1, make([]byte, 32)
-	writer := protocoltest.Require(archive.OpenDirectory(directory, f.Genesis))
+	writer := protocoltest.Require(openDirectory(f, directory).OpenWriter(t.Context()))
 	protocoltest.Require(writer.ResumeArchive(t.Context(),
 		protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), f.Genesis, nil))))
 	requireNoError(t, errors.Join(writer.WritePage(page), writer.Close()))

@@ -1,18 +1,14 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
@@ -22,26 +18,23 @@ const (
 	DefaultFileSize = 64 << 20
 )
 
-// ErrForeignReplay is the error of ResumeArchive for a store that is not a replay of the archive.
-var ErrForeignReplay = errors.New("the replayed ledger is not that of the archive")
-
-// DirectoryWriter appends pages to an archive's files. It never changes a complete page.
+// DirectoryWriter appends pages to the files in a Directory, which it locks. It never changes a complete page.
 type DirectoryWriter struct {
 	// FileSize is the number of bytes after which the next page starts a new file.
 	FileSize int64
 
+	files     Files
 	directory string
-	genesis   *protocol.Genesis
 	lock      io.Closer
-	end       directoryEnd
+	end       archiveEnd
 }
 
-// OpenDirectory locks the archive in directory, and creates it if the directory is absent or empty.
-func OpenDirectory(directory string, genesis *protocol.Genesis) (*DirectoryWriter, error) {
+func openDirectory(ctx context.Context, files Files) (*DirectoryWriter, error) {
+	directory := files.Location.String()
 	if err := fileio.CreateDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
-	isNew, err := checkNewDirectory(directory)
+	isNew, err := isNewLocation(ctx, files.Location)
 	if err != nil {
 		return nil, err
 	}
@@ -53,49 +46,26 @@ func OpenDirectory(directory string, genesis *protocol.Genesis) (*DirectoryWrite
 	}
 	err = fileio.RemoveTemporaryFiles(filepath.Join(directory, headFileName))
 	if err == nil && isNew {
-		err = writeHead(directory, directoryHead{Size: 1})
+		err = writeHead(directory, 1)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &DirectoryWriter{FileSize: DefaultFileSize, directory: directory, genesis: genesis, lock: lock}, nil
+	return &DirectoryWriter{FileSize: DefaultFileSize, files: files, directory: directory, lock: lock}, nil
 }
 
-// checkNewDirectory reports whether directory is empty. It fails if it holds only other files than an archive's.
-func checkNewDirectory(directory string) (isNew bool, err error) {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		switch name := entry.Name(); {
-		case name == headFileName || strings.HasPrefix(name, pagesFilePrefix):
-			return false, nil
-		case name != "lost+found" && !strings.HasPrefix(name, "."):
-			err = fmt.Errorf("%s contains %s, expected an archive or an empty directory", directory, name)
-		}
-	}
-	return true, err
+func writeHead(directory string, size uint64) error {
+	return fileio.ReplaceFile(filepath.Join(directory, headFileName), encodeHead(size), 0o600)
 }
 
 // Close releases the directory.
 func (w *DirectoryWriter) Close() error { return w.lock.Close() }
 
-// ResumeArchive replays the pages that rebuilder's store lacks, and returns the archive. It reads no earlier file.
+// ResumeArchive implements Writer.
 func (w *DirectoryWriter) ResumeArchive(ctx context.Context, rebuilder *ledger.Rebuilder) (*Archive, error) {
-	view := rebuilder.GetView()
-	resumed, isOwnReplay := New(nil, rebuilder), view.Size == 1
-	end, err := scanDirectory(ctx, w.directory, w.genesis, view.Size-1, func(page *Page) error {
-		switch {
-		case page.GetEnd() == view.Size:
-			isOwnReplay = page.Checkpoint.VerifyConsistency(view.ComputeCheckpoint(), page.Proof) == nil
-		case isOwnReplay:
-			return resumed.replayStoredPage(page)
-		}
-		return nil
-	})
-	if err := cmp.Or(resumed.WaitForReplay(), err); err != nil {
+	resumed, end, err := w.files.resumeReplay(ctx, rebuilder)
+	if err != nil {
 		return nil, err
-	}
-	if !isOwnReplay {
-		return nil, ErrForeignReplay
 	}
 	w.end, resumed.writer = end, w
 	if end.fileStart == 0 {
@@ -107,9 +77,10 @@ func (w *DirectoryWriter) ResumeArchive(ctx context.Context, rebuilder *ledger.R
 
 // WritePage implements PageWriter. The page survives a power loss once it returns.
 func (w *DirectoryWriter) WritePage(page *Page) error {
-	if w.end.fileStart == 0 || w.end.frames.byteCount >= w.FileSize && w.end.fileStart < w.end.size {
-		frames, start := encodeFileStart(w.genesis)
-		// The scan under the lock found no file that starts here. After a crash, an empty one would count as damage.
+	if w.end.fileStart == 0 || w.end.frames.key != w.files.Key ||
+		w.end.frames.byteCount >= w.FileSize && w.end.fileStart < w.end.size {
+		frames, start := encodeFileStart(w.files.Genesis, w.files.Key)
+		// The scan under the lock found no page that starts here. After a crash, an empty file would count as damage.
 		if err := fileio.ReplaceFile(filepath.Join(w.directory, formatFileName(w.end.size)), start, 0o600); err != nil {
 			return err
 		}
@@ -117,12 +88,12 @@ func (w *DirectoryWriter) WritePage(page *Page) error {
 	}
 	next := w.end
 	next.size = page.GetEnd()
-	frame := next.frames.appendFrame(nil, wire.Encode(page))
+	frame := next.frames.appendPage(nil, page)
 	return w.appendBytes(frame, next)
 }
 
 // appendBytes replaces any interrupted write with content, after which the archive ends at next.
-func (w *DirectoryWriter) appendBytes(content []byte, next directoryEnd) error {
+func (w *DirectoryWriter) appendBytes(content []byte, next archiveEnd) error {
 	// Opening the path each time detects a file that was deleted or moved.
 	file, err := os.OpenFile(filepath.Join(w.directory, formatFileName(w.end.fileStart)), os.O_WRONLY, 0)
 	if err != nil {
@@ -133,7 +104,7 @@ func (w *DirectoryWriter) appendBytes(content []byte, next directoryEnd) error {
 		return fmt.Errorf("extend the archive: %w", err)
 	}
 	w.end = next
-	return writeHead(w.directory, directoryHead{Size: next.size})
+	return writeHead(w.directory, next.size)
 }
 
 func writeAfter(file *os.File, offset int64, content []byte) error {

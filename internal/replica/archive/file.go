@@ -8,7 +8,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
@@ -21,32 +20,34 @@ type FileWriter struct {
 }
 
 // NewFileWriter returns a writer whose file is complete after FinishFile.
-func NewFileWriter(output io.Writer, genesis *protocol.Genesis) *FileWriter {
-	frames, start := encodeFileStart(genesis)
+func NewFileWriter(output io.Writer, genesis *protocol.Genesis, key *Key) *FileWriter {
+	frames, start := encodeFileStart(genesis, key)
 	return &FileWriter{output, frames, start}
 }
 
 // WritePage implements PageWriter.
-func (w *FileWriter) WritePage(page *Page) error { return w.writeFrame(wire.Encode(page)) }
+func (w *FileWriter) WritePage(page *Page) error {
+	return w.writeBytes(w.frames.appendPage(w.pending, page))
+}
 
 // FinishFile writes the frame by which a reader knows that the file is not truncated.
-func (w *FileWriter) FinishFile() error { return w.writeFrame(nil) }
+func (w *FileWriter) FinishFile() error { return w.writeBytes(w.frames.appendFrame(w.pending, nil)) }
 
-func (w *FileWriter) writeFrame(payload []byte) error {
-	_, err := w.output.Write(w.frames.appendFrame(w.pending, payload))
+func (w *FileWriter) writeBytes(content []byte) error {
+	_, err := w.output.Write(content)
 	w.pending = nil
 	return err
 }
 
 // WriteFile writes all of log as a backup file.
-func WriteFile(output io.Writer, log *ledger.CertifiedLog) error {
+func WriteFile(output io.Writer, log *ledger.CertifiedLog, key *Key) error {
 	return log.GetView().ReadSnapshot(log.GetSize(), func(view *ledger.View) error {
-		return writePages(output, view.AttachCheckpoint(log.CertifiedCheckpoint))
+		return writePages(output, view.AttachCheckpoint(log.CertifiedCheckpoint), key)
 	})
 }
 
-func writePages(output io.Writer, log *ledger.CertifiedLog) error {
-	writer := NewFileWriter(output, log.GetView().Genesis)
+func writePages(output io.Writer, log *ledger.CertifiedLog, key *Key) error {
+	writer := NewFileWriter(output, log.GetView().Genesis, key)
 	for size := uint64(1); size < log.GetSize(); {
 		page, err := ReadPage(log, size, MaxPageSize)
 		if err != nil {
@@ -63,7 +64,7 @@ func writePages(output io.Writer, log *ledger.CertifiedLog) error {
 // RestoreFile passes the entries of a backup file to rebuilder, whose store must be empty. After ErrDamaged, that store
 // holds the intact part. A file of an earlier release is unpacked into the empty store that openScratch returns.
 func RestoreFile(
-	ctx context.Context, input io.Reader, rebuilder *ledger.Rebuilder, openScratch func() (kv.Store, error),
+	ctx context.Context, input io.Reader, key *Key, rebuilder *ledger.Rebuilder, openScratch func() (kv.Store, error),
 ) error {
 	magic, err := readMagic(input)
 	switch {
@@ -74,7 +75,7 @@ func RestoreFile(
 	case magic != pagesMagic:
 		return errors.New("the input is not a Keyforge referee backup")
 	}
-	frames, err := readFileHeader(input, rebuilder.GetView().Genesis)
+	frames, err := readFileHeader(input, rebuilder.GetView().Genesis, key)
 	if err != nil {
 		return err
 	}
@@ -92,7 +93,7 @@ func replayFrames(ctx context.Context, input io.Reader, frames frameChain, resto
 		if len(payload) == 0 {
 			return requireEnd(input, frames)
 		}
-		page, err := decodeStoredPage(payload, restored.GetSize())
+		page, err := frames.decodePage(payload, restored.GetSize())
 		if err != nil {
 			return err
 		}

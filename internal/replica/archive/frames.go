@@ -35,6 +35,8 @@ func newDamageError(format string, arguments ...any) error {
 type frameChain struct {
 	hash      [sha256.Size]byte
 	byteCount int64
+	// key is nil if the file's pages are plaintext.
+	key *Key
 }
 
 func (c frameChain) addPayload(payload []byte) frameChain {
@@ -50,6 +52,26 @@ func (c *frameChain) appendFrame(destination, payload []byte) []byte {
 	*c = c.addPayload(payload)
 	destination = binary.BigEndian.AppendUint32(destination, uint32(len(payload)))
 	return append(append(destination, payload...), c.hash[:]...)
+}
+
+func (c *frameChain) appendPage(destination []byte, page *Page) []byte {
+	return c.appendFrame(destination, c.key.encryptPage(wire.Encode(page)))
+}
+
+// decodePage returns the page in the payload of a frame.
+func (c *frameChain) decodePage(payload []byte, expectedStart uint64) (*Page, error) {
+	page := new(Page)
+	encoded, err := c.key.decryptPage(payload)
+	if err == nil {
+		err = wire.Decode(encoded, page)
+	}
+	if err != nil {
+		return nil, newDamageError("the page at ledger index %d: %v", expectedStart, err)
+	}
+	if page.Start != expectedStart {
+		return nil, newDamageError("a page starts at ledger index %d, expected %d", page.Start, expectedStart)
+	}
+	return page, nil
 }
 
 // readFrame returns io.EOF if input ends before the frame.
@@ -101,6 +123,20 @@ func (h *fileHeader) Transcode(c *wire.Codec) {
 	c.Fixed(h.genesisDigest[:])
 }
 
+// pagesHeader is the first frame after pagesMagic. Earlier releases cannot decode one with a keyID.
+type pagesHeader struct {
+	fileHeader
+	// keyID is zero if the pages are plaintext.
+	keyID keyID
+}
+
+func (h *pagesHeader) Transcode(c *wire.Codec) {
+	h.fileHeader.Transcode(c)
+	if c.HasSuffix(h.keyID != keyID{}) {
+		c.Fixed(h.keyID[:])
+	}
+}
+
 func (h *fileHeader) checkGenesis(genesis *protocol.Genesis) error {
 	if expected := genesis.ComputeDigest(); h.genesisDigest != expected {
 		return fmt.Errorf("the backup belongs to genesis %s, expected %s; check both paths", h.genesisDigest, expected)
@@ -109,9 +145,13 @@ func (h *fileHeader) checkGenesis(genesis *protocol.Genesis) error {
 }
 
 // encodeFileStart returns the bytes that precede the first page of a file.
-func encodeFileStart(genesis *protocol.Genesis) (frameChain, []byte) {
-	frames := frameChain{byteCount: int64(len(pagesMagic))}
-	encoded := frames.appendFrame([]byte(pagesMagic), wire.Encode(&fileHeader{genesis.ComputeDigest()}))
+func encodeFileStart(genesis *protocol.Genesis, key *Key) (frameChain, []byte) {
+	frames := frameChain{byteCount: int64(len(pagesMagic)), key: key}
+	header := &pagesHeader{fileHeader: fileHeader{genesis.ComputeDigest()}}
+	if key != nil {
+		header.keyID = key.id
+	}
+	encoded := frames.appendFrame([]byte(pagesMagic), wire.Encode(header))
 	return frames, encoded
 }
 
@@ -126,15 +166,25 @@ func readMagic(input io.Reader) (string, error) {
 }
 
 // readFileHeader reads the frame that follows pagesMagic.
-func readFileHeader(input io.Reader, genesis *protocol.Genesis) (frameChain, error) {
+func readFileHeader(input io.Reader, genesis *protocol.Genesis, key *Key) (frameChain, error) {
 	frames := frameChain{byteCount: int64(len(pagesMagic))}
 	payload, err := frames.readRequiredFrame(input)
 	if err != nil {
 		return frames, err
 	}
-	var header fileHeader
+	var header pagesHeader
 	if err := wire.Decode(payload, &header); err != nil {
 		return frames, fmt.Errorf("the backup is from a newer release: %w", err)
 	}
-	return frames, header.checkGenesis(genesis)
+	switch err := header.checkGenesis(genesis); {
+	case err != nil || header.keyID == keyID{}:
+		return frames, err
+	case key == nil:
+		return frames, ErrEncrypted
+	case key.id != header.keyID:
+		return frames, fmt.Errorf("the backup is encrypted with key %x, expected %x; check the replica's key file",
+			header.keyID, key.id)
+	}
+	frames.key = key
+	return frames, nil
 }

@@ -52,18 +52,11 @@ func ReadPage(log *ledger.CertifiedLog, start uint64, maxBytes int) (*Page, erro
 	return page, err
 }
 
-// ComputePageDigest returns what a replica signs to vouch for the private data of an encoded page.
-func ComputePageDigest(clusterID protocol.ClusterID, encodedPage []byte) protocol.Digest {
-	return protocol.ComputeDigest("archive-page", clusterID[:], encodedPage)
-}
-
-func decodeStoredPage(payload []byte, expectedStart uint64) (*Page, error) {
-	page := new(Page)
-	if err := wire.Decode(payload, page); err != nil {
-		return nil, newDamageError("the page at ledger index %d: %v", expectedStart, err)
+// ComputePageDigest returns what a replica signs to vouch for the private data of an encoded page, and for the secret
+// of the Key, which is empty before protocol version 6.
+func ComputePageDigest(clusterID protocol.ClusterID, encodedPage, secret []byte) protocol.Digest {
+	if len(secret) == 0 {
+		return protocol.ComputeDigest("archive-page", clusterID[:], encodedPage)
 	}
-	if page.Start != expectedStart {
-		return nil, newDamageError("a page starts at ledger index %d, expected %d", page.Start, expectedStart)
-	}
-	return page, nil
+	return protocol.ComputeDigest("archive-page-and-secret", clusterID[:], encodedPage, secret)
 }

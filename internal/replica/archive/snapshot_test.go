@@ -70,7 +70,7 @@ func TestEveryDamageOfAnEarlierBackupIsRefused(t *testing.T) {
 		flipped := bytes.Clone(file)
 		flipped[offset] ^= 1
 		for _, damaged := range [][]byte{flipped, file[:offset]} {
-			err := archive.RestoreFile(t.Context(), bytes.NewReader(damaged), rebuilder, openScratch)
+			err := archive.RestoreFile(t.Context(), bytes.NewReader(damaged), nil, rebuilder, openScratch)
 			if size := rebuilder.GetView().Size; err == nil || size > 1 {
 				t.Fatalf("damage at byte %d restores %d entries with error %v, expected an error and 1", offset, size, err)
 			}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -40,6 +41,8 @@ type Rebuilder struct {
 	// invalid key that two compromised replicas have signed, at six times the CPU time. It is on for a restore, and off
 	// for an archive and a peer's copy, which must not stop at such a key. See journal/restore-speed.md.
 	VerifiesKeys bool
+	// OmitsVaultIDs stores each vault's hash in place of its verified ID. No replica may start from such a store.
+	OmitsVaultIDs bool
 
 	store           kv.Store
 	ledger          *Ledger
@@ -196,7 +199,9 @@ func (s *segmentReplay) decodeCommand(entry *log.Entry) (command *state.Command,
 		}
 	}
 	if open, isOpen := command.Body.(*record.Open); isOpen && log.OpensVault(open) {
-		command.Owner, err = s.verifyOwner(entry, open.VaultHash)
+		if command.Owner, err = s.verifyOwner(entry, open.VaultHash); err == nil && s.OmitsVaultIDs {
+			command.Owner = &log.Owner{Tenant: command.Owner.Tenant, VaultID: hex.EncodeToString(open.VaultHash[:])}
+		}
 	}
 	return command, err
 }

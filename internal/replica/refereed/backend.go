@@ -28,8 +28,9 @@ var errStopping = refusal.New(refusal.NoQuorum, "the replica is stopping")
 
 // backend implements apiserver.Backend with blocking calls into a Node's loop.
 type backend struct {
-	node *referee.Node
-	loop *eventloop.Real
+	archiveKey *archive.Key
+	node       *referee.Node
+	loop       *eventloop.Real
 	// recorder may be nil.
 	recorder *tracing.Recorder
 	// leaderID mirrors the node's knowledge, so that responses can name the leader without entering the loop.
@@ -123,7 +124,10 @@ func (b *backend) WriteBackup(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return archive.WriteFile(output, log)
+	if !log.GetView().Rules.EncryptsBackups {
+		return archive.WriteFile(output, log, nil)
+	}
+	return archive.WriteFile(output, log, b.archiveKey)
 }
 
 func (b *backend) RecordRowError() { b.loop.Do(b.node.RecordRowError) }

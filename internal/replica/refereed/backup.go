@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
@@ -20,6 +21,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
 )
 
 const (
@@ -41,11 +43,23 @@ type BackupReport struct {
 // RestoreOptions holds the optional arguments of RestoreBackup.
 type RestoreOptions struct {
 	VaultHashKey *protocol.Secret
+	// ArchiveKey may be nil for a backup from before protocol version 6.
+	ArchiveKey *archive.Key
+	// Storage is used if the backup's location is a URL.
+	Storage objectstore.Options
 	// SkipsKeyVerification clears ledger.Rebuilder.VerifiesKeys.
 	SkipsKeyVerification bool
+	// OmitsVaultIDs is that of ledger.Rebuilder.
+	OmitsVaultIDs bool
 }
 
-// RestoreBackup fills the empty dataDirectory from the archive or the backup file at path. It checks every entry, and
+// NewRestoreOptions sets the keys that derive from the referee secret of keys.
+func NewRestoreOptions(keys *identity.KeyFile) RestoreOptions {
+	return RestoreOptions{VaultHashKey: new(keys.DeriveVaultHashKey()),
+		ArchiveKey: archive.NewKey(keys.DeriveArchiveSecret())}
+}
+
+// RestoreBackup fills the empty dataDirectory from the backup at a path or URL. It checks every entry, and
 // rebuilds every table. The replica then counts as wiped, so it adopts any newer history that its peers hold.
 // The stores enter dataDirectory only once complete, so no replica starts from a refused backup.
 func RestoreBackup(
@@ -74,6 +88,7 @@ func RestoreBackup(
 type stagedStorage struct {
 	replication.Storage
 	directory string
+	options   RestoreOptions
 	rebuilder *ledger.Rebuilder
 }
 
@@ -84,7 +99,7 @@ func stageStorage(
 	if err := fileio.CreateDirectory(dataDirectory, 0o700); err != nil {
 		return err
 	}
-	staged := &stagedStorage{directory: filepath.Join(dataDirectory, stagingDirectoryName)}
+	staged := &stagedStorage{directory: filepath.Join(dataDirectory, stagingDirectoryName), options: options}
 	removeStagingDirectory := failstop.AddCleanup(func() error { return os.RemoveAll(staged.directory) })
 	defer func() { err = errors.Join(err, removeStagingDirectory()) }()
 	if staged.Storage, err = replication.OpenStorage(staged.directory, slog.New(slog.DiscardHandler)); err != nil {
@@ -92,7 +107,7 @@ func stageStorage(
 	}
 	var isInstalled bool
 	if staged.rebuilder, err = ledger.NewRebuilder(staged.State, genesis, options.VaultHashKey); err == nil {
-		staged.rebuilder.VerifiesKeys = !options.SkipsKeyVerification
+		staged.rebuilder.VerifiesKeys, staged.rebuilder.OmitsVaultIDs = !options.SkipsKeyVerification, options.OmitsVaultIDs
 		isInstalled, err = fill(staged)
 	}
 	if err = errors.Join(err, staged.Close()); err != nil || !isInstalled {
@@ -126,7 +141,7 @@ func prepareEmptyDirectory(directory string) error {
 
 // addBackup returns the damage that has ended the backup at path after its first record, or nil.
 func (s *stagedStorage) addBackup(ctx context.Context, path string) (damage, _ error) {
-	damage = readBackup(ctx, path, s.rebuilder, filepath.Join(s.directory, scratchDirectoryName))
+	damage = s.readBackup(ctx, path)
 	switch isEmpty := s.rebuilder.GetView().Size == 1; {
 	case damage != nil && (!errors.Is(damage, archive.ErrDamaged) || isEmpty):
 		return nil, fmt.Errorf("%s: %w", path, damage)
@@ -151,17 +166,25 @@ func (r *BackupReport) describeLedger(rebuilder *ledger.Rebuilder) error {
 	return err
 }
 
-func readBackup(ctx context.Context, path string, rebuilder *ledger.Rebuilder, scratchDirectory string) error {
+func (s *stagedStorage) readBackup(ctx context.Context, path string) error {
+	location, err := archive.OpenLocation(path, s.options.Storage)
+	if err != nil {
+		return err
+	}
+	files := archive.Files{Location: location, Genesis: s.rebuilder.GetView().Genesis, Key: s.options.ArchiveKey}
+	if objectstore.IsURL(path) {
+		return files.RestoreLedger(ctx, s.rebuilder)
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	if info, err := file.Stat(); err == nil && info.IsDir() {
-		return archive.RestoreDirectory(ctx, path, rebuilder)
+		return files.RestoreLedger(ctx, s.rebuilder)
 	}
-	return archive.RestoreFile(ctx, bufio.NewReader(file), rebuilder, func() (kv.Store, error) {
-		return pebblekv.Open(scratchDirectory, pebblekv.Options{Profile: pebblekv.ProfileLarge,
-			Logger: slog.New(slog.DiscardHandler)})
+	return archive.RestoreFile(ctx, bufio.NewReader(file), files.Key, s.rebuilder, func() (kv.Store, error) {
+		return pebblekv.Open(filepath.Join(s.directory, scratchDirectoryName),
+			pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: slog.New(slog.DiscardHandler)})
 	})
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
 )
 
 const progressInterval = 5 * time.Second
@@ -33,6 +34,7 @@ type WitnessRestoreOptions struct {
 	Fence *record.SignedAction
 	// BackupPath is empty if the data directory is the source, or if there is none.
 	BackupPath           string
+	Storage              objectstore.Options
 	SkipsKeyVerification bool
 	// Timeout is that of recovery.Options.
 	Timeout time.Duration
@@ -76,8 +78,8 @@ func RestoreFromWitnesses(
 	if err := os.RemoveAll(filepath.Join(settings.DataDirectory, stagingDirectoryName)); err != nil {
 		return nil, err
 	}
-	restoreOptions := RestoreOptions{VaultHashKey: new(r.process.Keys.DeriveVaultHashKey()),
-		SkipsKeyVerification: options.SkipsKeyVerification}
+	restoreOptions := NewRestoreOptions(r.process.Keys)
+	restoreOptions.Storage, restoreOptions.SkipsKeyVerification = options.Storage, options.SkipsKeyVerification
 	err = stageStorage(r.process.Genesis, restoreOptions, settings.DataDirectory,
 		func(staged *stagedStorage) (bool, error) { return r.rebuildLedger(ctx, staged) })
 	if err != nil {

@@ -101,11 +101,11 @@ func TestBackupFileHoldsRecoveryDataThatIsDeletedWhileItIsWritten(t *testing.T) 
 	l.reshareKey()
 	var deleted bool
 	output := &interruptingWriter{interrupt: func() { l.deleteRecoveryData(); deleted = true }}
-	if err := archive.WriteFile(output, l.certified); err != nil || !deleted {
+	if err := archive.WriteFile(output, l.certified, nil); err != nil || !deleted {
 		t.Fatalf("the error is %v and deleted is %t, expected nil and true", err, deleted)
 	}
 	rebuilder := protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), l.Genesis, nil))
-	protocoltest.Require(0, archive.RestoreFile(t.Context(), &output.content, rebuilder, nil))
+	protocoltest.Require(0, archive.RestoreFile(t.Context(), &output.content, nil, rebuilder, nil))
 	if restored := protocoltest.Require(rebuilder.GetView().FindEncodedRecovery(l.issueIndex)); !bytes.Equal(restored,
 		l.recovery) {
 		t.Errorf("the backup has %d bytes of recovery data, expected %d", len(restored), len(l.recovery))
@@ -117,7 +117,7 @@ func TestCopyIsRefusedOnceABackupHasDeletedItsRecoveryData(t *testing.T) {
 	l.deleteRecoveryData()
 	var output strings.Builder
 	for _, err := range []error{export.WriteLedgerWithRecoveryData(&output, l.GetView(), l.certified.GetSigned()),
-		archive.WriteFile(&output, l.certified)} {
+		archive.WriteFile(&output, l.certified, nil)} {
 		if err == nil || !strings.Contains(err.Error(), "repeat it") || output.Len() > 0 {
 			t.Errorf("the error is %v after %d bytes, expected a request to repeat the copy", err, output.Len())
 		}

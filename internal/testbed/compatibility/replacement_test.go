@@ -93,7 +93,7 @@ func TestReplacingEveryKeyFailsNoRequest(t *testing.T) {
 	acknowledged := load.stopRequests()
 
 	f.writeFile("later.backup", f.requireOutput("referee", "backup", "--profile", "dana.toml"))
-	f.requireOutput("referee", "verify-backup", "later.backup", "--genesis", f.GetGenesisPath())
+	f.requireOutput("referee", "verify-backup", "later.backup", "--profile", "dana.toml")
 	f.writeFile("key.json", f.requireOutput("key", "export", acknowledged[0].VaultID))
 	f.verifyExport("key", "key.json")
 	f.verifyExport("ledger", "earlier.jsonl")

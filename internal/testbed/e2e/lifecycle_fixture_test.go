@@ -18,8 +18,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
-	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
@@ -260,9 +261,10 @@ func (l *lifecycle) downloadLedger() *ledger.View {
 	l.Helper()
 	var backup bytes.Buffer
 	requireNoError(l.T, l.Administrator.BackUpReferee(l.ctx, &backup))
-	store := kvtest.NewMemory()
-	requireNoError(l.T, archivetest.RestoreFile(backup.Bytes(), store, l.Genesis, nil))
-	return protocoltest.Require(ledger.Load(store, l.Genesis)).GetView()
+	keys := protocoltest.Require(identity.ReadKeyFile(l.ListNodes(cluster.RoleReferee)[0].KeyFile))
+	rebuilder := protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), l.Genesis, nil))
+	requireNoError(l.T, archive.RestoreFile(l.ctx, &backup, archive.NewKey(keys.DeriveArchiveSecret()), rebuilder, nil))
+	return rebuilder.GetView()
 }
 
 func loadChecker(c *cluster.Cluster) *verify.Checker {

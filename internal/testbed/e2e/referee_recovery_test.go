@@ -76,7 +76,7 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 	path, corrupt := filepath.Join(t.TempDir(), "backup"), slices.Clone(backup)
 	corrupt[len(corrupt)/2] ^= 1
 	requireNoError(t, os.WriteFile(path, corrupt, 0o600))
-	for name, flag := range map[string]string{"verify-backup": "--genesis=" + c.GetGenesisPath(),
+	for name, flag := range map[string]string{"verify-backup": "--config=" + referees[1].Config,
 		"restore": "--config=" + referees[0].Config} {
 		if _, err := runProgram(ctx, programs.Keyforge, "referee", name, path, flag); err == nil ||
 			!strings.Contains(err.Error(), "is damaged") {

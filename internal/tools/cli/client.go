@@ -13,6 +13,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -136,7 +137,8 @@ func annotateExitStatus(err error) error {
 		return command.WithExitStatus(command.ExitUsage, err)
 	case errors.Is(err, client.ErrNotFound):
 		return command.WithExitStatus(command.ExitNotFound, err)
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrIncomplete):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrIncomplete),
+		errors.Is(err, objectstore.ErrUnavailable):
 		return command.WithExitStatus(command.ExitUnavailable, err)
 	default:
 		return err

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,8 +17,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archiver"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
+
+// bucketPollInterval limits a following archive to 17,280 objects a day. The witnesses hold the entries in between.
+const bucketPollInterval = 5 * time.Second
 
 type backupFlags struct {
 	output, replayDirectory string
@@ -24,9 +30,11 @@ type backupFlags struct {
 }
 
 func newBackupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "backup [--output DIRECTORY [--follow]]", Args: cobra.NoArgs,
+	cmd := &cobra.Command{Use: "backup [--output ARCHIVE [--follow]]", Args: cobra.NoArgs,
 		Short: "Create or extend the referee's archive, or write a backup file to standard output",
-		Long: `Append the certified ledger entries that the archive in DIRECTORY lacks, sync them, and verify them by replay.
+		Long: `Append the certified ledger entries that the archive lacks, encrypt and sync them, and verify them by replay.
+Any replica's key file decrypts the archive. A bucket needs --replay-directory, and the variables AWS_ENDPOINT_URL,
+AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 
 If an erasure, admission or retirement waits for a backup, the command then records how far the archive reaches.
 Operators erase secrets that only shorter backups need, so keep the archive.
@@ -35,7 +43,7 @@ Without --output, it writes a backup file to standard output, which is never rec
 The profile must be an archivist's or an administrator's. --timeout limits the time without progress.`,
 		Example: "  keyforge referee backup --output /var/lib/keyforge-archive/archive --follow --profile archivist.toml"}
 	var flags backupFlags
-	cmd.Flags().StringVar(&flags.output, "output", "", "`DIRECTORY` of the archive")
+	cmd.Flags().StringVar(&flags.output, "output", "", "directory of the `ARCHIVE`, or s3://BUCKET/PREFIX")
 	cmd.Flags().BoolVar(&flags.follow, "follow", false, "extend the archive until SIGINT or SIGTERM, through any outage")
 	cmd.Flags().BoolVar(&flags.skipRecord, "no-record", false, "never record the archive: for one that will not be kept")
 	cmd.Flags().StringVar(&flags.replayDirectory, "replay-directory", "",
@@ -44,13 +52,41 @@ The profile must be an archivist's or an administrator's. --timeout limits the t
 		options := archiver.Options{Replicas: call.client, Genesis: call.genesis, Timeout: call.timeout,
 			Logger: slog.New(slog.NewTextHandler(call.stderr, nil))}
 		switch {
-		case flags.output != "":
-			return call.extendArchive(ctx, options, flags)
-		case flags.follow || flags.replayDirectory != "" || cmd.Flags().Changed("output"):
+		case objectstore.IsURL(flags.output) && flags.replayDirectory == "":
+			return command.NewUsageError("--output %s needs --replay-directory DIRECTORY", flags.output)
+		case flags.output == "" && (flags.follow || flags.replayDirectory != "" || cmd.Flags().Changed("output")):
 			return command.NewUsageError("expected --output DIRECTORY")
+		case flags.output == "":
+			return call.writeBackupFile(ctx, options)
 		}
-		return call.writeBackupFile(ctx, options)
+		for {
+			err := call.extendArchive(ctx, options, flags)
+			if flags.follow {
+				err = ignoreInterrupt(ctx, err)
+			}
+			if !errors.Is(err, archiver.ErrSecretAvailable) {
+				return err
+			}
+		}
 	})
+}
+
+// newStorageOptions repeats a request for retryTimeout, or without end if that is zero.
+func newStorageOptions(retryTimeout time.Duration, stderr io.Writer) objectstore.Options {
+	return objectstore.Options{GetVariable: os.Getenv, RetryTimeout: retryTimeout,
+		Logger: slog.New(slog.NewTextHandler(stderr, nil))}
+}
+
+// fetchArchiveKey sets options.Secret. It returns nil before protocol version 6.
+func fetchArchiveKey(
+	ctx context.Context, options *archiver.Options, timeout time.Duration,
+) (_ *archive.Key, err error) {
+	limited := *options
+	limited.Timeout = timeout
+	if options.Secret, err = archiver.FetchSecret(ctx, limited); options.Secret == nil {
+		return nil, err
+	}
+	return archive.NewKey(*options.Secret), nil
 }
 
 func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Options, flags backupFlags) (err error) {
@@ -66,10 +102,22 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 		}
 		flags.replayDirectory = absolutePath + ".replay"
 	}
+	timeout := c.timeout
 	if flags.follow {
 		telemetry.IgnoreBrokenPipes()
+		timeout = 0
 	}
-	directory, err := archiver.OpenDirectory(ctx, flags.output, flags.replayDirectory, c.genesis, options.Logger)
+	if objectstore.IsURL(flags.output) {
+		options.PollInterval = bucketPollInterval
+	}
+	files := archive.Files{Genesis: c.genesis}
+	if files.Location, err = archive.OpenLocation(flags.output, newStorageOptions(timeout, c.stderr)); err != nil {
+		return command.WithExitStatus(command.ExitUsage, err)
+	}
+	if files.Key, err = fetchArchiveKey(ctx, &options, timeout); err != nil {
+		return fmt.Errorf("the archive in %s was not extended: %w", flags.output, err)
+	}
+	directory, err := archiver.OpenDirectory(ctx, files, flags.replayDirectory, options.Logger)
 	if err != nil {
 		return err
 	}
@@ -78,7 +126,7 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 	extender := archiver.New(options)
 	if flags.follow {
 		options.Logger.Info("following the ledger", "directory", flags.output, "entry_count", directory.GetSize())
-		return ignoreInterrupt(ctx, extender.FollowLedger(ctx))
+		return extender.FollowLedger(ctx)
 	}
 	if err := extender.CatchUp(ctx); err != nil {
 		return fmt.Errorf("the archive in %s ends after %s: %w", flags.output,
@@ -115,9 +163,13 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 }
 
 func (c *adminInvocation) writeBackupFile(ctx context.Context, options archiver.Options) error {
-	writer := archive.NewFileWriter(c.stdout, c.genesis)
+	key, err := fetchArchiveKey(ctx, &options, c.timeout)
+	if err != nil {
+		return fmt.Errorf("the backup file is incomplete: %w", err)
+	}
+	writer := archive.NewFileWriter(c.stdout, c.genesis, key)
 	options.Archive = archive.NewUnreplayed(c.genesis, writer)
-	err := archiver.New(options).CatchUp(ctx)
+	err = archiver.New(options).CatchUp(ctx)
 	if err == nil {
 		err = writer.FinishFile()
 	}

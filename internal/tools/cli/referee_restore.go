@@ -4,13 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
-	"github.com/fuller-keyforge/keyforge/internal/node/failstop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
@@ -18,27 +17,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
-func newVerifyBackupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis FILE", Args: cobra.ExactArgs(1),
-		Short: "Verify every record of an archive or a backup file, by restoring it in a temporary directory"}
-	genesisPath := cmd.Flags().String("genesis", "", "genesis `FILE` of the cluster (required)")
-	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
-		if *genesisPath == "" {
-			return command.NewUsageError("--genesis is required")
-		}
-		directory, err := os.MkdirTemp("", "keyforge-backup-")
-		if err != nil {
-			return err
-		}
-		defer failstop.AddCleanup(func() error { return os.RemoveAll(directory) })() //nolint:errcheck // Temporary.
-		report, err := restoreBackup(cmd, *genesisPath, refereed.RestoreOptions{}, arguments[0], directory)
-		if err == nil && report.Damage != nil {
-			return fmt.Errorf("%s: %w; `keyforge referee restore` restores the intact part", arguments[0], report.Damage)
-		}
-		return err
-	}
-	return cmd
-}
+// storageRetryTimeout is long, because a failed restore starts again from the first entry.
+const storageRetryTimeout = 5 * time.Minute
 
 type restoreFlags struct {
 	configPath, fencePath string
@@ -50,7 +30,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "restore [BACKUP] [--fence FILE] --config FILE", Args: cobra.MaximumNArgs(1),
 		Short: "Rebuild a stopped replica's data directory from a backup, and after a disaster from the witnesses",
 		Long: `Check every record of an archive or a backup file, and rebuild a stopped replica's empty data directory
-from them. Of a damaged backup, it restores the intact part, and exits with status 5.
+from them. BACKUP is a path or s3://BUCKET/PREFIX, and the replica's key file decrypts it. Of a damaged backup, it
+restores the intact part, and exits with status 5.
 
 After the loss of three or more disks, add --fence. The command then listens at the replica's address, permanently
 stops every replica that ran before, and adds the entries that the witnesses store. It fails unless no acknowledged
@@ -97,12 +78,19 @@ entry is missing. Without BACKUP, it starts from the data directory, or from the
 }
 
 func restoreReplica(cmd *cobra.Command, settings *config.Referee, flags *restoreFlags, backupPath string) error {
-	vaultHashKey, err := readVaultHashKey(settings)
+	options, keyErr := readRestoreKeys(settings)
+	if keyErr != nil && !errors.Is(keyErr, fs.ErrNotExist) { // A plaintext backup restores before the key file does.
+		return keyErr
+	}
+	genesis, err := config.LoadGenesis(settings.Genesis)
 	if err != nil {
 		return err
 	}
-	options := refereed.RestoreOptions{VaultHashKey: vaultHashKey, SkipsKeyVerification: flags.skipsKeyVerification}
-	report, err := restoreBackup(cmd, settings.Genesis, options, backupPath, settings.DataDirectory)
+	options.SkipsKeyVerification = flags.skipsKeyVerification
+	report, err := restoreBackup(cmd, genesis, options, backupPath, settings.DataDirectory)
+	if errors.Is(err, archive.ErrEncrypted) {
+		return fmt.Errorf("%w; install the replica's key file first: %w", err, keyErr)
+	}
 	if err != nil {
 		return err
 	}
@@ -118,25 +106,18 @@ func restoreReplica(cmd *cobra.Command, settings *config.Referee, flags *restore
 		"keys that the missing part reshared", backupPath, report.Damage))
 }
 
-// readVaultHashKey returns nil if the key file has not been installed yet.
-func readVaultHashKey(settings *config.Referee) (*protocol.Secret, error) {
+func readRestoreKeys(settings *config.Referee) (refereed.RestoreOptions, error) {
 	keys, err := readRefereeKeys(settings)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
 	if err != nil {
-		return nil, err
+		return refereed.RestoreOptions{}, err
 	}
-	return new(keys.DeriveVaultHashKey()), nil
+	return refereed.NewRestoreOptions(keys), nil
 }
 
 func restoreBackup(
-	cmd *cobra.Command, genesisPath string, options refereed.RestoreOptions, backupPath, directory string,
+	cmd *cobra.Command, genesis *protocol.Genesis, options refereed.RestoreOptions, backupPath, directory string,
 ) (*refereed.BackupReport, error) {
-	genesis, err := config.LoadGenesis(genesisPath)
-	if err != nil {
-		return nil, err
-	}
+	options.Storage = newStorageOptions(storageRetryTimeout, cmd.ErrOrStderr())
 	report, err := refereed.RestoreBackup(cmd.Context(), genesis, options, backupPath, directory)
 	if err != nil {
 		return nil, err

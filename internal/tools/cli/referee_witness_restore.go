@@ -25,6 +25,7 @@ func restoreFromWitnesses(cmd *cobra.Command, settings *config.Referee, flags *r
 	var sourceSize uint64
 	report, err := refereed.RestoreFromWitnesses(cmd.Context(), settings, refereed.WitnessRestoreOptions{Fence: fence,
 		BackupPath: backupPath, SkipsKeyVerification: flags.skipsKeyVerification, Timeout: flags.timeout,
+		Storage: newStorageOptions(storageRetryTimeout, cmd.ErrOrStderr()),
 		OnSource: func(source *refereed.BackupReport) {
 			sourceSize = source.EntryCount
 			printRebuildWarnings(cmd, source)

@@ -22,7 +22,7 @@ func TestValuesThatAreNoPathsMayResembleURLs(t *testing.T) {
 	}
 }
 
-func TestEveryCommandRefusesURLsExceptAsVaultIDs(t *testing.T) {
+func TestEveryCommandRefusesURLsExceptAsVaultIDsAndArchives(t *testing.T) {
 	const url = "s3://backups.invalid/keyforge"
 	var accepted, refused []string
 	classifyValue := func(path []string, name, argument string) {
@@ -49,15 +49,21 @@ func TestEveryCommandRefusesURLsExceptAsVaultIDs(t *testing.T) {
 			}
 		})
 	})
-	for _, name := range []string{"referee backup --output", "spending-key create ARGUMENT", "sign --spending-key",
-		"operator backup ARGUMENT", "init --administrator-key", "key create --file"} {
+	for _, name := range []string{"referee backup --replay-directory", "spending-key create ARGUMENT",
+		"sign --spending-key", "operator backup ARGUMENT", "operator restore ARGUMENT",
+		"init --administrator-key", "key create --file"} {
 		if !slices.Contains(refused, name) {
 			t.Errorf("%s did not refuse a URL", name)
 		}
 	}
-	for _, name := range []string{"key create ARGUMENT", "sign ARGUMENT", "key list --after", "session get --vault"} {
+	for _, name := range []string{"key create ARGUMENT", "sign ARGUMENT", "key list --after", "session get --vault",
+		"referee backup --output", "referee restore ARGUMENT", "referee verify-backup ARGUMENT"} {
 		if !slices.Contains(accepted, name) {
-			t.Errorf("%s refused a vault ID that is a URL", name)
+			t.Errorf("%s refused a vault ID or an archive that is a URL", name)
 		}
+	}
+	status, _ := executeWithoutEffect(t, []string{"referee", "backup"}, "--output=gs://b")
+	if status != command.ExitUsage {
+		t.Errorf("an archive at another URL exited with %d, expected a usage error", status)
 	}
 }

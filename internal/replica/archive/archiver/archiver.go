@@ -24,9 +24,9 @@ import (
 const (
 	// recordInterval is the minimum time between two records of a following archive.
 	recordInterval = time.Second
-	// checkPauseFactor keeps the reading of the whole archive before each record below a fifth of the time.
+	// checkPauseFactor keeps the checks before records below a fifth of the time.
 	checkPauseFactor = 4
-	// Without a record, a following archive is read again after minCheckInterval, and for at most 5% of the time.
+	// Without a record, a following archive is checked after minCheckInterval, and for at most 5% of the time.
 	minCheckInterval         = 10 * time.Second
 	periodicCheckPauseFactor = 19
 	submitTimeout            = 5 * time.Second
@@ -37,7 +37,11 @@ type Options struct {
 	Replicas Replicas
 	Genesis  *protocol.Genesis
 	Archive  *archive.Archive
-	// CheckStorage fails unless the stored pages are intact and hold the entries of view.
+	// Secret is the result of FetchSecret, with which Archive encrypts its pages.
+	Secret *protocol.Secret
+	// PollInterval replaces the pause after a page that leaves a following archive current, unless it is zero.
+	PollInterval time.Duration
+	// CheckStorage fails unless the stored pages hold the entries of view. See archive.Files.CheckPages.
 	// Only RecordArchive and FollowLedger call it.
 	CheckStorage func(ctx context.Context, view *ledger.View) error
 	// Key signs the records. Nil records nothing.
@@ -62,7 +66,7 @@ type Archiver struct {
 func New(options Options) *Archiver {
 	return &Archiver{options: options, fetcher: fetcher{replicas: options.Replicas, archive: options.Archive,
 		clusterID: options.Genesis.ClusterID, logger: options.Logger, linkIndex: -1, pageTimeout: minPageTimeout,
-		pageBytes: archive.MaxPageSize, timedOutLinks: make(map[int]bool),
+		secrets: secretReports{expected: options.Secret}, pageBytes: archive.MaxPageSize, timedOutLinks: make(map[int]bool),
 		failures: make([]linkFailure, options.Replicas.GetLinkCount())}}
 }
 
@@ -70,6 +74,9 @@ func (a *Archiver) copyPage(ctx context.Context) (*servedPage, error) {
 	page, err := a.fetcher.fetchPage(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if a.options.Secret == nil && a.fetcher.secrets.findConfirmedSecret().isSet {
+		return nil, ErrSecretAvailable
 	}
 	a.recordedSize = max(a.recordedSize, page.RecordedSize)
 	return page, a.options.Archive.AppendPage(page.VerifiedPage)
@@ -176,7 +183,7 @@ func (a *Archiver) submitRecord(ctx context.Context, view *ledger.View) error {
 
 // FollowLedger extends and records the archive until ctx ends or an error is permanent. It outlasts any outage.
 func (a *Archiver) FollowLedger(ctx context.Context) error {
-	a.fetcher.isFollowing = true
+	a.fetcher.isFollowing, a.fetcher.logsFailures = true, true
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.recordContinuously(ctx) })
 	group.Go(func() error {
@@ -205,7 +212,7 @@ func (a *Archiver) advanceArchive(ctx context.Context) error {
 	}
 	page, err := a.copyPage(ctx)
 	if err == nil && page.GetEnd() == page.Checkpoint.Size {
-		eventloop.SleepUnlessDone(ctx, pollInterval)
+		eventloop.SleepUnlessDone(ctx, cmp.Or(a.options.PollInterval, pollInterval))
 	}
 	return err
 }

@@ -47,6 +47,8 @@ type replicas struct {
 	dropsRecords  bool
 	onRecord      func(*record.Backup)
 	storageError  error
+	// secrets, if set, holds the archive secret of each link.
+	secrets [][]byte
 }
 
 // newReplicas returns a ledger with a key of protocol version 1 and a disputed one of version 3.
@@ -88,10 +90,13 @@ func (r *replicas) ReadArchivePage(
 	if linkIndex == 0 && r.claimedSigner != nil {
 		signer = r.claimedSigner()
 	}
-	encoded := wire.Encode(page)
+	encoded, secret := wire.Encode(page), []byte(nil)
+	if r.secrets != nil {
+		secret = r.secrets[linkIndex]
+	}
 	signed := protocoltest.NewKey(r.Genesis.Referees[linkIndex].Name).Sign(
-		archive.ComputePageDigest(r.Genesis.ClusterID, encoded))
-	return &keyforgev1.ReadArchivePageResponse{Page: encoded,
+		archive.ComputePageDigest(r.Genesis.ClusterID, encoded, secret))
+	return &keyforgev1.ReadArchivePageResponse{Page: encoded, ArchiveSecret: secret,
 		Approval: wire.Encode(&protocol.Approval{Signer: signer, Signature: signed})}, nil
 }
 
@@ -106,6 +111,10 @@ func (r *replicas) SubmitBackupRecord(_ context.Context, _ int, encoded []byte) 
 		r.onRecord(decoded.Body.(*record.Backup))
 	}
 	return r.SubmitCommand(&state.Command{Record: decoded}).Rejection
+}
+
+func (r *replicas) openFiles(path string) archive.Files {
+	return archive.Files{Location: archive.Directory(path), Genesis: r.Genesis, Key: archivetest.Key}
 }
 
 func (r *replicas) newArchiver() *archiver.Archiver {

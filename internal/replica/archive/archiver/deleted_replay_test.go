@@ -29,7 +29,7 @@ func TestProcessRecomputesAReplayThatIsDeletedWhileOpen(t *testing.T) {
 		return
 	}
 	r, replayDirectory := newReplicas(), path+".replay"
-	directory := protocoltest.Require(archiver.OpenDirectory(t.Context(), path, replayDirectory, r.Genesis,
+	directory := protocoltest.Require(archiver.OpenDirectory(t.Context(), r.openFiles(path), replayDirectory,
 		slog.Default()))
 	defer directory.Close()
 	if view := directory.GetView(); view.Size > 1 { // The process has restarted, and has replayed the archive.

@@ -12,38 +12,45 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
 
 // storeName is the only entry of a replay directory, and the only one that is ever deleted.
 const storeName = "replayed-ledger"
 
-// Directory is an open archive on disk, with the ledger that its replay has produced.
+// progressKey holds the archive.CheckProgress in the replay's store. Earlier releases, whose replays hold vault IDs,
+// did not write it.
+var progressKey = []byte("check-progress")
+
+// Directory is an open archive, with the directory of the ledger that its replay has produced.
 type Directory struct {
 	*archive.Archive
-	path, storePath string
-	isDamaged       bool
-	writer          *archive.DirectoryWriter
-	store           *pebblekv.Store
+	files     archive.Files
+	storePath string
+	isDamaged bool
+	progress  archive.CheckProgress
+	writer    archive.Writer
+	store     *pebblekv.Store
 }
 
-// OpenDirectory opens or creates the archive at path. It recomputes replayDirectory if that does not match the archive.
+// OpenDirectory opens or creates the archive in files. It recomputes a replayDirectory that does not match it.
 // If replayDirectory is deleted before Close, the process executes its command line again.
 func OpenDirectory(
-	ctx context.Context, path, replayDirectory string, genesis *protocol.Genesis, logger *slog.Logger,
+	ctx context.Context, files archive.Files, replayDirectory string, logger *slog.Logger,
 ) (*Directory, error) {
-	writer, err := archive.OpenDirectory(path, genesis)
+	writer, err := files.OpenWriter(ctx)
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{path: path, storePath: filepath.Join(replayDirectory, storeName), writer: writer}
-	err = d.resumeArchive(ctx, genesis, logger)
+	d := &Directory{files: files, storePath: filepath.Join(replayDirectory, storeName), writer: writer}
+	err = d.resumeArchive(ctx, logger)
 	if errors.Is(err, archive.ErrForeignReplay) {
 		logger.Warn("replaying the whole archive again", "directory", replayDirectory, "cause", err)
 		err = os.RemoveAll(d.storePath)
 		if err == nil {
-			err = d.resumeArchive(ctx, genesis, logger)
+			err = d.resumeArchive(ctx, logger)
 		}
 	}
 	if err != nil {
@@ -52,22 +59,45 @@ func OpenDirectory(
 	return d, nil
 }
 
-func (d *Directory) resumeArchive(ctx context.Context, genesis *protocol.Genesis, logger *slog.Logger) (err error) {
+func (d *Directory) resumeArchive(ctx context.Context, logger *slog.Logger) (err error) {
 	d.store, err = pebblekv.Open(d.storePath, pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger,
 		OnMissingFile: sync.OnceFunc(func() { d.restartProcess(logger) })})
 	if err != nil {
 		return fmt.Errorf("%w; delete it, or pass another --replay-directory", err)
 	}
-	rebuilder, err := ledger.NewRebuilder(d.store, genesis, nil)
+	rebuilder, err := ledger.NewRebuilder(d.store, d.files.Genesis, nil)
+	if err == nil {
+		rebuilder.OmitsVaultIDs, err = true, d.loadProgress(rebuilder.GetView().Size)
+	}
 	if err != nil {
 		err = fmt.Errorf("%w: %w", archive.ErrForeignReplay, err)
-	} else {
+	} else if err = d.storeProgress(); err == nil {
 		d.Archive, err = d.writer.ResumeArchive(ctx, rebuilder)
 	}
 	if err != nil {
 		return errors.Join(err, d.store.Close())
 	}
 	return nil
+}
+
+func (d *Directory) loadProgress(replayedSize uint64) error {
+	if d.progress = (archive.CheckProgress{}); replayedSize == 1 {
+		return nil
+	}
+	encoded, err := d.store.Get(progressKey)
+	if errors.Is(err, kv.ErrNotFound) {
+		return errors.New("it is from an earlier release")
+	} else if err != nil {
+		return err
+	}
+	return wire.Decode(encoded, &d.progress)
+}
+
+// storeProgress needs no sync: after a crash, the next check only reads more.
+func (d *Directory) storeProgress() error {
+	batch := d.store.NewBatch()
+	batch.Set(progressKey, wire.Encode(&d.progress))
+	return batch.Commit(kv.NoSync)
 }
 
 // restartProcess replaces a store that has lost files, which can be neither used nor closed. To the archive, that is a
@@ -83,16 +113,18 @@ func (d *Directory) restartProcess(logger *slog.Logger) {
 
 // CheckStorage is Options.CheckStorage.
 func (d *Directory) CheckStorage(ctx context.Context, view *ledger.View) error {
-	err := archive.CheckDirectory(ctx, d.path, view)
-	d.isDamaged = errors.Is(err, archive.ErrDamaged)
-	return d.explainDamage(err)
+	if err := d.files.CheckPages(ctx, view, &d.progress); err != nil {
+		d.isDamaged = errors.Is(err, archive.ErrDamaged)
+		return d.explainDamage(err)
+	}
+	return d.storeProgress()
 }
 
 func (d *Directory) explainDamage(err error) error {
 	if !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}
-	return fmt.Errorf("%s: %w; keep it until an archive in a new directory is complete", d.path, err)
+	return fmt.Errorf("%s: %w; keep it until an archive in a new directory is complete", d.files.Location, err)
 }
 
 // Close releases both directories. It deletes the replay of a damaged archive, so that OpenDirectory fails from then

@@ -18,7 +18,7 @@ import (
 func TestDirectoryRecomputesAForeignReplayAndStaysClosedOnceDamaged(t *testing.T) {
 	r, path, replayDirectory := newReplicas(), t.TempDir(), t.TempDir()
 	openDirectory := func(path string) (*archiver.Directory, error) {
-		return archiver.OpenDirectory(t.Context(), path, replayDirectory, r.Genesis, slog.New(slog.DiscardHandler))
+		return archiver.OpenDirectory(t.Context(), r.openFiles(path), replayDirectory, slog.New(slog.DiscardHandler))
 	}
 	extendArchive := func(path string, view *ledger.View, expectedStart uint64) *archiver.Directory {
 		directory := protocoltest.Require(openDirectory(path))

@@ -51,8 +51,10 @@ type fetcher struct {
 	clusterID protocol.ClusterID
 	logger    *slog.Logger
 	// isFollowing makes the replicas report the archive's lag.
-	isFollowing bool
+	isFollowing  bool
+	logsFailures bool
 
+	secrets     secretReports
 	linkIndex   int
 	failures    []linkFailure
 	pageTimeout time.Duration
@@ -150,7 +152,7 @@ func (f *fetcher) requestPage(ctx context.Context) (*servedPage, error) {
 			if errors.Is(err, context.DeadlineExceeded) {
 				f.adaptToTimeout()
 			}
-			if f.failures[f.linkIndex].err == nil && f.isFollowing {
+			if f.failures[f.linkIndex].err == nil && f.logsFailures {
 				f.logger.Warn("a replica serves no page", "endpoint", f.linkIndex%f.replicas.GetEndpointCount()+1, "error", err)
 			}
 			f.failures[f.linkIndex] = linkFailure{err, time.Now().Add(failurePenalty)}
@@ -236,9 +238,9 @@ func (f *fetcher) callLink(ctx context.Context) (*servedPage, error) {
 	if err != nil {
 		return nil, err
 	}
-	digest := archive.ComputePageDigest(f.clusterID, response.GetPage())
+	digest := archive.ComputePageDigest(f.clusterID, response.GetPage(), response.GetArchiveSecret())
 	if err := verified.Authority.VerifyReplicaApprovals(1, digest, []protocol.Approval{approval}); err != nil {
 		return nil, fmt.Errorf("the signature of a page: %w", err)
 	}
-	return &servedPage{verified, approval.Signer}, nil
+	return &servedPage{verified, approval.Signer}, f.secrets.addReport(approval.Signer, response.GetArchiveSecret())
 }

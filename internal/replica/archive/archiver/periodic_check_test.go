@@ -33,7 +33,8 @@ func TestFollowingArchiveFindsDamageWithoutARecord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r, path, result := newReplicas(), t.TempDir(), make(chan error, 1)
-				writer := protocoltest.Require(archive.OpenDirectory(path, r.Genesis))
+				files, progress := r.openFiles(path), new(archive.CheckProgress)
+				writer := protocoltest.Require(files.OpenWriter(t.Context())).(*archive.DirectoryWriter)
 				defer writer.Close()
 				writer.FileSize = 1
 				followed := protocoltest.Require(writer.ResumeArchive(t.Context(),
@@ -44,7 +45,7 @@ func TestFollowingArchiveFindsDamageWithoutARecord(t *testing.T) {
 					result <- archiver.New(archiver.Options{Replicas: r, Genesis: r.Genesis, Archive: followed,
 						Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
 						CheckStorage: func(ctx context.Context, view *ledger.View) error {
-							return archive.CheckDirectory(ctx, path, view)
+							return files.CheckPages(ctx, view, progress)
 						}}).FollowLedger(ctx)
 				}()
 				time.Sleep(30 * time.Second)

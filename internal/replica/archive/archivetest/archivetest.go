@@ -19,6 +19,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
+// Key encrypts the files of tests.
+var Key = archive.NewKey(protocol.Secret{1})
+
 // Memory is an archive whose pages and replayed ledger are in memory.
 type Memory struct {
 	*archive.Archive
@@ -60,10 +63,10 @@ func (m *Memory) CopyLog(log *ledger.CertifiedLog, maxPageBytes int) error {
 	}
 }
 
-// EncodeFile returns the pages so far as a backup file.
+// EncodeFile returns the pages so far as a backup file that Key encrypts.
 func (m *Memory) EncodeFile() []byte {
 	var file bytes.Buffer
-	writer := archive.NewFileWriter(&file, m.GetView().Genesis)
+	writer := archive.NewFileWriter(&file, m.GetView().Genesis, Key)
 	for _, page := range m.Pages {
 		protocoltest.Require(0, writer.WritePage(page))
 	}
@@ -85,10 +88,10 @@ func CertifyView(view *ledger.View, keys ...*signature.PrivateKey) *ledger.Certi
 	return ledger.NewCertifiedLog(view, protocoltest.Require(certified, err))
 }
 
-// EncodeLog returns the backup file of log.
+// EncodeLog returns the backup file of log, in plaintext.
 func EncodeLog(log *ledger.CertifiedLog) []byte {
 	var file bytes.Buffer
-	protocoltest.Require(0, archive.WriteFile(&file, log))
+	protocoltest.Require(0, archive.WriteFile(&file, log, nil))
 	return file.Bytes()
 }
 
@@ -98,7 +101,7 @@ func RestoreFile(file []byte, store kv.Store, genesis *protocol.Genesis, vaultHa
 	if err != nil {
 		return err
 	}
-	return archive.RestoreFile(context.Background(), bytes.NewReader(file), rebuilder, func() (kv.Store, error) {
+	return archive.RestoreFile(context.Background(), bytes.NewReader(file), Key, rebuilder, func() (kv.Store, error) {
 		return kvtest.NewMemory(), nil
 	})
 }

@@ -15,6 +15,15 @@ type EntryHasher struct {
 // NewEntryHasher returns a hasher that holds the log's entries.
 func (l *Log) NewEntryHasher() EntryHasher { return EntryHasher{l.Size, l.frontier} }
 
+// NewPrefixHasher returns a hasher that holds the log's first size entries. size is from 1 to l.Size.
+func (l *Log) NewPrefixHasher(size uint64) (hasher EntryHasher, err error) {
+	hasher.size = size
+	for level := 0; size>>level > 0 && err == nil; level++ {
+		hasher.frontier[level], err = l.readSubtreeHash(level, size>>level-1)
+	}
+	return hasher, err
+}
+
 // NewEntryHasher returns a hasher that holds the genesis record.
 func NewEntryHasher(genesis *protocol.Genesis) (hasher EntryHasher) {
 	hasher.AddEntry((&Log{genesisDigest: genesis.ComputeDigest()}).encodeGenesisEntry())

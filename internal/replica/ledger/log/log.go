@@ -26,9 +26,8 @@ type Log struct {
 // Load returns the log of the first size entries in rows.
 func Load(rows table.Rows, genesisDigest protocol.Digest, size uint64) (loaded Log, err error) {
 	loaded = Log{Size: size, Rows: rows, genesisDigest: genesisDigest, hashCache: new(hashCache)}
-	for level := 0; size>>level > 0 && err == nil; level++ {
-		loaded.frontier[level], err = loaded.readSubtreeHash(level, size>>level-1)
-	}
+	hasher, err := loaded.NewPrefixHasher(size)
+	loaded.frontier = hasher.frontier
 	return loaded, err
 }
 

@@ -112,6 +112,8 @@ type Rules struct {
 	// BindsEpochsToRotation requires a record.RotationClaim with each active operator's next epoch after a
 	// record.RotatePool. An operator without an epoch must replace its first one.
 	BindsEpochsToRotation bool
+	// EncryptsBackups is set once no rollback to a release that reads only plaintext backups is possible.
+	EncryptsBackups bool
 	// HasECDSAKeys accepts protocol.SchemeECDSA.
 	HasECDSAKeys bool
 	// IndexesCurrentState writes the tables CurrentKeys, PendingClosings, Departures and RedrawDigests.
@@ -181,6 +183,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			CountsApprovals:       since(protocol.Version6),
 			MarksReturnedLinks:    since(protocol.Version6),
 			BindsEpochsToRotation: since(protocol.Version6),
+			EncryptsBackups:       since(protocol.Version6),
 			HasECDSAKeys:          since(protocol.Version6),
 
 			IndexesCurrentState: since(protocol.Version6),

@@ -1,0 +1,80 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
+)
+
+// Location holds the files of an archive: a Directory or a Bucket. A copy of one's files is valid in the other.
+type Location interface {
+	String() string
+	// listFiles returns the first limit files whose names follow startAfter, in byte order.
+	listFiles(ctx context.Context, startAfter string, limit int) ([]objectstore.Object, error)
+	// openFile returns an error that wraps fs.ErrNotExist for an absent file. A failed read of the result is damage.
+	openFile(ctx context.Context, name string) (io.ReadCloser, error)
+	// getCheckBytes returns the size of the earlier files that one check reads again.
+	getCheckBytes() int64
+}
+
+// OpenLocation takes a URL s3://BUCKET/PREFIX, or the path of a directory. It reads nothing.
+func OpenLocation(name string, options objectstore.Options) (Location, error) {
+	if !objectstore.IsURL(name) {
+		return Directory(name), nil
+	}
+	bucket, err := objectstore.Open(name, options)
+	return Bucket{bucket}, err
+}
+
+// Directory is the path of a local directory.
+type Directory string
+
+func (d Directory) String() string { return string(d) }
+
+func (d Directory) listFiles(_ context.Context, startAfter string, limit int) (files []objectstore.Object, _ error) {
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		if entry.Name() > startAfter && len(files) < limit {
+			file := objectstore.Object{Name: entry.Name()}
+			if info, err := entry.Info(); err == nil { // A temporary file may be gone.
+				file.Size = info.Size()
+			}
+			files = append(files, file)
+		}
+	}
+	return files, err
+}
+
+func (d Directory) openFile(_ context.Context, name string) (io.ReadCloser, error) {
+	file, err := os.Open(filepath.Join(string(d), name))
+	if err != nil {
+		return nil, err
+	}
+	evictCachedPages(file)
+	return file, nil
+}
+
+func (Directory) getCheckBytes() int64 { return 256 << 20 }
+
+// Bucket is a prefix in object storage.
+type Bucket struct{ *objectstore.Bucket }
+
+func (b Bucket) listFiles(ctx context.Context, startAfter string, limit int) ([]objectstore.Object, error) {
+	return b.ListObjects(ctx, startAfter, limit)
+}
+
+// openFile downloads the whole object, so that a network error never counts as damage.
+func (b Bucket) openFile(ctx context.Context, name string) (io.ReadCloser, error) {
+	content, err := b.ReadObject(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return io.NopCloser(bytes.NewReader(content)), nil
+}
+
+// getCheckBytes is small, because providers charge for reads, and repair their own disks.
+func (Bucket) getCheckBytes() int64 { return 4 << 20 }
