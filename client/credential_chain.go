@@ -272,13 +272,14 @@ func showsLink(status *SpendingKeyStatus, link *protocol.ChainLink) bool {
 
 func newSupersededLinkError(status *SpendingKeyStatus) error {
 	return newConflictError("a later link has made %s the spending key, with its own approvers; check them with "+
-		"`keyforge spending-key status` before you repeat the request", status.GetActiveKey())
+		"`keyforge spending-key status`, and repeat the request with another new key", status.GetActiveKey())
 }
 
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
 // may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
 // It keeps the tenant's approvers: its link never outranks one of EnrollApprovers that the referee did not report.
-// It succeeds only once so many operators have attested the link that no committee can sign under an earlier one.
+// It ends with ConfirmLink. It fails with ErrConflict if this host has had a link signed that lets spendingKey sign
+// with fewer approvals, even one that never took effect.
 // After ErrIncomplete, repeat the call: the key may be replaced, but the witnesses or the operators have not stored
 // that. With an *UnattestedLinkError, the status is returned too.
 // If spendingKey is active already, the call confirms that, without a signature or a record. Only the first such call
@@ -331,7 +332,7 @@ func (c *Client) extendChain(
 			return nil, err
 		}
 	}
-	if err := link.CheckKeyReuse(chain.ListLinks()...); err != nil {
+	if err := link.CheckKeyReuse(append(chain.ListLinks(), trusted.listSignedLinks()...)...); err != nil {
 		return nil, newConflictError("%v", err)
 	}
 	link.Sequence = computeSequence(time.Now())
@@ -339,6 +340,8 @@ func (c *Client) extendChain(
 	if err != nil {
 		return nil, err
 	}
+	trusted.addSignedLink(link) // A replica can keep the link, whatever it answers.
+	logUnsavedChain(c.chains.saveChain(new(*trusted)))
 	link.Signature = signed.Value
 	_, submitErr := c.submitLink(ctx, link)
 	// A retry conflicts with an attempt that was committed, so the status decides.
@@ -371,5 +374,5 @@ func (c *Client) confirmActiveLink(
 		trusted.PolicySequence = link.Sequence
 	}
 	logUnsavedChain(c.chains.saveChain(trusted))
-	return c.waitForAttestations(ctx, &chain.Root, status)
+	return c.waitForAttestations(ctx, &chain.Root, status, false)
 }

@@ -6,7 +6,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
+
+	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -30,26 +33,42 @@ type UnattestedLinkError struct {
 }
 
 func (e *UnattestedLinkError) Error() string {
-	detail := fmt.Sprintf("no attestations were returned (%v)", e.Cause)
-	if e.Cause == nil {
-		names := strings.Join(e.Operators[:min(len(e.Operators), maxNamedOperatorCount)], ", ")
-		if len(e.Operators) > maxNamedOperatorCount {
-			names += ", ..."
-		}
-		detail = fmt.Sprintf("%d operators have attested it and %d have not (%s), expected at least %d and at most %d",
-			e.AttestedCount, len(e.Operators), names, e.minAttestedCount, e.maxUnattestedCount)
+	return "the referee reports the new link as active, but " + e.describeTally() + "; three compromised replicas could " +
+		"still have a replaced spending key sign, under its earlier approvers; repeat the request until it succeeds, and " +
+		"tell the administrators if it does not"
+}
+
+func (e *UnattestedLinkError) describeTally() string {
+	if e.Cause != nil {
+		return fmt.Sprintf("no attestations were returned (%v)", e.Cause)
 	}
-	return "the referee reports the new link as active, but " + detail + "; three compromised replicas could still have " +
-		"a replaced spending key sign, under its earlier approvers; repeat the request until it succeeds, and tell the " +
-		"administrators if it does not"
+	names := strings.Join(e.Operators[:min(len(e.Operators), maxNamedOperatorCount)], ", ")
+	if len(e.Operators) > maxNamedOperatorCount {
+		names += ", ..."
+	}
+	return fmt.Sprintf("%d operators have attested it and %d have not (%s), expected at least %d and at most %d",
+		e.AttestedCount, len(e.Operators), names, e.minAttestedCount, e.maxUnattestedCount)
 }
 
 func (*UnattestedLinkError) Unwrap() error { return ErrIncomplete }
 
 // AttestLink succeeds once so many operators have attested the link in status that no committee can sign under an
-// earlier one. ReplaceSpendingKey and EnrollApprovers end with that check, and EnrollCredentials omits it. The result
-// is the latest status with the same spending key and approvers.
+// earlier one. The result is the latest status with the same spending key and approvers.
 func (c *Client) AttestLink(ctx context.Context, status *SpendingKeyStatus) (*SpendingKeyStatus, error) {
+	return c.checkReportedLink(ctx, status, true)
+}
+
+// ConfirmLink is the check with which ReplaceSpendingKey and EnrollApprovers end, and which EnrollCredentials omits.
+// With approvers it is AttestLink. Any other link needs only as many attestations as a signature needs holders,
+// so that offline operators do not fail the response to a leak, and none if the replicas may run an earlier release and
+// return none. If AttestLink would fail, that is logged to slog.Default.
+func (c *Client) ConfirmLink(ctx context.Context, status *SpendingKeyStatus) (*SpendingKeyStatus, error) {
+	return c.checkReportedLink(ctx, status, false)
+}
+
+func (c *Client) checkReportedLink(
+	ctx context.Context, status *SpendingKeyStatus, needsWholePool bool,
+) (*SpendingKeyStatus, error) {
 	if status.GetLinkSequence() == 0 {
 		return status, nil
 	}
@@ -58,15 +77,17 @@ func (c *Client) AttestLink(ctx context.Context, status *SpendingKeyStatus) (*Sp
 	if err != nil {
 		return nil, err
 	}
-	return c.waitForAttestations(ctx, trusted.getRoot(), status)
+	return c.waitForAttestations(ctx, trusted.getRoot(), status, needsWholePool)
 }
 
 // waitForAttestations returns the latest status once the operators have attested its link, whose key and policy are
-// those of status. It tries each replica once, because one can omit attestations.
+// those of status. It tries each replica once, because one can omit attestations. A link with approvers always needs
+// the whole pool.
 func (c *Client) waitForAttestations(
-	ctx context.Context, root *protocol.ChainRoot, status *SpendingKeyStatus,
+	ctx context.Context, root *protocol.ChainRoot, status *SpendingKeyStatus, needsWholePool bool,
 ) (*SpendingKeyStatus, error) {
 	var unattested *UnattestedLinkError
+	needsWholePool = needsWholePool || status.GetApprovalPolicy() != nil
 	for range c.replicas.links {
 		link := convertHighestLink(status)
 		if link.Sequence == 0 { // Link 0 replaces nothing.
@@ -77,13 +98,17 @@ func (c *Client) waitForAttestations(
 			return status, nil
 		}
 		if counted, isCounted := errors.AsType[*UnattestedLinkError](err); isCounted {
-			unattested = counted
+			// Fewer operators lack a hidden link with approvers, or lie about it.
+			if unattested = counted; !needsWholePool && counted.AttestedCount >= counted.minAttestedCount {
+				logUnattestedLink(counted)
+				return status, nil
+			}
 		} else if unattested == nil {
 			unattested = &UnattestedLinkError{Cause: err}
 		}
 		latest, err := c.readSpendingKey(ctx)
 		if err != nil {
-			break
+			return status, unattested
 		}
 		if latest.GetLinkSequence() > link.Sequence {
 			if !showsLink(latest, &link) {
@@ -92,7 +117,18 @@ func (c *Client) waitForAttestations(
 			status = latest
 		}
 	}
+	// Clients are upgraded first. The previous release lacks the method, and refuses a revoked certificate before that.
+	if !needsWholePool && unattested.Cause != nil &&
+		c.authority.GetAuthority().Genesis.ProtocolVersion < protocol.Version6 {
+		logUnattestedLink(unattested)
+		return status, nil
+	}
 	return status, unattested
+}
+
+func logUnattestedLink(unattested *UnattestedLinkError) {
+	slog.Warn("the Keyforge spending key is replaced, but three compromised replicas could hide that from some holders; "+
+		"repeat the request later", "attestations", unattested.describeTally())
 }
 
 // requestAttestations fails over to another replica unless the result is nil.
@@ -102,14 +138,20 @@ func (c *Client) requestAttestations(ctx context.Context, root *protocol.ChainRo
 	var nonce protocol.Digest
 	rand.Read(nonce[:])
 	var replicaIndex int32
+	var isUnimplemented bool
 	response, err := repeatAttempts(ctx, c.replicas, func() (response *keyforgev1.AttestLinkResponse, _ int32, err error) {
 		response, replicaIndex, err = callReplica(c.replicas, choosePreferred,
 			func(service serviceClient) (*keyforgev1.AttestLinkResponse, error) {
 				return service.AttestLink(ctx, &keyforgev1.AttestLinkRequest{Nonce: nonce[:]})
 			})
+		if isUnimplemented = connect.CodeOf(err) == connect.CodeUnimplemented; isUnimplemented {
+			err = nil // repeatAttempts takes status 404 for a failed connection.
+		}
 		return response, replicaIndex, err
 	})
-	if err == nil {
+	if isUnimplemented {
+		err = errors.New("a replica runs a release without attestations")
+	} else if err == nil {
 		err = verifyAttestations(c.authority.GetAuthority(), root, link, nonce, response)
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // TrustedChain is link 0 of a tenant's credential chain, as a client saw it when it enrolled. With it, the client
@@ -29,6 +30,27 @@ type TrustedChain struct {
 	// PolicySequence is that of the latest link with approvers that the host has submitted or confirmed, or 0. A
 	// replacement of the spending key does not copy the approvers of an earlier link.
 	PolicySequence uint64 `json:"policy_sequence,omitempty"`
+	// SignedLinks holds the encodings of the latest links that the host has had signed, without their signatures. The
+	// ledger may lack them. The host enrolls none of their spending keys under a stricter policy.
+	SignedLinks []Hex `json:"signed_links,omitempty"`
+}
+
+// maxSignedLinkCount limits TrustedChain.SignedLinks.
+const maxSignedLinkCount = 16
+
+// addSignedLink does not modify the previous slice, which copies of t share.
+func (t *TrustedChain) addSignedLink(link protocol.ChainLink) {
+	kept := t.SignedLinks[max(len(t.SignedLinks)-maxSignedLinkCount+1, 0):]
+	t.SignedLinks = append(slices.Clone(kept), wire.Encode(&link))
+}
+
+func (t *TrustedChain) listSignedLinks() (links []protocol.ChainLink) {
+	for _, encoded := range t.SignedLinks {
+		if link := new(protocol.ChainLink); wire.Decode(encoded, link) == nil {
+			links = append(links, *link)
+		}
+	}
+	return links
 }
 
 func (t *TrustedChain) getRoot() *protocol.ChainRoot {

@@ -20,7 +20,10 @@ three lying replicas gain from that.
 | A copy has the reported sequence plus 1 | It never outranks a later policy. But two replacements of one link tie, which [credential-chains](credential-chains.md) rejected |
 | The sequence is a policy epoch, and the time within it (chosen) | A copy never outranks a stated policy, and the later of two copies wins. No encoding, ledger rule or holder changes, and a tenant that never states a policy keeps its sequences |
 
-The stale copy is still signed. It is then one more earlier link, which the next section covers, and the command fails.
+The stale copy is still signed, and the command fails. The first version took that for one more earlier link. But its key
+is the new one, and repeating the command made that key the live one, which nobody destroys. The replicas then held a
+link that let it sign without the approvers. The ledger never has that link, so the host now stores its latest 16 signed
+links before it submits them, and refuses their keys under a stricter policy.
 
 The API refuses a changed policy without a new epoch. A caller that follows the released API sends no policy, and had
 removed the approvers without knowing.
@@ -45,8 +48,23 @@ The first version skipped the check when the command was repeated with the publi
 does, so the repetition succeeded falsely. On 60 operator processes of a loaded machine, a replacement took 0.05 s, and
 its confirmation 0.08 s with ten of 61 stopped. With eleven it failed after 10.3 s. Each is one run.
 
-The price is exit status 3 while more than 10 operators are offline. No lower number is safe, because the replicas choose
-the committees. The replacement is in effect at the referee meanwhile, as it was before.
+That gives exit status 3 while more than 10 operators are offline, and one failure domain has 30. No lower number is safe,
+because the replicas choose the committees. The replacement is in effect at the referee meanwhile.
+
+## Tenants without approvers
+
+The same rule for every link broke programs that follow c5569bf2, in the response to a leak. Clients are also upgraded
+before the replicas, whose status 404 was retried for 25 s and then gave exit status 3.
+
+| option for a link without approvers | result |
+|---|---|
+| All but 10 operators (built first) | Fails during an ordinary outage, and throughout an upgrade |
+| No attestations, as in c5569bf2 | A replacement that a hidden link with approvers outranks succeeds falsely |
+| 21 attestations, and a warning beyond 10 missing ones (chosen) | At most 10 operators lack an attested hidden link, and 10 lie, so that replacement still fails |
+
+A cluster whose genesis precedes version 6 also accepts that no replica returns attestations, which is the guarantee of
+c5569bf2. Accepting only status 404 was not enough: that release refuses a revoked certificate first. With 12 of 60
+operator processes stopped, a replacement took 2.0 s, and against replicas of c5569bf2 0.08 s. Each is one run.
 
 ## What remains
 
@@ -54,9 +72,12 @@ An operator with an empty or old disk, or one that joins later, receives the sam
 a link or the tenant never signed it. It must sign in the second case, so it signs in the first. Likewise a client cannot
 tell a hidden admission from none. Only a source other than the replicas changes that, and operators have none.
 
-Two such sources were designed, and not built. Both would cover operators that join later, and neither an old disk.
+The holders of a reshared key are such a source, so operators that join later are a known issue. These designs are not
+built. Each would cover them, and none an old disk.
 
 | source | cost |
 |---|---|
 | A new operator registers its first epoch only after 21 others have signed which links they hold | Joining needs 21 live operators. A link whose chain a last resort has lost can never be supplied, so it needs a log of links per branch |
 | Descriptors bind a hash of all links, which dealers and signers compare with their own | The same log, a new descriptor for both checkers, and a disagreement stops repairs. New keys gain nothing |
+| A reshare's descriptor binds a minimum sequence, which each dealer checks against its own link and each new holder stores with its share | A dealer knows only the pin, so every pinned reshare must open it, which tells holders the tenant of every repaired key. It also needs a new descriptor, and a rule for a link that a last resort has lost |
+| Dealings carry the link | The same opening, and a holder that missed the session sees only the record |

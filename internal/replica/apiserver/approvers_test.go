@@ -189,6 +189,9 @@ func TestReplacementNeverOutranksApproversThatTheReplicasHide(t *testing.T) {
 					}
 				}
 				requireQuorum("second")
+				// The replicas hold a signed link that lets the third key sign under the earlier policy.
+				requireError(t, replaceKey(func() {}), client.ErrConflict, "sign without these approvers")
+				requireQuorum("second")
 				protocoltest.Require(host.ReplaceSpendingKey(ctx, derivePublicKey("fourth"), recoveryKey))
 				requireQuorum("fourth")
 			})

@@ -96,6 +96,37 @@ func TestEnrollmentIsIncompleteUntilAllButOneOperatorAttestItsLink(t *testing.T)
 	})
 }
 
+// A program that follows the documentation of c5569bf2 expects no error while operators are offline.
+func TestReplacementWithoutApproversNeedsOnlyAThresholdOfAttestations(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		for _, name := range []string{"late-1", "late-2"} {
+			admit := &record.Admit{Admission: ledgertest.NewAdmission(s.fixture.Genesis, name, name)}
+			s.fixture.CommitBody(admit.ProveTicket(s.fixture.Genesis.ClusterID, s.fixture.VRFKey))
+		}
+		var names []string
+		for _, operator := range s.fixture.GetView().Registry.Operators {
+			names = append(names, operator.Name)
+		}
+		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
+		protocoltest.Require(host.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
+			SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
+		threshold := int(s.fixture.Genesis.Threshold)
+		s.invalidateAttestations(attestLinkZero, names[threshold-1:]...)
+		_, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("second"), recoveryKey)
+		requireUnattested(t, err, names[threshold-1:]...)
+
+		s.invalidateAttestations(attestLinkZero, names[threshold:]...)
+		status, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("second"), recoveryKey)
+		requireSuccess(t, err)
+		requireSuccess(t, selectError(host.ConfirmLink(t.Context(), status)))
+		requireUnattested(t, selectError(host.AttestLink(t.Context(), status)), names[threshold:]...)
+		requireUnattested(t, s.enrollTwoApprovers(t), names[threshold:]...)
+		_, err = host.ReplaceSpendingKey(t.Context(), derivePublicKey("third"), recoveryKey)
+		requireUnattested(t, err, names[threshold:]...)
+	})
+}
+
 func TestOneReplicaThatReturnsAttestationsCompletesAnEnrollment(t *testing.T) {
 	for honestIndex := range protocol.RefereeCount {
 		runVirtualService(t, func(t *testing.T, s *virtualService) {

@@ -47,7 +47,7 @@ var methodsWithoutCheckpoint = map[string]string{
 	"TransferLeader": "no ledger",
 
 	"SubmitAdminAction": "revocation", "SubmitAdminActionWithOverride": "revocation",
-	"AttestLink":      "revocation",
+	"AttestLink": "revocation", "ConfirmLink": "revocation",
 	"EnrollApprovers": "revocation", "ReplaceSpendingKey": "revocation", "CancelEnrollment": "revocation",
 }
 

@@ -37,6 +37,27 @@ func (f *fixture) requireNote(expectedText string, arguments ...string) {
 	}
 }
 
+// Clients are upgraded first. The runbook for a leak also allows a revoked certificate.
+func TestCurrentClientReplacesASpendingKeyAtThePreviousRelease(t *testing.T) {
+	previous := getPreviousBuild(t)
+	f := version5Cluster.openCopy(t)
+	f.startReadyNodes(previous, f.listActiveNodes()...)
+	for _, name := range []string{"first.pem", "second.pem", "third.pem", "offline.pem"} {
+		f.requireOutput("spending-key", "create", name)
+	}
+	f.requireOutput("credentials", "create", "leaked", "--dir", "clients")
+	submitAction := func(arguments ...string) {
+		_, err := f.runProgram(previous.getPath("keyforge"), append([]string{"admin"}, arguments...)...)
+		f.requireNoError(err)
+	}
+	submitAction("add-tenant", "leaked", "clients/leaked.crt")
+	flags := []string{"--recovery-key", "offline.pem", "--profile", f.writeTenantProfile("leaked")}
+	f.requireOutput(append([]string{"spending-key", "enroll", "first.pem"}, flags...)...)
+	f.requireNote("without attestations", append([]string{"spending-key", "enroll", "second.pem"}, flags...)...)
+	submitAction("revoke-tenant", "leaked")
+	f.requireNote("no attestations", append([]string{"spending-key", "enroll", "third.pem"}, flags...)...)
+}
+
 func TestNewCertificateResumesSigningDuringTheEnrollmentDelay(t *testing.T) {
 	f := startWithLongDelays(t)
 	countEnrollments := func() int {

@@ -33,7 +33,8 @@ enrollment delay, seven days by default. Pass a spending key that an earlier rel
 --spending-key, or its next signature cancels the enrollment.
 
 Every later enrollment needs a signature by the recovery key, and takes effect at once. A public key then suffices.
-The command exits with status 3 until enough operators have attested that they store the change. Repeat it then.
+The command exits with status 3 until enough operators have attested that they store the change: 21, or all but 10 for
+a tenant with approvers. Repeat it then.
 
 With --approver and --quorum, the recovery key also names approvers, and the holders sign nothing without them. Such an
 enrollment replaces all earlier approvers. One without these flags keeps them. A stricter policy needs a new key.
@@ -105,7 +106,7 @@ func (c *clientInvocation) enrollSpendingKey(
 			if status, err = c.client.EnrollSpendingKey(ctx, spendingKey, nil); err != nil {
 				return nil, err
 			}
-			return c.client.AttestLink(ctx, status)
+			return c.client.ConfirmLink(ctx, status)
 		}
 		enrollment.KeepPending = true
 	}
@@ -115,7 +116,7 @@ func (c *clientInvocation) enrollSpendingKey(
 	} else if err != nil {
 		return nil, err
 	}
-	return c.client.AttestLink(ctx, status) // The command may repeat a replacement that too few operators had attested.
+	return c.client.ConfirmLink(ctx, status) // The command may repeat a replacement that too few operators had attested.
 }
 
 // selectDefaultRecoveryKey returns the key beside spendingKeyPath, which it creates for a first enrollment. It returns

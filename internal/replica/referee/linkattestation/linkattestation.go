@@ -53,6 +53,8 @@ type round struct {
 	awaited  map[signature.PublicKey]bool
 	deadline time.Duration
 	timer    eventloop.Timer
+	// hasApprovers makes the round wait for disconnected operators too, because the client needs nearly all.
+	hasApprovers bool
 }
 
 type collector struct {
@@ -112,6 +114,7 @@ func (c *collector) prepareQuery(tenant string, r *round) error {
 	}
 	r.query = &message.LinkQuery{RootDigest: enrollment.Chain.Root.ComputeDigest(c.Genesis.ClusterID),
 		Sequence: enrollment.Chain.Latest.Sequence}
+	r.hasApprovers = enrollment.Chain.Latest.Policy != nil
 	r.query.NonceRoot, r.nonceProofs = protocol.BuildApprovalTree(leaves)
 	return nil
 }
@@ -148,7 +151,8 @@ func (c *collector) handleAttestation(from machine.Peer, attestation *message.Li
 	}
 	delete(r.awaited, from.Key)
 	r.signatures[from.Key] = attestation.Signature
-	if len(r.awaited) == 0 && len(c.listUnattestedOperators(r)) <= c.Genesis.GetMaxUnattestedCount() {
+	if len(r.awaited) == 0 && (!r.hasApprovers && len(r.signatures) >= int(c.Genesis.Threshold) ||
+		len(c.listUnattestedOperators(r)) <= c.Genesis.GetMaxUnattestedCount()) {
 		c.finishRound(r)
 	}
 }

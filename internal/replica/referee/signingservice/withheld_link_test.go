@@ -2,6 +2,7 @@ package signingservice_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,7 +14,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // withholdLinks keeps every later link from operators.
@@ -101,6 +104,36 @@ func TestOperatorsOutsideTheCommitteeMustAttestALinkToo(t *testing.T) {
 	if f.startAttestation()() {
 		t.Fatalf("the link is attested, although %d operators lack it", len(others))
 	}
+}
+
+// The holders that have attested the link deal the key to operators that joined later and never received it.
+func TestKnownIssueReshareToLaterOperatorsLosesAnAttestedLink(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	f.enrollApprovers(protocoltest.NewKey("next").GetSigner())
+	if !f.startAttestation()() {
+		t.Fatal("the link is not attested")
+	}
+	f.RequireEqual("the number of first holders that accept link 0", f.countSignersOfLinkZero(), 0)
+	var laterOperators []protocol.Member
+	for index := range f.Genesis.CommitteeSize {
+		name := fmt.Sprint("later-", index)
+		laterOperators = append(laterOperators, protocol.Member{SigningKey: protocoltest.NewKey(name).GetPublicKey()})
+		f.withholdLinks(laterOperators)
+		f.AdmitOperator(name)
+	}
+	f.Loop.Advance(5 * time.Second)
+	for _, operator := range f.Genesis.Operators {
+		f.RequireSuccess(f.SubmitAction(&record.Retire{Operator: operator.Name}))
+		f.Loop.Advance(10 * time.Second)
+	}
+	opening := f.getOpening()
+	opening.Chain.Latest = nil
+	knownissue.Bug{Name: "reshare-loses-an-attested-link"}.ExpectFailure(t, func() error {
+		if f.signOutsideLedger(f.GetKey(f.Leader, "vault"), credential, opening) {
+			return errors.New("the new holders signed for the replaced spending key, without an approval")
+		}
+		return nil
+	})
 }
 
 // An operator with an empty disk sees exactly what it would see if the tenant had signed no link.
