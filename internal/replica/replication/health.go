@@ -174,7 +174,13 @@ func (n *Node) tickHealth() {
 		n.callRaft(n.tickHandover)
 		n.callRaft(n.tickPlacement)
 	}
-	n.sendProbes()
+	previous := n.exclusion.replicas
+	n.updateExclusion()
+	for _, p := range n.peers {
+		if n.isReachable(p) && (n.takeTurn(p, &p.sendTimes.probe, lagInterval) || n.exclusion.replicas != previous) {
+			n.sendProbe(p)
+		}
+	}
 }
 
 func (n *Node) sendProbes() {

@@ -135,6 +135,28 @@ func TestStarvedClusterKeepsItsLeaderAndCommits(t *testing.T) {
 	c.waitUntil("a delay that lasts causes a handover", time.Minute, func() bool { return c.findLeader(ids[1:]...) != 0 })
 }
 
+// Each replica handles 70 messages a second. Its peers' periodic ones are 100 to 180 at their full rate.
+func TestStarvedReplicasKeepUpWithTheirPeers(t *testing.T) {
+	t.Parallel()
+	const handlingTime, maxBacklog = time.Second / 70, 3 * time.Second
+	c, ids := startCluster(t, 1, Limits{})
+	for _, r := range c.replicas {
+		r.node.config.IsSaturated = func() bool { return true }
+	}
+	var idleTimes [ReplicaCount + 1]time.Duration
+	c.modelLinks(func(_, to ReplicaID) (time.Duration, float64) {
+		idleTimes[to] = max(idleTimes[to], c.clock.Now()) + handlingTime
+		if backlog := idleTimes[to] - c.clock.Now(); backlog > maxBacklog {
+			t.Fatalf("replica %d is %v behind at %v, expected at most %v", to, backlog, c.clock.Now(), maxBacklog)
+		}
+		return idleTimes[to] - c.clock.Now(), 0
+	})
+	for range 6 {
+		c.clock.Advance(10 * time.Second)
+		c.commitCommands(c.waitForLeader(ids...), 1)
+	}
+}
+
 func TestHungLeaderOfASaturatedClusterHandsOver(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	for _, r := range c.replicas {

@@ -286,7 +286,9 @@ func (n *Node) handleTick() {
 	}
 	if n.tickCount%announcementTicks == 0 {
 		for _, p := range n.peers {
-			n.sendAnnouncement(p)
+			if n.takeTurn(p, &p.sendTimes.announcement, lagInterval) {
+				n.sendAnnouncement(p)
+			}
 			n.expireOutgoingTransfer(p)
 		}
 		n.retryRejoin()

@@ -76,6 +76,7 @@ type peer struct {
 	isServingRebuild bool
 	// unsentHeartbeat is the latest Raft heartbeat for boot that sendHeartbeats has not sent, or nil.
 	unsentHeartbeat *raftpb.Message
+	sendTimes       periodicSendTimes
 	// readAnswer is the answer to the latest query that the peer has answered.
 	readAnswer readAnswer
 }

@@ -234,6 +234,9 @@ func (n *Node) sendHeartbeats() {
 		if p.unsentHeartbeat == nil {
 			continue
 		}
+		if !n.takeTurn(p, &p.sendTimes.heartbeat, lagHeartbeatInterval) { // A later tick sends it.
+			continue
+		}
 		n.sendMessage(p, convertFromRaftMessage(p.unsentHeartbeat))
 		p.unsentHeartbeat = nil
 		if n.heartbeatTimer == nil {
