@@ -16,7 +16,11 @@ const (
 
 // scheduleLossProbe follows the queuing of sent. It requires l.mutex.
 func (l *link) scheduleLossProbe(sent message.Message) {
-	if _, isHeartbeat := sent.(*message.Heartbeat); isHeartbeat || !l.needsLossProbes {
+	switch sent.(type) {
+	case *message.Heartbeat, *message.LeaderAnnouncement: // No session waits for these.
+		return
+	}
+	if !l.needsLossProbes {
 		return
 	}
 	if l.lossProbeTimer != nil {

@@ -19,12 +19,22 @@ type claim struct {
 	expiry, nextQueryTime time.Duration
 }
 
+// computeTimeout returns announcementTimeout, plus the time by which a larger pool's announcements are rarer.
+func computeTimeout(poolSize uint32) time.Duration {
+	return announcementTimeout + max(message.ComputeHeartbeatInterval(poolSize)-message.AnnouncementInterval, 0)
+}
+
+func (l *Link) isAnnouncementRecent() bool {
+	return l.options.Loop.Now()-l.lastAnnouncement < computeTimeout(l.GetPoolSize())
+}
+
 // handleAnnouncement follows the replica that compareWithLeader prefers, and otherwise the higher term, which any
 // replica can forge. It asks for reports only while announcements contradict each other or those reports.
-func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {
-	now, received := l.options.Loop.Now(), &l.claims[l.FindReplica(from)]
-	received.term, received.expiry = term, now+announcementTimeout
-	if l.term > 0 && now-l.lastAnnouncement < announcementTimeout {
+func (l *Link) handleAnnouncement(from signature.PublicKey, announcement *message.LeaderAnnouncement) {
+	now, received, term := l.options.Loop.Now(), &l.claims[l.FindReplica(from)], announcement.Term
+	received.term, received.poolSize = term, announcement.PoolSize
+	received.expiry = now + computeTimeout(announcement.PoolSize)
+	if l.term > 0 && l.isAnnouncementRecent() {
 		margin := l.compareWithLeader(from)
 		if from != l.leader && (term <= l.term || margin < 0) && now >= received.nextQueryTime {
 			received.nextQueryTime = now + minQueryInterval
@@ -36,14 +46,14 @@ func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {
 			return
 		}
 	}
-	l.followLeader(from, term)
+	l.followLeader(from, term, announcement.SendTime)
 }
 
 func (l *Link) handleLeaderReport(from, leader signature.PublicKey) {
 	l.reportedLeaders[from] = leader
 	if index := l.FindReplica(leader); index >= 0 && l.options.Loop.Now() < l.claims[index].expiry &&
 		l.compareWithLeader(leader) > 0 {
-		l.followLeader(leader, l.claims[index].term)
+		l.followLeader(leader, l.claims[index].term, 0)
 	}
 }
 
@@ -64,13 +74,17 @@ func (l *Link) countReports(replica signature.PublicKey) (count int) {
 	return count
 }
 
-func (l *Link) followLeader(replica signature.PublicKey, term uint64) {
+// followLeader sends a heartbeat with announcementTime.
+func (l *Link) followLeader(replica signature.PublicKey, term, announcementTime uint64) {
 	isUnchanged := l.IsLeader(replica) && term == l.term
 	l.leader, l.hasLeader, l.term, l.lastAnnouncement = replica, true, term, l.options.Loop.Now()
+	if !l.isSuspended {
+		heartbeat := l.heartbeat
+		heartbeat.AnnouncementTime = announcementTime
+		l.SendToLeader(&heartbeat)
+	}
 	if !isUnchanged {
 		maps.DeleteFunc(l.reportedLeaders, func(_, leader signature.PublicKey) bool { return leader != replica })
-		interval := l.getHeartbeatInterval()
-		l.sendHeartbeat(interval - message.ComputeOffset(l.options.OffsetKey, interval))
 		l.options.OnLeader()
 	}
 }

@@ -1,5 +1,5 @@
 // Package leaderlink is the part that operators and coordinators share: it tracks which referee
-// replica leads, sends it heartbeats and receives the directory. It is deterministic.
+// replica leads, answers it with heartbeats and receives the directory. It is deterministic.
 package leaderlink
 
 import (
@@ -13,7 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-// announcementTimeout is how long a leader's last announcement keeps lower terms from replacing it.
+// announcementTimeout is how long the last announcement of a small pool's leader keeps lower terms from replacing it.
 // Terms can decrease when the referee is restored from a backup.
 const announcementTimeout = 4 * message.AnnouncementInterval
 
@@ -24,9 +24,6 @@ type Options struct {
 	Referees []protocol.Party
 	// Authority receives the authority changes that replicas announce.
 	Authority *protocol.AuthorityTracker
-	// OffsetKey selects by how much the interval after the first heartbeat to a leader is shortened. That announces
-	// itself to all nodes at once, so their heartbeats would otherwise stay synchronized.
-	OffsetKey signature.PublicKey
 	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
 	MeasureLoad func() int
 	// WallClock, if set, supplies the response to the leader's message.ClockSample.
@@ -70,9 +67,8 @@ type Link struct {
 	// operators is that of the last directory, or of the genesis.
 	operators []signature.PublicKey
 
-	heartbeat      message.Heartbeat
-	heartbeatTimer eventloop.Timer
-	isSuspended    bool
+	heartbeat   message.Heartbeat
+	isSuspended bool
 }
 
 // New returns a Link without a leader.
@@ -143,7 +139,7 @@ func (l *Link) requestProof(replica signature.PublicKey) {
 
 // GetLeader returns the leader, if it is connected and has announced itself recently.
 func (l *Link) GetLeader() (signature.PublicKey, bool) {
-	return l.leader, l.hasLeader && l.options.Loop.Now()-l.lastAnnouncement < announcementTimeout
+	return l.leader, l.hasLeader && l.isAnnouncementRecent()
 }
 
 // IsLeader reports whether peer is the replica that receives the heartbeats.
@@ -197,7 +193,6 @@ func (l *Link) ForgetLeader(peer signature.PublicKey) {
 	}
 	if l.IsLeader(peer) {
 		l.hasLeader = false
-		eventloop.StopTimer(l.heartbeatTimer)
 	}
 }
 
@@ -214,8 +209,7 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 	switch m := m.(type) {
 	case *message.LeaderAnnouncement:
 		if l.FindReplica(from) >= 0 {
-			l.claims[l.FindReplica(from)].poolSize = m.PoolSize
-			l.handleAnnouncement(from, m.Term)
+			l.handleAnnouncement(from, m)
 		}
 	case *message.LeaderReport:
 		if l.FindReplica(from) >= 0 {
@@ -277,16 +271,4 @@ func (l *Link) GetPoolSize() uint32 {
 		return l.claims[index].poolSize
 	}
 	return 0
-}
-
-func (l *Link) getHeartbeatInterval() time.Duration {
-	return message.ComputeHeartbeatInterval(l.GetPoolSize())
-}
-
-func (l *Link) sendHeartbeat(nextDelay time.Duration) {
-	if !l.isSuspended {
-		l.SendToLeader(new(l.heartbeat))
-	}
-	eventloop.StopTimer(l.heartbeatTimer)
-	l.heartbeatTimer = l.options.Loop.Schedule(nextDelay, func() { l.sendHeartbeat(l.getHeartbeatInterval()) })
 }

@@ -49,7 +49,7 @@ func TestFollowsHighestTerm(t *testing.T) {
 	f.announceLeader(second, 2)
 	f.announceLeader(unknownPeer, 3)
 	f.loop.Advance(3 * message.HeartbeatInterval)
-	if !f.IsLeader(second) || f.leaderCount != 2 || len(f.heartbeats[first]) != 1 || len(f.heartbeats[second]) != 4 {
+	if !f.IsLeader(second) || f.leaderCount != 2 || len(f.heartbeats[first]) != 1 || len(f.heartbeats[second]) != 2 {
 		t.Fatalf("leader is %s after %d changes, with heartbeats %v", f.leader, f.leaderCount, f.heartbeats)
 	}
 }
@@ -84,9 +84,20 @@ func TestHeartbeatReportsOnlyLeadersDirectory(t *testing.T) {
 	f.announceLeader(first, 1)
 	f.HandleMessage(first, &message.Directory{Revision: 4})
 	f.HandleMessage(second, &message.Directory{Revision: 9})
-	f.loop.Advance(message.HeartbeatInterval)
-	if heartbeat := f.heartbeats[first][1]; heartbeat.DirectoryRevision != 4 ||
+	f.HandleMessage(first, &message.LeaderAnnouncement{Term: 1, SendTime: 7})
+	if heartbeat := f.heartbeats[first][1]; heartbeat.DirectoryRevision != 4 || heartbeat.AnnouncementTime != 7 ||
 		f.directoryCount != 1 {
 		t.Fatalf("heartbeat is %+v after %d directories", heartbeat, f.directoryCount)
+	}
+}
+
+func TestLeaderOfALargePoolHasALongerTimeout(t *testing.T) {
+	f := newFixture()
+	f.HandleMessage(first, &message.LeaderAnnouncement{Term: 1, PoolSize: 3000})
+	for _, expected := range []bool{true, false} {
+		f.loop.Advance(announcementTimeout)
+		if _, hasLeader := f.GetLeader(); hasLeader != expected {
+			t.Fatalf("hasLeader is %t at %v, expected %t", hasLeader, f.loop.Now(), expected)
+		}
 	}
 }

@@ -107,7 +107,7 @@ func (f *fixture) removeEpochs() {
 
 func (f *fixture) announceLeader() {
 	f.sendFromReplica(f.leader, &message.LeaderAnnouncement{Term: f.term})
-	f.loop.Schedule(message.AnnouncementInterval, f.announceLeader)
+	f.loop.Schedule(message.HeartbeatInterval, f.announceLeader)
 }
 
 func (f *fixture) sendFromReplica(replica int, m message.Message) {

@@ -149,8 +149,8 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees,
 		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
 		OnRecovery:  n.handleRecovery,
-		MeasureLoad: options.MeasureLoad, OffsetKey: n.signingKey,
-		WallClock: options.WallClock,
+		MeasureLoad: options.MeasureLoad,
+		WallClock:   options.WallClock,
 	})
 	n.startPads()
 	n.workers = delegation.NewTable(options.Authority, options.OnWorker)

@@ -38,7 +38,7 @@ func TestFollowerThatAnnouncesATermTakesNoHeartbeats(t *testing.T) {
 			}
 			requireLeaderIsFollowed := func() {
 				c.Sent = nil
-				c.Loop.Advance(2 * message.HeartbeatInterval)
+				c.Loop.Advance(message.AnnouncementInterval + message.HeartbeatInterval)
 				for index, receiver := range receivers {
 					if hasSentHeartbeat(receiver, liar) || !hasSentHeartbeat(receiver, c.Leader.GetIdentityKey()) {
 						t.Fatalf("node %d sends heartbeats to the liar, or none to the leader", index)

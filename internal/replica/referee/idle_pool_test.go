@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -33,4 +34,19 @@ func TestPoolWithLongHeartbeatIntervalsIsQuietAndFollowsItsOperators(t *testing.
 	c.WaitUntil("the silent operator is offline", interval+time.Second, func() bool { return !isOnline() })
 	c.Intercept = nil
 	c.WaitUntil("the operator is online", 250*time.Millisecond, isOnline)
+}
+
+func TestLateSessionFindsItsFailedMembersBeforeTheirHeartbeatsAreDue(t *testing.T) {
+	const poolSize = 450
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: poolSize})
+	c.Loop.Advance(message.MaxHeartbeatInterval)
+	failed := make(map[signature.PublicKey]bool)
+	c.Intercept = func(m *refereetest.Message) {
+		if refereetest.HasType[*message.DealRequest](m) && len(failed) < int(c.Genesis.CommitteeSize) {
+			failed[m.To] = true
+		}
+		m.IsDropped = failed[m.From]
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 2*time.Second))
+	c.RequireEqual("the number of offline operators", c.GetMetric(c.Leader, "ledger_offline_operators"), len(failed))
 }

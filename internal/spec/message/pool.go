@@ -11,34 +11,37 @@ import (
 
 // Intervals that referees and their peers agree on.
 const (
-	// HeartbeatInterval is how often a coordinator, or an operator of a small pool, sends a Heartbeat to the leader.
+	// HeartbeatInterval is how often the leader requests a Heartbeat from an operator of a small pool.
 	HeartbeatInterval = 300 * time.Millisecond
-	// MaxHeartbeatInterval is that of an operator of a large pool.
-	MaxHeartbeatInterval = time.Second
-	// AnnouncementInterval is how often the leader repeats its LeaderAnnouncement.
+	// MaxHeartbeatInterval is that of a large pool.
+	MaxHeartbeatInterval = 3 * time.Second
+	// AnnouncementInterval is how often the leader repeats its LeaderAnnouncement to replicas and coordinators.
 	AnnouncementInterval = time.Second
 )
 
 const maxEndpointCount = 10_000
 
 // LeaderAnnouncement tells a peer that the sender leads the referee. Peers follow the highest
-// term, unless LeaderReports contradict it, and send a Heartbeat at once when it increases.
+// term, unless LeaderReports contradict it, and answer each one of their leader with a Heartbeat.
 type LeaderAnnouncement struct {
 	Term uint64
 	// PoolSize is the argument of ComputeHeartbeatInterval for the receiver. It is 0 unless that is an operator.
 	PoolSize uint32
+	// SendTime is on the leader's monotonic clock, in nanoseconds.
+	SendTime uint64
 }
 
 // Transcode implements wire.Value.
 func (m *LeaderAnnouncement) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Term)
 	wire.Uint(c, &m.PoolSize)
+	wire.Uint(c, &m.SendTime)
 }
 
-// ComputeHeartbeatInterval limits a pool to 500 heartbeats a second, as far as MaxHeartbeatInterval allows. A failed
-// operator is found later in a larger pool, but is also in fewer of the committees that are drawn meanwhile.
+// ComputeHeartbeatInterval limits a pool to 150 heartbeats a second, as far as MaxHeartbeatInterval allows. The leader
+// asks the members of a late session sooner.
 func ComputeHeartbeatInterval(poolSize uint32) time.Duration {
-	return min(max(time.Duration(poolSize)*2*time.Millisecond, HeartbeatInterval), MaxHeartbeatInterval)
+	return min(max(time.Duration(poolSize)*time.Second/150, HeartbeatInterval), MaxHeartbeatInterval)
 }
 
 // LeaderQuery asks a replica for its leader. An operator or coordinator sends it if two replicas announce themselves.
@@ -94,12 +97,15 @@ type Heartbeat struct {
 	DirectoryRevision uint64
 	// Registration is the latest one received since the sender started. It is zero for a coordinator.
 	Registration Registration
+	// AnnouncementTime is the SendTime of the LeaderAnnouncement that it answers, or 0.
+	AnnouncementTime uint64
 }
 
 // Transcode implements wire.Value.
 func (m *Heartbeat) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.DirectoryRevision)
 	m.Registration.Transcode(c)
+	wire.Uint(c, &m.AnnouncementTime)
 }
 
 // CoordinatorNoticeInterval is the time between two CoordinatorNotice messages.

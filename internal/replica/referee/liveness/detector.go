@@ -18,9 +18,13 @@ const (
 	// MinSilenceTimeout is the least silence after which an operator is Offline. It grows by as much as the interval of
 	// its heartbeats exceeds message.HeartbeatInterval.
 	MinSilenceTimeout = time.Second
-	// MaxSilenceTimeout caps the silence that an operator with late heartbeats is allowed.
+	// MaxSilenceTimeout caps the silence that an operator with late heartbeats is allowed. It grows like the least one.
 	MaxSilenceTimeout = 5 * time.Second
 
+	// minExpediteSilence is the silence from which ExpediteHeartbeat has an effect.
+	minExpediteSilence = time.Second
+	// roundTripDecay is the fraction, inverted, that an operator's peak round trip loses per sample.
+	roundTripDecay = 8
 	// overdueMargin is how long before its silence timeout an operator is overdue.
 	overdueMargin = 550 * time.Millisecond
 	// poolLatenessFactor scales the mean lateness of all heartbeats to a bound on that of one.
@@ -60,9 +64,9 @@ type Detector struct {
 
 type operatorState struct {
 	// link is Online after a heartbeat, and Offline after the link has closed.
-	link          State
-	lastHeartbeat time.Duration // On Detector.clock.
-	peakLateness  time.Duration
+	link                        State
+	lastHeartbeat               time.Duration // On Detector.clock.
+	peakLateness, peakRoundTrip time.Duration
 	// element is the operator's in Detector.recent, or nil.
 	element *list.Element
 }
@@ -95,7 +99,7 @@ func (d *Detector) RecordHeartbeat(id protocol.OperatorID) {
 	operator := d.getOperator(id)
 	gap := d.clock - operator.lastHeartbeat
 	// A short gap is not sampled, so that a flood of heartbeats cannot shorten the timeout of others.
-	if operator.link == Online && gap >= d.interval/2 && gap <= MaxSilenceTimeout {
+	if operator.link == Online && gap >= d.interval/2 && gap <= d.getMaxTimeout() {
 		lateness := max(gap-d.interval-TickInterval, 0)
 		d.meanLateness += (min(lateness, MinSilenceTimeout) - d.meanLateness) / poolLatenessWeight
 		operator.peakLateness = max(lateness, operator.peakLateness-operator.peakLateness/peakLatenessDecay)
@@ -106,6 +110,25 @@ func (d *Detector) RecordHeartbeat(id protocol.OperatorID) {
 	} else {
 		d.recent.MoveToBack(operator.element)
 	}
+}
+
+// RecordRoundTrip records how long an operator took to answer a request for a heartbeat.
+func (d *Detector) RecordRoundTrip(id protocol.OperatorID, roundTrip time.Duration) {
+	operator := d.getOperator(id)
+	operator.peakRoundTrip = max(roundTrip, operator.peakRoundTrip-operator.peakRoundTrip/roundTripDecay)
+}
+
+// ExpediteHeartbeat makes a punctual operator's next heartbeat due after its round trip, if that is sooner. If it
+// reports true, the caller must request that heartbeat, and treat the operator as one of TakeLateOperators.
+func (d *Detector) ExpediteHeartbeat(id protocol.OperatorID) bool {
+	operator := d.getOperator(id)
+	assumedTime := d.clock + operator.peakRoundTrip - d.interval
+	if !d.IsPunctual(id) || d.clock-operator.lastHeartbeat < minExpediteSilence || assumedTime >= operator.lastHeartbeat {
+		return false
+	}
+	d.recent.Remove(operator.element)
+	operator.element, operator.lastHeartbeat = nil, assumedTime
+	return true
 }
 
 // TakeLateOperators returns each operator once whose silence since its last heartbeat could make it overdue. Its cost
@@ -156,6 +179,10 @@ func (d *Detector) getMinTimeout() time.Duration {
 	return MinSilenceTimeout + d.interval - message.HeartbeatInterval
 }
 
+func (d *Detector) getMaxTimeout() time.Duration {
+	return MaxSilenceTimeout + d.interval - message.HeartbeatInterval
+}
+
 func (d *Detector) computeTimeout(operator *operatorState) time.Duration {
-	return min(d.getMinTimeout()+max(poolLatenessFactor*d.meanLateness, operator.peakLateness), MaxSilenceTimeout)
+	return min(d.getMinTimeout()+max(poolLatenessFactor*d.meanLateness, operator.peakLateness), d.getMaxTimeout())
 }

@@ -91,6 +91,24 @@ func TestLargePoolHasALongerTimeout(t *testing.T) {
 	requireState(t, d, Offline)
 }
 
+func TestExpeditedHeartbeatIsDueAfterTheOperatorsRoundTrip(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, time.Second} {
+		d := NewDetector(0)
+		d.SetPoolSize(3000)
+		d.RecordHeartbeat(7)
+		d.RecordRoundTrip(7, roundTrip)
+		isEarlyCallEffective := d.ExpediteHeartbeat(7)
+		tickFor(d, minExpediteSilence)
+		if isEarlyCallEffective || !d.ExpediteHeartbeat(7) || d.ExpediteHeartbeat(7) {
+			t.Fatalf("expected only the first call after %v of silence to expedite the heartbeat", minExpediteSilence)
+		}
+		tickFor(d, roundTrip+MinSilenceTimeout-message.HeartbeatInterval)
+		requireState(t, d, Online)
+		tickFor(d, TickInterval)
+		requireState(t, d, Offline)
+	}
+}
+
 func TestNoPunctualOperatorIsOverdue(t *testing.T) {
 	const operatorCount = 50
 	random, d, lateCount := rand.New(rand.NewPCG(1, 2)), NewDetector(0), 0

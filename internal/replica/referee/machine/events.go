@@ -92,6 +92,9 @@ type SessionFinished struct {
 	Duration time.Duration
 }
 
+// MembersAwaited lists, in ascending order, the members of the sessions that are late. It follows each Tick with any.
+type MembersAwaited struct{ Operators []protocol.OperatorID }
+
 // SessionHold reports whether a session must stay open for evidence that is not yet refused, or decided by the ledger.
 // It follows each change, and each SessionStarted.
 type SessionHold struct {

@@ -3,12 +3,10 @@ package pool
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -36,8 +34,7 @@ func (p *monitor) handleTick(machine.Tick) {
 	}
 	p.publishCondition()
 	p.updateAvailability()
-	p.announceToOperators(int(time.Duration(len(p.registry.Operators)) * (p.Now() - p.announcementTime) /
-		message.AnnouncementInterval))
+	p.continueAnnouncements()
 }
 
 // listWatchedOperators returns the watched operators of the registry in ascending order.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
@@ -81,7 +80,8 @@ func Start(c *Context) {
 		watched: make(map[protocol.OperatorID]bool)}
 	machine.HandleEvent(c, p.startTerm)
 	machine.HandleEvent(c, p.handleTick)
-	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceLeadership() })
+	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceToOtherRoles() })
+	machine.HandleEvent(c, p.expediteHeartbeats)
 	machine.HandleEvent(c, func(machine.Committed) { p.handleRegistry(p.GetView().GetRegistry()) })
 	machine.HandleEvent(c, func(peer machine.Connected) {
 		p.sendAnnouncement(peer.Key, peer.Role == machine.RoleOperator)
@@ -114,7 +114,9 @@ func (p *monitor) startTerm(event machine.TermStarted) {
 	p.term = event.Term
 	p.recordMissingLinks()
 	p.handleRegistry(p.GetView().GetRegistry())
-	p.announceLeadership()
+	p.announceToOtherRoles()
+	p.announceToOperators(len(p.registry.Operators))
+	p.announcementTime, p.announcedCount = p.Now(), 0
 }
 
 // recordMissingLinks denies the grace period to the operators that have failed with or before the last leader. If more
@@ -135,33 +137,6 @@ func (p *monitor) recordMissingLinks() {
 		for _, id := range missing {
 			p.detector.RecordDisconnect(id)
 		}
-	}
-}
-
-// announceLeadership completes the current round of announcements and starts the next. The ticks of one
-// message.AnnouncementInterval share a round's operators, because other messages would queue behind one burst.
-func (p *monitor) announceLeadership() {
-	for _, party := range slices.Concat(p.Genesis.Referees, p.Genesis.Coordinators) {
-		p.sendAnnouncement(party.Key, false)
-	}
-	p.announceToOperators(len(p.registry.Operators))
-	p.announcementTime, p.announcedCount = p.Now(), 0
-}
-
-// announceToOperators continues the round up to the operator ID endID.
-func (p *monitor) announceToOperators(endID int) {
-	for ; p.announcedCount < min(endID, len(p.registry.Operators)); p.announcedCount++ {
-		p.sendAnnouncement(p.registry.Operators[p.announcedCount].SigningKey, true)
-	}
-}
-
-func (p *monitor) sendAnnouncement(peer signature.PublicKey, isOperator bool) {
-	announcement := &message.LeaderAnnouncement{Term: p.term}
-	if isOperator {
-		announcement.PoolSize = uint32(p.poolSize)
-	}
-	if p.IsConnected(peer) {
-		p.Send(peer, announcement)
 	}
 }
 
@@ -244,6 +219,9 @@ func (p *monitor) updateDirectories() {
 func (p *monitor) handleOperatorHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
 	operator := from.Operator
 	p.detector.RecordHeartbeat(operator.ID)
+	if sendTime := heartbeat.AnnouncementTime; sendTime != 0 && sendTime <= uint64(p.Now()) {
+		p.detector.RecordRoundTrip(operator.ID, p.Now()-time.Duration(sendTime))
+	}
 	if p.publishReachability(operator.ID) {
 		p.publishCondition()
 	}

@@ -66,6 +66,7 @@ func Start(c *Context, limiter *scheduler.Limiter) {
 	machine.HandleEvent(c, m.submitRequest)
 	machine.HandleEvent(c, m.cancelRequest)
 	machine.HandleEvent(c, func(machine.Tick) { m.refuseWaitersIfUnavailable() })
+	machine.HandleEvent(c, m.publishAwaitedMembers)
 	machine.HandleEvent(c, m.handleCommit)
 	machine.HandleEvent(c, m.releaseCertifiedPermits)
 	// This is a separate step, so that the waiters which handleCommit has answered are gone.
