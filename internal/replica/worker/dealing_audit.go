@@ -21,7 +21,7 @@ const (
 	auditRate        = 2000
 	auditRequestCost = 3
 	auditBurst       = protocol.MaxCommitteeSize * (protocol.MaxCommitteeSize + auditRequestCost)
-	// At a high rate of sessions, each operator can make a worker forward forwardingBurst dealings, and then one per
+	// Under load, each operator can make a worker forward forwardingBurst dealings, and then one per
 	// forwardingInterval. The burst covers the sessions of an absent member until the draw skips it.
 	forwardingBurst    = 128
 	forwardingInterval = 10 * time.Second
@@ -29,9 +29,9 @@ const (
 	maxAuditedSessionCount = 1024
 )
 
-// dealingAuditor keeps the unused dealings of a separate worker from its replica while the rate of sessions is high. It
-// shows them to the members itself, and forwards only those that a member has not checked in time. See
-// journal/replica-traffic.md.
+// dealingAuditor keeps the unused dealings of a separate worker from its replica while the cluster is busy, or its
+// rate of sessions is high. It shows them to the members itself, and forwards only those that a member has not checked
+// in time. See journal/replica-traffic.md.
 type dealingAuditor struct {
 	node        *Node
 	descriptors *simplelru.LRU[protocol.SessionID, *protocol.SignedDescriptor]
@@ -57,7 +57,7 @@ func newDealingAuditor(n *Node) *dealingAuditor {
 		forwardingLimiters: make(map[signature.PublicKey]*rate.Limiter)}
 }
 
-func (a *dealingAuditor) isRateHigh() bool { return a.node.state.SendDelay > 0 }
+func (a *dealingAuditor) isLoaded() bool { return a.node.state.IsBusy || a.node.state.SendDelay > 0 }
 
 func (a *dealingAuditor) takeTokens(limiter *rate.Limiter, count int) bool {
 	return limiter.AllowN(eventloop.ConvertLoopTime(a.node.options.Loop.Now()), count)
@@ -67,7 +67,7 @@ func (a *dealingAuditor) takeTokens(limiter *rate.Limiter, count int) bool {
 func (a *dealingAuditor) Send(to signature.PublicKey, m message.Message) {
 	unused, isUnused := m.(*message.UnusedDealings)
 	var signed *protocol.SignedDescriptor
-	if isUnused && a.isRateHigh() && a.audits[unused.SessionID] == nil {
+	if isUnused && a.isLoaded() && a.audits[unused.SessionID] == nil {
 		signed, _ = a.descriptors.Peek(unused.SessionID)
 	}
 	if signed == nil {
@@ -130,7 +130,7 @@ func (a *dealingAuditor) admitForwarding(operator signature.PublicKey) bool {
 	if a.forwardingLimiters[operator] == nil {
 		a.forwardingLimiters[operator] = rate.NewLimiter(rate.Every(forwardingInterval), forwardingBurst)
 	}
-	isAdmitted := !a.isRateHigh() || a.takeTokens(a.forwardingLimiters[operator], 1)
+	isAdmitted := !a.isLoaded() || a.takeTokens(a.forwardingLimiters[operator], 1)
 	if !isAdmitted {
 		a.droppedCount++
 	}
