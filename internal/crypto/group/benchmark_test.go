@@ -60,6 +60,7 @@ func BenchmarkOperations(b *testing.B) {
 			{"CombineRowsByScalars31x21", func() { CombineRowsByScalars(g, shortScalars, rows) }},
 			{"CombineRowsAtRandom21x31", func() { CombineRowsAtRandom(g, slices.Collect(slices.Chunk(decoded, 31))) }},
 			{"CombineRows21x31", func() { CombineRows(g, weights[:21], slices.Collect(slices.Chunk(decoded, 31))) }},
+			{"TabulateScalars21x31", func() { TabulateScalars(g, scalars[:21], 31) }},
 			{"SumPowers20", func() { SumPowers(g, decoded[:20], 22) }},
 			{"TabulatePoints21x31", func() { TabulatePoints(g, points[:21], 31) }},
 			{"Add", func() { result.Add(result, p) }},
@@ -85,6 +86,7 @@ func BenchmarkSecpField(b *testing.B) {
 	value := secpBeta
 	runBenchmarkCases(b, "", []benchmarkCase{
 		{"multiply", func() { value.multiplyElements(&value, &secpGenerator.x) }},
+		{"square", func() { value.squareElement(&value) }},
 		{"invert", func() { value.invertElement(&value).addElements(&value, &secpBeta) }},
 		{"invertPublic", func() { value.invertPublicElement(&value).addElements(&value, &secpBeta) }},
 	})

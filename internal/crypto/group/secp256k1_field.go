@@ -148,12 +148,56 @@ func (e *fieldElement) multiplyElements(a, b *fieldElement) *fieldElement {
 	t6, carry = bits.Add64(t6, l3, carry)
 	t7, _ := bits.Add64(h3, 0, carry)
 
+	return e.reduceProduct(t0, t1, t2, t3, t4, t5, t6, t7)
+}
+
+// squareElement computes the six products of different limbs once, and doubles their sum, which is below 2^448.
+func (e *fieldElement) squareElement(a *fieldElement) *fieldElement {
+	h0, t1 := bits.Mul64(a[0], a[1])
+	h1, l1 := bits.Mul64(a[0], a[2])
+	h2, l2 := bits.Mul64(a[0], a[3])
+	h3, l3 := bits.Mul64(a[1], a[3])
+	h4, l4 := bits.Mul64(a[2], a[3])
+	t2, carry := bits.Add64(l1, h0, 0)
+	t3, carry := bits.Add64(l2, h1, carry)
+	t4, carry := bits.Add64(l3, h2, carry)
+	t5, carry := bits.Add64(l4, h3, carry)
+	t6, _ := bits.Add64(h4, 0, carry)
+	h0, l0 := bits.Mul64(a[1], a[2])
+	t3, carry = bits.Add64(t3, l0, 0)
+	t4, carry = bits.Add64(t4, h0, carry)
+	t5, carry = bits.Add64(t5, 0, carry)
+	t6, _ = bits.Add64(t6, 0, carry)
+
+	t1, carry = bits.Add64(t1, t1, 0)
+	t2, carry = bits.Add64(t2, t2, carry)
+	t3, carry = bits.Add64(t3, t3, carry)
+	t4, carry = bits.Add64(t4, t4, carry)
+	t5, carry = bits.Add64(t5, t5, carry)
+	t6, t7 := bits.Add64(t6, t6, carry)
+
+	h0, t0 := bits.Mul64(a[0], a[0])
+	h1, l1 = bits.Mul64(a[1], a[1])
+	h2, l2 = bits.Mul64(a[2], a[2])
+	h3, l3 = bits.Mul64(a[3], a[3])
+	t1, carry = bits.Add64(t1, h0, 0)
+	t2, carry = bits.Add64(t2, l1, carry)
+	t3, carry = bits.Add64(t3, h1, carry)
+	t4, carry = bits.Add64(t4, l2, carry)
+	t5, carry = bits.Add64(t5, h2, carry)
+	t6, carry = bits.Add64(t6, l3, carry)
+	t7, _ = bits.Add64(t7, h3, carry)
+	return e.reduceProduct(t0, t1, t2, t3, t4, t5, t6, t7)
+}
+
+// reduceProduct stores the remainder of an integer of eight limbs.
+func (e *fieldElement) reduceProduct(t0, t1, t2, t3, t4, t5, t6, t7 uint64) *fieldElement {
 	// 2^256 is congruent to the complement of p. After this block, t4 is at most the complement.
-	h0, l0 = bits.Mul64(t4, secpComplement)
-	h1, l1 = bits.Mul64(t5, secpComplement)
-	h2, l2 = bits.Mul64(t6, secpComplement)
-	h3, l3 = bits.Mul64(t7, secpComplement)
-	l1, carry = bits.Add64(l1, h0, 0)
+	h0, l0 := bits.Mul64(t4, secpComplement)
+	h1, l1 := bits.Mul64(t5, secpComplement)
+	h2, l2 := bits.Mul64(t6, secpComplement)
+	h3, l3 := bits.Mul64(t7, secpComplement)
+	l1, carry := bits.Add64(l1, h0, 0)
 	l2, carry = bits.Add64(l2, h1, carry)
 	l3, carry = bits.Add64(l3, h2, carry)
 	h3, _ = bits.Add64(h3, 0, carry)
@@ -202,10 +246,6 @@ func (e *fieldElement) scaleElement(a *fieldElement, factor uint64) *fieldElemen
 	t3, carry := bits.Add64(l3, h2, carry)
 	t4, _ := bits.Add64(h3, 0, carry)
 	return e.foldLimb(t0, t1, t2, t3, t4)
-}
-
-func (e *fieldElement) squareElement(a *fieldElement) *fieldElement {
-	return e.multiplyElements(a, a)
 }
 
 // findSquareRoot stores a^((p+1)/4), and reports whether that is a square root of a.

@@ -94,13 +94,22 @@ type SessionID [16]byte
 type OperatorID uint32
 
 // ComputeDigest hashes a domain separation tag and fields, each prefixed with its length.
-func ComputeDigest(tag string, fields ...[]byte) Digest {
+func ComputeDigest(tag string, fields ...[]byte) Digest { return hashFields(tag, nil, fields) }
+
+// hashFields is ComputeDigest of two lists of fields. Appending one to the other would move the fields to the heap.
+func hashFields(tag string, first, second [][]byte) Digest {
 	const prefix = "keyforge/v1/"
 	// Most inputs fit the buffer, and each call of a hash costs about as much as one of its blocks.
 	buffer := binary.AppendUvarint(make([]byte, 0, 256), uint64(len(prefix)+len(tag)))
 	buffer = append(append(buffer, prefix...), tag...)
 	hash := sha256.New()
-	for _, field := range fields {
+	for index := range len(first) + len(second) {
+		var field []byte
+		if index < len(first) {
+			field = first[index]
+		} else {
+			field = second[index-len(first)]
+		}
 		buffer = binary.AppendUvarint(buffer, uint64(len(field)))
 		if len(field)+binary.MaxVarintLen64 <= cap(buffer)-len(buffer) {
 			buffer = append(buffer, field...)
@@ -124,7 +133,7 @@ func computeValueDigest(tag string, value wire.Value, fields ...[]byte) Digest {
 	buffer := encodingBuffers.Get().(*[]byte)
 	defer encodingBuffers.Put(buffer)
 	*buffer = wire.Append((*buffer)[:0], value)
-	return ComputeDigest(tag, append(fields, *buffer)...)
+	return hashFields(tag, fields, [][]byte{*buffer})
 }
 
 // encodeInteger returns an integer as a digest field.

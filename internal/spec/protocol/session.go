@@ -201,8 +201,7 @@ func (s *Session) GetDealer(index Index) *Member { return &s.GetDealers()[index-
 
 // computeDigest hashes fields under tag, the session context and the index of their author.
 func (s *Session) computeDigest(tag string, author Index, fields ...[]byte) Digest {
-	bound := append(make([][]byte, 0, 8), s.Context[:], encodeInteger(author))
-	return ComputeDigest(tag, append(bound, fields...)...)
+	return hashFields(tag, [][]byte{s.Context[:], encodeInteger(author)}, fields)
 }
 
 // ReshareQuorum is the number of referee replicas that must sign the descriptor of a reshare.

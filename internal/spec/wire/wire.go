@@ -108,6 +108,10 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(*field))
 		return
 	}
+	if len(c.buffer) > 0 && c.buffer[0] < 0x80 && c.err == nil { // Most integers have one byte.
+		*field, c.buffer = T(c.buffer[0]), c.buffer[1:]
+		return
+	}
 	value, size := binary.Uvarint(c.buffer)
 	switch {
 	case c.err != nil:
@@ -176,11 +180,12 @@ func (c *Codec) Fixed(field []byte) {
 
 // Bytes transcodes a byte string of at most limit bytes. An empty string decodes to nil.
 func (c *Codec) Bytes(field *[]byte, limit int) {
-	length := c.transcodeLength(len(*field), limit)
 	if c.decoding {
-		*field = c.consumeBytes(length)
+		*field = c.consumeBytes(c.transcodeLength(0, limit))
 		return
 	}
+	length := len(*field)
+	c.buffer = binary.AppendUvarint(c.buffer, uint64(length))
 	if c.grow != nil && length > cap(c.buffer)-len(c.buffer) {
 		c.buffer = c.grow(c.buffer, length)
 	}
