@@ -9,9 +9,9 @@ import (
 // memberSession is what the member knows of a claim's session, for use outside the loop. Any field may be nil.
 type memberSession struct {
 	receiver *protocol.Receiver
-	// omitted is that of the claim, and seen holds its headers.
-	omitted *record.OmittedHeaders
-	seen    *validity.SeenHeaders
+	// seen is the result of validity.HeaderFinder for claim.
+	claim *record.OutcomeClaim
+	seen  *validity.SeenHeaders
 }
 
 type memberSessions []memberSession
@@ -21,12 +21,15 @@ func (n *Node) collectMemberSessions(claims []*record.OutcomeClaim) memberSessio
 	sessions := make(memberSessions, len(claims))
 	for index, claim := range claims {
 		known, descriptor := &sessions[index], claim.Descriptor
+		known.claim = claim
 		if claim.Omitted != nil {
-			known.omitted, known.seen = claim.Omitted, n.member.FindHeaders(claim.Omitted)
+			known.seen = n.member.FindHeaders(claim.Omitted)
 			if known.seen == nil {
 				continue
 			}
 			descriptor = known.seen.Session.Descriptor
+		} else if descriptor != nil {
+			known.seen = n.member.FindOwnHeader(descriptor.SessionID)
 		}
 		if descriptor != nil {
 			known.receiver = n.member.FindReceiver(descriptor)
@@ -36,9 +39,9 @@ func (n *Node) collectMemberSessions(claims []*record.OutcomeClaim) memberSessio
 }
 
 // findHeaders implements validity.HeaderFinder for the claims of collectMemberSessions.
-func (s memberSessions) findHeaders(omitted *record.OmittedHeaders) *validity.SeenHeaders {
+func (s memberSessions) findHeaders(claim *record.OutcomeClaim) *validity.SeenHeaders {
 	for _, known := range s {
-		if known.omitted == omitted {
+		if known.claim == claim {
 			return known.seen
 		}
 	}

@@ -105,10 +105,9 @@ func (h *memberHost) CheckRecipients(reshare *protocol.SignedDescriptor) error {
 		if reshare.Descriptor.OpenIndex < removed.ledgerIndex && h.node.loop.Now() < removed.graceEnd {
 			continue
 		}
-		for index := range reshare.Credentials {
-			admission := &reshare.Credentials[index].Admission
-			if admission.Name == removed.name || admission.SigningKey == removed.signingKey {
-				return fmt.Errorf("recipient %s was retired or ejected at ledger index %d", admission.Name, removed.ledgerIndex)
+		for index, credential := range reshare.Credentials { // They match the members.
+			if credential.HasName(removed.name) || reshare.Descriptor.Members[index].SigningKey == removed.signingKey {
+				return fmt.Errorf("recipient %s was retired or ejected at ledger index %d", removed.name, removed.ledgerIndex)
 			}
 		}
 	}

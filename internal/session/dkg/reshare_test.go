@@ -122,7 +122,8 @@ func TestOldMemberDealsOnlyToAdmittedOperators(t *testing.T) {
 	s := h.prepareReshare(cluster.NewSession(group.Ed25519), 3) // Its member 1 is also a dealer.
 	unadmitted := *s.Signed
 	unadmitted.Credentials = slices.Clone(unadmitted.Credentials)
-	unadmitted.Credentials[6].Admission.Approvals = nil
+	unadmitted.Credentials[6] = protocoltest.ChangeCredential(unadmitted.Credentials[6],
+		func(c *protocol.Credential) { c.Admission.Approvals = nil })
 	if h.answersDealRequest(0, &unadmitted) || !h.answersDealRequest(0, s.Signed) {
 		t.Fatal("expected a dealing only with every admission")
 	}

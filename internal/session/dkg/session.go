@@ -36,7 +36,7 @@ func NewSignedSession(signed *protocol.SignedDescriptor) (SignedSession, error) 
 
 func (s *SignedSession) getOpenIndex() uint64 { return s.OpenIndex }
 
-// ListOperators returns each dealer and member once.
+// ListOperators returns each dealer, and then each other member.
 func (s *SignedSession) ListOperators() []signature.PublicKey {
 	operators := make([]signature.PublicKey, 0, len(s.Members))
 	for _, dealer := range s.GetDealers() {

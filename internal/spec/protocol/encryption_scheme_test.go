@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 func TestRecipientNeedsTheEncryptionKeyOfItsVersion(t *testing.T) {
@@ -24,7 +25,11 @@ func TestRecipientNeedsTheEncryptionKeyOfItsVersion(t *testing.T) {
 		_, err := operator.Keyring.NewReceiver(altered)
 		requireError(t, err, "does not name this operator's keys")
 		verifier := protocol.NewCredentialVerifier(cluster.Genesis)
-		requireSuccess(t, verifier.VerifyCommittee(reshare.Session, reshare.Signed.Credentials))
-		requireError(t, verifier.VerifyCommittee(altered, reshare.Signed.Credentials), "does not match the keys")
+		credentials := make([]protocol.Credential, len(reshare.Signed.Credentials))
+		for index, encoded := range reshare.Signed.Credentials {
+			requireSuccess(t, wire.Decode(encoded, &credentials[index]))
+		}
+		requireSuccess(t, verifier.VerifyCommittee(reshare.Session, credentials))
+		requireError(t, verifier.VerifyCommittee(altered, credentials), "does not match the keys")
 	}
 }

@@ -201,7 +201,8 @@ func TestReshareNeedsThreeReplicasAndAdmittedMembers(t *testing.T) {
 		requireError(t, verify(func(d *protocol.SignedDescriptor) { d.Approvals = d.Approvals[:1] }), "expected at least 3")
 		requireError(t, verify(func(d *protocol.SignedDescriptor) { d.Approvals[1] = d.Approvals[0] }), "repeated")
 		requireError(t, verify(func(d *protocol.SignedDescriptor) {
-			d.Credentials[2].Admission.Approvals = nil
+			d.Credentials[2] = protocoltest.ChangeCredential(d.Credentials[2],
+				func(c *protocol.Credential) { c.Admission.Approvals = nil })
 		}), "administrator quorum")
 		requireError(t, verify(func(d *protocol.SignedDescriptor) { d.Credentials[2] = d.Credentials[1] }), "does not match")
 	})

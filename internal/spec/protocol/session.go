@@ -213,8 +213,8 @@ type SignedDescriptor struct {
 	// Approvals are replicas' signatures of ComputeApprovalDigest: one, or ReshareQuorum for a reshare.
 	// A replica signs only a descriptor that its own ledger has applied.
 	Approvals []Approval
-	// Credentials holds those of Descriptor.Members for a reshare, and is empty otherwise.
-	Credentials []Credential
+	// Credentials holds those of Descriptor.Members for a reshare. Only a dealer needs them.
+	Credentials []EncodedCredential
 	// ExchangeProofs is outside the approvals, and may be empty. A member needs it only to complain.
 	ExchangeProofs ExchangeProofs
 	// PreviousHints is outside the approvals too. See NewHintedSession.
@@ -239,7 +239,7 @@ func (v *CredentialVerifier) VerifyDescriptor(session *Session, signed *SignedDe
 	if err := v.VerifyOpening(session, signed); err != nil || !session.IsReshare() {
 		return err
 	}
-	if err := v.VerifyCommittee(session, signed.Credentials); err != nil {
+	if err := v.verifyCredentials(session.Members, signed.Credentials, session.getEncryptionCurve()); err != nil {
 		return fmt.Errorf("descriptor of session %s: %w", session.SessionID, err)
 	}
 	return nil

@@ -67,7 +67,7 @@ func TestOmittedHeadersMustBeThoseOfTheRecord(t *testing.T) {
 			Omitted: &record.OmittedHeaders{Offset: uint32(offset)}}
 		_, err := validity.VerifyOutcomes(protocoltest.Require(validity.VerifyCertifiedCheckpoint(f.Genesis, signed, 3)),
 			[]*record.OutcomeClaim{claim}, nil,
-			func(*record.OmittedHeaders) *validity.SeenHeaders {
+			func(*record.OutcomeClaim) *validity.SeenHeaders {
 				return &validity.SeenHeaders{Session: session.Session, Headers: endorsed.Headers, HasOwnHeader: true}
 			})
 		if (err == nil) != (name == "nothing") {
@@ -94,12 +94,44 @@ func TestOmittedHeadersOfAMemberWithoutItsOwnMustNameItsDescriptor(t *testing.T)
 		outcomes, err := validity.VerifyOutcomes(log.CertifiedCheckpoint,
 			[]*record.OutcomeClaim{record.AbbreviateClaim(result.Index, &result.Command.Record)},
 			protocoltest.Require(log.ProveBatchInclusion([]uint64{result.Index})),
-			func(*record.OmittedHeaders) *validity.SeenHeaders { return seen })
+			func(*record.OutcomeClaim) *validity.SeenHeaders { return seen })
 		if (err == nil) != isValid {
 			t.Fatalf("the error is %v, expected success to be %t", err, isValid)
 		}
 		if isValid && len(outcomes[0].GetOutcome().Record.Hints) != 3*group.HintSize {
 			t.Error("the outcome lacks the hints of its 3 commitments")
+		}
+	}
+}
+
+// The member has dealt under the forged descriptor too, or has a header of the real session that the record lacks.
+func TestOwnHeaderBindsAFullClaimOnlyToItsOwnDescriptor(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	session, absent := f.OpenSession("vault", group.Ed25519), protocol.NewIndexRange(1)
+	key, recovery := session.IssueDisputed(session.GetAllIndices()&^absent, absent)
+	result := f.CommitIssue(session, key, recovery)
+	log, forged := ledgertest.CertifyView(f.GetView(), 3), *session.Descriptor
+	forged.VaultHash[0]++
+	otherHeader := key.Headers[0]
+	otherHeader.BodyDigest[0]++
+	for name, c := range map[string]struct {
+		claimed, dealt *protocol.Descriptor
+		own            protocol.Header
+		isBound        bool
+	}{
+		"recorded header":             {session.Descriptor, session.Descriptor, key.Headers[1], true},
+		"unrecorded header":           {session.Descriptor, session.Descriptor, otherHeader, true},
+		"forged descriptor":           {&forged, session.Descriptor, key.Headers[1], false},
+		"header of forged descriptor": {&forged, &forged, otherHeader, false},
+	} {
+		seen := &validity.SeenHeaders{Session: protocoltest.Require(protocol.NewSession(c.dealt)),
+			Headers: []protocol.Header{c.own}, HasOwnHeader: true}
+		claim := &record.OutcomeClaim{Index: result.Index, Entry: wire.Encode(&result.Command.Record), Descriptor: c.claimed}
+		outcomes, err := validity.VerifyOutcomes(log.CertifiedCheckpoint, []*record.OutcomeClaim{claim},
+			protocoltest.Require(log.ProveBatchInclusion([]uint64{result.Index})),
+			func(*record.OutcomeClaim) *validity.SeenHeaders { return seen })
+		if err != nil || (outcomes[0] != nil) != c.isBound {
+			t.Errorf("%s: the result is %v with error %v, expected an outcome: %t", name, outcomes, err, c.isBound)
 		}
 	}
 }

@@ -25,8 +25,9 @@ type SeenHeaders struct {
 	HasOwnHeader bool
 }
 
-// HeaderFinder returns the omitted headers, or nil if the caller lacks one.
-type HeaderFinder func(*record.OmittedHeaders) *SeenHeaders
+// HeaderFinder returns the headers that a claim omits, or nil if the caller lacks one. For any other claim, it returns
+// only the caller's own header, or nil.
+type HeaderFinder func(*record.OutcomeClaim) *SeenHeaders
 
 // VerifyOutcomes checks that checkpoint contains the closing records of claims, which are in ledger order.
 // findHeaders may be nil, which refuses claims that omit their headers.
@@ -47,7 +48,7 @@ func VerifyOutcomes(
 			outcomes[position], entries[position], err = expandClaim(claim, findHeaders)
 		} else {
 			entries[position] = claim.Entry
-			outcomes[position], err = decodeFullClaim(claim)
+			outcomes[position], err = decodeFullClaim(claim, findHeaders)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("outcome at ledger index %d: %w", claim.Index, err)
@@ -64,7 +65,7 @@ func expandClaim(claim *record.OutcomeClaim, findHeaders HeaderFinder) (*Outcome
 	if findHeaders == nil {
 		return nil, nil, errors.New("the headers are omitted")
 	}
-	seen := findHeaders(claim.Omitted)
+	seen := findHeaders(claim)
 	if seen == nil || !seen.HasOwnHeader && !hasAuthenticHeader(seen.Session, seen.Headers) {
 		return nil, nil, errors.New("the member does not have the omitted headers")
 	}
@@ -86,7 +87,15 @@ func hasAuthenticHeader(session *protocol.Session, headers []protocol.Header) bo
 	return slices.ContainsFunc(headers, func(header protocol.Header) bool { return session.VerifyHeader(&header) == nil })
 }
 
-func decodeFullClaim(claim *record.OutcomeClaim) (*Outcome, error) {
+// hasOwnHeader reports whether headers include one that the caller has signed for context, which needs no verification.
+func (s *SeenHeaders) hasOwnHeader(context protocol.Digest, headers []protocol.Header) bool {
+	return s != nil && s.HasOwnHeader && len(s.Headers) == 1 && s.Session.Context == context &&
+		slices.ContainsFunc(headers, func(header protocol.Header) bool {
+			return header.HasSameContent(&s.Headers[0]) && header.Signature == s.Headers[0].Signature
+		})
+}
+
+func decodeFullClaim(claim *record.OutcomeClaim, findHeaders HeaderFinder) (*Outcome, error) {
 	if claim.Descriptor == nil {
 		return nil, errors.New("the descriptor is missing")
 	}
@@ -98,7 +107,8 @@ func decodeFullClaim(claim *record.OutcomeClaim) (*Outcome, error) {
 	// The log does not hold the descriptor, but each header's signature covers its hash.
 	// A record from before protocol version 3 may have invalid headers.
 	session := &protocol.Session{Descriptor: claim.Descriptor, Context: claim.Descriptor.ComputeContext()}
-	if len(session.GetDealers()) != len(session.Members) || !hasAuthenticHeader(session, key.Headers) {
+	isBound := findHeaders != nil && findHeaders(claim).hasOwnHeader(session.Context, key.Headers)
+	if len(session.GetDealers()) != len(session.Members) || !isBound && !hasAuthenticHeader(session, key.Headers) {
 		return nil, nil
 	}
 	if claim.Recovery != nil && (key.Dispute == nil || claim.Recovery.ComputeDigest() != key.Dispute.RecoveryDigest) {

@@ -28,8 +28,8 @@ type reportKey struct {
 }
 
 // planSession returns nil if the descriptor is invalid.
-func (c *cheater) planSession(descriptor *protocol.Descriptor) *sessionPlan {
-	session, err := protocol.NewSession(descriptor)
+func (c *cheater) planSession(signed *protocol.SignedDescriptor) *sessionPlan {
+	session, err := protocol.NewHintedSession(&signed.Descriptor, signed.PreviousHints)
 	if err != nil {
 		return nil
 	}

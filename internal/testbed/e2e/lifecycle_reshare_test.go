@@ -68,7 +68,7 @@ func newReshareDescriptor(view *ledger.View, key *client.Key, attempt uint32) *p
 	session.ID, session.OpenIndex = protocol.DeriveSessionID(session.VaultHash, 1, attempt), view.Size
 	session.Generation, session.Previous = 1, generation
 	return &protocol.SignedDescriptor{Descriptor: *protocoltest.Require(view.GetDescriptor(session)),
-		Credentials: protocoltest.Require(view.ListCredentials(session.Members))}
+		Credentials: protocol.EncodeCredentials(protocoltest.Require(view.ListCredentials(session.Members)))}
 }
 
 // dealRequester is a replica that sends the same requests to every operator, and counts the dealings by session.
@@ -109,11 +109,12 @@ func TestHoldersRefuseAnUnauthorizedReshare(t *testing.T) {
 		signed := newReshareDescriptor(view, key, uint32(attempt))
 		if variant.hasOutsider {
 			outsider := protocoltest.NewKey("outsider")
-			credential := &signed.Credentials[0]
+			credential := new(protocol.Credential)
 			credential.Admission.JoinRequest = protocol.NewJoinRequest("outsider", "outsider", outsider)
 			credential.Admission.Approvals = []protocol.Approval{
 				{Signature: outsider.Sign(credential.Admission.ComputeDigest(c.Genesis.ClusterID))}}
 			credential.EpochKeys = protocol.NewKeyring(c.Genesis.ClusterID, outsider, 1, protocol.EpochSecret{1}).GetEpochKeys()
+			signed.Credentials[0] = protocol.EncodeCredentials([]protocol.Credential{*credential})[0]
 			signed.Descriptor.Members[0] = credential.EpochKeys.NewMember(31, outsider.GetPublicKey(),
 				signed.Descriptor.Version, signed.Descriptor.Curve)
 		}

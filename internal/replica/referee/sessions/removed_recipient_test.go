@@ -25,7 +25,7 @@ func forgeReshare(
 	session.Generation, session.Previous = 1, generation
 	session.Members = append(slices.Clone(session.Members[1:]), record.EpochID{Operator: recipient, Epoch: 1})
 	signed := &protocol.SignedDescriptor{Descriptor: *protocoltest.Require(view.GetDescriptor(&session)),
-		Credentials: protocoltest.Require(view.ListCredentials(session.Members))}
+		Credentials: protocol.EncodeCredentials(protocoltest.Require(view.ListCredentials(session.Members)))}
 	digest := protocol.ComputeApprovalDigest(signed.Descriptor.ComputeContext())
 	for index, replica := range c.Genesis.Referees[:protocol.ReshareQuorum] {
 		signed.Approvals = append(signed.Approvals,

@@ -177,7 +177,9 @@ func (m *manager) signDescriptor(opened *state.Session) (*protocol.SignedDescrip
 	signed := &protocol.SignedDescriptor{Descriptor: *descriptor,
 		Approvals: []protocol.Approval{{Signer: uint8(m.ReplicaIndex), Signature: m.SigningKey.Sign(digest)}}}
 	if signed.ExchangeProofs, err = view.ListExchangeProofs(descriptor); err == nil && descriptor.IsReshare() {
-		signed.Credentials, err = view.ListCredentials(opened.Members)
+		var credentials []protocol.Credential
+		credentials, err = view.ListCredentials(opened.Members)
+		signed.Credentials = protocol.EncodeCredentials(credentials)
 	}
 	return signed, err
 }

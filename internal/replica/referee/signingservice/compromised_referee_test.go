@@ -169,7 +169,7 @@ func (f *fixture) countReshareDealings(pin protocol.Digest) int {
 		Commitments: key.Record.Commitments, Members: descriptor.Members}
 	rand.Read(descriptor.SessionID[:])
 	signed := &protocol.SignedDescriptor{Descriptor: descriptor,
-		Credentials: protocoltest.Require(view.ListCredentials(key.Session.Members)),
+		Credentials: protocol.EncodeCredentials(protocoltest.Require(view.ListCredentials(key.Session.Members))),
 		Approvals: ledgertest.SignAsReplicas(f.Genesis, protocol.ComputeApprovalDigest(descriptor.ComputeContext()),
 			protocol.RefereeCount)}
 	f.Sent = nil

@@ -116,7 +116,11 @@ func (d *dispute) startRounds() {
 	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)
 	d.retransmitTime = d.startTime + d.retransmitInterval
 	request := &message.DealRequest{Signed: d.withoutProofs}
-	for _, operator := range d.session.ListOperators() {
+	for index, operator := range d.session.ListOperators() {
+		if index == len(d.dealers) { // The others only receive, and verify no credential.
+			request = &message.DealRequest{Signed: new(*d.withoutProofs)}
+			request.Signed.Credentials = nil
+		}
 		d.runner.config.Sender.Send(operator, request)
 	}
 }

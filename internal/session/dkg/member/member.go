@@ -197,7 +197,8 @@ func (m *Member) sendDealing(s *session, to signature.PublicKey) {
 // FindReceiver returns the receiver that took part in the session with this descriptor, or nil.
 // It derives the share faster than a new one.
 func (m *Member) FindReceiver(descriptor *protocol.Descriptor) *protocol.Receiver {
-	if s, found := m.sessions.Peek(descriptor.SessionID); found && s.Context == descriptor.ComputeContext() {
+	s, found := m.sessions.Peek(descriptor.SessionID)
+	if found && s.receiver != nil && (s.Descriptor == descriptor || s.Context == descriptor.ComputeContext()) {
 		return s.receiver
 	}
 	return nil

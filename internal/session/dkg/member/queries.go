@@ -7,7 +7,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-// FindHeaders implements validity.HeaderFinder for the open sessions.
+// FindOwnHeader returns the header that the operator has dealt in an open session, or nil.
+func (m *Member) FindOwnHeader(id protocol.SessionID) *validity.SeenHeaders {
+	s, found := m.sessions.Peek(id)
+	if !found || s.dealing == nil {
+		return nil
+	}
+	return &validity.SeenHeaders{Session: s.Session, Headers: []protocol.Header{s.dealing.Header}, HasOwnHeader: true}
+}
+
+// FindHeaders returns the omitted headers of an open session, or nil if the member lacks one.
 func (m *Member) FindHeaders(omitted *record.OmittedHeaders) *validity.SeenHeaders {
 	s, found := m.sessions.Peek(omitted.SessionID)
 	if !found || omitted.Dealers&^s.GetAllIndices() != 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // Curves lists the supported curves.
@@ -140,7 +141,7 @@ func (c *Cluster) LoadSession(descriptor *protocol.Descriptor, previousShares []
 		member := c.GetOperator(s.GetMember(index))
 		if s.IsReshare() {
 			previousShare, signerCount = previousShares[index-1], protocol.ReshareQuorum
-			s.Signed.Credentials = append(s.Signed.Credentials, member.Credential)
+			s.Signed.Credentials = append(s.Signed.Credentials, wire.Encode(&member.Credential))
 		}
 		s.Signed.ExchangeProofs = s.Signed.ExchangeProofs.AppendProof(&c.GetOperator(s.GetDealer(index)).Credential.EpochKeys)
 		dealer := Require(c.GetOperator(s.GetDealer(index)).Keyring.NewDealer(s.Session, previousShare))
@@ -260,4 +261,12 @@ func (s *Session) DeriveShares(record *protocol.KeyRecord) []group.Scalar {
 		shares = append(shares, Require(receiver.DeriveShare(record)))
 	}
 	return shares
+}
+
+// ChangeCredential returns the encoding of the credential after change.
+func ChangeCredential(encoded protocol.EncodedCredential, change func(*protocol.Credential)) protocol.EncodedCredential {
+	credential := new(protocol.Credential)
+	Require(credential, wire.Decode(encoded, credential))
+	change(credential)
+	return wire.Encode(credential)
 }
