@@ -97,6 +97,9 @@ type PeerStatus struct {
 	HasFailedCheck bool
 }
 
+// NeedsExchange reports whether a setup is missing, and an exchange could create it.
+func (s PeerStatus) NeedsExchange() bool { return !s.HasFailedCheck && (!s.CanSend || !s.CanReceive) }
+
 // GetPeerStatus describes the setups with peer.
 func (c *SetupCache) GetPeerStatus(peer signature.PublicKey) (status PeerStatus) {
 	c.accessPeer(peer, func(p *peerSetups) {

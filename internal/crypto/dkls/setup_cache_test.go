@@ -1,6 +1,7 @@
 package dkls
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"sync"
@@ -134,38 +135,96 @@ func TestAttemptFromBeforeAnErasureCachesNothing(t *testing.T) {
 	}
 }
 
-func TestExchangedSetupsServeTheCachedPass(t *testing.T) {
+// runExchange returns the reply of the second holder to the offer of the first.
+func (c *committee) runExchange() *SetupReply {
+	keys := c.session.Committee
+	reply, err := c.caches[1].AnswerOffer(keys[0], c.caches[0].StartExchange(keys[1], c.drawSeed()), c.drawSeed())
+	c.requireNoError(err)
+	return reply
+}
+
+func TestOneExchangeServesTheCachedPassInBothDirections(t *testing.T) {
 	t.Parallel()
 	c := newCommittee(t, 3, 2, 1)
 	keys := c.session.Committee
-	for sender, receiver := range []int{1, 0} {
-		replaced := c.caches[sender].StartExchange(keys[receiver], c.drawSeed())
-		offer := c.caches[sender].StartExchange(keys[receiver], c.drawSeed())
-		if _, err := c.caches[2].AnswerOffer(keys[sender], offer, c.drawSeed()); err == nil {
-			t.Error("another operator answered the offer")
+	replaced, offer := c.caches[0].StartExchange(keys[1], c.drawSeed()), c.caches[0].StartExchange(keys[1], c.drawSeed())
+	if _, err := c.caches[2].AnswerOffer(keys[0], offer, c.drawSeed()); !errors.Is(err, ErrOfferRefused) {
+		t.Errorf("another operator answered the offer with error %v", err)
+	}
+	for _, altered := range []*SetupOffer{{offer.Nonce, replaced.Setup, offer.Signature},
+		{replaced.Nonce, offer.Setup, offer.Signature}} {
+		if _, err := c.caches[1].AnswerOffer(keys[0], altered, c.drawSeed()); !errors.Is(err, ErrOfferRefused) {
+			t.Errorf("answered an altered offer with error %v", err)
 		}
-		for _, altered := range []*SetupOffer{{offer.Nonce, replaced.Setup, offer.RequestsOffer, offer.Signature},
-			{offer.Nonce, offer.Setup, !offer.RequestsOffer, offer.Signature}} {
-			if _, err := c.caches[receiver].AnswerOffer(keys[sender], altered, c.drawSeed()); err == nil {
-				t.Error("answered an altered offer")
-			}
-		}
-		var replies []*SetupReply
-		duplicate := NewSetupCache(c.keys[receiver])
-		for position, cache := range []*SetupCache{c.caches[receiver], duplicate, c.caches[receiver]} {
-			reply, err := cache.AnswerOffer(keys[sender], []*SetupOffer{replaced, offer, offer}[position], c.drawSeed())
-			c.requireNoError(err)
-			replies = append(replies, reply)
-		}
-		if _, err := c.caches[receiver].AnswerOffer(keys[sender], replaced, c.drawSeed()); err == nil {
-			t.Error("answered a replayed offer")
-		}
-		forged := &SetupReply{replies[1].Point, replies[2].Signature}
-		for position, reply := range []*SetupReply{replies[0], forged, replies[2], replies[2], replies[1]} {
-			if err := c.caches[sender].FinishExchange(keys[receiver], reply); (err == nil) != (position == 2) {
-				t.Errorf("the error of reply %d is %v", position, err)
-			}
+	}
+	var replies []*SetupReply
+	for position, cache := range []*SetupCache{c.caches[1], NewSetupCache(c.keys[1]), c.caches[1]} {
+		reply, err := cache.AnswerOffer(keys[0], []*SetupOffer{replaced, offer, offer}[position], c.drawSeed())
+		c.requireNoError(err)
+		replies = append(replies, reply)
+	}
+	if _, err := c.caches[1].AnswerOffer(keys[0], replaced, c.drawSeed()); !errors.Is(err, ErrOfferRefused) {
+		t.Errorf("answered a replayed offer with error %v", err)
+	}
+	// A coordinator must not be able to make the check of an honest peer's reply fail.
+	forged := &SetupReply{flipBit(replies[2].Extend, hashedRowsOffset), replies[2].Signature}
+	for position, reply := range []*SetupReply{replies[0], forged, replies[2], replies[2], replies[1]} {
+		if err := c.caches[0].FinishExchange(keys[1], reply); (err == nil) != (position == 2) ||
+			err != nil && !errors.Is(err, ErrNoPendingOffer) {
+			t.Errorf("the error of reply %d is %v", position, err)
 		}
 	}
 	c.startAttempt(PassCached).requireSteps(cachedSteps)
+}
+
+func TestReverseSetupHasItsOwnChoicesAndOneKeyPerColumn(t *testing.T) {
+	t.Parallel()
+	c := newCommittee(t, 2, 2, 1)
+	keys := c.session.Committee
+	c.requireNoError(c.caches[0].FinishExchange(keys[1], c.runExchange()))
+	author, peer := c.caches[0].peers[keys[1]], c.caches[1].peers[keys[0]]
+	sender, receiver := peer.senders[0], author.receivers[0]
+	if sender.id != receiver.id || sender.id == author.senders[0].id || sender.choices == author.senders[0].choices ||
+		sender.choices == (block{}) {
+		t.Error("the reverse setup lacks a common ID, or shares a value with the forward one")
+	}
+	for column, key := range sender.keys {
+		if choice := sender.choices.getBit(column); key != receiver.keys[choice][column] ||
+			key == receiver.keys[1-choice][column] {
+			t.Errorf("column %d: the sender's key is not that of choice %d alone", column, choice)
+		}
+	}
+}
+
+// Otherwise a peer could repeat exchanges until it has guessed many bits of one Δ.
+func TestInvalidExtensionInAReplyEndsCaching(t *testing.T) {
+	t.Parallel()
+	c := newCachedCommittee(t)
+	keys := c.session.Committee
+	finishAltered := func(alter func([]byte) []byte) error {
+		reply := &SetupReply{Extend: alter(c.runExchange().Extend)}
+		reply.Signature = c.keys[1].Sign(computeReplyDigest(c.caches[0].peers[keys[1]].exchange.offerDigest, reply))
+		return c.caches[0].FinishExchange(keys[1], reply)
+	}
+	if finishAltered(func(extend []byte) []byte { return extend[:1] }) == nil || c.getPeerStatus(1, 2).HasFailedCheck {
+		t.Error("a short reply was accepted, or counted as a failed check")
+	}
+	if finishAltered(func(extend []byte) []byte { return flipBit(extend, hashedRowsOffset) }) == nil ||
+		finishAltered(slices.Clone) == nil {
+		t.Error("the invalid reply, or a valid one after it, was accepted")
+	}
+	if status := c.getPeerStatus(1, 2); status != (PeerStatus{HasFailedCheck: true}) || status.NeedsExchange() {
+		t.Errorf("the status is %+v, expected only a failed check", status)
+	}
+}
+
+func TestExchangeFromBeforeAnErasureCachesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCommittee(t, 2, 2, 1)
+	reply := c.runExchange()
+	c.caches[0].EraseSetups()
+	if err := c.caches[0].FinishExchange(c.session.Committee[1], reply); err == nil ||
+		c.getPeerStatus(1, 2) != (PeerStatus{}) {
+		t.Errorf("the error is %v and the status %+v, expected an error and no setup", err, c.getPeerStatus(1, 2))
+	}
 }

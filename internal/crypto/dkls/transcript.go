@@ -47,6 +47,11 @@ func (t *Transcript) IsPairAccepted(sender, receiver int) bool {
 	return t.getPair(sender, receiver).isAccepted
 }
 
+// IsPairReset reports whether the latest part of that pair gave it up in the cached pass.
+func (t *Transcript) IsPairReset(sender, receiver int) bool {
+	return t.getPair(sender, receiver).isReset
+}
+
 // CountParts returns how many parts the signer at offset sends in the current step.
 func (t *Transcript) CountParts(offset int) (count int) {
 	for peer := range t.pairs {

@@ -13,13 +13,19 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// maxExtensionCount limits how often a slow round's timeout is extended for signers that are still computing.
-const maxExtensionCount = 3
+const (
+	// maxExtensionCount limits how often a slow round's timeout is extended for signers that are still computing.
+	maxExtensionCount = 3
+	// An attempt with resets restarts with other signers if those avoid minAvoidedPairCount pairs, whose fresh pass would
+	// take longer than the restart. Faulty holders can make that choice wrong, so a run has at most maxRestartCount.
+	minAvoidedPairCount = 8
+	maxRestartCount     = 3
+)
 
 // freshPartTimeouts extend a round's timeout for each part of a signer in the fresh pass, where signers can differ
 // twentyfold in their work. Like the timeout, they grow with the concurrent attempts.
-var freshPartTimeouts = [dkls.RoundSign + 1]time.Duration{dkls.RoundSetup: 12 * time.Millisecond,
-	dkls.RoundExtend: 35 * time.Millisecond, dkls.RoundMultiply: 8 * time.Millisecond,
+var freshPartTimeouts = [dkls.RoundSign + 1]time.Duration{dkls.RoundSetup: 4 * time.Millisecond,
+	dkls.RoundExtend: 15 * time.Millisecond, dkls.RoundMultiply: 6 * time.Millisecond,
 	dkls.RoundAccept: 2 * time.Millisecond}
 
 // ecdsaAttempt verifies and forwards the rounds of one attempt. Its lists are indexed by offset.
@@ -30,12 +36,10 @@ type ecdsaAttempt struct {
 	signers    protocol.IndexSet
 	// penalized signers have slowed this attempt down.
 	penalized protocol.IndexSet
-	// missingPairs is that of the attempt's joins.
-	missingPairs *pairSet
-	forwardSlot  slot
-	round        *ecdsaRound
-	// endCallbacks run after the attempt has ended.
-	endCallbacks []func()
+	// joins is the collection from which the signers were chosen.
+	joins       *joinCollection
+	forwardSlot slot
+	round       *ecdsaRound
 }
 
 // ecdsaRound is the state of the transcript's current step.
@@ -60,10 +64,10 @@ type ecdsaRound struct {
 func newECDSAAttempt(
 	run *ecdsaRun, bound *dkls.BoundAttempt, signers protocol.IndexSet, joins *joinCollection,
 ) *ecdsaAttempt {
-	a := &ecdsaAttempt{ecdsaRun: run, signers: signers, missingPairs: &joins.missingPairs,
+	a := &ecdsaAttempt{ecdsaRun: run, signers: signers, joins: joins,
 		number: message.AttemptNumber{RunID: run.session.RunID, Sequence: run.joinRequest.Sequence}}
 	firstPass := dkls.PassCached
-	if a.countMissingSetups() == bound.Threshold*(bound.Threshold-1) {
+	if joins.missingPairs.countPairs(signers) == bound.Threshold*(bound.Threshold-1)/2 {
 		firstPass = dkls.PassFresh
 	}
 	var request *dkls.Request
@@ -73,28 +77,6 @@ func newECDSAAttempt(
 }
 
 func (a *ecdsaAttempt) isCurrent() bool { return a.attempt == a }
-
-// countMissingSetups returns the number of pairs that the joins did not report as cached.
-func (a *ecdsaAttempt) countMissingSetups() (count int) {
-	for index := range a.signers.All() {
-		count += a.missingPairs.countPairs(index, a.signers)
-	}
-	return count / 2
-}
-
-// isCold reports whether the attempt needs more setups than one restarted signer does.
-func (a *ecdsaAttempt) isCold() bool { return a.countMissingSetups() > 2*(a.session.Threshold-1) }
-
-func (a *ecdsaAttempt) sharesMostSigners(other *ecdsaAttempt) bool {
-	sharedCount := 0
-	for index := range a.signers.All() {
-		if offset := slices.Index(other.session.Committee, a.session.Committee[index-1]); offset >= 0 &&
-			other.signers.Contains(protocol.Index(offset+1)) {
-			sharedCount++
-		}
-	}
-	return 2*sharedCount > a.session.Threshold
-}
 
 func (a *ecdsaAttempt) getIndex(offset int) protocol.Index {
 	return protocol.Index(a.transcript.Joins[offset].Index)
@@ -179,7 +161,7 @@ func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
 		round.timer = a.config.Loop.Schedule(round.timeout, a.reviewStragglers)
 	}
 	if round.timeout > 0 && now-round.middleTime > round.timeout/2 {
-		a.penalizeSigner(holder)
+		a.penalizeSigner(holder, slowAnswerWeight)
 	}
 	if round.pending == 0 {
 		round.timer.Stop()
@@ -203,10 +185,10 @@ func (a *ecdsaAttempt) reviewStragglers() {
 	round.timer = a.config.Loop.Schedule(max(round.timeout, 2*progressInterval), a.reviewStragglers)
 }
 
-func (a *ecdsaAttempt) penalizeSigner(holder protocol.Index) {
+func (a *ecdsaAttempt) penalizeSigner(holder protocol.Index, weight int) {
 	a.penalized.Add(holder)
-	a.keyPenalties.addPenalty(a.getKeyHolder(holder))
-	a.operatorPenalties.addPenalty(a.session.Committee[holder-1])
+	a.keyPenalties.addPenalty(a.getKeyHolder(holder), weight)
+	a.operatorPenalties.addPenalty(a.session.Committee[holder-1], weight)
 }
 
 func (a *ecdsaAttempt) handleTimeout() {
@@ -214,7 +196,7 @@ func (a *ecdsaAttempt) handleTimeout() {
 		a.round.pending.ListIndices(), "timeout", a.round.timeout)
 	a.late |= a.round.pending
 	for index := range a.round.pending.All() {
-		a.penalizeSigner(index)
+		a.penalizeSigner(index, failureWeight)
 	}
 	a.collectJoins()
 }
@@ -285,8 +267,8 @@ func (a *ecdsaAttempt) recordFaults(faults ...fault) {
 				found.cause)
 		}
 		a.faulty.Add(index)
-		a.faultPenalties.addPenalty(a.getKeyHolder(index))
-		a.penalizeSigner(index)
+		a.faultPenalties.addPenalty(a.getKeyHolder(index), 1)
+		a.penalizeSigner(index, failureWeight)
 		if found.evidence != nil {
 			a.convictSigner(found.evidence)
 		}
@@ -304,8 +286,11 @@ func (a *ecdsaAttempt) advanceRound() {
 		return
 	}
 	a.prepareRound(previousStep, requests)
-	if a.round.step.Round == dkls.RoundSetup {
-		a.rememberResets()
+	if previousStep.Pass == dkls.PassCached && a.rememberResets() && a.restartCount < maxRestartCount &&
+		a.countAvoidablePairs() >= minAvoidedPairCount {
+		a.restartCount++
+		a.collectJoins()
+		return
 	}
 	if previousStep.Round == dkls.RoundMultiply {
 		a.forwardSlots.requestSlot(&a.forwardSlot, a.sendRequests)
@@ -314,16 +299,27 @@ func (a *ecdsaAttempt) advanceRound() {
 	}
 }
 
-// rememberResets follows the cached pass.
-func (a *ecdsaAttempt) rememberResets() {
+// rememberResets records the pairs that the cached pass has reset although both ends had reported their setups, and
+// reports whether there was one.
+func (a *ecdsaAttempt) rememberResets() (hasReset bool) {
 	for sender := range a.transcript.Joins {
 		for receiver := range a.transcript.Joins {
-			if sender != receiver && !a.transcript.IsPairAccepted(sender, receiver) &&
-				!a.missingPairs.containsPair(a.getIndex(sender), a.getIndex(receiver)) {
-				a.resetPenalties.addPenalty(signerPair{a.transcript.GetSigningKey(sender), a.transcript.GetSigningKey(receiver)})
+			first, second := a.getIndex(sender), a.getIndex(receiver)
+			if a.transcript.IsPairReset(sender, receiver) && !a.joins.missingPairs[first].Contains(second) {
+				a.resetPenalties.addPenalty(a.getSignerPair(first, second), 1)
+				a.joins.missingPairs.setPair(first, second, true)
+				a.joins.costlyPairs.setPair(first, second, true)
+				hasReset = true
 			}
 		}
 	}
+	return hasReset
+}
+
+// countAvoidablePairs returns how many fewer pairs would need the fresh pass with the best signers.
+func (a *ecdsaAttempt) countAvoidablePairs() int {
+	best, _ := a.chooseSigners(a.joins)
+	return a.joins.missingPairs.countPairs(a.signers) - a.joins.costlyPairs.countPairs(best)
 }
 
 func (a *ecdsaAttempt) combinePartials() {
@@ -349,10 +345,6 @@ func (a *ecdsaAttempt) combinePartials() {
 func (a *ecdsaAttempt) abandonAttempt() {
 	eventloop.StopTimer(a.round.timer)
 	a.forwardSlot.releaseSlot()
-	a.coldAttempts = slices.DeleteFunc(a.coldAttempts, func(other *ecdsaAttempt) bool { return other == a })
-	for _, callback := range a.endCallbacks {
-		callback()
-	}
 	if a.round.step.Round == dkls.RoundSign && !a.round.isJudged {
 		a.judgeArrivedPartials()
 		a.abandonedAttempts[a.number] = a

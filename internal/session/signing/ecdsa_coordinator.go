@@ -35,8 +35,6 @@ type ecdsaCoordinator struct {
 	// jobs outlive their runs, so that a repeated assignment neither readmits the suspects nor shortens the timeout.
 	jobs                       *simplelru.LRU[protocol.Digest, *ecdsaJob]
 	attemptSlots, forwardSlots slotQueue
-	// coldAttempts lists the running attempts that create many setups.
-	coldAttempts []*ecdsaAttempt
 	// abandonedAttempts holds those that ended without some partial signatures, for runTimeout.
 	abandonedAttempts map[message.AttemptNumber]*ecdsaAttempt
 	// meanStragglerDelay averages the time between the middle and the last answer of the completed rounds.

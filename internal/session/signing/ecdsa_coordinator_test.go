@@ -134,6 +134,23 @@ func TestCoordinatorAvoidsPairsThatWereResetUnexpectedly(t *testing.T) {
 	}
 }
 
+// Each of the two cheaters resets its pairs with all five honest signers of the first attempt.
+func TestAttemptWithManyResetsRestartsInsteadOfAFreshPass(t *testing.T) {
+	f := newECDSAFixture(t, 9, 7)
+	f.exchangeSetups()
+	for _, h := range f.holders[:2] { // The first seven joins start an attempt.
+		for _, peer := range f.committee[2:] {
+			h.cheater.OfferDecoySetup(f.getCoordinatorKey(), peer)
+		}
+	}
+	f.loop.Advance(time.Second)
+	if f.requireSignature(2, 0); f.attemptCount != 2 || len(f.verdicts) > 0 {
+		t.Errorf("%d attempts led to the verdicts %v, expected 2 and none", f.attemptCount, f.verdicts)
+	}
+	f.request.RunID[0]++
+	f.requireSignature(1, 0)
+}
+
 // The slow holder is honest, and needed.
 func TestTimeoutDoublesUntilASlowHolderMeetsIt(t *testing.T) {
 	f := newECDSAFixture(t, 3, 2)
@@ -179,21 +196,6 @@ func TestFirstSignatureOnStarvedProcessorsTakesOneAttempt(t *testing.T) {
 		h.workDuration = []time.Duration{12 * time.Second, 15 * time.Second, 55 * time.Second}[number]
 	}
 	f.requireSignature(1, 1)
-}
-
-func TestCoordinatorReportsProgressOnlyWhileSetupsAreCreated(t *testing.T) {
-	f := newECDSAFixture(t, 7, 7) // 42 setups make an attempt cold.
-	for _, h := range f.holders {
-		h.workDuration = 2 * time.Second
-	}
-	duration := f.requireSignature(1, 1)
-	if minCount := int(duration/setupReportInterval) - 3; f.setupReportCount < max(minCount, 1) {
-		t.Errorf("%d reports in %v, expected at least %d", f.setupReportCount, duration, max(minCount, 1))
-	}
-	f.setupReportCount = 0
-	if f.requireSignature(1, 0); f.setupReportCount != 0 {
-		t.Errorf("%d reports with cached setups, expected 0", f.setupReportCount)
-	}
 }
 
 func TestFaultySignersCannotProlongARoundWithProgressReports(t *testing.T) {
@@ -298,25 +300,5 @@ func TestHoldersThatRunTwiceSignWithoutConvictingThemselves(t *testing.T) {
 	}
 	if len(f.verdicts) > 0 {
 		t.Errorf("the verdicts are %v", f.verdicts)
-	}
-}
-
-func TestBurstOnANewKeyCreatesItsSetupsOnce(t *testing.T) {
-	f := newECDSAFixture(t, 4, 3)
-	f.filter = func(*delivery) {
-		if c := f.coordinator.ecdsa; c.attemptSlots.freeCount < 0 || c.forwardSlots.freeCount < 0 {
-			t.Fatal("the coordinator exceeds a limit")
-		}
-	}
-	var assignments []*message.SigningAssignment
-	for range maxAttemptCount + 4 {
-		f.request.RunID[0]++
-		assignments = append(assignments, f.assignRun(f.buildAssignment()))
-	}
-	for _, assignment := range assignments {
-		f.waitForSignature(assignment)
-	}
-	if f.attemptCount != len(assignments) || f.freshPassCount != 1 {
-		t.Errorf("%d signatures took %d attempts and %d fresh passes", len(assignments), f.attemptCount, f.freshPassCount)
 	}
 }

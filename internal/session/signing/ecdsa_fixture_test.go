@@ -27,11 +27,13 @@ const linkDelay = time.Millisecond
 // from 0.
 type ecdsaFixture struct {
 	*signerFixture
-	coordinator *Coordinator
-	holders     []*ecdsaHolder
-	committee   []signature.PublicKey
-	// setupReportCount counts the SetupProgress messages.
-	setupReportCount int
+	// coordinator is the first of the genesis. otherCoordinator is the second.
+	coordinator, otherCoordinator *Coordinator
+	holders                       []*ecdsaHolder
+	committee                     []signature.PublicKey
+	// allowsExchanges is false by default, so that the fresh pass creates the missing setups. The coordinator then
+	// receives hints that refuse every exchange.
+	allowsExchanges bool
 	// filter may change or drop a message, and set its delay.
 	filter func(*delivery)
 
@@ -97,10 +99,14 @@ func newECDSAFixture(t *testing.T, size, threshold int) *ecdsaFixture {
 		f.committee = append(f.committee, key.GetPublicKey())
 		f.addHolder(key, share)
 	}
-	f.coordinator = NewCoordinator(CoordinatorConfig{Genesis: f.genesis, Loop: &f.loop,
-		Sender: f.newSender(f.getCoordinatorKey()), Logger: slog.New(slog.DiscardHandler),
-		IsLeader: func(peer signature.PublicKey) bool { return peer == f.genesis.Referees[0].Key }})
+	f.coordinator, f.otherCoordinator = f.newCoordinator(0), f.newCoordinator(1)
 	return f
+}
+
+func (f *ecdsaFixture) newCoordinator(index int) *Coordinator {
+	return NewCoordinator(CoordinatorConfig{Genesis: f.genesis, Loop: &f.loop,
+		Sender: f.newSender(f.genesis.Coordinators[index].Key), Logger: slog.New(slog.DiscardHandler),
+		IsLeader: func(peer signature.PublicKey) bool { return peer == f.genesis.Referees[0].Key }})
 }
 
 func (f *ecdsaFixture) getCoordinatorKey() signature.PublicKey { return f.genesis.Coordinators[0].Key }
@@ -136,6 +142,9 @@ func (f *ecdsaFixture) newSender(from signature.PublicKey) message.Sender {
 			f.countRequest(request)
 		}
 		d := &delivery{from, to, protocoltest.Require(message.Decode(message.Append(nil, m))), linkDelay}
+		if join, isJoin := d.message.(*message.ECDSAJoinResponse); isJoin && !f.allowsExchanges {
+			join.RefusedPeers = ^join.CachedPeers
+		}
 		if f.filter(d); d.message != nil {
 			f.loop.Schedule(d.delay, func() { f.deliverMessage(d) })
 		}
@@ -168,13 +177,11 @@ func (f *ecdsaFixture) deliverMessage(d *delivery) {
 		}
 		return
 	}
-	if protocol.FindParty(f.genesis.Coordinators, d.to) >= 0 {
-		f.coordinator.HandleMessage(d.from, d.message)
+	if index := protocol.FindParty(f.genesis.Coordinators, d.to); index >= 0 {
+		[]*Coordinator{f.coordinator, f.otherCoordinator}[min(index, 1)].HandleMessage(d.from, d.message)
 		return
 	}
 	switch m := d.message.(type) {
-	case *message.SetupProgress:
-		f.setupReportCount++
 	case *message.SigningResult:
 		f.signatures[m.RunID] = dkls.Signature{Value: m.Signature, RecoveryID: m.RecoveryID}
 	case *message.ECDSAEvidenceSubmission:

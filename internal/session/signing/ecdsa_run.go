@@ -1,9 +1,7 @@
 package signing
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
@@ -19,8 +17,6 @@ const (
 	ecdsaRunTimeout = 30 * time.Second
 	// joinRepeatInterval separates the requests to a holder that has not joined.
 	joinRepeatInterval = time.Second
-	// setupReportInterval is a third of the time after which the leader adds another coordinator.
-	setupReportInterval = time.Second
 	// maxDoublingCount lets the timeout grow from minStragglerTimeout beyond runTimeout.
 	maxDoublingCount = 8
 	// maxRequesterCount limits the assignments that wait for one run. A further one replaces the oldest.
@@ -38,11 +34,12 @@ type ecdsaRun struct {
 	holders      []signature.PublicKey
 	requesters   []requester
 	expiryTimer  eventloop.Timer
-	reportTimer  eventloop.Timer
 	isExpired    bool
 	attemptSlot  slot
 	startTime    time.Duration
 	attemptCount int
+	// setupWaitCount and restartCount are limited by maxSetupWaitCount and maxRestartCount.
+	setupWaitCount, restartCount int
 
 	// Either collection or attempt is set, until the run stops.
 	collection *joinCollection
@@ -53,21 +50,6 @@ type ecdsaRun struct {
 type requester struct {
 	leader signature.PublicKey
 	runID  message.RunID
-}
-
-// joinCollection is the first round of an attempt.
-type joinCollection struct {
-	invited, joined protocol.IndexSet
-	// joins is indexed by the holder's index.
-	joins     [protocol.MaxCommitteeSize + 1]*message.ECDSAJoinResponse
-	startTime time.Duration
-	// missingPairs lack a cached setup at either end. costlyPairs also has those that were reset recently.
-	missingPairs, costlyPairs pairSet
-	// isOverdue ends the wait for better signers.
-	isOverdue bool
-	// isWaitingForSetups is set while another run's attempt creates those that the joins lack.
-	isWaitingForSetups          bool
-	stragglerTimer, repeatTimer eventloop.Timer
 }
 
 // startRun starts a run, or adds the assignment to one with the same context.
@@ -92,7 +74,6 @@ func (c *ecdsaCoordinator) startRun(leader signature.PublicKey, assignment *mess
 		job.run = &ecdsaRun{ecdsaCoordinator: c, ecdsaJob: job, session: session,
 			joinRequest: new(message.ECDSAJoinRequest), startTime: c.config.Loop.Now()}
 		c.runs.Add(request.RunID, job.run)
-		job.run.reportSetups()
 	}
 	job.run.addAssignment(leader, assignment)
 	return nil
@@ -111,16 +92,6 @@ func (r *ecdsaRun) addAssignment(leader signature.PublicKey, assignment *message
 	}
 }
 
-// reportSetups keeps the leader from adding a coordinator, whose attempt would create the same setups again.
-func (r *ecdsaRun) reportSetups() {
-	if slices.Contains(r.coldAttempts, r.attempt) || r.collection != nil && r.collection.isWaitingForSetups {
-		for _, waiting := range r.requesters {
-			r.config.Sender.Send(waiting.leader, &message.SetupProgress{RunID: waiting.runID})
-		}
-	}
-	r.reportTimer = r.config.Loop.Schedule(setupReportInterval, r.reportSetups)
-}
-
 func (r *ecdsaRun) getHolders() []signature.PublicKey { return r.holders }
 
 // expireRun lets a running attempt finish, so that a later run finds its setups.
@@ -134,7 +105,6 @@ func (r *ecdsaRun) endRun() { r.runs.Remove(r.session.RunID) }
 
 func (r *ecdsaRun) stopRun() {
 	r.run = nil
-	eventloop.StopTimer(r.reportTimer)
 	eventloop.StopTimer(r.expiryTimer)
 	r.stopAttempt()
 }
@@ -153,6 +123,7 @@ func (r *ecdsaRun) stopCollection() {
 	if r.collection != nil {
 		eventloop.StopTimer(r.collection.stragglerTimer)
 		eventloop.StopTimer(r.collection.repeatTimer)
+		eventloop.StopTimer(r.collection.setupWait.timer)
 	}
 	r.collection = nil
 }
@@ -203,56 +174,6 @@ func (r *ecdsaRun) readmitLateHolders() {
 	}
 }
 
-// collectJoins abandons the current attempt, and asks for the joins of the next.
-func (r *ecdsaRun) collectJoins() {
-	if r.isExpired {
-		r.endRun()
-		return
-	}
-	r.stopAttempt()
-	// A fault in another run counts as a missed timeout until the first doubling. Otherwise one slow honest holder would
-	// make this run try each known liar.
-	for index := range r.listCandidates().All() {
-		if r.doublingCount == 0 && r.faultPenalties.getPenalty(r.getKeyHolder(index)) > 0 {
-			r.late.Add(index)
-		}
-	}
-	if r.listCandidates().Count() < r.session.Threshold {
-		r.readmitLateHolders()
-	}
-	r.joinRequest = &message.ECDSAJoinRequest{NonceRequest: r.joinRequest.NonceRequest,
-		Sequence: r.joinRequest.Sequence + 1}
-	r.collection = &joinCollection{startTime: r.config.Loop.Now()}
-	r.repeatJoinRequests()
-}
-
-// repeatJoinRequests asks each candidate that has not joined, now and after each joinRepeatInterval.
-func (r *ecdsaRun) repeatJoinRequests() {
-	r.inviteHolders(r.listCandidates() &^ r.collection.joined)
-	r.collection.repeatTimer = r.config.Loop.Schedule(joinRepeatInterval, func() {
-		if r.handleJoinTimeout(); r.collection != nil {
-			r.repeatJoinRequests()
-		}
-	})
-}
-
-func (r *ecdsaRun) inviteHolders(holders protocol.IndexSet) {
-	r.collection.invited |= holders
-	for index := range holders.All() {
-		r.sendToHolder(index, r.joinRequest)
-	}
-}
-
-// handleJoinTimeout starts the attempt with the joins so far, or asks the late holders if those are too few.
-func (r *ecdsaRun) handleJoinTimeout() {
-	r.collection.isOverdue = true
-	if (r.collection.joined & r.listCandidates()).Count() < r.session.Threshold {
-		r.readmitLateHolders()
-		r.inviteHolders(r.listCandidates() &^ r.collection.invited)
-	}
-	r.reviewJoins()
-}
-
 func (r *ecdsaRun) handleMessage(holder protocol.Index, received message.RunMessage) {
 	if join, isJoin := received.(*message.ECDSAJoinResponse); isJoin {
 		r.handleJoin(holder, join)
@@ -266,123 +187,27 @@ func (r *ecdsaRun) repeatRequest(holder protocol.Index) {
 		r.attempt.repeatRequest(holder)
 	} else if (r.collection.invited &^ r.collection.joined).Contains(holder) {
 		r.sendToHolder(holder, r.joinRequest)
+	} else {
+		r.sendSetupRequest(holder)
 	}
-}
-
-// handleJoin keeps a holder's first join. If the holder runs twice, the other process stays silent in the attempt.
-func (r *ecdsaRun) handleJoin(holder protocol.Index, join *message.ECDSAJoinResponse) {
-	c := r.collection
-	if c == nil || join.Sequence != r.joinRequest.Sequence || !(c.invited &^ c.joined).Contains(holder) {
-		return
-	}
-	r.recordJoin(holder, join)
-	if c.joined.Add(holder); c.joined.Count() == r.getMinHonestCount() {
-		c.stragglerTimer = r.config.Loop.Schedule(r.computeStragglerTimeout(r.config.Loop.Now()-c.startTime),
-			r.handleJoinTimeout)
-	}
-	r.reviewJoins()
-}
-
-func (r *ecdsaRun) recordJoin(holder protocol.Index, join *message.ECDSAJoinResponse) {
-	c := r.collection
-	c.joins[holder] = join
-	for peer := range c.joined.All() {
-		for _, pair := range [][2]protocol.Index{{holder, peer}, {peer, holder}} {
-			sender, receiver := pair[0], pair[1]
-			keys := signerPair{r.session.Committee[sender-1], r.session.Committee[receiver-1]}
-			isMissing := !c.joins[sender].CanSendTo.Contains(receiver) || !c.joins[receiver].CanReceiveFrom.Contains(sender)
-			if isMissing {
-				c.missingPairs.addPair(sender, receiver)
-			}
-			if isMissing || r.resetPenalties.getPenalty(keys) > 0 {
-				c.costlyPairs.addPair(sender, receiver)
-			}
-		}
-	}
-}
-
-// reviewJoins starts the attempt, unless a holder that may still join could improve the choice of signers.
-func (r *ecdsaRun) reviewJoins() {
-	c := r.collection
-	if r.attemptSlot.isRequested() || c.isWaitingForSetups || (c.joined&r.listCandidates()).Count() < r.session.Threshold {
-		return
-	}
-	if _, isIdeal := r.chooseSigners(); isIdeal || c.isOverdue || c.joined == c.invited {
-		r.attemptSlots.requestSlot(&r.attemptSlot, r.startAttempt)
-	}
-}
-
-// chooseSigners drops the joined candidates with the highest penalties, and then those in the most costly pairs, until
-// a threshold remains. isIdeal means that none of those has a penalty or such a pair.
-func (r *ecdsaRun) chooseSigners() (signers protocol.IndexSet, isIdeal bool) {
-	type rank struct {
-		index                                                protocol.Index
-		faultPenalty, keyPenalty, operatorPenalty, pairCount int
-	}
-	var ranks []rank
-	signers = r.collection.joined & r.listCandidates()
-	for index := range signers.All() {
-		holder := r.getKeyHolder(index)
-		ranks = append(ranks, rank{index: index, faultPenalty: r.faultPenalties.getPenalty(holder),
-			keyPenalty:      r.keyPenalties.getPenalty(holder),
-			operatorPenalty: r.operatorPenalties.getPenalty(holder.signingKey)})
-	}
-	// The rotation by the run ID spreads the work over holders that rank equally.
-	start := int(r.session.RunID[0]) % max(len(ranks), 1)
-	for ranks = slices.Concat(ranks[start:], ranks[:start]); len(ranks) >= r.session.Threshold; {
-		for position := range ranks {
-			ranks[position].pairCount = r.collection.costlyPairs.countPairs(ranks[position].index, signers)
-		}
-		worst := slices.MaxFunc(ranks, func(a, b rank) int {
-			return cmp.Or(cmp.Compare(a.faultPenalty, b.faultPenalty), cmp.Compare(a.keyPenalty, b.keyPenalty),
-				cmp.Compare(a.operatorPenalty, b.operatorPenalty), cmp.Compare(a.pairCount, b.pairCount))
-		})
-		if len(ranks) == r.session.Threshold {
-			return signers, worst == rank{index: worst.index}
-		}
-		signers.Remove(worst.index)
-		ranks = slices.DeleteFunc(ranks, func(other rank) bool { return other == worst })
-	}
-	return signers, false
 }
 
 func (r *ecdsaRun) getKeyHolder(index protocol.Index) keyHolder {
 	return keyHolder{r.session.SessionID, r.session.Committee[index-1]}
 }
 
-func (r *ecdsaRun) startAttempt() {
+// startAttempt follows the joins and their setups. The run has its slot.
+func (r *ecdsaRun) startAttempt(signers protocol.IndexSet) {
 	collection, attempt := r.collection, new(dkls.Attempt)
-	signers, _ := r.chooseSigners()
 	for index := range signers.All() {
 		attempt.Joins = append(attempt.Joins, dkls.Join{Index: uint8(index), Commitment: collection.joins[index].Commitment})
 	}
 	bound, err := r.session.BindAttempt(attempt)
-	if err != nil { // A signer became a suspect while the run waited for its slot.
+	if err != nil { // A signer became a suspect while the run waited.
 		r.collectJoins()
 		return
 	}
-	started := newECDSAAttempt(r, bound, signers, collection)
-	if started.isCold() {
-		if position := slices.IndexFunc(r.coldAttempts, started.sharesMostSigners); position >= 0 {
-			r.waitForSetups(r.coldAttempts[position])
-			return
-		}
-		r.coldAttempts = append(r.coldAttempts, started)
-	}
 	r.stopCollection()
-	r.attempt, r.attemptCount = started, r.attemptCount+1
-	started.sendRequests()
-}
-
-// waitForSetups asks for new joins once other has ended. Otherwise a burst of requests for a new key would create the
-// same setups in each of its attempts, at fourteen times the cost of a signature.
-func (r *ecdsaRun) waitForSetups(other *ecdsaAttempt) {
-	collection := r.collection
-	collection.isWaitingForSetups = true
-	other.endCallbacks = append(other.endCallbacks, func() {
-		if r.collection == collection {
-			r.collectJoins()
-		}
-	})
-	r.attemptSlot.releaseSlot()
+	r.attempt, r.attemptCount = newECDSAAttempt(r, bound, signers, collection), r.attemptCount+1
+	r.attempt.sendRequests()
 }

@@ -30,8 +30,8 @@ const (
 	// each peer in each of its steps, and for each fresh setup.
 	joinCost          = 200 * time.Microsecond
 	peerStepCost      = 500 * time.Microsecond
-	senderSetupCost   = 9 * time.Millisecond
-	receiverSetupCost = 18 * time.Millisecond
+	senderSetupCost   = 4500 * time.Microsecond
+	receiverSetupCost = 8 * time.Millisecond
 )
 
 // ecdsaWorkLimits bound that work. The burst covers eleven attempts without any cached setup.
@@ -52,10 +52,10 @@ type ecdsaSigner struct {
 
 // ecdsaJoin is a holder's state for one attempt.
 type ecdsaJoin struct {
-	member   *dkls.Member
-	response *message.ECDSAJoinResponse
-	runs     *coordinatorRuns
-	isFirst  bool
+	member  *dkls.Member
+	number  message.AttemptNumber
+	runs    *coordinatorRuns
+	isFirst bool
 	// signers is empty until the member has answered in an attempt.
 	signers []signature.PublicKey
 	// parts holds those that have arrived for the request of partsStep.
@@ -67,6 +67,10 @@ type ecdsaJoin struct {
 	// isAnswering is set while the member computes outside the loop.
 	isAnswering, isEnded bool
 	progressTimer        eventloop.Timer
+	// commitment is kept here, because the member is locked while it computes.
+	commitment dkls.Digest
+	// isAwaitingSetups is set from a message.ECDSASetupRequest until the attempt starts.
+	isAwaitingSetups bool
 }
 
 func (s *ecdsaSigner) eraseSecrets() {
@@ -85,7 +89,7 @@ func (j *ecdsaJoin) endJoin() {
 
 // releaseAttempt stops counting the join as started.
 func (j *ecdsaJoin) releaseAttempt() {
-	j.parts, j.signers = nil, nil
+	j.parts, j.signers, j.isAwaitingSetups = nil, nil, false
 	j.runs.startedJoins = slices.DeleteFunc(j.runs.startedJoins, func(other *ecdsaJoin) bool { return other == j })
 }
 
@@ -93,6 +97,8 @@ func (s *ecdsaSigner) handleMessage(received message.RunMessage) error {
 	switch received := received.(type) {
 	case *message.ECDSAJoinRequest:
 		return s.handleJoinRequest(received.Sequence)
+	case *message.ECDSASetupRequest:
+		return s.handleSetupRequest(received)
 	case *message.ECDSAParts:
 		join, err := s.findJoin(received.Sequence)
 		if err == nil && len(join.signers) > 0 {
@@ -106,7 +112,7 @@ func (s *ecdsaSigner) handleMessage(received message.RunMessage) error {
 }
 
 func (s *ecdsaSigner) findJoin(sequence uint32) (*ecdsaJoin, error) {
-	if s.join == nil || s.join.isEnded || s.join.response.Sequence != sequence {
+	if s.join == nil || s.join.isEnded || s.join.number.Sequence != sequence {
 		return nil, fmt.Errorf("run %x has no join %d", s.id, sequence)
 	}
 	return s.join, nil
@@ -152,8 +158,8 @@ func (s *ecdsaSigner) startSession(committee []signature.PublicKey) (err error) 
 }
 
 func (s *ecdsaSigner) sendJoin() error {
-	if s.join != nil && s.join.response.Sequence == s.sequence {
-		s.sendToCoordinator(s.join.response)
+	if s.join != nil && s.join.number.Sequence == s.sequence {
+		s.sendJoinResponse()
 		return nil
 	}
 	isFirst := s.join == nil
@@ -171,20 +177,43 @@ func (s *ecdsaSigner) sendJoin() error {
 	if err != nil {
 		return err
 	}
-	response := &message.ECDSAJoinResponse{AttemptNumber: message.AttemptNumber{RunID: s.id, Sequence: s.sequence},
-		Commitment: member.GetJoin().Commitment}
+	s.join = &ecdsaJoin{member: member, number: message.AttemptNumber{RunID: s.id, Sequence: s.sequence},
+		commitment: member.GetJoin().Commitment, runs: s.runsByCoordinator[s.coordinator], isFirst: isFirst}
+	s.restartTimer(runTimeout)
+	s.sendJoinResponse()
+	return nil
+}
+
+// sendJoinResponse sends the join's commitment with the current hints.
+func (s *ecdsaSigner) sendJoinResponse() {
+	response := &message.ECDSAJoinResponse{AttemptNumber: s.join.number, Commitment: s.join.commitment}
 	for offset, peer := range s.session.Committee {
-		status := s.setups.GetPeerStatus(peer)
-		if status.CanSend {
-			response.CanSendTo.Add(protocol.Index(offset + 1))
-		}
-		if status.CanReceive {
-			response.CanReceiveFrom.Add(protocol.Index(offset + 1))
+		switch status := s.setups.GetPeerStatus(peer); {
+		case status.HasFailedCheck:
+			response.RefusedPeers.Add(protocol.Index(offset + 1))
+		case !status.NeedsExchange():
+			response.CachedPeers.Add(protocol.Index(offset + 1))
 		}
 	}
-	s.join = &ecdsaJoin{member: member, response: response, runs: s.runsByCoordinator[s.coordinator], isFirst: isFirst}
-	s.restartTimer(runTimeout)
 	s.sendToCoordinator(response)
+}
+
+func (s *ecdsaSigner) handleSetupRequest(received *message.ECDSASetupRequest) error {
+	join, err := s.findJoin(received.Sequence)
+	if err != nil || join.isAnswering || join.answeredStep != (dkls.Step{}) {
+		return err
+	}
+	if !join.isAwaitingSetups {
+		join.isAwaitingSetups = true
+		s.restartTimer(stepTimeout)
+		s.exchanger.addSubscriber(s)
+	}
+	for offset, peer := range s.session.Committee {
+		if received.Peers.Contains(protocol.Index(offset + 1)) {
+			s.exchanger.handleOfferRequest(s.coordinator, peer)
+		}
+	}
+	s.sendJoinResponse()
 	return nil
 }
 
@@ -236,7 +265,7 @@ func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 		Parts: join.getParts(received.Step)}
 	seed := s.drawSeed()
 	var answer *dkls.Answer
-	join.isAnswering, join.parts = true, nil
+	join.isAnswering, join.parts, join.isAwaitingSetups = true, nil, false
 	s.scheduleProgress(join)
 	s.config.Loop.Offload(func() {
 		answer, err = join.member.AnswerRequest(request, seed)
@@ -277,7 +306,7 @@ func (s *ecdsaSigner) scheduleProgress(join *ecdsaJoin) {
 	join.progressTimer = s.config.Loop.Schedule(progressInterval, func() {
 		if !join.isEnded {
 			s.restartTimer(runTimeout)
-			s.sendToCoordinator(&message.ECDSAProgress{AttemptNumber: join.response.AttemptNumber})
+			s.sendToCoordinator(&message.ECDSAProgress{AttemptNumber: join.number})
 			s.scheduleProgress(join)
 		}
 	})

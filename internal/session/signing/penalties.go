@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -14,9 +15,13 @@ const (
 	penaltyDuration = 10 * time.Minute
 	// maxPenaltyCount limits the entries of one table, to about 3 MB.
 	maxPenaltyCount = 16 << 10
+	// A weight is the number of missing setups that is as bad, and counts twice: for the key and for the operator. So a
+	// failure outweighs a replacement that has no setup, but a slow answer, which any load causes, does not.
+	slowAnswerWeight = 1
+	failureWeight    = 20
 )
 
-// penaltyTable counts the recent failures of each subject. A penalty orders holders, and never excludes one.
+// penaltyTable sums the weights of the recent failures of each subject. A penalty orders holders, and never excludes one.
 type penaltyTable[Subject comparable] struct {
 	loop    eventloop.Loop
 	entries *simplelru.LRU[Subject, penalty]
@@ -34,8 +39,16 @@ type (
 		sessionID  [16]byte
 		signingKey signature.PublicKey
 	}
-	signerPair struct{ sender, receiver signature.PublicKey }
+	// signerPair holds two signing keys in ascending order.
+	signerPair [2]signature.PublicKey
 )
+
+func newSignerPair(first, second signature.PublicKey) signerPair {
+	if bytes.Compare(first[:], second[:]) > 0 {
+		return signerPair{second, first}
+	}
+	return signerPair{first, second}
+}
 
 func newPenaltyTable[Subject comparable](loop eventloop.Loop) penaltyTable[Subject] {
 	entries, _ := simplelru.NewLRU[Subject, penalty](maxPenaltyCount, nil) // NewLRU fails only for a size below 1.
@@ -49,8 +62,8 @@ func (t penaltyTable[Subject]) getPenalty(subject Subject) int {
 	return 0
 }
 
-func (t penaltyTable[Subject]) addPenalty(subject Subject) {
-	t.entries.Add(subject, penalty{t.getPenalty(subject) + 1, t.loop.Now() + penaltyDuration})
+func (t penaltyTable[Subject]) addPenalty(subject Subject, weight int) {
+	t.entries.Add(subject, penalty{t.getPenalty(subject) + weight, t.loop.Now() + penaltyDuration})
 }
 
 func (t penaltyTable[Subject]) clearPenalty(subject Subject) { t.entries.Remove(subject) }

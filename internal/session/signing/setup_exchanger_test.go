@@ -27,8 +27,8 @@ func TestHoldersWithoutAnECDSAKeyHaveNoTimerAndSendNothing(t *testing.T) {
 func TestBackgroundSetupsSpareSignaturesTheFreshPass(t *testing.T) {
 	f := newECDSAFixture(t, 3, 3)
 	f.exchangeSetups()
-	if f.requireIdleLoop(); f.sentCount != 4*3*2 {
-		t.Errorf("%d messages were sent, expected 4 for each ordered pair", f.sentCount)
+	if f.requireIdleLoop(); f.sentCount != 4*3 {
+		t.Errorf("%d messages were sent, expected 4 for each pair", f.sentCount)
 	}
 	f.requireSignature(1, 0)
 
@@ -85,6 +85,7 @@ func TestFloodOfOffersIsLimitedAtTheCoordinatorAndTheRecipient(t *testing.T) {
 	}
 	for range 5 {
 		f.holders[1].cheater.OfferDecoySetup(f.getCoordinatorKey(), f.committee[0])
+		f.loop.Advance(linkDelay) // A holder answers one offer of a peer at a time.
 	}
 	for range 2 * relayBurst {
 		f.newSender(f.committee[1]).Send(f.getCoordinatorKey(), &message.SetupExchange{Peer: f.committee[0]})

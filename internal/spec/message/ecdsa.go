@@ -44,16 +44,30 @@ func (m *ECDSAJoinRequest) Transcode(c *wire.Codec) {
 type ECDSAJoinResponse struct {
 	AttemptNumber
 	Commitment dkls.Digest
-	// CanSendTo and CanReceiveFrom list the members with which the holder has a cached setup. They are only hints.
-	CanSendTo, CanReceiveFrom protocol.IndexSet
+	// CachedPeers lists the members with which the holder has both setups, and RefusedPeers those with which it caches
+	// none. They are only hints.
+	CachedPeers, RefusedPeers protocol.IndexSet
 }
 
 // Transcode implements wire.Value.
 func (m *ECDSAJoinResponse) Transcode(c *wire.Codec) {
 	m.AttemptNumber.Transcode(c)
 	c.Fixed(m.Commitment[:])
-	wire.Uint(c, &m.CanSendTo)
-	wire.Uint(c, &m.CanReceiveFrom)
+	wire.Uint(c, &m.CachedPeers)
+	wire.Uint(c, &m.RefusedPeers)
+}
+
+// ECDSASetupRequest asks a holder to offer setups to those of Peers with which it has none, and to repeat its
+// ECDSAJoinResponse whenever that changes.
+type ECDSASetupRequest struct {
+	AttemptNumber
+	Peers protocol.IndexSet
+}
+
+// Transcode implements wire.Value.
+func (m *ECDSASetupRequest) Transcode(c *wire.Codec) {
+	m.AttemptNumber.Transcode(c)
+	wire.Uint(c, &m.Peers)
 }
 
 // ECDSAPart is one pair's message. Peer is the offset of the signer at the pair's other end.

@@ -132,7 +132,7 @@ var prototypes = map[byte]Message{
 	205: (*ECDSAEvidenceSubmission)(nil),
 	206: (*SetupExchange)(nil),
 	207: (*ECDSAProgress)(nil),
-	208: (*SetupProgress)(nil),
+	208: (*ECDSASetupRequest)(nil),
 
 	164: (*ClosingReport)(nil),
 	165: (*ClosedKeyQuery)(nil),

@@ -99,14 +99,6 @@ func (m *SigningResult) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.RecoveryID)
 }
 
-// SetupProgress tells the leader that the holders of an ECDSA run are still creating their setups.
-type SetupProgress struct {
-	RunID RunID
-}
-
-// Transcode implements wire.Value.
-func (m *SetupProgress) Transcode(c *wire.Codec) { c.Fixed(m.RunID[:]) }
-
 // NonceResponse is a holder's public nonce for its next attempt in a run.
 type NonceResponse struct {
 	RunID RunID

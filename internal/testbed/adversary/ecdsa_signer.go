@@ -82,11 +82,15 @@ func planECDSACheat(behavior cheat.Behavior, id message.RunID) signingtest.Cheat
 	return signingtest.Cheat{}
 }
 
-// usesDecoys reports whether the operator forces fresh passes, by giving its peers setups that its node lacks.
-func (s *ecdsaSigner) usesDecoys() bool {
+// isDecoyPeer reports whether the operator forces a fresh pass with peer, by giving it setups that its node lacks.
+// A coordinator replaces signers that reset many pairs, so a cheater that needs the fresh pass has few victims.
+func (s *ecdsaSigner) isDecoyPeer(peer signature.PublicKey) bool {
+	const maxSmallCommitteeSize, peersPerVictim = 8, 12
+	isVictim := s.Genesis.CommitteeSize <= maxSmallCommitteeSize || (peer[0]^s.key[0])%peersPerVictim == 0
 	return slices.ContainsFunc(s.Coalition.GetPlan().Groups, func(group cheat.Group) bool {
-		return slices.Contains(group.Nodes, s.Name) &&
-			slices.Contains([]cheat.Behavior{cheat.InvalidExtension, cheat.InvalidProduct, cheat.ForceResets}, group.Behavior)
+		return slices.Contains(group.Nodes, s.Name) && !slices.Contains(group.Nodes, s.names[peer]) &&
+			(group.Behavior == cheat.ForceResets ||
+				isVictim && (group.Behavior == cheat.InvalidExtension || group.Behavior == cheat.InvalidProduct))
 	})
 }
 
@@ -102,7 +106,8 @@ func (s *ecdsaSigner) isColluding(key signature.PublicKey, session *operatorSess
 func (s *ecdsaSigner) prepareCheater() bool {
 	if s.cheater == nil {
 		if key := s.loadSigningKey(s.Name); key != nil {
-			s.cheater = &signingtest.ECDSACheater{SigningKey: key, Network: s.Network, ReportCheat: s.reportECDSACheat}
+			s.cheater = &signingtest.ECDSACheater{SigningKey: key, Network: s.Network, ReportCheat: s.reportECDSACheat,
+				IsDecoyPeer: s.isDecoyPeer}
 		}
 	}
 	return s.cheater != nil
@@ -150,7 +155,7 @@ func (s *ecdsaSigner) HandleMessage(from signature.PublicKey, received message.M
 			s.joins.Add(m.RunID, plannedJoin{m, behavior})
 		}
 	case *message.SetupExchange:
-		if s.usesDecoys() && s.prepareCheater() {
+		if s.isDecoyPeer(m.Peer) && s.prepareCheater() {
 			s.cheater.AnswerWithDecoySetup(from, m)
 			return
 		}
@@ -170,7 +175,7 @@ func (s *ecdsaSigner) Send(to signature.PublicKey, sent message.Message) {
 			s.startCheat(to, join)
 		}
 	case *message.SetupExchange:
-		if s.usesDecoys() && s.prepareCheater() {
+		if s.isDecoyPeer(m.Peer) && s.prepareCheater() {
 			s.offerDecoy(to, m.Peer)
 			return
 		}
@@ -189,7 +194,7 @@ func (s *ecdsaSigner) startCheat(coordinator signature.PublicKey, join plannedJo
 		func(key signature.PublicKey) bool { return s.isColluding(key, session) })
 	if join.behavior == cheat.ForceResets || join.behavior == cheat.InvalidProduct {
 		for _, peer := range committee {
-			if !s.isColluding(peer, session) { // The join goes first.
+			if s.isDecoyPeer(peer) { // The join goes first.
 				s.Loop.Schedule(0, func() { s.offerDecoy(coordinator, peer) })
 			}
 		}

@@ -32,7 +32,8 @@ var messageClasses = map[string]string{
 		PadPool PadRecipientList PadRecipientQuery`,
 
 	"belongs to an ECDSA signature, and originates at an operator or a coordinator": `ECDSAAnswer
-		ECDSAEvidenceSubmission ECDSAJoinRequest ECDSAJoinResponse ECDSAParts ECDSAProgress ECDSARequest SetupExchange`,
+		ECDSAEvidenceSubmission ECDSAJoinRequest ECDSAJoinResponse ECDSAParts ECDSAProgress ECDSARequest ECDSASetupRequest
+		SetupExchange`,
 
 	"carries what the administrators have signed": `AuthorityChanges Directory FenceRequest RestoredAddress`,
 
@@ -57,7 +58,7 @@ var messageClasses = map[string]string{
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof
 		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation
-		SignedAcknowledgement SetupProgress SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse`,
+		SignedAcknowledgement SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse`,
 }
 
 func TestEveryMessageTypeIsClassified(t *testing.T) {

@@ -151,13 +151,6 @@ func (d *dispatcher) startRun(j *job, input *runInput) error {
 	return nil
 }
 
-// handleSetupProgress postpones the hedge. The task limits by how much, since the coordinator may lie.
-func (d *dispatcher) handleSetupProgress(from machine.Peer, progress *message.SetupProgress) {
-	if r := d.runs[progress.RunID]; r != nil && r.task.Worker == from.Index && r.scheme == protocol.SchemeECDSA {
-		r.task.RecordProgress()
-	}
-}
-
 func (d *dispatcher) handleResult(from machine.Peer, result *message.SigningResult) {
 	r := d.runs[result.RunID]
 	if r == nil || r.task.Worker != from.Index {

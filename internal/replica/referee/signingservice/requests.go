@@ -94,7 +94,6 @@ func StartDispatcher(c *Context, limiter *scheduler.Limiter) {
 		}
 	})
 	machine.HandleMessage(c, machine.RoleCoordinator, d.handleResult)
-	machine.HandleMessage(c, machine.RoleCoordinator, d.handleSetupProgress)
 	machine.HandleEvent(c, d.endRevokedJobs)
 	machine.HandleStop(c, func() {
 		for _, j := range d.listJobs() {

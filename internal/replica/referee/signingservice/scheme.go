@@ -21,7 +21,8 @@ const (
 	maxECDSAJobsPerCoordinator = 12
 	// maxJobsPerFreeJob limits a tenant's jobs by those that remain free: one tenant leaves a sixteenth to the others.
 	maxJobsPerFreeJob = 15
-	// minECDSAHedgeDelay exceeds the duration of a signature with fresh setups, or with ten faulty members.
+	// minECDSAHedgeDelay exceeds the duration of a signature with ten faulty members. A second coordinator repeats no
+	// setup, because the holders create each only once.
 	minECDSAHedgeDelay = 3 * time.Second
 )
 

@@ -1,13 +1,14 @@
 package signingservice_test
 
 import (
-	"fmt"
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
@@ -17,7 +18,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // schemeFixture adds an ECDSA vault.
@@ -64,52 +64,23 @@ func TestCoordinatorWithAWrongRecoveryIDIsReplaced(t *testing.T) {
 	f.RequireEqual("the result count", len(refereetest.ListSent[*message.SigningResult](f.Cluster)), 2)
 }
 
-func TestSetupProgressPostponesTheSecondCoordinatorForALimitedTime(t *testing.T) {
+// The first coordinator keeps the holders waiting for setups that it does not relay.
+func TestStalledSetupsDelayAnECDSASignatureOnlyUntilTheSecondCoordinator(t *testing.T) {
 	f := startClusterWithBothSchemes(t)
-	var first *refereetest.Message
+	for _, holder := range f.Operators {
+		protocoltest.Require(holder.RotateEpoch())
+	}
+	var first signature.PublicKey
 	f.Intercept = func(m *refereetest.Message) {
-		if refereetest.HasType[*message.SigningAssignment](m) && first == nil {
-			first, m.IsDropped = m, true
+		switch sent := m.Content.(type) {
+		case *message.SigningAssignment:
+			first = cmp.Or(first, sent.Coordinator)
+		case *message.SetupExchange:
+			m.IsDropped = m.From == first || len(refereetest.ListSent[*message.SigningAssignment](f.Cluster)) < 2
 		}
 	}
-	call := f.startChildSignature()
-	f.WaitUntil("a coordinator is assigned", time.Second, func() bool { return first != nil })
-	assignment := first.Content.(*message.SigningAssignment)
-	for seconds := 1; seconds <= 25; seconds++ {
-		if call.IsFinished {
-			t.Fatalf("the call finished within %d s, expected 24 s", seconds)
-		}
-		f.SendMessage(assignment.Coordinator, first.From, &message.SetupProgress{RunID: assignment.Request.RunID})
-		f.Loop.Advance(time.Second - 10*time.Millisecond)
-	}
-	f.RequireSuccess(f.WaitForCall(call, time.Second))
-}
-
-// All setups are cached, so no report is true. Without the reports, a second coordinator joins after 3 s.
-func TestKnownIssueFalseSetupProgressDelaysAnECDSASignature(t *testing.T) {
-	f := startClusterWithBothSchemes(t)
-	f.Loop.Advance(2 * time.Second)
-	f.RequireEqual("the number of Setup rounds", f.requireECDSASignature(), 0)
-	var first *refereetest.Message
-	f.Intercept = func(m *refereetest.Message) {
-		if refereetest.HasType[*message.SigningAssignment](m) && first == nil {
-			first, m.IsDropped = m, true
-		}
-	}
-	call, startTime := f.startChildSignature(), f.Loop.Now()
-	f.WaitUntil("a coordinator is assigned", time.Second, func() bool { return first != nil })
-	assignment := first.Content.(*message.SigningAssignment)
-	for !call.IsFinished && f.Loop.Now()-startTime < time.Minute {
-		f.SendMessage(assignment.Coordinator, first.From, &message.SetupProgress{RunID: assignment.Request.RunID})
-		f.Loop.Advance(time.Second)
-	}
-	f.RequireSuccess(f.WaitForCall(call, time.Second))
-	knownissue.Bug{Name: "false-setup-progress-delays-a-signature"}.ExpectFailure(t, func() error {
-		if duration := f.Loop.Now() - startTime; duration > 6*time.Second {
-			return fmt.Errorf("the signature took %v, expected at most 6s", duration)
-		}
-		return nil
-	})
+	f.RequireSuccess(f.WaitForCall(f.startChildSignature(), 4*time.Second))
+	f.RequireEqual("the assignment count", len(refereetest.ListSent[*message.SigningAssignment](f.Cluster)), 2)
 }
 
 func TestStalledECDSASignaturesDelayNeitherCreatesNorSchnorrSignatures(t *testing.T) {

@@ -50,6 +50,8 @@ type ECDSACheater struct {
 	Network    message.Sender
 	// ReportCheat is called when the cheater acts. victim is the peer or the coordinator that must detect it.
 	ReportCheat func(cheat Cheat, step dkls.Step, victim signature.PublicKey)
+	// IsDecoyPeer, if set, reports whether the cheater claims setups with a peer although its node lacks them.
+	IsDecoyPeer func(signature.PublicKey) bool
 
 	runs *simplelru.LRU[message.RunID, *cheaterRun]
 	// decoy holds the setups that the peers share with the cheater, and that its node lacks.
@@ -107,7 +109,12 @@ func (c *ECDSACheater) InterceptMessage(coordinator signature.PublicKey, sent me
 	switch sent := sent.(type) {
 	case *message.ECDSAJoinResponse:
 		response := *sent // The coordinator prefers members that have setups.
-		response.CanSendTo, response.CanReceiveFrom = ^protocol.IndexSet(0), ^protocol.IndexSet(0)
+		response.RefusedPeers = 0
+		for offset, peer := range run.session.Committee {
+			if sent.RefusedPeers.Contains(protocol.Index(offset+1)) || c.IsDecoyPeer != nil && c.IsDecoyPeer(peer) {
+				response.CachedPeers.Add(protocol.Index(offset + 1))
+			}
+		}
 		c.Network.Send(coordinator, &response)
 	case *message.ECDSAParts:
 		for _, part := range sent.Parts {
@@ -207,7 +214,7 @@ func (c *ECDSACheater) OfferDecoySetup(coordinator, peer signature.PublicKey) {
 	c.Network.Send(coordinator, &message.SetupExchange{Peer: peer, Offer: c.decoy.StartExchange(peer, seed)})
 }
 
-// AnswerWithDecoySetup does that for the other direction. The node must not receive exchange.
+// AnswerWithDecoySetup does that in answer to the peer's offer. The node must not receive exchange.
 func (c *ECDSACheater) AnswerWithDecoySetup(coordinator signature.PublicKey, exchange *message.SetupExchange) {
 	if exchange.Offer == nil {
 		return
