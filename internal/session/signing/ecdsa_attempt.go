@@ -187,14 +187,13 @@ func (a *ecdsaAttempt) reviewStragglers() {
 
 func (a *ecdsaAttempt) penalizeSigner(holder protocol.Index, weight int) {
 	a.penalized.Add(holder)
-	a.keyPenalties.addPenalty(a.getKeyHolder(holder), weight)
-	a.operatorPenalties.addPenalty(a.session.Committee[holder-1], weight)
+	a.addPenalties(holder, weight)
 }
 
 func (a *ecdsaAttempt) handleTimeout() {
 	a.config.Logger.Debug("signers missed the timeout of an ECDSA round", "step", a.round.step, "indices",
 		a.round.pending.ListIndices(), "timeout", a.round.timeout)
-	a.late |= a.round.pending
+	a.late, a.unanswered = a.late|a.round.pending, a.unanswered|a.round.pending
 	for index := range a.round.pending.All() {
 		a.penalizeSigner(index, failureWeight)
 	}
@@ -301,7 +300,8 @@ func (a *ecdsaAttempt) advanceRound() {
 
 // rememberResets records the pairs that the cached pass has reset although both ends had reported their setups, and
 // reports whether there was one.
-func (a *ecdsaAttempt) rememberResets() (hasReset bool) {
+func (a *ecdsaAttempt) rememberResets() bool {
+	var resets pairSet
 	for sender := range a.transcript.Joins {
 		for receiver := range a.transcript.Joins {
 			first, second := a.getIndex(sender), a.getIndex(receiver)
@@ -309,11 +309,16 @@ func (a *ecdsaAttempt) rememberResets() (hasReset bool) {
 				a.resetPenalties.addPenalty(a.getSignerPair(first, second), 1)
 				a.joins.missingPairs.setPair(first, second, true)
 				a.joins.costlyPairs.setPair(first, second, true)
-				hasReset = true
+				resets.setPair(first, second, true)
 			}
 		}
 	}
-	return hasReset
+	for index := range a.signers.All() {
+		if resets[index].Count() > a.session.Threshold-a.getMinHonestCount() {
+			a.resetterPenalties.addPenalty(a.session.Committee[index-1], 1)
+		}
+	}
+	return resets != pairSet{}
 }
 
 // countAvoidablePairs returns how many fewer pairs would need the fresh pass with the best signers.

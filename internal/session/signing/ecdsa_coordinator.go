@@ -47,6 +47,8 @@ type ecdsaCoordinator struct {
 	// resetPenalties has the pairs that were reset although both ends had reported a setup. Nobody can tell which end
 	// lied, so the choice of signers avoids the pair.
 	resetPenalties penaltyTable[signerPair]
+	// resetterPenalties has the operators in more of one attempt's reset pairs than faulty peers could explain.
+	resetterPenalties penaltyTable[signature.PublicKey]
 	// The maps hold only operators of the pool.
 	isConvicted   map[signature.PublicKey]bool
 	relayLimiters map[signature.PublicKey]*rate.Limiter
@@ -70,10 +72,15 @@ func newECDSACoordinator(c *Coordinator) *ecdsaCoordinator {
 		keyPenalties:      newPenaltyTable[keyHolder](c.config.Loop),
 		faultPenalties:    newPenaltyTable[keyHolder](c.config.Loop),
 		resetPenalties:    newPenaltyTable[signerPair](c.config.Loop),
+		resetterPenalties: newPenaltyTable[signature.PublicKey](c.config.Loop),
 		abandonedAttempts: make(map[message.AttemptNumber]*ecdsaAttempt),
 		isConvicted:       make(map[signature.PublicKey]bool),
 		relayLimiters:     make(map[signature.PublicKey]*rate.Limiter),
 	}
+}
+
+func (c *ecdsaCoordinator) getFaultPenalty(holder keyHolder) int {
+	return c.faultPenalties.getPenalty(holder) + c.resetterPenalties.getPenalty(holder.signingKey)
 }
 
 func (c *ecdsaCoordinator) countAttempts() int { return maxAttemptCount - c.attemptSlots.freeCount }

@@ -147,7 +147,12 @@ func TestAttemptWithManyResetsRestartsInsteadOfAFreshPass(t *testing.T) {
 	if f.requireSignature(2, 0); f.attemptCount != 2 || len(f.verdicts) > 0 {
 		t.Errorf("%d attempts led to the verdicts %v, expected 2 and none", f.attemptCount, f.verdicts)
 	}
-	f.request.RunID[0]++
+	for number, key := range f.committee {
+		if penalty := f.coordinator.ecdsa.resetterPenalties.getPenalty(key); (penalty > 0) != (number < 2) {
+			t.Errorf("holder %d has the penalty %d for its resets", number, penalty)
+		}
+	}
+	f.request.Context.SessionID[0]++
 	f.requireSignature(1, 0)
 }
 
@@ -181,6 +186,22 @@ func TestSlowHolderIsRetriedBeforeAKnownLiarAndThatOnlyIfItIsNeeded(t *testing.T
 	f.requireSignature(2, 0)
 	f.holders[1].processes, f.filter = nil, func(*delivery) {}
 	f.requireSignature(1, 0)
+}
+
+// The late answer arrives during the second attempt, which tries one of the three known silent holders.
+func TestHolderThatAnswersLateIsRetriedBeforeThoseThatWereSilent(t *testing.T) {
+	f := newECDSAFixture(t, 7, 4)
+	f.exchangeSetups()
+	for number, h := range f.holders[:3] {
+		h.cheat = signingtest.Cheat{Kind: signingtest.Silent, Round: dkls.RoundExtend}
+		f.coordinator.ecdsa.keyPenalties.addPenalty(keyHolder{signingKey: f.committee[number]}, failureWeight)
+	}
+	f.filter = func(d *delivery) {
+		if _, isAnswer := d.message.(*message.ECDSAAnswer); isAnswer && d.from == f.committee[3] {
+			d.delay = minStragglerTimeout * 3 / 2
+		}
+	}
+	f.requireSignature(3, 0)
 }
 
 func TestDelayThatAllHoldersShareCausesNoTimeout(t *testing.T) {

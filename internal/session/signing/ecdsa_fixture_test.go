@@ -261,7 +261,7 @@ func (f *ecdsaFixture) exchangeSetups() {
 func (f *ecdsaFixture) preferHolders(numbers ...int) {
 	for number, key := range f.committee {
 		if !slices.Contains(numbers, number) {
-			f.coordinator.ecdsa.keyPenalties.entries.Add(keyHolder{signingKey: key}, penalty{count: 100, endTime: time.Hour})
+			f.coordinator.ecdsa.operatorPenalties.entries.Add(key, penalty{count: 100, endTime: time.Hour})
 		}
 	}
 }

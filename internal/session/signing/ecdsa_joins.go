@@ -31,10 +31,11 @@ func (r *ecdsaRun) collectJoins() {
 		return
 	}
 	r.stopAttempt()
-	// A fault in another run counts as a missed timeout until the first doubling. Otherwise one slow honest holder would
-	// make this run try each known liar.
+	// A failure in another run counts as a missed timeout until the first doubling. Otherwise one slow honest holder
+	// would make this run try each known liar.
 	for index := range r.listCandidates().All() {
-		if r.doublingCount == 0 && r.faultPenalties.getPenalty(r.getKeyHolder(index)) > 0 {
+		holder := r.getKeyHolder(index)
+		if r.doublingCount == 0 && (r.getFaultPenalty(holder) > 0 || r.keyPenalties.getPenalty(holder) >= failureWeight) {
 			r.late.Add(index)
 		}
 	}
@@ -80,21 +81,26 @@ func (r *ecdsaRun) handleJoinTimeout() {
 // silent in the attempt.
 func (r *ecdsaRun) handleJoin(holder protocol.Index, join *message.ECDSAJoinResponse) {
 	c := r.collection
+	if c == nil && !r.attempt.signers.Contains(holder) { // The join cannot take part, but its hints can justify a restart.
+		c = r.attempt.joins
+	}
 	if c == nil || join.Sequence != r.joinRequest.Sequence || !c.invited.Contains(holder) ||
 		c.joined.Contains(holder) && join.Commitment != c.joins[holder].Commitment {
 		return
 	}
-	r.recordJoin(holder, join)
-	if c.joined.Add(holder); c.joined.Count() == r.getMinHonestCount() && c.stragglerTimer == nil {
+	if r.recordJoin(c, holder, join); c != r.collection {
+		return
+	}
+	if c.joined.Count() == r.getMinHonestCount() && c.stragglerTimer == nil {
 		c.stragglerTimer = r.config.Loop.Schedule(r.computeStragglerTimeout(r.config.Loop.Now()-c.startTime),
 			r.handleJoinTimeout)
 	}
 	r.reviewJoins()
 }
 
-func (r *ecdsaRun) recordJoin(holder protocol.Index, join *message.ECDSAJoinResponse) {
-	c := r.collection
+func (r *ecdsaRun) recordJoin(c *joinCollection, holder protocol.Index, join *message.ECDSAJoinResponse) {
 	c.joins[holder] = join
+	c.joined.Add(holder)
 	for peer := range c.joined.All() {
 		if peer != holder {
 			isMissing := !join.CachedPeers.Contains(peer) || !c.joins[peer].CachedPeers.Contains(holder)
@@ -132,7 +138,7 @@ func (r *ecdsaRun) chooseSigners(c *joinCollection) (signers protocol.IndexSet, 
 	signers = c.joined & r.listCandidates()
 	for index := range signers.All() {
 		holder := r.getKeyHolder(index)
-		ranks = append(ranks, rank{index: index, faultPenalty: r.faultPenalties.getPenalty(holder),
+		ranks = append(ranks, rank{index: index, faultPenalty: r.getFaultPenalty(holder),
 			penalty: r.keyPenalties.getPenalty(holder) + r.operatorPenalties.getPenalty(holder.signingKey)})
 	}
 	// The rotation by the run ID spreads the work over holders that rank equally. While setups are missing, all runs and

@@ -38,6 +38,8 @@ type ecdsaRun struct {
 	attemptSlot  slot
 	startTime    time.Duration
 	attemptCount int
+	// unanswered holders have missed a round's timeout, and have not answered since.
+	unanswered protocol.IndexSet
 	// setupWaitCount and restartCount are limited by maxSetupWaitCount and maxRestartCount.
 	setupWaitCount, restartCount int
 
@@ -175,6 +177,10 @@ func (r *ecdsaRun) readmitLateHolders() {
 }
 
 func (r *ecdsaRun) handleMessage(holder protocol.Index, received message.RunMessage) {
+	if _, isAnswer := received.(*message.ECDSAAnswer); isAnswer && r.unanswered.Contains(holder) {
+		r.unanswered.Remove(holder)
+		r.addPenalties(holder, lateAnswerWeight-failureWeight)
+	}
 	if join, isJoin := received.(*message.ECDSAJoinResponse); isJoin {
 		r.handleJoin(holder, join)
 	} else if r.attempt != nil {
@@ -196,6 +202,11 @@ func (r *ecdsaRun) getKeyHolder(index protocol.Index) keyHolder {
 	return keyHolder{r.session.SessionID, r.session.Committee[index-1]}
 }
 
+func (r *ecdsaRun) addPenalties(holder protocol.Index, weight int) {
+	r.keyPenalties.addPenalty(r.getKeyHolder(holder), weight)
+	r.operatorPenalties.addPenalty(r.session.Committee[holder-1], weight)
+}
+
 // startAttempt follows the joins and their setups. The run has its slot.
 func (r *ecdsaRun) startAttempt(signers protocol.IndexSet) {
 	collection, attempt := r.collection, new(dkls.Attempt)
@@ -208,6 +219,7 @@ func (r *ecdsaRun) startAttempt(signers protocol.IndexSet) {
 		return
 	}
 	r.stopCollection()
+	r.unanswered &^= signers
 	r.attempt, r.attemptCount = newECDSAAttempt(r, bound, signers, collection), r.attemptCount+1
 	r.attempt.sendRequests()
 }

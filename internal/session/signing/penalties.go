@@ -19,6 +19,8 @@ const (
 	// failure outweighs a replacement that has no setup, but a slow answer, which any load causes, does not.
 	slowAnswerWeight = 1
 	failureWeight    = 20
+	// lateAnswerWeight replaces failureWeight if the answer follows the timeout.
+	lateAnswerWeight = 5
 )
 
 // penaltyTable sums the weights of the recent failures of each subject. A penalty orders holders, and never excludes one.
@@ -63,7 +65,7 @@ func (t penaltyTable[Subject]) getPenalty(subject Subject) int {
 }
 
 func (t penaltyTable[Subject]) addPenalty(subject Subject, weight int) {
-	t.entries.Add(subject, penalty{t.getPenalty(subject) + weight, t.loop.Now() + penaltyDuration})
+	t.entries.Add(subject, penalty{max(t.getPenalty(subject)+weight, 0), t.loop.Now() + penaltyDuration})
 }
 
 func (t penaltyTable[Subject]) clearPenalty(subject Subject) { t.entries.Remove(subject) }

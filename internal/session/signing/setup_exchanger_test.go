@@ -77,7 +77,7 @@ func TestFloodOfOffersIsLimitedAtTheCoordinatorAndTheRecipient(t *testing.T) {
 	f.holders[0].processes[0].AddECDSACommittee(f.committee)
 	relayedCount, replyCount := 0, 0
 	f.filter = func(d *delivery) {
-		if d.to == f.committee[0] {
+		if d.delay = 0; d.to == f.committee[0] {
 			relayedCount++
 		} else if d.from == f.committee[0] {
 			replyCount++
@@ -85,7 +85,7 @@ func TestFloodOfOffersIsLimitedAtTheCoordinatorAndTheRecipient(t *testing.T) {
 	}
 	for range 5 {
 		f.holders[1].cheater.OfferDecoySetup(f.getCoordinatorKey(), f.committee[0])
-		f.loop.Advance(linkDelay) // A holder answers one offer of a peer at a time.
+		f.loop.Advance(0) // A holder answers one offer of a peer at a time.
 	}
 	for range 2 * relayBurst {
 		f.newSender(f.committee[1]).Send(f.getCoordinatorKey(), &message.SetupExchange{Peer: f.committee[0]})
