@@ -58,6 +58,7 @@ Each file records one design decision: the problem, the options with their figur
 | [derived-addresses](derived-addresses.md) | BIP 32 chain codes, hidden tweaks, and what a PSBT may call change | |
 | [threshold-ecdsa](threshold-ecdsa.md) | DKLs23 with evidence: its cost, timeouts and setups | |
 | [ecdsa-cost](ecdsa-cost.md) | Cheaper base OTs and hashes, and the arguments for them | |
+| [ecdsa-setups](ecdsa-setups.md) | Exchanges on demand, reverse setups, and restarts after resets | |
 | [ecdsa-vaults](ecdsa-vaults.md) | ECDSA as a kind of key, its admission, and go-ethereum | |
 | [schnorr-signing-cost](schnorr-signing-cost.md) | Spare holders, and batches of partial signatures | |
 | [proxy](proxy.md) | The SDK as JSON on a Unix socket | |

@@ -34,11 +34,10 @@ Bulk output gained `scheme` as its last column, so that programs that read colum
 | One queue, and a larger weight for ECDSA | A flood of one tenant's ECDSA requests waits ahead of its Schnorr requests. The coordinators' shared latency estimate would hedge every ECDSA run, and doubling a run of that cost feeds the overload |
 | A queue, a job limit and a latency estimate per scheme, under the one limit (chosen) | 12 jobs per coordinator bound its memory. A second coordinator joins after 3 s at the earliest |
 
-A second coordinator must not join while the first creates setups. With a cluster of 40 operators on two cores, a key's
-first signature took 9 s with one coordinator, 89 s with two and 57 s with four, in one run each. So a coordinator
-reports such progress, which postpones the second one. The last two then took 15 and 10 s. A lying coordinator can
-use that to delay a signature by 24 s instead of 3 s. A longer delay for every key's first signature would need no message, but would let a crashed
-coordinator cause it too.
+A second coordinator once repeated the first one's setups. With a cluster of 40 operators on two cores, a key's first
+signature took 9 s with one coordinator, 89 s with two and 57 s with four, in one run each. So a coordinator reported
+such progress, which postponed the second one, and a lying one could delay a signature by 24 s instead of 3 s.
+[Exchanges on demand](ecdsa-setups.md) have replaced those reports.
 
 ## go-ethereum
 

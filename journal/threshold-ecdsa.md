@@ -1,6 +1,6 @@
 # Threshold ECDSA that survives ten liars
 
-[docs/ecdsa-protocol.md](../docs/ecdsa-protocol.md) specifies the result. [ecdsa-vaults](ecdsa-vaults.md) covers the kind of key and the API.
+[docs/ecdsa-protocol.md](../docs/ecdsa-protocol.md) specifies the result. [ecdsa-vaults](ecdsa-vaults.md) covers the kind of key and the API. [ecdsa-cost](ecdsa-cost.md) and [ecdsa-setups](ecdsa-setups.md) have since replaced the base OTs, the pads' hash, and much of how setups are created and signers chosen.
 
 ## The problem
 
