@@ -89,7 +89,7 @@ func newBlockHasher(prefix Digest) *blockHasher {
 	return h
 }
 
-// hashBlocks hashes the laneCount blocks from firstIndex, each after adding offset. The next call overwrites the result.
+// hashBlocks hashes the laneCount blocks from firstIndex, each after adding offset. The next call overwrites that.
 func (h *blockHasher) hashBlocks(blocks []block, firstIndex int, offset block) *spongeState {
 	state := h.state
 	*state = h.initialState

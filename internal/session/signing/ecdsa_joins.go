@@ -77,16 +77,24 @@ func (r *ecdsaRun) handleJoinTimeout() {
 	r.reviewJoins()
 }
 
-// handleJoin keeps a holder's first commitment, and its latest hints. If the holder runs twice, the other process stays
-// silent in the attempt.
+// handleJoin keeps a holder's first commitment, and adds its later hints. If the holder runs twice, the other process
+// stays silent in the attempt.
 func (r *ecdsaRun) handleJoin(holder protocol.Index, join *message.ECDSAJoinResponse) {
 	c := r.collection
 	if c == nil && !r.attempt.signers.Contains(holder) { // The join cannot take part, but its hints can justify a restart.
 		c = r.attempt.joins
 	}
-	if c == nil || join.Sequence != r.joinRequest.Sequence || !c.invited.Contains(holder) ||
-		c.joined.Contains(holder) && join.Commitment != c.joins[holder].Commitment {
+	if c == nil || join.Sequence != r.joinRequest.Sequence || !c.invited.Contains(holder) {
 		return
+	}
+	if earlier := c.joins[holder]; earlier != nil { // Hints only grow, so that a holder causes few reviews.
+		merged := *earlier
+		merged.CachedPeers |= join.CachedPeers
+		merged.RefusedPeers |= join.RefusedPeers
+		if join.Commitment != earlier.Commitment || merged == *earlier {
+			return
+		}
+		join = &merged
 	}
 	if r.recordJoin(c, holder, join); c != r.collection {
 		return

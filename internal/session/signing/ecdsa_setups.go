@@ -69,10 +69,10 @@ func (r *ecdsaRun) sendSetupRequest(holder protocol.Index) {
 	if !c.setupWait.members.Contains(holder) {
 		return
 	}
-	request, ownKey := &message.ECDSASetupRequest{AttemptNumber: c.joins[holder].AttemptNumber}, r.session.Committee[holder-1]
+	request := &message.ECDSASetupRequest{AttemptNumber: c.joins[holder].AttemptNumber}
 	for peer := range (c.missingPairs[holder] & c.setupWait.members &^ c.joins[holder].CachedPeers).All() {
 		keys := r.getSignerPair(holder, peer)
-		if c.joins[peer].CachedPeers.Contains(holder) || keys[(keys[0][1]^keys[1][1])&1] == ownKey {
+		if c.joins[peer].CachedPeers.Contains(holder) || keys[(keys[0][1]^keys[1][1])&1] == r.session.Committee[holder-1] {
 			request.Peers.Add(peer)
 		}
 	}

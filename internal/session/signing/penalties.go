@@ -23,7 +23,7 @@ const (
 	lateAnswerWeight = 5
 )
 
-// penaltyTable sums the weights of the recent failures of each subject. A penalty orders holders, and never excludes one.
+// penaltyTable sums the weights of each subject's recent failures. A penalty orders holders, and never excludes one.
 type penaltyTable[Subject comparable] struct {
 	loop    eventloop.Loop
 	entries *simplelru.LRU[Subject, penalty]
