@@ -121,6 +121,10 @@ This is 2317d390, on other machines of the same sizes, with 40 workers and `accu
 - **With four cores, the cluster overloads itself.** The limit rose to 556 sessions. By the 34th second the leader had aborted 480 of 12,861, and the rate then fell to 132 a second, with a p99 of 14 s. Tracing began in that phase and adds load, but 7 to 10% of the seats were already left unqualified before it. The traced keys needed 90 acknowledgements instead of 32, and 752 KB of updates instead of 118. So a late honest member makes its session dearer, which makes more members late. We infer that loop from eight keys, and did not test it.
 - Every key was issued and verified, and no history had a violation. Shares were not audited on the fleet.
 
+## With workers that serve the pool
+
+Workers now send the outcomes, the witnesses' pieces and the pads, and admission follows the certified keys. Do two-core replicas now carry 1,000 keys a second, does the rate hold, and which role limits it?
+
 ## What stands in the way
 
 1. **The replicas' bytes and packets.** A follower sends about 150 KB per key, of which 110 are outcomes for the members. About half of its busy time is in the kernel. Workers could relay the outcomes.
