@@ -46,7 +46,7 @@ The first run accepted any violation, and reported 14 of 14. Two of those were f
 
 No seed can catch three waits, so their mutants must fail a deterministic test instead. The API's gate is not simulated. The simulated tenants have no check that would notice a reshare's approval before its enrollment is certified. Storing the witnessed size before signing a set change affects only availability after the old set has left.
 
-With signed pads, workers and the [read lease](read-leases.md), at 9877f3d6, 13 of the 14 still failed a seed. **The mutant without the check after a start survived 1,000 seeds.** Its violation had been a stale read, and the lease now repeats the same check before any read. The check still keeps such a replica from sending segments, so that mutant must now fail a deterministic test. Nine mutants thus have no seed.
+With signed pads, workers and the [read lease](read-leases.md), at 17c628ed, 13 of the 14 still failed a seed. **The mutant without the check after a start survived 1,000 seeds.** Its violation had been a stale read, and the lease now repeats the same check before any read. The check still keeps such a replica from sending segments, so that mutant must now fail a deterministic test. Nine mutants thus have no seed.
 
 ## What the seeds found
 
