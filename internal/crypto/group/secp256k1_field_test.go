@@ -40,6 +40,9 @@ func requireFieldOperations(t *testing.T, a, b *fieldElement) {
 			t.Fatalf("the %s of %x and %x is %x and %x, expected %x", operation.name, *a, *b, left, right, expected)
 		}
 	}
+	if square := *a; *square.squareElement(&square) != *new(fieldElement).multiplyElements(a, a) {
+		t.Fatalf("the square of %x is %x", *a, square)
+	}
 	for _, factor := range []uint64{3 * secpB, b[0] >> 1, b[3] >> 1} {
 		expected := convertToElement(new(big.Int).Mul(convertFromElement(a), new(big.Int).SetUint64(factor)))
 		if product := *a; *product.scaleElement(&product, factor) != *expected {
@@ -171,6 +174,29 @@ func TestPointFormulasMatchTheLibrary(t *testing.T) {
 			}
 			if p.Equal(q) != (first.Equal(second) == 1) {
 				t.Errorf("Equal is %t for the points %d and %d, unlike the library's", p.Equal(q), i, j)
+			}
+		}
+	}
+}
+
+// A table needs no curve points, so its elements can reach every borrow of the negation.
+func TestSelectPointReturnsEachPointAndItsNegation(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	points := make([]Point, 100*splitWindowSize)
+	for i := range points {
+		point := &secpPoint{x: *drawEdgeElement(random), z: fieldElement{1}}
+		for point.y.isZero() {
+			point.y = *drawEdgeElement(random)
+		}
+		points[i] = point
+	}
+	windows := newAffineWindows(points, splitWindowSize)
+	for i, point := range points {
+		for isNegative := range 2 {
+			actual, expected := affinePoint{}, affinePoint{getSecpPoint(point).x, getSecpPoint(point).y}
+			expected.y.negateIf(isNegative)
+			if windows.selectPoint(&actual, i/splitWindowSize, i%splitWindowSize, isNegative); actual != expected {
+				t.Fatalf("point %d is %x, expected %x", i, actual, expected)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package group
 
 import (
 	"crypto/subtle"
+	"math/bits"
 	"slices"
 )
 
@@ -30,8 +31,14 @@ func newAffineWindows(points []Point, windowSize int) affineWindows {
 func (w affineWindows) selectPoint(dst *affinePoint, window, index, isNegative int) {
 	var block limbBlock
 	w[window].selectBlock(&block, index)
-	dst.x, dst.y = fieldElement(block[:4]), fieldElement(block[4:])
-	dst.y.negateIf(isNegative)
+	dst.x[0], dst.x[1], dst.x[2], dst.x[3] = block[0], block[1], block[2], block[3]
+	// y is not zero, so its negation is p - y: the complement of its bits, minus secpComplement - 1.
+	mask := -uint64(isNegative)
+	var borrow uint64
+	dst.y[0], borrow = bits.Sub64(block[4]^mask, (secpComplement-1)&mask, 0)
+	dst.y[1], borrow = bits.Sub64(block[5]^mask, 0, borrow)
+	dst.y[2], borrow = bits.Sub64(block[6]^mask, 0, borrow)
+	dst.y[3], _ = bits.Sub64(block[7]^mask, 0, borrow)
 }
 
 // addSelectedPoint adds the result of selectPoint for a digit with this magnitude. It computes a sum for a zero digit

@@ -2,8 +2,10 @@ package protocol
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 )
 
@@ -44,6 +46,18 @@ func (s *Session) verifyConstants(dealings []*ParsedDealing) error {
 		return errors.New("a dealer's proof of possession is invalid")
 	}
 	return s.checkResharedConstants(dealers, constants)
+}
+
+// SelectAuthenticHeaders removes the headers that VerifyHeader refuses. Their dealer indices must be valid.
+func (s *Session) SelectAuthenticHeaders(headers []*Header) []*Header {
+	var batch signature.Batch
+	for _, header := range headers {
+		batch.Add(s.GetDealer(header.Dealer).SigningKey, s.ComputeHeaderDigest(header), header.Signature)
+	}
+	if len(headers) > 1 && batch.Verify() {
+		return headers
+	}
+	return slices.DeleteFunc(headers, func(header *Header) bool { return s.VerifyHeader(header) != nil })
 }
 
 func (s *Session) authenticateDealings(dealings []*Dealing) []bool {

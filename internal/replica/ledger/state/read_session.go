@@ -119,6 +119,12 @@ func (v *View) ReadClosingRecord(session *Session) (*protocol.Outcome, error) {
 // FindHeader returns the dealer's header from the closing record of session or from a LateHeader, or ErrNotFound.
 // The LateHeader may be beyond the view.
 func (v *View) FindHeader(session *Session, dealer protocol.Index) (*protocol.Header, error) {
+	// A LateHeader exists only for a dealer that the closing record lacks, and is a hundredth of its size.
+	if late := new(protocol.Header); session.State != SessionOpen {
+		if found, err := v.Rows.FindRow(newLateHeaderKey(session.OpenIndex, dealer), late); found || err != nil {
+			return late, err
+		}
+	}
 	outcome, err := v.ReadClosingRecord(session)
 	if err != nil {
 		return nil, err
@@ -127,10 +133,6 @@ func (v *View) FindHeader(session *Session, dealer protocol.Index) (*protocol.He
 		if header.Dealer == dealer {
 			return &header, nil
 		}
-	}
-	header := new(protocol.Header)
-	if found, err := v.Rows.FindRow(newLateHeaderKey(session.OpenIndex, dealer), header); found || err != nil {
-		return header, err
 	}
 	return nil, fmt.Errorf("header of dealer %d in session %s: %w", dealer, session.ID, table.ErrNotFound)
 }

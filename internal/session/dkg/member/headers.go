@@ -87,11 +87,14 @@ func (m *Member) compareOutcome(s *session, outcome *protocol.Outcome) {
 			m.config.Host.ReportEvidence(submission)
 		}
 	}
+	var late []*protocol.Header
 	for dealer := range unlisted.All() {
-		if header := &s.seenHeaders[dealer-1]; header.Dealer != 0 && s.evidence[dealer] == nil &&
-			s.VerifyHeader(header) == nil {
-			m.lateHeaders.addHeader(&message.LateHeader{SessionID: s.SessionID, Header: *header})
+		if header := &s.seenHeaders[dealer-1]; header.Dealer != 0 && s.evidence[dealer] == nil {
+			late = append(late, header)
 		}
+	}
+	for _, header := range s.SelectAuthenticHeaders(late) {
+		m.lateHeaders.addHeader(&message.LateHeader{SessionID: s.SessionID, Header: *header})
 	}
 }
 
