@@ -37,8 +37,8 @@ func listPointers[T any, P hintedPoint[T]](values []T) []Point {
 	return points
 }
 
-// DecodeScalars applies DecodeScalar to concatenated encodings, in two allocations. With an error it returns the scalars
-// before the first invalid one.
+// DecodeScalars applies DecodeScalar to concatenated encodings, in two allocations. With an error it returns the
+// scalars before the first invalid one.
 func DecodeScalars(g Group, encoded []byte) ([]Scalar, error) {
 	scalars := NewScalars(g, (len(encoded)+ScalarSize-1)/ScalarSize)
 	for i, s := range scalars {

@@ -44,8 +44,8 @@ func DrawWeights(g Group, count int) []Scalar {
 	return convertIntegers(g, drawIntegers(count, termWeightBits))
 }
 
-// CombineRowsAtRandom is CombineRows with fresh weights, each of which is uniform among 2^48 values. The caller must keep
-// both results secret.
+// CombineRowsAtRandom is CombineRows with fresh weights, each of which is uniform among 2^48 values. The caller must
+// keep both results secret.
 func CombineRowsAtRandom(g Group, rows [][]Point) (weights []Scalar, sums []Point) {
 	if g.GetID() != Secp256k1 {
 		integers := drawIntegers(len(rows), rowWeightBits)

@@ -28,8 +28,8 @@ func newScanTables(blocks []limbBlock, windowSize int) []scanTable {
 	return tables
 }
 
-// selectBlock stores the block at index in dst, or the first block for a negative index. It reads every element and does
-// not branch on index.
+// selectBlock stores the block at index in dst, or the first block for a negative index. It reads every element and
+// does not branch on index.
 func (t scanTable) selectBlock(dst *limbBlock, index int) {
 	var l0, l1, l2, l3, l4, l5, l6, l7 uint64
 	distance := int64(index) // It is negative after the element at index. The limbs are cleared until then.

@@ -3,9 +3,9 @@ package group
 import "math/bits"
 
 // Inversion by the division steps of Bernstein and Yang (ePrint 2019/266), with the initial delta of 1/2. From (f, g) =
-// (p, a), a step halves g, or g + f if g is odd, or replaces (f, g) by (g, (g - f)/2) if g is odd and delta is positive.
-// g reaches zero, and f is then 1 or -1. The low 64 bits of f and g determine a round of steps, which is applied to the
-// whole values as one matrix. journal/one-field.md has the bounds.
+// (p, a), a step halves g, or g + f if g is odd, or replaces (f, g) by (g, (g - f)/2) if g is odd and delta is
+// positive. g reaches zero, and f is then 1 or -1. The low 64 bits of f and g determine a round of steps, which is
+// applied to the whole values as one matrix. journal/one-field.md has the bounds.
 const (
 	roundStepCount = 60
 	// inversionRoundCount covers the 590 steps that suffice for all inputs of 256 bits.
@@ -141,7 +141,8 @@ func (n *signedInteger) divideRound(a *signedInteger) {
 	n[4] = uint64(int64(a[4]) >> shift)
 }
 
-// reduceInteger stores a modulo p, for a magnitude of at most 2^roundStepCount * p. It first adds 2^(roundStepCount+1) * p.
+// reduceInteger stores a modulo p, for a magnitude of at most 2^roundStepCount * p. It first adds 2^(roundStepCount+1)
+// * p.
 func (e *fieldElement) reduceInteger(a *signedInteger) {
 	const bias = 1 << (roundStepCount + 1)
 	t0, borrow := bits.Sub64(a[0], bias*secpComplement%(1<<64), 0)

@@ -1,7 +1,7 @@
 package group
 
-// secpPoint is the point (x/z, y/z), or the identity if z is zero. Its formulas are the complete ones of Renes, Costello
-// and Batina for a = 0 (ePrint 2015/1060, algorithms 7 to 9), so they have no branch.
+// secpPoint is the point (x/z, y/z), or the identity if z is zero. Its formulas are the complete ones of Renes,
+// Costello and Batina for a = 0 (ePrint 2015/1060, algorithms 7 to 9), so they have no branch.
 type secpPoint struct{ x, y, z fieldElement }
 
 // secpB is the constant of the curve's equation, y^2 = x^3 + secpB.

@@ -11,7 +11,8 @@ import (
 
 func TestSignEachMatchesTheStandardLibraryAndHintsChangeNoResult(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		seed, digests := rapid.Make[[32]byte]().Draw(t, "seed"), rapid.SliceOfN(rapid.Make[[32]byte](), 1, 3).Draw(t, "digests")
+		seed := rapid.Make[[32]byte]().Draw(t, "seed")
+		digests := rapid.SliceOfN(rapid.Make[[32]byte](), 1, 3).Draw(t, "digests")
 		key := NewPrivateKey(seed)
 		signatures, hints := key.SignEach(digests...)
 		for i, digest := range digests {

@@ -105,9 +105,9 @@ func InterpolateRows(g group.Group, indices []int, rows [][]group.Point) []group
 	return sums
 }
 
-// ConvertCoefficientWeights returns the weights of a polynomial's values at indices, which must ascend, whose sum equals
-// that of its coefficients under coefficientWeights. That holds for every polynomial with len(indices) coefficients, so
-// it solves a Vandermonde system, by the method of Björck and Pereyra.
+// ConvertCoefficientWeights returns the weights of a polynomial's values at indices, which must ascend, whose sum
+// equals that of its coefficients under coefficientWeights. That holds for every polynomial with len(indices)
+// coefficients, so it solves a Vandermonde system, by the method of Björck and Pereyra.
 func ConvertCoefficientWeights(g group.Group, indices []int, coefficientWeights []group.Scalar) []group.Scalar {
 	small, weights, term := getSmallIntegers[g.GetID()](), group.NewScalars(g, len(indices)), g.NewScalar()
 	for i, weight := range weights {

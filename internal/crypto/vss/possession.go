@@ -89,7 +89,8 @@ func VerifyHintedPossession(g group.Group, labels, publics [][]byte, aggregate, 
 	return points[:count], verifyWeightedPossession(g, labels, publics, noncePoints, points, weights, response)
 }
 
-// PossessionClaim holds the arguments of VerifyPossession, with the decoded Public and the untrusted hint of the proof's R.
+// PossessionClaim holds the arguments of VerifyPossession, with the decoded Public and the untrusted hint of the
+// proof's R.
 type PossessionClaim struct {
 	Label, Public, Proof []byte
 	Point                group.Point

@@ -14,7 +14,8 @@ func TestLargestCredentialFitsItsLimitAndHasOnlyItsName(t *testing.T) {
 	credential.Admission.Name, credential.Admission.FailureDomain, credential.EpochKeys.Epoch = name, name, 1<<32-1
 	credential.Admission.Approvals = make([]protocol.Approval, protocol.MaxAdministratorCount)
 	var decoded protocol.EncodedCredential
-	requireSuccess(t, wire.Decode(wire.Encode(&protocol.EncodeCredentials([]protocol.Credential{credential})[0]), &decoded))
+	encoded := protocol.EncodeCredentials([]protocol.Credential{credential})
+	requireSuccess(t, wire.Decode(wire.Encode(&encoded[0]), &decoded))
 	if !decoded.HasName(name) || decoded.HasName(name[1:]) || decoded.HasName("m"+name[1:]) || decoded[:9].HasName(name) {
 		t.Error("HasName does not accept exactly the operator's name")
 	}

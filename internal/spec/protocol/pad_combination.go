@@ -44,7 +44,8 @@ type CombinedPads struct {
 
 func (s *Session) computePadSeed(dealers IndexSet, headerDigests *HeaderDigests) Digest {
 	var buffer [MaxCommitteeSize * len(Digest{})]byte
-	return ComputeDigest("pad-seed", s.Context[:], encodeInteger(dealers), headerDigests.appendDigests(buffer[:0], dealers))
+	return ComputeDigest("pad-seed", s.Context[:], encodeInteger(dealers),
+		headerDigests.appendDigests(buffer[:0], dealers))
 }
 
 func (s *Session) derivePadWeights(dealers IndexSet, seed *Digest) dealerWeights {
@@ -108,9 +109,9 @@ func (s *Session) addBasis(
 	return true
 }
 
-// VerifyAcknowledgements reports whether both signatures and the commitment of each acknowledgement are valid. Their member
-// indices must be. combination is that of the dealings, or nil. After a success, another call for any of them costs
-// almost nothing.
+// VerifyAcknowledgements reports whether both signatures and the commitment of each acknowledgement are valid. Their
+// member indices must be. combination is that of the dealings, or nil. After a success, another call for any of them
+// costs almost nothing.
 func (s *Session) VerifyAcknowledgements(
 	headerDigests *HeaderDigests, combination *PadCombination, acknowledgements ...*Acknowledgement,
 ) bool {

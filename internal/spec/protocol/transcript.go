@@ -107,7 +107,8 @@ func listCommitments(dealings []*ParsedDealing) [][]group.Point {
 	return rows
 }
 
-// combineCommitments returns the sum of the commitments of the dealings of qualified, under the weights of computeWeights.
+// combineCommitments returns the sum of the commitments of the dealings of qualified, under the weights of
+// computeWeights.
 func (s *Session) combineCommitments(qualified IndexSet, dealings []*ParsedDealing) vss.Commitments {
 	if s.IsReshare() {
 		return vss.InterpolateRows(s.Group, qualified.ListIndices(), listCommitments(dealings))

@@ -264,7 +264,9 @@ func (s *Session) DeriveShares(record *protocol.KeyRecord) []group.Scalar {
 }
 
 // ChangeCredential returns the encoding of the credential after change.
-func ChangeCredential(encoded protocol.EncodedCredential, change func(*protocol.Credential)) protocol.EncodedCredential {
+func ChangeCredential(
+	encoded protocol.EncodedCredential, change func(*protocol.Credential),
+) protocol.EncodedCredential {
 	credential := new(protocol.Credential)
 	Require(credential, wire.Decode(encoded, credential))
 	change(credential)
