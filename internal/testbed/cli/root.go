@@ -38,7 +38,7 @@ Exit status: 0 every promise held, 1 a promise was violated or the run failed, 2
 	}
 	root.AddCommand(newDemoCommand(), newRunCommand(), newBenchCommand(), newSimulateCommand(), newLoadCommand(),
 		newAuditSharesCommand(), newTimelineCommand(), newBenchReplicasCommand(), replicabench.NewStubCommand(),
-		newSweepCommand(), newUpCommand(), newExportKeysCommand(),
+		newBenchLedgerCommand(), newSweepCommand(), newUpCommand(), newExportKeysCommand(),
 		adversary.NewCommand(), newInterceptSyncsCommand(), command.NewVersionCommand())
 	return command.Execute(ctx, root, arguments, stdout, stderr)
 }
