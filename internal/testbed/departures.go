@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/load"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
@@ -111,6 +112,18 @@ func (r *loadRun) submitAction(ctx context.Context, action record.Action) error 
 	return err
 }
 
+// computeReshareRate returns the keys per second in the last two thirds of the last closed loop of reshares, or 0.
+func (r *loadRun) computeReshareRate() (rate float64) {
+	var end time.Duration
+	for _, phase := range r.scenario.Phases {
+		window := phase.Duration.ToDuration() * 2 / 3
+		if end += phase.Duration.ToDuration(); phase.ReshareConcurrency > 0 {
+			rate = float64(load.CountCompleted(r.result.Requests, end-window, end)) / window.Seconds()
+		}
+	}
+	return rate
+}
+
 // reportDepartures compares the creates during the departures with the others, after the warmup.
 func (r *loadRun) reportDepartures() {
 	if len(r.departures) == 0 {
@@ -124,10 +137,11 @@ func (r *loadRun) reportDepartures() {
 		figures.FirstReshareSeconds = max(figures.FirstReshareSeconds, (d.firstReshare - d.start).Seconds())
 	}
 	figures.ResharesPerSecond = report.ComputeRatio(figures.ReshareCount, duration.Seconds())
+	figures.SaturationFraction = report.ComputeRatio(figures.ResharesPerSecond, r.computeReshareRate())
 	var during, before []time.Duration
 	for _, request := range r.result.Requests {
-		switch latency := request.Completed - request.Scheduled; {
-		case request.Key == nil || r.scenario.Phases[request.Phase].Concurrency > 0:
+		switch latency, phase := request.Completed-request.Scheduled, &r.scenario.Phases[request.Phase]; {
+		case request.Key == nil || phase.Concurrency+phase.ReshareConcurrency > 0:
 		case request.Scheduled >= r.options.Warmup && request.Completed < r.departures[0].start:
 			before = append(before, latency)
 		case slices.ContainsFunc(r.departures, func(d departure) bool {

@@ -36,6 +36,8 @@ type Work struct {
 	Cost Cost
 	// IsRefusable is set if a client can make nodes refuse the work. Until it completes, its lateness shows no queue.
 	IsRefusable bool
+	// IsBackground limits the work to the processor time that live requests leave.
+	IsBackground bool
 	// CanStart, if set, is a condition beside the limit. While it is false, the work blocks its flow's queue.
 	CanStart func() bool
 }
@@ -52,6 +54,7 @@ type Limiter struct {
 	// deferStep runs a function after the caller's step.
 	deferStep  func(func())
 	controller controller
+	background backgroundPacer
 	total      usage
 	classes    map[Cost]*classUsage
 	queue      queue
@@ -108,6 +111,7 @@ type Permit struct {
 func NewLimiter(loop eventloop.Loop, load Load, limit int, deferStep func(func())) *Limiter {
 	l := &Limiter{loop: loop, load: load, deferStep: deferStep, classes: make(map[Cost]*classUsage)}
 	l.controller.setLimit(float64(max(limit, InitialLimit)))
+	l.background.rate = initialBackgroundRate
 	return l
 }
 
@@ -129,6 +133,7 @@ func (l *Limiter) GetCondition() Condition {
 // RecordUtilization must be called with each measurement of the utilization of the cluster's busiest resource.
 func (l *Limiter) RecordUtilization(percent int) {
 	l.controller.recordUtilization(percent)
+	l.background.recordUtilization(percent)
 	l.isCongested = IsSaturated(percent, l.isCongested)
 }
 
@@ -159,6 +164,9 @@ func (p *Permit) setState(state permitState) {
 }
 
 func (p *Permit) addUsage(sign int) {
+	if p.IsBackground && p.state == stateRunning {
+		p.limiter.background.weight += sign * p.Cost.Weight
+	}
 	for _, u := range [...]*usage{p.flow, &p.class.usage, &p.limiter.total} {
 		if p.state >= stateQueued {
 			u.permitCount += sign
@@ -182,6 +190,9 @@ func (l *Limiter) EnqueueWork(work Work, priority Priority, start func()) *Permi
 		class.flows[work.Flow] = new(usage)
 	}
 	p := &Permit{Work: work, limiter: l, class: class, flow: class.flows[work.Flow], priority: priority, start: start}
+	if priority == PriorityLive {
+		l.background.clientActivityEnd = l.loop.Now() + clientActivityTimeout
+	}
 	p.setState(stateQueued)
 	l.queue.push(p)
 	l.scheduleDispatch()
@@ -203,7 +214,7 @@ func (l *Limiter) canRun(p *Permit, capacity int) bool {
 	canOverdraw := p.priority <= PriorityLive && p.flow.weight*len(p.class.flows)*classCount < capacity &&
 		l.computeLoad(&p.class.usage)*classCount < maxOverdraftFactor*capacity
 	isPaced := l.nextStartTime > l.loop.Now()+maxPacingLead && (p.flow.weight > 0 || p.priority > PriorityLive)
-	return (hasRoom || canOverdraw) && !isPaced && p.isStartAllowed()
+	return (hasRoom || canOverdraw) && !isPaced && p.isStartAllowed() && (!p.IsBackground || l.canStartBackground())
 }
 
 func (l *Limiter) scheduleDispatch() {
@@ -225,6 +236,9 @@ func (l *Limiter) dispatchWork() {
 		excessLateness := max(min(l.controller.base.lateness, l.controller.recent.completed.first)-1, 0)
 		l.nextStartTime = max(l.nextStartTime, p.startTime) +
 			time.Duration(excessLateness*float64(p.Cost.Target)*float64(p.Cost.Weight)/float64(capacity))
+		if p.IsBackground {
+			l.background.recordStart(p.Cost.Weight, p.startTime)
+		}
 		p.start()
 	}
 	l.isDispatchPending = false

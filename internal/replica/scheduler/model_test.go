@@ -16,9 +16,10 @@ type job struct {
 // source offers the requests of one flow: at rate per second, or without end if that is 0.
 type source struct {
 	job
-	flow     string
-	priority Priority
-	rate     float64
+	flow         string
+	priority     Priority
+	rate         float64
+	isBackground bool
 }
 
 // workload models a cluster whose work shares coreCount cores fairly.
@@ -130,7 +131,7 @@ func (m *model) offerRequests(w workload) {
 		}
 		for range count {
 			request := &modelRequest{source: s, arrivalTime: m.loop.Now()}
-			request.permit = m.EnqueueWork(Work{Flow: s.flow, Cost: s.cost}, s.priority, func() {
+			request.permit = m.EnqueueWork(Work{Flow: s.flow, Cost: s.cost, IsBackground: s.isBackground}, s.priority, func() {
 				for _, current := range w.sources { // The workload may have changed since the arrival.
 					if current.flow == s.flow {
 						request.job = current.job

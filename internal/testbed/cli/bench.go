@@ -64,7 +64,7 @@ func newBenchCommand() *cobra.Command {
 four unevenly busy tenants.
 The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N
 With --sign it is: signatures_per_s=N p99_ms=N cpu_ms_per_signature=N
-With --repair it is: reshares_per_s=N full_redundancy_s=N p99_ms=N baseline_p99_ms=N`,
+With --repair it is: reshares_per_s=N saturation_fraction=N full_redundancy_s=N p99_ms=N baseline_p99_ms=N`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options, err := flags.buildOptions(cmd)
@@ -100,8 +100,8 @@ With --repair it is: reshares_per_s=N full_redundancy_s=N p99_ms=N baseline_p99_
 		"rate of signatures: with --sign instead of --concurrency, and otherwise beside the creates")
 	set.BoolVar(&flags.isReshare, "reshare", false,
 		"measure reshares of the keys that the first half of the warmup creates")
-	set.IntVar(&flags.departingCount, "repair", 0, "after the warmup's creates, send 4,000 an hour for --duration, "+
-		"and as long again while `N` operators at a time retire")
+	set.IntVar(&flags.departingCount, "repair", 0, "after a warmup of creates and reshares, send 4,000 creates an "+
+		"hour alone, and then for --duration while `N` operators at a time retire")
 	set.DurationVar(&flags.roundTrip, "round-trip", 0, "delay that proxies add to every link's round trip")
 	return cmd
 }
@@ -158,13 +158,15 @@ func (f *benchFlags) addSignatures(s *scenario.Scenario) {
 
 // addDepartures turns the only phase of s into the warmup. At most a third of the pool retires.
 func (f *benchFlags) addDepartures(s *scenario.Scenario) {
-	warmup := s.Phases[0]
-	warmup.Duration = scenario.Seconds((f.warmup - settlingTime).Seconds())
-	baseline := scenario.Phase{Duration: scenario.Seconds(f.duration.Seconds()),
+	creates := s.Phases[0]
+	creates.Duration = scenario.Seconds((f.warmup - settlingTime).Seconds() / 2)
+	reshares := scenario.Phase{Duration: creates.Duration, ReshareConcurrency: creates.Concurrency}
+	baseline := scenario.Phase{Duration: scenario.Seconds(f.duration.Seconds() / 2),
 		CreatesPerSecond: cmp.Or(f.createsPerSecond, peakCreatesPerSecond)}
 	repair := baseline
+	repair.Duration *= 2
 	repair.Departures = &scenario.Departures{Operators: f.departingCount, Count: f.operatorCount / 3 / f.departingCount}
-	s.Phases = []scenario.Phase{warmup, {Duration: scenario.Seconds(settlingTime.Seconds())}, baseline, repair}
+	s.Phases = []scenario.Phase{creates, reshares, {Duration: scenario.Seconds(settlingTime.Seconds())}, baseline, repair}
 }
 
 func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {

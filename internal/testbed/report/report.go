@@ -129,6 +129,8 @@ type Repair struct {
 	DepartureCount    int     `json:"departures"`
 	ReshareCount      uint64  `json:"reshares"`
 	ResharesPerSecond float64 `json:"reshares_per_s"`
+	// SaturationFraction is that rate relative to the last closed loop of reshares, if there is one.
+	SaturationFraction float64 `json:"saturation_fraction,omitempty"`
 	// FirstReshareSeconds and FullRedundancySeconds are the longest of any departure, from its submission.
 	FirstReshareSeconds   float64 `json:"first_reshare_s"`
 	FullRedundancySeconds float64 `json:"full_redundancy_s"`
@@ -241,9 +243,9 @@ func findField(node any, path string) any {
 // FormatSummary returns the last line of the testbed's output.
 func (r *Report) FormatSummary() string {
 	if repair := r.Repair; repair != nil {
-		return fmt.Sprintf("reshares_per_s=%.1f full_redundancy_s=%.1f p99_ms=%.0f baseline_p99_ms=%.0f",
-			repair.ResharesPerSecond, repair.FullRedundancySeconds, math.Ceil(repair.Latency.P99),
-			math.Ceil(repair.BaselineLatency.P99))
+		return fmt.Sprintf("reshares_per_s=%.1f saturation_fraction=%.2f full_redundancy_s=%.1f p99_ms=%.0f "+
+			"baseline_p99_ms=%.0f", repair.ResharesPerSecond, repair.SaturationFraction, repair.FullRedundancySeconds,
+			math.Ceil(repair.Latency.P99), math.Ceil(repair.BaselineLatency.P99))
 	}
 	if r.Name == SigningBenchmarkName {
 		figures := r.SignatureFigures

@@ -22,6 +22,8 @@ type KeyRequest struct {
 	Priority scheduler.Priority
 	// IsRepair is set if the referee reshares the key because it has lost holders or shares, and not for a rotation.
 	IsRepair bool
+	// IsBackground is that of scheduler.Work. It applies only while Priority does.
+	IsBackground bool
 	// FirstDrawProof, if set, is the draw proof of the generation's attempt 0, from a follower.
 	FirstDrawProof *signature.VRFProof
 	// Done receives nil once the local ledger holds the generation, or refusal.ErrNotLeader, or a *refusal.Error.

@@ -17,6 +17,8 @@ const (
 	// maxQueuedCount limits the repairs beyond the open sessions. The scheduler decides how many run, and this only keeps
 	// its queue from running empty between two ticks.
 	maxQueuedCount = 256
+	// A key with at most urgentSpareHolderCount live holders above the threshold is reshared even if that delays clients.
+	urgentSpareHolderCount = 1
 	// After maxUncheckedAbortCount aborted sessions, each repair of a key waits until t holders prove possession.
 	// Otherwise a key whose holders lack their epoch secrets would add sessions to the ledger forever.
 	maxUncheckedAbortCount = 5
@@ -45,7 +47,9 @@ type repair struct {
 	generation state.Generation
 	// lacksHolders is set for a key from the marginScanner.
 	lacksHolders bool
-	vault        *state.Vault
+	// isUrgent lets the reshare delay clients.
+	isUrgent bool
+	vault    *state.Vault
 }
 
 // Start starts the leader's machines.
@@ -73,8 +77,9 @@ func (p *planner) planScans(machine.MaintenanceDue) {
 
 // takeRepair returns nil if no key is known to need a reshare.
 func (p *planner) takeRepair() *repair {
-	if generation, isFound := p.margins.takeKey(); isFound {
-		return &repair{generation: generation, lacksHolders: true}
+	if key, isFound := p.margins.takeKey(); isFound {
+		return &repair{generation: key.Generation, lacksHolders: true,
+			isUrgent: key.LiveHolderCount <= int(p.Genesis.Threshold)+urgentSpareHolderCount}
 	}
 	if generation, isFound := p.rotations.takeKey(); isFound {
 		return &repair{generation: generation}
@@ -144,7 +149,7 @@ func loadVault(view Ledger, generation state.Generation) (*state.Vault, error) {
 func (p *planner) startRepair(r *repair) {
 	requestReshare := func() {
 		p.Publish(machine.KeyRequested{KeyRequest: &machine.KeyRequest{VaultHash: r.vault.Hash, Owner: r.vault.Owner,
-			Generation: uint32(len(r.vault.Generations)), Priority: scheduler.PriorityRepair,
+			Generation: uint32(len(r.vault.Generations)), Priority: scheduler.PriorityRepair, IsBackground: !r.isUrgent,
 			IsRepair: r.lacksHolders || p.failures[r.generation.IssueIndex] != nil,
 			Done:     func(err error) { p.finishRepair(r, err) }}})
 	}

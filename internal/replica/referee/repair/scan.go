@@ -170,13 +170,13 @@ func (m *marginScanner) readNextPage() {
 	})
 }
 
-func (m *marginScanner) takeKey() (state.Generation, bool) {
+func (m *marginScanner) takeKey() (plan.RepairCandidate, bool) {
 	if m.current == nil {
-		return state.Generation{}, false
+		return plan.RepairCandidate{}, false
 	}
 	key, isFound := m.current.TakeKey()
 	m.readNextPage()
-	return key.Generation, isFound
+	return key, isFound
 }
 
 // observeRecords keeps the counts of the scans current.

@@ -18,7 +18,8 @@ const maxOpenSessionCount = 2 * scheduler.MaxLimit
 func (r *request) getFlow() string { return "keys/" + r.owner.Tenant }
 
 func (m *manager) newSessionWork(r *request) scheduler.Work {
-	return scheduler.Work{Flow: r.getFlow(), Cost: sessionCost}
+	return scheduler.Work{Flow: r.getFlow(), Cost: sessionCost,
+		IsBackground: r.isBackground && r.priority == scheduler.PriorityRepair}
 }
 
 // canOpenSession holds the bounds that do not depend on the load. The average operator may use half of its session

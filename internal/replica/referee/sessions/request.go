@@ -40,6 +40,8 @@ type request struct {
 	priority   scheduler.Priority
 	// isRepair is set once a machine.KeyRequest with IsRepair has joined.
 	isRepair bool
+	// isBackground is that of the first machine.KeyRequest.
+	isBackground bool
 	// callerKeys holds machine.KeyRequest.TenantKey of every past and present waiter, each once.
 	callerKeys []signature.PublicKey
 	// firstDrawProof, if set, is the draw proof of the generation's attempt 0, from a follower.
@@ -69,7 +71,8 @@ type waiter struct {
 
 func (m *manager) submitRequest(event machine.KeyRequested) {
 	submitted := &request{vaultHash: event.VaultHash, owner: event.Owner, generation: event.Generation,
-		keyType: event.KeyType, priority: event.Priority, firstDrawProof: event.FirstDrawProof}
+		keyType: event.KeyType, priority: event.Priority, isBackground: event.IsBackground,
+		firstDrawProof: event.FirstDrawProof}
 	r, err := m.admitRequest(event.TenantKey, submitted)
 	respond := func(err error) {
 		delete(m.waiters, event.KeyRequest)

@@ -1,0 +1,63 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// backgroundPercent is the utilization up to which background work runs beside clients. From BusyPercent on, nodes
+	// batch their messages at the expense of latency.
+	backgroundPercent = 76
+	// Each report multiplies the rate by the ratio of backgroundPercent to the utilization, to the power of rateGain.
+	rateGain = 0.15
+	// The rate is in sessions per second.
+	minBackgroundRate, initialBackgroundRate = 4, 64
+	// minBackgroundWeight may always run, so that the work continues on machines that other programs keep busy.
+	minBackgroundWeight = 4
+	// maxBackgroundLag is the time by which late starts may be made up for. It covers a busy event loop.
+	maxBackgroundLag = 10 * time.Millisecond
+	// clientActivityTimeout is how long after a live request the pacing lasts.
+	clientActivityTimeout = time.Minute
+)
+
+// backgroundPacer keeps background work from saturating the processors while clients are active, because a priority
+// orders only the leader's queue, and not those of the other nodes. It spaces the starts evenly, so it needs no distance.
+// See journal/repair-policy.md.
+type backgroundPacer struct {
+	rate float64
+	// weight is that of the running background work that is not overdue.
+	weight                           int
+	nextStartTime, clientActivityEnd time.Duration
+	// isBinding is set if the rate has delayed work since the last report.
+	isBinding, isTimerPending bool
+}
+
+func (b *backgroundPacer) recordUtilization(percent int) {
+	if ratio := backgroundPercent / float64(max(percent, backgroundPercent/4)); b.isBinding || ratio < 1 && b.weight > 0 {
+		b.rate = max(b.rate*math.Pow(ratio, rateGain), minBackgroundRate)
+	}
+	b.isBinding = false
+}
+
+func (b *backgroundPacer) recordStart(weight int, now time.Duration) {
+	interval := time.Duration(float64(weight) * float64(time.Second) / b.rate)
+	b.nextStartTime = min(max(b.nextStartTime, now-maxBackgroundLag), now) + interval
+}
+
+// canStartBackground also arranges a dispatch for the next start. Bulk requests would take what the work leaves.
+func (l *Limiter) canStartBackground() bool {
+	b, now := &l.background, l.loop.Now()
+	if now >= b.nextStartTime || now >= b.clientActivityEnd || b.weight < minBackgroundWeight ||
+		l.queue.getClass(PriorityBulk).length > 0 {
+		return true
+	}
+	if b.isBinding = true; !b.isTimerPending {
+		b.isTimerPending = true
+		l.loop.Schedule(b.nextStartTime-now, func() {
+			b.isTimerPending = false
+			l.scheduleDispatch()
+		})
+	}
+	return false
+}

@@ -1,0 +1,46 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBackgroundWorkFillsOnlyTheCapacityThatClientsLeave(t *testing.T) {
+	cost := Cost{Weight: 1, Target: 400 * time.Millisecond}
+	for _, distance := range []time.Duration{0, 80 * time.Millisecond} {
+		create := job{cost, 80 * time.Millisecond, 20*time.Millisecond + 6*distance}
+		reshare := job{cost, 140 * time.Millisecond, 30*time.Millisecond + 8*distance}
+		repair := source{job: reshare, flow: "repair", priority: PriorityRepair, isBackground: true}
+		idle := workload{coreCount: 32, distance: distance}
+		clients := idle.addSource(source{job: create, flow: "creates", rate: 2})
+		runWorkload := func(w workload) result {
+			m := newModel(1)
+			m.runWorkload(w, 15*time.Second)
+			return m.runWorkload(w, 20*time.Second)
+		}
+		if goodput := runWorkload(idle.addSource(repair)).goodput; goodput < 0.9 {
+			t.Errorf("at distance %v, the goodput without clients is %.2f, expected at least 0.9", distance, goodput)
+		}
+		baseline, shared := findP99(runWorkload(clients).latencies["creates"]), runWorkload(clients.addSource(repair))
+		if p99 := findP99(shared.latencies["creates"]); shared.goodput < 0.72 || p99 > baseline*3/2 {
+			t.Errorf("at distance %v, the goodput is %.2f and the creates' p99 %v, expected at least 0.72 and at most 1.5 "+
+				"times %v", distance, shared.goodput, p99, baseline)
+		}
+		clients.hasForeignLoad = true
+		minCount := int(0.8 * minBackgroundWeight * 20 / (reshare.cpuTime + reshare.fixedDelay).Seconds())
+		if count := len(runWorkload(clients.addSource(repair)).durations["repair"]); count < minCount {
+			t.Errorf("at distance %v, %d repairs complete beside other programs, expected at least %d", distance, count,
+				minCount)
+		}
+	}
+}
+
+func TestBackgroundWorkPrecedesBulkRequests(t *testing.T) {
+	j := job{Cost{Weight: 1, Target: 400 * time.Millisecond}, 100 * time.Millisecond, 30 * time.Millisecond}
+	r := newModel(1).runWorkload(workload{coreCount: 16, sources: []source{{job: j, flow: "creates", rate: 2},
+		{job: j, flow: "bulk", priority: PriorityBulk},
+		{job: j, flow: "repair", priority: PriorityRepair, isBackground: true}}}, 10*time.Second)
+	if repairCount, bulkCount := len(r.durations["repair"]), len(r.durations["bulk"]); repairCount < 2*bulkCount {
+		t.Errorf("%d repairs and %d bulk requests complete, expected mostly repairs", repairCount, bulkCount)
+	}
+}
