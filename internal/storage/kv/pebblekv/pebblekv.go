@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -96,7 +97,8 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	store := &Store{pebbleReader: pebbleReader{db, logger}, db: db, stopScrub: cancel}
-	store.scrubber.Go(func() { store.scrubRows(ctx, cmp.Or(options.scrubDelay, firstScrubDelay)) })
+	scrub := newScrubber(store.pebbleReader, filepath.Join(directory, scrubCursorFileName))
+	store.scrubber.Go(func() { scrub.scrubRows(ctx, cmp.Or(options.scrubDelay, firstScrubDelay)) })
 	return store, nil
 }
 
