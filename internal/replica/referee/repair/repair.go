@@ -4,6 +4,7 @@ package repair
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -11,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const (
@@ -49,7 +51,9 @@ type repair struct {
 	lacksHolders bool
 	// isUrgent lets the reshare delay clients.
 	isUrgent bool
-	vault    *state.Vault
+	// canWait is set if a later scan should reshare the key in case a member is offline.
+	canWait bool
+	vault   *state.Vault
 }
 
 // Start starts the leader's machines.
@@ -79,7 +83,8 @@ func (p *planner) planScans(machine.MaintenanceDue) {
 func (p *planner) takeRepair() *repair {
 	if key, isFound := p.margins.takeKey(); isFound {
 		return &repair{generation: key.Generation, lacksHolders: true,
-			isUrgent: key.LiveHolderCount <= int(p.Genesis.Threshold)+urgentSpareHolderCount}
+			isUrgent: key.LiveHolderCount <= int(p.Genesis.Threshold)+urgentSpareHolderCount,
+			canWait:  key.LiveHolderCount >= p.Settings.MinLiveHolders && !p.margins.isSecondPass}
 	}
 	if generation, isFound := p.rotations.takeKey(); isFound {
 		return &repair{generation: generation}
@@ -115,7 +120,7 @@ func (p *planner) loadRepairs(view Ledger, repairs []*repair) {
 	errs := make([]error, len(repairs))
 	p.Offload(func() {
 		for index, r := range repairs {
-			r.vault, errs[index] = loadVault(view, r.generation)
+			errs[index] = r.loadVault(view)
 		}
 	}, func() {
 		for index, r := range repairs {
@@ -125,6 +130,7 @@ func (p *planner) loadRepairs(view Ledger, repairs []*repair) {
 				p.ReportFailure(errs[index])
 			case r.vault == nil:
 				delete(p.running, r.generation)
+				p.margins.hasProgress = p.margins.hasProgress || r.canWait
 			default:
 				p.startRepair(r)
 			}
@@ -132,18 +138,22 @@ func (p *planner) loadRepairs(view Ledger, repairs []*repair) {
 	})
 }
 
-// loadVault returns nil if generation is superseded. It also reads the key's record, which the session will need.
-func loadVault(view Ledger, generation state.Generation) (*state.Vault, error) {
-	session, err := view.GetSession(generation.OpenIndex)
-	if err != nil {
-		return nil, err
+// loadVault leaves r.vault nil if the generation is superseded, or is to wait. A reshare keeps its offline members, and
+// encrypting their shares verifiably costs several times as much as the reshare does once they have returned.
+func (r *repair) loadVault(view Ledger) error {
+	session, err := view.GetSession(r.generation.OpenIndex)
+	if err != nil || r.canWait && slices.ContainsFunc(session.Members, func(member record.EpochID) bool {
+		operator := view.GetRegistry().Operators[member.Operator]
+		return operator.IsLiveHolder() && operator.IsUnavailable()
+	}) {
+		return err
 	}
 	vault, err := view.GetVault(session.VaultHash)
-	if err != nil || vault.GetCurrentGeneration() != generation || vault.Closing.State == state.VaultClosed {
-		return nil, err
+	if err == nil && vault.GetCurrentGeneration() == r.generation && vault.Closing.State != state.VaultClosed {
+		r.vault = vault
+		_, _ = view.GetKeyRecord(r.generation.IssueIndex) // This fills the caches. The session meets an error again.
 	}
-	_, _ = view.GetKeyRecord(generation.IssueIndex) // The session meets an error again.
-	return vault, nil
+	return err
 }
 
 func (p *planner) startRepair(r *repair) {

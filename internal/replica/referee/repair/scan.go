@@ -35,6 +35,8 @@ type marginScanner struct {
 	rescanDelay                   time.Duration
 	// hasProgress and hasFailedRepair describe the repairs since the start of the current scan.
 	hasProgress, hasFailedRepair bool
+	// isSecondPass is set once a scan has returned every key that needs a reshare.
+	isSecondPass bool
 }
 
 // marginScan is a scan with the pool that it describes.
@@ -71,10 +73,10 @@ func (m *marginScanner) planScan(isIdle bool) {
 	registry, pool := view.GetRegistry(), m.summarizePool()
 	switch {
 	case !pool.mayNeedRepair && !pool.mayBeUnavailable:
-		m.current, m.counted = nil, nil
+		m.current, m.counted, m.isSecondPass = nil, nil, false
 	case scan == nil || scan.haveHoldersChanged(registry) || scan.freshHolderCount != plan.ComputeFreshHolderCount(registry):
 		if pool.mayNeedRepair || now >= m.nextCountTime {
-			m.hasProgress = true
+			m.hasProgress, m.isSecondPass = true, false
 			m.startScan(view)
 		}
 	case scan.GetCountedSize() == 0:
@@ -82,6 +84,7 @@ func (m *marginScanner) planScan(isIdle bool) {
 		scan.Report.HasWork() && isIdle && scan.IsExhausted() && now >= m.nextRescanTime,
 		// A long repair must not postpone the second attempt for a key with few holders.
 		m.hasFailedRepair && now >= max(m.nextCountTime, scan.startTime+maxRescanDelay):
+		m.isSecondPass = m.isSecondPass || scan.IsExhausted()
 		m.startScan(view)
 	case m.repairIssueIndex >= scan.GetCountedSize():
 		scan.ExtendTo(view)

@@ -50,7 +50,8 @@ func (p *planner) addStatus(replica *status.Replica) {
 			"%s a departed operator", protocol.FormatCount(report.Repairable.Count-report.BelowMargin.Count,
 				"key with enough live holders still names", "keys with enough live holders still name"))
 	}
-	if keys := report.BlockingRetirement; keys.Count > 0 && p.margins.rescanDelay > minRescanDelay {
+	if keys := report.BlockingRetirement; keys.Count > 0 && p.margins.rescanDelay > minRescanDelay &&
+		!p.margins.hasProgress {
 		replica.AddProblem(status.Degraded, "bring their holders back, or give them up with `keyforge admin exempt-keys`",
 			"retirements wait for %s not move: %s", protocol.FormatCount(keys.Count, "key that does", "keys that do"),
 			formatExamples(keys))
