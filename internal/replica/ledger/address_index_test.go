@@ -60,7 +60,8 @@ func (s *batchCounter) NewBatch() kv.Batch {
 func TestStoredAddressIndexOutlastsARestartOnlyWithItsLedger(t *testing.T) {
 	store := &batchCounter{Store: kvtest.NewMemory()}
 	searchAfterRestart := func(f fixture, payload []byte) (*state.Vault, error) {
-		return query.NewAddressIndex(store, ledgertest.AddressIndexPrefix).SearchVault(t.Context(), &f.GetView().View, payload)
+		index := query.NewAddressIndex(store, ledgertest.AddressIndexPrefix)
+		return index.SearchVault(t.Context(), &f.GetView().View, payload)
 	}
 	otherPayload := make([]byte, address.KeyPayloadSize)
 	for index, vaultIDs := range [][]string{{"first", "second"}, {"same size", "other root"}, {"shorter"}} {

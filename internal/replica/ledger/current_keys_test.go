@@ -132,7 +132,7 @@ func TestJointRetirementAppliesCompletelyOrNotAtAll(t *testing.T) {
 		for _, operator := range f.GetView().Registry.Operators[:4] {
 			statuses = append(statuses, operator.Status)
 		}
-		requireEqual(t, "the statuses", fmt.Sprint(statuses), expected)
+		requireEqual(t, "the statuses", fmt.Sprintf("%v", statuses), expected)
 	}
 	f.requireRejection(t, signRetirement(false, 0, 1), state.ErrInvalid)
 	f.selectVersion(protocol.Version6)

@@ -9,10 +9,13 @@ const (
 	// backgroundPercent is the utilization up to which background work runs beside clients. From BusyPercent on, nodes
 	// batch their messages at the expense of latency.
 	backgroundPercent = 76
-	// Each report multiplies the rate by the ratio of backgroundPercent to the utilization, to the power of rateGain.
+	// The work also runs faster while it takes less than maxSlowdown times its shortest duration, because other programs,
+	// and a replica's fixed cost per batch, raise the utilization without a queue.
+	maxSlowdown = 1.15
+	// Each report multiplies the rate by the larger of those two ratios of goal to value, to the power of rateGain.
 	rateGain = 0.15
 	// The rate is in sessions per second.
-	minBackgroundRate, initialBackgroundRate = 4, 64
+	minBackgroundRate, initialBackgroundRate = 4, 32
 	// minBackgroundWeight may always run, so that the work continues on machines that other programs keep busy.
 	minBackgroundWeight = 4
 	// maxBackgroundLag is the time by which late starts may be made up for. It covers a busy event loop.
@@ -22,19 +25,34 @@ const (
 )
 
 // backgroundPacer keeps background work from saturating the processors while clients are active, because a priority
-// orders only the leader's queue, and not those of the other nodes. It spaces the starts evenly, so it needs no distance.
-// See journal/repair-policy.md.
+// orders only the leader's queue, and not those of the other nodes. It spaces the starts evenly, so it needs no
+// distance. See journal/repair-policy.md.
 type backgroundPacer struct {
 	rate float64
 	// weight is that of the running background work that is not overdue.
 	weight                           int
 	nextStartTime, clientActivityEnd time.Duration
+	// duration is the mean of the last minSampleCount samples, and minDuration its lowest value, in seconds.
+	duration, minDuration float64
+	sampleCount           int
 	// isBinding is set if the rate has delayed work since the last report.
 	isBinding, isTimerPending bool
 }
 
+func (b *backgroundPacer) recordDuration(duration time.Duration) {
+	b.sampleCount++
+	b.duration += (duration.Seconds() - b.duration) / float64(min(b.sampleCount, minSampleCount))
+	if b.sampleCount == minSampleCount || b.duration < b.minDuration {
+		b.minDuration = b.duration
+	}
+}
+
 func (b *backgroundPacer) recordUtilization(percent int) {
-	if ratio := backgroundPercent / float64(max(percent, backgroundPercent/4)); b.isBinding || ratio < 1 && b.weight > 0 {
+	ratio := backgroundPercent / float64(max(percent, backgroundPercent/4))
+	if b.minDuration > 0 {
+		ratio = max(ratio, maxSlowdown*b.minDuration/b.duration)
+	}
+	if b.isBinding || ratio < 1 && b.weight > 0 {
 		b.rate = max(b.rate*math.Pow(ratio, rateGain), minBackgroundRate)
 	}
 	b.isBinding = false

@@ -21,16 +21,14 @@ func TestBackgroundWorkFillsOnlyTheCapacityThatClientsLeave(t *testing.T) {
 		if goodput := runWorkload(idle.addSource(repair)).goodput; goodput < 0.9 {
 			t.Errorf("at distance %v, the goodput without clients is %.2f, expected at least 0.9", distance, goodput)
 		}
-		baseline, shared := findP99(runWorkload(clients).latencies["creates"]), runWorkload(clients.addSource(repair))
-		if p99 := findP99(shared.latencies["creates"]); shared.goodput < 0.72 || p99 > baseline*3/2 {
-			t.Errorf("at distance %v, the goodput is %.2f and the creates' p99 %v, expected at least 0.72 and at most 1.5 "+
-				"times %v", distance, shared.goodput, p99, baseline)
-		}
-		clients.hasForeignLoad = true
-		minCount := int(0.8 * minBackgroundWeight * 20 / (reshare.cpuTime + reshare.fixedDelay).Seconds())
-		if count := len(runWorkload(clients.addSource(repair)).durations["repair"]); count < minCount {
-			t.Errorf("at distance %v, %d repairs complete beside other programs, expected at least %d", distance, count,
-				minCount)
+		baseline := findP99(runWorkload(clients).latencies["creates"])
+		for hasForeignLoad, minGoodput := range map[bool]float64{false: 0.72, true: 0.5} {
+			clients.hasForeignLoad = hasForeignLoad
+			shared := runWorkload(clients.addSource(repair))
+			if p99 := findP99(shared.latencies["creates"]); shared.goodput < minGoodput || p99 > baseline*3/2 {
+				t.Errorf("at distance %v and with foreign load %t, the goodput is %.2f and the creates' p99 %v; expected at "+
+					"least %.2f, and at most 1.5 times %v", distance, hasForeignLoad, shared.goodput, p99, minGoodput, baseline)
+			}
 		}
 	}
 }

@@ -288,6 +288,9 @@ func (p *Permit) IsQueued() bool { return p != nil && p.state == stateQueued }
 func (p *Permit) Release() {
 	if p != nil && p.state >= stateRunning {
 		l := p.limiter
+		if p.IsBackground {
+			l.background.recordDuration(l.loop.Now() - p.startTime)
+		}
 		l.controller.addSample(sample{weight: float64(p.Cost.Weight), startLoad: float64(p.startLoad),
 			endLoad: float64(l.total.weight), startTime: p.startTime, lateness: p.computeLateness(l.computeTransitTime()),
 			phase: p.startPhase, isLimitInUse: l.isLimitInUse(), hasBacklog: l.queue.length > 0})

@@ -97,10 +97,11 @@ func (v *View) ScanCurrentKeys(
 func (t *transaction) extendCurrentKeyIndex() error {
 	view := t.view
 	var keys []*CurrentKey
-	nextIndex, err := view.ScanCurrentKeys(view.currentKeyIndexSize, t.index, maxBackfillCount, func(key *CurrentKey) bool {
+	collectKey := func(key *CurrentKey) bool {
 		keys = append(keys, key) // Beyond the prefix, each is a new value.
 		return true
-	})
+	}
+	nextIndex, err := view.ScanCurrentKeys(view.currentKeyIndexSize, t.index, maxBackfillCount, collectKey)
 	if errors.Is(err, table.ErrRow) { // No rule depends on the index. The scans that read this row report the error.
 		return nil
 	} else if err != nil {

@@ -55,7 +55,8 @@ func TestRotationFromEpochZeroIsLimited(t *testing.T) {
 		closed = f.IssueKey("vault", group.Ed25519).ClosedSession
 	}
 	f.CommitBody(&record.RegisterEpoch{Keys: firstEpochKeys})
-	if protocoltest.Require(newRotationPolicy(f.GetView(), ledgertest.Now, time.Second).isReshareDue(closed.GetCurrentKey())) {
+	policy := newRotationPolicy(f.GetView(), ledgertest.Now, time.Second)
+	if protocoltest.Require(policy.isReshareDue(closed.GetCurrentKey())) {
 		t.Fatal("a rotation from epoch 0 is exempt from the per-key limit")
 	}
 }

@@ -74,7 +74,8 @@ func (m *marginScanner) planScan(isIdle bool) {
 	switch {
 	case !pool.mayNeedRepair && !pool.mayBeUnavailable:
 		m.current, m.counted, m.isSecondPass = nil, nil, false
-	case scan == nil || scan.haveHoldersChanged(registry) || scan.freshHolderCount != plan.ComputeFreshHolderCount(registry):
+	case scan == nil || scan.haveHoldersChanged(registry) ||
+		scan.freshHolderCount != plan.ComputeFreshHolderCount(registry):
 		if pool.mayNeedRepair || now >= m.nextCountTime {
 			m.hasProgress, m.isSecondPass = true, false
 			m.startScan(view)
