@@ -61,7 +61,8 @@ func (v *CredentialVerifier) VerifyCommittee(session *Session, credentials []Cre
 
 // VerifyDealers is VerifyCommittee for the session's dealers.
 func (v *CredentialVerifier) VerifyDealers(session *Session, credentials []Credential) error {
-	return v.verifyCredentials(session.GetDealers(), EncodeCredentials(credentials), session.listDealerEncryptionCurves()...)
+	return v.verifyCredentials(session.GetDealers(), EncodeCredentials(credentials),
+		session.listDealerEncryptionCurves()...)
 }
 
 // listDealerEncryptionCurves allows for a reshare's dealers, who have the keys of the previous descriptor's version.
