@@ -38,7 +38,9 @@ Each file records one design decision: the problem, the options with their figur
 | [disputed-key-arithmetic](disputed-key-arithmetic.md) | Arithmetic of a dispute | |
 | [honest-key-cost](honest-key-cost.md) | CPU of a unanimous key; affine secp256k1 additions, removed again | [affine-batches](affine-batches.md) |
 | [affine-batches](affine-batches.md) | Affine sums of public secp256k1 points, and a faster table scan | [public-field](public-field.md) |
-| [public-field](public-field.md) | Our own field arithmetic for public secp256k1 points | |
+| [public-field](public-field.md) | Our own field arithmetic for public secp256k1 points | [one-field](one-field.md) |
+| [one-field](one-field.md) | That field in constant time, for secrets too; its bounds and tests | |
+| [combination-test](combination-test.md) | Short secret weights for the members' combinations, signatures and Lagrange sums, with their soundness | |
 | [summed-proofs](summed-proofs.md) | One proof for the sum of the justifications, prototyped and rejected | |
 | [signed-pads](signed-pads.md) | One-time pads in place of verifiable encryption, their supply, and the worst cost | |
 | [vector-arithmetic](vector-arithmetic.md) | Vector arithmetic, built and removed | |

@@ -1,5 +1,7 @@
 # Our own field for public secp256k1 points
 
+> **Superseded in part** by [one-field](one-field.md): the field now runs in constant time, and holds secrets too.
+
 ## Problem
 
 With 10 liars among 300 operators, the library's Montgomery multiplication and squaring were 17% of the replicas' profile. They also dominated the coordinators', and each member of a disputed key decompresses 20 commitments without hints. All of these values are public.
