@@ -9,8 +9,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-// busyDeferral is how long a busy follower's requests and reports wait for a Raft message to the leader.
-const busyDeferral = 25 * time.Millisecond
+const (
+	// busyDeferral is how long a busy follower's requests and reports wait for a Raft message to the leader.
+	busyDeferral               = 25 * time.Millisecond
+	proposalIntervalPerSession = 40 * time.Microsecond
+	maxProposalInterval        = 40 * time.Millisecond
+)
 
 // rateMeter estimates the sessions that close per second, with a time constant of one second.
 type rateMeter struct {
@@ -38,6 +42,11 @@ func (n *Node) GetSessionRate() int {
 		return max(rate, n.options.GetMinSessionRate())
 	}
 	return rate
+}
+
+// getProposalInterval grows with the rate of sessions, from 10 ms at 250 a second to 40 ms at 1,000.
+func (n *Node) getProposalInterval() time.Duration {
+	return min(time.Duration(n.GetSessionRate())*proposalIntervalPerSession, maxProposalInterval)
 }
 
 // getSendDelay returns how long m may wait to share a packet with other messages.

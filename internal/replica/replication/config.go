@@ -117,6 +117,8 @@ type Config struct {
 	IsSaturated func() bool
 	// IsSaturatedByOwnWork, if set, reports whether this replica limits the rate, so that larger batches raise it.
 	IsSaturatedByOwnWork func() bool
+	// GetProposalInterval, if set, returns a lower bound of the mean time between batches of proposals.
+	GetProposalInterval func() time.Duration
 	// Threshold is the number of operators that a session needs, and FaultLimit the number that may be faulty.
 	Threshold, FaultLimit uint32
 	// OnFailure is called once, when a storage or Apply error has stopped the node for

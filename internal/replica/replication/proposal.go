@@ -82,6 +82,9 @@ func (n *Node) submitProposals() {
 	if n.config.IsSaturatedByOwnWork != nil && n.config.IsSaturatedByOwnWork() {
 		interval = saturatedProposalInterval
 	}
+	if n.config.GetProposalInterval != nil {
+		interval = max(interval, n.config.GetProposalInterval())
+	}
 	n.burstResetTime = max(n.burstResetTime, now) + interval
 	if delay := n.burstResetTime - (maxProposalBurst-1)*minProposalInterval - now; delay > 0 {
 		n.proposalTimer = n.config.Loop.Schedule(delay, func() {
