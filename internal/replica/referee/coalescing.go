@@ -12,7 +12,7 @@ import (
 const (
 	// busyDeferral is how long a busy follower's requests and reports wait for a Raft message to the leader.
 	busyDeferral               = 25 * time.Millisecond
-	proposalIntervalPerSession = 40 * time.Microsecond
+	proposalIntervalPerSession = 250 * time.Microsecond
 	maxProposalInterval        = 40 * time.Millisecond
 )
 
@@ -44,7 +44,7 @@ func (n *Node) GetSessionRate() int {
 	return rate
 }
 
-// getProposalInterval grows with the rate of sessions, from 10 ms at 250 a second to 40 ms at 1,000.
+// getProposalInterval grows with the rate of sessions, from 10 ms at 40 a second to its limit at 160.
 func (n *Node) getProposalInterval() time.Duration {
 	return min(time.Duration(n.GetSessionRate())*proposalIntervalPerSession, maxProposalInterval)
 }

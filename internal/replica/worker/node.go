@@ -23,6 +23,9 @@ import (
 // lateDealingCost is the replica's processor time for a dealing that follows its session.
 const lateDealingCost = 450 * time.Microsecond
 
+// maxUnreportedEntryCount bounds the ledger entries that follow a worker's state at a high rate of sessions.
+const maxUnreportedEntryCount = 2048
+
 // lateDealingLimits let the workers of one replica together use about as much as its own links may.
 var lateDealingLimits = fairshare.Limits{TotalRate: 0.02, PeerRate: 0.01, Burst: 500 * time.Millisecond}
 
@@ -120,7 +123,11 @@ func (n *Node) CheckReadiness() error {
 // Start begins the reports to the replica.
 func (n *Node) Start() {
 	n.sendReport()
-	n.options.Loop.Schedule(message.WorkerReportInterval, n.Start)
+	interval := message.WorkerReportInterval
+	if n.state.SendDelay > 0 {
+		interval *= 2
+	}
+	n.options.Loop.Schedule(interval, n.Start)
 }
 
 func (n *Node) sendReport() {
@@ -275,5 +282,8 @@ func (h nodeHost) ListWorkers(replica int) []signature.PublicKey {
 
 func (h nodeHost) GetSessionState(openIndex uint64) SessionState {
 	_, isOpen := slices.BinarySearch(h.state.OpenIndices, openIndex)
+	// At a high rate, states are rare. The open sessions' allowances then exceed any worker's processor time anyway.
+	isOpen = isOpen || h.state.SendDelay > 0 && openIndex >= h.state.LedgerSize &&
+		openIndex-h.state.LedgerSize < maxUnreportedEntryCount
 	return ClassifySession(isOpen, openIndex, h.state.LedgerSize)
 }

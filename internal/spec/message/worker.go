@@ -100,7 +100,7 @@ func (m *ReplicaState) Transcode(c *wire.Codec) {
 	wire.ListFunc(c, &m.OpenIndices, MaxListedSessionCount, func(index *uint64, c *wire.Codec) { wire.Uint(c, index) })
 }
 
-// WorkerReportInterval separates the WorkerReports of one worker.
+// WorkerReportInterval separates the WorkerReports of one worker. It doubles with a ReplicaState.SendDelay.
 const WorkerReportInterval = 100 * time.Millisecond
 
 // WorkerReport is a separate worker's heartbeat to its replica.

@@ -34,6 +34,8 @@ const (
 	minStateInterval = 10 * time.Millisecond
 	// busyStateInterval replaces it in a busy cluster, where each Raft batch would send every worker a packet.
 	busyStateInterval = 50 * time.Millisecond
+	// highRateStateInterval replaces both from machine.HighSessionRate, where no verifier waits for a state.
+	highRateStateInterval = 250 * time.Millisecond
 )
 
 // WorkersConfigured replaces the replica's own separate workers, which it holds by name.
@@ -104,6 +106,13 @@ func startRoster(c *Context, config RosterConfig, sessions *openSessions) *roste
 			c.Send(peer.Key, r.Table.GetList(c.ReplicaIndex))
 		} else if peer.Role == machine.RoleOperator && !peer.Operator.IsRemoved() && len(r.operatorList.Workers) > 0 {
 			c.Send(peer.Key, new(r.operatorList))
+		}
+	})
+	// A runner must not choose a verifier whose replica is gone.
+	machine.HandleEvent(c, func(machine.LeadershipChanged) { r.sendState() })
+	machine.HandleEvent(c, func(peer machine.Disconnected) {
+		if peer.Role == machine.RoleReplica {
+			r.sendState()
 		}
 	})
 	machine.HandleEvent(c, func(query *WorkerLoadQuery) {
@@ -282,7 +291,7 @@ func (r *roster) handleTick() {
 	r.isTicking = false
 	r.tickCount++
 	maxSilentTickCount := idleSilentTickCount
-	if r.IsBusy() {
+	if r.IsBusy() || r.GetSessionRate() >= machine.HighSessionRate {
 		maxSilentTickCount = busySilentTickCount
 	}
 	for _, w := range r.workers {
@@ -344,7 +353,9 @@ func (r *roster) scheduleState() {
 	r.isStateScheduled = true
 	r.Schedule(max(0, r.nextStateTime-r.Now()), func() {
 		r.isStateScheduled, r.nextStateTime = false, r.Now()+minStateInterval
-		if r.IsBusy() || r.GetSessionRate() >= machine.HighSessionRate {
+		if r.GetSessionRate() >= machine.HighSessionRate {
+			r.nextStateTime = r.Now() + highRateStateInterval
+		} else if r.IsBusy() {
 			r.nextStateTime = r.Now() + busyStateInterval
 		}
 		r.sendState()

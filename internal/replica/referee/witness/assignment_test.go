@@ -25,6 +25,7 @@ func startAssigningFixture(t *testing.T) (f *fixture, workers []signature.Public
 // measureCertification returns the time from the submission of an entry until all replicas have certified it.
 func (f *fixture) measureCertification() time.Duration {
 	f.Helper()
+	f.Loop.Advance(100 * time.Millisecond) // The interval after the previous segment.
 	startTime := f.Loop.Now()
 	f.commitEntry()
 	f.requireCertification(f.Replicas...)

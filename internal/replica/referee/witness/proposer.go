@@ -17,7 +17,7 @@ const (
 	maxProposalInterval = 100 * time.Millisecond
 	// Every session per second above unpacedSessionRate adds proposalIntervalPerSession, whatever the load.
 	unpacedSessionRate         = 20
-	proposalIntervalPerSession = 400 * time.Microsecond
+	proposalIntervalPerSession = 800 * time.Microsecond
 	// idleProposalDelay is how long entries that nobody awaits stay without a proposal.
 	idleProposalDelay = time.Second
 	// realignmentTimeout is how long the followers may stay at a size at which no proposal starts.

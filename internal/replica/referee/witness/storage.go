@@ -8,13 +8,18 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
-// storageDelay lets the witnessed sizes of that time share one sync.
-const storageDelay = 80 * time.Millisecond
+// storageDelay lets the witnessed sizes of that time share one sync. highRateStorageDelay replaces it from
+// machine.HighSessionRate.
+const (
+	storageDelay         = 80 * time.Millisecond
+	highRateStorageDelay = 500 * time.Millisecond
+)
 
 var prefixKey = []byte("WitnessedPrefix")
 
@@ -73,7 +78,10 @@ func (w *writer) scheduleStorage() {
 	case w.isStoring || size == 0 || size == w.stored.Size && w.stored.Term == w.witnessed.Term || !w.isWitnessing():
 	case size > w.findStorageLimit():
 		w.storePrefix()
-	case w.storageTimer == nil:
+	case w.storageTimer != nil:
+	case w.GetSessionRate() >= machine.HighSessionRate:
+		w.storageTimer = w.Schedule(highRateStorageDelay, w.storePrefix)
+	default:
 		w.storageTimer = w.Schedule(storageDelay, w.storePrefix)
 	}
 }
