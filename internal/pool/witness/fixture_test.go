@@ -125,7 +125,8 @@ func (f *fixture) Send(to signature.PublicKey, m message.Message) {
 func (f *fixture) buildOptions() witness.Options {
 	return witness.Options{Authority: testGenesis, SigningKey: testGenesis.Operators[0].SigningKey,
 		Directory: f.directory, Limits: f.limits, Loop: f.loop, Sender: f, Logger: slog.New(slog.DiscardHandler),
-		Random: protocoltest.NewRandom(fmt.Sprint(f.startCount)), DescribeLedger: func(*message.FenceResponse) {}}
+		Random: protocoltest.NewRandom(fmt.Sprint(f.startCount)), DescribeLedger: func(*message.FenceResponse) {},
+		Sign: protocoltest.NewKey(testGenesis.Operators[0].Name).Sign}
 }
 
 func (f *fixture) startOnDisk(disk *kvtest.Memory) {
