@@ -1,8 +1,10 @@
 package scheduler
 
+import "math"
+
 const (
 	// The goal is at least queueFactor times the base. Below emptyQueueFactor times, nothing queues.
-	queueFactor, emptyQueueFactor = 1.35, 1.1
+	queueFactor, emptyQueueFactor = 1.35, 1.15
 	// A sample counts as at most maxSampleFactor times the goal or the estimate, so that one outlier cannot dominate.
 	maxSampleFactor = 3
 	// From a lateness of bindingFactor times the goal, the base determines the limit.
@@ -10,19 +12,28 @@ const (
 	// A base is valid for limits of at least minBaseRatio times its own load, and for baseLifetime generations. While
 	// the work keeps the cores busy, a probe can gain little, and busyBaseLifetime applies.
 	minBaseRatio, baseLifetime, busyBaseLifetime = 1.5, 40, 160
+	// The recent lateness covers a generation divided by recentWindowDivisor.
+	recentWindowDivisor, sustainedGenerationCount = 4, 2
+	// A lateness below changeFactor times the base shows a changed cluster.
+	changeFactor = 0.8
 	// A probe takes the samples of probeGenerationCount generations.
 	probeGenerationCount = 1.5
 	// Work still queues if half of the load completes more than minQueueingRate times as much as before.
 	minQueueingRate = 0.8
+	// The limit then falls further, by the lateness, but at most by maxQueueingDivisor.
+	maxQueueingDivisor = 3
 	// Below a utilization of lowPercent, a sudden lateness of jumpFactor times the goal is taken for a new base.
 	lowPercent, jumpFactor = 50, 2.5
+	// Above a mean utilization of saturationPercent, no higher limit can gain much.
+	saturationPercent = 90
 	// meanReportCount is the number of load reports in the mean utilization.
 	meanReportCount = 5
 )
 
 // base is the lateness without queueing, which timers, disks and slow members cause.
 type base struct {
-	lateness float64
+	// lateness follows the sustained one downward from initialLateness.
+	lateness, initialLateness float64
 	// load is the weight of the work that ran when it was measured. It is zero for a base that is unknown.
 	load float64
 	// age is in generations.
@@ -50,7 +61,9 @@ type baseEstimator struct {
 	utilizationPercent int
 	meanPercent        float64
 	recent             latenessEstimator
-	base               base
+	// sustained is the mean of recent over sustainedGenerationCount generations.
+	sustained float64
+	base      base
 	// probe is nil unless one runs. phase counts the starts and the ends of probes.
 	probe *probe
 	phase int
@@ -62,6 +75,14 @@ type baseEstimator struct {
 func (e *baseEstimator) recordUtilization(percent int) {
 	e.utilizationPercent = percent
 	e.meanPercent += (float64(percent) - e.meanPercent) / meanReportCount
+}
+
+// getPercent returns the utilization. Work that lasts for many reports moves in waves, so it needs the mean.
+func (e *baseEstimator) getPercent() float64 {
+	if e.base.lateness > jumpFactor {
+		return e.meanPercent
+	}
+	return float64(e.utilizationPercent)
 }
 
 // isBusy is also true while one report is low because the work moves in a wave.
@@ -89,7 +110,7 @@ func (e *baseEstimator) isAtBase(lateness float64) bool {
 }
 
 func (e *baseEstimator) setBase(lateness, load float64) {
-	e.base = base{lateness: lateness, load: load, hasIdleCores: e.utilizationPercent < BusyPercent}
+	e.base = base{lateness: lateness, initialLateness: lateness, load: load, hasIdleCores: !e.isBusy()}
 }
 
 // detectJump sets the base, and reports true, if all work has become late at the same load and cores are idle. That is
@@ -117,28 +138,50 @@ func (e *baseEstimator) recordSample(s sample, capacity float64) (lateness float
 	if e.probe != nil && s.phase != e.phase {
 		return lateness
 	}
-	e.recent.addSample(min(s.lateness, maxSampleFactor*max(e.getGoal(), lateness)), s.startLoad/s.weight/4)
+	windowSize := s.startLoad / s.weight / recentWindowDivisor
+	if e.probe != nil {
+		windowSize = math.Inf(1)
+	}
+	e.recent.addSample(min(s.lateness, maxSampleFactor*max(e.getGoal(), lateness)), windowSize)
 	lateness = e.recent.getLateness()
-	if e.base.age += s.weight / capacity; e.base.isJump && e.base.age < 1 { // Earlier work was delayed only in part.
-		e.base.lateness, e.base.load = lateness, max(e.base.load, s.endLoad)
-	} else if e.recent.isSettled() {
-		e.base.lateness = min(e.base.lateness, lateness)
+	share := s.weight / capacity
+	e.base.age += share
+	if e.probe == nil {
+		weight := max(min(share, 1.0/minSampleCount)/sustainedGenerationCount, 1/float64(e.recent.sampleCount))
+		e.sustained += weight * (lateness - e.sustained)
+		e.updateBase(s)
 	}
 	return lateness
 }
 
+// updateBase uses the sustained lateness, because the minimum of a noisy one would be too low.
+func (e *baseEstimator) updateBase(s sample) {
+	b := &e.base
+	switch {
+	case !e.recent.isSettled() || b.load == 0:
+	case b.isJump && b.age < 1: // Earlier work was delayed only in part.
+		b.lateness, b.initialLateness, b.load = e.sustained, e.sustained, max(b.load, s.endLoad)
+	default:
+		b.lateness = min(b.lateness, e.sustained)
+	}
+}
+
 // renewBase reports whether it has replaced an invalid base, or has started a probe for that.
 func (e *baseEstimator) renewBase(s sample, capacity float64) bool {
-	lateness := e.recent.getLateness()
-	isFirst := e.base.load == 0 && e.utilizationPercent < lowPercent && e.recent.isSettled()
+	lateness := min(e.recent.getLateness(), e.sustained)
+	isFirst := e.base.load == 0 && e.recent.isSettled() && (!e.isBusy() || lateness < queueFactor)
 	// A probe would make requests wait, where none does now.
 	isDemandMet := !s.hasBacklog && e.base.age >= baseLifetime && lateness > e.getGoal()
 	switch {
-	case isFirst || isDemandMet:
-		e.setBase(lateness, s.startLoad)
-	case s.hasBacklog && e.recent.isSettled() && e.isProbeDue(lateness, capacity):
-		e.probe = &probe{remainingWeight: max(probeGenerationCount*capacity/2, minSampleCount*s.weight),
-			earlierWeight: capacity, startLateness: lateness, startRate: s.startLoad / lateness}
+	case isFirst:
+		e.setBase(e.sustained, capacity)
+		e.base.age = baseLifetime / 2 // Its load is far below that of a large cluster.
+	case isDemandMet:
+		e.setBase(e.sustained, max(s.startLoad, s.endLoad))
+	case s.hasBacklog && e.recent.isSettled() && e.isProbeDue(capacity):
+		e.probe = &probe{remainingWeight: max(probeGenerationCount*capacity/2, 2*minSampleCount*s.weight),
+			earlierWeight: capacity, startLateness: e.sustained,
+			startRate: s.startLoad / min(e.recent.getLateness(), queueFactor*e.sustained)}
 		e.recent.sampleCount = 0
 		e.phase++
 	default:
@@ -147,26 +190,51 @@ func (e *baseEstimator) renewBase(s sample, capacity float64) bool {
 	return true
 }
 
-func (e *baseEstimator) isProbeDue(lateness, capacity float64) bool {
-	goal := e.getGoal()
-	isValid := e.base.load > 0 && e.base.age < baseLifetime && capacity >= minBaseRatio*e.base.load
-	isSaturated := e.isBusy() && lateness < queueFactor*goal &&
-		(goal == 1 || e.base.hasIdleCores && e.base.age < busyBaseLifetime)
-	return !isValid && !isSaturated && lateness >= bindingFactor*goal
+func (e *baseEstimator) isProbeDue(capacity float64) bool {
+	goal, b, lateness := e.getGoal(), &e.base, e.recent.getLateness()
+	isStable := max(lateness, e.sustained) < queueFactor*goal
+	// A probe cannot find more capacity in cores that the work itself fills.
+	isSaturated := isStable && e.meanPercent > saturationPercent && b.age < busyBaseLifetime &&
+		(goal == 1 || b.hasIdleCores)
+	lifetime := float64(baseLifetime)
+	if e.isBusy() && goal == 1 && b.isProbed {
+		lifetime = busyBaseLifetime
+	}
+	switch {
+	case min(lateness, e.sustained) < bindingFactor*goal:
+		return false
+	case b.load == 0 || capacity < minBaseRatio*b.load:
+		return !isSaturated
+	case b.lateness < changeFactor*b.initialLateness && goal > 1:
+		return isStable
+	default: // The limit falls first if work queues.
+		return isStable && !isSaturated && b.age >= lifetime
+	}
 }
 
-// advanceProbe reports whether the probe has ended with s, and has found late work that still queues.
-func (e *baseEstimator) advanceProbe(s sample, capacity float64) (isQueueing bool) {
+// advanceProbe returns the factor by which the limit must change. That is below 1 if the probe has ended with s, and
+// has found late work that still queues.
+func (e *baseEstimator) advanceProbe(s sample, capacity float64) (factor float64) {
 	p := e.probe
 	if s.phase != e.phase {
-		return false
+		return 1
 	}
 	if p.remainingWeight -= s.weight; p.remainingWeight > 0 || p.earlierWeight > capacity/8 {
-		return false
+		return 1
 	}
 	lateness := e.recent.getLateness()
-	e.setBase(min(lateness, max(p.startLateness, e.recent.completed.first)), capacity)
-	e.probe, e.base.isProbed = nil, true
+	e.probe, e.sustained = nil, lateness
 	e.phase++
-	return lateness > 1 && capacity/lateness > minQueueingRate*p.startRate
+	completed := e.recent.completed
+	hasQueueingTail := lateness > max(jumpFactor*e.getGoal(), queueFactor*completed.first) && capacity > InitialLimit/2
+	hasSameRate := capacity/lateness > minQueueingRate*p.startRate
+	if lateness > 1 && hasSameRate && capacity > MinLimit/2 || hasQueueingTail {
+		// If the lateness does not follow the load, another probe corrects this base.
+		divisor := min(lateness, maxQueueingDivisor)
+		e.setBase(min(lateness/divisor, completed.first), capacity/divisor)
+		return 0.5 / divisor
+	}
+	e.setBase(min(completed.second/completed.first, max(p.startLateness, completed.first)), capacity)
+	e.base.isProbed = true
+	return 1
 }

@@ -57,7 +57,7 @@ type controller struct {
 	limit float64
 	// capacityFactor is the weight that one unit of the limit allows.
 	capacityFactor float64
-	// safeLimit is zero until work has queued in a cluster that is not busy.
+	// safeLimit is zero until some work has queued while other work has not.
 	safeLimit float64
 	// punctualTime is the number of target durations since it last did.
 	punctualTime float64
@@ -75,8 +75,9 @@ func (c *controller) addSample(s sample) {
 	lateness := c.recordSample(s, capacity)
 	switch {
 	case c.probe != nil:
-		if isQueueing := c.advanceProbe(s, capacity); isQueueing { // The base is then invalid, so another probe follows.
-			c.setLimit(c.limit / 2 / min(lateness, 2))
+		if factor := c.advanceProbe(s, capacity); factor < 1 {
+			c.setLimit(c.limit * factor)
+			c.base.load = c.getCapacity()
 		}
 	case !s.isLimitInUse || s.phase != c.phase || c.getProbeFactor() < 1:
 	case !c.renewBase(s, capacity):
@@ -87,9 +88,9 @@ func (c *controller) addSample(s sample) {
 // adjustLimit takes the part of the limit that s had.
 func (c *controller) adjustLimit(s sample, lateness, share float64) {
 	goal, startLimit := c.getGoal(), s.startLoad/c.capacityFactor
-	headroomGain := math.Log(targetPercent / float64(max(c.utilizationPercent, 1)))
+	headroomGain := math.Log(targetPercent / max(c.getPercent(), 1))
 	c.punctualTime += share * lateness
-	if lateness > goal && s.hasBacklog && !c.isBusy() && c.base.load > 0 {
+	if c.recent.isOvertaking(s.lateness, goal) && s.hasBacklog {
 		if c.punctualTime > 1 || c.safeLimit == 0 {
 			c.safeLimit = safeLoadFactor * startLimit
 		}
@@ -104,16 +105,26 @@ func (c *controller) adjustLimit(s sample, lateness, share float64) {
 	c.setLimit(max(c.limit*math.Exp(share*gain), lowestLimit))
 }
 
+// isQueueing reports whether work is late for longer than a pause of all nodes explains, or while s has overtaken it.
+// Rises are bounded, so the limit would fall ever further if each pause lowered it.
+func (c *controller) isQueueing(s sample, lateness float64) bool {
+	goal := c.getGoal()
+	return lateness > goal && (c.sustained > goal || c.recent.isOvertaking(s.lateness, goal))
+}
+
 func (c *controller) computeGain(s sample, lateness, headroomGain float64) float64 {
-	gain := math.Log(c.getGoal() / lateness)
+	gain := max(math.Log(c.getGoal()/max(lateness, c.sustained)), 0)
+	if c.isQueueing(s, lateness) {
+		gain = math.Log(c.getGoal() / lateness)
+	}
 	if !s.hasBacklog && lateness > 1 { // A limit that nothing waits for explains no lateness.
 		gain = min(gain, 0)
 	}
-	switch {
-	case c.base.hasIdleCores && c.utilizationPercent > targetPercent: // The work fills the cores, so it needs no queue.
-		saturation := float64(c.utilizationPercent-targetPercent) / (100 - targetPercent)
+	switch percent := c.getPercent(); {
+	case c.base.hasIdleCores && percent > targetPercent: // The work fills the cores, so it needs no queue.
+		saturation := (percent - targetPercent) / (100 - targetPercent)
 		return busyGainFactor * min(gain, -math.Log(lateness)*saturation)
-	case c.utilizationPercent >= BusyPercent:
+	case percent >= BusyPercent:
 		return busyGainFactor * gain
 	case gain < 0:
 		return hiddenGainFactor * gain

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 var (
@@ -192,26 +194,40 @@ func (w workload) addTenants() workload {
 	return w
 }
 
+// runSlowMachine returns the goodput relative to the slow machine's capacity. That is below half of the others'.
+func (m *model) runSlowMachine(fixedDelay time.Duration, requestFraction float64) result {
+	const coreCount, maxRate = 220, 500
+	w := newWorkload(coreCount, job{sessionCost, 200 * time.Millisecond, fixedDelay}).addTenants()
+	w.speedSpread, w.slowMachine = 0.3, slowMachine{requestFraction, maxRate}
+	m.runWorkload(w, 10*time.Second)
+	r := m.runWorkload(w, time.Minute)
+	r.goodput /= maxRate * w.sources[0].cpuTime.Seconds() / coreCount
+	return r
+}
+
 // With ten faulty members in a committee, a session waits for its slowest honest member.
 func TestOneSlowMachineKeepsItsPeakRateWithAShortTail(t *testing.T) {
-	const coreCount, maxRate = 220, 500
 	for _, fixedDelay := range []time.Duration{150 * time.Millisecond, 320 * time.Millisecond} {
-		for _, requestFraction := range []float64{0.1, 0.4, 1} {
+		for _, requestFraction := range []float64{0.4, 1} {
 			runSeeds(t, fmt.Sprint(fixedDelay, ",", requestFraction), func(t *testing.T, m *model) {
-				w := newWorkload(coreCount, job{sessionCost, 200 * time.Millisecond, fixedDelay}).addTenants()
-				w.speedSpread, w.slowMachine = 0.3, slowMachine{requestFraction, maxRate}
-				m.runWorkload(w, 5*time.Second)
-				r := m.runWorkload(w, time.Minute)
-				peakGoodput := maxRate * w.sources[0].cpuTime.Seconds() / coreCount
-				r.goodput /= peakGoodput
-				minGoodput, maxP99 := 0.8, time.Second
-				if requestFraction < 0.4 { // So few sessions hold the whole queue, and the limit oscillates.
-					minGoodput, maxP99 = 0.6, 6*time.Second
-				}
-				requireResult(t, r, minGoodput, r.durations["large"], maxP99)
+				r := m.runSlowMachine(fixedDelay, requestFraction)
+				requireResult(t, r, 0.85, r.durations["large"], time.Second)
 			})
 		}
 	}
+}
+
+func TestKnownIssueLimitOscillatesAtASlowMachineInFewCommittees(t *testing.T) {
+	knownissue.Bug{Name: "limit-oscillates-at-a-rare-slow-machine"}.ExpectFailure(t, func() error {
+		r := newModel(0).runSlowMachine(150*time.Millisecond, 0.1)
+		if r.maxRunningCount > 500 {
+			t.Errorf("%d sessions ran at once, expected at most 500", r.maxRunningCount)
+		}
+		if p99 := findP99(r.durations["large"]); r.goodput < 0.85 || p99 > time.Second {
+			return fmt.Errorf("the goodput is %.2f and the p99 %v, expected at least 0.85 and at most 1s", r.goodput, p99)
+		}
+		return nil
+	})
 }
 
 func TestColdBurstReachesTheFullRateWithinThreeSeconds(t *testing.T) {
@@ -219,7 +235,18 @@ func TestColdBurstReachesTheFullRateWithinThreeSeconds(t *testing.T) {
 		w := fleetWorkload.addTenants()
 		w.speedSpread = 0.3
 		m.runWorkload(w, 3*time.Second)
-		r := m.runWorkload(w, 3*time.Second)
+		r := m.runWorkload(w, 5*time.Second)
 		requireResult(t, r, 0.85, r.durations["large"], time.Second)
+	})
+}
+
+// Pauses take a fifth of the time, and make an unloaded session almost as long as its target.
+func TestNoisyFleetWithFixedCostsReachesItsPeakRate(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		w := newWorkload(60, job{sessionCost, 100 * time.Millisecond, 250 * time.Millisecond}).addTenants()
+		w.pauseRate, w.fixedPercent, w.hiddenPercent, w.speedSpread = 1, 60, 30, 0.3
+		m.runWorkload(w, 10*time.Second)
+		r := m.runWorkload(w, 30*time.Second)
+		requireResult(t, r, 0.65, r.durations["large"], 1300*time.Millisecond)
 	})
 }

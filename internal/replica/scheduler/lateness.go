@@ -3,6 +3,8 @@ package scheduler
 const (
 	// minSampleCount is the least number of samples that an estimate averages.
 	minSampleCount = 16
+	// minQueueLength is the least number of late permits that count as a queue.
+	minQueueLength = 8
 	// minLateness keeps the estimate positive.
 	minLateness = 1e-3
 )
@@ -16,8 +18,9 @@ type latenessEstimator struct {
 	// completed holds the means of the last samples.
 	completed   latenessMoments
 	sampleCount int
-	// late holds the sums of the running work that is late, divided by the number of the other running permits.
-	late latenessMoments
+	// late holds the sums of the lateCount running permits that are late, divided by the number of the others.
+	late      latenessMoments
+	lateCount int
 }
 
 func (e *latenessEstimator) addSample(lateness, windowSize float64) {
@@ -37,4 +40,10 @@ func (e *latenessEstimator) getLateness() float64 {
 	}
 	return max(e.completed.second/e.completed.first,
 		(e.completed.second+e.late.second)/(e.completed.first+e.late.first))
+}
+
+// isOvertaking reports whether work that has taken lateness has passed a queue that keeps the estimate above goal.
+func (e *latenessEstimator) isOvertaking(lateness, goal float64) bool {
+	return lateness < goal && e.lateCount >= minQueueLength &&
+		(lateness*lateness+e.late.second)/(lateness+e.late.first) > goal
 }

@@ -249,6 +249,7 @@ func (l *Limiter) HandleTick() {
 	c := &l.controller
 	transitTime, goal := l.computeTransitTime(), c.getGoal()
 	var late latenessMoments
+	var lateCount int
 	var punctualCount, earlierWeight float64
 	for element := l.running.Front(); element != nil; {
 		p := element.Value.(*Permit)
@@ -262,10 +263,12 @@ func (l *Limiter) HandleTick() {
 		case lateness <= goal || p.IsRefusable:
 			punctualCount++
 		default:
+			lateCount++
 			late.first, late.second = late.first+lateness, late.second+lateness*lateness
 		}
 	}
 	c.recent.late = latenessMoments{late.first / max(punctualCount, 1), late.second / max(punctualCount, 1)}
+	c.recent.lateCount = lateCount
 	if c.probe != nil {
 		c.probe.earlierWeight = earlierWeight
 	}

@@ -35,7 +35,11 @@ type workload struct {
 	// speedSpread is the fraction by which every machine's speed varies from one report to the next.
 	speedSpread float64
 	slowMachine slowMachine
-	sources     []source
+	// pauseRate is the number of times per second that all work pauses for up to maxPause, as for a replica's steal time.
+	pauseRate float64
+	// fixedPercent of the reported utilization does not depend on the load.
+	fixedPercent int
+	sources      []source
 }
 
 // slowMachine is a machine that no report shows, and for which requestFraction of the requests wait after their first
@@ -46,6 +50,8 @@ type slowMachine struct {
 
 // A request that has waited for the slow machine for retransmitTimeout costs it twice as much.
 const retransmitTimeout = time.Second
+
+const maxPause = 400 * time.Millisecond
 
 func newWorkload(coreCount int, j job) workload {
 	return workload{coreCount: coreCount, sources: []source{{job: j, flow: "large"}}}
@@ -77,6 +83,7 @@ type model struct {
 	nextPercent int
 	// slowdown and slowMachineSlowdown are the current deviations of the speeds, within workload.speedSpread.
 	slowdown, slowMachineSlowdown float64
+	pauseEnd                      time.Duration
 }
 
 // result describes the requests that completed during one run.
@@ -153,6 +160,7 @@ func (m *model) startHalf(request *modelRequest) {
 func (m *model) reportLoad(w workload) {
 	m.RecordUtilization(m.nextPercent)
 	percent := int(m.busyTime) * (100 - w.hiddenPercent) / int(reportInterval) / w.coreCount
+	percent = w.fixedPercent + percent*(100-w.fixedPercent)/100
 	if w.hasForeignLoad {
 		percent = 200
 	}
@@ -164,7 +172,10 @@ func (m *model) reportLoad(w workload) {
 
 // advanceRequests runs one modelStep, and removes the requests that complete. One request can use eight cores.
 func (m *model) advanceRequests(w workload) (completed []*modelRequest) {
-	if w.isStalled {
+	if w.pauseRate > 0 && m.random.Float64() < w.pauseRate*modelStep.Seconds() {
+		m.pauseEnd = m.loop.Now() + time.Duration(m.random.Int64N(int64(maxPause)))
+	}
+	if w.isStalled || m.loop.Now() < m.pauseEnd {
 		return nil
 	}
 	runnableCount, slowCount := 0, 0
