@@ -50,6 +50,26 @@ func TestSessionThatLosesAMemberBesideTheFaultLimitIsDrawnAgainAtOnce(t *testing
 	}
 }
 
+// Two members reject every dealing, and the links of a third close before it has dealt.
+func TestSessionThatLosesAMemberBesideRefusingOnesIsDrawnAgainWithoutATimer(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 12, CommitteeSize: 7, Threshold: 5})
+	var members []protocol.Member
+	c.Intercept = func(m *refereetest.Message) {
+		if assignment, isAssignment := m.Content.(*message.Assignment); isAssignment && members == nil {
+			members = assignment.Signed.Descriptor.Members[:3]
+			for _, replica := range c.Replicas {
+				c.Loop.Schedule(0, func() { replica.HandleDisconnect(members[0].SigningKey) })
+			}
+		}
+		if update, isUpdate := m.Content.(*message.DisputeUpdate); isUpdate && protocol.FindIndex(members, m.To) > 1 {
+			update.Held = 0
+		}
+		m.IsDropped = protocol.FindIndex(members, m.From) == 1
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 500*time.Millisecond))
+	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 1)
+}
+
 func TestSessionThatLosesAMemberWithinTheFaultLimitKeepsItsDraw(t *testing.T) {
 	c := createWithLostMember[*message.DealResponse](t, 1)
 	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 0)

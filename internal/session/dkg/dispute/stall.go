@@ -17,7 +17,7 @@ const (
 
 // reportStall tells the replica which members keep a session from t qualified dealers, whenever that set has changed.
 func (d *dispute) reportStall() {
-	if !d.hasPassed(d.stallTime) {
+	if !d.hasPassed(d.stallTime) && (d.failingMembers != 0 || !d.lacksQuorum()) {
 		return
 	}
 	d.stallTime = d.now + stallCheckInterval
@@ -35,6 +35,21 @@ func (d *dispute) reportStall() {
 	}
 }
 
+// lacksQuorum reports whether the session cannot get t acceptances unless an offline member returns, or one that has
+// refused changes its answer. A victim's answer is invalid, so faulty members cannot make it count.
+func (d *dispute) lacksQuorum() bool {
+	missing := d.status.OfflineDealers &^ d.acknowledged
+	if missing == 0 || d.session.IsReshare() {
+		return false
+	}
+	for member := range d.acknowledged.All() {
+		if d.isRefusing(member) {
+			missing.Add(member)
+		}
+	}
+	return missing.Count() > d.session.GetFaultLimit()
+}
+
 // isRefusing reports whether member has answered, but without accepting more than f of the first dealings.
 func (d *dispute) isRefusing(member protocol.Index) bool {
 	state := &d.members[member-1]
@@ -42,13 +57,14 @@ func (d *dispute) isRefusing(member protocol.Index) bool {
 	return isAnswered && (d.firstServed&^state.getAccepted()).Count() > d.session.GetFaultLimit()
 }
 
-// isSilent reports whether member has left a request unanswered for silenceTimeout.
+// isSilent reports whether member has not dealt, accepted the first dealings or justified within silenceTimeout of the
+// request.
 func (d *dispute) isSilent(member protocol.Index) bool {
 	requestTime := d.now
 	switch dealer := &d.dealers[member-1]; {
 	case !d.session.IsReshare() && !d.arrived.Contains(member):
 		requestTime = d.startTime
-	case d.round >= roundAcknowledging && !d.answered.Contains(member):
+	case d.round >= roundAcknowledging && d.firstServed&^(d.members[member-1].getAccepted()|d.ejectedDealers) != 0:
 		requestTime = d.firstServeTime
 	case !d.session.IsReshare() && dealer.stage == stageRequested:
 		requestTime = dealer.requestTime
