@@ -139,3 +139,16 @@ func TestLateMembersCostABusyRunnerOneMoreRoundAtMost(t *testing.T) {
 		t.Fatalf("the work is %+v, expected %+v as without late members", work, expected)
 	}
 }
+
+// The slow member deals, and then gets the headers and the request to justify together.
+func TestSlowMemberDelaysAFloodByTwoAnswers(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	c := startLateCluster(t, 3, cheat.AccusationFlood, true)
+	prompt, _ := c.measureLateSession(nil)
+	for range 3 {
+		cost, _ := c.measureLateSession([]time.Duration{9: delay})
+		if limit := prompt.latency + 2*delay; cost.latency > limit || cost.excludedCount > 0 {
+			t.Fatalf("the cost is %+v, expected at most %v and no exclusion", cost, limit)
+		}
+	}
+}

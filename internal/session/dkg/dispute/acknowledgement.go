@@ -117,6 +117,7 @@ func (d *dispute) addRejection(from signature.PublicKey, dealers protocol.IndexS
 		for dealer := range (dealers & d.served).All() {
 			d.dealers[dealer-1].rejectedBy.Add(member)
 		}
+		d.requestEarlyJustifications(dealers & d.served)
 		d.evaluateRounds()
 	}
 }

@@ -123,6 +123,7 @@ type dealerState struct {
 	// recipients is set when the justification is requested. That is nil until it arrives, and if it is invalid.
 	recipients    protocol.IndexSet
 	justification *protocol.JustificationCheck
+	early         earlyRequest
 	// substitute is the answer of a dealer whose earlier recipients leave no room for the requested ones, or nil.
 	substitute *protocol.Justification
 	// hasOwnRecipients is set once the runner has followed a substitute.

@@ -99,15 +99,25 @@ func (d *dispute) selectCooperative(dealers protocol.IndexSet) protocol.IndexSet
 }
 
 func (d *dispute) requestJustification(dealer protocol.Index, recipients protocol.IndexSet) {
-	s, state := d.session, &d.dealers[dealer-1]
+	state := &d.dealers[dealer-1]
 	state.stage, state.recipients, state.justification, state.substitute = stageRequested, recipients, nil, nil
 	if !state.hasOwnRecipients {
 		d.recipients = recipients
 	}
-	operator := s.GetDealer(dealer).SigningKey
+	early := state.early
+	state.early, state.requestTime = earlyRequest{}, d.runner.config.Loop.Now()
+	if early.recipients != recipients {
+		d.sendJustificationRequest(dealer, recipients)
+	} else if early.answer != nil && d.takeJustification(early.answer) {
+		d.nextTime = d.now // The next evaluation verifies it.
+	}
+}
+
+func (d *dispute) sendJustificationRequest(dealer protocol.Index, recipients protocol.IndexSet) {
+	operator := d.session.GetDealer(dealer).SigningKey
 	update := d.newUpdate(operator, false)
+	update.Recipients = recipients
 	d.markDisputed()
-	update.Recipients, state.requestTime = recipients, d.runner.config.Loop.Now()
 	d.runner.config.Sender.Send(operator, update)
 }
 
@@ -138,23 +148,34 @@ func (d *dispute) repeatJustifications(dealers protocol.IndexSet) (hasRequested 
 	return hasRequested
 }
 
-// addJustification takes at most one justification per request. It ignores one for any other set of recipients,
-// unless that set is why the dealer refuses the request.
+// addJustification takes a justification only from its dealer.
 func (d *dispute) addJustification(from signature.PublicKey, justification *protocol.Justification) {
-	receipt := &justification.Receipt
-	if receipt.Dealer == 0 || receipt.Dealer != protocol.FindIndex(d.session.GetDealers(), from) {
+	dealer := justification.Receipt.Dealer
+	if dealer == 0 || dealer != protocol.FindIndex(d.session.GetDealers(), from) {
 		return
 	}
-	switch state := &d.dealers[receipt.Dealer-1]; {
-	case state.recipients != receipt.Recipients:
-		if state.stage == stageRequested && d.exceedsRecipientLimit(receipt.Recipients, state.recipients) {
-			state.substitute = justification
-			d.evaluateRounds()
-		}
-	case state.stage == stageRequested:
-		d.queueJustification(justification)
+	if early := &d.dealers[dealer-1].early; early.recipients != 0 {
+		early.answer = justification
+	} else if d.takeJustification(justification) {
 		d.evaluateRounds()
 	}
+}
+
+// takeJustification takes at most one justification per request, and reports whether it has. It ignores one for any
+// other set of recipients, unless that set is why the dealer refuses the request.
+func (d *dispute) takeJustification(justification *protocol.Justification) bool {
+	receipt := &justification.Receipt
+	switch state := &d.dealers[receipt.Dealer-1]; {
+	case state.stage != stageRequested:
+		return false
+	case state.recipients == receipt.Recipients:
+		d.queueJustification(justification)
+	case d.exceedsRecipientLimit(receipt.Recipients, state.recipients):
+		state.substitute = justification
+	default:
+		return false
+	}
+	return true
 }
 
 func (d *dispute) queueJustification(justification *protocol.Justification) {

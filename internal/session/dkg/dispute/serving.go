@@ -83,7 +83,7 @@ func (d *dispute) newUpdate(operator signature.PublicKey, isRepeated bool) *mess
 	update := &message.DisputeUpdate{SessionID: d.session.SessionID, Context: d.session.Context, Held: d.served,
 		AllowUnsigned: !d.runner.requiresSignature(operator), Approval: d.status.Approval}
 	if dealer, member := d.session.FindRoles(operator); isRepeated ||
-		!d.acknowledged.Contains(member) && (member != 0 || !d.held.Contains(dealer)) {
+		!d.answered.Contains(member) && !d.arrived.Contains(dealer) {
 		update.Signed = d.withoutProofs
 	}
 	if !update.AllowUnsigned { // A dealer that signs checks its pads, and needs the proofs to complain about one.
@@ -104,6 +104,8 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 			(repeatRequests || !d.arrived.Contains(dealer) && !d.hasSentBodies(member))
 		if repeatRequests && state.stage == stageRequested {
 			update.Recipients = state.recipients
+		} else if repeatRequests && state.early.answer == nil {
+			update.Recipients = state.early.recipients
 		}
 	}
 	if member != 0 && !d.ejectedMembers.Contains(member) {
@@ -118,6 +120,9 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 		state.sent |= offered
 		if offered != 0 {
 			update.ExchangeProofs, update.Dealings = s.Signed.ExchangeProofs, d.listDealings(offered)
+			if !d.answered.Contains(member) { // It may have lost the session, and must not lose its complaint window.
+				update.Signed = d.withoutProofs
+			}
 			state.roundTrip = d.runner.config.Host.GetRoundTrip(operator)
 			d.markDisputed()
 		}
