@@ -11,7 +11,9 @@ Each file records one design decision: the problem, the options with their figur
 | [joint-check](joint-check.md) | One joint share instead of n dealings | [workers](workers.md) |
 | [one-deadline](one-deadline.md) | Dispute timers and runners | [complaint-races](complaint-races.md), [cheaper-disputes](cheaper-disputes.md) |
 | [cheaper-disputes](cheaper-disputes.md) | Disputes under load | [workers](workers.md) |
-| [idle-latency](idle-latency.md) | The latency of a disputed key at a low load | |
+| [idle-latency](idle-latency.md) | The latency of a disputed key at a low load | [serial-timers](serial-timers.md) |
+| [serial-timers](serial-timers.md) | Which timers faulty members can add up, and a new pool's latency | |
+| [late-members](late-members.md) | A session's work beside late members, redraws and hedges | |
 | [two-verifiers](two-verifiers.md) | Two replicas verify each key | [workers](workers.md) |
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | [workers](workers.md) |
 | [endorsement-basis](endorsement-basis.md) | Replicas check every share of a unanimous key | [workers](workers.md) |

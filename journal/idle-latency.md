@@ -1,5 +1,7 @@
 # The latency of a disputed key at a low load
 
+> **Superseded in part** by [serial-timers](serial-timers.md): the grace periods and the time for proofs follow the majority, and proofs are requested and forwarded early.
+
 ## Problem
 
 At 4,000 keys an hour with ten faulty members per committee, d6917cf had a p99 of 363 to 398 ms under `worst-delay` and 173 to 211 ms under the flood. The targets are 350 and 150. Most cores are idle at that rate.

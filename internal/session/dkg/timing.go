@@ -20,7 +20,7 @@ type DelayEstimator struct {
 // AddSample updates the estimate with one observed delay.
 func (e *DelayEstimator) AddSample(sample time.Duration) {
 	if e.mean == 0 {
-		e.mean, e.deviation = sample, sample/2
+		e.mean, e.deviation = sample, sample/8
 		return
 	}
 	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 16

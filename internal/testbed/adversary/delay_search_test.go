@@ -160,13 +160,15 @@ func drawDelayParameters(random *rand.Rand) delayParameters {
 	}
 	const never = int(withheld / time.Millisecond)
 	return delayParameters{
-		dealingDelay: drawDelay(0, 22, 22, 22, 40, 60, never), lateDealingDelay: drawDelay(0, 10, 15, 17, 150, 240),
-		forgeryDelay: drawDelay(0, 5, 12, never), splitsRecipients: random.IntN(2) == 0,
+		dealingDelay:     drawDelay(0, 22, 22, 27, 33, 40, 60, 75, never),
+		lateDealingDelay: drawDelay(0, 3, 10, 15, 17, 50, 150, 240),
+		forgeryDelay:     drawDelay(0, 5, 12, never), splitsRecipients: random.IntN(2) == 0,
 		answerDelay:    drawDelay(0, 0, 22, 200, never),
 		acceptanceTime: drawDelay(180, 240, 246, never, never), acceptanceInterval: drawDelay(0, 0, 5, 9),
 		justificationTime:     drawDelay(0, 160, 180, 184, 230, never),
 		justificationInterval: drawDelay(0, 0, 3, 14, 27), corruptsUnsignedProof: random.IntN(3) == 0,
 		targetsDealers: random.IntN(8) == 0, feignsCooperation: random.IntN(4) == 0,
+		rejectsHeaders: random.IntN(4) == 0, withholdsLastDealing: random.IntN(2) == 0,
 	}
 }
 

@@ -118,7 +118,11 @@ func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol
 		return false
 	}
 	for dealer := range (content.Qualified &^ (current.Qualified | d.trimmed)).All() {
-		if cmp.Or(d.dealers[dealer-1].answerTime, d.now) <= d.computeAnswerDeadline(dealer) {
+		readyTime := cmp.Or(d.dealers[dealer-1].answerTime, d.now)
+		if d.lateDealers.Contains(dealer) { // Its complaint windows may have ended only now.
+			readyTime = d.now
+		}
+		if readyTime <= d.computeAnswerDeadline(dealer) {
 			return false
 		}
 	}

@@ -14,7 +14,7 @@ const (
 	// maxGraceFactor limits a grace period, above its floor, to that many times the delay of the t-th answer.
 	maxGraceFactor = 3
 	// stragglerFactor multiplies the time that most members took to answer the headers.
-	stragglerFactor = 3
+	stragglerFactor = 2
 )
 
 // roundDelays holds a runner's estimates for one state of the cluster.
@@ -108,8 +108,8 @@ func (d *dispute) startGracePeriod(period *gracePeriod, delays *dkg.DelayEstimat
 	period.isStarted, period.quorumTime = true, d.runner.config.Loop.Now()
 	elapsed := period.getQuorumDelay()
 	delays.AddSample(elapsed)
-	// Across sites, the last answer regularly takes several times as long as the t-th.
-	grace := dkg.ClampDuration(delays.GetUpperBound()-elapsed, 0, maxGraceFactor*elapsed)
+	// Behind proxies that hide their round trips, distant members regularly take several times as long as the t-th.
+	grace := dkg.ClampDuration(delays.GetUpperBound()-elapsed, 0, maxGraceFactor*period.getTypicalDelay())
 	if d.isBusy {
 		grace = max(grace, (busySlack-1)*period.getTypicalDelay())
 	} else { // Bodies that are sent too early cost only idle processor time.

@@ -34,23 +34,29 @@ func (d *dispute) isLateBatchDue() bool {
 	if missing, _ := d.findMissing(); missing&^d.unresponsiveDealers == 0 {
 		return true
 	}
-	if !d.isAwaitingQuorum() {
-		interval := minServeInterval << min(d.lateBatchCount, 4)
-		return d.validationCount == 0 && d.hasPassed(max(d.firstServeTime, d.lastServeTime)+d.addSlack(interval))
+	if cutoff := d.getDealingCutoff(); !d.savesWork && d.held&^(d.served|d.selectArrivedAfter(cutoff)) != 0 &&
+		d.hasPassed(cutoff) {
+		return true // The session waits for their complaint windows.
 	}
-	return false
+	interval := d.addSlack(minServeInterval << min(d.lateBatchCount, 4))
+	return !d.isAwaitingQuorum() && d.validationCount == 0 && d.hasPassed(max(d.firstServeTime, d.lastServeTime)+interval)
+}
+
+// selectArrivedAfter returns the dealers whose dealings have missed the first round, and arrived after cutoff.
+func (d *dispute) selectArrivedAfter(cutoff time.Duration) (dealers protocol.IndexSet) {
+	for dealer := range (d.arrived &^ d.firstServed).All() {
+		if d.dealers[dealer-1].arrivalTime > cutoff {
+			dealers.Add(dealer)
+		}
+	}
+	return dealers
 }
 
 // selectLateDealers returns those whose dealings arrived after getDealingCutoff. It omits the earliest cooperative ones
 // while fewer than t cooperative dealers are in time. The honest dealers alone are t, so faulty ones are among those
 // only in place of an honest dealer that is later still.
-func (d *dispute) selectLateDealers() (late protocol.IndexSet) {
-	cutoff := d.getDealingCutoff()
-	for dealer := range (d.arrived &^ d.firstServed).All() {
-		if d.dealers[dealer-1].arrivalTime > cutoff {
-			late.Add(dealer)
-		}
-	}
+func (d *dispute) selectLateDealers() protocol.IndexSet {
+	late := d.selectArrivedAfter(d.getDealingCutoff())
 	if late == 0 || d.session.IsReshare() {
 		return late
 	}

@@ -50,7 +50,7 @@ type disputeClock struct {
 	stallTime time.Duration
 	// dealingGrace follows the t-th dealing, and headerGrace the t-th answer to the headers.
 	dealingGrace, headerGrace gracePeriod
-	// stragglerTime is when an idle runner stops waiting for the t-th answer to the headers, or 0.
+	// stragglerTime is when an idle runner stops waiting for answers to the headers, or 0.
 	stragglerTime time.Duration
 	// collectionEndTime is when the first round stopped waiting for dealings.
 	collectionEndTime time.Duration

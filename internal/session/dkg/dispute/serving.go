@@ -71,7 +71,7 @@ func (d *dispute) areOverdue(members protocol.IndexSet) bool {
 	if members == 0 || d.hasExpiredFor(&d.headerGrace, members, d.session.GetMember) {
 		return true
 	}
-	if d.savesWork || d.stragglerTime == 0 || d.headerGrace.isStarted && d.headerGrace.quorumTime <= d.stragglerTime {
+	if d.savesWork || d.stragglerTime == 0 {
 		return false
 	}
 	return d.hasPassed(d.stragglerTime) && d.hasPassed(d.firstServeTime+2*d.findRoundTrip(members, d.session.GetMember))

@@ -1,0 +1,67 @@
+# Late members, redraws and hedges
+
+## Problem
+
+On separate machines, an overloaded pool fell from 411 to 132 keys a second. Its traced keys had 90 acknowledgements instead of 32, and 7 to 10% of the seats were unqualified ([where-the-time-goes](where-the-time-goes.md)). We suspected a loop: a late honest member makes its session dearer, which makes more members late.
+
+`go test ./internal/testbed/adversary -run TestMeasureLateMembers -v -late-session-count 24` shows the first half of that loop in virtual time. Each operator is late in a session with a fixed probability, by 30 to 600 ms per answer. The causes were:
+
+1. Each late dealing went to all members within 20 ms, and each of them signed again.
+2. A late member got all bodies, 78 KB, although beside ten flooders it cannot be a recipient.
+3. Every request to justify repeated the descriptor, 3.3 KB.
+4. Ten flooders qualify without a justification, so at the deadline t dealers were ready without the late honest ones.
+5. After 1.2 s the leader gave the session to a second runner, which asked the same slow member again.
+
+## Each change
+
+Means per session, for ten flooders, a busy runner, and 30% of the operators late. Without late members, a session has 31 acknowledgements and no bodies.
+
+| with | acknowledgements | bodies | KB of updates | excluded, of 504 | median, ms |
+|---|---|---|---|---|---|
+| 614f4cf0 | 233 | 374 | 2,222 | 43 | 1,512 |
+| One batch of late dealings, bodies only for possible recipients, and the wait for t cooperative dealers | 63 | 213 | 891 | 0 | 1,684 |
+| And the wait for needed dealings, and no repeated descriptor | 40 | 64 | 310 | 0 | 1,684 |
+| And [earlier requests](serial-timers.md#earlier-requests) and the hedges below | 44 | 67 | 332 | 0 | 1,586 |
+
+The descriptor alone is 199 against 131 KB without late members. With 10% late, the first and last rows are 111 and 48 acknowledgements, and 1,039 and 282 KB.
+
+- **One batch.** A member's dealing precedes its acknowledgement on the same link. So once t members have accepted the first dealings, the runner holds the dealing of every member that it needs, and serving any earlier gains nothing.
+- **Needed dealings.** Flooders deal at once, so the t-th dealing is that of the 11th honest member, and the grace period derived from it. The runner now also samples the t-th dealing of the members that turn out to cooperate. Faulty members cannot raise that beyond the slowest honest one.
+- **t cooperative dealers.** The honest dealers alone are t, so waiting for that many gives faulty members nothing that silence does not give them. **The price is latency:** with 10% late, the median rose from 601 to 1,426 ms, because the slowest honest dealer used to be left out. Earlier requests brought it to 1,038.
+- **The size limit** counted signed pads like encryptions, and dropped dealers from keys that were far below it. It now counts their bytes. Our first version made 20 encryptions and one receipt of pads exceed the limit, which t dealers must never do.
+
+With nobody faulty, a late member is a recipient like a faulty one, and still costs its dispute: 159 acknowledgements became 97, and 1,649 KB became 1,074. Waiting for it instead would let faulty members choose the wait.
+
+An idle runner still sends stragglers the bodies early, because that starts the complaint windows. The cluster's load can miss one slow machine, so a runner with more than 16 sessions saves work too.
+
+## Redraws
+
+Ten silent members and a lost failure domain leave fewer than t. The leader drew again only beside members that *refused*, so such a request waited for three runners to give up: 11 s.
+
+No observation tells ten silent members and one lost one from ten lost members and one slow one, except time. So a member now counts once a request has been open for 2 s. A shorter time would give ten faulty members another draw whenever an honest member is that slow. Beside members that have refused, the runner no longer waits at all once it learns who is offline.
+
+Under a flood there was a second case. If an honest dealer was lost after its acknowledgement, t dealers qualified, but the time for proofs never started, and the key waited for the abort timer. A runner now knows the offline dealers.
+
+100 operators and 5 workers, 12 keys a second, with the leader, a worker and a tenth of the pool lost at one instant. One run each, on shared cores, before the last change for refusing members:
+
+| ten per committee | fault | slowest create, s |
+|---|---|---|
+| `accusation-flood` | killed | 1.0 |
+| `selectively-silent` | killed | 2.4 |
+| `worst-delay` | killed | 2.6 |
+| `accusation-flood` | partitioned | 2.5, of which 1.5 are the new leader's wait for heartbeats |
+
+## Hedges
+
+A runner that reported progress was replaced after eight timeouts. That was too late and too early at once. In a busy cluster, two censoring runners cost 11 s. Beside one slow machine in a cluster that was not busy, every affected session got a second runner after 1.2 s and a third after 3.6 s.
+
+The leader cannot tell those cases apart, so it now hedges early but rations that: four sessions plus a sixteenth of the open ones. Two censoring runners cost under 3 s, and of 16 sessions with one slow member at most 5 are hedged.
+
+## Not built
+
+| option | reason |
+|---|---|
+| Serve late dealings by their headers too | Both workers would compute a second combination, which costs more than three bodies for every member |
+| Ask for justifications only half a window after the bodies | It saves them only for members that are 75 to 200 ms late, and adds that time to the wait for a withheld proof |
+| Remember which operators are often late, and wait for those | Faulty members can earn the same history |
+| More than f recipients with signed pads, so that no key needs its slowest honest member | Beside ten silent members, that member is also one of exactly t dealers |
