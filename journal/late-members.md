@@ -32,6 +32,8 @@ The descriptor alone is 199 against 131 KB without late members. With 10% late, 
 
 With nobody faulty, a late member is a recipient like a faulty one, and still costs its dispute: 159 acknowledgements became 97, and 1,649 KB became 1,074. Waiting for it instead would let faulty members choose the wait.
 
+If no dealing follows the t-th, the others get the bodies at once, as before. That is how silence looks, and waiting would start their windows a round later.
+
 An idle runner still sends stragglers the bodies early, because that starts the complaint windows. The cluster's load can miss one slow machine, so a runner with more than 16 sessions saves work too.
 
 ## Redraws

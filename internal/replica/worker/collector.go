@@ -162,7 +162,7 @@ func (c *collector) PrepareDealings(
 	session *protocol.Session, inputs *protocol.DisputeInputs,
 ) (verifier signature.PublicKey) {
 	c.PrepareKey(session, nil, inputs)
-	if s := c.getCollection(session); s.preferred >= 0 && c.Host.GetDistance() >= minWideAreaDistance {
+	if s := c.getCollection(session); s.preferred >= 0 && !c.Host.IsBusy() && c.Host.GetDistance() >= minWideAreaDistance {
 		verifier = s.contacts[s.preferred].key
 	}
 	return verifier

@@ -20,6 +20,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
+// maxIdleUtilizationPercent leaves room for the processor time that small batches add.
+const maxIdleUtilizationPercent = 50
+
 // lateDealingCost is the replica's processor time for a dealing that follows its session.
 const lateDealingCost = 450 * time.Microsecond
 
@@ -63,12 +66,14 @@ type Node struct {
 	// isOperatorByLink has an entry for each connected peer.
 	isOperatorByLink map[signature.PublicKey]bool
 	operatorCount    uint32
-	reported         message.RunnerStatistics
-	lateDealings     *fairshare.Meter
-	outcomes         *outcomerelay.Relay
-	segments         *segmentrelay.Relay
-	pads             *padDuty
-	auditor          *dealingAuditor
+	// utilizationPercent is that of the latest report.
+	utilizationPercent uint8
+	reported           message.RunnerStatistics
+	lateDealings       *fairshare.Meter
+	outcomes           *outcomerelay.Relay
+	segments           *segmentrelay.Relay
+	pads               *padDuty
+	auditor            *dealingAuditor
 }
 
 // NewNode returns a worker without links, which admits the operators of the genesis until it has a directory.
@@ -88,7 +93,7 @@ func NewNode(options NodeOptions) *Node {
 		Logger: options.Logger, GetQueueSize: options.GetQueueSize, GetLeader: nodeHost{n}.GetLeader})
 	n.auditor = newDealingAuditor(n)
 	n.worker = New(Config{Genesis: genesis, ReplicaIndex: options.ReplicaIndex, Loop: options.Loop,
-		Sender: n.auditor, Host: nodeHost{n}, Logger: options.Logger})
+		Sender: n.auditor, Host: nodeHost{n}, Logger: options.Logger, HasIdleCores: n.hasIdleCores})
 	n.pads = newPadDuty(n)
 	return n
 }
@@ -102,6 +107,11 @@ func (n *Node) getSendDelay(m message.Message) time.Duration {
 		return min(10*n.state.SendDelay, message.WorkerReportInterval)
 	}
 	return 0
+}
+
+// hasIdleCores is independent of the replicas, which are usually busy long before their workers.
+func (n *Node) hasIdleCores() bool {
+	return !n.state.IsBusy || n.utilizationPercent < maxIdleUtilizationPercent
 }
 
 // IsOperator reports whether key is that of an operator in the pool. It is safe outside the loop.
@@ -147,6 +157,7 @@ func (n *Node) sendReport() {
 	if percent := n.options.MeasureLoad(); percent >= 0 {
 		report.UtilizationPercent = uint8(percent)
 	}
+	n.utilizationPercent = report.UtilizationPercent
 	n.sender.Send(n.replicaKey, report)
 }
 

@@ -198,7 +198,7 @@ func (v *verifier) verifyInputs(s *verifiedSession, draft *protocol.KeyDraft, do
 		}
 	}, func() {
 		batchSize := dispute.JustificationBatchSize
-		if v.Host.IsBusy() { // One batch takes less CPU time than several.
+		if !v.HasIdleCores() { // One batch takes less CPU time than several.
 			batchSize = protocol.MaxCommitteeSize
 		}
 		for batch := range slices.Chunk(checks, batchSize) {

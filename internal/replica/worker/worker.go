@@ -61,6 +61,8 @@ type Config struct {
 	Sender       message.Sender
 	Host         Host
 	Logger       *slog.Logger
+	// HasIdleCores is that of dispute.RunnerConfig. Nil selects the state of the cluster.
+	HasIdleCores func() bool
 }
 
 func (c *Config) sendToReplica(m message.Message) {
@@ -77,9 +79,13 @@ type Worker struct {
 
 // New returns a worker without sessions.
 func New(config Config) *Worker {
+	if config.HasIdleCores == nil {
+		config.HasIdleCores = func() bool { return !config.Host.IsBusy() }
+	}
 	w := &Worker{config: &config, collector: newCollector(&config), verifier: newVerifier(&config)}
 	w.Runner = dispute.NewRunner(dispute.RunnerConfig{Replica: config.Genesis.Referees[config.ReplicaIndex].Key,
-		Loop: config.Loop, Sender: config.Sender, Host: config.Host, Verifier: w.collector, Logger: config.Logger})
+		Loop: config.Loop, Sender: config.Sender, Host: config.Host, Verifier: w.collector, Logger: config.Logger,
+		HasIdleCores: config.HasIdleCores})
 	return w
 }
 

@@ -103,7 +103,7 @@ func TestRunnerForwardsBoundedEvidenceAndNoneOfANonMember(t *testing.T) {
 	const budget = 96
 	h, s, sent := startRecording(t)
 	runner := dispute.NewRunner(dispute.RunnerConfig{Replica: h.leader, Loop: &h.loop, Sender: endpoint{h, h.leader},
-		Host: idleRunnerHost{}, Logger: slog.New(slog.DiscardHandler)})
+		Host: idleRunnerHost{}, HasIdleCores: func() bool { return true }, Logger: slog.New(slog.DiscardHandler)})
 	runner.HandleMessage(h.leader, &message.WorkerAssignment{Signed: s.Signed})
 	submission := &message.EvidenceSubmission{Evidence: *s.NewDealingEvidence(s.Dealings[0])}
 	for from, expectedCount := range map[signature.PublicKey]int{s.GetMember(1).SigningKey: budget,

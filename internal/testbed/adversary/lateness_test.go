@@ -110,7 +110,7 @@ func logLateSessions(c *colludingCluster, probability float64) {
 		latencies[count-1].Milliseconds())
 }
 
-// newLateDelays makes the last three of ten operators, which are honest, late by different times.
+// newLateDelays makes three honest operators late by different times.
 func newLateDelays() []time.Duration {
 	return []time.Duration{7: 120 * time.Millisecond, 8: 220 * time.Millisecond, 9: 320 * time.Millisecond}
 }
@@ -125,9 +125,10 @@ func TestFloodExcludesNoLateHonestDealer(t *testing.T) {
 	}
 }
 
-// The first late dealings reach the members in one batch. Later sessions wait for them.
+// The first late dealings reach the members in one batch. Later sessions wait for them. Fewer than f members are
+// late, because the runner takes exactly f missing dealings for silence.
 func TestLateMembersCostABusyRunnerOneMoreRoundAtMost(t *testing.T) {
-	c := startLateCluster(t, 3, cheat.AccusationFlood, true)
+	c := startLateCluster(t, 4, cheat.AccusationFlood, true)
 	_, expected := c.measureLateSession(nil)
 	_, work := c.measureLateSession(newLateDelays())
 	c.RequireEqual("the number of acknowledgements", work.acknowledgementCount, 2*expected.acknowledgementCount)

@@ -33,8 +33,8 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 // verifyDueAcknowledgements keeps at most one batch running. An idle runner starts with the t-th answer. A busy one
 // waits for the running members, because one batch takes less processor time than several.
 func (d *dispute) verifyDueAcknowledgements() {
-	isDue := d.headerGrace.isStarted && (!d.isBusy || d.findRunningMembers()&^d.answered == 0) || d.hasExpired(&d.headerGrace) ||
-		d.lastRetransmitTime > d.firstServeTime
+	isDue := d.headerGrace.isStarted && (d.hasIdleCores || d.findRunningMembers()&^d.answered == 0) ||
+		d.hasExpired(&d.headerGrace) || d.lastRetransmitTime > d.firstServeTime
 	if !isDue || d.combination == nil || d.isVerifyingAcknowledgements {
 		return
 	}

@@ -39,9 +39,9 @@ func (s *dealerState) isKnown(dealing *protocol.Dealing) bool {
 }
 
 // isValidationDue reports whether to validate before the first round ends. One batch takes less processor time than
-// several, so a busy runner does so only for a session that may abort.
+// several, so a runner without idle cores does so only for a session that may abort.
 func (d *dispute) isValidationDue() bool {
-	return !d.isBusy && len(d.unvalidated) >= dealingBatchSize || d.lastRetransmitTime > 0
+	return d.hasIdleCores && len(d.unvalidated) >= dealingBatchSize || d.lastRetransmitTime > 0
 }
 
 // collectDealings ends the first round once it holds t valid dealings, and has all or has waited for the others.
@@ -66,7 +66,7 @@ func (d *dispute) collectDealings() {
 
 func (d *dispute) validateDealings() {
 	batchSize := dealingBatchSize
-	if d.isBusy {
+	if !d.hasIdleCores {
 		batchSize = protocol.MaxCommitteeSize
 	}
 	for batch := range slices.Chunk(d.unvalidated, batchSize) {

@@ -132,7 +132,7 @@ func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol
 
 // streamJustifications lets an idle verifier work on the justifications while others are still awaited.
 func (d *dispute) streamJustifications() {
-	if d.savesWork || d.draft != nil {
+	if d.draft != nil {
 		return
 	}
 	inputs := new(protocol.DisputeInputs)

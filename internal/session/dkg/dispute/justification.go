@@ -202,7 +202,7 @@ func (d *dispute) verifyDueJustifications() {
 		dueTime = min(dueTime, d.getProofCutoff())
 	}
 	isAwaited := func(state dealerState) bool { return state.stage == stageRequested }
-	isFull := len(checks) >= JustificationBatchSize && !d.isBusy
+	isFull := len(checks) >= JustificationBatchSize && d.hasIdleCores
 	if len(checks) == 0 || !isFull && slices.ContainsFunc(d.dealers, isAwaited) && !d.hasPassed(dueTime) {
 		return
 	}

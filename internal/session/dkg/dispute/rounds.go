@@ -44,7 +44,9 @@ type disputeClock struct {
 	// isBusy is the cluster's state at startTime.
 	isBusy bool
 	// savesWork is set if the cluster was busy, or the runner had more than maxIdleSessionCount sessions.
-	savesWork            bool
+	savesWork bool
+	// hasIdleCores lets the runner and its verifier work in several small batches, as their inputs arrive.
+	hasIdleCores         bool
 	startTime, abortTime time.Duration
 	// stallTime is when a dispute without t qualified dealers next checks for a stall.
 	stallTime time.Duration
@@ -111,6 +113,7 @@ func (d *dispute) startRounds() {
 	d.startTime = d.runner.config.Loop.Now()
 	d.dealingGrace.roundStartTime, d.isBusy = d.startTime, d.runner.config.Host.IsBusy()
 	d.savesWork = d.isBusy || len(d.runner.disputes) > maxIdleSessionCount
+	d.hasIdleCores = d.runner.config.HasIdleCores()
 	d.postponeAbort(d.startTime)
 	d.stallTime = d.startTime + dkg.ClampDuration(4*expectedDelay, minRetransmitInterval, silenceTimeout/2)
 	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)

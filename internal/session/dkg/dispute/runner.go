@@ -30,12 +30,14 @@ type RunnerHost interface {
 // RunnerConfig holds the ports of a Runner.
 type RunnerConfig struct {
 	// Replica is the node ID of the replica that assigns the sessions and receives their results.
-	Replica  signature.PublicKey
-	Loop     eventloop.Loop
-	Sender   message.Sender
-	Host     RunnerHost
-	Verifier KeyVerifier
-	Logger   *slog.Logger
+	Replica signature.PublicKey
+	Loop    eventloop.Loop
+	Sender  message.Sender
+	Host    RunnerHost
+	// HasIdleCores reports whether the runner's own process has any, whatever the state of the cluster.
+	HasIdleCores func() bool
+	Verifier     KeyVerifier
+	Logger       *slog.Logger
 }
 
 // Runner runs the sessions that one replica assigns to one worker. It keeps no durable state.

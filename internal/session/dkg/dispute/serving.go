@@ -16,7 +16,8 @@ func (d *dispute) serveHeaders() {
 	d.postponeAbort(d.now)
 	d.retransmitTime = d.now + d.retransmitInterval
 	d.served, d.firstServed, d.sentHeaders = d.held, d.held, d.findRunningMembers()
-	if d.savesWork {
+	// If no dealing has followed the t-th, the others are more likely silent than late, and their windows must start.
+	if d.savesWork && (d.arrived.Count() > int(s.Threshold) || s.IsReshare()) {
 		d.sentHeaders = s.GetAllIndices() &^ (d.ejectedMembers | d.unresponsiveMembers)
 	}
 	if !s.IsReshare() {
@@ -24,7 +25,7 @@ func (d *dispute) serveHeaders() {
 	}
 	inputs := d.combinePads()
 	var verifier signature.PublicKey
-	if !d.isBusy {
+	if d.hasIdleCores {
 		verifier = d.runner.config.Verifier.PrepareDealings(s.Session, inputs)
 	}
 	update := &message.DisputeUpdate{SessionID: s.SessionID, Context: s.Context, Held: d.served,

@@ -78,7 +78,8 @@ func NewLeader(config Config) *Leader {
 		},
 	})
 	l.Runner = dispute.NewRunner(dispute.RunnerConfig{Replica: l.key, Loop: config.Loop, Sender: runnerPorts{l},
-		Host: runnerPorts{l}, Verifier: runnerPorts{l}, Logger: config.Logger})
+		Host: runnerPorts{l}, Verifier: runnerPorts{l}, Logger: config.Logger,
+		HasIdleCores: func() bool { return !l.IsBusy }})
 	return l
 }
 
