@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/usage"
 )
@@ -22,7 +23,9 @@ const lookupCount = 4000
 type Result struct {
 	KeyCount, ReshareCount uint64
 	// Restart covers opening the stores, loading the ledger, and the reads with which a replica's machines start.
-	Restart time.Duration
+	// It includes the replay of the write-ahead logs, whose size depends on when the previous process ended.
+	// SecondRestart follows at once, and so has none to replay.
+	Restart, SecondRestart time.Duration
 	// AddressHit and AddressMiss are means, with empty caches at first.
 	AddressHit, AddressMiss time.Duration
 	Retirement
@@ -32,10 +35,11 @@ type Result struct {
 // FormatLine returns the result as pairs of names and values.
 func (r *Result) FormatLine() string {
 	perKey := func(total time.Duration) float64 { return total.Seconds() * 1e6 / float64(max(r.RepairedCount, 1)) }
-	return fmt.Sprintf("keys=%d reshares=%d peak_rss_mb=%d restart_ms=%.1f address_hit_us=%d address_miss_us=%d "+
-		"first_reshare_ms=%.1f count_ms=%d repaired=%d closed=%d planning_us_per_key=%.1f planning_loop_us_per_key=%.1f "+
-		"cpu_us_per_key=%.0f", r.KeyCount, r.ReshareCount, r.PeakRSSBytes/1e6, r.Restart.Seconds()*1e3,
-		r.AddressHit.Microseconds(), r.AddressMiss.Microseconds(), r.FirstReshare.Seconds()*1e3, r.Count.Milliseconds(),
+	return fmt.Sprintf("keys=%d reshares=%d peak_rss_mb=%d restart_ms=%d second_restart_ms=%d address_hit_us=%d "+
+		"address_miss_us=%d first_reshare_ms=%.1f pass_ms=%d repaired=%d closed=%d planning_us_per_key=%.1f "+
+		"planning_loop_us_per_key=%.1f cpu_us_per_key=%.0f", r.KeyCount, r.ReshareCount, r.PeakRSSBytes/1e6,
+		r.Restart.Milliseconds(), r.SecondRestart.Milliseconds(),
+		r.AddressHit.Microseconds(), r.AddressMiss.Microseconds(), r.FirstReshare.Seconds()*1e3, r.Pass.Milliseconds(),
 		r.RepairedCount, r.ClosedCount, perKey(r.Planning), perKey(r.PlanningOnLoop), perKey(r.Total))
 }
 
@@ -47,23 +51,40 @@ func startStopwatch() func() time.Duration {
 	return func() time.Duration { return readOwnUsage().CPUTime - start }
 }
 
+// restartLedger returns the open ledger, and the CPU time of the restart.
+func restartLedger(directory string, genesis *protocol.Genesis) (*syntheticLedger, time.Duration, error) {
+	readStopwatch := startStopwatch()
+	l, err := openLedger(directory, genesis)
+	if err != nil {
+		return nil, 0, err
+	}
+	_, actionErr := l.GetView().ListActionIndices()
+	_, closingErr := l.GetView().ListPendingClosings()
+	if err := cmp.Or(actionErr, closingErr); err != nil {
+		return nil, 0, errors.Join(err, l.storage.Close())
+	}
+	return l, readStopwatch(), nil
+}
+
 // Measure runs on a ledger from Generate, in which it retires one operator and closes some vaults.
 func Measure(ctx context.Context, options Options) (result Result, err error) {
 	genesis := options.newCluster().Genesis
-	readStopwatch := startStopwatch()
-	l, err := openLedger(options.Directory, genesis)
-	if err != nil {
+	var l *syntheticLedger
+	if l, result.Restart, err = restartLedger(options.Directory, genesis); err != nil {
+		return result, err
+	}
+	if err := l.storage.Close(); err != nil {
+		return result, err
+	}
+	if l, result.SecondRestart, err = restartLedger(options.Directory, genesis); err != nil {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, l.storage.Close()) }()
-	view := l.GetView()
-	if result.KeyCount, result.ReshareCount = view.Counters.Keys, view.Counters.Reshares; result.KeyCount == 0 {
+	counters := l.GetView().Counters
+	if result.KeyCount, result.ReshareCount = counters.Keys, counters.Reshares; result.KeyCount == 0 {
 		return result, fmt.Errorf("%s holds no key; pass --keys to write a ledger", options.Directory)
 	}
-	_, actionErr := view.ListActionIndices()
-	_, closingErr := view.ListPendingClosings()
-	result.Restart = readStopwatch()
-	if err := cmp.Or(actionErr, closingErr, l.indexAddresses(ctx), l.measureLookups(ctx, &result)); err != nil {
+	if err := cmp.Or(l.indexAddresses(ctx), l.measureLookups(ctx, &result)); err != nil {
 		return result, err
 	}
 	result.Retirement, err = l.measureRetirement(ctx)

@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/repair"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -31,8 +32,8 @@ const (
 // Retirement holds the costs of one operator's retirement.
 type Retirement struct {
 	RepairedCount, ClosedCount uint64
-	// FirstReshare is the planner's time until its first request, and Count its time until it has counted all keys.
-	FirstReshare, Count time.Duration
+	// FirstReshare is the planner's time until its first request. Pass is that of a separate count of all keys.
+	FirstReshare, Pass time.Duration
 	// Planning is all of the planner's time, of which PlanningOnLoop is a part. Total adds Apply and the store.
 	Planning, PlanningOnLoop, Total time.Duration
 }
@@ -148,13 +149,19 @@ func (l *leader) closeVault(retiring *state.Operator) error {
 	return nil
 }
 
-// hasCountedKeys reports whether the planner publishes the number of keys that await a repair.
-func (l *leader) hasCountedKeys() bool {
-	query := new(machine.MetricsQuery)
-	l.router.DeliverEvent(query)
-	return slices.ContainsFunc(query.ListSamples(), func(sample machine.Sample) bool {
-		return sample.Name == "referee_keys_awaiting_repair"
-	})
+// measurePass reads every current key, as the planner does once per departure.
+func (l *leader) measurePass(minLiveHolderCount int) error {
+	const pageRowCount = 1 << 14
+	start := readThreadTime()
+	scan, err := plan.NewRepairScan(l.GetView(), plan.ScanOptions{MinLiveHolderCount: minLiveHolderCount,
+		PageRowCount: pageRowCount})
+	for err == nil && scan.GetCountedSize() == 0 {
+		page := scan.PlanPage()
+		err = page.ReadKeys()
+		scan.AddPage(page)
+	}
+	l.Pass = readThreadTime() - start
+	return err
 }
 
 func (l *leader) runTick(tickCount int, retiring *state.Operator) {
@@ -168,9 +175,6 @@ func (l *leader) runTick(tickCount int, retiring *state.Operator) {
 	l.deliverEvent(machine.Tick{})
 	if l.FirstReshare == 0 && len(l.requests) > 0 {
 		l.FirstReshare = l.Planning
-	}
-	if l.Count == 0 && l.hasCountedKeys() {
-		l.Count = l.Planning
 	}
 	l.err = errors.Join(l.err, l.commitRequests())
 	for _, proposal := range l.proposals {
@@ -206,5 +210,6 @@ func (s *syntheticLedger) measureRetirement(ctx context.Context) (Retirement, er
 		}
 	}
 	l.Total = readStopwatch()
-	return l.Retirement, nil
+	err = l.measurePass(settings.MinLiveHolders)
+	return l.Retirement, err
 }

@@ -55,20 +55,22 @@ func (x *AddressIndex) newPayloadKey(payload []byte) []byte {
 // SearchVault is View.SearchVault for input that may also be the payload of an address. It indexes the missing entries
 // as far as it must. If ctx ends first, the next call continues with them.
 func (x *AddressIndex) SearchVault(ctx context.Context, view *View, publicKey []byte) (*state.Vault, error) {
-	vault, err := view.SearchVault(publicKey)
-	if !errors.Is(err, table.ErrNotFound) ||
-		len(publicKey) != address.KeyPayloadSize && len(publicKey) != address.HashPayloadSize {
+	if len(publicKey) != address.KeyPayloadSize && len(publicKey) != address.HashPayloadSize {
+		return view.SearchVault(publicKey)
+	}
+	if vault, err := x.findVault(view, publicKey); !errors.Is(err, table.ErrNotFound) {
 		return vault, err
 	}
-	for isComplete := false; ctx.Err() == nil; {
-		if vault, err = x.findVault(view, publicKey); isComplete || !errors.Is(err, table.ErrNotFound) {
-			return vault, err
+	vault, err := view.SearchVault(publicKey)
+	for isComplete := false; !isComplete && errors.Is(err, table.ErrNotFound); vault, err = x.findVault(view, publicKey) {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
 		}
 		if isComplete, err = x.ExtendIndex(view); err != nil {
 			return nil, err
 		}
 	}
-	return nil, context.Cause(ctx)
+	return vault, err
 }
 
 // findVault checks the row's key against payload, so a row of another ledger has no effect.
