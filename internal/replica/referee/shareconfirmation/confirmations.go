@@ -19,6 +19,10 @@ import (
 const (
 	// pageSize is the number of generations that one step of a sweep reads.
 	pageSize = 256
+	// The requests of a page leave in groups of groupSize, because a burst delays clients.
+	groupSize = 8
+	// fullPageDuration is the time until the next page of a sweep.
+	fullPageDuration = 250 * time.Millisecond
 	// maxCollectionCount bounds the incomplete collections that the leader remembers.
 	maxCollectionCount = 16 * pageSize
 	// A member that has not signed is asked again after a delay that doubles up to maxRequestDelay.
@@ -75,17 +79,19 @@ func (s *collector) sweepUnconfirmed(machine.MaintenanceDue) {
 		indices, err = view.ListUnconfirmedIndices(cursor, pageSize)
 		return err
 	}, func() {
+		duration := fullPageDuration
 		if len(indices) < pageSize {
-			s.cursor, s.nextSweepTime = 0, s.Now()+recoverySweepInterval
+			s.cursor, s.nextSweepTime, duration = 0, s.Now()+recoverySweepInterval, recoverySweepInterval
 		} else {
 			s.cursor = indices[pageSize-1] + 1
 		}
-		s.collectConfirmations(indices, func() { s.isReading = false })
+		s.collectConfirmations(indices, duration, func() { s.isReading = false })
 	})
 }
 
-// collectConfirmations requests the missing signatures of the sessions at openIndices, and then calls done.
-func (s *collector) collectConfirmations(openIndices []uint64, done func()) {
+// collectConfirmations reads the sessions at openIndices, and then calls done. It requests their missing signatures
+// within duration.
+func (s *collector) collectConfirmations(openIndices []uint64, duration time.Duration, done func()) {
 	var loaded []*collection
 	s.OffloadRead(func(view Ledger) error {
 		for _, openIndex := range openIndices {
@@ -103,15 +109,24 @@ func (s *collector) collectConfirmations(openIndices []uint64, done func()) {
 		}
 		return nil
 	}, func() {
-		for _, c := range loaded {
-			if existing, found := s.collections.Get(c.request.SessionID); found {
-				c = existing
-			}
-			s.collections.Add(c.request.SessionID, c)
-			s.requestSignatures(c)
+		s.startCollections(loaded[:min(len(loaded), groupSize)])
+		for first := groupSize; first < len(loaded); first += groupSize {
+			s.Schedule(duration*time.Duration(first)/time.Duration(len(loaded)), func() {
+				s.startCollections(loaded[first:min(len(loaded), first+groupSize)])
+			})
 		}
 		done()
 	})
+}
+
+func (s *collector) startCollections(loaded []*collection) {
+	for _, c := range loaded {
+		if existing, found := s.collections.Get(c.request.SessionID); found {
+			c = existing
+		}
+		s.collections.Add(c.request.SessionID, c)
+		s.requestSignatures(c)
+	}
 }
 
 func newCollection(

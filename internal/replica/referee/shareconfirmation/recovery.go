@@ -190,7 +190,7 @@ func (t *recoveryTracker) releaseConfirmed(machine.MaintenanceDue) {
 				t.tracked.Remove(tracked.sessionID) // The sweep repeats a failed release.
 			}
 		}
-		t.releases.collectConfirmations(openIndices, func() { t.Schedule(recoverySweepInterval, stopTracking) })
+		t.releases.collectConfirmations(openIndices, 0, func() { t.Schedule(recoverySweepInterval, stopTracking) })
 	}
 	t.releasable = nil
 }
