@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
@@ -85,7 +86,37 @@ func (s *simulation) checkFinalState() error {
 			return fmt.Errorf("the state stores of %s and %s differ at key %q", n.name, s.referees[0].name, key)
 		}
 	}
-	return s.visitCurrentKeys(view, s.checkShares)
+	return errors.Join(checkCurrentKeyIndex(view), s.visitCurrentKeys(view, s.checkShares))
+}
+
+// checkCurrentKeyIndex compares the index with the closed sessions and the reference counts.
+func checkCurrentKeyIndex(view *ledger.View) error {
+	var indexed, expected []string
+	keyCounts := make([]int64, len(view.Registry.Operators))
+	_, err := view.ScanClosedSessions(0, math.MaxInt, func(closed *state.ClosedSession) bool {
+		if key := closed.GetCurrentKey(); key != nil {
+			expected = append(expected, fmt.Sprint(*key))
+		}
+		return true
+	})
+	for index := uint64(0); index < view.Size && err == nil; {
+		index, err = view.ScanCurrentKeys(index, view.Size, math.MaxInt, func(key *state.CurrentKey) bool {
+			for _, member := range key.Members {
+				keyCounts[member.Operator]++
+			}
+			indexed = append(indexed, fmt.Sprint(*key))
+			return true
+		})
+	}
+	if err == nil && !slices.Equal(indexed, expected) {
+		err = fmt.Errorf("the index has the current keys %v, expected %v", indexed, expected)
+	}
+	for id, operator := range view.Registry.Operators {
+		if err == nil && operator.CountKeys() != keyCounts[id] {
+			err = fmt.Errorf("%s has a count of %d keys, expected %d", operator.Name, operator.CountKeys(), keyCounts[id])
+		}
+	}
+	return err
 }
 
 // findDifferentRow lets a replica lack released recovery data after a recovery, because segments and archives do not

@@ -88,6 +88,25 @@ func TestHoldersRefuseAReshareToARemovedOperator(t *testing.T) {
 	}
 }
 
+func TestHoldersRefuseAReshareToEachOperatorOfAJointRetirement(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 6})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	key := c.GetKey(c.Leader, "vault")
+	var ids []protocol.OperatorID
+	var names []string
+	for _, operator := range c.Leader.GetView().Registry.Operators {
+		if state.FindMember(key.Session.Members, operator.ID) == 0 {
+			ids, names = append(ids, operator.ID), append(names, operator.Name)
+		}
+	}
+	c.RequireEqual("the count of other operators", len(ids), 2)
+	c.RequireSuccess(c.SubmitAction(record.NewRetirement(names, true)))
+	c.Loop.Advance(10 * time.Second)
+	for _, id := range ids {
+		c.RequireEqual("the dealing count", countDealings(c, key, forgeReshare(c, key, id, c.Leader.GetView().Size)), 0)
+	}
+}
+
 func TestLostRetirementDoesNotBlockReshares(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
