@@ -16,7 +16,7 @@ const (
 	maxProposalInterval        = 40 * time.Millisecond
 )
 
-// rateMeter estimates the sessions that close per second, with a time constant of one second.
+// rateMeter estimates the records of some kind per second, with a time constant of one second.
 type rateMeter struct {
 	rate       float64
 	sampleTime time.Duration
@@ -26,10 +26,10 @@ func (m *rateMeter) getRate(now time.Duration) float64 {
 	return m.rate * math.Exp((m.sampleTime - now).Seconds())
 }
 
-func (m *rateMeter) recordCommit(results []state.Result, now time.Duration) {
+func (m *rateMeter) recordResults(results []state.Result, now time.Duration, isCounted func(*state.Result) bool) {
 	m.rate, m.sampleTime = m.getRate(now), now
 	for index := range results {
-		if results[index].ClosedSession != nil {
+		if isCounted(&results[index]) {
 			m.rate++
 		}
 	}

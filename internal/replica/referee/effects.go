@@ -63,6 +63,8 @@ func (n *Node) proposeCommand(proposal machine.Propose) {
 		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })
 	} else if err := n.replica.Propose(wire.Encode(proposal.Command), finishProposal); err != nil {
 		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })
+	} else if isClientRecord(proposal.Command.Body) && n.isExpediting() {
+		n.replica.FlushProposals()
 	}
 }
 

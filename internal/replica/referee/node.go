@@ -94,8 +94,8 @@ type Node struct {
 	loadMonitor  *loadMonitor
 	busyDeadline time.Duration
 	// leaderLimit is message.LoadRequest.Limit of the latest leader.
-	leaderLimit int
-	sessionRate rateMeter
+	leaderLimit                   int
+	sessionRate, clientRecordRate rateMeter
 
 	replica    *replication.Node
 	leadership replication.Leadership

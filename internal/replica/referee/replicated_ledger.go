@@ -182,7 +182,8 @@ func (m *replicatedLedger) HandleCommit() {
 	results := n.applied
 	n.applied = nil
 	n.ledger.Publish()
-	n.sessionRate.recordCommit(results, n.options.Loop.Now())
+	n.sessionRate.recordResults(results, n.options.Loop.Now(),
+		func(result *state.Result) bool { return result.ClosedSession != nil })
 	if len(results) > 0 {
 		synced := machine.LedgerSynced{Size: n.GetView().Size}
 		n.replica.SyncState(func() { n.router.DeliverEvent(synced) })
@@ -191,6 +192,7 @@ func (m *replicatedLedger) HandleCommit() {
 		n.loadAddresses()
 	}
 	n.router.DeliverEvent(machine.Committed{Results: results})
+	n.expediteCertification(results)
 	if slices.ContainsFunc(results, func(result state.Result) bool { return result.Verdict != nil }) {
 		n.notifyVerdictWaiters()
 	}

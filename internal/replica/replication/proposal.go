@@ -70,6 +70,16 @@ func (n *Node) enqueueProposal(data []byte, done func(any, error)) {
 	}
 }
 
+// FlushProposals ends the current interval between batches.
+func (n *Node) FlushProposals() {
+	if n.proposalTimer != nil {
+		n.proposalTimer.Stop()
+		n.proposalTimer = nil
+		n.burstResetTime = n.config.Loop.Now() + (maxProposalBurst-1)*minProposalInterval
+		n.scheduleAdvance()
+	}
+}
+
 // submitProposals passes the new proposals to Raft as one batch. It waits for proposalTimer
 // and for the log write in progress, so batches grow with the load. Raft would drop a batch during a handover.
 func (n *Node) submitProposals() {

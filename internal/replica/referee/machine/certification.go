@@ -13,6 +13,9 @@ type LedgerSynced struct{ Size uint64 }
 // LedgerCertified reports that the replica holds a certified checkpoint of Size entries.
 type LedgerCertified struct{ Size uint64 }
 
+// CertificationExpedited asks the leader to propose the first Size entries to the witnesses without waiting for more.
+type CertificationExpedited struct{ Size uint64 }
+
 // CertificationRequested is the event of Scope.RequestCertification.
 type CertificationRequested struct {
 	Size   uint64

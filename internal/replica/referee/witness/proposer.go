@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -39,6 +40,9 @@ type proposer struct {
 	proposalEnd uint64
 	// isBlocked is set while a segment is encoded, or until the next one is due.
 	isBlocked bool
+	// intervalTimer is set while the next one is not due. Entries below expeditedSize are due at once.
+	intervalTimer eventloop.Timer
+	expeditedSize uint64
 	// proposalTime is when the last segment was started that reached the end of the ledger.
 	proposalTime time.Duration
 	// commonSize is the result of findCommonSize at every tick since commonSizeTime.
@@ -72,9 +76,8 @@ func (w *writer) proposeSegment() {
 	if set == nil {
 		return
 	}
-	if delay := p.proposalTime + w.getProposalInterval() - w.Now(); delay > 0 {
-		p.isBlocked = true
-		w.Schedule(delay, func() { w.resumeProposer(p) })
+	if delay := p.proposalTime + w.getProposalInterval() - w.Now(); delay > 0 && p.nextIndex >= p.expeditedSize {
+		p.isBlocked, p.intervalTimer = true, w.Schedule(delay, func() { w.resumeProposer(p) })
 		return
 	}
 	if w.assignEntries(p, set) {
@@ -123,8 +126,17 @@ func (w *writer) getProposalInterval() time.Duration {
 }
 
 func (w *writer) resumeProposer(p *proposer) {
-	p.isBlocked = false
+	p.isBlocked, p.intervalTimer = false, nil
 	w.proposeSegment()
+}
+
+func (w *writer) expediteProposal(event machine.CertificationExpedited) {
+	if p := w.proposer; p != nil {
+		if p.expeditedSize = event.Size; p.intervalTimer != nil {
+			p.intervalTimer.Stop()
+			w.resumeProposer(p)
+		}
+	}
 }
 
 // chooseSenders returns the healthy followers, which divide the witnesses among them.

@@ -85,6 +85,7 @@ func Start(context *Context, stored Prefix) {
 	machine.HandleEvent(w, w.handleConnect)
 	machine.HandleEvent(w, w.handleDisconnect)
 	machine.HandleEvent(w, w.handleCertificationRequest)
+	machine.HandleEvent(w, w.expediteProposal)
 	machine.HandleEvent(w, w.adoptRelayedCheckpoint)
 	machine.HandleEvent(w, w.addStatus)
 	machine.HandleEvent(w, w.addMetrics)
