@@ -99,7 +99,8 @@ Each file records one design decision: the problem, the options with their figur
 | [waiting-sessions](waiting-sessions.md) | Speculation, and sessions that wait for a slow member | [admission-controller](admission-controller.md) |
 | [separate-machines](separate-machines.md) | The scheduler and cheaper disputes with 2-core replicas | |
 | [admission](admission.md) | Admission control | [one-deadline](one-deadline.md), [scheduler](scheduler.md) |
-| [ledger-indices](ledger-indices.md) | Finding keys by operator | [sticky-committees](sticky-committees.md) |
+| [ledger-indices](ledger-indices.md) | Finding keys by operator | [sticky-committees](sticky-committees.md), [current-keys](current-keys.md) |
+| [current-keys](current-keys.md) | Repair, retirements and addresses without a scan of the history | |
 | [repair-policy](repair-policy.md) | When keys are reshared | [sticky-committees](sticky-committees.md) |
 | [authority-changes](authority-changes.md) | Replacing keys and administrators | |
 | [archive](archive.md) | The continuous backup | |

@@ -94,4 +94,4 @@ A permit ends at the commit of its key. The witnesses and the certification take
 
 ## For repair
 
-`PriorityRepair` with a `Cost` of its own and a target near 150 ms fills the spare capacity, as in the last row above. The planner can then queue as many repairs as it likes. It does not do so yet, and keeps its [limit of four](repair-policy.md) while clients are active.
+Repair has [a rate of its own](repair-policy.md#spare-capacity) within this limit.

@@ -1,6 +1,6 @@
 # Finding keys by operator without a row per member
 
-> **Superseded in part** by [sticky-committees](sticky-committees.md): the retirement margin.
+> **Superseded in part** by [sticky-committees](sticky-committees.md): the retirement margin; and by [current-keys](current-keys.md): the repair scan, and the scan's part in a retirement.
 
 ## Problem
 

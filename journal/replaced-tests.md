@@ -782,3 +782,13 @@ Not yet reviewed by a model that did not write them.
 | `TestLimitConvergesToPeakRateWithBoundedLatency`, `TestBottleneckThatTheLoadSignalMissesHasABoundedQueue` | The same bounds for a steady state, on a model with noisy and late reports, and with more workloads |
 | `TestAbandonedRequestsLeaveTheQueueWithoutAStart` | It counted requests at an instant at which an opening is now in flight. It requires the same counts within 25 ms |
 | The limiter's tests of pauses, reservations and speculation | Deleted with those mechanisms |
+
+### Repair
+
+Not yet reviewed by a model that did not write them.
+
+| test | change |
+|---|---|
+| `TestConsecutiveRetirementsReshareAKeyOnce`, `TestRetirementsReshareAKeyOnceAcrossAChangeOfLeader`, `TestKnownIssueInterruptedRetirementsReshareAKeyTwice` | They submitted one record per operator, as `admin retire` did. `TestJointRetirementResharesAKeyOnce` requires the same generation for the one record that it now submits. Separate commands can reshare a key once each |
+| `TestOnlyUrgentRepairsCompeteWithClients` | The limit of four is gone: `TestBackgroundWorkFillsOnlyTheCapacityThatClientsLeave` and `TestOnlyKeysWithFewHoldersMayDelayClients` |
+| `TestRepairRanksKeysByLiveHolders` | It compared a truncated list of 4,196 keys. It now compares the whole order of 300, with pages and queues of 8 |

@@ -22,12 +22,10 @@ Waiting 10 s after every retirement and every election was tried. It passes the 
 
 One record for the whole list would need protocol version 5. Deferring the confirmations to the end of the command would only shorten the race.
 
+## Later fix
+
+More than 2 s between two retirements still caused a second reshare. Protocol version 6 has [one record for the list](../current-keys.md#retirement), and the pauses are gone.
+
 ## Test
 
-`TestConsecutiveRetirementsReshareAKeyOnce` and `TestRetirementsReshareAKeyOnceAcrossAChangeOfLeader` in `internal/replica/referee`.
-
-## Cost
-
-Repairs pause while the command runs, and for 2 s after it. More than 2 s between two retirements under one leader can still cause a second reshare.
-
-`TestKnownIssueInterruptedRetirementsReshareAKeyTwice` shows that as an expected failure.
+`TestJointRetirementResharesAKeyOnce` in `internal/replica/referee`, and the script `joint_retirement`.

@@ -73,6 +73,35 @@ func TestScanIsRepeatedAfterAReadError(t *testing.T) {
 	}
 }
 
+func TestOnlyKeysWithFewHoldersMayDelayClients(t *testing.T) {
+	for retiringCount, isBackground := range map[int]bool{1: true, 2: false} {
+		f := ledgertest.NewFixture(ledgertest.NewCluster(12, 10, 7), kvtest.NewMemory())
+		for _, member := range f.IssueKey("vault", group.Ed25519).Session.Members[:retiringCount] {
+			f.CommitBody(f.SignAction(&record.Retire{Operator: f.Genesis.Operators[member.Operator].Name}))
+		}
+		var requests []machine.KeyRequest
+		var router *machine.Router
+		router = machine.NewRouter(func(effect machine.Effect) {
+			switch effect := effect.(type) {
+			case machine.Offload:
+				effect.Work()
+				router.RunStep(effect.Done)
+			case machine.Publish:
+				requests = append(requests, *effect.Event.(machine.KeyRequested).KeyRequest)
+			}
+		}, f.GetView)
+		router.StartMachines(&machine.Config{Genesis: f.Genesis, WallClock: time.Now,
+			Settings: machine.Settings{MinLiveHolders: 9}}, clockHost{loop: new(eventloop.Virtual)},
+			func(scope *machine.Scope) { Start(NewContext(scope)) })
+		router.DeliverEvent(machine.MaintenanceDue{})
+		router.DeliverEvent(machine.Tick{})
+		if len(requests) != 1 || requests[0].IsBackground != isBackground {
+			t.Errorf("with %d retiring members, the requests are %+v, expected one with IsBackground %t", retiringCount,
+				requests, isBackground)
+		}
+	}
+}
+
 type clockHost struct {
 	machine.Host
 	loop *eventloop.Virtual
