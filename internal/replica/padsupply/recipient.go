@@ -22,8 +22,8 @@ const (
 	// prefetchWindow limits the prefetched pads that a recipient is asked for until it answers. They come in bursts for
 	// the whole pool, which would make the operators of a busy machine overdue.
 	prefetchWindow = protocol.MaxPadCount / 2
-	// A burst of prefetches takes prefetchRoundCount rounds, at minPrefetchCost pads or more per round. Each closed session
-	// pays for prefetchCostPerUse pads per pad that it can use, which is about what its encryptions may have cost.
+	// A burst of prefetches takes prefetchRoundCount rounds, at minPrefetchCost pads or more per round. Each closed
+	// session pays for prefetchCostPerUse pads per pad that it can use: about what its encryptions may have cost.
 	prefetchRoundCount = int(10 * time.Second / roundInterval)
 	minPrefetchCost    = 48
 	prefetchCostPerUse = 16

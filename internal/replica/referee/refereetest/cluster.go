@@ -57,6 +57,8 @@ type Cluster struct {
 	Intercept func(*Message)
 	// UtilizationPercent is the CPU utilization that every node measures.
 	UtilizationPercent int
+	// WorkerUtilizationPercent, unless 0, replaces it for separate workers.
+	WorkerUtilizationPercent int
 	// SaturatedReplica, if set, measures that its own work takes all its processor time.
 	SaturatedReplica *referee.Node
 	// MinSessionRate is the lowest rate of sessions that every replica measures.

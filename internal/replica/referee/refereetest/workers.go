@@ -1,6 +1,7 @@
 package refereetest
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -25,7 +26,8 @@ func (c *Cluster) AddWorker(replicaIndex int, name string) signature.PublicKey {
 	c.Replicas[replicaIndex].SetWorkers(maps.Clone(c.delegations[replicaIndex]))
 	c.Loop.Advance(2 * NetworkDelay)
 	n := worker.NewNode(worker.NodeOptions{Authority: c.getAuthorityTracker(name), ReplicaIndex: replicaIndex,
-		Loop: &c.Loop, Sender: sender{c, delegation.Key}, Logger: slog.New(slog.DiscardHandler), MeasureLoad: c.measureLoad})
+		Loop: &c.Loop, Sender: sender{c, delegation.Key}, Logger: slog.New(slog.DiscardHandler),
+		MeasureLoad: func() int { return cmp.Or(c.WorkerUtilizationPercent, c.measureLoad()) }})
 	peers := slices.Concat(c.Genesis.Referees, c.workers)
 	for _, operator := range c.Genesis.Operators {
 		peers = append(peers, protocol.Party{Key: operator.SigningKey})

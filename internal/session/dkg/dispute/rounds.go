@@ -63,8 +63,8 @@ type disputeClock struct {
 	// observedDelay is the time that t members took to acknowledge, or the recent average if that is longer.
 	// It is zero until they have.
 	observedDelay time.Duration
-	// typicalDelay is observedDelay without the effect of a few slow members: see limitToMajority. Complaint windows derive
-	// from the former, and the other waits from this.
+	// typicalDelay is observedDelay without the effect of a few slow members: see limitToMajority. Complaint windows
+	// derive from the former, and the other waits from this.
 	typicalDelay time.Duration
 	// proofDeadline ends the grace period of the t-th justification, which started at proofQuorumTime. It is zero until
 	// t dealers have answered.

@@ -15,7 +15,7 @@ const (
 	stallCheckInterval = 100 * time.Millisecond
 )
 
-// reportStall tells the replica which members keep a session from t qualified dealers, whenever that set has changed.
+// reportStall tells the replica which members keep a session from t qualified dealers, if they can cause another draw.
 func (d *dispute) reportStall() {
 	if !d.hasPassed(d.stallTime) && (d.failingMembers != 0 || !d.lacksQuorum()) {
 		return
@@ -27,6 +27,10 @@ func (d *dispute) reportStall() {
 		if d.isRefusing(member) || d.isSilent(member) {
 			failing.Add(member)
 		}
+	}
+	// The leader adds the offline members, which in a reshare the runner does not know.
+	if !d.session.IsReshare() && (failing|d.status.OfflineDealers).Count() <= d.session.GetFaultLimit() {
+		failing = 0
 	}
 	if failing != d.failingMembers {
 		d.failingMembers = failing
