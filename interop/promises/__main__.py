@@ -1,0 +1,157 @@
+"""Record what clients send and receive while a real cluster fails under load, and check that against its promises.
+
+The exit status is 0 if at most documented limits appear, 1 for any other violation, and 2 if this program fails.
+"""
+
+import argparse
+import dataclasses
+import pathlib
+import pickle
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import traceback
+
+from checking.context import Context
+from checking.planting import plant_violations
+from checking.plants import list_plants
+from checking.rules import check_history
+from cluster.network import enter_network_namespace
+from history import History
+from recording.disasters import DISASTER_KINDS
+from recording.run import Options, Run
+from recording.scenario import record_history
+from report import print_coverage, print_planted_violations, print_violations
+
+
+def parse_disasters(text: str) -> list[str]:
+    kinds = list(filter(None, text.split(",")))
+    if unknown_kinds := set(kinds) - DISASTER_KINDS.keys():
+        raise argparse.ArgumentTypeError(f"{sorted(unknown_kinds)} are no kinds of disaster")
+    return kinds
+
+
+def parse_arguments() -> argparse.Namespace:
+    epilog = "kinds of disaster:\n" + "\n".join(f"  {kind:20}{text}" for kind, text in DISASTER_KINDS.items())
+    parser = argparse.ArgumentParser(
+        "interop/promises", description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument(
+        "--programs",
+        dest="program_directory",
+        type=lambda text: pathlib.Path(text).resolve(),
+        help="directory of keyforge, keyforge-testbed and keyforge-verify",
+    )
+    source.add_argument(
+        "--check", type=pathlib.Path, metavar="FILE", help="check the history.pickle of an earlier run of yours"
+    )
+    parser.add_argument(
+        "--seed",
+        type=int,
+        default=random.randrange(10**6),
+        help="selects cheaters, faults and procedures, but not the load or the timing",
+    )
+    parser.add_argument("--operators", dest="operator_count", type=int, default=44, help="40 to 200 (default 44)")
+    parser.add_argument(
+        "--workers",
+        dest="workers_per_replica",
+        type=int,
+        default=1,
+        help="separate workers of each replica (default 1)",
+    )
+    parser.add_argument(
+        "--phase-seconds",
+        type=float,
+        default=40,
+        help="duration of the faults before each disaster, and after the last one (default 40)",
+    )
+    parser.add_argument(
+        "--disasters", type=parse_disasters, help="comma-separated kinds, or empty (default: two, by the seed)"
+    )
+    parser.add_argument("--load", type=float, default=1, help="factor of the rate of requests")
+    parser.add_argument(
+        "--concurrency",
+        type=int,
+        default=0,
+        help="outstanding creates of a further closed loop; workers relay from 100 keys a second",
+    )
+    parser.add_argument(
+        "--fault-gap", type=float, default=3, help="mean seconds between two faults of replicas (default 3)"
+    )
+    parser.add_argument("--lost-after", default="", help="the replicas' repair.lost_after, such as 3s")
+    parser.add_argument(
+        "--overlapping-faults",
+        dest="has_overlapping_faults",
+        action="store_true",
+        help="start each fault of a replica before the previous ones have ended",
+    )
+    parser.add_argument(
+        "--plant", action="store_true", help="also plant a violation of each rule, and require its report"
+    )
+    parser.add_argument("--output-directory", type=pathlib.Path, help="receives history.pickle and all logs")
+    parser.add_argument("--verbose", dest="is_verbose", action="store_true", help="print each fault")
+    arguments = parser.parse_args()
+    if not 40 <= arguments.operator_count <= 200 or arguments.load <= 0:
+        parser.error(
+            f"--operators is {arguments.operator_count} and --load {arguments.load}, expected 40 to 200 and above 0"
+        )
+    if arguments.disasters is None:
+        arguments.disasters = random.Random(arguments.seed).sample(list(DISASTER_KINDS), 2)
+    return arguments
+
+
+def run_cluster(options: Options, output_directory: pathlib.Path | None) -> tuple[History, list[str]]:
+    """Return the history, and the exceptions of this program's threads."""
+    enter_network_namespace()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    print(f"seed {options.seed}, disasters {options.disasters}", flush=True)
+    with tempfile.TemporaryDirectory(prefix="keyforge-promises-", ignore_cleanup_errors=True) as name:
+        directory = pathlib.Path(name)
+        (directory / "cluster").mkdir()
+        run = Run(options, directory / "cluster")
+        try:
+            record_history(run)
+        finally:
+            if output_directory:
+                output_directory.mkdir(parents=True, exist_ok=True)
+                for node in run.cluster.list_nodes():
+                    if node.log_file.exists():
+                        shutil.copy(node.log_file, output_directory / f"{node.name}.log")
+                for path in [*directory.glob("*.log"), *run.cluster.directory.glob("*.log")]:
+                    shutil.copy(path, output_directory)
+                (output_directory / "history.pickle").write_bytes(pickle.dumps(run.history))
+        return run.history, list(run.errors)
+
+
+def run_command() -> int:
+    arguments = parse_arguments()
+    if arguments.check:
+        history, errors = pickle.loads(arguments.check.read_bytes()), list[str]()
+    else:
+        options = Options(**{field.name: getattr(arguments, field.name) for field in dataclasses.fields(Options)})
+        history, errors = run_cluster(options, arguments.output_directory)
+    violations = check_history(history)
+    print_coverage(history)
+    print_violations(violations)
+    print(*errors[:5], sep="\n", end="", file=sys.stderr)
+    if any(not violation.limit for violation in violations):
+        return 1
+    if arguments.plant:
+        outcomes = plant_violations(
+            history, list_plants(Context(history)), {violation.message for violation in violations}
+        )
+        print_planted_violations(outcomes)
+        if "missed" in outcomes.values():
+            return 2
+    return 2 if errors else 0
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(run_command())
+    except Exception:
+        traceback.print_exc()
+        sys.exit(2)

@@ -1,0 +1,1 @@
+"""The processes, disks and network of a cluster on one machine."""

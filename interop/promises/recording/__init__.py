@@ -1,0 +1,1 @@
+"""The load, the faults and the procedures that produce a history."""

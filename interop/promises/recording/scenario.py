@@ -1,0 +1,138 @@
+"""The order of one run: phases of faults under load, with a disaster between them, and then the final audit."""
+
+import contextlib
+import functools
+import json
+import time
+
+from cluster.cluster import start_nodes
+from recording.administration import Administration
+from recording.audit import Audit
+from recording.client import Identity
+from recording.disasters import Disasters
+from recording.faults import FaultInjector
+from recording.monitors import Archive, NodeMonitor, VerdictWatch, record_ledger
+from recording.read_load import ReadLoad
+from recording.run import Run
+from recording.signing_load import SigningLoad
+from recording.tenants import TENANT_WEIGHTS, Tenant, Tenants
+from recording.threads import AbortedRunError, Loop
+from recording.vault_load import VaultLoad
+
+
+def start_cluster(run: Run) -> None:
+    cluster, options = run.cluster, run.options
+    cluster.referee_settings = {"repair.sample_interval": "2s", "min_free_disk_mb": 64}
+    if options.lost_after:
+        cluster.referee_settings["repair.lost_after"] = options.lost_after
+    cluster.create_nodes(options.operator_count, len(TENANT_WEIGHTS))
+    for replica in cluster.replicas * options.workers_per_replica:
+        cluster.add_worker(replica)
+    run.cheaters.draw_groups(
+        run.create_generator("cheaters"), 0.7 * options.phase_seconds * (len(options.disasters) + 1)
+    )
+    run.cheaters.write_plan()
+    run.write_note(f"cheaters: {run.cheaters.plan['groups']}")
+    run.history.genesis = json.loads(cluster.genesis_file.read_text())
+    run.history.cheaters = [node.name for node in run.cheaters.nodes]
+    run.observer = Identity(cluster, "observer")
+    start_nodes(cluster.list_nodes())
+    run.wait_for_readiness(cluster.list_nodes(), "the first start")
+
+
+class Scenario:
+    def __init__(self, run: Run) -> None:
+        self.run = run
+        self.tenants = Tenants((name, Tenant(run, name)) for name in TENANT_WEIGHTS)
+        self.vault_load = VaultLoad(run, self.tenants)
+        self.read_load = ReadLoad(self.vault_load)
+        self.signing_load = SigningLoad(run, self.tenants)
+        self.administration = Administration(self.read_load)
+        self.archive = Archive(run)
+        self.watch = VerdictWatch(run)
+        self.monitor = NodeMonitor(run)
+        self.injectors = {name: FaultInjector(run, name) for name in ("replicas", "pool", "workers")}
+
+    def set_up_clients(self) -> None:
+        self.administration.add_auditor(self.run.observer)
+        self.administration.add_auditor(self.watch.identity)
+        self.administration.run_command(
+            "add-archivist", "archivist", self.archive.identity.certificate_file, expected={"kind": "add_archivist"}
+        )
+        for tenant in self.tenants.values():
+            if "ecdsa" in tenant.list_key_types():
+                self.signing_load.enroll_key(tenant, tenant.first_key)
+            self.run.client.retry_call(tenant.read_credentials)
+            if tenant.approvers:
+                self.signing_load.enroll_key(tenant, tenant.create_signer(), self.signing_load.draw_policy(tenant))
+            for key_type in tenant.list_key_types():
+                call = self.vault_load.create_key(tenant, f"first-{key_type}", key_type)
+                if not self.run.record_expectation(
+                    "K8", "a new cluster issues a key", call.code != "ok" and call.message
+                ):
+                    raise AbortedRunError
+
+    def inject_replica_fault(self) -> None:
+        with self.run.replica_lock:
+            if self.run.options.has_overlapping_faults:
+                self.injectors["replicas"].inject_overlapping_faults()
+            else:
+                self.injectors["replicas"].inject_replica_fault(self.administration.transfer_leader)
+
+    def run_phase(self) -> None:
+        options = self.run.options
+        loops = [
+            Loop(self.inject_replica_fault, options.fault_gap),
+            Loop(self.injectors["pool"].inject_pool_fault, 1.5 * options.fault_gap),
+            Loop(self.administration.run_procedure, options.fault_gap),
+        ]
+        if options.workers_per_replica:
+            loops.append(Loop(self.injectors["workers"].inject_worker_fault, options.fault_gap))
+        faults = self.run.start_loops(*loops)
+        self.run.is_aborted.wait(options.phase_seconds)
+        faults.stop_loops()
+
+    def run_phases(self) -> None:
+        run, options = self.run, self.run.options
+        self.set_up_clients()
+        run.start_loops(
+            Loop(self.watch.watch_verdicts, 0.3),
+            Loop(self.monitor.read_key_files, 0.5),
+            *(Loop(functools.partial(self.monitor.read_metrics, node), 0.4) for node in run.cluster.replicas),
+        )
+        archive_loop = run.start_loops(Loop(self.archive.supervise_process, 0.3))
+        loops = [*self.vault_load.list_loops(), *self.read_load.list_loops(), *self.signing_load.list_loops()]
+        load = run.start_loops(
+            *(loop._replace(mean_pause=loop.mean_pause / options.load) for loop in loops),
+            Loop(self.vault_load.send_closed_loop_create, 0, options.concurrency),
+            Loop(self.watch.kill_process, 10),
+        )
+        run.cheaters.start_cheating()
+        disasters = Disasters(self.administration, self.archive)
+        for kind in options.disasters:
+            self.run_phase()
+            disasters.run_disaster(kind)
+        self.run_phase()
+        load.stop_loops()
+        run.write_note("the load has ended")
+        Audit(self.read_load, self.signing_load, self.monitor).audit_cluster(self.archive)
+        archive_loop.stop_loops()
+
+
+def record_history(run: Run) -> None:
+    """Fill run.history. No process outlasts the call."""
+    try:
+        start_cluster(run)
+        Scenario(run).run_phases()
+    except AbortedRunError:
+        run.is_aborted.set()
+        run.write_note(f"aborted, with the problems {run.get_status().get('problems')}")
+        time.sleep(1)
+        for node in run.cluster.replicas:
+            with contextlib.suppress(ValueError):
+                record_ledger(run, node)
+    finally:
+        run.is_aborted.set()
+        run.cluster.stop_processes()
+        run.write_note("the cluster has stopped")
+    run.history.cheats = run.cheaters.read_log()

@@ -1,0 +1,74 @@
+"""The tenants, and the selection of each request's target."""
+
+import random
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from formats.records import NO_POLICY, Policy
+from formats.signatures import Signer
+from history import Call, Key
+from recording.client import Identity
+from recording.run import Run
+
+# The first two enroll before their first vault, and the second one has approvers. The third enrolls late. The last two
+# never enroll, and the fifth receives the closed loop of creates.
+TENANT_WEIGHTS = {"tenant-1": 10, "tenant-2": 5, "tenant-3": 2, "tenant-4": 1, "tenant-5": 1}
+
+
+class Link(NamedTuple):
+    """A spending key, and the approvals that it needs."""
+
+    signer: Signer
+    policy: Policy = NO_POLICY
+
+
+class Tenant:
+    def __init__(self, run: Run, name: str) -> None:
+        self.run = run
+        self.name = name
+        self.identity = Identity(run.cluster, name, name)
+        self.revoked_identities: list[Identity] = []
+        self.signers: dict[str, Signer] = {}
+        self.recovery_key = self.create_signer()
+        self.first_key = self.create_signer()
+        self.approvers = [self.create_signer() for _ in range(4)] if name == "tenant-2" else []
+        # What read_credentials has last returned, and every earlier link.
+        self.link: Link | None = None
+        self.links: list[Link] = []
+        self.salt = b""
+
+    def create_signer(self) -> Signer:
+        signer = Signer(self.run.cluster.directory / "clients" / f"{self.name}-{time.monotonic_ns()}.pem")
+        self.signers[signer.public_key_hex] = signer
+        return signer
+
+    def read_credentials(self) -> Call:
+        call = self.run.client.call_api(self.identity, "credentials", "GetSpendingKey", {})
+        if call.credentials:
+            self.salt = bytes.fromhex(call.details["tenant_salt"])
+            if call.credentials.active_key:
+                self.link = Link(self.signers[call.credentials.active_key], call.credentials.policy)
+                if self.link not in self.links:
+                    self.links.append(self.link)
+        return call
+
+    def list_known_keys(self) -> list[tuple[Key, str]]:
+        """Return the latest key and state that any client has seen of each vault."""
+        return list(self.run.client.latest_keys.get(self.name, {}).values())
+
+    def choose_key(self, is_eligible: Callable[[Key], bool] = lambda _: True) -> Key:
+        """Prefer the newest keys and the oldest ones, so that requests for one vault overlap."""
+        known_keys = [(key, state) for key, state in self.list_known_keys() if is_eligible(key)]
+        usable_keys = [(key, state) for key, state in known_keys if state != "closed"] or known_keys
+        return random.choice(random.choices([known_keys, usable_keys[-4:], usable_keys[:3]], [4, 3, 3])[0])[0]
+
+    def list_key_types(self) -> list[str]:
+        """Only a tenant with a recovery key can create an ECDSA key."""
+        return ["ed25519", "secp256k1", "ecdsa"] if self.name in ("tenant-1", "tenant-2") else ["ed25519", "secp256k1"]
+
+
+class Tenants(dict[str, Tenant]):
+    def choose_tenant(self, is_eligible: Callable[[Tenant], object] = lambda _: True) -> Tenant:
+        tenants = list(filter(is_eligible, self.values()))
+        return random.choices(tenants, [TENANT_WEIGHTS[tenant.name] for tenant in tenants])[0]
