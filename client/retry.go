@@ -12,6 +12,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
 const (
@@ -171,7 +172,7 @@ func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, er
 
 // computeDelay returns at least retryAfter, with exponential backoff and jitter.
 func (s *retryState) computeDelay(retryAfter time.Duration) time.Duration {
-	s.backoff = min(max(2*s.backoff, minRetryDelay), maxRetryDelay)
+	s.backoff = eventloop.ComputeBackoff(s.backoff, minRetryDelay, maxRetryDelay)
 	delay := max(retryAfter, s.backoff)
 	return delay + rand.N(delay/2) //nolint:gosec // Jitter needs no secure randomness.
 }

@@ -52,3 +52,12 @@ func TestRealCloseWaitsForWorkAndDiscardsCallbacks(t *testing.T) {
 		t.Fatal("Close returned before the offloaded work")
 	}
 }
+
+func TestBackoffDoublesWithinItsBounds(t *testing.T) {
+	var delay time.Duration
+	for _, expected := range []time.Duration{3, 6, 12, 20, 20} {
+		if delay = eventloop.ComputeBackoff(delay, 3, 20); delay != expected {
+			t.Fatalf("the delay is %d, expected %d", delay, expected)
+		}
+	}
+}

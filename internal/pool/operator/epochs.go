@@ -268,7 +268,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 			m.node.deleteRecipients(erasable)
 		}
 		if isReplacement {
-			m.replacementDelay = min(max(2*m.replacementDelay, minReplacementDelay), maxReplacementDelay)
+			m.replacementDelay = eventloop.ComputeBackoff(m.replacementDelay, minReplacementDelay, maxReplacementDelay)
 			m.nextReplacement = m.node.loop.Now() + m.replacementDelay
 			m.node.logger.Warn("the key file lacks the registered epoch; registering a new one", "missing_epoch",
 				registration.Epoch)

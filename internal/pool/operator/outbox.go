@@ -127,7 +127,7 @@ func (o *evidenceOutbox) resendEvidence() {
 		o.node.link.SendToReferee(stored.submission)
 	}
 	o.culprits = slices.Concat(o.culprits[count:], o.culprits[:count])
-	o.scheduleResend(min(max(2*o.resendInterval, minResendInterval), maxResendInterval))
+	o.scheduleResend(eventloop.ComputeBackoff(o.resendInterval, minResendInterval, maxResendInterval))
 }
 
 func (o *evidenceOutbox) scheduleResend(interval time.Duration) {

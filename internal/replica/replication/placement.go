@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
 // Each replica estimates the time that a create would spend in transit if it led. A healthy leader hands over if two
@@ -93,7 +95,7 @@ func (n *Node) tickPlacement() {
 	}
 	delay := minPlacementDelay
 	if now < s.handoverTime+placementMemory {
-		delay = min(max(2*s.delay, delay), maxPlacementDelay)
+		delay = eventloop.ComputeBackoff(s.delay, delay, maxPlacementDelay)
 	}
 	if n.isSaturated() { // The leader's own queues lengthen its round trips.
 		delay = max(delay, saturatedScoreDivisor*slowScore)

@@ -128,7 +128,7 @@ func (p *Pool) StartTask(worker, hedgeCount int, onStall func()) *Task {
 	state, now := &p.workers[worker], p.loop.Now()
 	t := &Task{Worker: worker, pool: p, startTime: now, timeout: p.computeTimeout(worker, hedgeCount), onStall: onStall}
 	if state.trialDelay > 0 && now >= state.trialTime {
-		state.trialDelay = min(2*state.trialDelay, maxTrialDelay)
+		state.trialDelay = eventloop.ComputeBackoff(state.trialDelay, minTrialDelay, maxTrialDelay)
 		state.trialTime = now + state.trialDelay
 	}
 	state.taskCount++

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -244,7 +245,7 @@ func (c *collector) scheduleRetry(s *collection) {
 	if r.isRetrying {
 		return
 	}
-	r.isRetrying, r.retryDelay = true, min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
+	r.isRetrying, r.retryDelay = true, eventloop.ComputeBackoff(r.retryDelay, minRetryDelay, maxRetryDelay)
 	c.Loop.Schedule(r.retryDelay, func() {
 		if s.round != r {
 			return

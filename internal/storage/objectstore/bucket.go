@@ -170,7 +170,7 @@ func (b *Bucket) putObject(ctx context.Context, name string, content []byte, opt
 // repeatRequest calls send until it succeeds or fails permanently.
 func (b *Bucket) repeatRequest(ctx context.Context, verb, name string, send func() error) error {
 	var firstFailureTime time.Time
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for delay := minRetryDelay; ; delay = eventloop.ComputeBackoff(delay, minRetryDelay, maxRetryDelay) {
 		err := send()
 		if err == nil {
 			return nil

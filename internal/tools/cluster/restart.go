@@ -28,7 +28,7 @@ func (s *Supervisor) WatchAll(ctx context.Context, shouldRestart bool, report fu
 }
 
 func (s *Supervisor) watchNode(ctx context.Context, node *Node, shouldRestart bool, report func(error)) {
-	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+	for delay := minRestartDelay; ; delay = eventloop.ComputeBackoff(delay, minRestartDelay, maxRestartDelay) {
 		process, start := s.GetProcess(node), time.Now()
 		select {
 		case <-ctx.Done():

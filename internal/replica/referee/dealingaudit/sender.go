@@ -192,7 +192,7 @@ func (s *sender) sendNextRequest() {
 		if len(q.audits) == 0 {
 			continue
 		}
-		q.retryDelay = min(max(2*q.retryDelay, minRetryDelay), maxRetryDelay)
+		q.retryDelay = eventloop.ComputeBackoff(q.retryDelay, minRetryDelay, maxRetryDelay)
 		q.retryTimer = s.Schedule(q.retryDelay, func() { s.markDue(q) })
 		switch {
 		case view.GetSize() <= q.audits[0].closeIndex: // The replica has restarted, and is catching up.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
@@ -138,7 +139,7 @@ func (m *marginScanner) startScan(view Ledger) {
 		return
 	}
 	m.current = &marginScan{scan, view.GetRegistry(), plan.ComputeFreshHolderCount(view.GetRegistry()), m.Now()}
-	if m.rescanDelay = min(2*m.rescanDelay, maxRescanDelay); m.hasProgress {
+	if m.rescanDelay = eventloop.ComputeBackoff(m.rescanDelay, minRescanDelay, maxRescanDelay); m.hasProgress {
 		m.rescanDelay = minRescanDelay
 	}
 	m.hasProgress, m.hasFailedRepair = false, false

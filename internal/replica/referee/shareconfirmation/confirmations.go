@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -150,7 +151,7 @@ func (s *collector) requestSignatures(c *collection) {
 	if c.isComplete || s.Now() < c.nextRequestTime {
 		return
 	}
-	c.requestDelay = min(max(2*c.requestDelay, recoverySweepInterval/2), maxRequestDelay)
+	c.requestDelay = eventloop.ComputeBackoff(c.requestDelay, recoverySweepInterval/2, maxRequestDelay)
 	c.nextRequestTime, c.responded = s.Now()+c.requestDelay, 0
 	missing := c.unsigned
 	for _, approval := range c.unverified {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -94,7 +95,7 @@ func (w *writer) withdrawAssignments(p *proposer, s *pendingSegment, followers .
 			if w.Now() > exclusion.end+exclusionMemory {
 				exclusion.delay = 0
 			}
-			exclusion.delay = min(max(2*exclusion.delay, minExclusionDelay), maxExclusionDelay)
+			exclusion.delay = eventloop.ComputeBackoff(exclusion.delay, minExclusionDelay, maxExclusionDelay)
 			exclusion.end = w.Now() + exclusion.delay
 		}
 	}
