@@ -95,7 +95,8 @@ Each file records one design decision: the problem, the options with their figur
 | [leader-health](leader-health.md) | Replacing an impaired leader | |
 | [leader-placement](leader-placement.md) | Moving the leader to the best site, and away from slow links to the pool | |
 | [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | [waiting-sessions](waiting-sessions.md) |
-| [admission-controller](admission-controller.md) | A limit that follows completed work, also with slow disks, timers and stalled tenants | |
+| [admission-controller](admission-controller.md) | A limit that follows completed work, also with slow disks, timers and stalled tenants | [admission-goal](admission-goal.md) |
+| [admission-goal](admission-goal.md) | A limit that also finds one slow machine, and ignores pauses | |
 | [waiting-sessions](waiting-sessions.md) | Speculation, and sessions that wait for a slow member | [admission-controller](admission-controller.md) |
 | [separate-machines](separate-machines.md) | The scheduler and cheaper disputes with 2-core replicas | |
 | [admission](admission.md) | Admission control | [one-deadline](one-deadline.md), [scheduler](scheduler.md) |

@@ -40,6 +40,22 @@ The leader announces the pool's size, and the interval is 2 ms per operator, bet
 
 An operator without an open session, whose last batch was empty, asks for a poll of 20 ms per operator, between 2 and 8 s. An outcome still ends the poll at once.
 
+## Heartbeats on request
+
+On separate machines each packet costs a replica about 60 µs, TCP's acknowledgements included. The leader of 300 idle operators still received 497 heartbeats and sent 304 announcements a second, and a follower exchanged about 100 messages with the pool.
+
+A heartbeat now answers an announcement, and carries its acknowledgement. The leader sends 150 a second, up to an interval of 3 s. An operator has no timer for it any more.
+
+That alone would find a failed member of 300 only after 2.7 s. So the leader asks the members of each session that is 0.7 s old again after 1 s of silence, which bounds that at 1.7 s. Each answer measures the operator's round trip, and the early heartbeat is due only after it. Without that, an operator with a steady delay of 1 s would be offline whenever a session is late.
+
+| 300 idle operators, side by side on a busy machine | before | after |
+|---|---|---|
+| Messages a second between the leader and the pool, without polls; TCP segments, computed | 800; 1,600 | 300; 450 |
+| Context switches of an operator per second | 15.2 | 9.1 |
+| Cores of the operators; of the leader | 0.152; 0.063 | 0.084; 0.050, with a profiler attached |
+
+Most of the rest is the replicas' 120 messages a second to each other, and their threads' wake-ups.
+
 ## Scans
 
 | scan | before | now |

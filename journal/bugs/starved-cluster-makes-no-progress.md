@@ -26,7 +26,9 @@ With all three, nine of nine runs on two cores passed, in 30 to 60 s, with at mo
 
 The leader of such a cluster still falls behind its operators' heartbeats, and marks them offline for a few seconds. That costs aborted sessions, but ends by itself.
 
-**A lower bound on processor time remains.** When about 200 other runnable threads shared the 32-core machine, five of six runs on two of its cores had not finished after 150 s, and clock samples were again a minute late. Probes, announcements and Raft heartbeats are sent on timers, about 180 messages a second to the leader, whether or not it has handled the earlier ones. Sending each only after the previous one is answered would remove that bound. It was not built, because probes also renew the exclusions on which a rejoin relies.
+**A lower bound on processor time remained.** When about 200 other runnable threads shared the 32-core machine, five of six runs on two of its cores had not finished after 150 s, and clock samples were again a minute late. Probes, announcements and Raft heartbeats are sent on timers, about 180 messages a second to the leader, whether or not it has handled the earlier ones.
+
+Those messages now slow down while a peer's latest answered probe is over 0.7 s old: probes and announcements to one a second, and Raft heartbeats to five. Sending each only after the previous one is answered would have let one lost probe end the exclusions on which a rejoin relies. In virtual time, replicas that handle 70 messages a second were 3 s behind after 6 s, and now stay within 3 s for a minute and commit. A leader still needs about 50 a second. Operators' heartbeats now [answer the leader's announcements](../idle-pool.md#heartbeats-on-request). The run beside 200 other threads was not repeated.
 
 | rejected on paper | why not |
 |---|---|
@@ -36,7 +38,7 @@ The leader of such a cluster still falls behind its operators' heartbeats, and m
 
 ## Test
 
-`TestLateHeadersAreResentAsFastAsTheLeaderSettlesThem` in `internal/session/dkg/member`, `TestStarvedClusterKeepsItsLeaderAndCommits` in `internal/replica/replication`, and `internal/network/transport/large_pool_test.go`.
+`TestLateHeadersAreResentAsFastAsTheLeaderSettlesThem` in `internal/session/dkg/member`, `TestStarvedClusterKeepsItsLeaderAndCommits` and `TestStarvedReplicasKeepUpWithTheirPeers` in `internal/replica/replication`, and `internal/network/transport/large_pool_test.go`.
 
 ## Cost
 

@@ -1,0 +1,67 @@
+# An admission goal that no bottleneck escapes
+
+## Problem
+
+A fleet [overloaded itself](where-the-time-goes.md#with-fewer-packets-and-with-larger-replicas): the limit rose to 556 sessions, 480 were aborted, and the rate fell from 411 to 132 keys a second. A second fleet showed how that starts. The median pool machine was 64% idle, and one was not idle at all. The limit doubled within 4 s, and 183 aborts followed.
+
+With ten faulty members, a session waits for its slowest honest member. So one machine limits the rate, and no report shows it. The [earlier controller](admission-controller.md) missed its queue three times:
+
+1. It averaged the logarithms of completed durations. Only the committees with that machine were late, and they completed last, so it found "no queueing" and raised the limit.
+2. Sessions stopped counting at twice their target while the cluster looked idle. Each tenant could then open a whole limit more.
+3. Each finding allowed 2.7 times the load of the last one, so wrong ones compounded.
+
+Permits also ended at the commit, before up to 475 ms of witnessing.
+
+## Design
+
+[Admission](../docs/referee.md#the-limit) has the rules. The reasons:
+
+- **Durations weighted by themselves,** including those of late sessions that still run. That is what a running session experiences, so a queue counts by its length, however few committees visit it.
+- **An anchored goal instead of findings.** The goal is 1.35 times the lateness at half of the load. An error of that measurement is an error of the same size in the latency, and does not compound.
+- **Sessions count until certified,** and until eight times the goal. Only signatures, which a tenant can have refused, expire at twice the goal.
+- **Two estimates must agree** before the limit falls: that of a quarter of a generation, and that of two. The exception is a queue of at least eight sessions that others overtake.
+- **A slow rise near a hidden bottleneck,** as in TCP's congestion avoidance. Its useful range is narrow: in the model, 57 sessions fill it, and 87 already take a second.
+- **A sudden base for slow disks.** A probe takes three generations of 2.3 s there.
+
+## The model
+
+`model_test.go` now has a slow machine that shares its processor among the sessions that wait for it. A session that has waited for 1 s costs it twice as much, as a retransmission did. Four tenants saturate the cluster, speeds vary by 30%, and goodput is a fraction of that machine's capacity. Each cell is the range of three seeds. The earlier controller ran with a machine for 300 sessions a second, and this one with 500, of the other machines' 1,100.
+
+| timers; committees with the slow machine | earlier: goodput; p99 | now |
+|---|---|---|
+| 150 ms; 40% | 0.49 to 0.57; 32 to 44 s | 0.98 to 0.99; 0.73 to 0.75 s |
+| 320 ms; 40% | 0.48 to 0.72; 29 to 55 s | 0.96 to 0.97; 0.93 to 1.0 s |
+| 150 ms; all | 0.47 to 0.55; 8 to 20 s | 0.94 to 0.97; 0.56 to 0.57 s |
+| 320 ms; all | 0.48 to 0.70; 5 to 30 s | 0.90 to 0.92; 0.77 to 0.85 s |
+| 150 or 320 ms; 10% | 2,000 to 4,500 sessions open, most of which never ended | **0.49 to 0.70; 2.8 to 5.6 s**, with at most 372 |
+
+| other workload, goodput as a fraction of all cores | earlier | now |
+|---|---|---|
+| Seconds 3 to 8 of a cold burst, for 1,100 sessions a second | | 0.93 to 0.96 |
+| Pauses take a fifth of the time, and 60% of the utilization is fixed | | 0.71 to 0.74, of at most 0.8 |
+| 2.3 s of syncs: the first 20 s; the next 20 s | 0.57; 0.80 | 0.62; 0.92 |
+| A hidden bottleneck: p99; after it loses three quarters | 0.68 s; 4.5 to 4.8 s | 0.47 s; 2.2 to 2.3 s |
+| The p99 in the 5 s after a stall of 2 s | 0.5 to 1.2 s | **1.1 to 1.3 s** |
+
+## What failed
+
+Each was tried alone, in the model unless it says otherwise.
+
+| attempt | result |
+|---|---|
+| The weighted mean of completed sessions only | The collapse remained: 0.5 and 30 s. A growing queue completes nothing |
+| Rises per generation, without a bound per unit of time | Fast sessions raised the limit from 32 to 345 in 1.2 s, where 57 sufficed, before the first one was late |
+| The base as the minimum of the fast estimate, and a fall after every late sample | **It reached a fleet.** With 10 to 47% steal time, the limit stayed at 30 to 65 with the pool 80% idle: 148 keys a second. Rises are bounded and falls were not, so each pause ratcheted the limit down. With pauses, the model gave 0.15 to 0.70. `slow-disks` reached only 39%, because its base was 14% too low |
+| A new base without a probe, whenever twice the load was as fast | The base was then invalid at once, so probes followed each other |
+| A base that follows the lateness at a constant load | It followed the slow machine's queue: p99 2.5 to 6 s |
+| Probes while the tail grew | They measured the remaining queue as the base: p99 up to 15 s |
+| Each late session subtracts three more from the limit | It repairs the last row above (0.88 to 0.99; 0.9 to 1.1 s), but costs a quarter of the rate where all committees have the slow machine, and a third after a rise of the cost |
+
+| rejected on paper | why not |
+|---|---|
+| Every operator reports its utilization, and the highest counts | Some operator always runs other programs, or lies |
+| A limit per operator, by holding back the requests that draw it | It needs each draw before the opening. Clients with a fixed number of requests end up waiting for that operator anyway |
+
+## What stands in the way
+
+A slow machine in a tenth of the committees, which is one operator of 300, holds the whole queue in a tenth of the sessions. The limit then oscillates around a range of 30 sessions, with a delay of seconds. The last attempt in the table, applied only while few sessions are late, is the next thing to try.
