@@ -5,16 +5,11 @@ import (
 	"slices"
 )
 
-// summand is Scalar, Point or *jacobianPoint.
-type summand[T any] interface {
+// publicPoint is Point or *jacobianPoint.
+type publicPoint[T any] interface {
 	Set(a T) T
 	Add(a, b T) T
 	Subtract(a, b T) T
-}
-
-// publicPoint is Point or *jacobianPoint.
-type publicPoint[T any] interface {
-	summand[T]
 	MultiplyByPowerOfTwo(exponent int, p T) T
 }
 
@@ -50,44 +45,27 @@ func sumPowers[T publicPoint[T]](points []T, base int, newIdentity func() T) T {
 	return sum
 }
 
-// TabulateScalars returns the values at 1 to count of a polynomial with at least one coefficient, constant term first.
-func TabulateScalars(g Group, coefficients []Scalar, count int) []Scalar {
-	factors, zeros := NewScalars(g, len(coefficients)), NewScalars(g, len(coefficients)+count+1)
-	for factor := range factors {
-		factors[factor].SetUint64(uint64(factor))
-	}
-	takeZero := func() (zero Scalar) {
-		zero, zeros = zeros[0], zeros[1:]
-		return zero
-	}
-	return tabulatePolynomial(coefficients, count, takeZero, func(product, value Scalar, factor int) Scalar {
-		return product.Multiply(value, factors[factor])
-	})
-}
-
 // TabulatePoints is TabulateScalars for public points, in variable time.
 func TabulatePoints(g Group, coefficients []Point, count int) []Point {
 	if g.GetID() != Secp256k1 {
-		return tabulatePolynomial(coefficients, count, g.NewPoint, scalePoint)
+		return tabulatePolynomial(coefficients, count, g.NewPoint)
 	}
 	points := make([]Point, count)
-	for i, value := range tabulatePolynomial(loadJacobianPoints(coefficients), count, newJacobianPoint, scalePoint) {
+	for i, value := range tabulatePolynomial(loadJacobianPoints(coefficients), count, newJacobianPoint) {
 		points[i] = value.convertToPoint()
 	}
 	return points
 }
 
 // tabulatePolynomial converts the polynomial to its forward differences at zero, after which a value costs only
-// additions. scaleValue stores value times a factor below len(coefficients) in product.
-func tabulatePolynomial[T summand[T]](
-	coefficients []T, count int, newZero func() T, scaleValue func(product, value T, factor int) T,
-) []T {
+// additions.
+func tabulatePolynomial[T publicPoint[T]](coefficients []T, count int, newZero func() T) []T {
 	differences, sum := make([]T, 0, len(coefficients)), newZero()
 	// Horner's rule: multiplying by x turns difference k into k times the sum of the differences k and k - 1.
 	for _, coefficient := range slices.Backward(coefficients) {
 		differences = append(differences, newZero())
 		for k := len(differences) - 1; k > 0; k-- {
-			scaleValue(differences[k], sum.Add(differences[k], differences[k-1]), k)
+			scalePoint(differences[k], sum.Add(differences[k], differences[k-1]), k)
 		}
 		differences[0].Set(coefficient)
 	}
