@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -129,11 +130,19 @@ func (s *server) ExportLedger(
 	ctx context.Context, request *keyforgev1.ExportLedgerRequest,
 	stream *connect.ServerStream[keyforgev1.ExportLedgerResponse],
 ) error {
-	view, proof, err := s.readLedger(ctx, request.GetPin())
+	view, err := s.readView(ctx)
 	if err != nil {
 		return err
 	}
-	view, checkpoint, err := s.certifyExport(ctx, view, view.Size)
+	size, err := s.findExportSize(ctx, view)
+	if err != nil {
+		return err
+	}
+	proof, err := s.provePrefix(ctx, view, size, request.GetPin())
+	if err != nil {
+		return err
+	}
+	view, checkpoint, err := s.certifyExport(ctx, view, size)
 	if err != nil {
 		return err
 	}
@@ -145,4 +154,18 @@ func (s *server) ExportLedger(
 		return export.WriteLedgerWithRecoveryData(output, view, checkpoint)
 	}
 	return export.WriteLedger(output, view, checkpoint)
+}
+
+// findExportSize returns the size of view, or that of its certified prefix if too few witnesses answer.
+func (s *server) findExportSize(ctx context.Context, view *ledger.View) (uint64, error) {
+	_, err := s.certifyPrefix(ctx, view, view.Size)
+	if refused, isRefusal := errors.AsType[*refusal.Error](err); !isRefusal || refused.Reason != refusal.TooFewOperators {
+		return view.Size, err
+	}
+	// The file's header lists every authority change of the view, so the prefix must contain them.
+	prefix, prefixErr := s.certifyPrefix(ctx, view, 1)
+	if prefixErr != nil || view.GetAuthorityAt(prefix.checkpoint.Size).Number != view.GetAuthority().Number {
+		return 0, err
+	}
+	return min(prefix.checkpoint.Size, view.Size), nil
 }

@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -12,10 +13,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/verify"
 )
 
 const uncertifiedText = "REASON_TOO_FEW_OPERATORS"
@@ -96,9 +100,31 @@ func TestStreamsWaitForTheirContentAndTheirRefusals(t *testing.T) {
 			t.Errorf("the stream of vault %s has the error %v, expected %q", vaultID, stream.Err(), expectedText)
 		}
 	}
+}
+
+func TestLedgerExportEndsWithTheCertifiedEntriesWithoutWitnesses(t *testing.T) {
+	s := startServiceWithoutWitnesses(t)
+	alice := s.connectAs(t, "alice")
+	for _, hasRecoveryData := range []bool{false, true} {
+		var file bytes.Buffer
+		stream := protocoltest.Require(alice.ExportLedger(t.Context(),
+			&keyforgev1.ExportLedgerRequest{IncludeRecoveryData: hasRecoveryData}))
+		for stream.Receive() {
+			file.Write(stream.Msg().GetChunk())
+		}
+		requireSuccess(t, stream.Err())
+		size := protocoltest.Require(export.NewLedgerReader(bytes.NewReader(file.Bytes()))).Checkpoint.Size
+		if expected := s.witnessedView.Load().Size; size != expected {
+			t.Errorf("the export has %d entries, expected the %d certified ones", size, expected)
+		}
+		protocoltest.Require(protocoltest.Require(verify.NewChecker(protocoltest.EncodeGenesis(s.fixture.Genesis))).
+			VerifyLedger(t.Context(), &file, t.TempDir()))
+	}
+	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+	s.fixture.CommitAction(ledgertest.NewAdministratorChange(s.fixture.GetView().GetAuthority(), "next"))
 	stream := protocoltest.Require(alice.ExportLedger(t.Context(), new(keyforgev1.ExportLedgerRequest)))
 	if stream.Receive() || !strings.Contains(stream.Err().Error(), "too few") {
-		t.Errorf("the export of an uncertified ledger has the error %v", stream.Err())
+		t.Errorf("the export with an uncertified authority change has the error %v", stream.Err())
 	}
 }
 
