@@ -79,17 +79,17 @@ func (r *eventReader) verifyEvents(
 	}
 	for offset, listed := range response.GetEvents() {
 		index := record.GetCursorIndex(cursors[offset])
-		entry, err := verifyProvedEntry[record.Body](checkpoint, index, listed.GetProof())
+		entry, err := verifyEventRecord(checkpoint, index, listed)
 		if err != nil {
 			return nil, newVerificationError("the event at ledger index %d: %w", index, err)
 		}
-		event, publicKey := auditlog.NewVaultEvent(index, entry.GetTime(), entry.GetBody(), listed.GetGeneration())
-		if issue, isIssue := entry.GetBody().(*record.Issue); isIssue {
-			event.VaultID, err = listed.GetVaultId(), verifyIssueVault(issue, response.GetTenant(), listed)
+		event, publicKey := auditlog.NewVaultEvent(index, entry.Time, entry.Body, listed.GetGeneration())
+		if sessionID, isIssue := record.GetIssuedSessionID(entry.Body); isIssue {
+			event.VaultID, err = listed.GetVaultId(), verifyIssueVault(sessionID, response.GetTenant(), listed)
 		} else if event == nil {
 			err = newVerificationError("its record is no event")
 		} else if len(publicKey) > 0 {
-			event.VaultID, err = listed.GetVaultId(), r.verifyKeyVault(ctx, entry.GetBody(), publicKey, listed.GetVaultId())
+			event.VaultID, err = listed.GetVaultId(), r.verifyKeyVault(ctx, entry.Body, publicKey, listed.GetVaultId())
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the event at ledger index %d: %w", index, err)
@@ -100,13 +100,35 @@ func (r *eventReader) verifyEvents(
 	return events, nil
 }
 
+// verifyEventRecord returns the certified record at index, or its stub from a certified prune list.
+func verifyEventRecord(
+	checkpoint *validity.CertifiedCheckpoint, index uint64, listed *keyforgev1.VaultEvent,
+) (*record.Record, error) {
+	if listed.GetListIndex() == 0 {
+		entry, err := verifyProvedEntry[record.Body](checkpoint, index, listed.GetProof())
+		if err != nil {
+			return nil, err
+		}
+		return &record.Record{Time: entry.GetTime(), Body: entry.GetBody()}, nil
+	}
+	list, err := verifyProvedEntry[*record.PruneList](checkpoint, listed.GetListIndex(), listed.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	stub := list.GetBody().FindStub(index)
+	if stub == nil {
+		return nil, fmt.Errorf("the prune list at ledger index %d does not name it", listed.GetListIndex())
+	}
+	return &record.Record{Time: stub.Time, Body: &record.PrunedEntry{Stub: *stub}}, nil
+}
+
 // verifyIssueVault checks the vault ID and the generation of listed, from which the session's ID derives.
-func verifyIssueVault(issue *record.Issue, tenant string, listed *keyforgev1.VaultEvent) error {
+func verifyIssueVault(sessionID protocol.SessionID, tenant string, listed *keyforgev1.VaultEvent) error {
 	var salt protocol.Digest
 	copy(salt[:], listed.GetVaultSalt())
 	for _, hash := range []protocol.Digest{protocol.ComputeTenantVaultHash(salt, tenant, listed.GetVaultId()),
 		protocol.ComputeVaultHash(salt, listed.GetVaultId())} {
-		if issue.SessionID == protocol.DeriveSessionID(hash, listed.GetGeneration(), listed.GetAttempt()) {
+		if sessionID == protocol.DeriveSessionID(hash, listed.GetGeneration(), listed.GetAttempt()) {
 			return nil
 		}
 	}

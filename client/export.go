@@ -64,7 +64,8 @@ func (c *Client) repeatLostStream(
 			})
 			eventloop.SleepUnlessDone(ctx, timeout)
 		}))
-		if !hasStarted || !errors.Is(err, ErrUnavailable) || getContextError(ctx) != nil {
+		if !hasStarted || !errors.Is(err, ErrUnavailable) || errors.Is(err, errExportPruned) ||
+			getContextError(ctx) != nil {
 			return err
 		}
 	}

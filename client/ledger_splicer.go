@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 
@@ -16,12 +17,17 @@ const maxLedgerHeaderSize = 4 * record.MaxRecordSize
 
 var errExportComplete = errors.New("the export is complete")
 
+var errExportPruned = fmt.Errorf("%w: the export's replica was lost, and others have since pruned entries; repeat it",
+	ErrUnavailable)
+
 // ledgerSplicer writes one ledger file from the streams of several replicas. The first complete header selects the
 // checkpoint. A later stream must repeat the written entries, and supplies the remaining ones of that checkpoint.
 type ledgerSplicer struct {
 	output io.Writer
 	// entryCount is the checkpoint's size, or 0 before the header is written.
 	entryCount, writtenEntryCount uint64
+	// pruneIndex is that of the first header. A stream with another one has other lines.
+	pruneIndex uint64
 	// writtenSize and writtenHash cover the output after the header.
 	writtenSize int64
 	writtenHash hash.Hash
@@ -82,16 +88,22 @@ func (s *ledgerSplicer) consumeHeader(chunk []byte) ([]byte, error) {
 	if len(s.stream.header) > maxLedgerHeaderSize {
 		return nil, newVerificationError("the first line of the ledger export exceeds %d bytes", maxLedgerHeaderSize)
 	}
-	if !isComplete || s.entryCount > 0 {
+	if !isComplete {
 		return body, nil
 	}
 	var header struct {
 		Checkpoint record.Checkpoint `json:"checkpoint"`
+		PruneIndex uint64            `json:"prune_index"`
 	}
 	if json.Unmarshal(s.stream.header, &header) != nil || header.Checkpoint.Size == 0 {
 		return nil, newVerificationError("the first line of the ledger export has no checkpoint")
 	}
-	s.entryCount = header.Checkpoint.Size
+	if s.entryCount > 0 && header.PruneIndex != s.pruneIndex {
+		return nil, errExportPruned
+	} else if s.entryCount > 0 {
+		return body, nil
+	}
+	s.entryCount, s.pruneIndex = header.Checkpoint.Size, header.PruneIndex
 	_, err := s.output.Write(s.stream.header)
 	return body, err
 }

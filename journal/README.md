@@ -105,6 +105,8 @@ Each file records one design decision: the problem, the options with their figur
 | [repair-policy](repair-policy.md) | When keys are reshared | [sticky-committees](sticky-committees.md) |
 | [authority-changes](authority-changes.md) | Replacing keys and administrators | |
 | [archive](archive.md) | The continuous backup | |
+| [object-storage](object-storage.md) | Encrypted archives in a bucket | |
+| [pruning](pruning.md) | Deleting superseded generations from replicas | |
 | [backup-restore](backup-restore.md) | Referee backups | [archive](archive.md), [disaster-recovery](disaster-recovery.md), [restore-from-witnesses](restore-from-witnesses.md) |
 | [addresses-after-a-recovery](addresses-after-a-recovery.md) | Which address a node dials after a recovery | |
 | [disaster-recovery](disaster-recovery.md) | Erasure and restores | [pending-shares](pending-shares.md), [restore-from-witnesses](restore-from-witnesses.md) |

@@ -51,7 +51,7 @@ A stream from one replica would need a timer to detect that it withholds entries
 
 ## Recording
 
-The archive decides from its own replayed ledger whether an erasure waits, so no replica can make it write records. It reads all of its files again before each record. Checking only at the start would let a process that has run for months record a directory whose old files are gone. That read takes time in proportion to the archive, so it runs beside the fetching and pauses for four times its duration.
+The archive decides from its own replayed ledger whether an erasure waits, so no replica can make it write records. It reads all of its files again before each record. Checking only at the start would let a process that has run for months record a directory whose old files are gone. That read took time in proportion to the archive, and a [bounded check](object-storage.md) has replaced it.
 
 A backup cannot be overtaken unnoticed: it repeats its catch-up until a round copies no record of a longer backup.
 

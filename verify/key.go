@@ -26,6 +26,8 @@ type KeyReport struct {
 	Threshold   int              `json:"threshold"`
 	Checkpoint  CheckpointReport `json:"checkpoint"`
 	Generations []Generation     `json:"generations"`
+	// PrunedCount is the number of superseded generations that the file omits.
+	PrunedCount int `json:"pruned_count,omitempty"`
 	// Pin is nil for a key that is not pinned.
 	Pin *PinReport `json:"pin,omitempty"`
 	// Unchecked names the fields of ExpectedKey that were zero: vault_id, recovery_key and spending_key. A valid key may
@@ -35,6 +37,7 @@ type KeyReport struct {
 
 // Generation describes one verified sharing of a key.
 type Generation struct {
+	Number      int    `json:"generation"`
 	LedgerIndex uint64 `json:"ledger_index"`
 	Time        string `json:"time"`
 	SessionID   string `json:"session_id"`
@@ -54,20 +57,25 @@ func (r *KeyReport) String() string {
 	if r.Tenant != "" {
 		lines = append(lines, fmt.Sprintf("The vault belongs to tenant %q.", r.Tenant))
 	}
-	for number, generation := range r.Generations {
+	for _, generation := range r.Generations {
 		dealing, ending := "dealers created the key", "unanimously"
-		if number > 0 {
+		if generation.Number > 0 {
 			dealing = "previous holders reshared the key"
 		}
 		if generation.IsDisputed {
 			ending = "after a dispute"
 		}
 		lines = append(lines, fmt.Sprintf("Generation %d (ledger index %d, %s): %d %s %s, in session %s. Its holders are %s.",
-			number,
+			generation.Number,
 			generation.LedgerIndex, generation.Time, len(generation.Qualified), dealing, ending, generation.SessionID,
 			strings.Join(generation.Committee, ", ")))
 	}
 	lines = append(lines, r.Pin.String(), r.Checkpoint.String())
+	if r.PrunedCount > 0 {
+		lines = append(lines, fmt.Sprintf("Not checked: %s that the replicas have pruned. `keyforge ledger export "+
+			"--archive` restores those for `keyforge-verify ledger`.",
+			protocol.FormatCount(r.PrunedCount, "superseded generation", "superseded generations")))
+	}
 	for _, name := range r.Unchecked {
 		lines = append(lines, "Not checked: "+uncheckedDescriptions[name]+".")
 	}
@@ -134,7 +142,11 @@ func (k *keyChain) appendGeneration(header *export.KeyFile, source *export.KeyGe
 			return err
 		}
 	}
-	number := len(k.report.Generations)
+	if source.PrunedCount > 0 && len(k.report.Generations) == 0 {
+		return errors.New("the file omits generation 0, which is never pruned")
+	}
+	k.report.PrunedCount += int(source.PrunedCount)
+	number := len(k.report.Generations) + k.report.PrunedCount
 	generation, err := k.verifyGeneration(number, source)
 	if err != nil {
 		return fmt.Errorf("generation %d: %w", number, err)
@@ -182,7 +194,7 @@ func (k *keyChain) verifyGeneration(number int, source *export.KeyGeneration) (*
 	k.highestVersion = max(k.highestVersion, session.Version)
 	k.previous = &protocol.PreviousGeneration{RecordDigest: issue.Key.ComputeDigest(), Commitments: issue.Key.Commitments,
 		Members: session.Members}
-	return &Generation{LedgerIndex: source.Issue.Index, Time: issueEntry.GetTime().String(),
+	return &Generation{Number: number, LedgerIndex: source.Issue.Index, Time: issueEntry.GetTime().String(),
 		SessionID:  issue.SessionID.String(),
 		IsDisputed: issue.Key.Dispute != nil, Committee: committee, Qualified: issue.Key.GetQualified().ListIndices()}, nil
 }
@@ -192,6 +204,9 @@ func (k *keyChain) decodeSession(source *export.KeyGeneration, open *record.Open
 	var claimed protocol.Descriptor
 	if err := wire.Decode(source.Descriptor, &claimed); err != nil {
 		return nil, err
+	}
+	if source.PrunedCount > 0 { // The signatures in the certified key record bind the claim.
+		k.previous = claimed.Previous
 	}
 	expected := &protocol.Descriptor{ClusterID: k.genesis.ClusterID, Version: claimed.Version,
 		SessionID: open.DeriveSessionID(),

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,7 +90,7 @@ func (c *Checker) verifyEntries(
 	if root := view.ComputeCheckpoint().Root; root != expectedRoot {
 		return nil, fmt.Errorf("the entries have the Merkle root %s, the signed checkpoint has %x", root, expectedRoot)
 	}
-	if err := checkResult(view); err != nil {
+	if err := cmp.Or(view.CheckStubs(), checkResult(view)); err != nil {
 		return nil, err
 	}
 	if len(c.listedKey) > 0 {
@@ -172,6 +173,8 @@ func (r *replay) replayEntry(entry []byte) error {
 	switch body := decoded.Body.(type) {
 	case record.Conviction:
 		return r.addVerdict(view, result, body.GetProof())
+	case *record.PrunedEntry:
+		r.report.PrunedEntryCount++
 	case *record.Admit:
 		r.addChange(result, body.Admission.Approvals, fmt.Sprintf("admitted operator %s in failure domain %s",
 			body.Admission.Name, body.Admission.FailureDomain))

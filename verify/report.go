@@ -64,6 +64,8 @@ type LedgerReport struct {
 	DisputedSessionCount  uint64           `json:"disputed_session_count"`
 	AbortedSessionCount   uint64           `json:"aborted_session_count"`
 	OpenSessionCount      uint64           `json:"open_session_count"`
+	// PrunedEntryCount counts the entries of which the file has only a stub, so that their proofs are not checked.
+	PrunedEntryCount uint64 `json:"pruned_entry_count,omitempty"`
 	// SignatureCount and ExportCount count authorizations.
 	SignatureCount uint64 `json:"signature_count"`
 	ExportCount    uint64 `json:"export_count"`
@@ -105,6 +107,11 @@ func (r *LedgerReport) String() string {
 		fmt.Sprintf("Sessions: %d unanimous, %d disputed, %d aborted, %d open.", r.UnanimousSessionCount,
 			r.DisputedSessionCount, r.AbortedSessionCount, r.OpenSessionCount),
 		fmt.Sprintf("Authorizations: %d to sign, %d to export.", r.SignatureCount, r.ExportCount)}
+	if r.PrunedEntryCount > 0 {
+		lines = append(lines, fmt.Sprintf("Not checked: the proofs and signatures in %s about superseded generations "+
+			"and confirmations. `keyforge ledger export --archive` restores those.",
+			protocol.FormatCount(r.PrunedEntryCount, "pruned entry", "pruned entries")))
+	}
 	for _, change := range r.Changes {
 		lines = append(lines, fmt.Sprintf("Index %d (%s): %s.", change.LedgerIndex, change.Time, change.Description))
 	}

@@ -50,8 +50,12 @@ function readRecord(checkpoint: Checkpoint, value: JsonValue, subject: keyof typ
 }
 
 /** Returns the pin of the session that issued generation `number` of the key, if it has one. */
+function readGeneration(value: JsonValue) {
+  return value.readObject(['descriptor', 'credentials', 'open', 'issue'], ['pruned_count']);
+}
+
 function readPin(checkpoint: Checkpoint, value: JsonValue, number: number, vaultHash: Uint8Array, publicKey: Uint8Array, scheme: Scheme) {
-  const fields = value.readObject(['descriptor', 'credentials', 'open', 'issue']);
+  const fields = readGeneration(value);
   const { reader: open, kind } = readRecord(checkpoint, fields.open, 'open');
   const isExpected = equalBytes(open.readFixed(32), vaultHash) && open.readUint(limits.uint32) === number;
   refuseUnless(isExpected, `the open record of generation ${number} is for another vault or generation`);
@@ -126,7 +130,11 @@ export function verifyPins(genesis: Genesis, bytes: Uint8Array) {
   const scheme = fields.scheme?.readString() ?? 'schnorr';
   refuseUnless(scheme === 'schnorr' || scheme === 'ecdsa', 'key.scheme is neither "schnorr" nor "ecdsa"');
   let pin: Uint8Array | undefined;
-  for (const [number, generation] of fields.generations.readArray().entries()) {
+  let number = -1;
+  for (const generation of fields.generations.readArray()) {
+    const prunedCount = readGeneration(generation).pruned_count?.readInteger(0, limits.uint32) ?? 0;
+    refuseUnless(number >= 0 || prunedCount === 0, 'the file omits generation 0, which is never pruned');
+    number += 1 + prunedCount;
     const next = readPin(checkpoint, generation, number, vaultHash, publicKey, scheme);
     refuseUnless(pin === undefined || (next !== undefined && equalBytes(next, pin)), `generation ${number} does not keep the pin`);
     pin = next;

@@ -195,8 +195,10 @@ type VaultEvent struct {
 	// Set if Pin.certified is.
 	Proof *ProvedEntry `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Set with the proof of "issued" or "reshared". With vault_id and generation, they yield the record's session ID.
-	VaultSalt     []byte `protobuf:"bytes,9,opt,name=vault_salt,json=vaultSalt,proto3" json:"vault_salt,omitempty"`
-	Attempt       uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	VaultSalt []byte `protobuf:"bytes,9,opt,name=vault_salt,json=vaultSalt,proto3" json:"vault_salt,omitempty"`
+	Attempt   uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Set with the proof of a "reshared" whose record is pruned. The proof is then that of the prune list at this index.
+	ListIndex     uint64 `protobuf:"varint,11,opt,name=list_index,json=listIndex,proto3" json:"list_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *VaultEvent) GetAttempt() uint32 {
 	return 0
 }
 
+func (x *VaultEvent) GetListIndex() uint64 {
+	if x != nil {
+		return x.ListIndex
+	}
+	return 0
+}
+
 var File_keyforge_v1_events_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_events_proto_rawDesc = "" +
@@ -318,7 +327,7 @@ const file_keyforge_v1_events_proto_rawDesc = "" +
 	"nextCursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x120\n" +
-	"\x06ledger\x18\x05 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\xb2\x02\n" +
+	"\x06ledger\x18\x05 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\xd1\x02\n" +
 	"\n" +
 	"VaultEvent\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12!\n" +
@@ -335,7 +344,9 @@ const file_keyforge_v1_events_proto_rawDesc = "" +
 	"\n" +
 	"vault_salt\x18\t \x01(\fR\tvaultSalt\x12\x18\n" +
 	"\aattempt\x18\n" +
-	" \x01(\rR\aattemptB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
+	" \x01(\rR\aattempt\x12\x1d\n" +
+	"\n" +
+	"list_index\x18\v \x01(\x04R\tlistIndexB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
 	file_keyforge_v1_events_proto_rawDescOnce sync.Once

@@ -64,6 +64,7 @@ type Referee struct {
 	MaxDisputes   uint   `toml:"max_disputes,omitempty" range:"1..100000" usage:"ignored"`
 	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" range:"1..8796093022207" usage:"free space in MiB below which no session opens (default 1024)"`
 	MaxRaftLogMB  uint   `toml:"max_raft_log_mb,omitempty" range:"1..1073741824" usage:"Raft log in MiB that is kept for a replica that is down (default 4096)"`
+	KeepHistory   bool   `toml:"keep_history,omitempty" usage:"keep superseded generations, also once a recorded backup holds them"`
 	Repair        Repair `toml:"repair,omitempty"`
 	// WorkerDirectory is usually empty in the file. LoadReferee supplies its default.
 	WorkerDirectory string `toml:"worker_directory,omitempty" kind:"path" usage:"directory with a delegation file for each separate worker (default: NAME.workers beside this file)"`

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
@@ -9,10 +10,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-// closedKeyQueriesPerSecond is a fifth of a replica's budget for one operator's queries.
+// closedKeyQueriesPerSecond keys, with two queries each, take two fifths of a replica's budget for one operator.
 const closedKeyQueriesPerSecond = 100
 
-// sweepClosedKeys asks about each share that remains in an erasable epoch. No reshare replaces that of a closed vault.
+// sweepClosedKeys asks about each share that remains in an erasable epoch. No reshare replaces that of a closed vault,
+// and the outcome stream lacks a reshare that was pruned while the operator was absent.
 func (n *Node) sweepClosedKeys() {
 	usage, erasableEpoch := n.shares.ListEpochUsage(), n.erasure.erasableEpoch
 	hasErasableEntries := len(usage) > 0 && usage[0].Epoch <= erasableEpoch
@@ -54,6 +56,7 @@ func (n *Node) queryClosedKeys(publicKeys [][]byte, erasableEpoch uint32) {
 	queryCount := min(len(publicKeys), closedKeyQueriesPerSecond)
 	for _, publicKey := range publicKeys[:queryCount] {
 		n.options.Sender.Send(leader, &message.ClosedKeyQuery{PublicKey: publicKey})
+		n.deleteIfSuperseded(publicKey)
 	}
 	n.loop.Schedule(time.Second, func() { n.queryClosedKeys(publicKeys[queryCount:], erasableEpoch) })
 }
@@ -71,4 +74,31 @@ func (n *Node) handleClosedKeyProof(proof *message.ClosedKeyProof) {
 	}) {
 		n.epochs.reconcileEpochs()
 	}
+}
+
+// deleteIfSuperseded deletes the key's share if its epoch may be erased, and a later generation is certified.
+func (n *Node) deleteIfSuperseded(publicKey []byte) {
+	hasErasableEntry := func() bool {
+		entry, err := n.shares.GetEntry(publicKey)
+		if err != nil {
+			n.stopOnError(err)
+		}
+		return entry != nil && entry.Epoch <= n.erasure.erasableEpoch
+	}
+	if !hasErasableEntry() {
+		return
+	}
+	l := &lookup{publicKey: publicKey, requiredCount: 1}
+	l.done = func() { // The next sweep repeats a lookup that has failed, or that a replica has answered falsely.
+		if l.outcome == nil || !hasErasableEntry() || n.checkBranch() != nil {
+			return
+		}
+		descriptor := &l.outcome.GetOutcome().Descriptor
+		if n.updateShares(func(t *sharestore.Transaction) error {
+			return cmp.Or(t.PinEarlierGenerations(publicKey, descriptor), t.DeleteSuperseded(publicKey, descriptor.Generation))
+		}) {
+			n.epochs.reconcileEpochs()
+		}
+	}
+	n.startLookup(l)
 }

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -108,6 +109,14 @@ func (s *server) completeEvent(
 		salt := s.deriveSalt(log.Owner{Tenant: response.GetTenant(), VaultID: event.VaultID})
 		listed.VaultSalt, listed.Attempt = salt[:], session.Attempt
 	}
-	listed.Proof, err = s.proveEntry(response.GetLedger(), event.LedgerIndex)
+	if listed.Proof, err = s.proveEntry(response.GetLedger(), event.LedgerIndex); !errors.Is(err, ledger.ErrPruned) {
+		return err
+	}
+	listing, err := log.FindListing(view.Rows, event.LedgerIndex)
+	if err != nil {
+		return err
+	}
+	listed.ListIndex = listing.ListIndex
+	listed.Proof, err = s.proveEntry(response.GetLedger(), listing.ListIndex)
 	return err
 }

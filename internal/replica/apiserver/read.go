@@ -201,6 +201,9 @@ func parsePageSize(requested uint32) (int, error) {
 
 // convertNotFound turns ledger.ErrNotFound into a refusal with this message.
 func convertNotFound(err error, format string, arguments ...any) error {
+	if errors.Is(err, ledger.ErrPruned) {
+		return refusal.New(refusal.NotFound, "that generation is superseded and pruned, so only the archive has it")
+	}
 	if errors.Is(err, ledger.ErrNotFound) {
 		return refusal.New(refusal.NotFound, format, arguments...)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -65,8 +66,9 @@ type VerifiedPage struct {
 	// Unproved lists the ledger indices whose private data the entries do not prove: absent recovery data, and owners
 	// from before protocol version 3. One replica's word does not suffice for those.
 	Unproved []uint64
-	// RecordedSize is the size in the page's last record.Backup, or 0.
-	RecordedSize uint64
+	// RequiredSize is the size that a backup must reach: that in the page's last record.Backup, or that which holds the
+	// lists of its pruned entries, or 0.
+	RequiredSize uint64
 
 	// hasher and finalAuthority are those after the last entry.
 	hasher         log.EntryHasher
@@ -92,6 +94,9 @@ func (a *Archive) VerifyPage(page *Page) (*VerifiedPage, error) {
 	if err := page.Checkpoint.VerifyConsistency(verified.hasher.ComputeCheckpoint(), page.Proof); err != nil {
 		return nil, fmt.Errorf("the entries from ledger index %d on are not certified: %w", page.Start, err)
 	}
+	if verified.RequiredSize, err = page.Lists.VerifyPrunedEntries(&page.Segment, &page.Checkpoint); err != nil {
+		return nil, err
+	}
 	for offset := range page.Entries {
 		if err := verified.checkEntry(page.Start+uint64(offset), &page.Entries[offset]); err != nil {
 			return nil, fmt.Errorf("ledger index %d: %w", page.Start+uint64(offset), err)
@@ -110,7 +115,7 @@ func (p *VerifiedPage) checkEntry(index uint64, entry *log.Entry) error {
 	}
 	switch body := decoded.Body.(type) {
 	case *record.Backup:
-		p.RecordedSize = body.Size
+		p.RequiredSize = max(p.RequiredSize, body.Size)
 	case *record.SignedAction:
 		if change, isChange := body.Action.(*record.ChangeAuthority); isChange {
 			p.finalAuthority = p.Authority.FindByNumber(change.Number)
@@ -168,7 +173,13 @@ func (a *Archive) replayStoredPage(page *Page) error {
 // that any of its entries has released, so the releasing reshare may lie beyond view, and a restore of view would leave
 // members without a share. Such a view must not be recorded. settledSize is the size that the archive had before it
 // last copied every committed entry: data that is still missing below it is lost to the replicas too.
+// The same holds for a view with a pruned entry whose list, and so perhaps whose successor, lies beyond it.
 func MayLackRelease(view *ledger.View, settledSize uint64) (bool, error) {
+	if err := view.CheckStubs(); errors.Is(err, state.ErrUnprovedStub) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
 	indices, err := view.ListMissingRecoveries(settledSize, 1)
 	return len(indices) > 0, err
 }

@@ -16,7 +16,8 @@ const (
 	maxListLength = 1 << 16
 )
 
-// Page is a segment of the ledger with its certification. So every sequence of whole pages is a certified ledger.
+// Page is a segment of the ledger with its certification. So every sequence of whole pages is a certified ledger,
+// which is complete once it holds the lists of its pruned entries.
 type Page struct {
 	log.Segment
 	// Checkpoint has at least the segment's end as its size, and Proof shows that it extends the entries up to there.
@@ -24,6 +25,8 @@ type Page struct {
 	Proof      record.Proof
 	// AuthorityChanges leads from the authority at the segment's start, or an earlier one, to that of Checkpoint.
 	AuthorityChanges [][]byte
+	// Lists proves the pruned entries under Checkpoint.
+	Lists log.ProvedLists
 }
 
 // Transcode implements wire.Value.
@@ -34,6 +37,9 @@ func (p *Page) Transcode(c *wire.Codec) {
 	wire.ListFunc(c, &p.AuthorityChanges, maxListLength, func(change *[]byte, c *wire.Codec) {
 		c.Bytes(change, record.MaxRecordSize)
 	})
+	if c.HasSuffix(len(p.Lists) > 0) {
+		p.Lists.Transcode(c)
+	}
 }
 
 // ReadPage returns the page of log that starts at a ledger index. It has no entries if that is the size of log.
@@ -47,7 +53,12 @@ func ReadPage(log *ledger.CertifiedLog, start uint64, maxBytes int) (*Page, erro
 		return nil, err
 	}
 	segment.Entries = segment.Entries[:min(segment.GetEnd(), log.GetSize())-start]
-	page := &Page{Segment: *segment, Checkpoint: *log.GetSigned(), AuthorityChanges: view.GetAuthority().ListChanges(0)}
+	lists, err := view.ProvePrunedEntries(segment, log.GetSize(), maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	page := &Page{Segment: *segment, Checkpoint: *log.GetSigned(), Lists: lists,
+		AuthorityChanges: view.GetAuthority().ListChanges(0)}
 	page.Proof, err = log.ProveConsistency(page.GetEnd())
 	return page, err
 }

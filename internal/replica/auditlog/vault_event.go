@@ -43,7 +43,7 @@ func NewVaultEvent(
 	index uint64, recordTime record.Timestamp, body record.Body, generation uint32,
 ) (event *VaultEvent, publicKey []byte) {
 	event = &VaultEvent{LedgerIndex: index, Time: recordTime.ToTime().UTC(), Kind: KindIssued}
-	if _, isIssue := body.(*record.Issue); isIssue {
+	if _, isIssue := record.GetIssuedSessionID(body); isIssue {
 		if generation > 0 {
 			event.Kind, event.Generation = KindReshared, generation
 		}

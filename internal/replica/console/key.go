@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math"
 	"net/url"
@@ -15,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const (
@@ -105,12 +107,22 @@ func buildKeyListPage(s *snapshot, query url.Values) (page, error) {
 
 // findVault returns the vault of the generation at issueIndex.
 func (s *snapshot) findVault(issueIndex uint64) (vault *state.Vault, publicKey []byte, err error) {
-	keyRecord, err := s.GetKeyRecord(issueIndex)
+	entry, err := s.GetRecord(issueIndex)
 	if err != nil {
 		return nil, nil, err
 	}
-	vault, err = s.FindVaultByPublicKey(keyRecord.PublicKey)
-	return vault, keyRecord.PublicKey, err
+	id, isIssue := record.GetIssuedSessionID(entry.Body)
+	if !isIssue {
+		return nil, nil, fmt.Errorf("key at ledger index %d: %w", issueIndex, ledger.ErrNotFound)
+	}
+	if _, vault, err = s.FindIssuedVault(id); err != nil {
+		return nil, nil, err
+	}
+	keyRecord, err := s.GetKeyRecord(vault.Generations[0].IssueIndex)
+	if err != nil {
+		return nil, nil, err
+	}
+	return vault, keyRecord.PublicKey, nil
 }
 
 // buildKeyPage shows the current state of the key that has any generation at the parameter index.
@@ -125,9 +137,13 @@ func buildKeyPage(s *snapshot, query url.Values) (page, error) {
 	}
 	var current *state.Session
 	generations := newTable(4, "Generation", "Opened", "Session", "Outcome", "Ledger index")
-	for _, generation := range slices.Backward(vault.Generations) {
+	for number, generation := range slices.Backward(vault.Generations) {
 		session, err := s.GetSession(generation.OpenIndex)
-		if err != nil {
+		if errors.Is(err, ledger.ErrPruned) && current != nil {
+			generations.addRow(number, g.Textf("Generation %d", number), nil, nil, g.Text("pruned; the archive has it"),
+				g.Textf("%d", generation.IssueIndex))
+			continue
+		} else if err != nil {
 			return page{}, err
 		}
 		current = cmp.Or(current, session)

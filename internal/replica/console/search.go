@@ -121,10 +121,10 @@ func (s *snapshot) findEntry(index uint64) (match, error) {
 		return match{}, err
 	}
 	description := fmt.Sprint("Ledger entry ", index)
-	switch entry.Body.(type) {
-	case record.Conviction:
+	if _, isVerdict := entry.Body.(record.Conviction); isVerdict {
 		return match{formatVerdictURL(index), description}, nil
-	case *record.Issue:
+	}
+	if _, isIssue := record.GetIssuedSessionID(entry.Body); isIssue {
 		return match{formatKeyURL(index), description}, nil
 	}
 	if event := auditlog.NewEvent(index, entry.Time, entry.Body); event != nil && event.Tenant != "" {

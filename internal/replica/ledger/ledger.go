@@ -29,6 +29,7 @@ type Reader = table.Reader
 // The errors of reads. Package table documents them.
 var (
 	ErrNotFound = table.ErrNotFound
+	ErrPruned   = table.ErrPruned
 	ErrStorage  = table.ErrStorage
 	ErrRow      = table.ErrRow
 )

@@ -60,6 +60,8 @@ type peerResponse struct {
 	proof record.Proof
 	// recoveries answers a prefix of recoveryIndices. An element is empty if the peer lacks it.
 	recoveries [][]byte
+	// lists proves the pruned entries of segment.
+	lists log.ProvedLists
 }
 
 func (r *peerResponse) Transcode(c *wire.Codec) {
@@ -68,6 +70,7 @@ func (r *peerResponse) Transcode(c *wire.Codec) {
 	wire.ListFunc(c, &r.recoveries, maxRequestedRecoveries, func(recovery *[]byte, c *wire.Codec) {
 		c.Bytes(recovery, log.MaxEntrySize)
 	})
+	r.lists.Transcode(c)
 }
 
 // NewPeerRebuild prepares to extend the ledger in store, of which own is the view.
@@ -141,6 +144,9 @@ func (r *PeerRebuild) AddResponse(encoded []byte) error {
 		return nil
 	case len(response.segment.Entries) == 0:
 		return errors.New("its segment has no entries")
+	}
+	if _, err := response.lists.VerifyPrunedEntries(&response.segment, r.target); err != nil {
+		return err
 	}
 	err := r.rebuilder.addSegment(&response.segment, func(extended *log.Log, report *RebuildReport) error {
 		// Such an owner is either this source's forgery or, if every peer has it, that of a leader of protocol version 2.

@@ -55,6 +55,9 @@ func proveSegment(rows Reader, request *peerRequest, response *peerResponse, max
 		if segment, err = query.ReadStoredSegment(rows, request.start, checkpoint.Size, maxBytes); err != nil {
 			return err
 		}
+		if response.lists, err = stored.ProvePrunedEntries(segment, checkpoint.Size, maxBytes); err != nil {
+			return err
+		}
 	}
 	response.segment = *segment
 	response.proof, err = stored.ProvePrefixConsistency(checkpoint.Size, segment.GetEnd())

@@ -34,7 +34,8 @@ var ErrInvalidKey = errors.New("a certified record of a key is invalid")
 // Rebuilder derives every table of a ledger from its entries, with every check that a replica makes to apply one.
 // Its memory does not grow with the ledger. It is not safe for concurrent use.
 //
-// Valid entries need not be the cluster's: the caller compares the checkpoint with one that it trusts.
+// Valid entries need not be the cluster's: the caller compares the checkpoint with one that it trusts, and ends with
+// View.CheckStubs.
 type Rebuilder struct {
 	Report RebuildReport
 	// VerifiesKeys repeats the verification of each key from protocol version 3, as the outside checker does. It finds an

@@ -1,12 +1,12 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
@@ -171,11 +171,11 @@ func (r *Reader) compareWithLedger(s *storedSegment) error {
 		s.matchedSize, s.isDiscarded = s.header.Start.Size, !isContained
 	}
 	for ; s.entries != nil && !s.isDiscarded && s.matchedSize < r.view.Size; s.matchedSize++ {
-		stored, err := r.view.GetEntry(s.matchedSize)
+		isContained, err := r.view.HasEntry(s.matchedSize, s.getRecord(s.matchedSize))
 		if err != nil {
 			return err
 		}
-		s.isDiscarded = !bytes.Equal(stored, s.getRecord(s.matchedSize))
+		s.isDiscarded = !isContained
 	}
 	return nil
 }
@@ -202,7 +202,7 @@ func (r *Reader) chooseFromCandidates(set *setState, candidates, later []*stored
 	}
 	for _, s := range candidates {
 		index, endSize := r.view.Size, min(next.endSize, s.header.End.Size)
-		for index < endSize && bytes.Equal(s.getRecord(index), next.source.getRecord(index)) {
+		for index < endSize && log.HaveSameHash(s.getRecord(index), next.source.getRecord(index)) {
 			index++
 		}
 		if next.endSize = index; index == r.view.Size {

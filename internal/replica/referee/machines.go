@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/padrelay"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/pool"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/possession"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/pruning"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/relay"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/repair"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/restorer"
@@ -137,6 +138,7 @@ func (n *Node) startLeaderMachines(scope *machine.Scope) {
 	possession.Start(c.possession)
 	repair.Start(c.repair)
 	shareconfirmation.Start(c.recovery)
+	pruning.Start(scope)
 	authority.StartProposer(c.authority)
 }
 

@@ -74,6 +74,10 @@ func RestoreBackup(
 			return false, err
 		}
 		view := staged.rebuilder.GetView()
+		if err := view.CheckStubs(); err != nil {
+			return false, errors.Join(fmt.Errorf("%s is incomplete, and its keys may lack their current generations; use "+
+				"another backup, or add --fence: %w", path, err), report.Damage)
+		}
 		marker := recovery.Marker{Ledger: segment.NewBoundary(view.ComputeCheckpoint()), CertifiedSize: view.Size}
 		return true, errors.Join(report.describeLedger(staged.rebuilder),
 			recovery.CompleteRestore(staged.Storage, view, marker))

@@ -192,6 +192,7 @@ func convertSettings(settings *config.Referee) machine.Settings {
 	return machine.Settings{MinFreeDiskBytes: uint64(settings.MinFreeDiskMB) << 20,
 		MinLiveHolders: int(settings.Repair.MinLiveHolders), RepairRate: int(settings.Repair.Rate),
 		LostAfter: time.Duration(settings.Repair.LostAfter), SampleInterval: time.Duration(settings.Repair.SampleInterval),
+		KeepsHistory:     settings.KeepHistory,
 		ClosingDelay:     time.Duration(settings.ClosingDelay),
 		EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
 		MinGenerationAge: time.Duration(settings.Repair.MinGenerationAge)}

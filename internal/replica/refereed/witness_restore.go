@@ -113,6 +113,10 @@ func (r *witnessRestore) rebuildLedger(ctx context.Context, staged *stagedStorag
 		return false, err
 	}
 	r.report.Refusal = err
+	if err := staged.rebuilder.GetView().CheckStubs(); err != nil {
+		return false, errors.Join(fmt.Errorf("the source is incomplete or forged; restore from the recorded backup: %w", err),
+			r.report.Refusal)
+	}
 	if err := r.report.describeLedger(staged.rebuilder); err != nil {
 		return false, err
 	}

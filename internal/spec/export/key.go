@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -24,7 +25,7 @@ const (
 	MaxKeyFileSize = 128 << 20
 )
 
-// KeyFile holds every generation of one key, with proofs that a checkpoint contains them.
+// KeyFile holds every generation of one key that is not pruned, with proofs that a checkpoint contains them.
 type KeyFile struct {
 	Format  string `json:"format"`
 	VaultID string `json:"vault_id"`
@@ -52,7 +53,9 @@ func (f *KeyFile) ComputeVaultHash() protocol.Digest {
 
 // KeyGeneration holds canonical encodings.
 type KeyGeneration struct {
-	Descriptor Hex `json:"descriptor"`
+	// PrunedCount is the number of generations that the file omits before this one.
+	PrunedCount uint32 `json:"pruned_count,omitempty"`
+	Descriptor  Hex    `json:"descriptor"`
 	// Credentials are those of the members, in index order.
 	Credentials []Hex       `json:"credentials"`
 	Open        ProvedEntry `json:"open"`
@@ -88,15 +91,20 @@ func WriteKey(
 	if err != nil {
 		return err
 	}
+	var prunedCount uint32
 	for _, generation := range vault.Generations {
+		var exported KeyGeneration
 		key, err := view.GetKey(generation)
-		if err != nil {
+		if err == nil {
+			exported, err = newKeyGeneration(view, checkpoint.Size, key)
+		}
+		if errors.Is(err, ledger.ErrPruned) && generation != vault.GetCurrentGeneration() {
+			prunedCount++
+			continue
+		} else if err != nil {
 			return err
 		}
-		exported, err := newKeyGeneration(view, checkpoint.Size, key)
-		if err != nil {
-			return err
-		}
+		exported.PrunedCount, prunedCount = prunedCount, 0
 		if key.Session.Pin != (protocol.Digest{}) && file.PinOpening == nil {
 			if file.PinOpening, err = encodePinOpening(view, vault.Owner); err != nil {
 				return err

@@ -57,7 +57,7 @@ func (r *LedgerReader) CheckRecoveryData(view *ledger.View) error {
 	if err := r.ScanRecoveryData(view, func(issueIndex uint64, _ *protocol.Recovery) error {
 		isPresent[issueIndex] = true
 		return nil
-	}); err != nil || !r.hasRecoveryData {
+	}); err != nil || !r.header.HasRecoveryData {
 		return err
 	}
 	unreleased, err := view.ListMissingRecoveries(0, len(isPresent)+1)
@@ -76,7 +76,7 @@ func (r *LedgerReader) ScanRecoveryData(
 ) error {
 	for recoveryCount := 0; r.lines.Scan(); recoveryCount++ {
 		lineNumber := r.nextIndex + 2 + uint64(recoveryCount)
-		if r.hasRecoveryData && string(r.lines.Bytes()) == formatEndLine(recoveryCount) {
+		if r.header.HasRecoveryData && string(r.lines.Bytes()) == formatEndLine(recoveryCount) {
 			if r.lines.Scan() {
 				return fmt.Errorf("line %d follows the end of the recovery data", lineNumber+1)
 			}
@@ -91,7 +91,7 @@ func (r *LedgerReader) ScanRecoveryData(
 			return err
 		}
 	}
-	if r.lines.Err() == nil && r.hasRecoveryData {
+	if r.lines.Err() == nil && r.header.HasRecoveryData {
 		return errors.New("the file is truncated: it ends before the end of its recovery data; export it again")
 	}
 	return r.lines.Err()

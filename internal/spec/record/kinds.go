@@ -52,6 +52,10 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	62: (*SignedResumption)(nil),
 
 	70: (*rotatedEpoch)(nil),
+
+	80:              (*PruneList)(nil),
+	81:              (*Prune)(nil),
+	prunedEntryKind: (*PrunedEntry)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes. boundActionKinds adds 63.

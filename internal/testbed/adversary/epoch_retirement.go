@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -30,7 +31,9 @@ func isEpochRetirable(view *ledger.View, id record.EpochID, endIndex uint64) (bo
 			}
 		case *record.Open:
 			session, err := view.GetSession(index)
-			if err != nil {
+			if errors.Is(err, ledger.ErrPruned) {
+				continue
+			} else if err != nil {
 				return false, err
 			}
 			isClosed := session.State != state.SessionOpen && session.CloseIndex < endIndex

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	ledgerlog "github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -44,11 +45,11 @@ type forgedBranch struct {
 func (r *Replica) forgeBranch(pinnedSize uint64, bodies ...record.Body) (_ *forgedBranch, err error) {
 	view := r.node.GetView()
 	for uint64(len(r.log)) < view.Size {
-		entry, err := view.GetEntry(uint64(len(r.log)))
+		entry, err := view.GetEntryOrStub(uint64(len(r.log)))
 		if err != nil {
 			return nil, err
 		}
-		r.log = append(r.log, tlog.RecordHash(entry))
+		r.log = append(r.log, ledgerlog.NewLeaf(entry).GetHash())
 	}
 	log, branch := slices.Clip(r.log), &forgedBranch{startIndex: uint64(len(r.log))}
 	if pinnedSize > branch.startIndex {

@@ -40,6 +40,7 @@ func newSimulateCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.HasLyingReplica, "lying-replica", false, "give every seed a lying replica")
 	cmd.Flags().BoolVar(&options.HasDisaster, "disaster", false, "give every seed a loss of the replicas' disks")
 	cmd.Flags().BoolVar(&options.HasFork, "fork", false, "end every seed with a fork by a lying replica")
+	cmd.Flags().BoolVar(&options.HasPruning, "pruning", false, "prune superseded generations in every seed")
 	cmd.Flags().BoolVar(&options.HasWorkers, "separate-workers", false, "give replicas separate workers in every seed")
 	cmd.MarkFlagsMutuallyExclusive("disaster", "fork")
 	return cmd
@@ -71,7 +72,7 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 		"pads=%d relayed=%d delegated=%d abbreviated=%d recoveries=%d erasures=%d authority_changes=%d attacks=%d "+
 		"actions=%d retirements=%d outputs=%d lying_replicas=%d lying_witnesses=%d disasters=%d repeated_disasters=%d "+
 		"restores=%d refusals=%d forged_markers=%d returns=%d last_resorts=%d rescued_keys=%d forks=%d "+
-		"relayed_outcomes=%d relayed_segments=%d max_convergence=%v\n",
+		"relayed_outcomes=%d relayed_segments=%d pruned=%d max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
 		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures,
@@ -81,7 +82,8 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 		summary.Actions, summary.Retirements, summary.Outputs, summary.LyingReplicas, summary.LyingWitnesses,
 		summary.Disasters, summary.RepeatedDisasters, summary.Restores, summary.Refusals, summary.ForgedMarkers,
 		summary.Returns, summary.LastResorts, summary.RescuedKeys, summary.Forks,
-		summary.RelayedOutcomes, summary.RelayedSegments, summary.MaxConvergenceTime.Round(time.Millisecond))
+		summary.RelayedOutcomes, summary.RelayedSegments, summary.PrunedEntries,
+		summary.MaxConvergenceTime.Round(time.Millisecond))
 	if err != nil {
 		return err
 	}

@@ -148,7 +148,7 @@ func (s *simulation) finishRequest(r request, replica *node, view *ledger.View) 
 	s.onAcknowledgement.fireOnce(replica)
 	s.readLedger()
 	s.clock.Schedule(s.drawDuration(2*minMessageDelay), s.readLedger)
-	if !s.drawBool(0.2) {
+	if !s.drawBool(s.getReshareProbability(r)) {
 		s.pendingRequestCount--
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -65,7 +66,7 @@ func (s *simulation) hasCopiedForkedEntry(view *ledger.View, startIndex uint64) 
 		return false
 	}
 	for index := startIndex; index < min(view.Size, uint64(len(s.history.entries))); index++ {
-		if entry := protocoltest.Require(view.GetEntry(index)); !bytes.Equal(entry, s.history.entries[index]) {
+		if entry := protocoltest.Require(view.GetEntryOrStub(index)); !log.HaveSameHash(entry, s.history.entries[index]) {
 			return isForkedEntry(entry, s.history.entries[index])
 		}
 	}

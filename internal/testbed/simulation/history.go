@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -111,13 +110,13 @@ func (s *simulation) continueHistory(view *ledger.View) {
 // compareEntries compares the entries from startIndex with the history, and appends the new ones to it.
 func (h *history) compareEntries(view *ledger.View, startIndex uint64) error {
 	for index := startIndex; index < view.Size; index++ {
-		entry, err := view.GetEntry(index)
+		entry, err := view.GetEntryOrStub(index)
 		switch {
 		case err != nil:
 			return err
 		case index == uint64(len(h.entries)):
 			h.entries = append(h.entries, entry)
-		case !bytes.Equal(entry, h.entries[index]):
+		case !log.HaveSameHash(entry, h.entries[index]):
 			return fmt.Errorf("entry %d differs from the one that was applied first", index)
 		}
 	}

@@ -225,7 +225,8 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	}
 	switch n.role {
 	case roleReferee:
-		settings := machine.Settings{EnrollmentDelay: enrollmentDelay, ClosingDelay: closingDelay}
+		settings := machine.Settings{EnrollmentDelay: enrollmentDelay, ClosingDelay: closingDelay,
+			PruneListInterval: s.getPruneListInterval()}
 		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(),
 			Name: n.name, Authority: n.authority, Storage: n.disk.getStorage(), OnLeadershipChange: p.handleLeadership,
 			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,

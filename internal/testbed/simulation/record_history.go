@@ -146,6 +146,8 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 		if !s.backups.markRecorded(body.Size, body.Root) {
 			return fmt.Errorf("no backup of %d entries was taken", body.Size)
 		}
+	case *record.Prune:
+		return s.checkPrune(view, body)
 	case *record.RequestRedraw:
 		s.redrawnKeys[string(body.PublicKey)] = true
 		if !s.redrawRequests[body.ComputeDigest(s.genesis.ClusterID)] {

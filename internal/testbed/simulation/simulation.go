@@ -70,6 +70,8 @@ type Counters struct {
 	Restores, Refusals, ForgedMarkers, Returns uint64
 	// RescuedKeys counts the keys that a last resort has lost, and that exported shares have yielded.
 	LastResorts, RescuedKeys uint64
+	// PrunedEntries counts those that replicas have deleted.
+	PrunedEntries uint64
 	// Each of these is at most 1 per run.
 	LyingReplicas, LyingWitnesses, Forks uint64
 }
@@ -99,6 +101,7 @@ type simulation struct {
 	maxOffloadDelay time.Duration
 	// utilization is the percentage of its processors that every node reports as used.
 	utilization int
+	hasPruning  bool
 
 	// nodes is the concatenation of the four roles.
 	nodes, referees, coordinators, workers, operators []*node
@@ -155,6 +158,8 @@ type Options struct {
 	HasLyingReplica, HasDisaster, HasFork bool
 	// HasWorkers gives replicas separate workers, as some seeds do.
 	HasWorkers bool
+	// HasPruning adds reshares and backups, and lets the leader prune, as some seeds do.
+	HasPruning bool
 }
 
 // RunSeed runs the simulation of seed.
@@ -163,6 +168,7 @@ func RunSeed(seed uint64, options Options) Result {
 		options.HasFork, options.HasDisaster = seed%9 == 0, seed%9 != 0 && seed%7 < 3
 	}
 	options.HasWorkers = options.HasWorkers || isWorkerSeed(seed)
+	options.HasPruning = options.HasPruning || isPruningSeed(seed)
 	s := newSimulation(seed, options)
 	s.scheduleFaults()
 	s.scheduleActions()
@@ -188,6 +194,9 @@ func newSimulation(seed uint64, options Options) *simulation {
 	}
 	s.drawFaultyWitnesses()
 	s.scheduleClients()
+	if s.hasPruning = options.HasPruning; s.hasPruning {
+		s.schedulePruning()
+	}
 	return s
 }
 

@@ -49,6 +49,7 @@ func (s *Summary) AddResult(result Result) {
 	s.RescuedKeys += result.RescuedKeys
 	s.Forks += result.Forks
 	s.WorkerDrafts += result.WorkerDrafts
+	s.PrunedEntries += result.PrunedEntries
 	s.Pads += result.Pads
 	s.Relayed += result.Relayed
 	s.Delegated += result.Delegated

@@ -44,6 +44,7 @@ func newKeyExportCommand() *cobra.Command {
 
 func newLedgerCommand() *cobra.Command {
 	var includeRecoveryData bool
+	var archiveName string
 	export := newClientCommand(&cobra.Command{
 		Use:   "export",
 		Short: "Print the whole ledger, for `keyforge-verify ledger`",
@@ -51,13 +52,21 @@ func newLedgerCommand() *cobra.Command {
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
 		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
 		defer cancel()
-		if includeRecoveryData {
-			return call.client.ExportLedgerWithRecoveryData(ctx, progressWriter{call.stdout, progress})
+		writeLedger := func(output io.Writer) error {
+			if includeRecoveryData {
+				return call.client.ExportLedgerWithRecoveryData(ctx, progressWriter{output, progress})
+			}
+			return call.client.ExportLedger(ctx, progressWriter{output, progress})
 		}
-		return call.client.ExportLedger(ctx, progressWriter{call.stdout, progress})
+		if archiveName != "" {
+			return call.exportWithHistory(ctx, archiveName, writeLedger)
+		}
+		return writeLedger(call.stdout)
 	})
 	export.Flags().BoolVar(&includeRecoveryData, "recovery-data", false,
 		`add the data that "keyforge share recover" needs for some disputed keys`)
+	export.Flags().StringVar(&archiveName, "archive", "",
+		"take the pruned entries from this `ARCHIVE`, a directory or s3://BUCKET/PREFIX; needs an administrator")
 	return newCommandGroup("ledger", "Export the ledger", export)
 }
 

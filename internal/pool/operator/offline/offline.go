@@ -114,7 +114,7 @@ func replayLedger(ctx context.Context, options Options, reader *export.LedgerRea
 			reader.Checkpoint.Root)
 	}
 	_, err = validity.VerifyCheckpoint(view, &reader.Checkpoint)
-	return view, err
+	return view, cmp.Or(err, view.CheckStubs())
 }
 
 func replayEntry(replayed *ledger.Ledger, store kv.Store, entry []byte, checks *errgroup.Group) error {

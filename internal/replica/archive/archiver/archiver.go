@@ -29,7 +29,9 @@ const (
 	// Without a record, a following archive is checked after minCheckInterval, and for at most 5% of the time.
 	minCheckInterval         = 10 * time.Second
 	periodicCheckPauseFactor = 19
-	submitTimeout            = 5 * time.Second
+	// listRecordInterval separates the records of a following archive for which only a few prune lists wait.
+	listRecordInterval = time.Hour
+	submitTimeout      = 5 * time.Second
 )
 
 // Options configures an Archiver.
@@ -55,8 +57,8 @@ type Options struct {
 type Archiver struct {
 	options Options
 	fetcher fetcher
-	// recordedSize is that of the latest backup record that this Archiver has copied.
-	recordedSize uint64
+	// requiredSize is the largest archive.VerifiedPage.RequiredSize that this Archiver has copied.
+	requiredSize uint64
 	submitCount  int
 	// settledSize is the argument of archive.MayLackRelease. It is written after the replay of the entries that settle it.
 	settledSize atomic.Uint64
@@ -78,7 +80,7 @@ func (a *Archiver) copyPage(ctx context.Context) (*servedPage, error) {
 	if a.options.Secret == nil && a.fetcher.secrets.findConfirmedSecret().isSet {
 		return nil, ErrSecretAvailable
 	}
-	a.recordedSize = max(a.recordedSize, page.RecordedSize)
+	a.requiredSize = max(a.requiredSize, page.RequiredSize)
 	return page, a.options.Archive.AppendPage(page.VerifiedPage)
 }
 
@@ -91,7 +93,7 @@ func (a *Archiver) CatchUp(ctx context.Context) (err error) {
 	}
 	for {
 		previousSize := a.options.Archive.GetSize()
-		if err := a.copyCommittedEntries(ctx); err != nil || a.recordedSize <= previousSize {
+		if err := a.copyCommittedEntries(ctx); err != nil || a.requiredSize <= previousSize {
 			return err
 		}
 	}
@@ -148,7 +150,7 @@ func (a *Archiver) RecordArchive(ctx context.Context) (recordedSize uint64, err 
 	if err := a.options.CheckStorage(ctx, view); err != nil || a.options.Key == nil {
 		return 0, err
 	}
-	if isNeeded, err := view.NeedsBackup(a.options.Key.GetPublicKey()); err != nil || !isNeeded {
+	if isNeeded, err := a.needsRecord(view, true); err != nil || !isNeeded {
 		return 0, err
 	}
 	var submitErr error
@@ -166,6 +168,15 @@ func (a *Archiver) RecordArchive(ctx context.Context) (recordedSize uint64, err 
 	}
 	return 0, errors.Join(fmt.Errorf("the archive is valid, but was not recorded within %s, so erasures still wait",
 		a.options.Timeout), submitErr)
+}
+
+// needsRecord is View.NeedsBackup. With includesLists, one prune list that waits suffices.
+func (a *Archiver) needsRecord(view *ledger.View, includesLists bool) (bool, error) {
+	signer := a.options.Key.GetPublicKey()
+	if isNeeded, err := view.NeedsBackup(signer); isNeeded || err != nil || !includesLists {
+		return isNeeded, err
+	}
+	return view.HasUncoveredList(signer)
 }
 
 func (a *Archiver) submitRecord(ctx context.Context, view *ledger.View) error {
@@ -219,14 +230,14 @@ func (a *Archiver) advanceArchive(ctx context.Context) error {
 
 // recordContinuously checks the stored archive at the start, periodically, and before each record.
 func (a *Archiver) recordContinuously(ctx context.Context) error {
-	var nextCheckTime time.Time
+	var nextCheckTime, nextListTime time.Time
 	for ctx.Err() == nil {
 		view, err := a.getRecordableView()
 		isNeeded, pause := false, recordInterval
 		if view == nil {
 			view, pause = a.options.Archive.GetView(), pollInterval
 		} else if a.options.Key != nil {
-			isNeeded, err = view.NeedsBackup(a.options.Key.GetPublicKey())
+			isNeeded, err = a.needsRecord(view, !time.Now().Before(nextListTime))
 		}
 		if err != nil {
 			return err
@@ -238,7 +249,7 @@ func (a *Archiver) recordContinuously(ctx context.Context) error {
 			duration := time.Since(startTime)
 			nextCheckTime = time.Now().Add(max(minCheckInterval, periodicCheckPauseFactor*duration))
 			if isNeeded {
-				pause = max(pause, checkPauseFactor*duration)
+				pause, nextListTime = max(pause, checkPauseFactor*duration), time.Now().Add(listRecordInterval)
 				a.logRecord(view.Size, a.submitRecord(ctx, view))
 			}
 		}

@@ -3,6 +3,7 @@
 package log
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
@@ -33,12 +34,22 @@ func Load(rows table.Rows, genesisDigest protocol.Digest, size uint64) (loaded L
 
 // Leaf is an encoded record with its hash in the Merkle tree.
 type Leaf struct {
-	Entry []byte
-	hash  tlog.Hash
+	Entry    []byte
+	hash     tlog.Hash
+	isPruned bool
 }
 
-// NewLeaf hashes entry.
-func NewLeaf(entry []byte) *Leaf { return &Leaf{entry, tlog.RecordHash(entry)} }
+// NewLeaf hashes entry, or takes the hash that a record.PrunedEntry claims. Whoever accepts such a leaf must prove its
+// stub, with ProvedLists or with a replay that reaches its list.
+func NewLeaf(entry []byte) *Leaf {
+	if pruned := record.DecodePrunedEntry(entry); pruned != nil {
+		return &Leaf{entry, tlog.Hash(pruned.LeafHash), true}
+	}
+	return &Leaf{entry, tlog.RecordHash(entry), false}
+}
+
+// GetHash returns the hash of the leaf.
+func (l *Leaf) GetHash() tlog.Hash { return l.hash }
 
 // AppendEntry adds leaf to l, and passes its rows to insertValue. It is not a method, because immutable
 // views embed a Log.
@@ -47,7 +58,9 @@ func AppendEntry(l *Log, leaf *Leaf, insertValue func(key, value []byte)) error 
 	if err != nil {
 		return err
 	}
-	insertValue(table.Entries.NewIndexKey(l.Size), leaf.Entry)
+	if !leaf.isPruned {
+		insertValue(table.Entries.NewIndexKey(l.Size), leaf.Entry)
+	}
 	insertValue(table.Hashes.NewIndexKey(l.Size), hashes)
 	l.Size++
 	return nil
@@ -56,8 +69,17 @@ func AppendEntry(l *Log, leaf *Leaf, insertValue func(key, value []byte)) error 
 // GetGenesisDigest returns the digest that the entry at index 0 holds.
 func (l *Log) GetGenesisDigest() protocol.Digest { return l.genesisDigest }
 
-// GetEntry returns the encoded record at index.
+// GetEntry returns the encoded record at index, or ErrPruned.
 func (l *Log) GetEntry(index uint64) ([]byte, error) {
+	entry, err := l.GetEntryOrStub(index)
+	if record.DecodePrunedEntry(entry) != nil {
+		return nil, newPrunedError(index)
+	}
+	return entry, err
+}
+
+// GetEntryOrStub is GetEntry, but returns a record with a record.PrunedEntry in place of ErrPruned.
+func (l *Log) GetEntryOrStub(index uint64) ([]byte, error) {
 	if index >= l.Size {
 		return nil, fmt.Errorf("ledger index %d: %w", index, table.ErrNotFound)
 	}
@@ -65,16 +87,19 @@ func (l *Log) GetEntry(index uint64) ([]byte, error) {
 		return l.encodeGenesisEntry(), nil
 	}
 	key := table.Entries.NewIndexKey(index)
-	entry, err := l.Rows.FindValue(key)
-	if entry == nil && err == nil {
-		err = table.NewMissingRowError(key)
+	if entry, err := l.Rows.FindValue(key); entry != nil || err != nil {
+		return entry, err
 	}
-	return entry, err
+	pruned, err := FindPrunedEntry(l.Rows, index)
+	if pruned == nil {
+		return nil, cmp.Or(err, table.NewMissingRowError(key))
+	}
+	return pruned.EncodeRecord(), nil
 }
 
-// GetRecord returns the decoded record at index.
+// GetRecord returns the decoded record at index. Its body may be a *record.PrunedEntry.
 func (l *Log) GetRecord(index uint64) (*record.Record, error) {
-	entry, err := l.GetEntry(index)
+	entry, err := l.GetEntryOrStub(index)
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +112,9 @@ func GetBody[B record.Body](l *Log, index uint64, description string) (body B, e
 	decoded, err := l.GetRecord(index)
 	if err != nil {
 		return body, err
+	}
+	if _, isPruned := decoded.Body.(*record.PrunedEntry); isPruned {
+		return body, newPrunedError(index)
 	}
 	body, hasType := decoded.Body.(B)
 	if !hasType {

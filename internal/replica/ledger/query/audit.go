@@ -87,8 +87,8 @@ func (v *View) listEntryIndices(
 }
 
 func (v *View) matchesEntry(filter *auditlog.Filter, includesKeys bool, entry *record.Record) (bool, error) {
-	if issue, isIssue := entry.Body.(*record.Issue); isIssue && includesKeys {
-		_, vault, err := v.FindIssuedVault(issue)
+	if id, isIssue := record.GetIssuedSessionID(entry.Body); isIssue && includesKeys {
+		_, vault, err := v.FindIssuedVault(id)
 		return err == nil && vault.Owner.Tenant == filter.Tenant, err
 	}
 	event, err := v.DescribeEntry(0, entry)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -12,8 +13,20 @@ import (
 // a recorded backup covers the release.
 const maxUncoveredReleaseCount = 256
 
+// maxUncoveredListCount limits the entries, of about 600 KB per list, that replicas keep until a recorded backup covers
+// their record.PruneList. Every operator stores each record of a backup, so those must stay rare.
+const maxUncoveredListCount = 128
+
+// HasUncoveredList reports whether any pruning waits for a recorded backup of signer. NeedsBackup waits for a backlog.
+func (v *View) HasUncoveredList(signer signature.PublicKey) (bool, error) {
+	backupSize, sizeErr := v.GetCoveredBackupSize(signer)
+	listCount, err := v.CountPendingLists(backupSize, 1)
+	return listCount > 0, cmp.Or(sizeErr, err)
+}
+
 // NeedsBackup reports whether anything waits for a recorded backup of signer: the erasure of an epoch, an operator that
-// has left the pool and will destroy its key file, the deletion of released recovery data, or suspended tenants.
+// has left the pool and will destroy its key file, a backlog of released recovery data or of prune lists, or suspended
+// tenants.
 func (v *View) NeedsBackup(signer signature.PublicKey) (bool, error) {
 	if !v.Rules.ErasesEpochs {
 		return false, nil
@@ -27,6 +40,10 @@ func (v *View) NeedsBackup(signer signature.PublicKey) (bool, error) {
 	}
 	if hasBacklog, err := v.hasReleaseBacklog(backupSize); hasBacklog || err != nil {
 		return hasBacklog, err
+	}
+	if listCount, err := v.CountPendingLists(backupSize, maxUncoveredListCount); listCount == maxUncoveredListCount ||
+		err != nil {
+		return err == nil, err
 	}
 	states, err := v.ListEpochStatesAt(backupSize, v.Registry.Operators)
 	return slices.ContainsFunc(states, func(epoch state.EpochState) bool { return epoch.NeedsBackup }), err

@@ -63,8 +63,9 @@ func (v *View) SearchPrefix(prefix string, limit int) (matches PrefixMatches, er
 		}
 	}
 	for _, openIndex := range sessionIndices {
-		session, readErr := v.GetSession(openIndex)
-		matches.Sessions, err = append(matches.Sessions, session), cmp.Or(err, readErr)
+		if session, readErr := v.GetSession(openIndex); !errors.Is(readErr, table.ErrPruned) {
+			matches.Sessions, err = append(matches.Sessions, session), cmp.Or(err, readErr)
+		}
 	}
 	return matches, err
 }

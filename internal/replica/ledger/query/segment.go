@@ -30,7 +30,8 @@ func (v *View) ReadSegment(start uint64, maxBytes int) (*log.Segment, error) {
 }
 
 // ReadStoredSegment is View.ReadSegment, without salts, for rows that may be forged. It reads only the rows of entries,
-// vaults and recovery data. The segment is empty after the last entry, and ends at index end at the latest.
+// stubs, vaults and recovery data. The segment is empty after the last entry, and ends at index end at
+// the latest.
 func ReadStoredSegment(rows table.Reader, start, end uint64, maxBytes int) (*log.Segment, error) {
 	return readEntries(table.Rows{Reader: rows}, start, end, maxBytes)
 }
@@ -39,28 +40,57 @@ func readEntries(rows table.Rows, start, end uint64, maxBytes int) (*log.Segment
 	if start == 0 {
 		return nil, fmt.Errorf("a segment that starts at ledger index 0: %w", table.ErrNotFound)
 	}
-	segment, size := &log.Segment{Start: start}, 0
-	var entryErr error
-	startKey, endKey := table.Entries.NewIndexKey(start), table.Entries.NewIndexKey(end)
-	err := rows.Scan(startKey, endKey, func(key, value []byte) (bool, error) {
-		if expected := table.Entries.NewIndexKey(segment.GetEnd()); !bytes.Equal(key, expected) {
-			entryErr = table.NewMissingRowError(expected)
-			return false, nil
+	reader := segmentReader{rows: rows, segment: log.Segment{Start: start}, remainingBytes: maxBytes}
+	startKey := table.Entries.NewIndexKey(start)
+	err := rows.Scan(startKey, table.Entries.NewIndexKey(end), func(key, value []byte) (bool, error) {
+		if len(key) != len(startKey) || !reader.appendStubs(table.ParseIndexKey(key)) && !reader.isDone {
+			reader.isDone, reader.err = true, table.NewMissingRowError(table.Entries.NewIndexKey(reader.segment.GetEnd()))
 		}
-		entry := log.Entry{Record: bytes.Clone(value)}
-		entryErr = readPrivateData(rows, &entry, segment.GetEnd())
-		size += entry.ComputeSize()
-		if entryErr != nil || size > maxBytes && len(segment.Entries) > 0 {
-			return false, nil
+		if !reader.isDone {
+			reader.appendEntry(bytes.Clone(value))
 		}
-		segment.Entries = append(segment.Entries, entry)
-		return len(segment.Entries) < log.MaxSegmentLength, nil
+		return !reader.isDone, nil
 	})
-	// The entries before a damaged one are returned first, so that they can be restored.
-	if err == nil && len(segment.Entries) == 0 {
-		err = entryErr
+	if err == nil {
+		reader.appendStubs(end)
 	}
-	return segment, err
+	// The entries before a damaged one are returned first, so that they can be restored.
+	if err == nil && len(reader.segment.Entries) == 0 {
+		err = reader.err
+	}
+	return &reader.segment, err
+}
+
+// segmentReader collects entries until isDone, which err implies.
+type segmentReader struct {
+	rows           table.Rows
+	segment        log.Segment
+	remainingBytes int
+	isDone         bool
+	err            error
+}
+
+func (r *segmentReader) appendEntry(encoded []byte) {
+	entry := log.Entry{Record: encoded}
+	r.err = readPrivateData(r.rows, &entry, r.segment.GetEnd())
+	r.remainingBytes -= entry.ComputeSize()
+	if r.isDone = r.err != nil || r.remainingBytes < 0 && len(r.segment.Entries) > 0; !r.isDone {
+		r.segment.Entries = append(r.segment.Entries, entry)
+		r.isDone = len(r.segment.Entries) == log.MaxSegmentLength
+	}
+}
+
+// appendStubs appends the pruned entries before index end, and reports whether the segment reaches that.
+func (r *segmentReader) appendStubs(end uint64) bool {
+	for !r.isDone && r.segment.GetEnd() < end {
+		var pruned *record.PrunedEntry
+		if pruned, r.err = log.FindPrunedEntry(r.rows, r.segment.GetEnd()); pruned == nil {
+			r.isDone = r.err != nil
+			return false
+		}
+		r.appendEntry(pruned.EncodeRecord())
+	}
+	return r.segment.GetEnd() == end
 }
 
 func readPrivateData(rows table.Rows, entry *log.Entry, index uint64) (err error) {

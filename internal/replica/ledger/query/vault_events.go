@@ -24,8 +24,8 @@ func (v *View) DescribeVaultEvent(index uint64) (event *auditlog.VaultEvent, ses
 		return nil, nil, err
 	}
 	var vault *state.Vault
-	if issue, isIssue := entry.Body.(*record.Issue); isIssue {
-		if session, vault, err = v.FindIssuedVault(issue); err != nil {
+	if id, isIssue := record.GetIssuedSessionID(entry.Body); isIssue {
+		if session, vault, err = v.FindIssuedVault(id); err != nil {
 			return nil, nil, err
 		}
 	}

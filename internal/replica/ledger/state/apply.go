@@ -32,15 +32,21 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 	case *record.Issue:
 		return prepareIssue(view, body, command)
 	case *record.Abort:
-		return prepareAbort(view, body)
+		return prepareAbort(view, body, command)
 	case *record.LateHeader:
-		return prepareLateHeader(view, body)
+		return prepareLateHeader(view, body, command)
 	case *record.Convict:
 		return prepareConvict(view, body, command)
 	case *record.ConfirmShares:
 		return prepareConfirmShares(view, body, command)
 	case *record.Backup:
 		return prepareBackup(view, body, command)
+	case *record.PruneList:
+		return preparePruneList(view, body)
+	case *record.Prune:
+		return preparePrune(view, body)
+	case *record.PrunedEntry:
+		return preparePrunedEntry(view, body, command)
 	case *record.EraseEpoch:
 		return prepareEraseEpoch(view, body)
 	case *record.ReleaseRecovery:

@@ -29,9 +29,21 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := checkVerifications(i, view, session.Session, &command.precomputed); err != nil {
+	if err := command.waivePrunedCheck(checkVerifications(i, view, session.Session, &command.precomputed)); err != nil {
 		return nil, err
 	}
+	addGeneration, err := prepareGeneration(view, session, i.Key.Dispute != nil)
+	return func(t *transaction) {
+		if session.Generation == 0 {
+			t.insertIndexRow(table.PublicKeys.NewKey(i.Key.PublicKey), session.OpenIndex)
+		}
+		storeRecovery(t)
+		addGeneration(t)
+	}, err
+}
+
+// prepareGeneration returns the part of an Issue that needs no key record.
+func prepareGeneration(view *View, session *closingSession, isDisputed bool) (mutation, error) {
 	pinEpochs, err := preparePinEpochs(view, session)
 	if err != nil {
 		return nil, err
@@ -46,7 +58,6 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 		counters := &view.Counters
 		if session.Generation == 0 {
 			counters.Keys++
-			t.insertIndexRow(table.PublicKeys.NewKey(i.Key.PublicKey), session.OpenIndex)
 		} else {
 			counters.Reshares++
 			pinEpochs(t)
@@ -55,7 +66,6 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 		if releaseRecovery != nil {
 			releaseRecovery(t)
 		}
-		storeRecovery(t)
 		session.vault.Generations = append(session.vault.Generations, Generation{OpenIndex: session.OpenIndex,
 			IssueIndex: t.index})
 		session.vault.AbortCount, t.issuedVault = 0, session.vault
@@ -63,7 +73,7 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 			session.vault.Pin = session.Pin
 			counters.PinnedKeys++
 		}
-		if i.Key.Dispute == nil {
+		if !isDisputed {
 			counters.UnanimousSessions++
 			t.closeSession(session, SessionUnanimous)
 		} else {

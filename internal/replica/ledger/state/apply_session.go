@@ -112,8 +112,8 @@ func omitsDrawProof(o *record.Open, view *View) bool {
 	return o.Generation == 0 && !view.Rules.VerifiesAllDraws
 }
 
-func checkDrawProof(o *record.Open, view *View) error {
-	if omitsDrawProof(o, view) {
+func checkDrawProof(o *record.Open, view *View, known *precomputed) error {
+	if omitsDrawProof(o, view) || known.isPruned {
 		return nil
 	}
 	authority := view.GetAuthority()
@@ -126,7 +126,7 @@ func checkDrawProof(o *record.Open, view *View) error {
 }
 
 func drawMembers(o *record.Open, view *View, known *precomputed) ([]record.EpochID, error) {
-	if err := checkDrawProof(o, view); err != nil {
+	if err := checkDrawProof(o, view, known); err != nil {
 		return nil, err
 	}
 	getPool := view.Registry.getKeyPool
@@ -227,7 +227,7 @@ func (r *Registry) transferKeyReferences(closed *ClosedSession) {
 	}
 }
 
-func prepareAbort(view *View, a *record.Abort) (mutation, error) {
+func prepareAbort(view *View, a *record.Abort, command *Command) (mutation, error) {
 	session, err := view.loadClosingSession(a.SessionID)
 	if err != nil {
 		return nil, err
@@ -236,7 +236,7 @@ func prepareAbort(view *View, a *record.Abort) (mutation, error) {
 		return nil, err
 	}
 	if view.Rules.VerifiesAbortHeaders && len(a.Headers) > 0 {
-		if err := view.checkHeaderSignatures(session.Session, a.Headers...); err != nil {
+		if err := command.waivePrunedCheck(view.checkHeaderSignatures(session.Session, a.Headers...)); err != nil {
 			return nil, err
 		}
 	}
@@ -262,7 +262,7 @@ func (v *View) checkHeaderSignatures(session *Session, headers ...protocol.Heade
 	return nil
 }
 
-func prepareLateHeader(view *View, l *record.LateHeader) (mutation, error) {
+func prepareLateHeader(view *View, l *record.LateHeader, command *Command) (mutation, error) {
 	session, err := view.requireSession(l.SessionID)
 	if err != nil {
 		return nil, err
@@ -270,7 +270,10 @@ func prepareLateHeader(view *View, l *record.LateHeader) (mutation, error) {
 	if session.State == SessionOpen {
 		return nil, newRejection(ErrSessionOpen, "session %s has no closing record yet", l.SessionID)
 	}
-	if err := view.checkHeaderSignatures(session, l.Header); err != nil {
+	if err := view.rejectObsoleteSession(session); err != nil {
+		return nil, err
+	}
+	if err := command.waivePrunedCheck(view.checkHeaderSignatures(session, l.Header)); err != nil {
 		return nil, err
 	}
 	switch known, err := view.FindHeader(session, l.Header.Dealer); {

@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -54,9 +55,13 @@ func listAuditPrefixes(entry *record.Record) ([][]byte, error) {
 	}
 }
 
-// FindIssuedVault returns the session and the vault of a recorded key.
-func (v *View) FindIssuedVault(issue *record.Issue) (*Session, *Vault, error) {
-	session, err := v.FindSession(issue.SessionID)
+// FindIssuedVault returns the result of GetSessionOutline, and the vault, for the session of a recorded key.
+func (v *View) FindIssuedVault(id protocol.SessionID) (*Session, *Vault, error) {
+	openIndex, err := v.Rows.FindIndex(table.SessionIDs.NewKey(id[:]), "session")
+	if err != nil {
+		return nil, nil, err
+	}
+	session, err := v.GetSessionOutline(openIndex)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -65,10 +70,10 @@ func (v *View) FindIssuedVault(issue *record.Issue) (*Session, *Vault, error) {
 }
 
 func (t *transaction) listVaultChangePrefixes(entry *record.Record) (_ [][]byte, err error) {
-	if issue, isIssue := entry.Body.(*record.Issue); isIssue {
+	if id, isIssue := record.GetIssuedSessionID(entry.Body); isIssue {
 		vault := t.issuedVault
 		if t.view.VaultChangeIndexSize < t.index {
-			if _, vault, err = t.view.FindIssuedVault(issue); err != nil {
+			if _, vault, err = t.view.FindIssuedVault(id); err != nil {
 				return nil, err
 			}
 		}

@@ -76,7 +76,7 @@ func prepareConfirmShares(view *View, r *record.ConfirmShares, command *Command)
 		if index > 0 && r.Confirmations[index].OpenIndex <= r.Confirmations[index-1].OpenIndex {
 			return nil, newRejection(ErrInvalid, "confirmation %d is not in ascending order of open indices", index)
 		}
-		apply, err := prepareConfirmation(view, &r.Confirmations[index], &signatures)
+		apply, err := prepareConfirmation(view, &r.Confirmations[index], &signatures, command)
 		if err != nil {
 			return nil, err
 		}
@@ -96,27 +96,56 @@ func prepareConfirmShares(view *View, r *record.ConfirmShares, command *Command)
 		for _, apply := range mutations {
 			apply(t)
 		}
+		if view.Rules.PrunesEntries {
+			t.markPrunable(t.index)
+		}
 	}, nil
 }
 
 // prepareConfirmation adds the confirmation's signatures to signatures. It returns nil if there is no effect.
-func prepareConfirmation(view *View, c *record.Confirmation, signatures *signature.Batch) (mutation, error) {
+func prepareConfirmation(
+	view *View, c *record.Confirmation, signatures *signature.Batch, command *Command,
+) (mutation, error) {
 	session, err := view.GetSession(c.OpenIndex)
 	if errors.Is(err, table.ErrNotFound) || err == nil && !session.State.IsIssued() {
 		return nil, newRejection(ErrUnknownTarget, "no session that opened at ledger index %d has issued a key", c.OpenIndex)
 	} else if err != nil {
 		return nil, err
 	}
+	if err := view.rejectObsoleteSession(session); err != nil {
+		return nil, err
+	}
+	if !command.precomputed.isPruned {
+		if err := command.waivePrunedCheck(checkConfirmation(view, c, session, signatures)); err != nil {
+			return nil, err
+		}
+	}
+	if c.ReleasesRecovery {
+		return view.prepareRecoveryRelease(session.CloseIndex)
+	}
+	key := table.Unconfirmed.NewIndexKey(c.OpenIndex)
+	if row, err := view.Rows.FindValue(key); row == nil {
+		return nil, err
+	}
+	superseded, err := view.listSupersededEntries(session)
+	return func(t *transaction) {
+		t.writer.Delete(key)
+		t.markPrunable(superseded...)
+	}, err
+}
+
+// checkConfirmation requires enough signers, and adds their signatures to signatures.
+func checkConfirmation(view *View, c *record.Confirmation, session *Session, signatures *signature.Batch) error {
 	keyRecord, err := view.GetKeyRecord(session.CloseIndex)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	digest := record.ComputeConfirmationDigest(view.Genesis.ClusterID, session.ID, keyRecord.Commitments,
 		c.ReleasesRecovery)
 	var signers protocol.IndexSet
 	for _, approval := range c.Approvals {
 		if int(approval.Signer) >= len(session.Members) {
-			return nil, newRejection(ErrInvalid, "signer %d is not a member of session %s", approval.Signer, session.ID)
+			return newRejection(ErrInvalid, "signer %d is not a member of session %s", approval.Signer, session.ID)
 		}
 		signers.Add(protocol.Index(approval.Signer + 1))
 		signatures.Add(view.Registry.Operators[session.Members[approval.Signer].Operator].SigningKey, digest,
@@ -124,16 +153,10 @@ func prepareConfirmation(view *View, c *record.Confirmation, signatures *signatu
 	}
 	switch missing := view.Registry.CollectRequiredRecipients(session.Members, keyRecord) &^ signers; {
 	case c.ReleasesRecovery && missing != 0:
-		return nil, newRejection(ErrInvalid, "recipients %v of session %s have not signed", missing.ListIndices(), session.ID)
+		return newRejection(ErrInvalid, "recipients %v of session %s have not signed", missing.ListIndices(), session.ID)
 	case !c.ReleasesRecovery && signers.Count() < int(view.Genesis.Threshold):
-		return nil, newRejection(ErrInvalid, "%d members confirm session %s, expected at least %d", signers.Count(),
+		return newRejection(ErrInvalid, "%d members confirm session %s, expected at least %d", signers.Count(),
 			session.ID, view.Genesis.Threshold)
-	case c.ReleasesRecovery:
-		return view.prepareRecoveryRelease(session.CloseIndex)
 	}
-	key := table.Unconfirmed.NewIndexKey(c.OpenIndex)
-	if row, err := view.Rows.FindValue(key); row == nil {
-		return nil, err
-	}
-	return func(t *transaction) { t.writer.Delete(key) }, nil
+	return nil
 }

@@ -31,6 +31,8 @@ type precomputed struct {
 	leaf *log.Leaf
 	// validSignatures are those of a ConfirmShares.
 	validSignatures *signature.Batch
+	// isPruned is set for a record.PrunedEntry, whose proofs and signatures only its first application has checked.
+	isPruned bool
 }
 
 // announcedCommand is a command that Raft has not committed yet.
@@ -97,6 +99,10 @@ func (v *View) precomputeCommand(command *Command, encoded []byte) {
 		v.precomputeIssue(body, command)
 	case *record.ConfirmShares:
 		_, _ = prepareConfirmShares(v, body, command)
+	case *record.PruneList:
+		for _, stub := range body.Stubs {
+			_, _, _ = v.ComputeStub(stub.Index)
+		}
 	}
 }
 

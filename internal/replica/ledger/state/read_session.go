@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
@@ -10,7 +11,7 @@ import (
 // MaxScanRowCount is the most closed sessions that one call of a List method reads, which takes a few milliseconds.
 const MaxScanRowCount = 4096
 
-// GetSession returns the session that the record at openIndex opened, or ErrNotFound.
+// GetSession returns the session that the record at openIndex opened, or ErrNotFound, which may be ErrPruned.
 func (v *View) GetSession(openIndex uint64) (*Session, error) {
 	session := new(Session)
 	found, err := v.Rows.FindRow(table.Sessions.NewIndexKey(openIndex), session)
@@ -18,7 +19,7 @@ func (v *View) GetSession(openIndex uint64) (*Session, error) {
 		return nil, err
 	}
 	if !found || openIndex >= v.Size {
-		return nil, fmt.Errorf("session at ledger index %d: %w", openIndex, table.ErrNotFound)
+		return nil, v.newAbsentSessionError(openIndex)
 	}
 	return v.hideLaterClose(session), nil
 }
@@ -49,10 +50,11 @@ func (v *View) ListOpenSessions() (sessions []*Session, err error) {
 	}
 	for _, openIndex := range v.summary.openIndices {
 		session := new(Session)
-		if err := v.Rows.ReadRow(table.Sessions.NewIndexKey(openIndex), session); err != nil {
+		if err := v.Rows.ReadRow(table.Sessions.NewIndexKey(openIndex), session); err == nil {
+			collectOpen(session)
+		} else if !errors.Is(v.newAbsentSessionError(openIndex), table.ErrPruned) { // By an entry beyond the view.
 			return nil, err
 		}
-		collectOpen(session)
 	}
 	err = table.ScanRows(v.Rows, table.Sessions.NewIndexKey(v.summary.size), table.Sessions.NewIndexKey(v.Size),
 		collectOpen)
@@ -78,12 +80,12 @@ func (v *View) GetDescriptor(session *Session) (*protocol.Descriptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, err := v.GetKeyRecord(session.Previous.IssueIndex)
+	summary, err := v.getKeySummary(session.Previous.IssueIndex)
 	if err != nil {
 		return nil, err
 	}
-	descriptor.Previous = &protocol.PreviousGeneration{RecordDigest: record.ComputeDigest(),
-		Commitments: record.Commitments}
+	descriptor.Previous = &protocol.PreviousGeneration{RecordDigest: summary.RecordDigest,
+		Commitments: summary.Commitments}
 	descriptor.Previous.Members, err = v.expandMembers(previous)
 	return descriptor, err
 }

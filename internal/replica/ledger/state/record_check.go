@@ -1,8 +1,10 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -40,7 +42,9 @@ func (v *View) PrepareRecordCheck(result Result) (func() error, error) {
 
 func (v *View) prepareSessionCheck(stored *Session, check func(*protocol.Session) error) (func() error, error) {
 	descriptor, err := v.GetDescriptor(stored)
-	if err != nil {
+	if errors.Is(err, table.ErrPruned) { // CheckStubs requires that a list names this generation too.
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return func() error {

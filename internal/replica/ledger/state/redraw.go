@@ -76,13 +76,13 @@ func (v *View) getRedraw(vault *Vault) (redraw, error) {
 	if row.openIndex == 0 || row.openIndex >= v.Size {
 		return redraw{row, RedrawRequested, nil}, nil
 	}
-	first, err := v.GetSession(row.openIndex)
+	first, err := v.GetSessionOutline(row.openIndex)
 	if err != nil {
 		return redraw{}, err
 	}
 	state, attempt := RedrawRunning, vault.AbortCount
 	if int(first.Generation) < len(vault.Generations) {
-		issued, err := v.GetSession(vault.Generations[first.Generation].OpenIndex)
+		issued, err := v.GetSessionOutline(vault.Generations[first.Generation].OpenIndex)
 		if err != nil {
 			return redraw{}, err
 		}

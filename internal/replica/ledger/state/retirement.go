@@ -95,6 +95,11 @@ func (v *View) LoadExemptKeys() (map[uint64]ExemptKey, error) {
 		if issueIndex >= v.Size { // The registry may lack its members.
 			break
 		}
+		if isListed, err := v.IsListed(issueIndex); err != nil {
+			return nil, err
+		} else if isListed {
+			continue
+		}
 		var closed ClosedSession
 		if err := v.Rows.ReadRow(table.ClosedSessions.NewIndexKey(issueIndex), &closed); err != nil {
 			return nil, err
@@ -146,7 +151,11 @@ func prepareExemption(view *View, e *record.ExemptKeys, size uint64) (mutation, 
 		if _, err := view.Rows.FindRow(table.ClosedSessions.NewIndexKey(issueIndex), &closed); err != nil {
 			return nil, err
 		}
-		if issueIndex >= size || !closed.State.IsIssued() {
+		isListed, err := view.IsListed(issueIndex)
+		if err != nil {
+			return nil, err
+		}
+		if issueIndex >= size || !closed.State.IsIssued() && !isListed {
 			return nil, newRejection(ErrUnknownTarget, "no key was issued at ledger index %d", issueIndex)
 		}
 	}

@@ -114,6 +114,8 @@ type Rules struct {
 	BindsEpochsToRotation bool
 	// EncryptsBackups is set once no rollback to a release that reads only plaintext backups is possible.
 	EncryptsBackups bool
+	// PrunesEntries writes table.Prunable, and so accepts record.PruneList and record.Prune.
+	PrunesEntries bool
 	// HasECDSAKeys accepts protocol.SchemeECDSA.
 	HasECDSAKeys bool
 	// IndexesCurrentState writes the tables CurrentKeys, PendingClosings, Departures and RedrawDigests.
@@ -184,6 +186,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			MarksReturnedLinks:    since(protocol.Version6),
 			BindsEpochsToRotation: since(protocol.Version6),
 			EncryptsBackups:       since(protocol.Version6),
+			PrunesEntries:         since(protocol.Version6),
 			HasECDSAKeys:          since(protocol.Version6),
 
 			IndexesCurrentState: since(protocol.Version6),

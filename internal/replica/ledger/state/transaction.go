@@ -20,6 +20,8 @@ type transaction struct {
 	index            uint64
 	result           Result
 	isRegistryCloned bool
+	// needsSummary is set if the record has deleted a row that Load would read after the stored summary.
+	needsSummary bool
 	// issuedVault is that of an Issue.
 	issuedVault *Vault
 	// changesWitnessEligibility is set while the witness set may not reflect the registry.
@@ -117,7 +119,7 @@ func (t *transaction) appendEntry(command *Command) error {
 	}
 	t.writeHead()
 	// Load finds no closed session for the release of a key, so it needs a summary.
-	if view.Size%summaryInterval == 0 || t.result.ReleasedIssueIndex != 0 {
+	if view.Size%summaryInterval == 0 || t.result.ReleasedIssueIndex != 0 || t.needsSummary {
 		return t.writeSummary()
 	}
 	return nil

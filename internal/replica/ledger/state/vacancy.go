@@ -19,7 +19,7 @@ func selectMembers(
 		members, err := drawMembers(o, view, known)
 		return members, skipMutation, err
 	}
-	if err := checkDrawProof(o, view); err != nil {
+	if err := checkDrawProof(o, view, known); err != nil {
 		return nil, nil, err
 	}
 	redraw, err := view.getRedraw(vault)

@@ -21,12 +21,22 @@ type inspection struct {
 	evidence []*protocol.Evidence
 }
 
-// inspectDealings returns nil if view lacks the session with id. It is safe outside the loop.
+// inspectDealings returns nil if view lacks the session with id, and no dealing of a pruned one. It is safe outside the
+// loop.
 func inspectDealings(view Ledger, id protocol.SessionID, dealings []message.UncheckedDealing) (*inspection, error) {
-	session, err := view.FindSession(id)
-	if errors.Is(err, ledger.ErrNotFound) {
+	switch result, err := inspectSession(view, id, dealings); {
+	case errors.Is(err, ledger.ErrPruned):
+		return new(inspection), nil
+	case errors.Is(err, ledger.ErrNotFound):
 		return nil, nil
-	} else if err != nil {
+	default:
+		return result, err
+	}
+}
+
+func inspectSession(view Ledger, id protocol.SessionID, dealings []message.UncheckedDealing) (*inspection, error) {
+	session, err := view.FindSession(id)
+	if err != nil {
 		return nil, err
 	}
 	result := &inspection{closeIndex: session.CloseIndex}

@@ -27,6 +27,11 @@ type Settings struct {
 	EnrollmentDelay time.Duration
 	// ClosingDelay is how long a tenant can reopen a vault. The default is record.DefaultClosingDelay.
 	ClosingDelay time.Duration
+	// KeepsHistory keeps the leader from pruning. Exports then hold every generation, at about 11 KB of disk for each. It
+	// is off because repair would fill the disks. Set it if no archive may be the only copy: see journal/pruning.md.
+	KeepsHistory bool
+	// PruneListInterval separates the prune lists that are not full. The default is 10 minutes.
+	PruneListInterval time.Duration
 }
 
 // ApplyDefaults returns the complete settings, or an error if they do not suit genesis.
@@ -35,6 +40,7 @@ func (s Settings) ApplyDefaults(genesis *protocol.Genesis) (Settings, error) {
 	s.MinFreeDiskBytes = cmp.Or(s.MinFreeDiskBytes, 1<<30)
 	s.MinLiveHolders = cmp.Or(s.MinLiveHolders, committeeSize-(committeeSize-threshold)/2)
 	s.MinGenerationAge = cmp.Or(s.MinGenerationAge, 90*24*time.Hour)
+	s.PruneListInterval = cmp.Or(s.PruneListInterval, 10*time.Minute)
 	s.LostAfter = cmp.Or(s.LostAfter, 24*time.Hour)
 	s.SampleInterval = cmp.Or(s.SampleInterval, 10*time.Second)
 	if lowest := min(threshold+1, committeeSize); s.MinLiveHolders < lowest || s.MinLiveHolders > committeeSize {

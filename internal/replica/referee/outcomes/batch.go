@@ -1,6 +1,8 @@
 package outcomes
 
 import (
+	"errors"
+
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -64,7 +66,7 @@ func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int,
 			break
 		}
 		byteCount, err := addOutcome(closed)
-		if err != nil {
+		if err != nil && !errors.Is(err, ledger.ErrPruned) {
 			return err
 		}
 		batchBytes += byteCount
@@ -76,11 +78,16 @@ func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int,
 	return nil
 }
 
-// isObsolete reports whether message.OutcomeRequest.HistorySize omits the session.
+// isObsolete reports whether the batch omits the session: for message.OutcomeRequest.HistorySize, or because the
+// operator would never receive the pruned reshare that has superseded its share.
 func (r *batchRead) isObsolete(closed *state.ClosedSession) (bool, error) {
 	member := state.FindMember(closed.Members, r.operator)
-	if member == 0 || closed.SupersededIndex == 0 || closed.SupersededIndex >= r.request.HistorySize {
+	if member == 0 || closed.SupersededIndex == 0 {
 		return false, nil
+	}
+	if isPruned, err := r.view.IsPruned(closed.SupersededIndex); isPruned || err != nil ||
+		closed.SupersededIndex >= r.request.HistorySize {
+		return isPruned, err
 	}
 	// The closing of a vault supersedes a generation too.
 	successors, err := r.view.ListOperatorClosedSessions(r.operator, closed.SupersededIndex, 1)
@@ -93,7 +100,9 @@ func (r *batchRead) isObsolete(closed *state.ClosedSession) (bool, error) {
 	}
 	// Only a recipient can convict a dealer that has justified its share falsely.
 	outcome, err := r.view.GetOutcome(closed.OpenIndex)
-	if err != nil {
+	if errors.Is(err, ledger.ErrPruned) {
+		return true, nil
+	} else if err != nil {
 		return false, err
 	}
 	dispute := outcome.Record.Dispute

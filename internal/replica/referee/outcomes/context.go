@@ -17,6 +17,7 @@ type Ledger interface {
 	GetOutcome(openIndex uint64) (*protocol.Outcome, error)
 	GetRegistry() *state.Registry
 	GetSize() uint64
+	IsPruned(index uint64) (bool, error)
 	ReadWindowHashes(start, end uint64) (frontier, leaves record.Proof, err error)
 	ListOperatorClosedSessions(operator protocol.OperatorID, startIndex uint64, limit int) (page query.Page, err error)
 }

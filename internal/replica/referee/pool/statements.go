@@ -41,10 +41,14 @@ func checkStatement(view Ledger, operatorKey signature.PublicKey, statement mess
 	return false, nil
 }
 
+// isHeaderSettled also holds once the ledger accepts no header of the session any longer.
 func isHeaderSettled(view Ledger, late *message.LateHeader) (bool, error) {
 	session, err := view.FindSession(late.SessionID)
 	if err != nil {
-		return false, err
+		return errors.Is(err, ledger.ErrPruned), err
+	}
+	if isObsolete, err := view.IsObsolete(session.VaultHash, session.Generation); isObsolete || err != nil {
+		return isObsolete, err
 	}
 	known, err := view.FindHeader(session, late.Header.Dealer)
 	if err != nil || known.HasSameContent(&late.Header) {

@@ -13,6 +13,7 @@ type Table byte
 
 // The tables. Each comment gives the rest of the key, and the value.
 const (
+	LatestPrune       Table = '0' // Ledger index of the last record.Prune.
 	Actions           Table = 'A' // Action digest: ledger index.
 	Backup            Table = 'B' // The size of the largest recorded backup.
 	BackupClaims      Table = 'C' // Signer: its latest record.Backup, from protocol version 5.
@@ -44,22 +45,27 @@ const (
 	Owners            Table = 'c' // Tenant, 0, vault ID: vault hash.
 	PublicKeys        Table = 'd' // Public key: open index of generation 0.
 	Vaults            Table = 'e' // Vault hash: Vault.
+	UnprovedStubs     Table = 'f' // Ledger index: record.PrunedEntry. Written only by a replay.
 	Closings          Table = 'g' // Vault hash: Closing.
 	PendingClosings   Table = 'h' // Vault hash: Closing in VaultClosing, from protocol version 6.
 	RedrawDigests     Table = 'i' // Request digest: ledger index. Those before protocol version 6 are in Actions.
 	Releases          Table = 'j' // Ledger index of a release, issue index: the issue index.
 	KeptRecoveries    Table = 'k' // Issue index: protocol.Recovery that is released.
+	PendingLists      Table = 'l' // Ledger index of a record.PruneList whose entries are stored: the same index.
+	Prunable          Table = 'o' // Ledger index of an entry that may be listed: the same index.
 	Enrollments       Table = 'p' // Tenant name: Enrollment.
 	RequestIDs        Table = 'q' // Request ID, tenant name: ledger index.
 	ExportRequests    Table = 'r' // Public key: ledger index of its latest export request.
 	Redraws           Table = 'm' // Vault hash: redrawRow.
 	Exemptions        Table = 'n' // Issue index: the same index.
+	KeySummaries      Table = 's' // Issue index: record.KeySummary, from its listing until its successor is pruned.
+	Listings          Table = 't' // Ledger index of an entry that a record.PruneList names: log.Listing.
 	CurrentKeys       Table = 'u' // Issue index: CurrentKey, from protocol version 6.
 	ClosedSessions    Table = 'v' // Close index: ClosedSession.
 	Hashes            Table = 'w' // Ledger index: the Merkle hashes that the entry completes, from the leaf up.
 	Sessions          Table = 'x' // Open index: Session.
 	Recoveries        Table = 'y' // Issue index: protocol.Recovery.
-	Entries           Table = 'z' // Ledger index: Record. Absent for index 0.
+	Entries           Table = 'z' // Ledger index: Record. Absent for index 0, and once pruned.
 )
 
 // NewKey returns the key of the row with suffix.

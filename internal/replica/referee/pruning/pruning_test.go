@@ -1,0 +1,122 @@
+package pruning_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func startCluster(t *testing.T, operatorCount int, keepsHistory bool) (c *refereetest.Cluster, publicKey []byte) {
+	c = refereetest.StartCluster(t, refereetest.Options{OperatorCount: operatorCount,
+		Settings: machine.Settings{PruneListInterval: time.Second, KeepsHistory: keepsHistory}})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	return c, c.GetKey(c.Leader, "vault").Record.PublicKey
+}
+
+// reshareKey also waits for the confirmations and their lists.
+func reshareKey(c *refereetest.Cluster, count int) {
+	for range count {
+		generation := c.GetKey(c.Leader, "vault").Session.Generation
+		c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "vault", generation), 10*time.Second))
+	}
+	c.Loop.Advance(20 * time.Second)
+}
+
+func requireStoredGenerations(c *refereetest.Cluster, expected ...int) {
+	c.Helper()
+	c.Loop.Advance(5 * time.Second)
+	for _, replica := range c.Replicas {
+		view := replica.GetView()
+		var stored []int
+		for number, generation := range protocoltest.Require(view.FindVault(c.GetOwner("vault"))).Generations {
+			if !protocoltest.Require(view.IsPruned(generation.IssueIndex)) {
+				stored = append(stored, number)
+			}
+		}
+		if !slices.Equal(stored, expected) {
+			c.Fatalf("a replica stores generations %v, expected %v", stored, expected)
+		}
+	}
+}
+
+func TestLeaderPrunesOnlyAfterARecordedBackup(t *testing.T) {
+	for keepsHistory, expected := range map[bool][]int{false: {0, 3}, true: {0, 1, 2, 3}} {
+		t.Run(fmt.Sprint("keep_history=", keepsHistory), func(t *testing.T) {
+			c, _ := startCluster(t, 4, keepsHistory)
+			reshareKey(c, 3)
+			requireStoredGenerations(c, 0, 1, 2, 3)
+			c.TakeBackup()
+			requireStoredGenerations(c, expected...)
+		})
+	}
+}
+
+func TestGenerationStaysUntilItsSuccessorIsConfirmed(t *testing.T) {
+	c, _ := startCluster(t, 4, false)
+	reshareKey(c, 2)
+	c.Intercept = func(m *refereetest.Message) { _, m.IsDropped = m.Content.(*message.SignedConfirmation) }
+	reshareKey(c, 2)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 2, 3, 4)
+}
+
+func TestBackupThatNobodyKeepsLosesNoKey(t *testing.T) {
+	c, publicKey := startCluster(t, 4, false)
+	keptBackup := c.TakeBackup()
+	reshareKey(c, 4)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 4)
+
+	c.EmptyDataDirectory(0)
+	c.ReplaceDisk(slices.IndexFunc(c.Replicas, func(n *referee.Node) bool { return n != c.Leader }))
+	c.Loop.Advance(time.Minute)
+	requireStoredGenerations(c, 0, 4)
+	c.RequireEqual("the wiped operator's share count", int(c.Operators[0].GetStatus().ShareCount), 1)
+	for _, backup := range [][]byte{keptBackup, c.TakeBackup()} {
+		c.RecoverWithoutLoss(backup)
+		requireStoredGenerations(c, 0, 4)
+		c.RequireSharing(c.ExportShares(publicKey), publicKey, 4, 4)
+	}
+	reshareKey(c, 1)
+	c.RequireSharing(c.ExportShares(publicKey), publicKey, 5, 4)
+}
+
+func TestHolderThatMissedAPrunedRemovalStillErasesItsShare(t *testing.T) {
+	c, publicKey := startCluster(t, 8, false)
+	absent := c.GetKey(c.Leader, "vault").Descriptor.Members[0]
+	c.Loop.Advance(5 * time.Second)
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == absent.SigningKey || m.To == absent.SigningKey }
+	c.Loop.Advance(30 * time.Second)
+	tenantKey := protocoltest.NewKey(c.Genesis.Tenants[0].Name)
+	isAbsent := func(member protocol.Member) bool { return member.Operator == absent.Operator }
+	generation := uint32(0)
+	for ; slices.ContainsFunc(c.GetKey(c.Leader, "vault").Descriptor.Members, isAbsent); generation++ {
+		redraw := &record.RequestRedraw{PublicKey: publicKey, Generation: generation, TenantKey: tenantKey.GetPublicKey()}
+		redraw.Signature = tenantKey.Sign(redraw.ComputeDigest(c.Genesis.ClusterID))
+		c.Leader.RedrawKey(redraw, c.RequireSuccess)
+		if c.Loop.Advance(10 * time.Second); generation == 20 {
+			t.Fatal("no redraw removes the absent holder")
+		}
+	}
+	reshareKey(c, 2)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, int(generation)+2)
+
+	c.Intercept = nil
+	c.RestartOperator(absent.Operator)
+	c.Loop.Advance(30 * time.Second)
+	c.RequireSuccess(c.SubmitAction(new(record.RotatePool)))
+	c.Loop.Advance(time.Minute)
+	c.TakeBackup()
+	c.WaitUntil("epoch 1 is erased", 5*time.Minute, func() bool { return c.HasEpochs(2) })
+	c.RequireEqual("the share count", int(c.Operators[absent.Operator].GetStatus().ShareCount), 0)
+}
