@@ -159,6 +159,10 @@ func RunWithMiddleware(
 		return nil
 	})
 	tasks.Go(func() error {
+		compactPrunedEntries(ctx, api.GetView, storage.StateCompactor, t.Logger)
+		return nil
+	})
+	tasks.Go(func() error {
 		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
 			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
 			GetConnectionLimit: func() int { return process.Host.PlanDescriptors().APIConnectionCount },

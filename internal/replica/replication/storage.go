@@ -58,6 +58,8 @@ type Storage struct {
 	Log kv.Store
 	// State holds the state machine. Writes are synced before the log is compacted.
 	State kv.Store
+	// StateCompactor is set only by OpenStorage.
+	StateCompactor kv.Compactor
 }
 
 // OpenStorage opens or creates the stores in dataDirectory/log and dataDirectory/state. A replica treats its disk
@@ -73,7 +75,7 @@ func OpenStorage(dataDirectory string, logger *slog.Logger) (Storage, error) {
 	if err != nil {
 		return Storage{}, errors.Join(err, log.Close())
 	}
-	return Storage{Log: log, State: rowcache.New(state, stateCacheBytes)}, nil
+	return Storage{Log: log, State: rowcache.New(state, stateCacheBytes), StateCompactor: state}, nil
 }
 
 // Close closes both stores. Stop the Node and close its loop first.

@@ -5,7 +5,10 @@
 // and nothing else.
 package kv
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
 
 // ErrNotFound is returned by Reader.Get for a key that has no value.
 var ErrNotFound = errors.New("kv: key not found")
@@ -91,4 +94,10 @@ func ComputePrefixEnd(prefix []byte) []byte {
 		}
 	}
 	return nil
+}
+
+// Compactor is a store on disk, which otherwise frees the space of deleted rows only as later writes arrive.
+type Compactor interface {
+	// CompactRange frees the space of the deleted rows from start to end, or schedules that.
+	CompactRange(ctx context.Context, start, end []byte) error
 }

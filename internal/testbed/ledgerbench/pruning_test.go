@@ -1,6 +1,7 @@
 package ledgerbench
 
 import (
+	"context"
 	"flag"
 	"os"
 	"path/filepath"
@@ -86,6 +87,7 @@ func (r *pruningRun) pruneEntries() {
 	for {
 		prune := protocoltest.Require(r.GetView().PlanPrune())
 		if prune == nil {
+			protocoltest.Require(0, r.GetView().CompactEntries(context.Background(), r.storage.StateCompactor))
 			return
 		}
 		r.commitBody(prune)
@@ -138,8 +140,9 @@ func BenchmarkPrunedDisk(b *testing.B) {
 		}
 		b.Logf("generation %d: %.0f bytes per key", generation, measureTables(options.Directory)/float64(len(numbers)))
 	}
-	reopenStore()
 	time.Sleep(settleDuration)
+	protocoltest.Require(0, r.GetView().CompactEntries(b.Context(), r.storage.StateCompactor))
+	time.Sleep(settleDuration / 3)
 	rowBytes := 0
 	protocoltest.Require(0, r.storage.State.Scan(nil, nil, func(key, value []byte) (bool, error) {
 		rowBytes += len(key) + len(value)

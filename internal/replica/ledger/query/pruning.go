@@ -2,9 +2,11 @@ package query
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
 // listIndexRows returns at most limit (1 or more) values of a table whose rows repeat their index, from [start, end).
@@ -68,4 +70,14 @@ func (v *View) GetLatestPruneIndex() (uint64, error) {
 	var index table.IndexRow
 	_, err := v.Rows.FindRow(table.LatestPrune.NewKey(nil), &index)
 	return uint64(index), err
+}
+
+// CompactEntries frees the disk space of the pruned entries. Each step is short, so that it delays no other compaction.
+func (v *View) CompactEntries(ctx context.Context, store kv.Compactor) (err error) {
+	const stepSize = 1 << 20
+	for start := uint64(0); start < v.Size && err == nil; start += stepSize {
+		err = cmp.Or(store.CompactRange(ctx, table.Entries.NewIndexKey(start), table.Entries.NewIndexKey(start+stepSize)),
+			ctx.Err())
+	}
+	return err
 }

@@ -136,7 +136,9 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 	// Pebble reserves the two memtables from the cache, which leaves 32 MiB for blocks (journal/referee-load.md).
 	settings.CacheSize = 96 << 20
 	settings.MemTableSize = 32 << 20
+	garbageRatio := 0.04 // journal/pruning.md
 	if profile == ProfileLog {
+		garbageRatio = 0.1
 		settings.CacheSize = 16 << 20
 		settings.MemTableSize = 16 << 20
 	}
@@ -157,7 +159,7 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 			MinimumSize:           1024,
 			MaxBlobReferenceDepth: 100,
 			RewriteMinimumAge:     time.Minute,
-			TargetGarbageRatio:    0.1,
+			TargetGarbageRatio:    garbageRatio,
 		}
 	}
 	return settings
@@ -177,6 +179,11 @@ func (p *Store) NewSnapshot() kv.Snapshot {
 // Sync implements kv.Store.
 func (p *Store) Sync() error {
 	return p.db.LogData(nil, pebble.Sync)
+}
+
+// CompactRange implements kv.Compactor. It does not copy large values, whose files Pebble rewrites afterwards.
+func (p *Store) CompactRange(ctx context.Context, start, end []byte) error {
+	return p.db.Compact(ctx, start, end, false)
 }
 
 // Close implements kv.Store.
