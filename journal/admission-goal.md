@@ -19,7 +19,8 @@ Permits also ended at the commit, before up to 475 ms of witnessing.
 - **Durations weighted by themselves,** including those of late sessions that still run. That is what a running session experiences, so a queue counts by its length, however few committees visit it.
 - **An anchored goal instead of findings.** The goal is 1.35 times the lateness at half of the load. An error of that measurement is an error of the same size in the latency, and does not compound.
 - **Sessions count until certified,** and until eight times the goal. Only signatures, which a tenant can have refused, expire at twice the goal.
-- **Two estimates must agree** before the limit falls: that of a quarter of a generation, and that of two. The exception is a queue of at least eight sessions that others overtake.
+- **Two estimates must agree** before the limit falls: that of a quarter of a generation, and that of two. The exception is a queue of at least five sessions that others overtake.
+- **Each session in such a queue takes three more from the limit,** at once. That alone took the row for 150 ms and 10% below from 0.53 to 0.70 and 2.8 to 4.7 s.
 - **A slow rise near a hidden bottleneck,** as in TCP's congestion avoidance. Its useful range is narrow: in the model, 57 sessions fill it, and 87 already take a second.
 - **A sudden base for slow disks.** A probe takes three generations of 2.3 s there.
 
@@ -29,19 +30,20 @@ Permits also ended at the commit, before up to 475 ms of witnessing.
 
 | timers; committees with the slow machine | earlier: goodput; p99 | now |
 |---|---|---|
-| 150 ms; 40% | 0.49 to 0.57; 32 to 44 s | 0.98 to 0.99; 0.73 to 0.75 s |
-| 320 ms; 40% | 0.48 to 0.72; 29 to 55 s | 0.96 to 0.97; 0.93 to 1.0 s |
-| 150 ms; all | 0.47 to 0.55; 8 to 20 s | 0.94 to 0.97; 0.56 to 0.57 s |
-| 320 ms; all | 0.48 to 0.70; 5 to 30 s | 0.90 to 0.92; 0.77 to 0.85 s |
-| 150 or 320 ms; 10% | 2,000 to 4,500 sessions open, most of which never ended | **0.49 to 0.70; 2.8 to 5.6 s**, with at most 372 |
+| 150 ms; 40% | 0.49 to 0.57; 32 to 44 s | 0.98; 0.70 to 0.77 s |
+| 320 ms; 40% | 0.48 to 0.72; 29 to 55 s | 0.92; 0.89 to 0.92 s |
+| 150 ms; all | 0.47 to 0.55; 8 to 20 s | 0.94 to 0.98; 0.60 to 0.63 s |
+| 320 ms; all | 0.48 to 0.70; 5 to 30 s | 0.87 to 0.93; 0.84 to 1.01 s |
+| 150 ms; 10% | 4,000 to 4,500 sessions open | 0.90 to 0.98; 0.96 to 1.02 s |
+| 320 ms; 10% | 2,000 to 2,300 sessions open | **0.79; 2.5 s**, with one seed |
 
 | other workload, goodput as a fraction of all cores | earlier | now |
 |---|---|---|
-| Seconds 3 to 8 of a cold burst, for 1,100 sessions a second | | 0.93 to 0.96 |
-| Pauses take a fifth of the time, and 60% of the utilization is fixed | | 0.71 to 0.74, of at most 0.8 |
+| Seconds 3 to 8 of a cold burst, for 1,100 sessions a second | | 0.87 to 1.0 |
+| Pauses take a fifth of the time, and 60% of the utilization is fixed | | 0.66 to 0.85, of about 0.8 |
 | 2.3 s of syncs: the first 20 s; the next 20 s | 0.57; 0.80 | 0.62; 0.92 |
 | A hidden bottleneck: p99; after it loses three quarters | 0.68 s; 4.5 to 4.8 s | 0.47 s; 2.2 to 2.3 s |
-| The p99 in the 5 s after a stall of 2 s | 0.5 to 1.2 s | **1.1 to 1.3 s** |
+| The p99 in the 5 s after a stall of 2 s | 0.5 to 1.2 s | **1.2 to 1.4 s** |
 
 ## What failed
 
@@ -55,7 +57,8 @@ Each was tried alone, in the model unless it says otherwise.
 | A new base without a probe, whenever twice the load was as fast | The base was then invalid at once, so probes followed each other |
 | A base that follows the lateness at a constant load | It followed the slow machine's queue: p99 2.5 to 6 s |
 | Probes while the tail grew | They measured the remaining queue as the base: p99 up to 15 s |
-| Each late session subtracts three more from the limit | It repairs the last row above (0.88 to 0.99; 0.9 to 1.1 s), but costs a quarter of the rate where all committees have the slow machine, and a third after a rise of the cost |
+| Every late session takes three more from the limit, also while none overtakes it | A quarter of the rate where all committees have the slow machine, and a third after a rise of the cost |
+| Dropping a sudden base as soon as work is fast again | After a stall the p99 rose to 1.5 s, because the queue became the base |
 
 | rejected on paper | why not |
 |---|---|
@@ -64,4 +67,4 @@ Each was tried alone, in the model unless it says otherwise.
 
 ## What stands in the way
 
-A slow machine in a tenth of the committees, which is one operator of 300, holds the whole queue in a tenth of the sessions. The limit then oscillates around a range of 30 sessions, with a delay of seconds. The last attempt in the table, applied only while few sessions are late, is the next thing to try.
+A slow machine in a tenth of the committees, which is one operator of 300, holds the whole queue in a tenth of the sessions. With silent members the goal is 470 ms, so a session counts as queued only after 560 ms, and the model's cost doubles at 1 s. The limit then still oscillates. A shorter goal would cost rate wherever the timers are the whole latency.

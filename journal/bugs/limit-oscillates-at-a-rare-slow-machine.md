@@ -6,7 +6,7 @@ The scheduler's model. It has not been seen on real processes.
 
 ## Symptom
 
-The cluster is saturated, every committee has ten faulty members, and one operator of 300 has less than half of the others' speed. The rate is 50 to 70% of that operator's capacity, and the p99 is 3 to 6 s.
+The cluster is saturated, every committee has ten silent members, and one operator of 300 has less than half of the others' speed. The rate is 60 to 80% of that operator's capacity, and the p99 is 2.5 to 3 s.
 
 ## Cause
 

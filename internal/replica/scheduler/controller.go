@@ -30,6 +30,8 @@ const (
 	// Above safeLoadFactor times the load at which a hidden bottleneck last queued, the allowed rise starts at
 	// minCautiousRise, and grows by cautiousRiseStep per target duration without a queue.
 	safeLoadFactor, minCautiousRise, cautiousRiseStep = 0.75, 0.02, 0.005
+	// Each permit in a queue that other work overtakes takes queuePenalty more, up to maxPenaltyFraction of the capacity.
+	queuePenalty, maxPenaltyFraction = 3, 0.5
 	// Late work lowers the limit to the load at which it would have met the goal, within these factors of its own.
 	minLoadFactor, maxLoadFactor = 0.35, 0.7
 )
@@ -133,6 +135,15 @@ func (c *controller) computeGain(s sample, lateness, headroomGain float64) float
 	default:
 		return gain
 	}
+}
+
+// computeQueuePenalty returns the capacity that must stay unused. A machine that few committees contain collects all
+// excess sessions in its queue, faster than the limit can fall.
+func (c *controller) computeQueuePenalty() int {
+	if c.recent.completed.first > c.getGoal() || c.recent.queuedCount < minQueueLength {
+		return 0
+	}
+	return min(queuePenalty*c.recent.queuedCount, int(maxPenaltyFraction*c.getCapacity()))
 }
 
 // penalizeOverdueWork takes the weight of work that a congested cluster has not completed in time. It may end by a

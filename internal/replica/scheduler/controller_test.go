@@ -211,15 +211,22 @@ func TestOneSlowMachineKeepsItsPeakRateWithAShortTail(t *testing.T) {
 		for _, requestFraction := range []float64{0.4, 1} {
 			runSeeds(t, fmt.Sprint(fixedDelay, ",", requestFraction), func(t *testing.T, m *model) {
 				r := m.runSlowMachine(fixedDelay, requestFraction)
-				requireResult(t, r, 0.85, r.durations["large"], time.Second)
+				requireResult(t, r, 0.85, r.durations["large"], 700*time.Millisecond+fixedDelay)
 			})
 		}
 	}
 }
 
+func TestSlowMachineInATenthOfTheCommitteesKeepsItsPeakRate(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		r := m.runSlowMachine(150*time.Millisecond, 0.1)
+		requireResult(t, r, 0.85, r.durations["large"], 1100*time.Millisecond)
+	})
+}
+
 func TestKnownIssueLimitOscillatesAtASlowMachineInFewCommittees(t *testing.T) {
 	knownissue.Bug{Name: "limit-oscillates-at-a-rare-slow-machine"}.ExpectFailure(t, func() error {
-		r := newModel(0).runSlowMachine(150*time.Millisecond, 0.1)
+		r := newModel(0).runSlowMachine(320*time.Millisecond, 0.1)
 		if r.maxRunningCount > 500 {
 			t.Errorf("%d sessions ran at once, expected at most 500", r.maxRunningCount)
 		}

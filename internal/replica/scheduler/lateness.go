@@ -3,8 +3,8 @@ package scheduler
 const (
 	// minSampleCount is the least number of samples that an estimate averages.
 	minSampleCount = 16
-	// minQueueLength is the least number of late permits that count as a queue.
-	minQueueLength = 8
+	// At least minQueueLength running permits beyond queuedFactor times the goal count as a queue.
+	minQueueLength, queuedFactor = 5, 1.2
 	// minLateness keeps the estimate positive.
 	minLateness = 1e-3
 )
@@ -18,9 +18,10 @@ type latenessEstimator struct {
 	// completed holds the means of the last samples.
 	completed   latenessMoments
 	sampleCount int
-	// late holds the sums of the lateCount running permits that are late, divided by the number of the others.
-	late      latenessMoments
-	lateCount int
+	// late holds the sums of the running permits that are late, divided by the number of the others.
+	late latenessMoments
+	// queuedCount is the number of those beyond queuedFactor times the goal.
+	queuedCount int
 }
 
 func (e *latenessEstimator) addSample(lateness, windowSize float64) {
@@ -44,6 +45,6 @@ func (e *latenessEstimator) getLateness() float64 {
 
 // isOvertaking reports whether work that has taken lateness has passed a queue that keeps the estimate above goal.
 func (e *latenessEstimator) isOvertaking(lateness, goal float64) bool {
-	return lateness < goal && e.lateCount >= minQueueLength &&
+	return lateness < goal && e.queuedCount >= minQueueLength &&
 		(lateness*lateness+e.late.second)/(lateness+e.late.first) > goal
 }

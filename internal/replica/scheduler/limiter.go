@@ -225,7 +225,7 @@ func (l *Limiter) scheduleDispatch() {
 }
 
 func (l *Limiter) dispatchWork() {
-	for capacity := l.computeCapacity(); !l.isStopped; {
+	for capacity := l.computeCapacity() - l.controller.computeQueuePenalty(); !l.isStopped; {
 		p := l.queue.pop(func(p *Permit) bool { return l.canRun(p, capacity) })
 		if p == nil {
 			break
@@ -249,7 +249,7 @@ func (l *Limiter) HandleTick() {
 	c := &l.controller
 	transitTime, goal := l.computeTransitTime(), c.getGoal()
 	var late latenessMoments
-	var lateCount int
+	var queuedCount int
 	var punctualCount, earlierWeight float64
 	for element := l.running.Front(); element != nil; {
 		p := element.Value.(*Permit)
@@ -263,12 +263,14 @@ func (l *Limiter) HandleTick() {
 		case lateness <= goal || p.IsRefusable:
 			punctualCount++
 		default:
-			lateCount++
+			if lateness > queuedFactor*goal {
+				queuedCount++
+			}
 			late.first, late.second = late.first+lateness, late.second+lateness*lateness
 		}
 	}
 	c.recent.late = latenessMoments{late.first / max(punctualCount, 1), late.second / max(punctualCount, 1)}
-	c.recent.lateCount = lateCount
+	c.recent.queuedCount = queuedCount
 	if c.probe != nil {
 		c.probe.earlierWeight = earlierWeight
 	}
