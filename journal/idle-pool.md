@@ -56,6 +56,13 @@ That alone would find a failed member of 300 only after 2.7 s. So the leader ask
 
 Most of the rest is the replicas' 120 messages a second to each other, and their threads' wake-ups.
 
+With silent members in every committee, every operator misses sessions, so each replica sent 100 deal probes a second to 300 operators (computed). A signature of the last second now replaces the probe.
+
+| not changed | why |
+|---|---|
+| The probes of an offline operator that keeps its links: 20 a second per replica | Rarer ones would delay its return |
+| TCP keepalives on idle links: 300 packets a second on a follower of 300 operators (computed) | An operator would notice later that a replica has closed its link during a partition |
+
 ## Scans
 
 | scan | before | now |

@@ -104,6 +104,20 @@ func TestSelectivelySilentOperatorCostsFewProbes(t *testing.T) {
 	}
 }
 
+func TestOperatorThatHasJustSignedIsNotProbed(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 4, CommitteeSize: 4, Threshold: 3})
+	for _, silent := range c.Genesis.Operators {
+		c.Intercept = func(m *refereetest.Message) {
+			m.IsDropped = m.From == silent.SigningKey && (refereetest.HasType[*message.DealResponse](m) ||
+				refereetest.HasType[*message.AcknowledgementSubmission](m))
+		}
+		c.CreateKeys(c.Leader, 1)
+	}
+	c.Loop.Advance(time.Second)
+	c.RequireEqual("the number of probes, which only the first operator needs",
+		len(refereetest.ListSent[*message.DealProbe](c)), protocol.RefereeCount)
+}
+
 func TestOperatorAnswersADealProbeUnlessItLacksTheEpoch(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	keys := getFirstOperator(c).GetCurrentEpoch().Keys

@@ -14,6 +14,9 @@ import (
 // It also separates the probes of an operator that answers them and keeps missing sessions.
 const dealProbeTimeout = 3 * time.Second
 
+// recentSignatureAge is the time for which a signature in a disputed session replaces a deal probe.
+const recentSignatureAge = time.Second
+
 // dealProbe is the state of one operator's deal probes. Its times are on observer.clock.
 type dealProbe struct {
 	// silenceStart is the time of the first round of probes after the last answer.
@@ -38,9 +41,13 @@ type dealerChanged struct {
 func (o *observer) probeAbsentMembers(event machine.Committed) {
 	for _, result := range event.Results {
 		if result.ClosedSession != nil && result.ClosedSession.State != state.SessionUnanimous {
-			members := result.ClosedSession.Members
-			for member := range (protocol.NewIndexRange(len(members)) &^ selectAnsweringMembers(&result)).All() {
-				o.startDealProbes(members[member-1].Operator)
+			answering := selectAnsweringMembers(&result)
+			for index, member := range result.ClosedSession.Members {
+				if answering.Contains(protocol.Index(index + 1)) {
+					o.signatureExpiries[member.Operator] = o.clock + recentSignatureAge
+				} else if o.clock >= o.signatureExpiries[member.Operator] {
+					o.startDealProbes(member.Operator)
+				}
 			}
 		}
 	}

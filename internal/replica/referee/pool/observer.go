@@ -40,6 +40,8 @@ type observer struct {
 	answerStarts map[protocol.OperatorID]time.Duration
 	dealProbes   map[protocol.OperatorID]*dealProbe
 	firstEpochs  map[protocol.OperatorID]*firstEpoch
+	// signatureExpiries holds the time on clock until which each operator has shown that it can deal.
+	signatureExpiries map[protocol.OperatorID]time.Duration
 	// isVerifyingEpoch holds the operators whose first epoch is being verified.
 	isVerifyingEpoch map[protocol.OperatorID]bool
 
@@ -81,7 +83,7 @@ func StartObserver(c *Context) {
 	o := &observer{Context: c, peerSizes: machine.TrackPeerSizes(c), subjects: make(map[protocol.OperatorID]*subject),
 		answerStarts: make(map[protocol.OperatorID]time.Duration), firstEpochs: make(map[protocol.OperatorID]*firstEpoch),
 		dealProbes: make(map[protocol.OperatorID]*dealProbe), trackedSize: view.GetSize(),
-		isVerifyingEpoch: make(map[protocol.OperatorID]bool)}
+		isVerifyingEpoch: make(map[protocol.OperatorID]bool), signatureExpiries: make(map[protocol.OperatorID]time.Duration)}
 	for _, operator := range view.GetRegistry().Operators {
 		if operator.Availability != record.AvailabilityOnline {
 			o.startProbes(operator.ID).judgedSize = 0 // A leader may have skipped it before this process started.
