@@ -100,7 +100,16 @@ class VerdictWatch:
     def watch_verdicts(self) -> None:
         """Run `verdict list --follow` from the last cursor that it has printed, until it is killed."""
         self.process = process = self.run.cluster.start_program(
-            "verdict", "list", "--follow", "--after", self.cursor, "--profile", self.identity.profile_file, "--json"
+            "verdict",
+            "list",
+            "--follow",
+            "--after",
+            self.cursor,
+            "--profile",
+            self.identity.profile_file,
+            "--json",
+            "--timeout",
+            "10m",  # This limits the first listing, which can start during an outage.
         )
         for fields in map(json.loads, process.stdout or ()):
             self.cursor = fields["cursor"]
