@@ -36,6 +36,8 @@ If no dealing follows the t-th, the others get the bodies at once, as before. Th
 
 An idle runner still sends stragglers the bodies early, because that starts the complaint windows. The cluster's load can miss one slow machine, so a runner with more than 16 sessions saves work too.
 
+On 155 two-core machines at 677 flooded keys a second, a traced key then had 31.2 acknowledgements and 136 KB of updates, and no session was aborted. The pool was two thirds idle in that run, so it does not show the loop under overload.
+
 ## Redraws
 
 Ten silent members and a lost failure domain leave fewer than t. The leader drew again only beside members that *refused*, so such a request waited for three runners to give up: 11 s.

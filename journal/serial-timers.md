@@ -45,6 +45,8 @@ The search found three flaws in the first version:
 2. Colluders that answered just before the straggler's timer brought back the longer, estimated grace period.
 3. A late dealer whose windows ended just before the closing replaced the signed draft.
 
+The dearest of 40 strategies in `TestSearchCostStrategies` took 1.48 times the processor time of a flood, against 1.69 before, in one noisy run each.
+
 `worst-delay` now also keeps one dealing back. One strategy makes nine honest dealers justify twice, which costs pads and no time.
 
 ## Earlier requests
@@ -52,6 +54,7 @@ The search found three flaws in the first version:
 - **Justifications are requested once f members have rejected a dealing.** [idle-latency](idle-latency.md) rejected that for 5 ms. With a slow honest member it saves one of its three answers: the median flooded key with 10% late operators fell from 1,426 to 1,038 ms, and without any from 76 to 56 ms (virtual time). It helps only against colluders that reject.
 - **The verifier gets the justifications as they arrive,** in seven more messages. A separate worker decides that by its own load, because the replicas are usually busy long before it is. On one machine, the time from the last justification to the second signature was 6 to 7 ms before and after, so this is for two-core workers, where it was 48 ms. It was not measured there.
 - **The runner calls a draft final without waiting for its replica's receipt,** and the replica sends the key once it has both signatures. That removes two hops between a separate worker and its replica.
+- **A runner avoids a slow verifier.** It chose by unfinished tasks, of which it rarely has any, so a replica whose machine was slow kept its full share. On separate machines, that added 250 ms to the slowest keys. One that answers 100 ms late now verifies 9 of 160 keys instead of 42 (virtual time).
 
 ## A new pool
 

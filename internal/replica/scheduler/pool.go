@@ -19,6 +19,8 @@ const (
 	// A timeout is at least timeoutFactor times the usual delay of an answer, and covers that many round trips.
 	timeoutFactor    = 3
 	answerWindowSize = 32
+	// slowAnswerMargin keeps the noise of short tasks from making a worker suspect.
+	slowAnswerMargin = 50 * time.Millisecond
 	// maxProgressFactor is the number of timeouts for which reports of progress postpone a hedge.
 	maxProgressFactor = 8
 	// A suspected worker gets one trial task after minTrialDelay, which doubles with each failed trial.
@@ -200,6 +202,20 @@ func (t *Task) SampleAnswer() {
 		t.pool.answerDelays.AddSample(t.pool.loop.Now() - t.startTime)
 	}
 	t.RecordAnswer()
+}
+
+// JudgeAnswer is SampleAnswer for a task whose duration depends only on its worker. An answer that is in time, but much
+// slower than usual, makes the pool suspect the worker, or continue to.
+func (t *Task) JudgeAnswer() {
+	delays := &t.pool.answerDelays
+	if t.isAnswered || t.GetAge() <= timeoutFactor*delays.FindLowerQuartile()+slowAnswerMargin {
+		t.SampleAnswer()
+		return
+	}
+	delays.AddSample(t.GetAge())
+	t.isAnswered = true
+	t.CancelHedge()
+	t.pool.SuspectWorker(t.Worker)
 }
 
 // CancelHedge stops the timeout without a judgment of the worker.

@@ -278,7 +278,7 @@ func (c *collector) handleReceipt(receipt *message.DraftReceipt) {
 		return
 	}
 	if task != nil {
-		task.SampleAnswer()
+		task.JudgeAnswer()
 	}
 	for other, state := range r.states {
 		if state == verifierRefused && other != replica {

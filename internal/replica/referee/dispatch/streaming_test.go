@@ -76,3 +76,23 @@ func TestEvidenceBeforeTheSecondSignatureDisqualifies(t *testing.T) {
 		t.Fatal("the equivocator qualified")
 	}
 }
+
+// One follower signs 100 ms late, which is within every timeout.
+func TestSlowVerifierGetsFewDrafts(t *testing.T) {
+	const keyCount, maxSlowCount = 160, 16
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	slowCount := 0
+	c.Intercept = func(m *refereetest.Message) {
+		if refereetest.HasType[*message.KeyVerification](m) && m.From == c.Followers[0].GetIdentityKey() {
+			m.Delay, slowCount = 100*time.Millisecond, slowCount+1
+		}
+	}
+	for range keyCount {
+		c.CreateKeys(c.Leader, 1)
+		c.Loop.Advance(20 * time.Millisecond)
+	}
+	t.Log(slowCount, "slow drafts")
+	if slowCount == 0 || slowCount > maxSlowCount {
+		t.Fatalf("the slow replica verified %d of %d keys, expected 1 to %d", slowCount, keyCount, maxSlowCount)
+	}
+}
