@@ -24,7 +24,7 @@ const (
 	// receiver a verification, memory and connection attempts.
 	knownWorkerCount  = 4 * protocol.MaxWorkerCount
 	newWorkerInterval = time.Minute
-	// Among minDedicationCount ready workers, one with a duty takes no sessions: the duty then needs half of its time.
+	// Among minDedicationCount ready workers, one with outcomes or pads takes no sessions: they need half of its time.
 	minDedicationCount = 6
 )
 
@@ -154,7 +154,7 @@ func (t *Table) setWorkers(changed *list, workers []message.ListedWorker) {
 	if len(changed.readyKeys) >= minDedicationCount {
 		changed.readyKeys = slices.DeleteFunc(changed.readyKeys, func(key signature.PublicKey) bool {
 			return slices.ContainsFunc(workers, func(w message.ListedWorker) bool {
-				return w.Key == key && w.Duty != message.DutyNone
+				return w.Key == key && w.Duty != message.DutyNone && w.Duty != message.DutySegments
 			})
 		})
 	}

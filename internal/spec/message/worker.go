@@ -13,10 +13,12 @@ type Duty uint8
 // The duties.
 const (
 	DutyNone Duty = iota
-	// DutyFanOut serves a follower's outcome streams, and sends its segments to the witnesses.
+	// DutyFanOut serves a follower's outcome streams. It includes DutySegments unless another worker has that.
 	DutyFanOut
 	// DutyPads relays the signed pads of all dealers. Only the leader gives it.
 	DutyPads
+	// DutySegments sends a follower's segments to the witnesses, so that they do not queue behind outcomes.
+	DutySegments
 )
 
 // ListedWorker is an entry of a WorkerList.

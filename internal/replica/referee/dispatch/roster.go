@@ -90,6 +90,7 @@ type separateWorker struct {
 	reportTime time.Duration
 	// reportDelay samples how late the reports are, which also shows a starved machine that only verifies.
 	draftDelay, reportDelay peakDelay
+	capacity                dutyState
 }
 
 func startRoster(c *Context, config RosterConfig, sessions *openSessions) *roster {
@@ -177,7 +178,7 @@ func (r *roster) configureWorkers(configured WorkersConfigured) {
 // publishLists sends the replica's list to those who lack it. With isRefresh, all replicas get it.
 func (r *roster) publishLists(isRefresh bool) {
 	r.markSlowWorkers()
-	r.assignDuty()
+	r.assignDuties()
 	var workers, dialed []message.ListedWorker
 	for _, w := range r.workers {
 		workers = append(workers, w.ListedWorker)
@@ -266,6 +267,7 @@ func (r *roster) handleReport(from machine.Peer, report *message.WorkerReport) {
 		w.reportDelay.addSample(max(1, r.Now()-w.reportTime-message.WorkerReportInterval), r.Now())
 	}
 	w.report, w.reportTime, w.silentTickCount = report, r.Now(), 0
+	w.capacity.addUtilization(report.UtilizationPercent)
 	requiredPercent := readyPercent
 	if wasReady || w.activeTickCount >= warmUpTickCount {
 		requiredPercent = minLinkPercent

@@ -116,7 +116,10 @@ func (w *writer) relayAssignedSegments(replica int) {
 			return false
 		}
 		s := w.assigned[index]
-		worker, hasWorker := w.FindWorker(w.ReplicaIndex, message.DutyFanOut)
+		worker, hasWorker := w.FindWorker(w.ReplicaIndex, message.DutySegments)
+		if !hasWorker {
+			worker, hasWorker = w.FindWorker(w.ReplicaIndex, message.DutyFanOut)
+		}
 		if s.request != nil && hasWorker &&
 			signature.Verify(w.GetView().GetAuthority().Referees[replica].Key, s.digest, signed.Signature) {
 			header := &s.request.Header
