@@ -22,15 +22,16 @@ Means per session, for ten flooders, a busy runner, and 30% of the operators lat
 | One batch of late dealings, bodies only for possible recipients, and the wait for t cooperative dealers | 63 | 213 | 891 | 0 | 1,684 |
 | And the wait for needed dealings, and no repeated descriptor | 40 | 64 | 310 | 0 | 1,684 |
 | And [earlier requests](serial-timers.md#earlier-requests) and the hedges below | 44 | 67 | 332 | 0 | 1,586 |
+| And samples of 0 where the wait gained nothing | 39 | 49 | 274 | 0 | 1,558 |
 
-The descriptor alone is 199 against 131 KB without late members. With 10% late, the first and last rows are 111 and 48 acknowledgements, and 1,039 and 282 KB.
+The descriptor alone is 199 against 131 KB without late members. With 10% late, the first and last rows are 111 and 39 acknowledgements, and 1,039 and 218 KB.
 
 - **One batch.** A member's dealing precedes its acknowledgement on the same link. So once t members have accepted the first dealings, the runner holds the dealing of every member that it needs, and serving any earlier gains nothing.
-- **Needed dealings.** Flooders deal at once, so the t-th dealing is that of the 11th honest member, and the grace period derived from it. The runner now also samples the t-th dealing of the members that turn out to cooperate. Faulty members cannot raise that beyond the slowest honest one.
+- **Needed dealings.** Flooders deal at once, so the t-th dealing is that of the 11th honest member, and the grace period derived from it. The runner now also samples the t-th dealing of the members that turn out to cooperate. Faulty members cannot raise that beyond the slowest honest one. A sample counts as 0 if the ordinary grace period sufficed, because the longer wait otherwise only served silent members.
 - **t cooperative dealers.** The honest dealers alone are t, so waiting for that many gives faulty members nothing that silence does not give them. **The price is latency:** with 10% late, the median rose from 601 to 1,426 ms, because the slowest honest dealer used to be left out. Earlier requests brought it to 1,038.
 - **The size limit** counted signed pads like encryptions, and dropped dealers from keys that were far below it. It now counts their bytes. Our first version made 20 encryptions and one receipt of pads exceed the limit, which t dealers must never do.
 
-With nobody faulty, a late member is a recipient like a faulty one, and still costs its dispute: 159 acknowledgements became 97, and 1,649 KB became 1,074. Waiting for it instead would let faulty members choose the wait.
+With nobody faulty, a late member is a recipient like a faulty one, and still costs its dispute: 159 acknowledgements became 97, and 1,649 KB became 1,095. With the [shorter sum of allowances](serial-timers.md), 161 of those 744 dealers were left out instead of 127, and 61 instead of 59 with 10% late. On real processes with one faulty member per committee and saturated cores, at most 0.025% were, against 0.04 and 0.16% before (50 operators, one run each of `worst-delay` and the flood). Waiting for it instead would let faulty members choose the wait.
 
 If no dealing follows the t-th, the others get the bodies at once, as before. That is how silence looks, and waiting would start their windows a round later.
 

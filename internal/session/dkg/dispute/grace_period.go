@@ -25,7 +25,8 @@ type roundDelays struct {
 	acknowledgements dkg.DelayEstimator
 	// majority is the time from then until most members had answered.
 	majority dkg.DelayEstimator
-	// neededDealings samples the t-th dealing of the members that then accepted all of the first.
+	// neededDealings samples the t-th dealing of the members that then accepted all of the first, or 0 if
+	// that arrived within the ordinary grace period.
 	neededDealings dkg.DelayEstimator
 }
 
@@ -137,7 +138,7 @@ func (d *dispute) startDealingGrace() {
 		floor = minReshareGracePeriod
 	}
 	d.startGracePeriod(period, &delays.dealings, floor, 0)
-	if d.savesWork && !d.session.IsReshare() {
+	if d.ordinaryGraceEnd = period.deadline; d.savesWork && !d.session.IsReshare() {
 		period.deadline = max(period.deadline, d.startTime+min(delays.neededDealings.GetUpperBound(), dkg.MaxMemberWait))
 	}
 }
@@ -152,8 +153,8 @@ func (d *dispute) sampleNeededDealings(members protocol.IndexSet) {
 	if threshold := int(d.session.Threshold); len(times) >= threshold && !d.session.IsReshare() {
 		slices.Sort(times)
 		delay := min(times[threshold-1]-d.startTime, dkg.MaxMemberWait)
-		if times[threshold-1] <= d.dealingGrace.quorumTime { // The round has waited for them anyway.
-			delay = d.dealingGrace.getTypicalDelay()
+		if times[threshold-1] <= d.ordinaryGraceEnd { // A longer wait would have gained nothing.
+			delay = 0
 		}
 		d.getDelays().neededDealings.AddSample(delay)
 	}

@@ -52,6 +52,8 @@ type disputeClock struct {
 	stallTime time.Duration
 	// dealingGrace follows the t-th dealing, and headerGrace the t-th answer to the headers.
 	dealingGrace, headerGrace gracePeriod
+	// ordinaryGraceEnd is the deadline of dealingGrace without the wait for needed dealings.
+	ordinaryGraceEnd time.Duration
 	// stragglerTime is when an idle runner stops waiting for answers to the headers, or 0.
 	stragglerTime time.Duration
 	// collectionEndTime is when the first round stopped waiting for dealings.
