@@ -89,6 +89,8 @@ So a leader that its own work saturates now sends a Raft batch every 30 ms and a
 
 ## Not built
 
+Workers have [since taken over](replica-traffic.md) the outcomes and the witnesses' traffic, which supersedes the first four rows.
+
 | option | gain per key on a follower (computed) | why not |
 |---|---|---|
 | A leaf that hashes a key's proofs separately, so that a member gets 3 KB instead of 12 | 46 of 150 KB | Every checker needs the new leaf. The ten recipients need their receipts anyway |

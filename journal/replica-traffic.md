@@ -60,3 +60,47 @@ One relay lets a recipient sign all dealers' batches together, and the leader's 
 
 The runner has already validated them. A single budget for what it then forwards would have let one member that never responds displace an absent victim's dealings, so the budget is per member.
 
+
+### The leader's workers only verify
+
+From 400 sessions a second, the leader assigns its own workers no sessions. That lowered its messages per key from 12.7 to 10.2, and its writes from 3.1 to 2.6 (one run each, 100 operators). From 100 a second, workers also get four states a second instead of up to 100, and send five reports instead of ten.
+
+### A duty follows utilization
+
+On the fleet, the busiest worker sent 77 MB a second, and one lost 48% of its time to other guests. So segments got a worker of their own, and duties leave an overloaded worker. The delay of a worker's reports was the other candidate for a signal, but one pause would then move a duty, and each move sends the follower's operators to the follower for a second. Only tests and the simulation have exercised this.
+
+## Result
+
+`bench-replicas --disputed --pin` ran with 300 operators and ten workers at 600 keys a second, three times per row. Each row after the second turns off one change. Other guests disturbed that machine so much that only the counts are comparable: a follower took 1.59 to 3.40 ms of CPU time per key before, and 1.55 to 1.94 after.
+
+| per key | a follower's KB | its messages | its writes | the leader's writes |
+|---|---|---|---|---|
+| Before | 140 to 144 | 9.2 to 16 | 2.2 to 4.4 | 2.4 to 4.1 |
+| **After** | **29** | **4.5 to 4.8** | **0.8** | **1.8 to 2.0** |
+| Outcomes from the follower | 120 to 125 | | | |
+| Proposals instead of assignments | 48 to 50 | 5.3 to 6.1 | 1.0 to 1.3 | |
+| Segments without the longer interval | 29 | 5.8 to 6.9 | 1.3 to 1.6 | |
+| Sessions' messages without a delay | 28 | 4.6 to 5.4 | 1.1 to 1.5 | 2.1 to 2.6 |
+| Raft without the longer interval | 28 | 4.7 to 5.5 | 0.8 to 1.1 | |
+
+The last row shows little, because the saturated leader used its interval for a busy cluster anyway. The leader sends 67 to 69 KB per key, which **misses** the aim of 40.
+
+On the fleet at 62ea2f65, with 50 workers and a fixed admission limit of 640, one run of `accusation-flood` gave 677 keys a second. A replica took 1.35 to 1.55 ms per key, against 3.6 to 4.0 for the leader before. Followers sent 26 KB per key in about 3,700 packets a second. No assignment failed.
+
+The intervals cost latency: from 150 sessions a second, a key takes 110 to 120 ms longer. A given rate thus needs more open sessions.
+
+## What remains
+
+| limit | detail |
+|---|---|
+| The leader sends each record four times | 56 of its 67 KB per key, and 40% of its time on the fleet. The record is still 14 KB, and takes 68 KB of disk writes |
+| Public-key operations | In the leader's profile, the draw's proof takes 12%, checking the record 13%, and adding the offset and signing 9% |
+| Embedded workers | They gain only the intervals and the rarer audits |
+| Faulty members | A recipient that answers only replicas, or a late dealer, still causes replicas some work, within its credit or budget. Unused dealings beyond a member's budget are not audited |
+
+| not built | gain on the leader (computed) | why not |
+|---|---|---|
+| Raft leaves the record out for the two followers that have signed it | 28 KB per key, about 5% of its CPU time on loopback | A follower must rebuild an entry before Raft may see it, and needs a fallback when it cannot. On separate machines, this is the next step |
+| Half-aggregated signatures | About 6% | Evidence needs the single signatures |
+| Tags of 8 bytes for pads | Fewer bytes per record | Too short to be secure |
+| Our own verification of the draw's proof | About 4% | More curve arithmetic to maintain |
