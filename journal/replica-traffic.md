@@ -93,14 +93,14 @@ The intervals cost latency: from 150 sessions a second, a key takes 110 to 120 m
 
 | limit | detail |
 |---|---|
-| The leader sends each record four times | 56 of its 67 KB per key, and 40% of its time on the fleet. The record is still 14 KB, and takes 68 KB of disk writes |
+| The leader sends each record four times | 56 of its 67 KB per key. On the fleet, the tunnel and the kernel's threads took a quarter of its busy samples. The record is still 14 KB, and takes 68 KB of disk writes |
 | Public-key operations | In the leader's profile, the draw's proof takes 12%, checking the record 13%, and adding the offset and signing 9% |
 | Embedded workers | They gain only the intervals and the rarer audits |
 | Faulty members | A recipient that answers only replicas, or a late dealer, still causes replicas some work, within its credit or budget. Unused dealings beyond a member's budget are not audited |
 
 | not built | gain on the leader (computed) | why not |
 |---|---|---|
-| Raft leaves the record out for the two followers that have signed it | 28 KB per key, about 5% of its CPU time on loopback | A follower must rebuild an entry before Raft may see it, and needs a fallback when it cannot. On separate machines, this is the next step |
+| Raft leaves the record out for the two followers that have signed it | 28 KB per key, about 5% of its CPU time | A follower must rebuild an entry before Raft may see it, and needs a fallback when it cannot. |
 | Half-aggregated signatures | About 6% | Evidence needs the single signatures |
 | Tags of 8 bytes for pads | Fewer bytes per record | Too short to be secure |
 | Our own verification of the draw's proof | About 4% | More curve arithmetic to maintain |
