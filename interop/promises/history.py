@@ -158,6 +158,7 @@ class ShareExport:
     message: str
     share: Json
     is_required: bool
+    is_offline: bool = False  # `share recover`, which needs no authorization.
 
 
 @dataclasses.dataclass
@@ -183,8 +184,9 @@ class History:
     genesis: Json = dataclasses.field(default_factory=dict)
     cheaters: list[str] = dataclasses.field(default_factory=list)
     has_lost_after: bool = False
-    # The final ledger.
+    # The final ledger, which has stubs for pruned entries, and the archive, which has the originals.
     records: list[Record] = dataclasses.field(default_factory=list)
+    archived_records: list[Record] = dataclasses.field(default_factory=list)
     calls: list[Call] = dataclasses.field(default_factory=list)
     faults: list[Fault] = dataclasses.field(default_factory=list)
     disasters: list[Disaster] = dataclasses.field(default_factory=list)

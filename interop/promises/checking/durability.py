@@ -1,5 +1,6 @@
 """Copies of the ledger, witnesses, disasters, erasures and pruning."""
 
+import dataclasses
 import math
 from collections.abc import Iterator
 
@@ -110,6 +111,15 @@ def check_pruning(context: Context) -> Iterator[Violation]:
                 "L13/pruned-without-backup",
                 f"ledger index {record.index} was pruned at index {pruning_index}, before a recorded backup held its "
                 f"list at index {record.list_index}",
+            )
+        originals = context.history.archived_records[record.index : record.index + 1]
+        if context.history.archived_records and not any(
+            not original.list_index
+            and dataclasses.replace(original, qualified=(), list_index=record.list_index) == record
+            for original in originals
+        ):
+            yield Violation(
+                "L13/unarchived-entry", f"the archive lacks the original of the stub at index {record.index}"
             )
         generations = ledger.generations[record.public_key]
         if record.kind == "issue" and not 0 < generations.get_value(record.index) < generations.get_value(

@@ -331,6 +331,7 @@ class Plants:
             "L13/pruned-without-backup": change_record(
                 "issue", lambda record: not record.list_index, list_index=len(ledger.records) - 1
             ),
+            "L13/unarchived-entry": change_record("open", list_index=len(ledger.records) - 1, generation=10**6),
             "L13/pruned-needed-generation": change_record(
                 "issue",
                 lambda record: record is ledger.issues[record.public_key][-1],

@@ -44,7 +44,7 @@ def check_export(context: Context, export: ShareExport, keys: dict[tuple[str, in
         call.request["public_key"] == public_key and export.start - 330 < call.start < export.end
         for call in context.calls_by_operation["authorize_export"]
     )
-    if ledger.credentials[export.key.tenant].get_value(window[0]).active_key and not is_granted:
+    if ledger.credentials[export.key.tenant].get_value(window[0]).active_key and not (is_granted or export.is_offline):
         yield Violation("L7/unauthorized-export", f"{description} succeeded without an authorization")
 
 

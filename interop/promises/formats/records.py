@@ -254,6 +254,7 @@ def decode_pruned_entry(record: Record, decoder: Decoder, earlier_records: list[
         record.public_key = earlier_records[decoder.read_uint()].public_key
         decoder.read_fixed(32)
     else:  # Confirmations: the open index, a flag, and an empty list of approvals.
+        record.kind = "record_30"
         decoder.read_list(lambda: (decoder.read_uint(), decoder.read_flag(), decoder.read_uint()))
     record.leaf_hash, record.list_index = decoder.read_fixed(32), decoder.read_uint()
 

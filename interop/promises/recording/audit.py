@@ -6,7 +6,7 @@ import random
 import time
 
 from cluster.node import Node
-from history import Json, Key
+from history import Json, Key, ShareExport
 from recording.monitors import Archive, NodeMonitor, record_ledger
 from recording.read_load import ReadLoad
 from recording.signing_load import SigningLoad
@@ -14,6 +14,7 @@ from recording.threads import map_in_parallel
 
 # The number of keys that each check selects, if there are more.
 CHECKED_KEY_COUNT, SIGNING_KEY_COUNT, ECDSA_KEY_COUNT, SHARE_KEY_COUNT, FILE_KEY_COUNT = 400, 150, 2, 4, 15
+RECOVERED_KEY_COUNT = 200
 PROGRESS_TIMEOUT = 90
 
 
@@ -154,6 +155,27 @@ class Audit:
         ):
             self.read_load.verify_export(self.run.observer, "evidence", verdict.ledger_index, is_required=True)
 
+    def recover_shares(self) -> None:
+        """Derive one operator's shares from its key file and a ledger export."""
+        cluster, node, start = self.run.cluster, random.choice(self.operators), time.time()
+        path = cluster.directory / "recovery-data.jsonl"
+        result = cluster.run_program("ledger", "export", "--recovery-data", "--profile", self.run.observer.profile_file)
+        if result.returncode == 0:
+            path.write_text(result.stdout)
+            result = cluster.run_program(
+                "share", "recover", path, "--key-file", node.key_file, "--genesis", cluster.genesis_file, "--json"
+            )
+        if not self.run.record_expectation("L8", "`share recover` succeeds", result.returncode and result.stderr):
+            return
+        shares = {share["public_key"]: share for share in map(json.loads, result.stdout.splitlines())}
+        for key in sample_keys(
+            [key for key in self.list_open_keys() if node.name in key.committee], RECOVERED_KEY_COUNT
+        ):
+            share = shares.get(key.public_key, {})
+            self.run.history.share_exports.append(
+                ShareExport(key, node.name, start, time.time(), 0 if share else 4, "`share recover`", share, True, True)
+            )
+
     def record_ledgers(self, archive: Archive) -> None:
         export = ""
 
@@ -203,5 +225,6 @@ class Audit:
         history.audit_start = time.time()
         self.use_keys()
         self.export_shares_and_files()
+        self.recover_shares()
         history.audit_end = time.time()
         self.record_ledgers(archive)

@@ -29,7 +29,7 @@ def record_ledger(run: Run, node: Node) -> tuple[str, str]:
     if code != "ok":
         return content.decode(), ""
     header, *lines = content.splitlines()
-    records = decode_ledger(bytes.fromhex(json.loads(line)["entry"]) for line in lines)
+    records = decode_ledger(bytes.fromhex(fields.get("entry") or fields["pruned"]) for fields in map(json.loads, lines))
     run.history.ledger_copies.append(
         LedgerCopy(node.name, [record.leaf_hash for record in records], json.loads(header)["checkpoint"])
     )
@@ -87,6 +87,7 @@ class Archive:
         self.disable_process()
         secret = bytes.fromhex(json.loads(self.run.cluster.replicas[0].key_file.read_text())["referee_secret"])
         records = decode_ledger([genesis_entry, *read_archive_entries(self.directory, secret)])
+        self.run.history.archived_records = records
         self.run.history.ledger_copies.append(LedgerCopy("archive", [record.leaf_hash for record in records]))
 
 

@@ -249,5 +249,7 @@ class ReadLoad:
         tenant, verdicts = self.tenants.choose_tenant(), self.run.history.watched_verdicts
         if verdicts and random.random() < 0.2:
             self.verify_export(tenant.identity, "evidence", verdicts[-1].ledger_index)
+        elif random.random() < 0.05 and not self.run.options.concurrency:
+            self.verify_export(tenant.identity, "ledger")
         else:
             self.verify_export(tenant.identity, "key", tenant.choose_key().vault_id)
