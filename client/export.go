@@ -86,28 +86,33 @@ func (c *Client) StreamKeyFile(ctx context.Context, vaultID string, output io.Wr
 // ExportLedger streams the whole ledger to output. Package verify checks it. If its replica is lost, another one
 // completes the file. An error leaves a truncated file, which the checker refuses.
 func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
+	return c.exportLedger(ctx, newLedgerSplicer(output))
+}
+
+// ExportLedgerWithRecoveryData is ExportLedger with all that operators need to derive their shares offline.
+func (c *Client) ExportLedgerWithRecoveryData(ctx context.Context, output io.Writer) error {
 	splicer := newLedgerSplicer(output)
+	splicer.hasRecoveryData = true
+	return c.exportLedger(ctx, splicer)
+}
+
+func (c *Client) exportLedger(ctx context.Context, splicer *ledgerSplicer) error {
+	openStream := func(ctx context.Context, service serviceClient,
+		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.ExportLedgerResponse], error) {
+		request := &keyforgev1.ExportLedgerRequest{Pin: pin, IncludeRecoveryData: splicer.hasRecoveryData}
+		if splicer.hasRecoveryData { // A longer ledger may have released some of that data.
+			request.RepeatedSize = splicer.entryCount
+		}
+		return service.ExportLedger(ctx, request)
+	}
 	if err := c.repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
 		splicer.startStream()
-		err := c.exportLedger(ctx, splicer, false)
+		err := copyChunks(ctx, c, splicer, openStream)
 		return len(splicer.stream.header) > 0, err
 	}); err != nil && !errors.Is(err, errExportComplete) {
 		return err
 	}
 	return splicer.checkCompletion()
-}
-
-// ExportLedgerWithRecoveryData is ExportLedger with all that operators need to derive their shares offline.
-// It fails over like StreamKeyFile, because a replica with a longer ledger may have released some of that data.
-func (c *Client) ExportLedgerWithRecoveryData(ctx context.Context, output io.Writer) error {
-	return c.exportLedger(ctx, output, true)
-}
-
-func (c *Client) exportLedger(ctx context.Context, output io.Writer, includeRecoveryData bool) error {
-	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
-		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.ExportLedgerResponse], error) {
-		return service.ExportLedger(ctx, &keyforgev1.ExportLedgerRequest{Pin: pin, IncludeRecoveryData: includeRecoveryData})
-	})
 }
 
 // BackUpReferee streams one replica's backup file, with every record that was committed before the call. It

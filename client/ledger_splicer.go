@@ -24,6 +24,8 @@ var errExportPruned = fmt.Errorf("%w: the export's replica was lost, and others 
 // checkpoint. A later stream must repeat the written entries, and supplies the remaining ones of that checkpoint.
 type ledgerSplicer struct {
 	output io.Writer
+	// hasRecoveryData keeps the lines after the entries. Every stream must then end with the same checkpoint.
+	hasRecoveryData bool
 	// entryCount is the checkpoint's size, or 0 before the header is written.
 	entryCount, writtenEntryCount uint64
 	// pruneIndex is that of the first header. A stream with another one has other lines.
@@ -69,6 +71,9 @@ func (s *ledgerSplicer) Write(chunk []byte) (int, error) {
 			s.writtenEntryCount++
 		}
 	}
+	if s.hasRecoveryData {
+		excess = nil
+	}
 	body = body[:len(body)-len(excess)]
 	s.writtenHash.Write(body)
 	s.writtenSize += int64(len(body))
@@ -113,6 +118,8 @@ func (s *ledgerSplicer) checkCompletion() error {
 	if s.writtenEntryCount < s.entryCount {
 		return newVerificationError("the ledger export ends after %d of %d entries; repeat it", s.writtenEntryCount,
 			s.entryCount)
+	} else if s.stream.offset < s.writtenSize {
+		return newVerificationError("two replicas export different recovery data; repeat the export")
 	}
 	return nil
 }

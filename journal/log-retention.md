@@ -18,3 +18,9 @@ The same bound replaces the fixed 8 GiB while two replicas are down. `TestTwoEmp
 ## What it costs
 
 A replica that lies about its progress, or whose catch-up never ends, makes the others' logs grow to half of their free space. `status` names it meanwhile. The log then slides as before, and never takes the space below `min_free_disk_mb`.
+
+## Measurements
+
+The tests in `replication/compaction_test.go` run in virtual time, with a log limit of 2% of the state, and require one copy.
+
+With real processes on a busy machine (60 operators, 15,600 keys, `max_raft_log_mb` 1, four operators retiring at 85 reshares a second), a wiped follower copied 164 MB once, in 2.0 s, and ran 2.7 s after its start. That copy is too short to strain the retention much, and no run has had a copy of hours.

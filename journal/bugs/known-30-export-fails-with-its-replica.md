@@ -16,13 +16,15 @@ A stream resumes by byte offset, which only its own replica can serve. Another r
 
 No [cursor](../stream-resumption.md) was needed, because an entry's line is the same on every replica. After a second without its replica, the SDK starts another export. It discards that header, checks that the written entries repeat, and stops at the first checkpoint's size.
 
-**Still open with recovery data.** A longer ledger may have released data that the first checkpoint needs, so a joined file could silently lack a share. `StreamKeyFile` and `BackUpReferee` also still fail, because their proofs and frames depend on the checkpoint throughout.
+A longer ledger may have released recovery data that the first checkpoint needs. So with that data, the SDK names the first size in `repeated_size`, and every replica writes the same lines for it. One that has deleted any of them refuses.
+
+**Still open:** `StreamKeyFile` and `BackUpReferee` fail, because their proofs and frames depend on the checkpoint throughout.
 
 `key export` therefore collects the file in memory and starts again, as `ExportKey` does. That does not suit the other streams, which can have gigabytes, and their output cannot be rewound.
 
 ## Test
 
-`TestLedgerExportContinuesOnAnotherReplica` and `TestLedgerSplicerJoinsOnlyMatchingStreams`. `TestKeyExportSurvivesTheLossOfItsReplica` in `cmd/keyforge` covers `key export`. `TestExportWithRecoveryDataFailsWithItsReplica` and `TestStreamsWithoutAFailoverFailWithTheirReplica` are expected failures.
+`TestLedgerExportContinuesOnAnotherReplica` and `TestLedgerSplicerJoinsOnlyMatchingStreams`. `TestKeyExportSurvivesTheLossOfItsReplica` in `cmd/keyforge` covers `key export`. `TestExportWithRecoveryDataContinuesOnAnotherReplica` and `TestLaterReleasesDoNotChangeAnExport` cover recovery data. `TestStreamsWithoutAFailoverFailWithTheirReplica` is an expected failure.
 
 ## Cost
 

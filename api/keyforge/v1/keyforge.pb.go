@@ -2023,8 +2023,10 @@ type ExportLedgerRequest struct {
 	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	// Appends the recovery data of disputed keys, from which absent members can decrypt their shares.
 	IncludeRecoveryData bool `protobuf:"varint,2,opt,name=include_recovery_data,json=includeRecoveryData,proto3" json:"include_recovery_data,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// To complete an interrupted export, the size of its checkpoint. The first line then has no signatures.
+	RepeatedSize  uint64 `protobuf:"varint,3,opt,name=repeated_size,json=repeatedSize,proto3" json:"repeated_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportLedgerRequest) Reset() {
@@ -2069,6 +2071,13 @@ func (x *ExportLedgerRequest) GetIncludeRecoveryData() bool {
 		return x.IncludeRecoveryData
 	}
 	return false
+}
+
+func (x *ExportLedgerRequest) GetRepeatedSize() uint64 {
+	if x != nil {
+		return x.RepeatedSize
+	}
+	return 0
 }
 
 type ExportLedgerResponse struct {
@@ -2828,10 +2837,11 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x03pin\x18\x02 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"_\n" +
 	"\x15StreamKeyFileResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
-	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"m\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\x92\x01\n" +
 	"\x13ExportLedgerRequest\x12\"\n" +
 	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x122\n" +
-	"\x15include_recovery_data\x18\x02 \x01(\bR\x13includeRecoveryData\"^\n" +
+	"\x15include_recovery_data\x18\x02 \x01(\bR\x13includeRecoveryData\x12#\n" +
+	"\rrepeated_size\x18\x03 \x01(\x04R\frepeatedSize\"^\n" +
 	"\x14ExportLedgerResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
 	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"H\n" +

@@ -12,6 +12,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -146,6 +147,11 @@ func (s *server) ExportLedger(
 	if err != nil {
 		return err
 	}
+	if repeatedSize := request.GetRepeatedSize(); repeatedSize > 0 {
+		if checkpoint, err = shortenExport(view, checkpoint, repeatedSize); err != nil {
+			return err
+		}
+	}
 	send := func(chunk []byte, proof *keyforgev1.LedgerProof) error {
 		return stream.Send(&keyforgev1.ExportLedgerResponse{Chunk: chunk, Ledger: proof})
 	}
@@ -168,4 +174,18 @@ func (s *server) findExportSize(ctx context.Context, view *ledger.View) (uint64,
 		return 0, err
 	}
 	return min(prefix.checkpoint.Size, view.Size), nil
+}
+
+// shortenExport returns the unsigned checkpoint of the first size entries of certified.
+func shortenExport(view *ledger.View, certified *record.Checkpoint, size uint64) (*record.Checkpoint, error) {
+	switch backupSize, err := view.GetBackupSize(); {
+	case err != nil:
+		return nil, err
+	case size > certified.Size:
+		return nil, refusal.New(refusal.InvalidArgument, "repeated_size is %d, expected at most %d", size, certified.Size)
+	case backupSize > size:
+		return nil, refusal.New(refusal.Rejected, "the export's replica was lost, and a backup of %d entries has since "+
+			"released recovery data of the first %d; repeat the export", backupSize, size)
+	}
+	return view.ComputePrefixCheckpoint(size)
 }

@@ -95,19 +95,16 @@ func TestLedgerExportFailsOverAfterLinkOutages(t *testing.T) {
 	})
 }
 
-func TestExportWithRecoveryDataFailsWithItsReplica(t *testing.T) {
+func TestExportWithRecoveryDataContinuesOnAnotherReplica(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		alice := s.connectExporter(t)
+		var expected, actual bytes.Buffer
+		requireSuccess(t, s.connectClient(t, "alice", s.endpoints[0]).ExportLedgerWithRecoveryData(t.Context(), &expected))
 		s.loseExportingReplica()
-		knownissue.Bug{Name: "export-fails-with-its-replica"}.ExpectFailure(t, func() error {
-			err := alice.ExportLedgerWithRecoveryData(t.Context(), io.Discard)
-			if err != nil {
-				requireError(t, err, client.ErrUnavailable, "incomplete")
-			}
-			return err
-		})
-		if err := alice.ExportLedgerWithRecoveryData(t.Context(), io.Discard); err != nil {
-			t.Errorf("the repeated export returned %v, expected success", err)
+		if err := alice.ExportLedgerWithRecoveryData(t.Context(), &actual); err != nil ||
+			actual.String() != expected.String() {
+			t.Errorf("the export returned %v with %d bytes, expected the %d of an uninterrupted one", err, actual.Len(),
+				expected.Len())
 		}
 	})
 }

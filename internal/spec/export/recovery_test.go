@@ -140,3 +140,22 @@ func TestCheckerRefusesAnExportThatOmitsUnreleasedRecoveryData(t *testing.T) {
 		t.Errorf("the error is %v, expected one that contains %q", err, expected)
 	}
 }
+
+// A client joins the exports of two replicas by their bytes.
+func TestLaterReleasesDoNotChangeAnExport(t *testing.T) {
+	l := newDisputedLedger()
+	for _, vaultID := range []string{"second", "third"} {
+		session := l.OpenSession(vaultID, group.Ed25519)
+		keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
+		l.CommitIssue(session, keyRecord, recovery)
+	}
+	checkpoint := ledgertest.CertifyView(l.GetView(), record.CertificationQuorum).GetSigned()
+	var before, after strings.Builder
+	protocoltest.Require(0, export.WriteLedgerWithRecoveryData(&before, l.GetView(), checkpoint))
+	l.IssueKey("third", group.Ed25519)
+	l.reshareKey()
+	protocoltest.Require(0, export.WriteLedgerWithRecoveryData(&after, l.GetView(), checkpoint))
+	if after.String() != before.String() {
+		t.Error("the export differs after the release of its first and third recovery data")
+	}
+}

@@ -1,7 +1,7 @@
 package query
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 )
@@ -40,23 +40,35 @@ func (v *View) ListRecoveryIndices(startIndex uint64, limit int) (indices []uint
 	return indices, err
 }
 
-// ScanRecoveryDataAt visits the encoded recovery data that none of the first size entries has released. The rows must
-// be a snapshot. encoded is valid only during the call.
+// ScanRecoveryDataAt visits the encoded recovery data that none of the first size entries has released, in ascending
+// order on every replica. The rows must be a snapshot. encoded is valid only during the call.
 func (v *View) ScanRecoveryDataAt(size uint64, visit func(issueIndex uint64, encoded []byte) error) error {
-	if err := v.Rows.Scan(table.Recoveries.NewKey(nil), table.Recoveries.NewIndexKey(size),
-		func(key, encoded []byte) (bool, error) { return true, visit(table.ParseIndexKey(key), encoded) }); err != nil {
+	var released []uint64
+	if err := table.ScanRows(v.Rows, table.Releases.NewIndexKey(size), (table.Releases + 1).NewKey(nil),
+		func(issueIndex *table.IndexRow) bool {
+			released = append(released, uint64(*issueIndex))
+			return true
+		}); err != nil {
 		return err
 	}
-	var visitErr error
-	err := table.ScanRows(v.Rows, table.Releases.NewIndexKey(size), (table.Releases + 1).NewKey(nil),
-		func(released *table.IndexRow) bool {
-			if issueIndex := uint64(*released); issueIndex < size {
-				var encoded []byte
-				if encoded, visitErr = findArchivedRecovery(v.Rows, issueIndex); encoded != nil {
-					visitErr = visit(issueIndex, encoded)
-				}
+	slices.Sort(released)
+	visitReleased := func(end uint64) (err error) {
+		for ; len(released) > 0 && released[0] < end && err == nil; released = released[1:] {
+			var encoded []byte
+			if encoded, err = findArchivedRecovery(v.Rows, released[0]); encoded != nil {
+				err = visit(released[0], encoded)
 			}
-			return visitErr == nil
-		})
-	return cmp.Or(err, visitErr)
+		}
+		return err
+	}
+	if err := v.Rows.Scan(table.Recoveries.NewKey(nil), table.Recoveries.NewIndexKey(size),
+		func(key, encoded []byte) (bool, error) {
+			if err := visitReleased(table.ParseIndexKey(key)); err != nil {
+				return false, err
+			}
+			return true, visit(table.ParseIndexKey(key), encoded)
+		}); err != nil {
+		return err
+	}
+	return visitReleased(size)
 }
