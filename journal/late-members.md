@@ -43,24 +43,25 @@ On 155 two-core machines at 677 flooded keys a second, a traced key then had 31.
 
 Ten silent members and a lost failure domain leave fewer than t. The leader drew again only beside members that *refused*, so such a request waited for three runners to give up: 11 s.
 
-No observation tells ten silent members and one lost one from ten lost members and one slow one, except time. So a member now counts once a request has been open for 2 s. A shorter time would give ten faulty members another draw whenever an honest member is that slow. Beside members that have refused, the runner no longer waits at all once it learns who is offline.
+No observation tells ten silent members and one lost one from ten lost members and one slow one, except time. So a member now counts once a request has been open for 1.6 s. Ten faulty members get another draw whenever an honest member is that slow and one of them goes offline, so the time is as long as the target of 3 s allows. Our first choice of 2 s left only 0.2 s of that. Beside members that have refused, the runner no longer waits at all once it learns who is offline.
 
 Under a flood there was a second case. If an honest dealer was lost after its acknowledgement, t dealers qualified, but the time for proofs never started, and the key waited for the abort timer. A runner now knows the offline dealers.
 
-100 operators and 5 workers, 12 keys a second, with the leader, a worker and a tenth of the pool lost at one instant. One run each, on shared cores, before the last change for refusing members:
+The slowest create in seconds, with 100 operators and 5 workers at 12 keys a second, when the leader, a worker and a tenth of the pool are lost at one instant. One run each, on shared cores. A new leader waits 1.5 s for the heartbeats of partitioned operators.
 
-| ten per committee | fault | slowest create, s |
-|---|---|---|
-| `accusation-flood` | killed | 1.0 |
-| `selectively-silent` | killed | 2.4 |
-| `worst-delay` | killed | 2.6 |
-| `accusation-flood` | partitioned | 2.5, of which 1.5 are the new leader's wait for heartbeats |
+| ten per committee | fault | first version | without the timer beside refusals | and 1.6 s instead of 2 |
+|---|---|---|---|---|
+| `accusation-flood` | killed | 1.0 | 0.2 | |
+| `accusation-flood` | partitioned | 2.5 | 2.3 | |
+| `selectively-silent` | killed | 2.4 | 2.5 | 2.2 |
+| `worst-delay` | killed | 2.6 | 2.8 | 2.5 |
+| `worst-delay` | partitioned | | | 2.6 |
 
 ## Hedges
 
 A runner that reported progress was replaced after eight timeouts. That was too late and too early at once. In a busy cluster, two censoring runners cost 11 s. Beside one slow machine in a cluster that was not busy, every affected session got a second runner after 1.2 s and a third after 3.6 s.
 
-The leader cannot tell those cases apart, so it now hedges early but rations that: four sessions plus a sixteenth of the open ones. Two censoring runners cost under 3 s, and of 16 sessions with one slow member at most 5 are hedged.
+The leader cannot tell those cases apart, so it now hedges early but rations that: four sessions plus a sixteenth of the open ones. Two censoring runners cost under 3 s in virtual time, the slowest of 182 real keys beside three cheating ones took 3.1 s, and of 16 sessions with one slow member at most 5 are hedged.
 
 ## Not built
 

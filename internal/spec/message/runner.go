@@ -181,8 +181,8 @@ func (m *SessionAbort) Transcode(c *wire.Codec) {
 // previous one, and the session continues.
 type StallNotice struct {
 	SessionID protocol.SessionID
-	// FailingMembers have answered without accepting t dealings, or have left a request open for 2 s. An empty
-	// set withdraws the previous notice.
+	// FailingMembers have answered without accepting t dealings, or have left a request open for 1.6 s. An
+	// empty set withdraws the previous notice.
 	FailingMembers protocol.IndexSet
 	// Headers is that of SessionAbort. Every member would report each header that an abort's record lacks.
 	Headers []protocol.Header

@@ -19,7 +19,7 @@ func (m *manager) handleStall(from machine.Peer, report *message.StallReport) {
 }
 
 // checkRedraw aborts a session once fewer than t members are online and have not failed. Faulty members alone cannot
-// cause that, and members that answer within 2 s never do.
+// cause that, and members that answer within 1.6 s never do.
 func (m *manager) checkRedraw(s *session) {
 	if s.isRedrawn || s.hasResult {
 		return

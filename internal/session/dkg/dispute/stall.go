@@ -10,7 +10,7 @@ import (
 const (
 	// silenceTimeout is how long a request must stay unanswered before its member counts as failing. With the next
 	// draw's session, it stays below the 3 s that a create may take when a failure domain is lost.
-	silenceTimeout = 2 * time.Second
+	silenceTimeout = 1600 * time.Millisecond
 	// stallCheckInterval separates the checks of a stalled session, and so its notices.
 	stallCheckInterval = 100 * time.Millisecond
 )
