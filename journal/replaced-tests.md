@@ -791,4 +791,5 @@ Not yet reviewed by a model that did not write them.
 |---|---|
 | `TestConsecutiveRetirementsReshareAKeyOnce`, `TestRetirementsReshareAKeyOnceAcrossAChangeOfLeader`, `TestKnownIssueInterruptedRetirementsReshareAKeyTwice` | They submitted one record per operator, as `admin retire` did. `TestJointRetirementResharesAKeyOnce` requires the same generation for the one record that it now submits. Separate commands can reshare a key once each |
 | `TestOnlyUrgentRepairsCompeteWithClients` | The limit of four is gone: `TestBackgroundWorkFillsOnlyTheCapacityThatClientsLeave` and `TestOnlyKeysWithFewHoldersMayDelayClients` |
+| `TestExitStatusesSayWhetherARevocationOrAnArchiveSurvivesADisaster` | `admin retire` with two names is now one change, so the test submits a proposal with the same two changes as before |
 | `TestRepairRanksKeysByLiveHolders` | It compared a truncated list of 4,196 keys. It now compares the whole order of 300, with pages and queues of 8 |

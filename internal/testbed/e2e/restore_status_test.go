@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -31,6 +33,22 @@ func (l *lifecycle) requireExitStatus(expectedStatus int, expectedText string, a
 	}
 }
 
+// proposeSeparateRetirements returns the path of a proposal with one immediate retirement for each of operators.
+func (l *lifecycle) proposeSeparateRetirements(operators []*cluster.Node) (path string) {
+	var proposal administration.Proposal
+	var changes []*administration.Change
+	for _, operator := range operators {
+		path = filepath.Join(l.TempDir(), "proposal.json")
+		l.runClient("admin", "retire", "--immediate", operator.Name, "--output", path)
+		proposal.Changes = nil
+		requireNoError(l.T, json.Unmarshal(readFile(l.T, path), &proposal))
+		changes = append(changes, proposal.Changes...)
+	}
+	proposal.Changes = changes
+	requireNoError(l.T, os.WriteFile(path, protocoltest.Require(proposal.Encode()), 0o600))
+	return path
+}
+
 func TestExitStatusesSayWhetherARevocationOrAnArchiveSurvivesADisaster(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
@@ -42,11 +60,12 @@ func TestExitStatusesSayWhetherARevocationOrAnArchiveSurvivesADisaster(t *testin
 	l.runClient("key", "create", "second")
 	l.runClient("referee", "backup", "--output", directory)
 
+	proposalPath := l.proposeSeparateRetirements(operators[:2])
 	requireNoError(t, c.KillNodes(operators))
 	l.requireExitStatus(command.ExitUnavailable, "not certified yet",
 		asAdministrator("admin", "revoke-archivist", "archivist", "--timeout", "5s")...)
-	l.requireExitStatus(command.ExitUnavailable, "change 2 of 2: ", asAdministrator("admin",
-		"retire", "--immediate", operators[0].Name, operators[1].Name, "--timeout", "5s")...)
+	l.requireExitStatus(command.ExitUnavailable, "change 2 of 2: ",
+		asAdministrator("admin", "submit", proposalPath, "--timeout", "5s")...)
 	l.requireExitStatus(command.ExitUnavailable, "not certified yet",
 		asAdministrator("admin", "replace-vrf-key", "--timeout", "8s")...)
 	requireNoError(t, c.RestartNodes(operators[2:]))
