@@ -45,6 +45,21 @@ Permits also ended at the commit, before up to 475 ms of witnessing.
 | A hidden bottleneck: p99; after it loses three quarters | 0.68 s; 4.5 to 4.8 s | 0.47 s; 2.2 to 2.3 s |
 | The p99 in the 5 s after a stall of 2 s | 0.5 to 1.2 s | **1.2 to 1.4 s** |
 
+## A longer goal beside an idle pool
+
+The tables above are for a least goal of 400 ms. With it, a fleet of 50 workers and 100 pool machines issued 360 keys a second at a limit near 110, with its replicas half idle. A fixed limit of 640 gave 677 on the same machines, without an abort. The replicas' batches alone take 330 ms there, and noisy machines add to that in proportion to the load, so a probe finds a base near 300 ms and little room.
+
+So the least goal is now 660 ms while the median operator is below 55%, and 460 ms from 80% on, where more sessions only queue. That run also showed that a session of over 1 s no longer costs more, so the model's cost now doubles at 2 s.
+
+| model | least goal of 400 ms: goodput; p99 | 660 ms |
+|---|---|---|
+| Pauses, and a fixed utilization of 60% | 0.66 to 0.85; 0.9 to 1.1 s | 0.78 to 0.86; 1.2 to 1.3 s |
+| A slow machine in all committees | 0.87 to 0.98; 0.6 to 1.0 s | 0.93 to 1.0; 0.9 to 1.1 s |
+| In 40% | 0.92 to 0.98; 0.7 to 0.9 s | 0.95 to 1.0; **1.1 to 1.2 s** |
+| In 10% | 0.79 to 0.98; 1.0 to 2.5 s | 0.98 to 1.0; **1.3 to 1.7 s** |
+
+With a cost that doubles at 1 s, the longer goal would give a p99 of 2 to 3 s in the last two rows. A goal that falls with the ratio of the weighted to the plain mean repaired only the row for 40% and short timers, and was removed.
+
 ## What failed
 
 Each was tried alone, in the model unless it says otherwise.
@@ -67,4 +82,4 @@ Each was tried alone, in the model unless it says otherwise.
 
 ## What stands in the way
 
-A slow machine in a tenth of the committees, which is one operator of 300, holds the whole queue in a tenth of the sessions. With silent members the goal is 470 ms, so a session counts as queued only after 560 ms, and the model's cost doubles at 1 s. The limit then still oscillates. A shorter goal would cost rate wherever the timers are the whole latency.
+The goal bounds a mean. A slow machine in a tenth of the committees holds the whole queue in a tenth of the sessions, so their latency is twice the goal. A bound on the tail itself would also count the stragglers of a noisy fleet, which the limit does not cause.

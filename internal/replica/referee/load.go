@@ -147,6 +147,7 @@ func (m *loadMonitor) evaluateReports() {
 		busiestPercent = max(busiestPercent, sorted[len(sorted)-2])
 	}
 	m.limiter.RecordUtilization(busiestPercent)
+	m.limiter.RecordPoolUtilization(scheduler.FindMedianUtilization(percents[machine.RoleOperator]))
 
 	distance := m.node.replica.GetQuorumRoundTrip()
 	if len(roundTrips) > 0 {

@@ -3,6 +3,10 @@ package scheduler
 import "math"
 
 const (
+	// The least goal falls from idlePoolGoal to busyPoolGoal between those utilizations of the pool. Beside an idle pool,
+	// work waits for the replicas' batches, and more of it makes those cheaper.
+	idlePoolGoal, busyPoolGoal       = 1.65, 1.15
+	idlePoolPercent, busyPoolPercent = 55, BusyPercent
 	// The goal is at least queueFactor times the base. Below emptyQueueFactor times, nothing queues.
 	queueFactor, emptyQueueFactor = 1.35, 1.15
 	// A sample counts as at most maxSampleFactor times the goal or the estimate, so that one outlier cannot dominate.
@@ -60,7 +64,9 @@ type baseEstimator struct {
 	// utilizationPercent is that of the cluster's busiest role, and meanPercent that of about a second.
 	utilizationPercent int
 	meanPercent        float64
-	recent             latenessEstimator
+	// poolPercent is the mean utilization of the median operator.
+	poolPercent float64
+	recent      latenessEstimator
 	// sustained is the mean of recent over sustainedGenerationCount generations.
 	sustained float64
 	base      base
@@ -91,7 +97,12 @@ func (e *baseEstimator) isBusy() bool {
 }
 
 // getGoal returns the lateness at which the limit is stable.
-func (e *baseEstimator) getGoal() float64 { return max(1, queueFactor*e.base.lateness) }
+func (e *baseEstimator) getGoal() float64 { return max(e.getLeastGoal(), queueFactor*e.base.lateness) }
+
+func (e *baseEstimator) getLeastGoal() float64 {
+	busyness := (e.poolPercent - idlePoolPercent) / (busyPoolPercent - idlePoolPercent)
+	return idlePoolGoal + (busyPoolGoal-idlePoolGoal)*min(max(busyness, 0), 1)
+}
 
 // getProbeFactor returns the part of the limit that may be used. It recovers gradually, so that no wave of work starts.
 func (e *baseEstimator) getProbeFactor() float64 {
@@ -121,7 +132,7 @@ func (e *baseEstimator) detectJump(s sample) bool {
 	}
 	isOvertaken := s.startTime < e.lastPunctual.startTime
 	hasLoadRisen := s.hasBacklog && e.lastPunctual.hasBacklog && s.startLoad > queueFactor*e.lastPunctual.startLoad
-	if e.jumpSampleCount++; s.lateness < jumpFactor*e.getGoal() || isOvertaken || hasLoadRisen {
+	if e.jumpSampleCount++; s.lateness < jumpFactor*max(1, queueFactor*e.base.lateness) || isOvertaken || hasLoadRisen {
 		e.jumpSampleCount = 0
 	}
 	if e.jumpSampleCount < minSampleCount || e.utilizationPercent >= lowPercent || e.base.isJump {
@@ -192,12 +203,13 @@ func (e *baseEstimator) renewBase(s sample, capacity float64) bool {
 
 func (e *baseEstimator) isProbeDue(capacity float64) bool {
 	goal, b, lateness := e.getGoal(), &e.base, e.recent.getLateness()
+	isBaseBinding := goal > e.getLeastGoal()
 	isStable := max(lateness, e.sustained) < queueFactor*goal
 	// A probe cannot find more capacity in cores that the work itself fills.
 	isSaturated := isStable && e.meanPercent > saturationPercent && b.age < busyBaseLifetime &&
-		(goal == 1 || b.hasIdleCores)
+		(!isBaseBinding || b.hasIdleCores)
 	lifetime := float64(baseLifetime)
-	if e.isBusy() && goal == 1 && b.isProbed {
+	if e.isBusy() && !isBaseBinding && b.isProbed {
 		lifetime = busyBaseLifetime
 	}
 	switch {
@@ -205,7 +217,7 @@ func (e *baseEstimator) isProbeDue(capacity float64) bool {
 		return false
 	case b.load == 0 || capacity < minBaseRatio*b.load:
 		return !isSaturated
-	case b.lateness < changeFactor*b.initialLateness && goal > 1:
+	case b.lateness < changeFactor*b.initialLateness && isBaseBinding:
 		return isStable
 	default: // The limit falls first if work queues.
 		return isStable && !isSaturated && b.age >= lifetime
@@ -228,9 +240,9 @@ func (e *baseEstimator) advanceProbe(s sample, capacity float64) (factor float64
 	completed := e.recent.completed
 	hasQueueingTail := lateness > max(jumpFactor*e.getGoal(), queueFactor*completed.first) && capacity > InitialLimit/2
 	hasSameRate := capacity/lateness > minQueueingRate*p.startRate
-	if lateness > 1 && hasSameRate && capacity > MinLimit/2 || hasQueueingTail {
+	if lateness > e.getLeastGoal() && hasSameRate && capacity > MinLimit/2 || hasQueueingTail {
 		// If the lateness does not follow the load, another probe corrects this base.
-		divisor := min(lateness, maxQueueingDivisor)
+		divisor := min(lateness/e.getLeastGoal(), maxQueueingDivisor)
 		e.setBase(min(lateness/divisor, completed.first), capacity/divisor)
 		return 0.5 / divisor
 	}

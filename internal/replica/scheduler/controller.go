@@ -119,13 +119,13 @@ func (c *controller) computeGain(s sample, lateness, headroomGain float64) float
 	if c.isQueueing(s, lateness) {
 		gain = math.Log(c.getGoal() / lateness)
 	}
-	if !s.hasBacklog && lateness > 1 { // A limit that nothing waits for explains no lateness.
+	if !s.hasBacklog && lateness > c.getLeastGoal() { // A limit that nothing waits for explains no lateness.
 		gain = min(gain, 0)
 	}
 	switch percent := c.getPercent(); {
 	case c.base.hasIdleCores && percent > targetPercent: // The work fills the cores, so it needs no queue.
 		saturation := (percent - targetPercent) / (100 - targetPercent)
-		return busyGainFactor * min(gain, -math.Log(lateness)*saturation)
+		return busyGainFactor * min(gain, math.Log(c.getLeastGoal()/lateness)*saturation)
 	case percent >= BusyPercent:
 		return busyGainFactor * gain
 	case gain < 0:

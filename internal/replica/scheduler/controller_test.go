@@ -206,32 +206,22 @@ func (m *model) runSlowMachine(fixedDelay time.Duration, requestFraction float64
 }
 
 // With ten faulty members in a committee, a session waits for its slowest honest member.
-func TestOneSlowMachineKeepsItsPeakRateWithAShortTail(t *testing.T) {
+func TestOneSlowMachineKeepsItsPeakRateWithABoundedQueue(t *testing.T) {
 	for _, fixedDelay := range []time.Duration{150 * time.Millisecond, 320 * time.Millisecond} {
-		for _, requestFraction := range []float64{0.4, 1} {
+		for requestFraction, maxP99 := range map[float64]time.Duration{0.1: 1800 * time.Millisecond,
+			0.4: 1200 * time.Millisecond, 1: 1100 * time.Millisecond} {
 			runSeeds(t, fmt.Sprint(fixedDelay, ",", requestFraction), func(t *testing.T, m *model) {
 				r := m.runSlowMachine(fixedDelay, requestFraction)
-				requireResult(t, r, 0.85, r.durations["large"], 700*time.Millisecond+fixedDelay)
+				requireResult(t, r, 0.9, r.durations["large"], maxP99)
 			})
 		}
 	}
 }
 
-func TestSlowMachineInATenthOfTheCommitteesKeepsItsPeakRate(t *testing.T) {
-	runSeeds(t, "seed", func(t *testing.T, m *model) {
-		r := m.runSlowMachine(150*time.Millisecond, 0.1)
-		requireResult(t, r, 0.85, r.durations["large"], 1100*time.Millisecond)
-	})
-}
-
-func TestKnownIssueLimitOscillatesAtASlowMachineInFewCommittees(t *testing.T) {
-	knownissue.Bug{Name: "limit-oscillates-at-a-rare-slow-machine"}.ExpectFailure(t, func() error {
-		r := newModel(0).runSlowMachine(320*time.Millisecond, 0.1)
-		if r.maxRunningCount > 500 {
-			t.Errorf("%d sessions ran at once, expected at most 500", r.maxRunningCount)
-		}
-		if p99 := findP99(r.durations["large"]); r.goodput < 0.85 || p99 > time.Second {
-			return fmt.Errorf("the goodput is %.2f and the p99 %v, expected at least 0.85 and at most 1s", r.goodput, p99)
+func TestKnownIssueSlowMachineLengthensTheTail(t *testing.T) {
+	knownissue.Bug{Name: "slow-machine-lengthens-the-tail"}.ExpectFailure(t, func() error {
+		if p99 := findP99(newModel(0).runSlowMachine(150*time.Millisecond, 0.1).durations["large"]); p99 > time.Second {
+			return fmt.Errorf("the p99 is %v, expected at most 1s", p99)
 		}
 		return nil
 	})
@@ -254,6 +244,6 @@ func TestNoisyFleetWithFixedCostsReachesItsPeakRate(t *testing.T) {
 		w.pauseRate, w.fixedPercent, w.hiddenPercent, w.speedSpread = 1, 60, 30, 0.3
 		m.runWorkload(w, 10*time.Second)
 		r := m.runWorkload(w, 30*time.Second)
-		requireResult(t, r, 0.65, r.durations["large"], 1300*time.Millisecond)
+		requireResult(t, r, 0.75, r.durations["large"], 1400*time.Millisecond)
 	})
 }

@@ -12,7 +12,7 @@ const (
 	roundTripCount = 6
 	// localDuration is that of typical work on a busy local network.
 	localDuration = 300 * time.Millisecond
-	// Work is overdue at overdueFactor times the controller's goal, or at refusalFactor times if it is refusable.
+	// Work is overdue at overdueFactor times its target or the base's goal, or at refusalFactor times if it is refusable.
 	overdueFactor, refusalFactor = 8, 2
 	// maxPacingLead is the time for which paced work may start at once. It covers two calls of HandleTick.
 	maxPacingLead = 100 * time.Millisecond
@@ -137,6 +137,11 @@ func (l *Limiter) RecordUtilization(percent int) {
 	l.isCongested = IsSaturated(percent, l.isCongested)
 }
 
+// RecordPoolUtilization must be called with each measurement of the utilization of the median operator.
+func (l *Limiter) RecordPoolUtilization(percent int) {
+	l.controller.poolPercent += (float64(percent) - l.controller.poolPercent) / 2
+}
+
 // HasWork reports whether any permit has not ended.
 func (l *Limiter) HasWork() bool { return l.total.permitCount > 0 }
 
@@ -248,6 +253,7 @@ func (l *Limiter) dispatchWork() {
 func (l *Limiter) HandleTick() {
 	c := &l.controller
 	transitTime, goal := l.computeTransitTime(), c.getGoal()
+	scale := max(1, queueFactor*c.base.lateness)
 	var late latenessMoments
 	var queuedCount int
 	var punctualCount, earlierWeight float64
@@ -258,7 +264,7 @@ func (l *Limiter) HandleTick() {
 			earlierWeight += float64(p.Cost.Weight)
 		}
 		switch lateness := p.computeLateness(transitTime); {
-		case lateness >= overdueFactor*goal || p.IsRefusable && lateness >= refusalFactor*goal:
+		case lateness >= overdueFactor*scale || p.IsRefusable && lateness >= refusalFactor*scale:
 			p.markOverdue()
 		case lateness <= goal || p.IsRefusable:
 			punctualCount++

@@ -49,7 +49,7 @@ type slowMachine struct {
 }
 
 // A request that has waited for the slow machine for retransmitTimeout costs it twice as much.
-const retransmitTimeout = time.Second
+const retransmitTimeout = 2 * time.Second
 
 const maxPause = 400 * time.Millisecond
 
@@ -159,6 +159,9 @@ func (m *model) startHalf(request *modelRequest) {
 
 func (m *model) reportLoad(w workload) {
 	m.RecordUtilization(m.nextPercent)
+	if w.fixedPercent == 0 { // Otherwise the replicas are the bottleneck.
+		m.RecordPoolUtilization(m.nextPercent)
+	}
 	percent := int(m.busyTime) * (100 - w.hiddenPercent) / int(reportInterval) / w.coreCount
 	percent = w.fixedPercent + percent*(100-w.fixedPercent)/100
 	if w.hasForeignLoad {
