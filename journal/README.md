@@ -43,6 +43,7 @@ Each file records one design decision: the problem, the options with their figur
 | [public-field](public-field.md) | Our own field arithmetic for public secp256k1 points | [one-field](one-field.md) |
 | [one-field](one-field.md) | That field in constant time, for secrets too; its bounds and tests | |
 | [combination-test](combination-test.md) | Short secret weights for the members' combinations, signatures and Lagrange sums, with their soundness | |
+| [cpu-per-operation](cpu-per-operation.md) | The profile and the roofline of a key, a reshare and a signature, and what remains | |
 | [summed-proofs](summed-proofs.md) | One proof for the sum of the justifications, prototyped and rejected | |
 | [signed-pads](signed-pads.md) | One-time pads in place of verifiable encryption, their supply, and the worst cost | |
 | [vector-arithmetic](vector-arithmetic.md) | Vector arithmetic, built and removed | |

@@ -1,6 +1,6 @@
 # Roofline of a unanimous key
 
-The first section is current. The others describe d0b3aa6, before the second verifier.
+[cpu-per-operation](cpu-per-operation.md) has the current roofline. The sections after the first describe d0b3aa6, before the second verifier.
 
 ## Each role at 3e2f1a8
 

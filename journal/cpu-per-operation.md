@@ -1,0 +1,79 @@
+# CPU time per operation
+
+## Problem
+
+On 32 cores with 300 operators, honest keys ran at 1.92 times c5569bf2's rate, reshares at 1.58 and Schnorr signatures at 1.24. The targets are 2.5, 2 and 1.5. With ten faulty members, the rate was at its target of 3 only within the noise.
+
+## Profile
+
+`perf record -a -g` for 5 s of `bench --operators 100 --curve mixed --concurrency 128`, on a Xeon that other work shared, one run each. The figures are percent of all nodes' samples. A sample counts for the first row that its stack matches, from the top.
+
+| category | honest, before | after | flood, before | after | reshare, after the first two changes |
+|---|---|---|---|---|---|
+| Syncs and files | 2.9 | 1.9 | 2.7 | 1.8 | 2.0 |
+| Sockets | 3.7 | 2.7 | 3.9 | 2.8 | 3.5 |
+| Allocation and collection | 9.9 | 8.3 | 9.9 | 9.6 | 10.6 |
+| Go's scheduler and monitor | 4.8 | 3.3 | 5.8 | 3.7 | 3.9 |
+| Other kernel time | 4.0 | 1.6 | 5.2 | 1.7 | 1.8 |
+| TLS | 2.9 | 2.6 | 3.3 | 2.7 | 3.6 |
+| Signatures and the VRF | 11.8 | 14.1 | 11.9 | 13.6 | 18.8 |
+| Hashing | 4.5 | 6.7 | 4.8 | 8.3 | 6.1 |
+| Other arithmetic | 42.7 | 45.9 | 37.7 | 40.0 | 31.4 |
+| The store, encoding and the rest | 12.7 | 13.1 | 14.9 | 15.8 | 18.2 |
+| **Of all that, on replicas and their workers** | 44 | 40 | 44 | 45 | 41 |
+
+The earlier runs had more competition for the cores, which inflates the kernel's rows. Cryptography was 55 to 60% before, so tuning the rest could not reach the targets.
+
+## Roofline
+
+CPU ms per key, from the best times of `BenchmarkUnanimousSteps`, `BenchmarkCombinePads` and `BenchmarkJustifications` on one thread of that Xeon. The two curves now cost about the same. The replicas' row is from operation counts.
+
+| work | honest | flood |
+|---|---|---|
+| 31 dealings | 9.4 | 9.4 |
+| Members verify the descriptor, acknowledge, and derive their shares | 5.2 | 4.8 |
+| Two workers validate the dealings, and sum them | 3.2 | 3.2 |
+| Two workers test the combinations, and verify the acknowledgements | 6.0 | 5.6 |
+| 210 pads: commitments 2.2, justifications 1.1, two checks 7.5, audits 0.6 | | 11.4 |
+| Replicas: VRF, signatures and hashes | 1.5 | 1.5 |
+| **Cryptography** | **25** | **36** |
+| The same with both threads of each core busy, at 1.6 times | 40 | 57 |
+| 124 or 170 session messages, at 45 µs | 5.6 | 7.7 |
+| **Bound, without Raft, stores, witnesses and the API** | **46** | **65** |
+
+## Changes
+
+Each figure is the part's share of all samples in those profiles, before and after. The totals fell too, so equal shares are a gain.
+
+| change | workload | before | after |
+|---|---|---|---|
+| [One field](one-field.md): the dealings' secp256k1 products | honest | 11.1 | 12.2 |
+| [Testing the combinations](combination-test.md) | honest | 15.1 | 11.0 |
+| Lagrange numerators | reshare | 6.8 | 1.8 |
+| Tables instead of inversions for Lagrange weights | signature | 2.4 | 1.1 |
+
+These were measured otherwise, or only before:
+
+| change | gain |
+|---|---|
+| Hints and 64-bit weights for signatures and proofs | 280 square roots per key, or 1.2 ms (counted) |
+| Shares by Horner's rule on unreduced integers | 16 to 11 µs per dealing |
+| Credentials travel encoded, and only to dealers | Encoding and decoding them was 2.6% of a reshare |
+| A dealer finds its own header in a full outcome, and verifies no other | That was 1.2% of a reshare, and 0.6% under a flood |
+| Late headers are verified in a batch, and looked up before their record | Those were 1.7% and 2.1% under `worst-cost` |
+| The testbed's cheaters decode a reshare's descriptor with its hints | That was 5.7% of a reshare with absent members. **It is a cost of the testbed, which c5569bf2's still pays** |
+
+An own header binds the descriptor as a verified one does: the operator has signed those bytes for that context itself. A cached credential's key covers the member's keys and the curves, so a hit repeats exactly an earlier check.
+
+## What failed or was not built
+
+| option | result |
+|---|---|
+| A timer slack of 0.5 ms, so that the runtime's monitor polls less | Its share stayed at 1.9% |
+| Profile-guided optimization | 0 to 6% of most steps, and 9 to 14% of validating dealings. It needs a stored profile, and a second build of all dependencies |
+| One signature for a batch of descriptors | An operator is in a tenth of the committees, so it rarely sees a batch twice. It saves 30% of the verifications at 250 reshares a second (computed), and less in a repair |
+| Taking an embedded worker's link for its replica's approval | 2% (profile), but nothing with separate workers |
+| Pads and coefficients from SHA-256 | 2% (computed), for new vectors and a change of both checkers |
+| One signature for an acknowledgement and its basis | 2% (profile), but 0.5 to 1 KB more in every record |
+| Confirmations in batches | 3% of a reshare (profile), for a new record |
+| Writing headers on the event loop | It would spare the monitor, but a stalled disk would stop the operator |
