@@ -1,6 +1,6 @@
 # When and how fast keys are reshared
 
-> **Superseded in part** by [sticky-committees](sticky-committees.md): a new committee for each reshare, and the margin for retirements.
+> **Superseded in part** by [sticky-committees](sticky-committees.md): a new committee for each reshare, and the margin for retirements. [Spare capacity](#spare-capacity) replaces the limit of four.
 
 ## Problem
 
@@ -36,6 +36,48 @@ The first design gave repairs a lower priority in the admission queue and a rate
 | 128, as in e662fbe | 283, 234, 201 | 410, 498, 348 | 53, 72, 85 |
 
 Four keeps about 60% of the rate for a tenth of the added delay, and is less sensitive than two to repairs that wait for a timeout. The limit applies only for 5 s after a client's request, and not to keys with 22 or fewer live holders. The finished code measured medians of 83, 65 and 442 ms, against 25 ms afterwards, under the same outside load; the cause of the third was not isolated. A second run, at a load average of 100, gave 60, 60 and 54 ms against 33 ms. In both all 300 operators rotated with 3,000 keys, and every old secret was erased after 57 and 59 s.
+
+## Spare capacity
+
+Four at a time gave 6 reshares a second at an 80 ms round trip, because 4,000 creates an hour never leave a gap of 5 s. The target became 80% of a closed loop of reshares, with the creates' p99 within 1.5 times.
+
+The first candidate limited the running repairs, and moved that limit toward a utilization. It could also pause them for up to 150 ms while a create ran. 300 operators on 32 quiet cores, 12 retiring at a time, two creates a second, one departure per row. The rates include the limit's rise. A closed loop of reshares gave 190 a second, or 120 at 80 ms.
+
+| round trip | utilization | pause | reshares a second | median and slowest create, ms |
+|---|---|---|---|---|
+| None | No repair | | | 29 to 32; 32 to 35 |
+| | 50% | Yes | 97 | 67; 124 |
+| | 75% | No | 127 | 97; 167 |
+| | 75% | Yes | 155 | 119; 318 |
+| | 88% | No | 161 | 138; 309 |
+| | 88% | Yes | 219 | 374; 595 |
+| | Only the admission limit | No | 228 | 417; 615 |
+| 80 ms | No repair | | | 635; 642 |
+| | 75% | No | 105 | 857; 1,065 |
+| | 88% | No | 184 | 1,426; 2,044 |
+
+- **No setting reaches 1.5 times on loopback.** An idle create spreads over all cores, and takes twice as long at half load. Only a priority inside every node could change that.
+- **The pause gained nothing,** and was removed. Running repairs continue, and the limit rises to make up for it.
+- **A class with a short target,** the [earlier plan](admission-controller.md), was not built. A permit now includes the certification, and classes share one limit, which a short target would lower for creates too.
+
+The chosen pacer sets a rate instead, and spaces the starts evenly. It needs no distance, and repairs do not move in waves. It is not measured alone: [the results](../docs/scaling.md#repair-beside-clients) include the changes below, and cheaper reshares.
+
+| change | gain alone |
+|---|---|
+| The rate also rises while reshares take at most 1.15 times their shortest time. On separate machines, replicas were 60 to 80% busy with fixed costs at 40 to 150 keys a second | In the scheduler's model with every report at 100%: 85 to 88% of the cores, instead of four at a time. With 1.25 the rate overshot, and the creates' p99 rose 1.6 times instead of 1.4 |
+| A create or a signature ends the interval of Raft batches and segments, if reshares have lengthened it | In virtual time beside 200 reshares a second: at most 30 ms instead of 55 to 115, against 20 when idle |
+| The requests for confirmations are spread over their sweep, instead of one burst a second | Not measured |
+| The leader reads a key's rows and record outside its event loop | 8 of 117 µs per key remain on the loop |
+
+### Offline members
+
+A reshare keeps an offline member, which can sign no new pads. Once the dealers' stock is spent, each encrypts its share verifiably. With 5 of 100 operators offline, 390 reshares took 12.7 s instead of 6.4, 140 ms more CPU time each, and 33 KB instead of 11 (one run each, on a shared machine). A missing dealer needs no justification.
+
+| option | outcome |
+|---|---|
+| Replace the offline member | Rejected. Whoever can make operators offline would choose [committees](sticky-committees.md) |
+| Give it no share | Rejected. Every honest member must be able to derive its share from the ledger |
+| **Repair such keys last, if they have the margin** | Chosen. After an outage that ends within the repair, they take the fast path. A longer one gains nothing |
 
 ## Rotation as a source of draws
 
