@@ -60,7 +60,10 @@ class Plants:
         self.ledger = context.ledger
         self.first_generations = {key.public_key: key for key in context.keys if key.generation == 0}
         self.ejected_names = [verdict.operator for verdict in context.verdicts]
-        self.honest_name = next(name for name in self.ledger.operator_names if name not in self.history.cheaters)
+        current_keys = filter(self.is_current, context.keys)
+        self.honest_name = next(
+            name for key in current_keys for name in key.committee if name not in self.history.cheaters
+        )
 
     def append_record(self, record_kind: str, is_target: Callable[[Record], object] = bool, **fields: Any) -> Plant:
         """Repeat the last record of record_kind for which is_target holds, at the end of the ledger."""
