@@ -38,3 +38,7 @@ In virtual time, with sites 70, 140 and 200 ms apart and 0.1% loss, one request 
 | The farthest operator, which a unanimous session waits for | One operator would choose the leader |
 | A window of 31 | Its median is that of another site in 2.7% of the windows, against 0.3% (computed) |
 | The leader tries another site and compares | A handover costs the open sessions a second round, and latency depends on the faulty members of the moment |
+
+## Steal time
+
+On a fleet, a leader that was 4% idle and lost 35% to other guests kept leading beside followers that were 36% idle and lost 1%. A leader always has more work, so a rule on utilization would pass the lead around forever. The rule therefore compares steal time, which belongs to the host. It was tested only in virtual time.

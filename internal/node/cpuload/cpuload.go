@@ -31,9 +31,9 @@ type Loop interface {
 
 // Meter is not safe for concurrent use.
 type Meter struct {
-	loop     Loop
-	previous *reading
-	percent  int
+	loop                  Loop
+	previous              *reading
+	percent, stealPercent int
 	// saturationDeadline is maxInterval after the last measurement in which the process saturated its node.
 	saturationDeadline time.Duration
 }
@@ -41,8 +41,8 @@ type Meter struct {
 // reading holds cumulative times. Without procfs, only the first two are set.
 type reading struct {
 	time, loopTime time.Duration
-	// The idle and the total seconds are those of the processors on which the process may run.
-	processSeconds, idleSeconds, totalSeconds float64
+	// The idle, steal and total seconds are those of the processors on which the process may run.
+	processSeconds, idleSeconds, stealSeconds, totalSeconds float64
 }
 
 // NewMeter returns a meter that has read nothing yet.
@@ -56,9 +56,10 @@ func (m *Meter) MeasureLoad() int {
 	}
 	current := &reading{time: m.loop.Now(), loopTime: m.loop.GetBusyTime()}
 	current.readProcessorTimes()
-	m.percent = Unknown
+	m.percent, m.stealPercent = Unknown, 0
 	if m.previous != nil && current.time-m.previous.time <= maxInterval {
 		m.percent = computePercent(m.previous, current, runtime.GOMAXPROCS(0))
+		m.stealPercent = computeStealPercent(m.previous, current)
 		if m.percent >= saturationPercent && isOwnLoad(m.previous, current) {
 			m.saturationDeadline = current.time + maxInterval
 		}
@@ -70,6 +71,16 @@ func (m *Meter) MeasureLoad() int {
 // IsSaturatedByOwnWork reports whether a recent call of MeasureLoad found no idle cores because this process used them.
 // It is false for a process that is starved by others, by a quota or by its hypervisor.
 func (m *Meter) IsSaturatedByOwnWork() bool { return m.loop.Now() < m.saturationDeadline }
+
+// GetStealPercent returns the part of the last result of MeasureLoad that the hypervisor gave to other guests.
+func (m *Meter) GetStealPercent() int { return m.stealPercent }
+
+func computeStealPercent(before, after *reading) int {
+	if total := after.totalSeconds - before.totalSeconds; before.totalSeconds > 0 && total > 0 {
+		return min(max(int(100*(after.stealSeconds-before.stealSeconds)/total), 0), 100)
+	}
+	return 0
+}
 
 func isOwnLoad(before, after *reading) bool {
 	busySeconds := after.totalSeconds - after.idleSeconds - (before.totalSeconds - before.idleSeconds)
@@ -107,6 +118,7 @@ func (r *reading) readProcessorTimes() {
 	for _, index := range status.CpusAllowedList {
 		cpu := machine.CPU[int64(index)]
 		r.idleSeconds += cpu.Idle + cpu.Iowait
+		r.stealSeconds += cpu.Steal
 		r.totalSeconds += cpu.Idle + cpu.Iowait + cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
 	}
 }

@@ -65,3 +65,10 @@ func TestLoadIsOwnOnlyIfTheProcessGetsTheProcessors(t *testing.T) {
 		}
 	}
 }
+
+func TestStealIsAPartOfAllProcessorTime(t *testing.T) {
+	before, after := reading{totalSeconds: 10, stealSeconds: 1}, reading{totalSeconds: 12, stealSeconds: 1.5}
+	if actual := computeStealPercent(&before, &after); actual != 25 {
+		t.Errorf("the steal time is %d%%, expected 25%%", actual)
+	}
+}

@@ -47,6 +47,7 @@ type loadMonitor struct {
 	roundTime, panelDeadline, activityDeadline time.Duration
 	isClusterSaturated, isLeaderSaturated      bool
 	distances                                  scheduler.Window
+	steal                                      stealComparison
 	// coordinators is indexed like those of the genesis.
 	coordinators []coordinatorLink
 }
@@ -61,7 +62,7 @@ type coordinatorLink struct {
 type loadReport struct {
 	role machine.Role
 	// percent is message.UnknownUtilization for a node that had no recent measurement.
-	percent                uint8
+	percent, stealPercent  uint8
 	roundTrip, receiveTime time.Duration
 }
 
@@ -146,6 +147,7 @@ func (m *loadMonitor) evaluateReports() {
 	if sorted := percents[machine.RoleReplica]; len(sorted) > 1 { // Any one replica may lie.
 		busiestPercent = max(busiestPercent, sorted[len(sorted)-2])
 	}
+	m.compareSteal(leaderPercent)
 	m.limiter.RecordUtilization(busiestPercent)
 	m.limiter.RecordPoolUtilization(scheduler.FindMedianUtilization(percents[machine.RoleOperator]))
 
@@ -219,7 +221,7 @@ func (m *loadMonitor) handleReport(from machine.Peer, report *message.LoadReport
 		link.roundTrips.AddSample(roundTrip)
 		link.unansweredCount = int((m.roundTime - time.Duration(report.SendTime)) / activeLoadInterval)
 	} else if from.Role == machine.RoleReplica || slices.Contains(m.panel, from.Key) {
-		m.reports[from.Key] = loadReport{from.Role, report.UtilizationPercent, roundTrip, now}
+		m.reports[from.Key] = loadReport{from.Role, report.UtilizationPercent, report.StealPercent, roundTrip, now}
 	}
 }
 
@@ -236,7 +238,11 @@ func (n *Node) handleLoadRequest(from machine.Peer, request *message.LoadRequest
 	if n.router.DeliverEvent(workers); workers.Percent > 0 {
 		percent = max(percent, workers.Percent)
 	}
-	n.process.Send(from.Key, request.NewReport(percent))
+	report := request.NewReport(percent)
+	if n.options.GetStealPercent != nil {
+		report.StealPercent = uint8(n.options.GetStealPercent())
+	}
+	n.process.Send(from.Key, report)
 }
 
 // isClusterSaturated reports whether any other leader would be short of processor time too.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -116,4 +117,31 @@ func TestNewLeaderStartsAtTheLimitOfItsPredecessor(t *testing.T) {
 	c.RestartReplica(c.Leader)
 	c.WaitForLeader()
 	c.RequireEqual("the new leader's limit", c.GetMetric(c.Leader, "referee_session_limit"), limit)
+}
+
+func TestSaturatedLeaderHandsOverToAReplicaWithLessStealTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		utilizationPercent, betterCount int
+		expectsHandover                 bool
+	}{
+		"two better followers": {100, 2, true},
+		"one better follower":  {100, 1, false},
+		"idle cores":           {70, 4, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := refereetest.StartCluster(t, refereetest.Options{})
+			leader, better := c.Leader, c.Followers[:test.betterCount]
+			c.UtilizationPercent = test.utilizationPercent
+			c.StealPercents = map[*referee.Node]int{leader: 35}
+			for _, follower := range c.Followers[test.betterCount:] {
+				c.StealPercents[follower] = 30
+			}
+			c.Loop.Advance(time.Minute)
+			c.WaitForLeader()
+			hasMoved := c.Leader != leader
+			if hasMoved != test.expectsHandover || hasMoved && !slices.Contains(better, c.Leader) {
+				t.Errorf("the leader has changed: %t, expected %t, and only to a better follower", hasMoved, test.expectsHandover)
+			}
+		})
+	}
 }

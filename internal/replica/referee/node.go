@@ -53,7 +53,8 @@ type Options struct {
 	ReplicationLimits replication.Limits
 	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
 	MeasureLoad func() int
-	// IsSaturatedByOwnWork, if set, is the method of the same cpuload.Meter.
+	// IsSaturatedByOwnWork and GetStealPercent, if set, are the methods of the same cpuload.Meter.
+	GetStealPercent      func() int
 	IsSaturatedByOwnWork func() bool
 	// GetMinSessionRate, if set, raises machine.Host.GetSessionRate, so that a test needs no high rate.
 	GetMinSessionRate func() int
@@ -91,8 +92,9 @@ type Node struct {
 	process, term *machine.Scope
 	metrics       machine.MetricValues
 	// loadMonitor is nil unless term is set. busyDeadline is when the leader's last notice of a busy cluster expires.
-	loadMonitor  *loadMonitor
-	busyDeadline time.Duration
+	loadMonitor   *loadMonitor
+	stealHandover stealHandover
+	busyDeadline  time.Duration
 	// leaderLimit is message.LoadRequest.Limit of the latest leader.
 	leaderLimit                   int
 	sessionRate, clientRecordRate rateMeter

@@ -95,7 +95,7 @@ func RunWithMiddleware(
 		Random: rand.Reader, WallClock: time.Now, Logger: t.Logger, Settings: convertSettings(settings),
 		ReplicationLimits: replication.Limits{MaxLogBytes: uint64(settings.MaxRaftLogMB) << 20},
 		OnFailure:         func(err error) { failures <- err }, OnDirectory: process.ApplyDirectory,
-		OnLeadershipChange: api.setLeadership, MeasureLoad: meter.MeasureLoad,
+		OnLeadershipChange: api.setLeadership, MeasureLoad: meter.MeasureLoad, GetStealPercent: meter.GetStealPercent,
 		IsSaturatedByOwnWork: meter.IsSaturatedByOwnWork, IsReceiving: process.IsReceiving,
 		AuthorityStore: process.AuthorityStore,
 		GetRoundTrip:   process.Endpoint.GetRoundTrip,

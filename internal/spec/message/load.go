@@ -42,10 +42,13 @@ type LoadReport struct {
 	SendTime uint64
 	// UtilizationPercent is the sender's CPU utilization since its previous report.
 	UtilizationPercent uint8
+	// StealPercent is the part of it that a replica's host has given to other guests.
+	StealPercent uint8
 }
 
 // Transcode implements wire.Value.
 func (m *LoadReport) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.SendTime)
 	wire.Uint(c, &m.UtilizationPercent)
+	wire.Uint(c, &m.StealPercent)
 }

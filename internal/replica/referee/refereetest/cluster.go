@@ -57,6 +57,8 @@ type Cluster struct {
 	Intercept func(*Message)
 	// UtilizationPercent is the CPU utilization that every node measures.
 	UtilizationPercent int
+	// StealPercents holds the steal time that each replica measures, if any.
+	StealPercents map[*referee.Node]int
 	// WorkerUtilizationPercent, unless 0, replaces it for separate workers.
 	WorkerUtilizationPercent int
 	// SaturatedReplica, if set, measures that its own work takes all its processor time.
@@ -149,6 +151,7 @@ func (c *Cluster) startReplica(index int) {
 		Logger:    slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
 		GetMinSessionRate:    func() int { return c.MinSessionRate },
 		MeasureLoad:          c.measureLoad,
+		GetStealPercent:      func() int { return c.StealPercents[c.Replicas[index]] },
 		IsSaturatedByOwnWork: func() bool { return c.SaturatedReplica == c.Replicas[index] },
 		GetRoundTrip: func(operator signature.PublicKey) time.Duration {
 			if c.GetRoundTrip == nil {
