@@ -14,6 +14,7 @@
 #   sign, ecdsa                 closed loop of Schnorr or ECDSA signatures
 #   ecdsa-idle[-BEHAVIOR]       2 ECDSA signatures a second, with 10 faulty operators of 31 or none
 #   ecdsa-first-BEHAVIOR        one ECDSA signature at a time, with 10 other faulty members for each key
+#   reshare-absent              closed loop of Ed25519 reshares, with 10 silent members in both committees
 #   reads, pool-3000, reshare, peak-round-trip, or the name of a file in scenarios/
 # CURVE (mixed) is the curve of the closed-loop workloads with faulty members.
 # DURATION (12) and PEAK_DURATION (300) are the lengths in seconds of closed-loop and peak workloads.
@@ -70,6 +71,10 @@ run_workload() {
 	reads) run_bench --concurrency "${concurrency:-256}" --reads-per-second 20000 ;;
 	pool-3000) run_bench --concurrency "${concurrency:-256}" --operators 3000 --warmup 60s ;;
 	reshare) run_bench --concurrency "${concurrency:-128}" --reshare --warmup 12s ;;
+	reshare-absent)
+		run_bench --concurrency "${concurrency:-256}" --reshare --warmup 16s --faulty-per-committee 10 \
+			--fault-mode "$(resolve_behavior selectively-silent)"
+		;;
 	peak-honest) run_peak . ;;
 	peak-round-trip) run_peak '.cluster.round_trip_ms = 80' ;;
 	peak-*) run_peak ".adversaries = [{behavior: \"$(resolve_behavior "${name#peak-}")\", per_committee: 10}]" ;;
