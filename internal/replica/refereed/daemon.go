@@ -155,7 +155,7 @@ func RunWithMiddleware(
 	})
 	addresses := query.NewAddressIndex(storage.State, addressIndexPrefix)
 	tasks.Go(func() error {
-		addressIndexer{addresses, process, api.GetView, t.Logger}.runIndexer(ctx)
+		addressIndexer{addresses, api.GetView, newSpareTimeCheck(process), t.Logger}.runIndexer(ctx)
 		return nil
 	})
 	tasks.Go(func() error {
