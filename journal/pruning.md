@@ -29,6 +29,20 @@ Every reshare added 11 KB to each replica for good, so ten rotations made a ledg
 | Verify all stubs at the end of a replay | Only where no proof is at hand. One replica could otherwise write a false page into an append-only archive |
 | **Record the stubs in the ledger, and delete with a second record** | Chosen. It costs a second copy of about 100 bytes per reshare |
 
+## Disk
+
+`BenchmarkPrunedDisk` in `ledgerbench` reshares 20,000 keys ten times, with synthetic records of real sizes, a replica's store and 16 confirmations per record. It counts table and blob files, so it omits the write-ahead logs and the Raft log. It has no disputed session and no redraw request.
+
+| | bytes per key | ratio |
+|---|---|---|
+| Fresh keys | 10,037 | 1 |
+| Rows after ten reshares | 23,546 | 2.35 |
+| Files, without a compaction | 48,900 | 4.88 |
+| Files, after a compaction of the entries only (10,000 keys) | 27,000 | 2.70 |
+| **Files, after a compaction of all pruned tables** | 24,200 | 2.41 |
+
+A deletion of 20 bytes frees 9 KB, so Pebble sees no reason to compact it. Replicas therefore request that. They wait a minute first, because an idle store never returns to blob files that were too new to rewrite. The tolerated garbage in those files fell from 10% to 4%, since 10% alone would exceed a ratio of 2.5. If deletions are spread evenly over all files, that copies up to 24 bytes per freed byte, in one compaction of the lowest priority. This cost is not measured at a large size.
+
 ## Limits
 
 - A conviction needs the session's members, so none is accepted for a listed generation. A cheater who is not convicted before the next reshare is confirmed and listed stays in the pool. The holder of the evidence can still show it to the administrators.

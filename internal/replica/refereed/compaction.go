@@ -5,33 +5,34 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
 
 const (
-	minCompactionInterval = time.Minute
+	pruneCheckInterval = 5 * time.Second
 	// compactionPauseFactor limits compactions to 2% of the time.
 	compactionPauseFactor = 50
 )
 
-// compactPrunedEntries frees the disk space of pruned entries until ctx ends.
-func compactPrunedEntries(ctx context.Context, getView func() *ledger.View, store kv.Compactor, logger *slog.Logger) {
+// compactPrunedRows frees the disk space of pruned entries until ctx ends.
+func compactPrunedRows(ctx context.Context, getView func() *ledger.View, store kv.Compactor, logger *slog.Logger) {
 	compactedIndex, _ := getView().GetLatestPruneIndex() // After an error, the first compaction is only earlier.
-	for pause := minCompactionInterval; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
+	for ctx.Err() == nil {
+		eventloop.SleepUnlessDone(ctx, pruneCheckInterval)
+		pruneIndex, err := getView().GetLatestPruneIndex()
+		if err != nil || pruneIndex == compactedIndex {
+			continue
 		}
-		view, start := getView(), time.Now()
-		pruneIndex, err := view.GetLatestPruneIndex()
-		if err == nil && pruneIndex != compactedIndex {
-			compactedIndex, err = pruneIndex, view.CompactEntries(ctx, store)
-		}
-		if err != nil && ctx.Err() == nil {
+		// An idle store would not return to the files that were too new at its last compaction.
+		eventloop.SleepUnlessDone(ctx, pebblekv.MinRewriteAge+time.Second)
+		compactedIndex = pruneIndex
+		start := time.Now()
+		if err := getView().CompactPrunedRows(ctx, store); err != nil && ctx.Err() == nil {
 			logger.Warn("cannot free the disk space of pruned entries", "error", err)
 		}
-		pause = max(minCompactionInterval, compactionPauseFactor*time.Since(start))
+		eventloop.SleepUnlessDone(ctx, compactionPauseFactor*time.Since(start))
 	}
 }

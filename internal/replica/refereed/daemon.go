@@ -159,7 +159,7 @@ func RunWithMiddleware(
 		return nil
 	})
 	tasks.Go(func() error {
-		compactPrunedEntries(ctx, api.GetView, storage.StateCompactor, t.Logger)
+		compactPrunedRows(ctx, api.GetView, storage.StateCompactor, t.Logger)
 		return nil
 	})
 	tasks.Go(func() error {

@@ -1,7 +1,6 @@
 package ledgerbench
 
 import (
-	"context"
 	"flag"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
 
 var prunedKeyCount = flag.Uint64("pruned-keys", 20_000, "the number of keys of BenchmarkPrunedDisk")
@@ -87,7 +87,6 @@ func (r *pruningRun) pruneEntries() {
 	for {
 		prune := protocoltest.Require(r.GetView().PlanPrune())
 		if prune == nil {
-			protocoltest.Require(0, r.GetView().CompactEntries(context.Background(), r.storage.StateCompactor))
 			return
 		}
 		r.commitBody(prune)
@@ -106,8 +105,6 @@ func measureTables(directory string) (byteCount float64) {
 
 // BenchmarkPrunedDisk reshares every key ten times, and prunes after each round. Run it with -benchtime 1x.
 func BenchmarkPrunedDisk(b *testing.B) {
-	// settleDuration exceeds the age from which the store rewrites a blob file.
-	const settleDuration = 90 * time.Second
 	options := Options{Directory: b.TempDir(), Threshold: 21}
 	r, real := &pruningRun{cluster: options.newCluster()}, ledgertest.NewFixture(options.newCluster(), kvtest.NewMemory())
 	for generation := range r.templates {
@@ -140,9 +137,9 @@ func BenchmarkPrunedDisk(b *testing.B) {
 		}
 		b.Logf("generation %d: %.0f bytes per key", generation, measureTables(options.Directory)/float64(len(numbers)))
 	}
-	time.Sleep(settleDuration)
-	protocoltest.Require(0, r.GetView().CompactEntries(b.Context(), r.storage.StateCompactor))
-	time.Sleep(settleDuration / 3)
+	time.Sleep(pebblekv.MinRewriteAge + time.Second) // As a replica does.
+	protocoltest.Require(0, r.GetView().CompactPrunedRows(b.Context(), r.storage.StateCompactor))
+	time.Sleep(30 * time.Second)
 	rowBytes := 0
 	protocoltest.Require(0, r.storage.State.Scan(nil, nil, func(key, value []byte) (bool, error) {
 		rowBytes += len(key) + len(value)

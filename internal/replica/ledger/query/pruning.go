@@ -72,12 +72,23 @@ func (v *View) GetLatestPruneIndex() (uint64, error) {
 	return uint64(index), err
 }
 
-// CompactEntries frees the disk space of the pruned entries. Each step is short, so that it delays no other compaction.
-func (v *View) CompactEntries(ctx context.Context, store kv.Compactor) (err error) {
+// prunedTables holds those with rows that pruning deletes or replaces. Each is keyed by ledger index.
+var prunedTables = []table.Table{table.Entries, table.Sessions, table.ClosedSessions, table.KeySummaries,
+	table.Listings, table.Prunable}
+
+// CompactPrunedRows frees their disk space. Each step is short, so that it delays no other compaction.
+func (v *View) CompactPrunedRows(ctx context.Context, store kv.Compactor) error {
 	const stepSize = 1 << 20
-	for start := uint64(0); start < v.Size && err == nil; start += stepSize {
-		err = cmp.Or(store.CompactRange(ctx, table.Entries.NewIndexKey(start), table.Entries.NewIndexKey(start+stepSize)),
-			ctx.Err())
+	for _, t := range prunedTables {
+		for start := uint64(0); start < v.Size; start += stepSize {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			err := store.CompactRange(ctx, t.NewIndexKey(start), t.NewIndexKey(start+stepSize))
+			if err != nil {
+				return err
+			}
+		}
 	}
-	return err
+	return nil
 }

@@ -43,6 +43,9 @@ const (
 	ProfileLog
 )
 
+// MinRewriteAge is the age from which a file of large values is rewritten without its deleted ones.
+const MinRewriteAge = time.Minute
+
 // Options configures Open.
 type Options struct {
 	Profile Profile
@@ -158,7 +161,7 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           1024,
 			MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge:     time.Minute,
+			RewriteMinimumAge:     MinRewriteAge,
 			TargetGarbageRatio:    garbageRatio,
 		}
 	}
