@@ -28,3 +28,9 @@ func (d *dispute) requestEarlyJustifications(dealers protocol.IndexSet) {
 		}
 	}
 }
+
+// findPossibleRecipients is findUnserved, plus the recipients of an early request. The dealer may have no room for any
+// other, so their later acceptances must not make a slow member a recipient.
+func (d *dispute) findPossibleRecipients(state *dealerState) protocol.IndexSet {
+	return d.findUnserved(state) | state.early.recipients
+}

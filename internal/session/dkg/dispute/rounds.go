@@ -237,7 +237,7 @@ func (d *dispute) recordJustifyingDuration() {
 func (d *dispute) markAcceptedDealings() {
 	faultLimit, unserved := d.session.GetFaultLimit(), d.ejectedMembers
 	for dealer := range (d.firstServed &^ d.ejectedDealers).All() {
-		unserved |= d.findUnserved(&d.dealers[dealer-1])
+		unserved |= d.findPossibleRecipients(&d.dealers[dealer-1])
 	}
 	if !d.hasQuorum && unserved.Count() <= faultLimit {
 		d.hasQuorum = true
@@ -245,7 +245,7 @@ func (d *dispute) markAcceptedDealings() {
 	}
 	for dealer := range (d.served &^ d.ejectedDealers).All() {
 		state := &d.dealers[dealer-1]
-		if state.stage != stageUnaccepted || (d.findUnserved(state)|d.ejectedMembers).Count() > faultLimit {
+		if state.stage != stageUnaccepted || (d.findPossibleRecipients(state)|d.ejectedMembers).Count() > faultLimit {
 			continue
 		}
 		if d.round == roundAcknowledging {

@@ -16,8 +16,9 @@ const (
 )
 
 // reportStall tells the replica which members keep a session from t qualified dealers, if they can cause another draw.
+// Evidence that is being judged may explain what a member has not accepted.
 func (d *dispute) reportStall() {
-	if !d.hasPassed(d.stallTime) && (d.failingMembers != 0 || !d.lacksQuorum()) {
+	if d.status.IsHeld || !d.hasPassed(d.stallTime) && (d.failingMembers != 0 || !d.lacksQuorum()) {
 		return
 	}
 	d.stallTime = d.now + stallCheckInterval
@@ -40,7 +41,7 @@ func (d *dispute) reportStall() {
 }
 
 // lacksQuorum reports whether the session cannot get t acceptances unless an offline member returns, or one that has
-// refused changes its answer. A victim's answer is invalid, so faulty members cannot make it count.
+// refused changes its answer.
 func (d *dispute) lacksQuorum() bool {
 	missing := d.status.OfflineDealers &^ d.acknowledged
 	if missing == 0 || d.session.IsReshare() {
@@ -54,10 +55,11 @@ func (d *dispute) lacksQuorum() bool {
 	return missing.Count() > d.session.GetFaultLimit()
 }
 
-// isRefusing reports whether member has answered, but without accepting more than f of the first dealings.
+// isRefusing reports whether member has answered, but without accepting more than f of the first dealings. An invalid
+// acknowledgement does not count, because it may be a victim's.
 func (d *dispute) isRefusing(member protocol.Index) bool {
 	state := &d.members[member-1]
-	isAnswered := state.needsDealings || state.acknowledgement != nil || state.rejected != 0
+	isAnswered := state.acknowledgement != nil || state.rejected != 0
 	return isAnswered && (d.firstServed&^state.getAccepted()).Count() > d.session.GetFaultLimit()
 }
 
@@ -69,9 +71,25 @@ func (d *dispute) isSilent(member protocol.Index) bool {
 	case !d.session.IsReshare() && !d.arrived.Contains(member):
 		requestTime = d.startTime
 	case d.round >= roundAcknowledging && d.firstServed&^(d.members[member-1].getAccepted()|d.ejectedDealers) != 0:
-		requestTime = d.firstServeTime
+		requestTime = d.findAcceptanceRequestTime(member)
 	case !d.session.IsReshare() && dealer.stage == stageRequested:
 		requestTime = dealer.requestTime
 	}
 	return d.now >= requestTime+silenceTimeout
+}
+
+// findAcceptanceRequestTime returns when the runner asked for the acknowledgement that member owes, or the current time
+// if it owes none. Faulty members can delay the verification of its answer, and can make it need the bodies.
+func (d *dispute) findAcceptanceRequestTime(member protocol.Index) time.Duration {
+	state := &d.members[member-1]
+	if (d.answered &^ d.checked).Contains(member) {
+		return d.now
+	}
+	requestTime := d.firstServeTime
+	if state.needsDealings {
+		for dealer := range (d.firstServed & state.sent).All() {
+			requestTime = max(requestTime, state.sendTimes[dealer-1])
+		}
+	}
+	return requestTime
 }
