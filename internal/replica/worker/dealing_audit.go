@@ -31,11 +31,11 @@ const (
 
 // dealingAuditor keeps the unused dealings of a separate worker from its replica while the cluster is busy, or its
 // rate of sessions is high. It shows them to the members itself, and forwards only those that a member has not checked
-// in time. See journal/replica-traffic.md.
+// in time, and the headers that only the replica can compare with the ledger. See journal/replica-traffic.md.
 type dealingAuditor struct {
 	node        *Node
 	descriptors *simplelru.LRU[protocol.SessionID, *protocol.SignedDescriptor]
-	audits      map[protocol.SessionID]*dealingAudit
+	audits      map[protocol.SessionID][]*dealingAudit
 
 	auditLimiter *rate.Limiter
 	// forwardingLimiters is keyed by operator, so that one that never responds displaces nothing of another.
@@ -47,12 +47,14 @@ type dealingAuditor struct {
 type dealingAudit struct {
 	members  []protocol.Member
 	dealings []message.UncheckedDealing
+	// unanswered lists the dealers whose headers no member has answered in the session.
+	unanswered protocol.IndexSet
 }
 
 func newDealingAuditor(n *Node) *dealingAuditor {
 	// NewLRU fails only for a size below 1.
 	descriptors, _ := simplelru.NewLRU[protocol.SessionID, *protocol.SignedDescriptor](maxAuditedSessionCount, nil)
-	return &dealingAuditor{node: n, descriptors: descriptors, audits: make(map[protocol.SessionID]*dealingAudit),
+	return &dealingAuditor{node: n, descriptors: descriptors, audits: make(map[protocol.SessionID][]*dealingAudit),
 		auditLimiter:       rate.NewLimiter(auditRate, auditBurst),
 		forwardingLimiters: make(map[signature.PublicKey]*rate.Limiter)}
 }
@@ -67,7 +69,7 @@ func (a *dealingAuditor) takeTokens(limiter *rate.Limiter, count int) bool {
 func (a *dealingAuditor) Send(to signature.PublicKey, m message.Message) {
 	unused, isUnused := m.(*message.UnusedDealings)
 	var signed *protocol.SignedDescriptor
-	if isUnused && a.isLoaded() && a.audits[unused.SessionID] == nil {
+	if isUnused && a.isLoaded() {
 		signed, _ = a.descriptors.Peek(unused.SessionID)
 	}
 	if signed == nil {
@@ -75,11 +77,21 @@ func (a *dealingAuditor) Send(to signature.PublicKey, m message.Message) {
 		return
 	}
 	audit := &dealingAudit{members: signed.Descriptor.Members, dealings: slices.Clone(unused.Dealings)}
-	a.audits[unused.SessionID] = audit
+	for _, unchecked := range audit.dealings {
+		if unchecked.CheckedBy == 0 {
+			audit.unanswered.Add(unchecked.Dealing.Header.Dealer)
+		}
+	}
+	id := unused.SessionID
+	a.audits[id] = append(a.audits[id], audit)
 	a.sendRequests(signed, audit)
 	a.node.options.Loop.Schedule(auditTimeout, func() {
-		delete(a.audits, unused.SessionID)
-		a.forwardUnchecked(unused.SessionID, audit)
+		if a.audits[id] = slices.DeleteFunc(a.audits[id], func(other *dealingAudit) bool {
+			return other == audit
+		}); len(a.audits[id]) == 0 {
+			delete(a.audits, id)
+		}
+		a.forwardUnchecked(id, audit)
 	})
 }
 
@@ -113,14 +125,12 @@ func (a *dealingAuditor) sendRequests(signed *protocol.SignedDescriptor, audit *
 }
 
 func (a *dealingAuditor) handleResponse(from signature.PublicKey, response *message.DealingAuditResponse) {
-	audit := a.audits[response.SessionID]
-	if audit == nil {
-		return
-	}
-	member := protocol.FindIndex(audit.members, from)
-	for index := range audit.dealings {
-		if unchecked := &audit.dealings[index]; member != 0 && response.Dealers.Contains(unchecked.Dealing.Header.Dealer) {
-			unchecked.CheckedBy.Add(member)
+	for _, audit := range a.audits[response.SessionID] {
+		member := protocol.FindIndex(audit.members, from)
+		for index := range audit.dealings {
+			if unchecked := &audit.dealings[index]; member != 0 && response.Dealers.Contains(unchecked.Dealing.Header.Dealer) {
+				unchecked.CheckedBy.Add(member)
+			}
 		}
 	}
 }
@@ -137,7 +147,8 @@ func (a *dealingAuditor) admitForwarding(operator signature.PublicKey) bool {
 	return isAdmitted
 }
 
-// forwardUnchecked gives the replica what a member within its budget has not checked.
+// forwardUnchecked gives the replica what a member within its budget has not checked. A member compares no header
+// in an audit, so the replica also gets each other header that none has answered in the session.
 func (a *dealingAuditor) forwardUnchecked(id protocol.SessionID, audit *dealingAudit) {
 	all, unused := protocol.NewIndexRange(len(audit.members)), &message.UnusedDealings{SessionID: id}
 	for _, unchecked := range audit.dealings {
@@ -148,6 +159,9 @@ func (a *dealingAuditor) forwardUnchecked(id protocol.SessionID, audit *dealingA
 		}
 		if all&^unchecked.CheckedBy != 0 {
 			unused.Dealings = append(unused.Dealings, unchecked)
+		} else if header := unchecked.Dealing.Header; audit.unanswered.Contains(header.Dealer) {
+			unused.Dealings = append(unused.Dealings,
+				message.UncheckedDealing{Dealing: &protocol.Dealing{Header: header}, CheckedBy: all})
 		}
 	}
 	if len(unused.Dealings) > 0 {

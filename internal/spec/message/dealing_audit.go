@@ -8,7 +8,7 @@ import (
 // UncheckedDealing is a dealing that some members may not have checked.
 type UncheckedDealing struct {
 	Dealing *protocol.Dealing
-	// CheckedBy lists the members that have accepted or rejected Dealing.
+	// CheckedBy lists the members that have accepted or rejected Dealing. If those are all, it needs no body.
 	CheckedBy protocol.IndexSet
 }
 

@@ -16,7 +16,7 @@ type inspection struct {
 	*protocol.Session
 	// closeIndex is 0 while the session is open.
 	closeIndex uint64
-	// dealings are authentic, well formed, and in no key.
+	// dealings are authentic and in no key. Each is well formed, or only a header that needs no member.
 	dealings []message.UncheckedDealing
 	evidence []*protocol.Evidence
 }
@@ -93,7 +93,8 @@ func (i *inspection) validateDealings(view Ledger, session *state.Session, deali
 	}
 	isAuthentic, parsed := i.ValidateDealings(copies)
 	for index, dealing := range copies {
-		if !isAuthentic[index] {
+		isHeaderOnly := len(dealing.Body) == 0 && dealings[index].CheckedBy == i.GetAllIndices()
+		if !isAuthentic[index] && (!isHeaderOnly || i.VerifyHeader(&dealing.Header) != nil) {
 			continue
 		}
 		recorded, err := view.FindHeader(session, dealing.Header.Dealer)
@@ -102,6 +103,8 @@ func (i *inspection) validateDealings(view Ledger, session *state.Session, deali
 			return err
 		case err == nil && !recorded.HasSameContent(&dealing.Header):
 			i.evidence = append(i.evidence, i.NewEquivocationEvidence(*recorded, dealing.Header))
+		case isHeaderOnly:
+			i.dealings = append(i.dealings, dealings[index])
 		case parsed[index] == nil:
 			i.evidence = append(i.evidence, i.NewDealingEvidence(dealing))
 		default:

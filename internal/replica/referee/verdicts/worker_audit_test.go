@@ -1,11 +1,16 @@
 package verdicts_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 // startWorkerAuditRun leaves a separate worker, at a high rate, with an invalid dealing that its victim has not seen.
@@ -39,4 +44,66 @@ func TestWorkerAuditsUnusedDealingsWithoutItsReplica(t *testing.T) {
 func TestReplicaKeepsWhatAnAbsentVictimHasNotCheckedForTheWorker(t *testing.T) {
 	r := startWorkerAuditRun(t, true)
 	r.requireLaterEjection(r.restartVictim)
+}
+
+// newWorkerRun returns a cluster at a high rate. It calls intercept from the first session on, with the first runner.
+func newWorkerRun(
+	t *testing.T, intercept func(*invalidShareRun, signature.PublicKey, *refereetest.Message),
+) *invalidShareRun {
+	r := newInvalidShareRun(t)
+	r.AddWorkersAtHighRate()
+	var firstRunner signature.PublicKey
+	r.Intercept = func(m *refereetest.Message) {
+		if assignment, isAssignment := m.Content.(*message.WorkerAssignment); isAssignment {
+			firstRunner = cmp.Or(firstRunner, m.To)
+			r.corruptDealing(&refereetest.Message{Content: &message.Assignment{Signed: assignment.Signed}})
+		}
+		if r.session != nil {
+			intercept(r, firstRunner, m)
+		}
+	}
+	return r
+}
+
+// changeOwnShare makes dealing another one of the cheater, in which no other member finds an invalid share.
+func (r *invalidShareRun) changeOwnShare(dealing *protocol.Dealing) {
+	dealing.Body, r.hasCheated = slices.Clone(dealing.Body), true
+	name := r.Genesis.Operators[r.session.GetDealer(1).Operator].Name
+	corruptShare(r.session, dealing, 1, false, protocoltest.NewKey(name))
+}
+
+func (r *invalidShareRun) requireEquivocationVerdict() {
+	r.Helper()
+	r.RequireSuccess(r.WaitForCall(r.StartCreate(r.Leader, "vault"), 10*time.Second))
+	r.WaitUntil("the dealer is ejected", 10*time.Second, r.isCheaterEjected)
+	r.RequireEqual("the offense", int(r.Leader.GetView().Registry.Verdicts[0].Offense), int(protocol.OffenseEquivocation))
+}
+
+// The second dealing arrives after the draft is final, and before the replica releases the session.
+func TestWorkerConvictsASecondDealingThatItHasNotValidatedInTime(t *testing.T) {
+	var first protocol.Dealing
+	newWorkerRun(t, func(r *invalidShareRun, runner signature.PublicKey, m *refereetest.Message) {
+		switch sent := m.Content.(type) {
+		case *message.DealResponse:
+			if m.From == r.cheater && !r.hasCheated {
+				first = sent.Dealing
+			}
+		case *message.FinalDraft:
+			if !r.hasCheated {
+				r.changeOwnShare(&first)
+				r.SendMessage(r.cheater, runner, &message.DealResponse{SessionID: sent.SessionID, Dealing: first})
+			}
+		}
+	}).requireEquivocationVerdict()
+}
+
+// The first runner gets only the cheater's other dealing, and a second runner issues the key.
+func TestWorkerHasItsUnservedDealingsComparedWithTheRecord(t *testing.T) {
+	newWorkerRun(t, func(r *invalidShareRun, runner signature.PublicKey, m *refereetest.Message) {
+		if sent, isDealing := m.Content.(*message.DealResponse); isDealing && m.To == runner {
+			if m.IsDropped = m.From != r.cheater; !m.IsDropped {
+				r.changeOwnShare(&sent.Dealing)
+			}
+		}
+	}).requireEquivocationVerdict()
 }

@@ -95,7 +95,7 @@ func (d *dispute) validateBatch(batch []*protocol.Dealing) {
 			}
 		}
 		if d.isFinished {
-			d.reportUnchecked(d.held&^earlier, nil)
+			d.reportUnchecked(d.held &^ earlier)
 		}
 	})
 }

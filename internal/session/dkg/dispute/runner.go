@@ -208,7 +208,8 @@ func (r *Runner) finishSession(d *dispute, recorded protocol.IndexSet) {
 	d.isFinished = true
 	d.timer.StopTimer()
 	delete(r.disputes, d.session.SessionID)
-	d.reportUnchecked(d.held&^recorded, d.unvalidated)
+	d.reportUnchecked(d.held &^ recorded)
+	d.validateDealings() // A separate worker may show the members its unused dealings without its replica.
 	r.config.Verifier.FinishSession(d.session.SessionID)
 }
 
