@@ -18,6 +18,8 @@ type runner struct {
 	cheater
 	// sessions holds nil for a session in which nobody cheats.
 	sessions *simplelru.LRU[protocol.SessionID, *runnerSession]
+	// reportedAttacks lists the attacks of cheat.CorruptRelay that the log has.
+	reportedAttacks []string
 }
 
 type runnerSession struct {
@@ -178,6 +180,8 @@ func (r *runner) Send(to signature.PublicKey, sent message.Message) {
 			altered.Record.Transcript = r.alterSums(s, m.Record.Transcript)
 			sent = &altered
 		}
+	case *message.CertifiedOutcomeBatch, *message.SegmentPiece, *message.PadDelivery:
+		sent = r.corruptRelayedMessage(to, sent)
 	}
 	r.Network.Send(to, sent)
 }

@@ -58,7 +58,7 @@ func (c *cheater) planSession(signed *protocol.SignedDescriptor) *sessionPlan {
 			}
 			dealers, members = dealers|dealer, members|member
 			s.honestDealers, s.honestMembers = s.honestDealers&^dealer, s.honestMembers&^member
-			if isActive && group.Behavior != cheat.LyingReplica {
+			if isActive && group.Behavior != cheat.LyingReplica && group.Behavior != cheat.CorruptRelay {
 				s.groups[key] = group
 			}
 		}

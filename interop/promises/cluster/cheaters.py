@@ -83,6 +83,8 @@ class Cheaters:
         workers = [worker for worker in self.cluster.workers if worker.replica_name == replica.name]
         for worker, behavior in zip(workers, generator.sample(RUNNER_BEHAVIORS, len(RUNNER_BEHAVIORS)), strict=False):
             self.add_group(behavior, [worker], 2, 0.3)
+        if workers:
+            self.add_group("corrupt-relay", workers, 2, generator.choice([0.15, 0.3, 1]))
         if generator.random() < 0.5:
             self.add_group(generator.choice(["stall", "cheat-signing"]), self.cluster.coordinators[:1], 5, 0.1)
 
@@ -104,7 +106,7 @@ class Cheaters:
         return [
             Cheat(
                 event["node"],
-                event["behavior"],
+                event.get("attack") or event["behavior"],
                 event["stage"],
                 event.get("session_id", ""),
                 event.get("victims", []),
