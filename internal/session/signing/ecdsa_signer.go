@@ -67,6 +67,8 @@ type ecdsaJoin struct {
 	// isAnswering is set while the member computes outside the loop.
 	isAnswering, isEnded bool
 	progressTimer        eventloop.Timer
+	// queuedRequest is the latest that arrived meanwhile, as the next one can after a repeated one.
+	queuedRequest *message.ECDSARequest
 	// commitment is kept here, because the member is locked while it computes.
 	commitment dkls.Digest
 	// isAwaitingSetups is set from a message.ECDSASetupRequest until the attempt starts.
@@ -242,8 +244,12 @@ func (s *ecdsaSigner) listSigners(attempt *dkls.Attempt) (signers []signature.Pu
 
 func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 	join, err := s.findJoin(received.Sequence)
-	if err != nil || join.isAnswering {
+	if err != nil {
 		return err
+	}
+	if join.isAnswering {
+		join.queuedRequest = received
+		return nil
 	}
 	signers := join.signers
 	if len(signers) == 0 && received.Attempt != nil {
@@ -296,6 +302,12 @@ func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 			fallthrough
 		default:
 			s.sendAnswer(received, answer)
+		}
+		queued := join.queuedRequest
+		if join.queuedRequest = nil; queued != nil && (err != nil || queued.Step != received.Step) {
+			if err := s.handleRequest(queued); err != nil {
+				s.logIgnoredMessage(s.coordinator, err)
+			}
 		}
 	})
 	return nil
