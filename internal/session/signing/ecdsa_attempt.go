@@ -39,9 +39,7 @@ type ecdsaAttempt struct {
 	// joins is the collection from which the signers were chosen.
 	joins       *joinCollection
 	forwardSlot slot
-	// streamedTo has the signers that got each Multiply part when it arrived, and so need none with their next request.
-	streamedTo protocol.IndexSet
-	round      *ecdsaRound
+	round       *ecdsaRound
 }
 
 // ecdsaRound is the state of the transcript's current step.
@@ -93,7 +91,7 @@ func (a *ecdsaAttempt) prepareRound(previousStep dkls.Step, requests []*dkls.Req
 func (a *ecdsaAttempt) sendRequests() {
 	a.round.pending = a.signers
 	for index := range a.signers.All() {
-		a.sendRequest(index)
+		a.repeatRequest(index)
 	}
 	a.round.startTime, a.round.timer = a.config.Loop.Now(), a.config.Loop.Schedule(runTimeout, a.reviewProgress)
 }
@@ -111,17 +109,12 @@ func (a *ecdsaAttempt) reviewProgress() {
 }
 
 func (a *ecdsaAttempt) repeatRequest(holder protocol.Index) {
-	if a.streamedTo.Remove(holder); a.round.pending.Contains(holder) {
-		a.sendRequest(holder)
+	if !a.round.pending.Contains(holder) {
+		return
 	}
-}
-
-func (a *ecdsaAttempt) sendRequest(holder protocol.Index) {
 	request := a.round.requests[a.signers.CountBelow(holder)]
-	if request.Step.Round != dkls.RoundAccept || !a.streamedTo.Contains(holder) {
-		for _, parts := range splitParts(a.number, request.Step, request.Parts) {
-			a.sendToHolder(holder, parts)
-		}
+	for _, parts := range splitParts(a.number, request.Step, request.Parts) {
+		a.sendToHolder(holder, parts)
 	}
 	a.sendToHolder(holder, &message.ECDSARequest{AttemptNumber: a.number, Step: request.Step, Attempt: request.Attempt,
 		Envelopes: request.Envelopes})
@@ -134,9 +127,8 @@ func (a *ecdsaAttempt) handleMessage(holder protocol.Index, received message.Run
 	}
 	switch received := received.(type) {
 	case *message.ECDSAParts:
-		if received.AttemptNumber == a.number && received.Step == round.step && addParts(round.parts[offset], received) &&
-			round.step.Round == dkls.RoundMultiply {
-			a.streamProducts(offset, received.Parts)
+		if received.AttemptNumber == a.number && received.Step == round.step {
+			addParts(round.parts[offset], received)
 		}
 	case *message.ECDSAProgress:
 		if received.AttemptNumber == a.number {
@@ -147,18 +139,6 @@ func (a *ecdsaAttempt) handleMessage(holder protocol.Index, received message.Run
 			(received.Envelope == nil || !lacksPart(received.Envelope, round.parts[offset])) {
 			a.recordArrival(holder)
 			a.judgeAnswer(offset, received)
-		}
-	}
-}
-
-// streamProducts overlaps the transfer of parts with the slower signers' work. No signer reads them before its next
-// request, which follows only if they are verified.
-func (a *ecdsaAttempt) streamProducts(author int, parts []message.ECDSAPart) {
-	for _, part := range parts {
-		if recipient := a.getIndex(int(part.Peer)); a.streamedTo.Contains(recipient) {
-			a.sendToHolder(recipient, &message.ECDSAParts{AttemptNumber: a.number,
-				Step:  dkls.Step{Pass: a.round.step.Pass, Round: dkls.RoundAccept},
-				Parts: []message.ECDSAPart{{Peer: uint8(author), Content: part.Content}}})
 		}
 	}
 }
@@ -185,9 +165,7 @@ func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
 	}
 	if round.pending == 0 {
 		round.timer.Stop()
-		if round.step.Round == dkls.RoundAccept {
-			a.forwardSlot.releaseSlot()
-		}
+		a.forwardSlot.releaseSlot()
 		if round.step.Pass == dkls.PassCached {
 			a.sampleStragglerDelay(now - round.middleTime)
 		}
@@ -313,14 +291,7 @@ func (a *ecdsaAttempt) advanceRound() {
 		a.collectJoins()
 		return
 	}
-	if a.round.step.Round == dkls.RoundMultiply {
-		a.streamedTo = 0
-		if a.countAttempts() <= maxStreamingAttemptCount {
-			a.streamedTo = a.signers
-		}
-	}
-	if !a.forwardSlot.isRequested() && (a.round.step.Round == dkls.RoundAccept ||
-		a.round.step.Round == dkls.RoundMultiply && a.streamedTo != 0) {
+	if previousStep.Round == dkls.RoundMultiply {
 		a.forwardSlots.requestSlot(&a.forwardSlot, a.sendRequests)
 	} else {
 		a.sendRequests()

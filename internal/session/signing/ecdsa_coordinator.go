@@ -19,8 +19,6 @@ const (
 	maxAttemptCount = 16
 	// maxForwardCount limits those that forward their Multiply parts. The transport closes links beyond 128 MiB unsent.
 	maxForwardCount = 4
-	// Up to maxStreamingAttemptCount attempts, they forward each of those parts at once. That occupies a slot for longer.
-	maxStreamingAttemptCount = 2
 
 	// minStragglerTimeout and maxStragglerTimeout bound how long a run first waits for the slower half of a round.
 	minStragglerTimeout = 50 * time.Millisecond

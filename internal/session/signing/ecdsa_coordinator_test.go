@@ -296,26 +296,16 @@ func TestReconnectionRepeatsTheRoundWithoutAnotherAttempt(t *testing.T) {
 	}
 }
 
-func TestLossOfOneStreamedProductCostsNoAttempt(t *testing.T) {
-	f := newECDSAFixture(t, 3, 3)
+// The reconnection repeats a request whose answer is already on its way.
+func TestRequestDuringARepeatedAnswerCostsNoAttempt(t *testing.T) {
+	f := newECDSAFixture(t, 2, 2)
 	f.exchangeSetups()
-	streamedCount := 0
+	f.holders[0].workDuration = 10 * linkDelay
+	isRepeated := false
 	f.filter = func(d *delivery) {
-		if answer, isAnswer := d.message.(*message.ECDSAAnswer); isAnswer && d.from == f.committee[2] &&
-			answer.Step.Round == dkls.RoundMultiply {
-			d.delay = 10 * linkDelay
-			f.loop.Schedule(5*linkDelay, func() {
-				if streamedCount != 2 {
-					t.Errorf("%d products preceded the last answer, expected 2", streamedCount)
-				}
-				f.coordinator.HandleConnect(f.committee[0])
-			})
-		}
-		if parts, isParts := d.message.(*message.ECDSAParts); isParts && d.to == f.committee[0] &&
-			parts.Step.Round == dkls.RoundAccept {
-			if streamedCount++; streamedCount == 1 {
-				d.message = nil
-			}
+		if _, isAnswer := d.message.(*message.ECDSAAnswer); isAnswer && d.from == f.committee[0] && !isRepeated {
+			isRepeated = true
+			f.coordinator.HandleConnect(f.committee[0])
 		}
 	}
 	f.requireSignature(1, 0)

@@ -7,9 +7,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-// maxPartsSize limits the content of one message.ECDSAParts. Each Multiply part has its own, so that a recipient that
-// has lost some of the streamed ones accepts their repetition.
-const maxPartsSize = dkls.MaxPartSize
+// maxPartsSize limits the content of one message.ECDSAParts, well below a frame.
+const maxPartsSize = 256 << 10
 
 // splitParts returns the messages that carry parts, which is indexed by the peer's offset.
 func splitParts(number message.AttemptNumber, step dkls.Step, parts [][]byte) (messages []*message.ECDSAParts) {
@@ -29,17 +28,16 @@ func splitParts(number message.AttemptNumber, step dkls.Step, parts [][]byte) (m
 
 // addParts stores the content of received in parts, unless it has an unknown peer or repeats one. The parts share their
 // message's buffer, so keeping only some of them would let a sender pin more memory than the parts occupy.
-func addParts(parts [][]byte, received *message.ECDSAParts) (isAdded bool) {
+func addParts(parts [][]byte, received *message.ECDSAParts) {
 	for position, part := range received.Parts {
 		if int(part.Peer) >= len(parts) || parts[part.Peer] != nil ||
 			position > 0 && part.Peer <= received.Parts[position-1].Peer {
-			return false
+			return
 		}
 	}
 	for _, part := range received.Parts {
 		parts[part.Peer] = part.Content
 	}
-	return true
 }
 
 // lacksPart reports whether envelope lists a part that has not arrived. A link that breaks can lose one.
