@@ -50,3 +50,22 @@ These changes compute the same values as before.
 
 - Sums of products keep seven accumulators of three limbs, instead of carrying through nine limbs. The gadget's weights and χ are reduced only in their sums.
 - The transposition handles two sizes of squares per pass, and the check matrix uses six tables per pass, and words instead of bytes.
+
+## Each change alone
+
+The four steps of one cached pair (`BenchmarkPair`), on a busy Xeon, as the median of seven alternating runs. They fell from 1,391 to 908 µs.
+
+| change | gain per pair, µs | method |
+|---|---|---|
+| The bit matrices | 86 | Reverted alone |
+| The accumulators | 24 | Reverted alone, in a benchmark of the two loops. In the whole pair it is within the noise |
+| TurboSHAKE128 | About 370 | The remainder |
+
+The hashes alone (`BenchmarkRoofline`) fell from 673 to 473 µs per pair, or 200 ms per signature. That is the roofline of this protocol on that processor. A real signature costs 862 ms on 31 idle operators, one at a time, including the replicas' 54 ms and the coordinator's 130 ms. The profile is now flat: SHA-256 13%, Keccak 13%, secp256k1 about 16%, the VOLE's arithmetic 13%, and TLS, copies and the kernel about 17%.
+
+## What failed, and what remains
+
+- **Forwarding each product as it arrives** (commit 4e12046f, removed by ffac9665). The estimate was 10 ms of 90, from the gap between two rounds. In one run that chose at random for each of 97 signatures, the median was 79 ms with it and 76 ms without: the Accept round started sooner, and the Multiply round ended later. It did expose a lost request, if one arrived while a holder repeated an answer. A holder now queues it.
+- **The p99 at two requests a second is 172 to 223 ms,** where a lone signature takes at most 98. With 31 operators of one thread each, overlapping signatures share most signers. Only less work per signer, or more operators, can shorten that.
+- Not built, with estimates from the profile: reusing decoded points in the member's own verification (1.4%), one batch for a sender's 40 commitments (1.3%), and BLAKE3 for the digest of Q (4 to 8%, for another dependency).
+- Fewer rows or components would cut every cost, but change the parameters of a composition that has no proof.

@@ -50,3 +50,22 @@ A restart makes no suspect, because the coordinator may drop the honest end of a
 Restarts alone left a signature of 4.1 s on a busy machine. One honest signer had missed a timeout, so the run needed a liar, and tried each of them. Now a holder with resets against more than ten peers counts as faulty with every key. Silence with a key counts as a missed timeout in later runs, and a late answer lowers the penalty. So the run doubles its timeout first, and then prefers the slow holder.
 
 `invalid-extension` and `invalid-product` used to reset all their pairs. A coordinator would now avoid them before they could cheat, so in a committee of 31 they reset one peer in twelve.
+
+## Results
+
+[Performance](../docs/performance.md#ecdsa) has all runs. The old and new versions were not timed alternately, and the exchanges and the reverse setups were measured only together.
+
+| figure | fresh pass, one run | exchanges, three runs |
+|---|---|---|
+| Base OT batches per key, with 300 operators | 477 | 194; 189; 163 |
+| Signatures a second (steal time) | 16.1 (2%) | 16.5 (9%); 20.7 (4%); 27.1 (0%) |
+| A new pool's first signature against `delay-signing` | 3.0 s | 1.6; 1.8; 1.8 s |
+
+On two cores that other work also used, with four coordinators, a first signature took 6.5 s in one run.
+
+## What remains
+
+- **Steal time costs far more than its share.** With 4 to 9% of it, 11 to 12% of the attempts at saturation timed out, against 5% without. A replacement then needs its own exchanges. A timeout that abandons a nearly complete attempt is the cause, and letting it continue would be the cure.
+- **Eleven attempts take at least 1.3 s,** at about 75 ms each plus the 50 ms timeout. Liars that also fail a cached check keep a fresh pass in every attempt, which makes that 1.6 to 1.8 s.
+- **One `force-resets` run took 1.9 s.** An honest signer had missed the first timeout, so each further attempt needed one liar. The three restarts were used up on single liars that the coordinator had not seen yet, and six attempts ran a fresh pass before the timeout doubled. Readmitting a holder as soon as its late answer arrives would avoid that, but would let a liar block several attempts.
+- Members that answer just before each timeout have no behavior in the testbed. They can add up to nine timeouts per attempt.

@@ -29,10 +29,10 @@ const (
 // jobCost covers the commit, its certification and two signing rounds.
 var jobCost = scheduler.Cost{Weight: 1, Target: 400 * time.Millisecond}
 
-// ecdsaJobCost is that of about 1.1 s of CPU time.
+// ecdsaJobCost is that of about 0.9 s of CPU time.
 var ecdsaJobCost = scheduler.Cost{Weight: 4, Target: time.Second}
 
-// schemeQueue admits the jobs of one scheme. An ECDSA signature costs about 35 times a Schnorr signature, so each
+// schemeQueue admits the jobs of one scheme. An ECDSA signature costs about 30 times a Schnorr signature, so each
 // scheme has its own flows, job limit and coordinator timeouts, and neither delays the other's admission.
 type schemeQueue struct {
 	flowPrefix string
