@@ -66,6 +66,6 @@ On two cores that other work also used, with four coordinators, a first signatur
 ## What remains
 
 - **Steal time costs far more than its share.** With 4 to 9% of it, 11 to 12% of the attempts at saturation timed out, against 5% without. A replacement then needs its own exchanges. A timeout that abandons a nearly complete attempt is the cause, and letting it continue would be the cure.
-- **Eleven attempts take at least 1.3 s,** at about 75 ms each plus the 50 ms timeout. Liars that also fail a cached check keep a fresh pass in every attempt, which makes that 1.6 to 1.8 s.
+- **Eleven attempts take 1.0 to 1.4 s,** at up to 75 ms each plus the 50 ms timeout. Liars that also fail a cached check keep a fresh pass in every attempt, which makes that 1.6 to 1.8 s.
 - **One `force-resets` run took 1.9 s.** An honest signer had missed the first timeout, so each further attempt needed one liar. The three restarts were used up on single liars that the coordinator had not seen yet, and six attempts ran a fresh pass before the timeout doubled. Readmitting a holder as soon as its late answer arrives would avoid that, but would let a liar block several attempts.
 - Members that answer just before each timeout have no behavior in the testbed. They can add up to nine timeouts per attempt.
