@@ -58,7 +58,7 @@ One relay lets a recipient sign all dealers' batches together, and the leader's 
 
 ### Unused dealings: the runner's worker asks first
 
-The runner has already validated them. A single budget for what it then forwards would have let one member that never responds displace an absent victim's dealings, so the budget is per member.
+The runner validates them, and the replica [compares their headers](duties-review.md) with the ledger. A single budget for what it then forwards would have let one member that never responds displace an absent victim's dealings, so the budget is per member.
 
 
 ### The leader's workers only verify

@@ -18,7 +18,7 @@ The product is not at fault. It promises a signature only with an honest coordin
 
 ## Fix
 
-After the faults, the first coordinator sends no mutated copy of the three messages that drive an ECDSA attempt. It still mutates all others, and the second coordinator all of its messages. The checker is unchanged, and still requires every signature. Exempting these seeds in `isSigningPromised` would have dropped the requirement for Schnorr signatures too.
+If both coordinators still cheat after the faults, the first coordinator sends no mutated copy of the three messages that drive an ECDSA attempt. It still mutates all others, and the second coordinator all of its messages. The checker is unchanged, and still requires every signature. Exempting these seeds in `isSigningPromised` would have dropped the requirement for Schnorr signatures too.
 
 ## Test
 

@@ -107,7 +107,7 @@ func (h *memberHost) CheckRecipients(reshare *protocol.SignedDescriptor) error {
 		}
 		for index, credential := range reshare.Credentials { // They match the members.
 			if credential.HasName(removed.name) || reshare.Descriptor.Members[index].SigningKey == removed.signingKey {
-				return fmt.Errorf("recipient %s was retired or ejected at ledger index %d", removed.name, removed.ledgerIndex)
+				return fmt.Errorf("recipient %d was retired or ejected at ledger index %d", index+1, removed.ledgerIndex)
 			}
 		}
 	}

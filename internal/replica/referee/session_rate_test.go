@@ -2,9 +2,11 @@ package referee_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
@@ -43,4 +45,37 @@ func TestHighSessionRateLimitsBatchesAndEndsWithTheLoad(t *testing.T) {
 	c.Sent = nil
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "last"), 50*time.Millisecond))
 	c.RequireEqual("the assignments after the load", len(refereetest.ListSent[*message.SegmentAssignment](c)), 0)
+}
+
+func TestFollowerDefersARequestOnlyUnderLoad(t *testing.T) {
+	const maxDeferral = 25 * time.Millisecond
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	follower := c.Replicas[(slices.Index(c.Replicas, c.Leader)+1)%len(c.Replicas)]
+	// A message that leaves for the leader ends the deferral, so the requests start at several phases of the heartbeats.
+	requireDeferral := func(state string, isExpected bool) {
+		t.Helper()
+		var longest time.Duration
+		for range 5 {
+			c.Loop.Advance(37 * time.Millisecond)
+			startTime := c.Loop.Now()
+			c.Intercept = func(m *refereetest.Message) {
+				if refereetest.HasType[*message.KeyRequest](m) {
+					longest = max(longest, c.Loop.Now()-startTime)
+				}
+			}
+			c.RequireSuccess(c.WaitForCall(c.StartCreate(follower, fmt.Sprint(startTime)), time.Second))
+		}
+		if (longest > refereetest.NetworkDelay) != isExpected || longest > maxDeferral+refereetest.NetworkDelay {
+			t.Errorf("%s, a request has waited %v, expected a deferral: %t", state, longest, isExpected)
+		}
+	}
+	requireDeferral("without load", false)
+	c.MinSessionRate = machine.HighSessionRate
+	requireDeferral("at a high rate", true)
+	c.MinSessionRate = 0
+	c.SaturateProcessors()
+	requireDeferral("in a busy cluster", true)
+	c.UtilizationPercent = 0
+	c.Loop.Advance(10 * time.Second)
+	requireDeferral("after the load", false)
 }

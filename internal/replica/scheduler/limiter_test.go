@@ -137,13 +137,17 @@ func TestOverdueWorkOfACongestedClusterKeepsItsCapacityAndLowersTheLimit(t *test
 }
 
 func TestOverdueWorkOfAnIdleClusterBlocksOnlyItsOwnFlow(t *testing.T) {
-	f := newFixture()
-	f.isRefusable = true
-	stalled, others := f.enqueueWork("stalled", sessionCost, PriorityLive, 200), f.enqueueFlows(sessionCost, 150)
-	f.advanceTicks(time.Minute)
-	requireRunningCount(t, stalled, InitialLimit)
-	requireRunningCount(t, others, len(others))
-	requireRunningCount(t, f.enqueueWork("healthy", sessionCost, PriorityLive, 100), InitialLimit)
+	for name, isRefusable := range map[string]bool{"sessions": false, "refusable work": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			f.isRefusable = isRefusable
+			stalled, others := f.enqueueWork("stalled", sessionCost, PriorityLive, 200), f.enqueueFlows(sessionCost, 150)
+			f.advanceTicks(time.Minute)
+			requireRunningCount(t, stalled, InitialLimit)
+			requireRunningCount(t, others, len(others))
+			requireRunningCount(t, f.enqueueWork("healthy", sessionCost, PriorityLive, 100), InitialLimit)
+		})
+	}
 }
 
 func TestLateSessionsKeepTheirCapacityForLongerThanRefusableWork(t *testing.T) {

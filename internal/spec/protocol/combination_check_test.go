@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
@@ -110,6 +111,31 @@ func TestCombinationRefusesAChangedOrMalformedCommitment(t *testing.T) {
 		}
 		if !r.verifyMembers(combination, 0b1111110) {
 			t.Errorf("the commitment %x fails the other members", commitment)
+		}
+	}
+}
+
+// Members 1 and 2 know the weights, and shift their commitments so that the errors cancel.
+func TestCombinationUsesItsWeightsNoMoreAfterAFailure(t *testing.T) {
+	for _, curve := range protocoltest.Curves {
+		for _, hasFailed := range []bool{false, true} {
+			s := protocoltest.NewCluster(7, 7, 5).NewSession(curve)
+			r, g, members := newCombinedRound(s), s.Group, protocol.NewIndexRange(int(s.Threshold))
+			combination := s.CombinePads(r.dealings, nil)
+			if hasFailed {
+				r.signCommitment(7, r.acknowledgements[0].Basis.Commitment)
+				if r.verifyMembers(combination, s.GetAllIndices()) {
+					t.Fatalf("%v: another member's commitment passes", curve)
+				}
+			}
+			weights := vss.ConvertCoefficientWeights(g, members.ListIndices(), combination.GetTestWeights())
+			for index, shift := range []group.Scalar{weights[1], g.NewScalar().Negate(weights[0])} {
+				point := protocoltest.Require(g.DecodePoint(r.acknowledgements[index].Basis.Commitment))
+				r.signCommitment(protocol.Index(index+1), point.Add(point, g.NewPoint().MultiplyBase(shift)).Append(nil))
+			}
+			if isAccepted := r.verifyMembers(combination, members); isAccepted == hasFailed {
+				t.Errorf("%v: with hasFailed=%t, the result for errors that cancel is %t", curve, hasFailed, isAccepted)
+			}
 		}
 	}
 }

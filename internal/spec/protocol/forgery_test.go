@@ -246,8 +246,18 @@ func TestCredentialAdmitsOnlyItsOwnKeys(t *testing.T) {
 	}
 	verifier := protocol.NewCredentialVerifier(cluster.Genesis)
 	requireSuccess(t, verifier.VerifyCommittee(s.Session, credentials))
-	s.Members[0].ExchangeKey = s.Members[1].ExchangeKey
-	requireError(t, verifier.VerifyCommittee(s.Session, credentials), "does not match the keys of member 1")
+	member, other := &s.Members[0], s.Members[1]
+	original := *member
+	for _, change := range []func(){ // The verifier has cached the credential.
+		func() { member.SigningKey = other.SigningKey },
+		func() { member.Epoch++ },
+		func() { member.ExchangeKey = other.ExchangeKey },
+		func() { member.EncryptionKey = other.EncryptionKey },
+	} {
+		*member = original
+		change()
+		requireError(t, verifier.VerifyCommittee(s.Session, credentials), "does not match the keys of member 1")
+	}
 }
 
 func TestThresholdMustExceedTwiceTheFaultLimit(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
@@ -26,13 +27,15 @@ func isECDSACheaterSeed(seed uint64) bool { return seed%8 == 6 }
 var ecdsaBehaviors = []cheat.Behavior{cheat.InvalidExtension, cheat.InvalidProduct, cheat.InvalidPartial,
 	cheat.MalformedSigning, cheat.DelaySigning, cheat.ForceResets, cheat.MalformedSigning}
 
-// isHonestInECDSA reports whether coordinator sends no mutated copy of m after the faults. A signature is required even
-// if both coordinators mutate, but ECDSA promises one only with a coordinator that relays an attempt faithfully. See
-// journal/bugs/simulation-has-no-honest-coordinator.md.
+// isHonestInECDSA reports whether coordinator sends no mutated copy of m after the faults. That applies only if both
+// coordinators mutate. A signature is required even then, but ECDSA promises one only with a coordinator that relays an
+// attempt faithfully. See journal/bugs/simulation-has-no-honest-coordinator.md.
 func (s *simulation) isHonestInECDSA(coordinator *node, m message.Message) bool {
 	switch m.(type) {
 	case *message.ECDSAJoinRequest, *message.ECDSAParts, *message.ECDSARequest:
-		return coordinator == s.coordinators[0]
+		return coordinator == s.coordinators[0] && !slices.ContainsFunc(s.coordinators, func(n *node) bool {
+			return !n.isCheater || !s.coalition.cheatsAfterFaults(n)
+		})
 	}
 	return false
 }

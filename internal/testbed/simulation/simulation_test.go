@@ -18,9 +18,9 @@ func TestSeedsKeepPromises(t *testing.T) {
 		if summary.SeedCount == 12 && slices.Contains([]uint64{summary.Recoveries, summary.Attacks, summary.Signatures,
 			summary.ECDSASignatures,
 			summary.Actions, summary.Disasters, summary.Restores, summary.LyingWitnesses, summary.Forks, summary.Pads,
-			summary.WorkerDrafts, summary.PrunedEntries}, 0) {
+			summary.WorkerDrafts, summary.PrunedEntries, uint64(summary.RelayedSegments), uint64(summary.RelayedOutcomes)}, 0) {
 			t.Errorf("the totals are %+v, expected recoveries, attacks, signatures, actions, disasters, "+
-				"restores, lying witnesses, forks, pads and pruning", summary)
+				"restores, lying witnesses, forks, pads, pruning, and relayed segments and outcomes", summary)
 		}
 	})
 	for seed := uint64(1); seed <= seedCount; seed++ {

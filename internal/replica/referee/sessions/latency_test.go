@@ -203,6 +203,17 @@ func TestRoundTripAndSilentMemberAreNoCongestion(t *testing.T) {
 }
 
 func TestThreeSitesCauseNoDispute(t *testing.T) {
+	c := createAcrossThreeSites(t, true)
+	c.RequireEqual("the number of sessions with bodies or justifications", countDisputes(c), 0)
+}
+
+// A proxy hides the round trips of the links.
+func TestThreeSitesWithUnknownRoundTripsCauseNoDisputedKey(t *testing.T) {
+	createAcrossThreeSites(t, false)
+}
+
+// createAcrossThreeSites requires 40 undisputed keys within a second each.
+func createAcrossThreeSites(t *testing.T, areRoundTripsKnown bool) *refereetest.Cluster {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 12, CommitteeSize: 7, Threshold: 5})
 	sites := make(map[signature.PublicKey]int)
 	for index, party := range slices.Concat(c.Genesis.Coordinators, c.Genesis.Referees) {
@@ -212,15 +223,18 @@ func TestThreeSitesCauseNoDispute(t *testing.T) {
 		sites[operator.SigningKey] = index % 3
 	}
 	roundTrips := [3][3]int{{0, 70, 140}, {70, 0, 200}, {140, 200, 0}}
-	c.GetRoundTrip = func(from, to signature.PublicKey) time.Duration {
+	getRoundTrip := func(from, to signature.PublicKey) time.Duration {
 		return time.Duration(roundTrips[sites[from]][sites[to]]) * time.Millisecond
 	}
-	c.Intercept = func(m *refereetest.Message) { m.Delay += c.GetRoundTrip(m.From, m.To) / 2 }
+	if areRoundTripsKnown {
+		c.GetRoundTrip = getRoundTrip
+	}
+	c.Intercept = func(m *refereetest.Message) { m.Delay += getRoundTrip(m.From, m.To) / 2 }
 	c.RequireEqual("the number of disputed keys", requireLatency(c, 40, time.Second, time.Second), 0)
-	c.RequireEqual("the number of sessions with bodies or justifications", countDisputes(c), 0)
 	if count := c.GetMetric(c.Leader, "referee_runner_stalls_total"); count > 1 {
 		t.Errorf("%d stalls, expected at most that of the first session", count)
 	}
+	return c
 }
 
 func TestEveryFollowerRunsDisputes(t *testing.T) {

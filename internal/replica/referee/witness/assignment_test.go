@@ -1,6 +1,7 @@
 package witness_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // startAssigningFixture returns a cluster whose leader assigns its segments. Ten witnesses give W = 6 and k = 2.
@@ -177,4 +179,43 @@ func TestAssignmentsMakeAFollowerSignEachEntryOnce(t *testing.T) {
 	assign(f.Leader, start, end-1)
 	assign(f.Leader, start+1, end)
 	requireSignatureCount(1)
+}
+
+// Its disk may be rolled back, and so may those of the replicas that have committed the entries.
+func TestFollowerSignsNoAssignmentBeforeTheCheckAfterItsStart(t *testing.T) {
+	f := startFixture(t)
+	f.modifyHeadReports(f.quorum.WitnessCount, func(m *refereetest.Message, _ *message.HeadReport) { m.IsDropped = true })
+	f.RestartAllReplicas()
+	f.WaitForLeader()
+	follower := f.Replicas[(slices.Index(f.Replicas, f.Leader)+1)%len(f.Replicas)]
+	end := f.commitEntry()
+	f.Loop.Advance(100 * time.Millisecond)
+	f.SendMessage(f.Leader.GetIdentityKey(), follower.GetIdentityKey(),
+		&message.SegmentAssignment{Start: end - 1, End: end, Sender: uint8(slices.Index(f.Replicas, f.Leader))})
+	f.Loop.Advance(time.Second)
+	f.RequireEqual("the signatures", len(refereetest.ListSent[*message.SegmentSignature](f.Cluster)), 0)
+}
+
+// One follower's worker sends each certificate shortly before the assignment's timeout.
+func TestKnownIssueSlowWorkerKeepsItsAssignments(t *testing.T) {
+	const delay = 500 * time.Millisecond
+	f, workers := startAssigningFixture(t)
+	slowWorker := workers[slices.Index(f.Replicas, f.Followers[0])]
+	f.Intercept = func(m *refereetest.Message) {
+		if m.From == slowWorker && refereetest.HasType[*message.SegmentCertificate](m) {
+			m.Delay += delay
+		}
+	}
+	slowCount := 0
+	for range 40 {
+		if f.measureCertification() >= delay {
+			slowCount++
+		}
+	}
+	knownissue.Bug{Name: "slow-worker-keeps-its-assignments"}.ExpectFailure(t, func() error {
+		if slowCount > 4 {
+			return fmt.Errorf("%d of 40 certifications took %v, expected at most 4", slowCount, delay)
+		}
+		return nil
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -166,19 +167,25 @@ func (f *fixture) listHostileMessages() (messages []message.Message) {
 				&message.RootComparison{Size: first, IsResponse: second > 1}, new(message.SegmentAcknowledgement),
 				&message.HeadReport{Nonce: first, WitnessState: message.WitnessState{Term: second, Head: start}},
 				&message.SegmentProposal{Senders: math.MaxUint64, Header: segment.Header{ClusterID: f.Genesis.ClusterID,
-					Start: start, End: end, PlaintextSize: segment.MaxPlaintextSize, PieceCount: 1, DataPieceCount: 1}})
+					Start: start, End: end, PlaintextSize: segment.MaxPlaintextSize, PieceCount: 1, DataPieceCount: 1}},
+				&message.SegmentAssignment{Start: first, End: second, Sender: uint8(second % protocol.RefereeCount)},
+				new(message.SegmentSignature), &message.SegmentCertificate{Certificate: segment.Certificate{
+					Header: segment.SignedHeader{Header: segment.Header{Start: start, End: end}}}})
 		}
 	}
 	return messages
 }
 
 func TestMessagesOfOneReplicaAndOfFaultyWitnessesStopNobody(t *testing.T) {
-	for _, role := range []string{"leader", "follower"} {
+	for _, role := range []string{"leader", "follower", "worker"} {
 		t.Run(role, func(t *testing.T) {
 			f := startFixture(t)
 			faulty := append(slices.Clone(f.witnesses[:f.quorum.FaultCount]), f.Leader.GetIdentityKey())
-			if role == "follower" {
+			switch role {
+			case "follower":
 				faulty[len(faulty)-1] = f.Followers[0].GetIdentityKey()
+			case "worker":
+				faulty[len(faulty)-1] = f.AddWorkersAtHighRate()[slices.Index(f.Replicas, f.Followers[0])]
 			}
 			f.dropAcknowledgements(f.quorum.FaultCount)
 			leader := f.Leader
