@@ -77,3 +77,24 @@ An own header binds the descriptor as a verified one does: the operator has sign
 | One signature for an acknowledgement and its basis | 2% (profile), but 0.5 to 1 KB more in every record |
 | Confirmations in batches | 3% of a reshare (profile), for a new record |
 | Writing headers on the event loop | It would spare the monitor, but a stalled disk would stop the operator |
+| Single verifications for batches of pad deliveries with one or two signatures | 36 against 58 µs for one, and no gain for two |
+
+## Result
+
+`DURATION=8 scripts/measure.sh` with 300 operators on 32 otherwise idle AMD EPYC vCPUs, at most 2% steal time. **Each row is one run of each commit,** and e00d0e4a also has other changes to timers, admission and the replicas. `reshare` uses only Ed25519 keys.
+
+| workload | c5569bf2 | e00d0e4a | ratio | target | CPU each at c5569bf2, ms | at e00d0e4a | of that on replicas |
+|---|---|---|---|---|---|---|---|
+| `flood`, thousand an hour | 186 | 648 | 3.48 | 3 | 488 | 129 | 52 |
+| `mixed` | 578 | 1,236 | 2.14 | **Missed:** 2.5 | 150 | 71 | 29 |
+| `reshare` | 464 | 881 | 1.90 | **Missed:** 2 | 191 | 101 | 40 |
+| `sign`, a second | 583 | 864 | 1.48 | **Missed:** 1.5 | 41 | 28 | 3.4 |
+| `worst-cost`, thousand an hour | not run | 481 | | 3 | | 191 | 67 |
+
+Reshares with ten silent members in both committees took 138, 156 and 114 ms of CPU each, against c5569bf2's 451, 437 and 443. Those are alternating runs of 7 s with 100 operators on shared cores, whose rates say nothing.
+
+## What stands in the way
+
+- **Honest keys are at 1.5 times the bound, and flooded ones at 2.0.** No part that the design could lose exceeds 4%. The target of 2.5 needs 60 ms, and the options above sum to about 9%.
+- **The machine was 15 to 25% idle** in every run, as was c5569bf2's once its wait for the disk is counted. The reshares and signatures had all 128 requests of their client running, so more concurrency may raise those two. For keys it does not: 550 open sessions used 86% of the cores, and 125 used 84%. The cause is unknown.
+- **A pool of 300 is still filling its pads after 15 s.** Batches then have about three pads. In one profile of it, at 71 keys a second on shared cores, verifying their signatures was 2.8%, and the runtime's monitor thread, which each write of headers wakes, 3.8%.
