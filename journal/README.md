@@ -200,6 +200,6 @@ Each file records one design decision: the problem, the options with their figur
 | [pads-and-workers-review](pads-and-workers-review.md) | Review of signed pads, workers, the operators' storage and read leases | |
 | [runner-test-review](runner-test-review.md) | Review of the tests that the single runner replaced, the batched base products and the per-key tables | |
 | [speed-review](speed-review.md) | Review of the public field, the skipped verifications and the paused permits | |
-| [duties-review](duties-review.md) | Review of the secret weights, the overlapped timers and the workers' duties | [combination-test](combination-test.md), [late-members](late-members.md), [replica-traffic](replica-traffic.md) |
+| [duties-review](duties-review.md) | Review of the secret weights, the overlapped timers and the workers' duties | |
 | [custody-review](custody-review.md) | Review of withdrawals, approvals and ECDSA's state rules | |
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |
