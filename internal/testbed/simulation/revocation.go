@@ -50,7 +50,13 @@ func (s *simulation) presentRevokedCredentials(p *process) {
 	for _, quorum := range s.revoked.quorums {
 		done := requireRefusal("an action of the removed " + quorum.Administrators[0].Name)
 		leader.SubmitAdminAction(signAction(quorum, 0, &record.AddAuditor{Party: ledgertest.NewParty("intruder")}),
-			func(_ uint64, err error) { done(err) })
+			func(_ uint64, err error) {
+				if err == nil && s.precedesLatestRecovery(p) { // Lost machines can commit, but their API must not respond.
+					p.releaseOutput(outputRecord, func(_ *ledger.View, err error) { done(err) })
+					return
+				}
+				done(err)
+			})
 	}
 	for _, certificate := range s.revoked.certificates {
 		// The API server authenticates only the certificates that its ledger lists.
@@ -68,6 +74,11 @@ func (s *simulation) presentRevokedCredentials(p *process) {
 			}
 		}
 	}
+}
+
+// precedesLatestRecovery reports whether the ledger of p lacks a recovery that the cluster has committed.
+func (s *simulation) precedesLatestRecovery(p *process) bool {
+	return p.getView().GetTerm() < s.history.view.GetTerm()
 }
 
 // checkRevocations requires that the ledger has undone no acknowledged revocation or replacement.
