@@ -1,5 +1,7 @@
 # Admission that follows completed work
 
+> **Superseded in part** by [admission-goal](admission-goal.md): the comparison of generations, the expiry of sessions and the end of a permit.
+
 ## Problem
 
 The [earlier limiter](waiting-sessions.md) compared each session's duration with a fixed target, and had a rule for each case in which that was wrong: pauses with an allowance, reservations for disputes, a second limit for speculation, three targets by CPU utilization, a mode for small tenants, and an expiry. Four cases remained.

@@ -60,6 +60,27 @@ So the least goal is now 660 ms while the median operator is below 55%, and 460 
 
 With a cost that doubles at 1 s, the longer goal would give a p99 of 2 to 3 s in the last two rows. A goal that falls with the ratio of the weighted to the plain mean repaired only the row for 40% and short timers, and was removed.
 
+## Stragglers are no queue
+
+A third fleet ran three builds on the same slow machines, and none aborted a session. With a queue counted from 1.2 times the goal, it issued 255 keys a second, mostly below its goal. Without the rules for an overtaken queue it issued 380, and at a fixed limit of 500 it issued 560, at about 950 ms. Stalled followers and workers always leave a few late sessions, which the limit does not cause.
+
+A queue therefore counts only from three times the goal, or 2 s. In the model, the p99 with a slow machine in 40% of the committees is then 1.3 to 1.5 s. With one in 10%, it is 4.7 to 5.8 s, at 0.6 to 0.8 of the rate.
+
+## Real processes
+
+One run each, with 300 operators on 32 cores. The first column is 614f4cf0, with 8 to 28% steal time, so it overstates the gain. The second is f26a017c, with 0 to 7%, before the change of the last section.
+
+| scenario | before | after | limit |
+|---|---|---|---|
+| `overload-faulty`: goodput; the small tenant's p99 | 1.30; 1,346 ms | 0.94; 697 ms | 0.9; 1 s |
+| `small-tenant-degraded` | 2,867 ms | 709 ms | 1 s |
+| `slow-disks` | 0.68 | **0.47** | 0.5 |
+| `slow-machine`: p99; keys a second | 16.2 s; 120 | **4.6 s**; 147 | 2.5 s; 135 |
+
+- In `slow-disks`, the sudden base was 1.3 s, because the first sessions were delayed only in part. The true one was 1.9 s, which a probe found 10 s later. The rate then reached the earlier one within 13 s. Letting the sudden base follow the lateness for longer raised a hidden bottleneck's p99 to 6 to 9 s in the model, and was removed.
+- In `slow-machine`, the rate halves for about 6 s after the onset, with saturated processors. That is probably the exchange of pads for the slow members. Its backlog is the p99.
+- With 70 operators, of which one had a tenth of a core, 614f4cf0 aborted 188 of 2,625 sessions under `accusation-flood`. The new controller aborted none, at the same rate, on a machine that other work kept busy.
+
 ## What failed
 
 Each was tried alone, in the model unless it says otherwise.
@@ -82,4 +103,4 @@ Each was tried alone, in the model unless it says otherwise.
 
 ## What stands in the way
 
-The goal bounds a mean. A slow machine in a tenth of the committees holds the whole queue in a tenth of the sessions, so their latency is twice the goal. A bound on the tail itself would also count the stragglers of a noisy fleet, which the limit does not cause.
+The goal bounds a mean. A slow machine in a tenth of the committees holds the whole queue in a tenth of the sessions, so their latency is several times the goal. A bound on the tail itself would also count the stragglers of a noisy fleet, which the limit does not cause.

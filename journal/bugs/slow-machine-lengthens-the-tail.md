@@ -6,7 +6,7 @@ The scheduler's model.
 
 ## Symptom
 
-The cluster is saturated, every committee has ten faulty members, and one pool machine has less than half of the others' speed. The rate is that machine's peak, but the p99 inside the system is 1.1 to 1.7 s.
+The cluster is saturated, every committee has ten faulty members, and one pool machine has less than half of the others' speed. The p99 inside the system is 1.3 to 1.5 s if 40% of the committees contain it. If 10% do, it is about 5 s, at 60 to 80% of that machine's peak rate.
 
 ## Cause
 

@@ -3,8 +3,9 @@ package scheduler
 const (
 	// minSampleCount is the least number of samples that an estimate averages.
 	minSampleCount = 16
-	// At least minQueueLength running permits beyond queuedFactor times the goal count as a queue.
-	minQueueLength, queuedFactor = 5, 1.2
+	// At least minQueueLength running permits beyond queuedFactor times the goal count as a queue. A fleet always has
+	// stragglers below that.
+	minQueueLength, queuedFactor = 5, 3
 	// minLateness keeps the estimate positive.
 	minLateness = 1e-3
 )
