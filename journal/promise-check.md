@@ -4,6 +4,69 @@ The testbed shares its authors and its assumptions with the product. So in each 
 write the code lists what the requirements and the manual promise, and writes its own recorder and checker. This is
 testing, not a proof or an external audit.
 
+## The checker in the project
+
+Earlier rounds kept their checker outside the repository, so each began by porting it, and nothing ran it in between. A model that wrote none of the product has now rewritten the Python checker of version 5 as [`interop/promises`](../interop/promises), for version 6, and renewed [the list of promises](../interop/promises/promises.md). CI runs one seed. Nobody has reviewed the rewrite. [Testing](../docs/testing.md#the-promise-check) has the commands.
+
+**In ten runs with 134,540 calls, 494 faults and 18 restores from the witnesses, nothing acknowledged was lost, and no response was wrong. They showed only documented limits.** 312 of the faults began while workers relayed, 62 of them with the unchanged programs.
+
+### Decisions
+
+| question | choice | why |
+|---|---|---|
+| Language | Python's standard library, under `mypy --strict` and Ruff | In Go it could import the product's decoders by accident. The rules were in Python already |
+| Segments of the history | None | A recovery without loss is one more record, so every rule holds against one final ledger. That drops the last resort, which the earlier port below and the simulation cover |
+| Encrypted archives | Its own XChaCha20, on big integers with one lane per block | `verify-backup` is the product's code. The archive also supplies the originals with which each pruned entry's stub is compared |
+| Reaching the workers' duties | 128 outstanding creates, or a build that starts them at 8 sessions a second | At a load of 500 on 32 cores, seed 2 reached 100 a second only during its final repairs, so no fault met a relay. The summary now counts the faults that do |
+| Lying workers | The runners' nine behaviors, and the new `corrupt-relay` | Forged relays had only tests in virtual time |
+| Planted violations | One per rule, tried on up to eight elements of the run's own history | A stored history would be large, and outdated by every new field. The names of the rules are read from their source, so a rule without a plant fails the run |
+
+New rules cover ECDSA signatures with BIP 32 children, the scheme, approvals and changes of the policy, the tenants' events, joint and abrupt departures, `share recover`, pruning, outputs during a witness outage, and forgeries that an honest node accepts. A verdict must now follow its cheat in time, and an unconfirmed share must match the commitments too.
+
+### Every run
+
+Each run was made once, on 32 shared cores with a load between 15 and 515. *Relay* is the rate from which workers take their duties. The last column of numbers counts the faults that began while they relayed outcomes.
+
+| seed | commit | setting | relay | disasters | calls | keys and reshares | signatures (ECDSA) | pruned entries | faults | during relay | reports |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 2 | e00d0e4a | 64 outstanding creates | 100 | `following_archive` | 9,777 | 2,621 | 283 (21) | 0 | 39 | 0 | A, B |
+| 3 | 67111918 | 16 outstanding creates | 8 | `no_archive`, `whole_cluster` | 12,775 | 3,633 | 433 (27) | 0 | 57 | 51 | C |
+| 4 | 67111918 | Overlapping faults, `lost_after` 3 s | 100 | `second_disaster`, `surviving_disks` | 9,847 | 610 | 410 (25) | 0 | 44 | 0 |  |
+| 5 | eeb3f3be | 3 outstanding creates | 8 | `stale_archive`, `no_archive` | 14,490 | 5,495 | 646 (42) | 4,736 | 82 | 70 | D |
+| 6 | 9b458a57 | 128 outstanding creates | 100 | `killed_restore` | 25,659 | 17,988 | 286 (19) | 1,920 | 36 | 26 | A |
+| 7 | afdc67fb | 66 operators, overlapping faults | 8 | `second_disaster`, `isolated_referee` | 10,898 | 2,305 | 446 (38) | 2,304 | 67 | 42 |  |
+| 8 | 47baf176 | 3 outstanding creates | 8 | `no_archive` | 9,145 | 2,302 | 438 (24) | 1,408 | 46 | 36 |  |
+| 9 | f26a017c | 128 outstanding creates | 100 | `surviving_disks` | 11,972 | 5,845 | 237 (15) | 640 | 27 | 14 | A |
+| 11 | d5f37d66 | 48 outstanding creates | 100 | `killed_restore`, `following_archive` | 19,663 | 10,217 | 399 (22) | 2,432 | 40 | 22 | A |
+| 12 | 68653c37 | `lost_after` 3 s, every operator a victim of `corrupt-relay` | 8 | `whole_cluster`, `stale_archive` | 10,314 | 5,733 | 495 (27) | 5,888 | 56 | 51 |  |
+
+Seed 1 with CI's settings also ran three times without a report: in 55 and 63 s, and in 92 s on two cores. Seeds 8 and later have `corrupt-relay`.
+
+| | report | outcome |
+|---|---|---|
+| A | 14, 19, 2 and 7 keys lack an honest dealer although no fault preceded them | The known issue of saturation, with a label: these runs had a closed loop on a busy machine. In three, the first such key was among the loop's first 40. The cause was not examined |
+| B | 6 keys of a censoring runner lack honest dealers | A documented power of a compromised worker, with a label |
+| C | `verdict list --follow` exited with status 3 | The tool's error. It had started the command during a disaster, and the first listing has the documented timeout of 10 s. It now passes `--timeout 10m`, and the rule is unchanged |
+| D | A dealer that poisoned absent members qualified in three keys, and was then ejected | The first limit of the security page, with a label |
+
+### Can the rules fire?
+
+All 99 planted violations were reported in seeds 7 and 8, and in the run on two cores. In other runs up to five had no target, such as a closed vault. Twice a plant was missed, and both times the plant was wrong: one changed a record that the rule rightly attributed to another, and one retired an operator that held no key.
+
+Two real bugs were also planted together, with `go build -overlay`, and CI's scenario found both. A first attempt was stopped after 110 s, without its log, and was not examined.
+
+| planted bug | reports |
+|---|---|
+| Replicas sign entries that no witness has stored | `W1/unwitnessed-output`, `D5/lost-record` and `A3/lost-action`, all for one action |
+| One approval less than the quorum suffices | 12, by two rules each of `S18` and `S1` |
+
+### Not checked
+
+- A lying replica or witness, returning lost machines, the last resort, forks and the upgrade.
+- Power loss: SIGKILL keeps unsynced writes. Full disks, clock jumps, and archives in a bucket.
+- More than 66 operators, runs of more than five minutes, a quorum of administrators above one, PSBTs, P-256 keys and the proxy.
+- Whether evidence convicts, whether a draw follows from its proof, and the signatures of checkpoints: `keyforge-verify` decides those.
+
 ## Protocol version 6
 
 A model that wrote none of the product ported the Python recorder and checker of version 5, which are outside the repository. The same model reviewed the tests, and made [one fix](bugs/reset-keeps-lost-sharing.md). Nobody has reviewed the port.
