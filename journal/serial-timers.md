@@ -49,6 +49,8 @@ The dearest of 40 strategies in `TestSearchCostStrategies` took 1.48 times the p
 
 `worst-delay` now also keeps one dealing back. One strategy makes nine honest dealers justify twice, which costs pads and no time.
 
+**On real processes, the target of 330 ms is not reliably met.** Two runs of `peak-worst-delay` at d5f37d66, on 32 otherwise idle cores and with the new strategies, had a p50 of 307 and 306 ms, and a p99 of 338 and 328. Before, it was 350, 330 and 331. Those runs were not traced. The pool is new in them, so first sessions and encryptions are the suspects.
+
 ## Earlier requests
 
 - **Justifications are requested once f members have rejected a dealing.** [idle-latency](idle-latency.md) rejected that for 5 ms. With a slow honest member it saves one of its three answers: the median flooded key with 10% late operators fell from 1,426 to 1,038 ms, and without any from 76 to 56 ms (virtual time). It helps only against colluders that reject.
