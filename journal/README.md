@@ -62,7 +62,7 @@ Each file records one design decision: the problem, the options with their figur
 | [external-keys](external-keys.md) | Commands for keys in an HSM, and wrapped key files | |
 | [derived-addresses](derived-addresses.md) | BIP 32 chain codes, hidden tweaks, and what a PSBT may call change | |
 | [threshold-ecdsa](threshold-ecdsa.md) | DKLs23 with evidence: its cost, timeouts and setups | |
-| [ecdsa-cost](ecdsa-cost.md) | Cheaper base OTs and hashes, and the arguments for them | |
+| [ecdsa-cost](ecdsa-cost.md) | Cheaper hashes and arithmetic, and base OTs that were withdrawn | |
 | [ecdsa-setups](ecdsa-setups.md) | Exchanges on demand, reverse setups, and restarts after resets | |
 | [ecdsa-vaults](ecdsa-vaults.md) | ECDSA as a kind of key, its admission, and go-ethereum | |
 | [schnorr-signing-cost](schnorr-signing-cost.md) | Spare holders, and batches of partial signatures | |
@@ -202,4 +202,5 @@ Each file records one design decision: the problem, the options with their figur
 | [speed-review](speed-review.md) | Review of the public field, the skipped verifications and the paused permits | |
 | [duties-review](duties-review.md) | Review of the secret weights, the overlapped timers and the workers' duties | |
 | [custody-review](custody-review.md) | Review of withdrawals, approvals and ECDSA's state rules | |
+| [ecdsa-review](ecdsa-review.md) | Review of ECDSA's base OTs, exchanges and coordinator, and of the secp256k1 field | |
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |

@@ -8,19 +8,21 @@
 
 ## Base OTs
 
+**[A review](ecdsa-review.md) restored Masny-Rindal,** because the argument below is not a published result.
+
 | option | variable-base products per setup | ms on a busy Xeon (build, answer, finish) | result |
 |---|---|---|---|
-| Masny-Rindal on ristretto255 | 256, and 512 hashes to the curve | 7.1 + 19.3 + 3.0 | Replaced |
-| **Naor-Pinkas on Ed25519, with batched encodings** | 129 | 2.1 + 7.5 + 2.2 | Chosen |
+| Masny-Rindal on ristretto255 | 256, and 512 hashes to the curve | 7.1 + 19.3 + 3.0 | Replaced, and restored |
+| **Naor-Pinkas on Ed25519, with batched encodings** | 129 | 2.1 + 7.5 + 2.2 | Chosen, and withdrawn |
 | The same on ristretto255 | 129 | About 15, by estimate | The library cannot batch its encodings |
 | One 1-of-4 OT for two columns | 65 | About 7, by estimate | A peer could encrypt inconsistent keys. That needs another check with its own selective failure and evidence |
 | The reverse direction from an extension | Half of any of these | Not built | Opening one pair's seed would open the other's, so it cannot serve the fresh pass |
 
-### Why Naor-Pinkas should suffice
+### The argument for Naor-Pinkas
 
 The sender i sends P[n] = a[n]·G + Δ[n]·T, for a random oracle's T. The receiver j sends b·G, and hashes b·P[n] and b·(P[n] − T). The rounds, the seeds, the openings and every state rule are unchanged.
 
-- **A faulty j learns nothing of Δ from the setup.** P[n] is uniform whatever Δ[n] is. That also needs equal distributions of the *encodings*, so T is cleared of its torsion component (`TestSetupPointsHaveNoTorsionComponent`). j's only message is one element, which fixes both keys of every column, so it cannot make a key depend on another bit. A simulator that programs T = t·G computes both keys. A torsion component of b·G is cleared before it meets a[n].
+- **A faulty j learns nothing of Δ from the setup.** P[n] is uniform whatever Δ[n] is. That also needs equal distributions of the *encodings*, so T is cleared of its torsion component. j's only message is one element, which fixes both keys of every column, so it cannot make a key depend on another bit. A simulator that programs T = t·G computes both keys. A torsion component of b·G is cleared before it meets a[n].
 - **A faulty i gets at most one key of a column.** The two hashed elements differ by b·T, so asking the oracle for both solves the Diffie-Hellman problem for b·G and T. T depends on the pair ID, b is new for each setup, and each key hashes the setup ID, the column and the choice. So repeated or related points yield independent keys. P[n] = T only selects choice 1 with a known key. A torsion component of P[n] is cleared before it meets b, and keys hash the unique encoding.
 - **What is lost.** With Masny-Rindal, a simulator reads Δ from the oracle queries that precede the Setup part. Here it learns Δ[n] only when i hashes a key, which i may postpone. So this is no endemic OT on its own, which is what SoftSpokenOT's theorem assumes.
 - **Why that should not matter here.** Until it has checked Multiply, j sends only b·G, a salt, σ, M·β and a hash. Each σ[n] is masked by the expansion of a key that i never gets, M·β by the last 136 bits of β, and the hash can be programmed once i has asked for its keys. None of them depends on j's share, nonce or mask. Whatever Q is, μ covers pad(m, V[m]) of all 696 rows, so i must hash each V[m] to pass the check. A column whose key i has not hashed is 696 unknown bits of those rows. So by the time that ψ is sent, i has hashed one key of every column, and the simulator knows Δ. A setup from an exchange is no different, because each of its uses has that check.

@@ -1,6 +1,6 @@
 # ECDSA setups outside of attempts
 
-[docs/ecdsa-protocol.md](../docs/ecdsa-protocol.md#exchanges) specifies the result. The arguments below are a model's, and are not proofs.
+[docs/ecdsa-protocol.md](../docs/ecdsa-protocol.md#exchanges) specifies the result. The arguments below are a model's, and are not proofs. All figures are with Naor-Pinkas base OTs, which [a review](ecdsa-review.md) withdrew: an exchange now costs 29 ms.
 
 ## The problem
 

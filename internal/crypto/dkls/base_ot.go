@@ -2,22 +2,22 @@ package dkls
 
 import (
 	"crypto/subtle"
+	"errors"
 	"fmt"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	ristretto "github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// The base OTs of one ordered pair are those of Naor and Pinkas, with one exponent b for all columns. "Sender" and
-// "receiver" are always the roles in the pair's multiplication, so the sender chooses in the base OTs.
-// journal/ecdsa-cost.md has the argument for their security.
+// The base OTs of one ordered pair are those of Masny and Rindal, on ristretto255. "Sender" and "receiver" are always
+// the roles in the pair's multiplication, so the sender chooses in the base OTs. The OT extension needs endemic base
+// OTs, which the cheaper ones of Naor and Pinkas are not: see journal/ecdsa-review.md.
 
 const (
-	otPointSize = 32
-	// setupSize is the length of a Setup part: one point for each column.
-	setupSize = columnCount * otPointSize
+	ristrettoPointSize = ristretto.CompressedPointSize
+	// setupSize is the length of a Setup part: two points for each column.
+	setupSize = 2 * columnCount * ristrettoPointSize
 )
-
-var otGroup = group.Ed25519Group
 
 // senderSetup is the sender's result of the base OTs.
 type senderSetup struct {
@@ -34,50 +34,46 @@ type receiverSetup struct {
 	keys [2][columnCount]block
 }
 
-// deriveOffsetPoint returns T, whose logarithm nobody knows. It has no torsion component, through which the encoding of
-// a·G + T would differ from that of a·G and so reveal Δ.
-func deriveOffsetPoint(pairID Digest) group.Point {
-	for counter := byte(0); ; counter++ {
-		candidate := computeDigest("ot-offset", pairID[:], []byte{counter})
-		if point, err := otGroup.DecodePoint(candidate[:]); err == nil {
-			return point.Multiply(otGroup.NewScalar().SetUint64(1), point)
-		}
-	}
+func hashToPoint(tag string, fields ...[]byte) *ristretto.RistrettoPoint {
+	point, _ := ristretto.NewRistrettoPoint().SetUniformBytes(computeWideDigest(tag, fields...)) // Has 64 bytes.
+	return point
 }
 
-func deriveExponent(tag string, fields ...[]byte) group.Scalar {
+func hashToExponent(tag string, fields ...[]byte) *scalar.Scalar {
 	digest := computeWideDigest(tag, fields...)
 	defer clear(digest)
-	return otGroup.ReduceScalar((*[64]byte)(digest))
+	exponent, _ := scalar.NewFromBytesModOrderWide(digest) // Has 64 bytes.
+	return exponent
 }
 
-// deriveSenderSecrets returns Δ and the exponents a.
-func deriveSenderSecrets(pairID Digest, seed *Seed) (choices block, exponents []group.Scalar) {
-	digest := computeDigest("ot-choices", pairID[:], seed[:])
+func encodeRistrettoPoint(point *ristretto.RistrettoPoint) []byte {
+	return ristretto.NewCompressedRistretto().SetRistrettoPoint(point)[:]
+}
+
+func decodeRistrettoPoint(encoded []byte) (*ristretto.RistrettoPoint, error) {
+	point := ristretto.NewRistrettoPoint()
+	if _, err := point.SetCompressed((*ristretto.CompressedRistretto)(encoded)); err != nil || point.IsIdentity() {
+		return nil, errors.New("a base OT point is the identity, or not a canonical ristretto255 encoding")
+	}
+	return point, nil
+}
+
+// getColumnPoints returns the encodings of P[column,0] and P[column,1] in a Setup part.
+func getColumnPoints(setup []byte, column int) (points [2][]byte) {
+	setup = setup[2*column*ristrettoPointSize:]
+	return [2][]byte{setup[:ristrettoPointSize], setup[ristrettoPointSize : 2*ristrettoPointSize]}
+}
+
+func computeOffsetPoint(pairID Digest, column int, choice byte, otherPoint []byte) *ristretto.RistrettoPoint {
+	return hashToPoint("ot-offset", pairID[:], []byte{byte(column), choice}, otherPoint)
+}
+
+func computeOTKey(setupID Digest, column int, choice byte, shared *ristretto.RistrettoPoint) block {
+	encoded := encodeRistrettoPoint(shared)
+	digest := computeDigest("ot-key", setupID[:], []byte{byte(column), choice}, encoded)
 	defer clear(digest[:])
-	for column := range columnCount {
-		exponents = append(exponents, deriveExponent("ot-exponent", pairID[:], seed[:], []byte{byte(column)}))
-	}
-	return loadBlock(digest[:]), exponents
-}
-
-// deriveOTKeys stores the key of each column's shared point in keys.
-func deriveOTKeys(keys *[columnCount]block, setupID Digest, shared []group.Point, getChoice func(column int) uint64) {
-	encoded := group.AppendPublicPoints(nil, shared)
-	defer clear(encoded)
-	for column := range keys {
-		digest := computeDigest("ot-key", setupID[:], []byte{byte(column), byte(getChoice(column))},
-			encoded[column*otPointSize:][:otPointSize])
-		keys[column] = loadBlock(digest[:])
-		clear(digest[:])
-	}
-}
-
-func erasePoints(points ...group.Point) {
-	identity := otGroup.NewPoint()
-	for _, point := range points {
-		point.Set(identity)
-	}
+	clear(encoded)
+	return loadBlock(digest[:])
 }
 
 // computeSetupID covers the pair ID and every message of the base OTs, so each key does too.
@@ -85,31 +81,46 @@ func computeSetupID(pairID Digest, setup, reply []byte) Digest {
 	return computeDigest("setup", pairID[:], setup, reply)
 }
 
+func deriveChoices(pairID Digest, seed *Seed) block {
+	digest := computeDigest("ot-choices", pairID[:], seed[:])
+	defer clear(digest[:])
+	return loadBlock(digest[:])
+}
+
+func deriveColumnExponent(pairID Digest, seed *Seed, column int) *scalar.Scalar {
+	return hashToExponent("ot-exponent", pairID[:], seed[:], []byte{byte(column)})
+}
+
 // buildSetup returns the Setup part of the sender with seed.
 func buildSetup(pairID Digest, seed *Seed) []byte {
-	choices, exponents := deriveSenderSecrets(pairID, seed)
-	defer eraseScalars(exponents...)
-	points, offset := group.MultiplyBaseEach(otGroup, exponents), deriveOffsetPoint(pairID)
-	defer erasePoints(points...)
-	setup := group.AppendPoints(nil, points)
-	for _, point := range points {
-		point.Add(point, offset)
-	}
-	shifted := group.AppendPoints(nil, points)
-	defer clear(shifted)
+	setup, choices := make([]byte, setupSize), deriveChoices(pairID, seed)
 	for column := range columnCount {
-		start, end := column*otPointSize, (column+1)*otPointSize
-		subtle.ConstantTimeCopy(int(choices.getBit(column)), setup[start:end], shifted[start:end])
+		choice, exponent := choices.getBit(column), deriveColumnExponent(pairID, seed, column)
+		other := encodeRistrettoPoint(hashToPoint("ot-point", pairID[:], seed[:], []byte{byte(column)}))
+		point := ristretto.NewRistrettoPoint().MulBasepoint(ristretto.RISTRETTO_BASEPOINT_TABLE, exponent)
+		exponent.Zero()
+		chosen := encodeRistrettoPoint(point.Sub(point, computeOffsetPoint(pairID, column, byte(choice), other)))
+		for position, destination := range getColumnPoints(setup, column) {
+			copy(destination, other)
+			subtle.ConstantTimeCopy(int(choice)^position^1, destination, chosen)
+		}
 	}
 	return setup
 }
 
 // decodeSetup returns the points of a Setup part.
-func decodeSetup(setup []byte) ([]group.Point, error) {
+func decodeSetup(setup []byte) (points [columnCount][2]*ristretto.RistrettoPoint, err error) {
 	if len(setup) != setupSize {
-		return nil, fmt.Errorf("the Setup part has %d bytes, expected %d", len(setup), setupSize)
+		return points, fmt.Errorf("the Setup part has %d bytes, expected %d", len(setup), setupSize)
 	}
-	return group.DecodePoints(otGroup, setup)
+	for column := range points {
+		for choice, encoded := range getColumnPoints(setup, column) {
+			if points[column][choice], err = decodeRistrettoPoint(encoded); err != nil {
+				return points, err
+			}
+		}
+	}
+	return points, nil
 }
 
 // answerSetup returns the result of the receiver with seed, and its reply b·G. It fails only if setup does not decode.
@@ -118,35 +129,36 @@ func answerSetup(pairID Digest, seed *Seed, setup []byte) (result *receiverSetup
 	if err != nil {
 		return nil, nil, err
 	}
-	exponent := deriveExponent("ot-reply", pairID[:], seed[:])
-	defer eraseScalars(exponent)
-	reply = otGroup.NewPoint().MultiplyBase(exponent).Append(nil)
+	exponent := hashToExponent("ot-reply", pairID[:], seed[:])
+	defer exponent.Zero()
+	reply = encodeRistrettoPoint(ristretto.NewRistrettoPoint().MulBasepoint(ristretto.RISTRETTO_BASEPOINT_TABLE, exponent))
 	result = &receiverSetup{id: computeSetupID(pairID, setup, reply)}
-	sharedOffset := otGroup.NewPoint().Multiply(exponent, deriveOffsetPoint(pairID))
-	defer erasePoints(append(points, sharedOffset)...)
-	for _, point := range points {
-		point.Multiply(exponent, point)
+	for column := range points {
+		encoded := getColumnPoints(setup, column)
+		for choice, point := range points[column] {
+			point.Add(point, computeOffsetPoint(pairID, column, byte(choice), encoded[1-choice]))
+			result.keys[choice][column] = computeOTKey(result.id, column, byte(choice), point.Mul(point, exponent))
+			point.Identity()
+		}
 	}
-	deriveOTKeys(&result.keys[0], result.id, points, func(int) uint64 { return 0 })
-	for _, point := range points {
-		point.Subtract(point, sharedOffset)
-	}
-	deriveOTKeys(&result.keys[1], result.id, points, func(int) uint64 { return 1 })
 	return result, reply, nil
 }
 
 // finishSetup returns the result of the sender that built setup from seed. It fails only if reply does not decode.
 func finishSetup(pairID Digest, seed *Seed, setup, reply []byte) (*senderSetup, error) {
-	replyPoint, err := otGroup.DecodePoint(reply)
+	replyPoint, err := decodeRistrettoPoint(reply)
 	if err != nil {
 		return nil, err
 	}
-	choices, exponents := deriveSenderSecrets(pairID, seed)
-	defer eraseScalars(exponents...)
-	shared := group.MultiplyEach(otGroup.NewTable(replyPoint), exponents)
-	defer erasePoints(shared...)
-	result := &senderSetup{id: computeSetupID(pairID, setup, reply), choices: choices}
-	deriveOTKeys(&result.keys, result.id, shared, choices.getBit)
+	result := &senderSetup{id: computeSetupID(pairID, setup, reply), choices: deriveChoices(pairID, seed)}
+	table, shared := ristretto.NewRistrettoBasepointTable(replyPoint), ristretto.NewRistrettoPoint()
+	defer shared.Identity()
+	for column := range result.keys {
+		exponent := deriveColumnExponent(pairID, seed, column)
+		shared.MulBasepoint(table, exponent)
+		exponent.Zero()
+		result.keys[column] = computeOTKey(result.id, column, byte(result.choices.getBit(column)), shared)
+	}
 	return result, nil
 }
 

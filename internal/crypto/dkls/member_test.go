@@ -311,7 +311,7 @@ func TestRecipientNamesAPartThatItCannotDecode(t *testing.T) {
 		alter func([]byte) []byte
 	}{
 		{"identity in Setup", RoundSetup, setBytes(setupSize-32, make([]byte, 32))},
-		{"point off the curve in Setup", RoundSetup, setBytes(0, append([]byte{2}, make([]byte, 31)...))},
+		{"negative point in Setup", RoundSetup, setBytes(0, []byte{1})},
 		{"identity reply", RoundExtend, setBytes(0, make([]byte, 32))},
 		{"Q", RoundMultiply, setBytes(productRowSize, encodeOrder())},
 		{"eta", RoundMultiply, setBytes(etaOffset, encodeOrder())},

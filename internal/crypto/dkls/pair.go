@@ -24,7 +24,7 @@ func CheckPartEncoding(step Step, part []byte) (err error) {
 	case step.Round == RoundSetup:
 		_, err = decodeSetup(part)
 	case step == Step{PassFresh, RoundExtend} && len(part) == extendSize:
-		_, err = otGroup.DecodePoint(part[:saltOffset])
+		_, err = decodeRistrettoPoint(part[:saltOffset])
 	case step.Round == RoundMultiply:
 		_, err = decodeProduct(part)
 	case step.Round == RoundAccept:

@@ -24,8 +24,8 @@ const (
 
 // freshPartTimeouts extend a round's timeout for each part of a signer in the fresh pass, where signers can differ
 // twentyfold in their work. Like the timeout, they grow with the concurrent attempts.
-var freshPartTimeouts = [dkls.RoundSign + 1]time.Duration{dkls.RoundSetup: 4 * time.Millisecond,
-	dkls.RoundExtend: 15 * time.Millisecond, dkls.RoundMultiply: 6 * time.Millisecond,
+var freshPartTimeouts = [dkls.RoundSign + 1]time.Duration{dkls.RoundSetup: 12 * time.Millisecond,
+	dkls.RoundExtend: 35 * time.Millisecond, dkls.RoundMultiply: 8 * time.Millisecond,
 	dkls.RoundAccept: 2 * time.Millisecond}
 
 // ecdsaAttempt verifies and forwards the rounds of one attempt. Its lists are indexed by offset.

@@ -30,8 +30,8 @@ const (
 	// each peer in each of its steps, and for each fresh setup.
 	joinCost          = 200 * time.Microsecond
 	peerStepCost      = 500 * time.Microsecond
-	senderSetupCost   = 4500 * time.Microsecond
-	receiverSetupCost = 8 * time.Millisecond
+	senderSetupCost   = 9 * time.Millisecond
+	receiverSetupCost = 18 * time.Millisecond
 )
 
 // ecdsaWorkLimits bound that work. The burst covers eleven attempts without any cached setup.

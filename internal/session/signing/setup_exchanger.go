@@ -18,7 +18,7 @@ const (
 	maxBackgroundPeerCount = 512
 	// firstOfferDelay lets the other members learn of their committee.
 	firstOfferDelay = time.Second
-	// offerInterval separates the offers in advance, so that their exchanges take an eighth of a core. busyInterval
+	// offerInterval separates the offers in advance, so that their exchanges take 0.3 cores. busyInterval
 	// replaces it while the machine is busy.
 	offerInterval = 100 * time.Millisecond
 	busyInterval  = time.Second

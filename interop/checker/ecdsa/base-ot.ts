@@ -1,41 +1,55 @@
 // docs/ecdsa-protocol.md, section "Setup".
-import { invert } from '@noble/curves/abstract/modular.js';
+import { ristretto255, ristretto255_hasher } from '@noble/curves/ed25519.js';
+import { bytesToHex, bytesToNumberLE } from '@noble/curves/utils.js';
 import { concatBytes } from '@noble/hashes/utils.js';
-import { type Point, decodePoint, decodePoints, ed25519Curve as curve, multiplyPoint, reduceDigest } from '../curves.ts';
-import { catchRefusal, refuseUnless } from '../refusal.ts';
+import { splitBlocks } from '../encoding.ts';
+import { RefusalError, getElement, refuseUnless } from '../refusal.ts';
 import { computeDigest, computeWideDigest, getBit, readBlock } from './hashes.ts';
 
 export const columnCount = 128;
-export const setupSize = columnCount * curve.pointSize;
+export const setupSize = 2 * columnCount * 32;
 const columns = Array.from({ length: columnCount }, (_, column) => column);
-const inverseCofactor = invert(8n, curve.order);
+const { Point } = ristretto255;
+type RistrettoPoint = typeof Point.BASE;
 
-const deriveExponent = (tag: string, ...fields: Uint8Array[]) => reduceDigest(curve, computeWideDigest(tag, ...fields));
-
-/** Returns the wire encoding of `element` that has no torsion component. */
-const encodeWire = (element: Point) => multiplyPoint(curve, element, inverseCofactor).toBytes();
-
-function deriveOffset(pairId: Uint8Array): Point {
-  for (let counter = 0; ; counter++) {
-    const point = catchRefusal(() => decodePoint(curve, computeDigest('ot-offset', pairId, Uint8Array.of(counter))));
-    if (point !== undefined) return point;
-  }
+function hashToPoint(tag: string, ...fields: Uint8Array[]): RistrettoPoint {
+  return ristretto255_hasher.deriveToCurve!(computeWideDigest(tag, ...fields));
 }
 
-function computeKey(setupId: Uint8Array, column: number, choice: number, shared: Point): bigint {
-  return readBlock(computeDigest('ot-key', setupId, Uint8Array.of(column, choice), curve.encodePublic(shared)));
+const hashToExponent = (tag: string, ...fields: Uint8Array[]) => bytesToNumberLE(computeWideDigest(tag, ...fields)) % Point.Fn.ORDER;
+
+function decodeRistrettoPoint(bytes: Uint8Array): RistrettoPoint {
+  let point: RistrettoPoint;
+  try {
+    point = Point.fromBytes(bytes);
+  } catch (cause) {
+    throw new RefusalError(`${bytesToHex(bytes)} does not encode a ristretto255 point`, { cause });
+  }
+  refuseUnless(!point.is0(), 'a base OT point is the identity');
+  return point;
+}
+
+function computeOffset(pairId: Uint8Array, column: number, choice: number, otherPoint: Uint8Array): RistrettoPoint {
+  return hashToPoint('ot-offset', pairId, Uint8Array.of(column, choice), otherPoint);
+}
+
+function computeKey(setupId: Uint8Array, column: number, choice: number, shared: RistrettoPoint): bigint {
+  return readBlock(computeDigest('ot-key', setupId, Uint8Array.of(column, choice), shared.toBytes()));
 }
 
 /** Rebuilds the Setup part of the sender with `seed`. `finishSetup` returns its keys for the receiver's reply. */
 export function buildSetup(pairId: Uint8Array, seed: Uint8Array) {
-  const [delta, offset] = [readBlock(computeDigest('ot-choices', pairId, seed)), deriveOffset(pairId)];
+  const delta = readBlock(computeDigest('ot-choices', pairId, seed));
   const getChoice = (column: number) => Number(getBit(delta, column));
-  const exponents = columns.map((column) => deriveExponent('ot-exponent', pairId, seed, Uint8Array.of(column)));
-  const part = concatBytes(...exponents.map((exponent, column) =>
-    encodeWire(multiplyPoint(curve, curve.generator, exponent).add(getChoice(column) === 1 ? offset : curve.identity))));
+  const exponents = columns.map((column) => hashToExponent('ot-exponent', pairId, seed, Uint8Array.of(column)));
+  const part = concatBytes(...exponents.flatMap((exponent, column) => {
+    const other = hashToPoint('ot-point', pairId, seed, Uint8Array.of(column)).toBytes();
+    const chosen = Point.BASE.multiplyUnsafe(exponent).subtract(computeOffset(pairId, column, getChoice(column), other)).toBytes();
+    return getChoice(column) === 0 ? [chosen, other] : [other, chosen];
+  }));
   const finishSetup = (reply: Uint8Array) => {
-    const [replyPoint, setupId] = [decodePoint(curve, reply), computeDigest('setup', pairId, part, reply)];
-    const keys = exponents.map((exponent, column) => computeKey(setupId, column, getChoice(column), multiplyPoint(curve, replyPoint, exponent)));
+    const [replyPoint, setupId] = [decodeRistrettoPoint(reply), computeDigest('setup', pairId, part, reply)];
+    const keys = exponents.map((exponent, column) => computeKey(setupId, column, getChoice(column), replyPoint.multiplyUnsafe(exponent)));
     return { setupId, delta, keys };
   };
   return { part, finishSetup };
@@ -44,12 +58,14 @@ export function buildSetup(pairId: Uint8Array, seed: Uint8Array) {
 /** Returns the reply and both keys of each column, for the receiver with `seed`. */
 export function answerSetup(pairId: Uint8Array, seed: Uint8Array, part: Uint8Array) {
   refuseUnless(part.length === setupSize, `the Setup part has ${part.length} bytes, expected ${setupSize}`);
-  const exponent = deriveExponent('ot-reply', pairId, seed);
-  const reply = encodeWire(multiplyPoint(curve, curve.generator, exponent));
-  const [setupId, sharedOffset] = [computeDigest('setup', pairId, part, reply), multiplyPoint(curve, deriveOffset(pairId), exponent)];
-  const keys = decodePoints(curve, part).map((point, column) => {
-    const shared = multiplyPoint(curve, point, exponent);
-    return [computeKey(setupId, column, 0, shared), computeKey(setupId, column, 1, shared.subtract(sharedOffset))] as const;
-  });
-  return { setupId, reply, keys };
+  const exponent = hashToExponent('ot-reply', pairId, seed);
+  const reply = Point.BASE.multiplyUnsafe(exponent).toBytes();
+  const setupId = computeDigest('setup', pairId, part, reply);
+  const points = splitBlocks(part, 32);
+  const deriveKey = (column: number, choice: number) => {
+    const offset = computeOffset(pairId, column, choice, getElement(points, 2 * column + 1 - choice));
+    const point = decodeRistrettoPoint(getElement(points, 2 * column + choice)).add(offset);
+    return computeKey(setupId, column, choice, point.multiplyUnsafe(exponent));
+  };
+  return { setupId, reply, keys: columns.map((column) => [deriveKey(column, 0), deriveKey(column, 1)] as const) };
 }
