@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -88,23 +89,32 @@ func TestCheckReadsNewPagesAndABoundedPartOfTheOthers(t *testing.T) {
 		forward.ServeHTTP(response, request)
 	})
 	paths := protocoltest.Require(filepath.Glob(filepath.Join(server.DownloadObjects("archive/"), "pages-*")))
-	// The cyclic reading is past the first page when that is deleted, and reaches page 40 at the second check.
-	for index, expectedCheckCount := range map[int]int{len(paths) - 1: 1, 0: 1, 40: 2} {
-		position := *progress
+	// The cyclic reading is past the first page, and reaches page 40 at the second check.
+	for _, damage := range []struct {
+		index, expectedCheckCount int
+		edit                      func([]byte) []byte
+	}{{len(paths) - 1, 1, nil}, {0, 1, nil}, {5, 1, nil}, {40, 1, nil}, {5, 1, dropLastByte}, {40, 2, flipLastByte}} {
+		position, path := *progress, paths[damage.index]
 		position.NextIndex = 17
-		server.DeleteObject("archive/" + filepath.Base(paths[index]))
+		if server.DeleteObject("archive/" + filepath.Base(path)); damage.edit != nil {
+			editedPath := filepath.Join(t.TempDir(), filepath.Base(path))
+			requireNoError(t, os.WriteFile(editedPath, damage.edit(protocoltest.Require(os.ReadFile(path))), 0o600))
+			server.UploadFiles("archive/", editedPath)
+		}
 		var err error
 		checkCount := 0
 		for ; err == nil && checkCount < 5; checkCount++ {
 			readCount.Store(0)
-			if err = bucket.CheckPages(t.Context(), f.GetView(), &position); readCount.Load() > maxReadCount {
+			err = bucket.CheckPages(t.Context(), f.GetView(), &position)
+			// A change of the listing makes the check read every page up to the damage.
+			if readCount.Load() > maxReadCount && (err == nil || damage.expectedCheckCount > 1) {
 				t.Errorf("a check has read %d of %d pages, expected at most %d", readCount.Load(), len(paths), maxReadCount)
 			}
 		}
-		if !errors.Is(err, archive.ErrDamaged) || checkCount != expectedCheckCount {
-			t.Errorf("without page %d, check %d has the error %v, expected ErrDamaged from check %d", index, checkCount, err,
-				expectedCheckCount)
+		if !errors.Is(err, archive.ErrDamaged) || checkCount != damage.expectedCheckCount {
+			t.Errorf("after damage to page %d, check %d has the error %v, expected ErrDamaged from check %d", damage.index,
+				checkCount, err, damage.expectedCheckCount)
 		}
-		server.UploadFiles("archive/", paths[index])
+		server.UploadFiles("archive/", path)
 	}
 }

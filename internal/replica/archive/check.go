@@ -2,10 +2,13 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
 )
 
 // CheckProgress is the state of the repeated checks of one archive. With the zero value, a check reads all of it.
@@ -14,17 +17,49 @@ type CheckProgress struct {
 	Size uint64
 	// NextIndex is the ledger index at which the cyclic reading of those continues, or 0.
 	NextIndex uint64
+	// listing is that of the last check.
+	listing fileListing
+}
+
+// fileListing describes the files that no longer grow.
+type fileListing struct {
+	// lastStart is the start of the last file, or 0.
+	lastStart uint64
+	// digest covers the names and sizes of the files before that one.
+	digest [sha256.Size]byte
 }
 
 // Transcode implements wire.Value.
 func (p *CheckProgress) Transcode(c *wire.Codec) {
 	wire.Uint(c, &p.Size)
 	wire.Uint(c, &p.NextIndex)
+	wire.Uint(c, &p.listing.lastStart)
+	c.Fixed(p.listing.digest[:])
 }
 
-// CheckPages fails unless the archive holds the entries of view, as far as it reads: the pages that are new since the
-// last check, and a bounded part of the earlier ones. It also requires the first file, which an expiry deletes first.
+// extendListing lists all files, and reports whether they begin with those of previous.
+func (f Files) extendListing(
+	ctx context.Context, previous fileListing,
+) (current fileListing, isPrefix bool, err error) {
+	var digest [sha256.Size]byte
+	err = f.listPageFiles(ctx, 1, listLimit, func(start uint64, file objectstore.Object) bool {
+		current = fileListing{start, digest}
+		digest = sha256.Sum256(fmt.Appendf(nil, "%x,%d,%d", digest, start, file.Size))
+		isPrefix = isPrefix || current == previous
+		return true
+	})
+	return current, isPrefix, err
+}
+
+// CheckPages fails unless the archive holds the entries of view. It reads the pages that are new since the last check,
+// and a bounded part of the earlier ones. It reads all of them if an earlier file is absent or has another size.
 func (f Files) CheckPages(ctx context.Context, view *ledger.View, progress *CheckProgress) error {
+	listing, isPrefix, err := f.extendListing(ctx, progress.listing) // First, so that the scan covers its new files.
+	if err != nil {
+		return err
+	} else if !isPrefix {
+		*progress = CheckProgress{}
+	}
 	recent := &pageComparison{view: view}
 	end, err := f.scanPages(ctx, max(min(progress.Size, view.Size), 2)-1, recent.comparePage)
 	if err == nil && end.size < view.Size {
@@ -33,13 +68,8 @@ func (f Files) CheckPages(ctx context.Context, view *ledger.View, progress *Chec
 	if err != nil {
 		return err
 	}
-	if progress.Size = view.Size; recent.start <= 1 {
+	if progress.Size, progress.listing = view.Size, listing; recent.start <= 1 {
 		return nil
-	}
-	if first, err := f.findFirstStart(ctx, 1); err != nil {
-		return err
-	} else if first != 1 {
-		return newGapError(1, first)
 	}
 	earlier := &pageComparison{view: view}
 	end, err = f.scanFiles(ctx, max(progress.NextIndex, 1), f.Location.getCheckBytes(), earlier.comparePage)

@@ -72,10 +72,12 @@ func editFile(path string, edit func([]byte) []byte) error {
 	return os.WriteFile(path, edit(protocoltest.Require(os.ReadFile(path))), 0o600)
 }
 
+func flipLastByte(content []byte) []byte { content[len(content)-1]++; return content }
+
+func dropLastByte(content []byte) []byte { return content[:len(content)-1] }
+
 func TestDamagedDirectoryIsReportedAndItsIntactPartRestores(t *testing.T) {
 	f := newFixture()
-	flipLastByte := func(content []byte) []byte { content[len(content)-1]++; return content }
-	dropLastByte := func(content []byte) []byte { return content[:len(content)-1] }
 	for name, damage := range map[string]func(middle, last, head string) error{
 		"a changed middle file":   func(middle, _, _ string) error { return editFile(middle, flipLastByte) },
 		"a changed last file":     func(_, last, _ string) error { return editFile(last, flipLastByte) },
