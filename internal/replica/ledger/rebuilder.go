@@ -44,10 +44,30 @@ type Rebuilder struct {
 	VerifiesKeys bool
 	// OmitsVaultIDs stores each vault's hash in place of its verified ID. No replica may start from such a store.
 	OmitsVaultIDs bool
+	// MaxSize, unless it is zero, makes AddSegment ignore the entries from that ledger index on.
+	MaxSize uint64
 
 	store           kv.Store
 	ledger          *Ledger
 	hasVaultHashKey bool
+	stubs           stubCoverage
+}
+
+// stubCoverage follows the prune lists that the replayed entries name.
+type stubCoverage struct {
+	// requiredSize is the size of the shortest ledger with all of them.
+	requiredSize uint64
+	// completeSize is the result of GetCompleteSize.
+	completeSize uint64
+}
+
+func (c *stubCoverage) addEntry(index uint64, body record.Body) {
+	if pruned, isPruned := body.(*record.PrunedEntry); isPruned {
+		c.requiredSize = max(c.requiredSize, pruned.ListIndex+1, pruned.SuccessorListIndex+1)
+	}
+	if index+1 >= c.requiredSize {
+		c.completeSize = index + 1
+	}
 }
 
 // RebuildReport lists the defects that one Rebuilder has tolerated.
@@ -82,9 +102,18 @@ func NewRebuilder(store kv.Store, genesis *protocol.Genesis, vaultHashKey *proto
 // GetView returns the ledger of the accepted segments.
 func (r *Rebuilder) GetView() *View { return r.ledger.GetView() }
 
+// GetCompleteSize returns the size of the longest prefix that has the prune lists of its stubs. The store must have
+// been empty. The result is 0 if there is none beyond the genesis record.
+func (r *Rebuilder) GetCompleteSize() uint64 { return r.stubs.completeSize }
+
 // AddSegment verifies the next entries on all cores, and commits them without a sync.
 // After an error, the store and the Rebuilder are as before the call.
 func (r *Rebuilder) AddSegment(segment *log.Segment) error {
+	if r.MaxSize > 0 && segment.Start >= r.MaxSize {
+		return nil
+	} else if r.MaxSize > 0 && segment.GetEnd() > r.MaxSize {
+		segment = &log.Segment{Start: segment.Start, Entries: segment.Entries[:r.MaxSize-segment.Start]}
+	}
 	return r.addSegment(segment, func(*log.Log, *RebuildReport) error { return nil })
 }
 
@@ -107,7 +136,7 @@ func (r *Rebuilder) addSegment(segment *log.Segment, checkResult func(*log.Log, 
 	if expected := r.GetView().Size; segment.Start != expected {
 		return fmt.Errorf("the segment starts at ledger index %d, expected %d", segment.Start, expected)
 	}
-	s := &segmentReplay{Rebuilder: r, batch: r.store.NewBatch()}
+	s := &segmentReplay{Rebuilder: r, batch: r.store.NewBatch(), pendingStubs: r.stubs}
 	defer s.batch.Close()
 	err := s.replayEntries(segment)
 	if err == nil {
@@ -121,6 +150,7 @@ func (r *Rebuilder) addSegment(segment *log.Segment, checkResult func(*log.Log, 
 	}
 	r.ledger.Publish()
 	r.Report.addReport(&s.report)
+	r.stubs = s.pendingStubs
 	return nil
 }
 
@@ -137,8 +167,9 @@ func (r *RebuildReport) addReport(later *RebuildReport) {
 // segmentReplay is the state of one addSegment call.
 type segmentReplay struct {
 	*Rebuilder
-	batch   kv.Batch
-	workers errgroup.Group
+	batch        kv.Batch
+	workers      errgroup.Group
+	pendingStubs stubCoverage
 	// mutex guards report.InvalidRecords.
 	mutex  sync.Mutex
 	report RebuildReport
@@ -163,6 +194,7 @@ func (s *segmentReplay) replayEntry(entry *log.Entry) error {
 	if err := cmp.Or(err, result.Rejection); err != nil {
 		return err
 	}
+	s.pendingStubs.addEntry(result.Index, command.Body)
 	view := s.ledger.GetAppliedView()
 	isTolerated := !view.Rules.RequiresVerifications
 	if !isTolerated && !s.VerifiesKeys {

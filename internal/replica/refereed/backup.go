@@ -69,19 +69,27 @@ func RestoreBackup(
 		return nil, err
 	}
 	report := new(BackupReport)
-	err := stageStorage(genesis, options, dataDirectory, func(staged *stagedStorage) (_ bool, err error) {
+	var completeSize uint64
+	restore := func(staged *stagedStorage) (_ bool, err error) {
+		staged.rebuilder.MaxSize = completeSize
 		if report.Damage, err = staged.addBackup(ctx, path); err != nil {
 			return false, err
 		}
 		view := staged.rebuilder.GetView()
 		if err := view.CheckStubs(); err != nil {
-			return false, errors.Join(fmt.Errorf("%s is incomplete, and its keys may lack their current generations; use "+
-				"another backup, or add --fence: %w", path, err), report.Damage)
+			completeSize = staged.rebuilder.GetCompleteSize()
+			return false, errors.Join(report.Damage, fmt.Errorf("%w: it is incomplete: %w", archive.ErrDamaged, err))
 		}
 		marker := recovery.Marker{Ledger: segment.NewBoundary(view.ComputeCheckpoint()), CertifiedSize: view.Size}
 		return true, errors.Join(report.describeLedger(staged.rebuilder),
 			recovery.CompleteRestore(staged.Storage, view, marker))
-	})
+	}
+	err := stageStorage(genesis, options, dataDirectory, restore)
+	// A key of a longer prefix may have a stub for its current generation. A replay cannot be undone, so it is repeated.
+	if damage := err; completeSize > 0 && errors.Is(damage, archive.ErrDamaged) {
+		err = stageStorage(genesis, options, dataDirectory, restore)
+		report.Damage = damage
+	}
 	if err != nil {
 		return nil, err
 	}

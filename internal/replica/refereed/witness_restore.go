@@ -114,8 +114,8 @@ func (r *witnessRestore) rebuildLedger(ctx context.Context, staged *stagedStorag
 	}
 	r.report.Refusal = err
 	if err := staged.rebuilder.GetView().CheckStubs(); err != nil {
-		return false, errors.Join(fmt.Errorf("the source is incomplete or forged; restore from the recorded backup: %w", err),
-			r.report.Refusal)
+		return false, errors.Join(fmt.Errorf("the source is incomplete or forged; restore from the recorded backup, or, "+
+			"for the last resort, from the intact part of this one without --fence: %w", err), r.report.Refusal)
 	}
 	if err := r.report.describeLedger(staged.rebuilder); err != nil {
 		return false, err

@@ -1,0 +1,53 @@
+package refereed_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+)
+
+// A second archive is extended after two rounds of pruning, and a disaster can end that after any page.
+func TestArchiveThatEndsBeforeAPruneListRestoresItsEarlierEntries(t *testing.T) {
+	f := ledgertest.NewFixture(protocoltest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	// completeSizes holds the sizes from before each round's first pruned entry.
+	var completeSizes, listIndices []uint64
+	for _, vaultID := range []string{"a", "b"} {
+		f.IssueKey(vaultID, group.Ed25519)
+		completeSizes = append(completeSizes, f.GetView().Size)
+		f.ReshareKey(vaultID, 2)
+		listIndices = append(listIndices, f.GetView().Size)
+		f.PruneEntries()
+	}
+	copied := archivetest.NewMemory(f.Genesis)
+	protocoltest.Require(0, copied.CopyLog(ledgertest.CertifyView(f.GetView(), record.CertificationQuorum), 1))
+	path := filepath.Join(t.TempDir(), "backup")
+	for size := f.GetView().Size; size >= completeSizes[0]; size-- {
+		copied.Pages = copied.Pages[:size-1] // Each page has one entry.
+		expectedSize := size
+		for round, listIndex := range listIndices {
+			if size <= listIndex {
+				expectedSize = min(expectedSize, completeSizes[round])
+			}
+		}
+		protocoltest.Require(0, os.WriteFile(path, copied.EncodeFile(), 0o600))
+		report, err := refereed.RestoreBackup(t.Context(), f.Genesis, refereed.RestoreOptions{ArchiveKey: archivetest.Key},
+			path, t.TempDir())
+		if err != nil || report.EntryCount != expectedSize ||
+			errors.Is(report.Damage, archive.ErrDamaged) != (expectedSize < size) {
+			t.Fatalf("a backup of %d entries has the report %+v and the error %v, expected %d entries", size, report, err,
+				expectedSize)
+		}
+	}
+}
