@@ -199,6 +199,8 @@ func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) 
 	}, done)
 }
 
+func (*harness) IsSessionObsolete(protocol.SessionID) bool { return false }
+
 func (h *harness) ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error)) {
 	h.lateHeaderCount++
 	h.commitRecord(func() error {

@@ -153,6 +153,8 @@ func (*harness) FindHeader(protocol.SessionID, protocol.Index) (*protocol.Descri
 	return nil, nil
 }
 
+func (*harness) IsSessionObsolete(protocol.SessionID) bool { return false }
+
 func (h *harness) ProposeLateHeader(*protocol.Session, protocol.Header, func(error)) {
 	h.t.Error("a late header was proposed, although members receive no outcomes")
 }

@@ -30,6 +30,17 @@ func (v *View) IsObsolete(vaultHash protocol.Digest, generation uint32) (bool, e
 	return v.IsListed(vault.Generations[generation].IssueIndex)
 }
 
+// IsSessionObsolete is IsObsolete for the session with id, whose row may be pruned.
+func (v *View) IsSessionObsolete(id protocol.SessionID) (bool, error) {
+	session, err := v.FindSession(id)
+	if errors.Is(err, table.ErrPruned) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	return v.IsObsolete(session.VaultHash, session.Generation)
+}
+
 // rejectObsoleteSession returns a rejection if IsObsolete holds for session.
 func (v *View) rejectObsoleteSession(session *Session) error {
 	isObsolete, err := v.IsObsolete(session.VaultHash, session.Generation)

@@ -15,7 +15,7 @@ type Ledger interface {
 	FindHeader(session *state.Session, dealer protocol.Index) (*protocol.Header, error)
 	FindSession(id protocol.SessionID) (*state.Session, error)
 	GetAuthority() *protocol.Authority
-	IsObsolete(vaultHash protocol.Digest, generation uint32) (bool, error)
+	IsSessionObsolete(id protocol.SessionID) (bool, error)
 	GetDescriptor(session *state.Session) (*protocol.Descriptor, error)
 	GetProtocolVersion() protocol.Version
 	GetRegistry() *state.Registry

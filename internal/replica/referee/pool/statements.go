@@ -43,12 +43,12 @@ func checkStatement(view Ledger, operatorKey signature.PublicKey, statement mess
 
 // isHeaderSettled also holds once the ledger accepts no header of the session any longer.
 func isHeaderSettled(view Ledger, late *message.LateHeader) (bool, error) {
+	if isObsolete, err := view.IsSessionObsolete(late.SessionID); isObsolete || err != nil {
+		return isObsolete, err
+	}
 	session, err := view.FindSession(late.SessionID)
 	if err != nil {
-		return errors.Is(err, ledger.ErrPruned), err
-	}
-	if isObsolete, err := view.IsObsolete(session.VaultHash, session.Generation); isObsolete || err != nil {
-		return isObsolete, err
+		return false, err
 	}
 	known, err := view.FindHeader(session, late.Header.Dealer)
 	if err != nil || known.HasSameContent(&late.Header) {

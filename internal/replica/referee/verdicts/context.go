@@ -14,6 +14,7 @@ type Ledger interface {
 	FindSession(id protocol.SessionID) (*state.Session, error)
 	GetDescriptor(session *state.Session) (*protocol.Descriptor, error)
 	GetRegistry() *state.Registry
+	IsSessionObsolete(id protocol.SessionID) (bool, error)
 }
 
 // Context holds the dependencies of this package's machines.

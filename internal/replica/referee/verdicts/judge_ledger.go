@@ -48,6 +48,14 @@ func findHeader(
 	return descriptor, header, err
 }
 
+func (j judgeLedger) IsSessionObsolete(id protocol.SessionID) bool {
+	isObsolete, err := j.GetView().IsSessionObsolete(id)
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		j.ReportFailure(err)
+	}
+	return isObsolete
+}
+
 func (j judgeLedger) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
 	command := j.NewCommand(&record.Convict{Evidence: *evidence})
 	if !j.IsLeader(j.ReplicaIndex) {

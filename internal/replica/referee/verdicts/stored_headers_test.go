@@ -23,7 +23,11 @@ type equivocation struct {
 }
 
 func startEquivocation(t *testing.T) *equivocation {
-	e := &equivocation{Cluster: refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})}
+	return interceptEquivocation(refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5}))
+}
+
+func interceptEquivocation(c *refereetest.Cluster) *equivocation {
+	e := &equivocation{Cluster: c}
 	e.isDropped = func(*refereetest.Message) bool { return false }
 	var firstRunner signature.PublicKey
 	e.Intercept = func(m *refereetest.Message) {

@@ -32,6 +32,8 @@ type JudgeLedger interface {
 	// FindHeader returns the descriptor of a closed session, or nil, and the header that the ledger
 	// holds for that dealer, in the closing record or as a late header, or nil.
 	FindHeader(id protocol.SessionID, dealer protocol.Index) (*protocol.Descriptor, *protocol.Header)
+	// IsSessionObsolete reports whether the session is listed for pruning, so that the ledger accepts no late header.
+	IsSessionObsolete(id protocol.SessionID) bool
 	ProposeVerdict(evidence *protocol.Evidence, done func(error))
 	ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error))
 }

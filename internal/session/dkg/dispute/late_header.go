@@ -17,10 +17,11 @@ func (j *Judge) handleLateHeader(from signature.PublicKey, late *message.LateHea
 		return
 	}
 	descriptor, known := j.config.Ledger.FindHeader(late.SessionID, late.Header.Dealer)
-	if descriptor == nil || !isForwarded && protocol.FindIndex(descriptor.Members, from) == 0 {
+	isObsolete := known == nil && j.config.Ledger.IsSessionObsolete(late.SessionID)
+	if !isObsolete && (descriptor == nil || !isForwarded && protocol.FindIndex(descriptor.Members, from) == 0) {
 		return
 	}
-	if known != nil && known.HasSameContent(&late.Header) {
+	if isObsolete || known != nil && known.HasSameContent(&late.Header) {
 		j.config.Sender.Send(from, &message.LateHeaderSettled{HeaderID: late.GetHeaderID()})
 		return
 	}
