@@ -200,6 +200,7 @@ Each file records one design decision: the problem, the options with their figur
 | [pads-and-workers-review](pads-and-workers-review.md) | Review of signed pads, workers, the operators' storage and read leases | |
 | [runner-test-review](runner-test-review.md) | Review of the tests that the single runner replaced, the batched base products and the per-key tables | |
 | [speed-review](speed-review.md) | Review of the public field, the skipped verifications and the paused permits | |
+| [pruning-review](pruning-review.md) | Review of pruning, encrypted archives in object storage, and retirement from reference counts | |
 | [duties-review](duties-review.md) | Review of the secret weights, the overlapped timers and the workers' duties | |
 | [custody-review](custody-review.md) | Review of withdrawals, approvals and ECDSA's state rules | |
 | [ecdsa-review](ecdsa-review.md) | Review of ECDSA's base OTs, exchanges and coordinator, and of the secp256k1 field | |

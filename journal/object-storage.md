@@ -23,7 +23,7 @@ The tests run SeaweedFS, which starts in 2.2 s. `rclone serve s3` lists objects 
 
 ## The check before a record
 
-It reads the new pages, the first file's existence, and the next slice of the older files. That still finds a deleted directory or an expiry rule at once, which removes the oldest files first. Damage in the middle is found within one pass, so some records may precede it. `verify-backup` reads everything.
+It reads the new pages, the names and sizes of all files, and the next slice of the older files. It first checked only that the first file exists, and so [recorded an archive with a gap](pruning-review.md#fixed). Changed bytes are found within one pass, so some records may precede that. `verify-backup` reads everything.
 
 ## What an operator pays
 

@@ -16,7 +16,7 @@ Every reshare added 11 KB to each replica for good, so ten rotations made a ledg
 | The archive is lost, or its record lies | By 3, only the audit of superseded generations is lost |
 | A holder is still on a pruned generation | It fetches the current one, whose descriptor carries the summary of its predecessor. If a pruned reshare removed it, the sweep before an erasure finds the later generation and deletes its share |
 | A replica serves a stub for a current key | By 4, a page or a peer's segment is refused at once. A file or the witnesses' segments are refused at their end |
-| The last resort returns to an older backup | That backup has its own current generations. One that ends before the list of a stub in it is refused, and is never recorded |
+| The last resort returns to an older backup | That backup has its own current generations. One that ends before the list of a stub in it restores only up to that stub, and is never recorded |
 | The leader lies | Its lists are rejected. It can only delay pruning |
 
 ## Options
@@ -45,7 +45,7 @@ A deletion of 20 bytes frees 9 KB, so Pebble sees no reason to compact it. Repli
 
 ## Limits
 
-- A conviction needs the session's members, so none is accepted for a listed generation. A cheater who is not convicted before the next reshare is confirmed and listed stays in the pool. The holder of the evidence can still show it to the administrators.
+- Evidence is self-contained, and convicts after pruning too. But a member that never receives its session's record [cannot find](pruning-review.md#open) the offenses that only it shows.
 - Tenants' redraw requests, aborted sessions and reshares from before protocol version 3 stay.
 - A ledger export cannot continue on another replica if a prune record lies between the two starts.
 - The simulation prunes in one seed of thirteen. `TestPrunedClusterKeepsEveryKeyWithoutItsArchive` does so with real processes.

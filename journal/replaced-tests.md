@@ -785,7 +785,7 @@ Not yet reviewed by a model that did not write them.
 
 ### Repair
 
-Not yet reviewed by a model that did not write them.
+[Model-reviewed](pruning-review.md#replaced-tests).
 
 | test | change |
 |---|---|
@@ -793,3 +793,11 @@ Not yet reviewed by a model that did not write them.
 | `TestOnlyUrgentRepairsCompeteWithClients` | The limit of four is gone: `TestBackgroundWorkFillsOnlyTheCapacityThatClientsLeave` and `TestOnlyKeysWithFewHoldersMayDelayClients` |
 | `TestExitStatusesSayWhetherARevocationOrAnArchiveSurvivesADisaster` | `admin retire` with two names is now one change, so the test submits a proposal with the same two changes as before |
 | `TestRepairRanksKeysByLiveHolders` | It compared a truncated list of 4,196 keys. It now compares the whole order of 300, with pages and queues of 8 |
+
+### The archive's check
+
+Not yet reviewed by a model that did not write it.
+
+| test | change |
+|---|---|
+| `TestCheckReadsNewPagesAndABoundedPartOfTheOthers` | It accepted a missing object until the second check. It now requires the first, and a changed byte tests the cyclic reading. The bound on reads no longer covers a check that finds a missing or truncated object, which reads up to it |

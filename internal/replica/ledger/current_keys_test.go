@@ -50,10 +50,11 @@ func (f fixture) countRows(rowTable table.Table) (rowCount int) {
 	return rowCount
 }
 
-// advanceClosing requests the closing of an unsigned key, and commits its first stepCount steps.
+// advanceClosing requests the closing of a vault, and commits its first stepCount steps.
 func (f fixture) advanceClosing(vaultID string, stepCount uint32) {
 	vault := f.GetVault(vaultID)
-	request := ledgertest.NewClosingRequest(f.GetView(), vault.Hash[:], ledgertest.Tenant, false, ledgertest.Now)
+	publicKey := protocoltest.Require(f.GetView().GetKeyRecord(vault.Generations[0].IssueIndex)).PublicKey
+	request := ledgertest.NewClosingRequest(f.GetView(), publicKey, ledgertest.Tenant, false, ledgertest.Now)
 	command := state.NewCommand(ledgertest.Now, request)
 	command.Owner = &vault.Owner
 	f.CommitCommand(command)

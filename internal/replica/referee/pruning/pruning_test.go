@@ -120,3 +120,23 @@ func TestHolderThatMissedAPrunedRemovalStillErasesItsShare(t *testing.T) {
 	c.WaitUntil("epoch 1 is erased", 5*time.Minute, func() bool { return c.HasEpochs(2) })
 	c.RequireEqual("the share count", int(c.Operators[absent.Operator].GetStatus().ShareCount), 0)
 }
+
+func TestRetiredHolderThatMissedAPrunedRemovalDeletesItsShare(t *testing.T) {
+	c, _ := startCluster(t, 8, false)
+	absent := c.GetKey(c.Leader, "vault").Descriptor.Members[0]
+	c.Loop.Advance(5 * time.Second)
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == absent.SigningKey || m.To == absent.SigningKey }
+	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Genesis.Operators[absent.Operator].Name}))
+	c.Loop.Advance(30 * time.Second)
+	reshareKey(c, 2)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 3)
+
+	c.Intercept = nil
+	c.RestartOperator(absent.Operator)
+	c.Loop.Advance(30 * time.Second)
+	c.TakeBackup()
+	c.WaitUntil("the share is deleted", 5*time.Minute, func() bool {
+		return c.Operators[absent.Operator].GetStatus().ShareCount == 0
+	})
+}
