@@ -38,13 +38,13 @@ An archive that starts after pruning has stubs whose lists come months later. If
 | 200 random histories that start at protocol versions 2 to 6, with disputes, aborts, late headers, closings, joint retirements, and a restart after each step | The reference counts equal the current generations, no retired operator holds a key, and archives of any lag restore the same rows. `TestRandomPrunedHistoriesKeepTheirReferencesAndRestore` keeps 10 seeds |
 | A retired holder that missed its pruned removal | Deletes its share |
 
-Reopenings after a prune, archives that the released program wrote, and the stored ledgers of `vectors/` were not run beyond their existing tests.
+Reopenings after a prune were not run. Archives of the released program and the stored ledgers of `vectors/` ran only in their existing tests.
 
 ## Replaced tests
 
 | tests | result |
 |---|---|
 | Joint retirements, the ranking of repairs, the exit statuses | As strict. The ranking now compares the whole order |
-| The limit of four repairs | Stricter on rates and latency. The old test also required that the limit ends a minute after the last client, and these two do not |
+| The limit of four repairs | Stricter on rates and latency. The old test also required that the limit ends a minute after the last client, which `TestPacingEndsAMinuteAfterTheLastClient` now does |
 | The export during an outage, and with recovery data | Stricter: they verify the file, and compare its bytes |
 | Two empty disks | It succeeds only with spare disk space, which the test now provides. The old setting is still an expected failure, and is listed |

@@ -42,3 +42,18 @@ func TestBackgroundWorkPrecedesBulkRequests(t *testing.T) {
 		t.Errorf("%d repairs and %d bulk requests complete, expected mostly repairs", repairCount, bulkCount)
 	}
 }
+
+func TestPacingEndsAMinuteAfterTheLastClient(t *testing.T) {
+	cost := Cost{Weight: 1, Target: 400 * time.Millisecond}
+	repairs := workload{coreCount: 32}.addSource(source{job: job{cost, 140 * time.Millisecond, 30 * time.Millisecond},
+		flow: "repair", priority: PriorityRepair, isBackground: true})
+	m := newModel(1)
+	m.runWorkload(repairs.addSource(source{job: job{cost, 80 * time.Millisecond, 20 * time.Millisecond}, flow: "creates",
+		rate: 2}), 15*time.Second)
+	m.runWorkload(repairs, 30*time.Second)
+	paced := m.runWorkload(repairs, 20*time.Second).goodput
+	m.runWorkload(repairs, 15*time.Second)
+	if goodput := m.runWorkload(repairs, 20*time.Second).goodput; goodput < max(paced+0.02, 0.9) {
+		t.Errorf("the goodput is %.2f and then %.2f, expected a rise by 0.02, to at least 0.9", paced, goodput)
+	}
+}
