@@ -6,6 +6,40 @@ Signed pads, workers and the new admission have outdated these measurements. [Pe
 
 300 operators on 32 AMD EPYC vCPUs, with 70% secp256k1, measured by `scripts/measure.sh`.
 
+### Signed pads and workers, before the last CPU and admission changes
+
+```sh
+CGO_ENABLED=0 go build -o bin/ ./cmd/...
+scripts/measure.sh flood mixed
+DURATION=10 scripts/measure.sh selectively-silent worst-cost reshare
+```
+
+Each workload ran three times, each time after a run of the previous release, c5569bf2, with the same flags. The first command ran for 12 s per workload at commit d355b4fc, and the second at bdbd146f. The client keeps 256 requests outstanding, or 512 with silent members and 128 for reshares.
+
+The first three workloads have ten faulty members in every committee, and a warm-up of 15 s, in which the operators exchange [pads](../docs/signed-pads.md). In `flood`, they accuse every honest dealer. A `selectively-silent` member does not deal, but answers the referee's probes, and so stays in the draw. `worst-cost` is the costliest behavior that a [search](signed-pads.md) found, and each release runs its own.
+
+| workload | thousand keys an hour | at c5569bf2 | ratio of medians | ratio in each pair | target |
+|---|---|---|---|---|---|
+| `flood` | 426; 545; 665 | 126; 204; 180 | 3.03 | 3.37; 2.67; 3.70 | 3, met within the variation between runs |
+| `selectively-silent` | 710; 746; 774 | 212; 252; 272 | 2.96 | 3.35; 2.96; 2.84 | **Missed:** 3 |
+| `worst-cost` | 368; 349; 380 | 113; 121; 126 | 3.03 | 3.27; 2.88; 3.01 | 3, met within the variation between runs |
+| Reshares, everyone honest | 694; 720; 771 | 271; 456; 468 | 1.58 | 2.56; 1.58; 1.65 | **Missed:** 2 |
+| Everyone honest | 1,028; 1,157; 1,087 | 460; 566; 656 | 1.92 | 2.24; 2.04; 1.66 | **Missed:** 2.5 |
+
+| workload | p50, s | p99, s | CPU per key, ms | of that on replicas | CPU per key at c5569bf2 | steal time, % | at c5569bf2 |
+|---|---|---|---|---|---|---|---|
+| `flood` | 2.2; 1.8; 1.8 | 4.2; 3.6; 2.6 | 178; 155; 140 | 67; 61; 55 | 588; 448; 486 | 14; 9; 2 | 16; 6; 6 |
+| `selectively-silent` | 3.7; 3.5; 3.4 | 5.0; 4.5; 4.3 | 130; 124; 121 | 53; 52; 50 | 408; 363; 343 | 3; 1; 0 | 13; 2; 1 |
+| `worst-cost` | 3.4; 3.7; 3.4 | 6.0; 6.5; 4.6 | 250; 265; 244 | 94; 102; 94 | 755; 710; 703 | 1; 1; 0 | 13; 2; 1 |
+| Reshares, everyone honest | 0.7; 0.6; 0.6 | 1.0; 0.9; 0.9 | 133; 130; 123 | 60; 58; 56 | 251; 191; 188 | 1; 1; 0 | 17; 1; 0 |
+| Everyone honest | 0.9; 0.8; 0.8 | 1.6; 1.3; 1.4 | 88; 82; 86 | 38; 35; 36 | 159; 141; 130 | 7; 0; 2 | 18; 6; 1 |
+
+The first pair of each workload favors this release, because c5569bf2 had more steal time. No run had a violation, and at most 0.01% of the honest dealers were left out of keys: up to 0.003% under `flood`, where c5569bf2 left out none. With faulty members, at most 0.22% of the justifications needed encryptions instead of pads.
+
+**Not measured with this release:** ten flooding operators of 300 (`10-flood`, with a target of 2.5), and reshares with absent members (target 2).
+
+A key takes 9.8 KB of each replica's ledger, or 13 to 16 KB with a dispute in every committee.
+
 ### Witnesses, before the speed work
 
 Three runs at commit 5025d888, each after a run of the previous release, c5569bf2. Steal time was at most 12%. [Witnessing](witness-cost.md) adds one round trip and one sync to a key or a signature. Members no longer sync a share before they endorse, which more than pays for that in one region.
