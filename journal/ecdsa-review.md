@@ -16,7 +16,7 @@ The review found no attack on the Naor-Pinkas base OTs. They were withdrawn beca
 | Answer it | 7.5 | 19.9 |
 | Finish | 2.2 | 2.8 |
 
-**The price:** an exchange costs 29 ms instead of 12, and its offer has 8 KB instead of 4. A signature with cached setups is unchanged. The charges for setups and the timeouts of the fresh pass have their earlier values again.
+**The price:** an exchange costs 29 ms instead of 12, and its offer has 8 KB instead of 4. A signature with cached setups is unchanged. The charges for setups and the timeouts of the fresh pass have their earlier values again. No cluster was measured. The 15,000 exchanges of a new pool of 300 add about 255 s of processor time to a run of 35 s on 32 threads, so its 17 to 27 signatures a second should fall by about a quarter.
 
 ## What was attacked
 
@@ -34,7 +34,7 @@ These were only read:
 
 - **Restarts after resets** collect new joins, so they repeat no nonce, pair ID or salt.
 - **TurboSHAKE128** takes 50 bytes, whose first 32 are a digest in one of three domains: `columns`, `pads` and `reverse-keys`. The padding and the rate are those of RFC 9861.
-- **The coordinator's** joins, waits, accusations and slots. No path blames an honest signer for anything but a timeout or a reset.
+- **The coordinator's** joins, waits, accusations and slots. No path was found that blames an honest signer for anything but a timeout or a reset.
 - **The limbs and bounds** of `dkls.element`, and of [the secp256k1 field](one-field.md), its inversion, the table scan and the complete formulas. The bound of 590 division steps was not recomputed. The Jacobian and batched affine formulas were not read.
 
 ## What still departs from the design

@@ -10,7 +10,7 @@ Three earlier entries kept our field away from secrets, because it has no proof.
 - A wrong product is a wrong commitment. That would eject an honest dealer, but reveal no coefficient.
 - The only branch was a shortcut in the last reduction. Without it, a multiplication takes 14.0 instead of 13.7 ns.
 
-**The price:** our unproven code now handles secrets, and nobody but its author has reviewed it.
+**The price:** our unproven code now handles secrets, and only its author and [one other model](ecdsa-review.md) have reviewed it.
 
 ## Why it is right
 
