@@ -174,8 +174,10 @@ func verifyAttestations(
 		copy(claims[index].Signature[:], attestation.GetSignature())
 	}
 	genesis := authority.Genesis
-	digest := link.ComputeAttestationDigest(root.ComputeDigest(genesis.ClusterID), protocol.ComputeTreeRoot(nonce, proof))
-	tally := validity.TallyAttestations(authority, digest, claims, response.GetRemovals())
+	tally := validity.TallyAttestations(authority, func(poolDigest protocol.Digest) protocol.Digest {
+		return link.ComputeAttestationDigest(root.ComputeDigest(genesis.ClusterID), protocol.ComputeTreeRoot(nonce, proof),
+			poolDigest)
+	}, claims, response.GetRemovals())
 	if tally.IsSufficient(genesis) {
 		return nil
 	}

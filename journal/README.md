@@ -57,7 +57,7 @@ Each file records one design decision: the problem, the options with their figur
 | [audit-log](audit-log.md) | Listing authorizations, and retries without a second record | |
 | [credential-chains](credential-chains.md) | Pins, and the recovery key | |
 | [approvals](approvals.md) | Approvers that holders count | |
-| [withheld-links](withheld-links.md) | Policy epochs, and operators' attestations of a link | |
+| [withheld-links](withheld-links.md) | Policy epochs, operators' attestations of a link, and its transfer to later operators | |
 | [events](events.md) | A tenant's verified stream of events | |
 | [external-keys](external-keys.md) | Commands for keys in an HSM, and wrapped key files | |
 | [derived-addresses](derived-addresses.md) | BIP 32 chain codes, hidden tweaks, and what a PSBT may call change | |

@@ -66,18 +66,52 @@ A cluster whose genesis precedes version 6 also accepts that no replica returns 
 c5569bf2. Accepting only status 404 was not enough: that release refuses a revoked certificate first. With 12 of 60
 operator processes stopped, a replacement took 2.0 s, and against replicas of c5569bf2 0.08 s. Each is one run.
 
+## Operators that join later
+
+A new operator receives the same messages whether the replicas withhold a link or the tenant never signed it. So three
+replicas reshared a key to such operators, which signed for the replaced key. The other operators are a second source.
+
+| source | result |
+|---|---|
+| Descriptors bind a position in a hash chain of all links, which dealers and signers compare with their own | A log of links per branch, a new descriptor for both checkers, and a disagreement stops repairs |
+| A reshare's descriptor binds a minimum sequence, or dealings carry the link | A dealer knows only the pin, so every pinned reshare must open it, which tells holders the tenant of every repaired key |
+| The admission binds the links | Administrators also learn them from the replicas, and sign some time before the operator joins |
+| Dealers require a certificate of each recipient's links | Every credential grows, and operators of earlier releases have none. An honest recipient can check the same itself |
+| A new operator creates its first epoch secret only after 21 others have signed their links (chosen) | No descriptor, checker or vector changes, and no work per key. A join needs 21 live operators |
+
+The statements are snapshots, so frequent enrollments cannot starve a join, and reshares never wait. They need no nonce:
+an author signs only after the admission, and a link from after that is attested with the recipient counted.
+
+| rule for the 21 statements | result |
+|---|---|
+| Equal hashes of all links | Enrollments during the join keep them apart |
+| Take the highest link of each chain | A stored link lacks its root, so the recipient cannot verify it, and one liar blocks a tenant |
+| Wait until the ledger has supplied every link | A chain that a last resort has lost stops all joins |
+| Store a link that 11 authors report, as if verified | One replica and 11 operators of any committees install their own spending key on the recipient. Found before it was built |
+| Store it apart, and verify it with the root of the first request (chosen) | One more read of the share store per check of a chain |
+
+A pool with fewer than 21 live operators could otherwise never grow again, so `skip_link_transfer` exists. The decision
+cannot be automatic, since replicas can make any pool look like that. It also ends a wait that more pages usually end: a
+last resort has lost a chain whose link at most 10 operators hold, and fewer than 21 others answer.
+
+## Hidden admissions
+
+The transfer left the same theft by another order of events: operators join, and the replicas omit them from the
+response with the attestations. That had been listed as a limit, because a client cannot tell a hidden admission from
+none. But the authors of a transfer know its recipient.
+
+| option | result |
+|---|---|
+| Each attestation lists the recipients of its author | A new API field, and a list per operator |
+| An author remembers the admissions in the queries that it answered | One replica presents a signed admission that the ledger lacks, and no operator attests again |
+| Operators copy admissions, sign pages only for those, and attest a digest of the pool that includes them (chosen) | The response is unchanged. Version 6 retains admissions again, as versions 4 and 5 did |
+
+The digest may include more operators than an attester knows, because admissions before version 4 were not retained. Only
+a repeated query lists them. An entry ends only with a removal that the client would accept. That showed that neither
+had read the retirements of a last resort: such an operator of the genesis had counted as unattested.
+
 ## What remains
 
-An operator with an empty or old disk, or one that joins later, receives the same messages whether the replicas withhold
-a link or the tenant never signed it. It must sign in the second case, so it signs in the first. Likewise a client cannot
-tell a hidden admission from none. Only a source other than the replicas changes that, and operators have none.
-
-The holders of a reshared key are such a source, so operators that join later are a known issue. These designs are not
-built. Each would cover them, and none an old disk.
-
-| source | cost |
-|---|---|
-| A new operator registers its first epoch only after 21 others have signed which links they hold | Joining needs 21 live operators. A link whose chain a last resort has lost can never be supplied, so it needs a log of links per branch |
-| Descriptors bind a hash of all links, which dealers and signers compare with their own | The same log, a new descriptor for both checkers, and a disagreement stops repairs. New keys gain nothing |
-| A reshare's descriptor binds a minimum sequence, which each dealer checks against its own link and each new holder stores with its share | A dealer knows only the pin, so every pinned reshare must open it, which tells holders the tenant of every repaired key. It also needs a new descriptor, and a rule for a link that a last resort has lost |
-| Dealings carry the link | The same opening, and a holder that missed the session sees only the record |
+An operator with an empty or old disk has an epoch secret, and so makes no transfer. Requiring one would stop every
+signature for good once too many disks were lost together, and an old disk cannot know that it is old. Operators also
+forget the admissions at a last resort, whose ledger may lack some, and copy them from the replicas again.

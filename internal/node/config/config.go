@@ -107,6 +107,9 @@ type Operator struct {
 	PreviousProgram string `toml:"previous_program,omitempty" kind:"path" usage:"keyforge program of the previous release, which runs until the referee is upgraded (default: none)"`
 	// EnrollmentDelay is counted on the operator's own clock, besides the replicas'.
 	EnrollmentDelay Duration `toml:"enrollment_delay,omitempty" range:"1s..8760h" usage:"time for which a tenant can cancel a new spending key (default 168h)"`
+	// SkipLinkTransfer lets a new operator join a pool that has lost too many operators to confirm the tenants' links. It
+	// is off by default because three replicas can then withhold an attested link from it: see journal/withheld-links.md.
+	SkipLinkTransfer bool `toml:"skip_link_transfer,omitempty" usage:"join without the credential links of other operators, if too few of them remain"`
 	// EpochRotationInterval bounds what a stolen key file reveals. It is off by default because each rotation
 	// reshares every key that the operator holds. Set it when the pool has that capacity: see journal/operator-epochs.md.
 	EpochRotationInterval Duration `toml:"epoch_rotation_interval,omitempty" range:"1h..876000h" usage:"age at which the epoch secret is replaced, such as 2160h (default: only on request)"`

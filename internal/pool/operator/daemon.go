@@ -35,7 +35,8 @@ func RunWithMiddleware(
 	if err != nil {
 		return err
 	}
-	process.Genesis.Operators = nil // An operator never reads the admissions, which grow with the pool.
+	skipLinkTransfer := settings.SkipLinkTransfer || isInGenesis(process.Genesis, process.Keys.SigningKey.GetPublicKey())
+	process.Genesis.Operators = nil // An operator needs nothing else from the admissions, which grow with the pool.
 	storage, err := openStorage(settings, t.Logger)
 	if err != nil {
 		process.Close()
@@ -61,6 +62,7 @@ func RunWithMiddleware(
 			OnWorker:         process.UpdateWorkerLink,
 			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
+			SkipLinkTransfer: skipLinkTransfer,
 			RotationInterval: time.Duration(settings.EpochRotationInterval),
 			OnFailure: func(cause error) {
 				failure = fmt.Errorf("%w; the operator stopped: repair the disk and restart it; if data_directory is damaged, "+

@@ -174,10 +174,16 @@ func (m *epochManager) reconcileEpochs() {
 	erasable := m.listErasableEpochs()
 	isStale := unregistered != nil && unregistered.getNumber() <= m.node.recoveries.staleEpoch
 	mustRotate := mayCreate && m.isRotationDue() || isActive && (isStale || m.needsRotatedSecret())
+	needsLinks := m.node.transfer.isRequired()
+	if needsLinks {
+		mustReplace, mustRotate = false, false
+	}
 	switch {
 	case mustReplace || mustRotate || mustReload || len(erasable) > 0:
 		m.updateKeyFile(erasable, mustReplace, mustRotate)
 	case !isActive:
+	case needsLinks:
+		m.node.transfer.startTransfer()
 	case unregistered != nil:
 		m.sendRegistration(m.buildRegistration(unregistered))
 		m.timer = m.node.loop.Schedule(registrationRetryInterval, m.reconcileEpochs)

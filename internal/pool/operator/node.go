@@ -71,6 +71,8 @@ type Options struct {
 	RotationInterval time.Duration
 	// EnrollmentDelay is that of signing.Policy.
 	EnrollmentDelay time.Duration
+	// SkipLinkTransfer is that of config.Operator. A caller that clears Genesis.Operators sets it for those.
+	SkipLinkTransfer bool
 }
 
 // Node is an operator's state machine. It implements message.Handler. Its methods must be called inside the loop.
@@ -103,6 +105,7 @@ type Node struct {
 	erasure    erasureState
 	retention  retention
 	links      linkReporter
+	transfer   linkTransfer
 	forks      forkState
 	recoveries recoveryState
 	// statements and statementLimiters are indexed by the replica that made the statements.
@@ -145,6 +148,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
 	n.retention.node, n.links.node, n.headers.node = n, n, n
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
+	n.transfer = newLinkTransfer(n)
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees,
 		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
@@ -219,6 +223,12 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		return
 	case *message.LinkQuery:
 		n.attestLink(from, received)
+		return
+	case *message.LinkPageQuery:
+		n.transfer.signPage(replica, received)
+		return
+	case *message.RelayedLinkPage:
+		n.transfer.handlePage(replica, received)
 		return
 	case *message.ImpairmentNotice:
 		n.stream.avoidReplica(replica)

@@ -36,14 +36,15 @@ func (n *Node) rememberChain(chain *protocol.CredentialChain) {
 	}
 }
 
-// attestLink signs the highest stored link of a chain, once no power loss can make the operator forget it.
+// attestLink signs the highest stored link of a chain, once no power loss can make the operator forget it. It is
+// silent if the query omits an admitted operator, which the client would then not count.
 func (n *Node) attestLink(replica signature.PublicKey, query *message.LinkQuery) {
 	link, err := n.readLink(query.RootDigest)
-	if err != nil || link.Sequence == 0 || link.Sequence < query.Sequence {
+	if err != nil || link.Sequence == 0 || link.Sequence < query.Sequence || !n.isPoolComplete(query) {
 		return
 	}
-	attestation := &message.LinkAttestation{NonceRoot: query.NonceRoot,
-		Signature: n.options.Keys.SigningKey.Sign(link.ComputeAttestationDigest(query.RootDigest, query.NonceRoot))}
+	digest := link.ComputeAttestationDigest(query.RootDigest, query.NonceRoot, query.PoolDigest)
+	attestation := &message.LinkAttestation{NonceRoot: query.NonceRoot, Signature: n.options.Keys.SigningKey.Sign(digest)}
 	n.syncer.runAfterRequestedSyncs(func() { n.options.Sender.Send(replica, attestation) })
 }
 

@@ -35,10 +35,11 @@ func (r *removal) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.ledgerIndex)
 }
 
-// removalList holds the removals of the ledger that the operator follows. It omits those of abandoned branches,
-// whose operators the referee may still draw.
+// removalList holds the removals and admissions of the ledger that the operator follows. It omits those of abandoned
+// branches, whose operators the referee may still draw, or does not know.
 type removalList struct {
 	removals []removal
+	admitted []admittedOperator
 	// restartTerm is that of the retentionProgress with which the list was stored.
 	restartTerm uint64
 	isStored    bool
@@ -47,6 +48,9 @@ type removalList struct {
 func (l *removalList) Transcode(c *wire.Codec) {
 	wire.Uint(c, &l.restartTerm)
 	wire.List(c, &l.removals, math.MaxInt32)
+	if c.HasSuffix(len(l.admitted) > 0) {
+		wire.List(c, &l.admitted, math.MaxInt32)
+	}
 }
 
 // loadRemovals restarts the copy if an earlier release, which keeps no such list, has made it.

@@ -53,8 +53,9 @@ func (p previousProgress) Transcode(c *wire.Codec) {
 	wire.Uint(c, new(uint64))
 }
 
-// retention copies the records that the operator enforces or reports itself: removals, credential links, authority
-// changes and backups. It copies each page from two replicas, because nothing proves that a page omits no record.
+// retention copies the records that the operator enforces or reports itself: admissions, removals, credential links,
+// authority changes and backups. It copies each page from two replicas, because nothing proves that a page omits no
+// record.
 type retention struct {
 	node *Node
 	retentionProgress
@@ -193,6 +194,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 
 func (r *retention) copyRecord(body record.Body, ledgerIndex uint64) {
 	r.addRemoval(body, ledgerIndex)
+	r.updateAdmissions(body)
 	switch body := body.(type) {
 	case *record.Backup:
 		if prefix := body.GetRecordedPrefix(); prefix.Size > r.backup.Size {

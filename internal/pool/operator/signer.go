@@ -11,7 +11,8 @@ import (
 func (n *Node) newSpendingPolicy() signing.Policy {
 	return signing.Policy{Authority: n.options.Authority, WallClock: n.options.WallClock,
 		EnrollmentDelay: n.options.EnrollmentDelay, CheckBranch: func() error { return cmp.Or(n.failure, n.checkBranch()) },
-		ReadObservedDelayStart: n.readObservedDelayStart, ReadLink: n.readLink, StoreLink: n.storeLink}
+		ReadObservedDelayStart: n.readObservedDelayStart, ReadLink: n.readLink, StoreLink: n.storeLink,
+		ReadUnverifiedLink: n.readUnverifiedLink}
 }
 
 func (n *Node) newSigner() *signing.Signer {

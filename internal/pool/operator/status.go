@@ -86,6 +86,8 @@ func (n *Node) CheckReadiness() error {
 		return errors.New("no referee leader is reachable")
 	case membership == 0:
 		return checkMembership(membership)
+	case membership == message.MembershipActive && n.transfer.isRequired():
+		return n.transfer.describeProgress()
 	case membership == message.MembershipActive && !n.epochs.hasRegisteredEpoch():
 		return errors.New("no epoch of the key file is the registered one yet")
 	case len(n.otherLinks) == 0:

@@ -36,7 +36,7 @@ func (s *server) AttestLink(
 		response.NonceProof = append(response.NonceProof, sibling[:])
 	}
 	var removed []*state.Operator
-	for _, operator := range view.Registry.Operators {
+	for _, operator := range result.Operators {
 		isInGenesis, attestation := int(operator.ID) < len(view.Genesis.Operators), new(keyforgev1.LinkAttestation)
 		if signed, isAttested := result.Signatures[operator.SigningKey]; isAttested {
 			attestation.Signature = signed[:]
@@ -108,8 +108,8 @@ func (c *retirementCache) loadRetirements(view *ledger.View) error {
 		}
 		if signed, isAction := stored.Body.(*record.SignedAction); isAction {
 			encoded := wire.Encode(stored)
-			for _, retirement := range record.ListRetirements(signed.Action) {
-				c.records[retirement.Operator] = encoded
+			for _, name := range record.ListRetiredNames(signed.Action) {
+				c.records[name] = encoded
 			}
 		}
 	}

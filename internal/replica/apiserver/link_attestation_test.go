@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -26,6 +27,7 @@ type attestation struct {
 	operator     string
 	link         protocol.ChainLink
 	nonceRoot    protocol.Digest
+	poolDigest   protocol.Digest
 }
 
 // AttestLink has every operator attest the highest link of the ledger, even while staleView is set.
@@ -35,15 +37,22 @@ func (b fixtureBackend) AttestLink(
 	view := b.fixture.GetView()
 	chain := protocoltest.Require(view.GetEnrollment(tenant)).Chain
 	nonceRoot, proofs := protocol.BuildApprovalTree([]protocol.Digest{nonce, {1}})
-	result := linkattestation.Result{NonceProof: proofs[0],
+	result := linkattestation.Result{NonceProof: proofs[0], Operators: view.Registry.Operators,
 		Signatures: make(map[signature.PublicKey]signature.Signature)}
+	var pool []signature.PublicKey
+	for _, operator := range view.Registry.Operators[len(view.Genesis.Operators):] {
+		if operator.Status == state.StatusActive {
+			pool = append(pool, operator.SigningKey)
+		}
+	}
 	for _, operator := range view.Registry.Operators {
-		a := attestation{b.index, operator.Name, chain.GetHighestLink(), nonceRoot}
+		a := attestation{b.index, operator.Name, chain.GetHighestLink(), nonceRoot,
+			protocol.ComputePoolDigest(pool)}
 		if change := b.changeAttestation.Load(); change != nil {
 			(*change)(&a)
 		}
 		result.Signatures[operator.SigningKey] = protocoltest.NewKey(a.operator).Sign(
-			a.link.ComputeAttestationDigest(chain.Root.ComputeDigest(view.Genesis.ClusterID), a.nonceRoot))
+			a.link.ComputeAttestationDigest(chain.Root.ComputeDigest(view.Genesis.ClusterID), a.nonceRoot, a.poolDigest))
 	}
 	return result, nil
 }
@@ -83,6 +92,7 @@ func TestEnrollmentIsIncompleteUntilAllButOneOperatorAttestItsLink(t *testing.T)
 			func(a *attestation) { a.link.Policy = nil },
 			func(a *attestation) { a.link.Sequence++ },
 			func(a *attestation) { a.nonceRoot = protocol.Digest{} },
+			func(a *attestation) { a.poolDigest = protocol.ComputePoolDigest(nil) },
 			func(a *attestation) { a.operator = s.fixture.Genesis.Referees[0].Name },
 		} {
 			s.invalidateAttestations(change, names...)

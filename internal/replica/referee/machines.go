@@ -109,6 +109,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	restorer.Start(scope, n.options.Authority)
 	retention.Start(scope)
 	linkattestation.Start(scope)
+	linkattestation.StartPageRelay(scope)
 	certification.StartActionRelay(c.certification, n.isAwaitingRecovery)
 	erasure.Start(c.erasure)
 	signingservice.StartEnrollmentMonitor(c.spending)

@@ -165,3 +165,19 @@ func TestSignerRefusesAnExpiryBeyondTheMaximumLifetime(t *testing.T) {
 	f.requestSignedBy("credential")
 	f.requireLog("", 1)
 }
+
+func TestUnverifiedLinkAppliesOnlyIfTheRecoveryKeySignedIt(t *testing.T) {
+	for signer, expectedKey := range map[string]string{"recovery": "next", "thief": "credential"} {
+		f := newPinnedFixture(t)
+		chains := map[string]protocol.CredentialChain{"credential": f.body.Opening.Chain}
+		f.addLink("next", signer)
+		chains["next"] = f.body.Opening.Chain
+		policy := f.config.Policy
+		policy.ReadUnverifiedLink = func(protocol.Digest) (protocol.ChainLink, error) { return *chains["next"].Latest, nil }
+		for _, key := range []string{"credential", "next"} {
+			if err := policy.RememberChain(new(chains[key])); (err == nil) != (key == expectedKey) {
+				t.Errorf("with an unverified link by %s, the result for key %s is %v", signer, key, err)
+			}
+		}
+	}
+}

@@ -23,6 +23,8 @@ type Policy struct {
 	ReadObservedDelayStart func(certifiedStart record.Timestamp) record.Timestamp
 	// ReadLink returns the argument of the last StoreLink for a chain's root digest, or the zero link.
 	ReadLink func(rootDigest protocol.Digest) (protocol.ChainLink, error)
+	// ReadUnverifiedLink, if set, returns the link that other operators have reported for a chain, or the zero link.
+	ReadUnverifiedLink func(rootDigest protocol.Digest) (protocol.ChainLink, error)
 	// StoreLink stores a verified link durably.
 	StoreLink func(rootDigest protocol.Digest, link *protocol.ChainLink) error
 	// CheckBranch returns an error once the holder has seen conflicting certified checkpoints.
@@ -111,7 +113,7 @@ func (p *Policy) VerifyPin(grant *protocol.Grant, pin protocol.Digest) error {
 // RememberChain stores the highest link of chain. It fails if that is invalid, or if the holder knows a replacement.
 func (p *Policy) RememberChain(chain *protocol.CredentialChain) error {
 	rootDigest, link := chain.Root.ComputeDigest(p.getClusterID()), chain.GetHighestLink()
-	known, err := p.ReadLink(rootDigest)
+	known, err := p.readHighestLink(&chain.Root, rootDigest)
 	switch {
 	case err != nil:
 		return err
@@ -129,4 +131,18 @@ func (p *Policy) RememberChain(chain *protocol.CredentialChain) error {
 		return chain.VerifyLink(p.getClusterID())
 	}
 	return nil
+}
+
+// readHighestLink returns the stored link. It first replaces that by a higher unverified link, if root validates it.
+func (p *Policy) readHighestLink(root *protocol.ChainRoot, rootDigest protocol.Digest) (protocol.ChainLink, error) {
+	known, err := p.ReadLink(rootDigest)
+	if err != nil || p.ReadUnverifiedLink == nil {
+		return known, err
+	}
+	reported, err := p.ReadUnverifiedLink(rootDigest)
+	chain := protocol.CredentialChain{Root: *root, Latest: &reported}
+	if err != nil || reported.Sequence <= known.Sequence || chain.VerifyLink(p.getClusterID()) != nil {
+		return known, err
+	}
+	return reported, p.StoreLink(rootDigest, &reported)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// MaxReportedLinkCount limits the lists of a LinkReport and a LinkReceipt.
+// MaxReportedLinkCount limits the lists of a LinkReport, a LinkReceipt and a LinkPage.
 const MaxReportedLinkCount = 256
 
 // ReportedLink is the highest link that an operator knows of the credential chain with RootDigest.
@@ -49,6 +49,9 @@ type LinkQuery struct {
 	RootDigest protocol.Digest
 	Sequence   uint64
 	NonceRoot  protocol.Digest
+	// PoolDigest is protocol.ComputePoolDigest of Pool. A round's first query omits Pool, which most operators know.
+	PoolDigest protocol.Digest
+	Pool       []signature.PublicKey
 }
 
 // Transcode implements wire.Value.
@@ -56,6 +59,8 @@ func (m *LinkQuery) Transcode(c *wire.Codec) {
 	c.Fixed(m.RootDigest[:])
 	wire.Uint(c, &m.Sequence)
 	c.Fixed(m.NonceRoot[:])
+	c.Fixed(m.PoolDigest[:])
+	wire.ListFunc(c, &m.Pool, protocol.MaxPoolSize, func(k *signature.PublicKey, c *wire.Codec) { c.Fixed(k[:]) })
 }
 
 // LinkAttestation answers the LinkQuery with NonceRoot.

@@ -123,6 +123,10 @@ var prototypes = map[byte]Message{
 	159: (*CoordinatorNotice)(nil),
 	160: (*LinkQuery)(nil),
 	161: (*LinkAttestation)(nil),
+	174: (*LinkPageRequest)(nil),
+	175: (*LinkPageQuery)(nil),
+	176: (*LinkPage)(nil),
+	177: (*RelayedLinkPage)(nil),
 
 	200: (*ECDSAJoinRequest)(nil),
 	201: (*ECDSAJoinResponse)(nil),

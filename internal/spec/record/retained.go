@@ -9,7 +9,7 @@ import (
 // After an enrollment or its activation, operators return the credential links that a last resort has lost.
 func IsCopiedByOperators(body Body) bool {
 	switch body.(type) {
-	case *SignedAction, Conviction, *Enroll, *ExtendChain, *AdvanceEnrollment, *Backup:
+	case *SignedAction, *Admit, Conviction, *Enroll, *ExtendChain, *AdvanceEnrollment, *Backup:
 		return true
 	}
 	return false

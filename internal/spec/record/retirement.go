@@ -46,6 +46,17 @@ func FormatOperators(names []string) string {
 	return "operators " + strings.Join(names, ", ")
 }
 
+// ListRetiredNames returns the operators that action retires, also as part of a last resort.
+func ListRetiredNames(action Action) (names []string) {
+	if recovery, isRecovery := action.(*RecoverLedger); isRecovery {
+		return recovery.RetiredOperators
+	}
+	for _, retirement := range ListRetirements(action) {
+		names = append(names, retirement.Operator)
+	}
+	return names
+}
+
 // ListRetirements returns nil unless action is a Retire or a RetireOperators.
 func ListRetirements(action Action) (retirements []Retire) {
 	switch action := action.(type) {

@@ -31,35 +31,45 @@ func (t AttestationTally) IsSufficient(genesis *protocol.Genesis) bool {
 
 // TallyAttestations trusts no replica. The pool is every operator of the genesis and every admitted one in claims,
 // except those whose removal an encoded record in removals proves. claims starts with the genesis, in its order.
+// computeDigest returns what operators have signed if the admitted ones have poolDigest.
 func TallyAttestations(
-	authority *protocol.Authority, digest protocol.Digest, claims []AttestationClaim, removals [][]byte,
+	authority *protocol.Authority, computeDigest func(poolDigest protocol.Digest) protocol.Digest,
+	claims []AttestationClaim, removals [][]byte,
 ) AttestationTally {
 	genesis := authority.Genesis
 	// Both maps are indexed by signing keys, so no operator counts twice.
-	names, isAttested := make(map[signature.PublicKey]string), make(map[signature.PublicKey]bool)
-	for _, admission := range genesis.Operators {
+	names := make(map[signature.PublicKey]string)
+	signatures := make(map[signature.PublicKey]signature.Signature)
+	for index, admission := range genesis.Operators {
 		names[admission.SigningKey] = admission.Name
+		if index < len(claims) {
+			signatures[admission.SigningKey] = claims[index].Signature
+		}
 	}
-	for index, claim := range claims {
+	var admittedKeys []signature.PublicKey
+	for _, claim := range claims[min(len(claims), len(genesis.Operators)):] {
 		var admission protocol.Admission
-		if index < len(genesis.Operators) {
-			admission = genesis.Operators[index]
-		} else if wire.Decode(claim.Admission, &admission) != nil ||
+		if wire.Decode(claim.Admission, &admission) != nil || names[admission.SigningKey] != "" ||
 			authority.VerifyHistorical(func(a *protocol.Authority) error { return admission.Verify(a) }) != nil {
 			continue
 		}
 		key := admission.SigningKey
-		names[key], isAttested[key] = admission.Name, isAttested[key] || signature.Verify(key, digest, claim.Signature)
+		names[key], signatures[key], admittedKeys = admission.Name, claim.Signature, append(admittedKeys, key)
 	}
-	for _, removal := range removals {
-		retired, culprit := verifyRemoval(authority, removal)
+	digest := computeDigest(protocol.ComputePoolDigest(admittedKeys))
+	for _, encoded := range removals {
+		var removal record.Record
+		if wire.Decode(encoded, &removal) != nil {
+			continue
+		}
+		retired, culprit := VerifyRemoval(authority, removal.Body)
 		maps.DeleteFunc(names, func(key signature.PublicKey, name string) bool {
 			return key == culprit || slices.Contains(retired, name)
 		})
 	}
 	var tally AttestationTally
 	for key, name := range names {
-		if isAttested[key] {
+		if signature.Verify(key, digest, signatures[key]) {
 			tally.AttestedCount++
 		} else {
 			tally.Unattested = append(tally.Unattested, name)
@@ -69,22 +79,17 @@ func TallyAttestations(
 	return tally
 }
 
-// verifyRemoval returns the operators that the administrators' signatures in an encoded record retire, or the key that
-// its evidence convicts. Both are zero for any other input.
-func verifyRemoval(authority *protocol.Authority, encoded []byte) (names []string, culprit signature.PublicKey) {
-	var removal record.Record
-	if wire.Decode(encoded, &removal) != nil {
-		return nil, culprit
-	}
-	switch body := removal.Body.(type) {
+// VerifyRemoval returns the operators that the administrators' signatures in body retire, or the key that its evidence
+// convicts. Both are zero for any other record.
+func VerifyRemoval(authority *protocol.Authority, body record.Body) (names []string, culprit signature.PublicKey) {
+	switch body := body.(type) {
 	case *record.SignedAction:
 		digest := body.ComputeDigest(authority.Genesis.ClusterID)
-		if authority.VerifyHistorical(func(a *protocol.Authority) error {
+		retired := record.ListRetiredNames(body.Action)
+		if len(retired) > 0 && authority.VerifyHistorical(func(a *protocol.Authority) error {
 			return a.VerifyAdministratorQuorum(digest, body.Approvals)
 		}) == nil {
-			for _, retirement := range record.ListRetirements(body.Action) {
-				names = append(names, retirement.Operator)
-			}
+			names = retired
 		}
 	case record.Conviction:
 		if verdict, err := body.GetProof().Judge(); err == nil {

@@ -45,10 +45,14 @@ func TestReplicasCanNeitherHideNorInventAnAttestingOperator(t *testing.T) {
 		"fewer than the threshold": {twoClaims, newRetirement(third.Name, true), 2, 1, false},
 		"a signed retirement": {append(slices.Clone(twoClaims), newClaim(admitted)), newRetirement(third.Name, true),
 			3, 1, true},
+		"a last resort's retirement": {append(slices.Clone(twoClaims), newClaim(admitted)),
+			wire.Encode(&record.Record{Body: ledgertest.SignCurrentAction(authority, &record.RecoverLedger{AcceptsLoss: true,
+				RetiredOperators: []string{third.Name}})}), 3, 1, true},
 		"a forged retirement": {append(slices.Clone(twoClaims), newClaim(admitted)), newRetirement(third.Name, false),
 			3, 2, false},
 	} {
-		tally := validity.TallyAttestations(authority, digest, c.claims, [][]byte{c.removal})
+		tally := validity.TallyAttestations(authority, func(protocol.Digest) protocol.Digest { return digest },
+			c.claims, [][]byte{c.removal})
 		if tally.AttestedCount != c.attestedCount || len(tally.Unattested) != c.unattestedCount ||
 			tally.IsSufficient(genesis) != c.isSufficient {
 			t.Errorf("%s: the tally is %+v, expected %d attested, %d unattested and sufficiency %t", name, tally,

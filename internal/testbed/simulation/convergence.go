@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
@@ -41,7 +42,7 @@ func (s *simulation) checkConvergence() error {
 		return fmt.Errorf("%d requests are pending and %d sessions are open", s.pendingRequestCount,
 			view.Counters.OpenSessions)
 	}
-	if err := errors.Join(s.checkAuthorities(), s.checkDelaysEnded()); err != nil {
+	if err := errors.Join(s.checkAuthorities(), s.checkDelaysEnded(), s.checkAttestedPools(view)); err != nil {
 		return err
 	}
 	return errors.Join(s.checkAccusedAreEjected(), s.visitCurrentKeys(view, func(key *query.Key) error {
@@ -50,6 +51,25 @@ func (s *simulation) checkConvergence() error {
 				return nil
 			}))
 	}))
+}
+
+// checkAttestedPools requires that no honest, active operator would refuse to attest a link for the pool of view.
+func (s *simulation) checkAttestedPools(view *ledger.View) error {
+	isActive := func(key signature.PublicKey) bool {
+		operator := view.Registry.FindOperatorByKey(key)
+		return operator != nil && operator.Status == state.StatusActive
+	}
+	for _, n := range s.nodes {
+		if !isActive(n.key) || n.isCheater || n.isDestroyed {
+			continue
+		}
+		for _, key := range n.process.operator.ListAdmittedKeys() {
+			if !isActive(key) {
+				return fmt.Errorf("%s attests only a pool with key %s, which is not that of an active operator", n.name, key)
+			}
+		}
+	}
+	return nil
 }
 
 // checkKeysMoved requires that retirements have ended, and that no key has an epoch from before a rotation of the pool.

@@ -60,7 +60,7 @@ func newPreviousProgram(settings any, logOutput io.Writer) (_ *previousProgram, 
 	case *config.Operator:
 		file := *original
 		p.path, p.role, p.node, p.referees = file.PreviousProgram, cluster.RoleOperator, &file.Node, file.Referees
-		file.PreviousProgram, file.WitnessDirectory, settings = "", "", &file
+		file.PreviousProgram, file.WitnessDirectory, file.SkipLinkTransfer, settings = "", "", false, &file
 		witnessDirectory = original.GetWitnessDirectory()
 	case *config.Coordinator:
 		file := *original

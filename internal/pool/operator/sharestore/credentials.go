@@ -2,9 +2,13 @@ package sharestore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -21,24 +25,62 @@ func readOptional(reader kv.Reader, key []byte) ([]byte, error) {
 }
 
 // GetLink returns the argument of the last PutLink for rootDigest, or the zero link.
-func (s *Store) GetLink(rootDigest protocol.Digest) (link protocol.ChainLink, err error) {
-	encoded, err := readOptional(s.database, buildKey(prefixLink, rootDigest[:]))
+func (s *Store) GetLink(rootDigest protocol.Digest) (protocol.ChainLink, error) {
+	return s.readLink(prefixLink, rootDigest)
+}
+
+// GetUnverifiedLink returns the argument of the last PutUnverifiedLink for rootDigest, or the zero link.
+func (s *Store) GetUnverifiedLink(rootDigest protocol.Digest) (protocol.ChainLink, error) {
+	return s.readLink(prefixUnverifiedLink, rootDigest)
+}
+
+func (s *Store) readLink(prefix byte, rootDigest protocol.Digest) (link protocol.ChainLink, err error) {
+	encoded, err := readOptional(s.database, buildKey(prefix, rootDigest[:]))
 	if encoded != nil {
 		err = wire.Decode(encoded, &link)
 	}
 	return link, err
 }
 
-// ScanLinks visits the link of each credential chain.
+// ScanLinks visits the verified link of each credential chain.
 func (s *Store) ScanLinks(visit func(rootDigest protocol.Digest, link protocol.ChainLink)) error {
-	return s.database.Scan([]byte{prefixLink}, []byte{prefixLink + 1}, func(key, value []byte) (bool, error) {
+	return s.scanLinkRows([]byte{prefixLink}, math.MaxInt, visit)
+}
+
+// scanLinkRows visits up to maxCount rows from startKey that have the prefix of startKey.
+func (s *Store) scanLinkRows(startKey []byte, maxCount int, visit func(protocol.Digest, protocol.ChainLink)) error {
+	return s.database.Scan(startKey, []byte{startKey[0] + 1}, func(key, value []byte) (bool, error) {
 		var link protocol.ChainLink
 		err := wire.Decode(bytes.Clone(value), &link)
 		if err == nil {
 			visit(protocol.Digest(key[1:]), link)
 		}
-		return true, err
+		maxCount--
+		return maxCount > 0, err
 	})
+}
+
+// ListHighestLinks returns the highest link, verified or not, of the first maxCount chains whose root digests exceed
+// cursor, in ascending order of those.
+func (s *Store) ListHighestLinks(cursor protocol.Digest, maxCount int) (links []message.ReportedLink, _ error) {
+	for _, prefix := range []byte{prefixLink, prefixUnverifiedLink} {
+		startKey := append(buildKey(prefix, cursor[:]), 0)
+		if err := s.scanLinkRows(startKey, maxCount, func(rootDigest protocol.Digest, link protocol.ChainLink) {
+			links = append(links, message.ReportedLink{RootDigest: rootDigest, Link: link})
+		}); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(links, func(a, b message.ReportedLink) int {
+		return cmp.Or(bytes.Compare(a.RootDigest[:], b.RootDigest[:]), cmp.Compare(b.Link.Sequence, a.Link.Sequence))
+	})
+	links = slices.CompactFunc(links, func(a, b message.ReportedLink) bool { return a.RootDigest == b.RootDigest })
+	return links[:min(len(links), maxCount)], nil
+}
+
+// PutUnverifiedLink stores a link that other operators have reported. It never replaces the argument of PutLink.
+func (t *Transaction) PutUnverifiedLink(rootDigest protocol.Digest, link *protocol.ChainLink) {
+	t.batch.Set(buildKey(prefixUnverifiedLink, rootDigest[:]), wire.Encode(link))
 }
 
 // PutLink replaces the highest known link of the credential chain with rootDigest.

@@ -29,6 +29,8 @@ const (
 	prefixVaultPin   = 'h' // Followed by the vault's hash.
 	prefixRecipients = 'j' // See buildRecipientsKey.
 	prefixLink       = 'l' // Followed by the digest of a protocol.ChainRoot.
+	// prefixUnverifiedLink is followed by the same digest.
+	prefixUnverifiedLink = 'w'
 )
 
 const (

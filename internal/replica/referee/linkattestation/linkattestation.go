@@ -1,5 +1,6 @@
 // Package linkattestation collects the operators' signed statements that they have stored a tenant's highest link.
-// The tenant's client verifies them, so it need not trust the replicas to have delivered that link.
+// The tenant's client verifies them, so it need not trust the replicas to have delivered that link. It also relays
+// the statements from which a joining operator learns the earlier links.
 package linkattestation
 
 import (
@@ -35,6 +36,8 @@ type Result struct {
 	NonceProof []protocol.Digest
 	// Signatures is indexed by the operators' signing keys. The receiver must not modify it.
 	Signatures map[signature.PublicKey]signature.Signature
+	// Operators is the registry at the start of the round, whose active admissions the signatures bind.
+	Operators []*state.Operator
 }
 
 // Ledger lists the queries of *ledger.View that this package makes.
@@ -47,8 +50,10 @@ type Ledger interface {
 type round struct {
 	requests    []Requested
 	nonceProofs [][]protocol.Digest
-	query       *message.LinkQuery
-	signatures  map[signature.PublicKey]signature.Signature
+	operators   []*state.Operator
+	// query is sent first, and repeatedQuery, which also lists the pool, afterwards.
+	query, repeatedQuery *message.LinkQuery
+	signatures           map[signature.PublicKey]signature.Signature
 	// awaited holds the connected operators that have not answered.
 	awaited  map[signature.PublicKey]bool
 	deadline time.Duration
@@ -93,7 +98,7 @@ func (c *collector) startRound(tenant string) {
 		return
 	}
 	c.rounds[r.query.NonceRoot] = r
-	c.sendQueries(r)
+	c.sendQueries(r, r.query)
 }
 
 func (c *collector) prepareQuery(tenant string, r *round) error {
@@ -116,11 +121,21 @@ func (c *collector) prepareQuery(tenant string, r *round) error {
 		Sequence: enrollment.Chain.Latest.Sequence}
 	r.hasApprovers = enrollment.Chain.Latest.Policy != nil
 	r.query.NonceRoot, r.nonceProofs = protocol.BuildApprovalTree(leaves)
+	r.operators = c.GetView().GetRegistry().Operators
+	var pool []signature.PublicKey
+	for _, operator := range r.operators[len(c.Genesis.Operators):] {
+		if operator.Status == state.StatusActive {
+			pool = append(pool, operator.SigningKey)
+		}
+	}
+	r.query.PoolDigest = protocol.ComputePoolDigest(pool)
+	r.repeatedQuery = new(*r.query)
+	r.repeatedQuery.Pool = pool
 	return nil
 }
 
 // sendQueries repeats itself until the round ends, because an operator is silent until it has copied the link.
-func (c *collector) sendQueries(r *round) {
+func (c *collector) sendQueries(r *round, query *message.LinkQuery) {
 	if c.Now() >= r.deadline {
 		c.finishRound(r)
 		return
@@ -129,14 +144,14 @@ func (c *collector) sendQueries(r *round) {
 	for _, operator := range c.listUnattestedOperators(r) {
 		if c.IsConnected(operator) {
 			r.awaited[operator] = true
-			c.Send(operator, r.query)
+			c.Send(operator, query)
 		}
 	}
-	r.timer = c.Schedule(queryInterval, func() { c.sendQueries(r) })
+	r.timer = c.Schedule(queryInterval, func() { c.sendQueries(r, r.repeatedQuery) })
 }
 
 func (c *collector) listUnattestedOperators(r *round) (keys []signature.PublicKey) {
-	for _, operator := range c.GetView().GetRegistry().Operators {
+	for _, operator := range r.operators {
 		if _, isAttested := r.signatures[operator.SigningKey]; !isAttested && operator.Status == state.StatusActive {
 			keys = append(keys, operator.SigningKey)
 		}
@@ -167,7 +182,7 @@ func (c *collector) respondToRequests(r *round, err error) {
 	for index, request := range r.requests {
 		var result Result
 		if err == nil {
-			result = Result{NonceProof: r.nonceProofs[index], Signatures: r.signatures}
+			result = Result{NonceProof: r.nonceProofs[index], Signatures: r.signatures, Operators: r.operators}
 		}
 		c.Defer(func() { request.Done(result, err) })
 	}

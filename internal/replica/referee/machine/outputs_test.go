@@ -39,7 +39,7 @@ var messageClasses = map[string]string{
 
 	"asks for something, or makes its receiver more cautious": `ClockSample ConfirmationRequest ConsistencyProof
 		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice Ping
-		LinkQuery
+		LinkPageQuery LinkQuery RelayedLinkPage
 		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece
 		OutcomeReferral SegmentRelayRequest`,
 
@@ -54,7 +54,7 @@ var messageClasses = map[string]string{
 		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice
 		DealingRejection DealProbeResponse DealResponse EpochRegistration
 		EvidenceSubmission ExportQuery FenceResponse ForkNotice HeaderList HeadReport Heartbeat
-		BackupNotice Pong LinkAttestation HostNotice BuildNotice
+		BackupNotice Pong LinkAttestation LinkPage LinkPageRequest HostNotice BuildNotice
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof
 		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation

@@ -50,6 +50,8 @@ type Cluster struct {
 	Followers []*referee.Node
 	// KeyFiles holds the key file of each replica and operator, by name.
 	KeyFiles map[string]*identity.KeyFile
+	// SkipLinkTransfer applies to the operators that start afterwards.
+	SkipLinkTransfer bool
 	// Authorities holds the authority changes that each node knows, by name.
 	Authorities map[string]*protocol.AuthorityTracker
 	// Sent holds every message so far. Intercept, if set, may change each one before its delivery is scheduled.
@@ -197,7 +199,7 @@ func (c *Cluster) startOperatorOn(
 		Loop:          &c.Loop, Sender: sender{c, key}, Random: protocoltest.NewRandom(name),
 		WallClock: c.ReadWallClock, Logger: slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
 		MeasureLoad: c.measureLoad, WitnessDirectory: filedirtest.NewDirectory(witnessDisk),
-		HeaderDirectory: filedirtest.NewDirectory(headerDisk),
+		HeaderDirectory: filedirtest.NewDirectory(headerDisk), SkipLinkTransfer: c.SkipLinkTransfer,
 	}))
 	c.operatorDisks[name], c.headerDisks[name], c.WitnessDisks[name] = database, headerDisk, witnessDisk
 	if !slices.Contains(c.operatorNames, name) {

@@ -1,4 +1,4 @@
-// Package retention lets operators copy the ledger records that they enforce themselves: removals and credential links.
+// Package retention lets operators copy the ledger records that they enforce themselves, such as removals and links.
 package retention
 
 import (

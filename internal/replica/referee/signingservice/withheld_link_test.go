@@ -2,21 +2,20 @@ package signingservice_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // withholdLinks keeps every later link from operators.
@@ -29,8 +28,9 @@ func (f *fixture) withholdLinks(operators []protocol.Member) {
 	}
 }
 
-// startAttestation returns a function that waits for the result, and reports whether the SDK would accept it.
-func (f *fixture) startAttestation() (waitForVerification func() bool) {
+// startAttestation returns a function that waits for the result, and reports whether the SDK would accept a
+// response that omits the later operators with hiddenNames.
+func (f *fixture) startAttestation(hiddenNames ...string) (waitForVerification func() bool) {
 	var nonce protocol.Digest
 	var result *linkattestation.Result
 	rand.Read(nonce[:])
@@ -42,12 +42,18 @@ func (f *fixture) startAttestation() (waitForVerification func() bool) {
 	return func() bool {
 		f.WaitUntil("the round has ended", 5*time.Second, func() bool { return result != nil })
 		var claims []validity.AttestationClaim
-		for _, operator := range f.Genesis.Operators {
-			claims = append(claims, validity.AttestationClaim{Signature: result.Signatures[operator.SigningKey]})
+		for index, operator := range result.Operators {
+			isListed := operator.Status == state.StatusActive && !slices.Contains(hiddenNames, operator.Name)
+			if isListed || index < len(f.Genesis.Operators) {
+				claims = append(claims, validity.AttestationClaim{Admission: wire.Encode(&operator.Admission),
+					Signature: result.Signatures[operator.SigningKey]})
+			}
 		}
-		digest := chain.Latest.ComputeAttestationDigest(chain.Root.ComputeDigest(f.Genesis.ClusterID),
-			protocol.ComputeTreeRoot(nonce, result.NonceProof))
-		return validity.TallyAttestations(f.Leader.GetView().GetAuthority(), digest, claims, nil).IsSufficient(f.Genesis)
+		authority := f.Leader.GetView().GetAuthority()
+		return validity.TallyAttestations(authority, func(poolDigest protocol.Digest) protocol.Digest {
+			return chain.Latest.ComputeAttestationDigest(chain.Root.ComputeDigest(f.Genesis.ClusterID),
+				protocol.ComputeTreeRoot(nonce, result.NonceProof), poolDigest)
+		}, claims, nil).IsSufficient(f.Genesis)
 	}
 }
 
@@ -104,36 +110,6 @@ func TestOperatorsOutsideTheCommitteeMustAttestALinkToo(t *testing.T) {
 	if f.startAttestation()() {
 		t.Fatalf("the link is attested, although %d operators lack it", len(others))
 	}
-}
-
-// The holders that have attested the link deal the key to operators that joined later and never received it.
-func TestKnownIssueReshareToLaterOperatorsLosesAnAttestedLink(t *testing.T) {
-	f := startEnrolledCluster(t, refereetest.Options{})
-	f.enrollApprovers(protocoltest.NewKey("next").GetSigner())
-	if !f.startAttestation()() {
-		t.Fatal("the link is not attested")
-	}
-	f.RequireEqual("the number of first holders that accept link 0", f.countSignersOfLinkZero(), 0)
-	var laterOperators []protocol.Member
-	for index := range f.Genesis.CommitteeSize {
-		name := fmt.Sprint("later-", index)
-		laterOperators = append(laterOperators, protocol.Member{SigningKey: protocoltest.NewKey(name).GetPublicKey()})
-		f.withholdLinks(laterOperators)
-		f.AdmitOperator(name)
-	}
-	f.Loop.Advance(5 * time.Second)
-	for _, operator := range f.Genesis.Operators {
-		f.RequireSuccess(f.SubmitAction(&record.Retire{Operator: operator.Name}))
-		f.Loop.Advance(10 * time.Second)
-	}
-	opening := f.getOpening()
-	opening.Chain.Latest = nil
-	knownissue.Bug{Name: "reshare-loses-an-attested-link"}.ExpectFailure(t, func() error {
-		if f.signOutsideLedger(f.GetKey(f.Leader, "vault"), credential, opening) {
-			return errors.New("the new holders signed for the replaced spending key, without an approval")
-		}
-		return nil
-	})
 }
 
 // An operator with an empty disk sees exactly what it would see if the tenant had signed no link.
