@@ -125,9 +125,68 @@ This is 2317d390, on other machines of the same sizes, with 40 workers and `accu
 
 Workers now send the outcomes, the witnesses' pieces and the pads, and admission follows the certified keys. Do two-core replicas now carry 1,000 keys a second, does the rate hold, and which role limits it?
 
+**They do not, and the rate follows the machines more than the build.** Each row is one run with `accusation-flood` and 1,024 outstanding creates, on a new cluster unless it says otherwise. Rows with one letter had the same machines.
+
+| machines | build | keys a second | the busiest replica's ms per key | note |
+|---|---|---|---|---|
+| A: 65 workers, 150 for the pool | b1748104 | 148 | 4.7 | The limit stayed at 30 to 65. Replicas lost 10 to 27% to other guests, and computed four times as slowly as on one machine |
+| B: 50, 100 | 62ea2f65 | 360 | 2.0 | Replicas were half idle, at a goal of 400 ms |
+| B | The same with a fixed limit of 640 | 677 | 1.55 | The leader lost 35% to other guests |
+| C: 60, 150 | 129ca8e5 | 255 | 2.9 | One follower lost 48%. Its stragglers kept the limit from rising |
+| C | The same without the rules for overtaken sessions | 380 | 2.4 | |
+| C | The same with a fixed limit of 500 | 560 | 2.0 | Replicas were full, at about 950 ms per key |
+| D: 50, 100 | e5c595ce | 516 | 2.1 | |
+| D | The same, with 600 outstanding and 5 s of tracing, on the same cluster | 471 | | |
+| D | 614f4cf0, from before these changes | 343 | 2.7 | |
+| D | e5c595ce, after 150 keys at a low rate | 364 | 2.2 | At least six pool machines lost 45 to 52% |
+
+No session was aborted in any of these runs. So the collapse is gone, but on machines D the gain over 614f4cf0 is between 1.06 and 1.5 times. A fixed limit was not kept, because it protects no slower cluster.
+
+This table is of e5c595ce on machines D. The limits are those of the section on workers.
+
+| | `accusation-flood`, 8 a second | `worst-delay`, 8 a second | `accusation-flood`, 600 outstanding |
+|---|---|---|---|
+| Keys traced | 122 | 167 | 1,752 |
+| **Result; limit** | **p50 126, p99 360 ms; 29** | **p50 351, p99 489 ms; 304** | **471 a second; 940** |
+| *Half; 90%; all of the machines had finished, in ms, for the typical key (for the slowest 1%)* | | | |
+| A worker has the session | 9 (33) | 12 (49) | 215 (1,789) |
+| Dealings arrived | 16; 20; 30 (55; 83; 123) | 20; 42; 48 (63; 166; 174) | 239; 244; 481 (1,899) |
+| Acknowledgements arrived | 39; 43; 52 (151; 152; 152) | 57; 60; 65 (159; 313; 313) | 368; 385; 656 (2,047) |
+| Justifications arrived | 55; 65; 77 (208; 250; 272) | 103; 123; 130 (255; 415; 504) | 453; 489; 806 (2,236) |
+| The draft is final | 83 (296) | 321 (405) | 769 (2,237) |
+| *The critical path, in mean ms, for the fastest 90% (for the slowest 1%)* | | | |
+| Computing | 28 (56) | 14 (23) | 48 (27) |
+| Sending | 74 (292) | 57 (123) | 209 (321) |
+| On disk | 15 (19) | 6 (6) | 8 (5) |
+| Waiting for a core or an event loop | 5 (4) | 8 (20) | 109 (158) |
+| Waiting for timers, admission or other keys | 9 (1) | 265 (889) | 655 (2,080) |
+| *The median machine's time, in percent: user; kernel; other guests; idle* | | | |
+| Replicas | 9; 21; 15; 52 | 10; 21; 15; 49 | 38; 28; 4; 27 |
+| Workers | 2; 6; 5; 87 | 2; 6; 3; 89 | 27; 15; 4; 55 |
+| Pool machines | 2; 5; 4; 88 | 2; 4; 2; 91 | 15; 15; 4; 62 |
+| Why the last were last | One worker's machine sent 180 ms later | One request waited 640 ms for a timer before its assignment | Admission, and one pool machine's links |
+
+The first column is of a new pool, which still encrypts many justifications. Its latency is no better than at 2317d390, on other machines. A first attempt at it is omitted: our script replaced the cluster during the run, and the client reported the rollback.
+
+### Failures and repair
+
+The leader, a worker and a pool machine were killed under `accusation-flood`, and started again 25 s later. On machines D, a second replica was restarted too, probably because it was elected while our script looked for the leader.
+
+| | C, at 260 a second, without the rules for overtaken sessions | D, at 360 a second, at e5c595ce |
+|---|---|---|
+| p99 before the kills | 0.9 s | 1.6 s |
+| p99 in the phases after them | 1.3 to 1.6 s | 1.4 to 1.7 s |
+| Slowest request after them | 2.0 s | 1.9 s |
+| Slowest while the machines returned | 2.1 s | **6.9 s** |
+| Shares audited; violations | 472,440; 0 | 596,657; 0 |
+| Five operators retire, with ten flooding members in each reshare | 113 reshares a second | About 115; 530 keys remained when the run ended after 80 s |
+| Slowest create before; during that repair | 103; 317 ms | 136; 636 ms |
+
+Repair had 5 to 30 sessions open on machines C. Its pacing aims at a utilization of 76%, which the replicas' fixed cost per batch reaches at a low rate.
+
 ## What stands in the way
 
-1. **The replicas' bytes and packets.** A follower sends about 150 KB per key, of which 110 are outcomes for the members. About half of its busy time is in the kernel. Workers could relay the outcomes.
-2. **Admission does not see the pool's overload** until sessions stall, and its permits end before the witnesses have the key.
-3. **Sending dominates an unloaded key:** 62 to 82 ms, where its round trips need 10. A runner writes to 31 links in each of three rounds, and sends 180 KB to the verifier.
-4. **With silent members, timers are 255 of 337 ms.** Only a shorter complaint window would change that.
+1. **The replicas are again the busiest,** at 69 to 89% of their cores for 516 keys a second. No part dominates. A follower's busy time is 23% Pebble, 22% the tunnel and kernel threads, 11% the VRF, 9% signatures, 7% links and 4% the API. The largest step left is a smaller record: it has 14 KB, is written four times, and the leader sends it four times.
+2. **The last third of the rate costs the p99.** Batching adds about 120 ms, and a key waits for the slowest of its 21 honest members, its two workers and their replicas. Some pool machines lose half of their time to other guests, so the mean passes 660 ms before the replicas are full. Admission stops there.
+3. **Sending dominates an unloaded key:** 57 to 74 ms, where its round trips need 10. Streaming to the verifier did not visibly change that.
+4. **With silent members, timers are 243 of 350 ms.** [No overlap](serial-timers.md) that keeps the promises is known.
