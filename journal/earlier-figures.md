@@ -40,6 +40,10 @@ The first pair of each workload favors this release, because c5569bf2 had more s
 
 A key takes 9.8 KB of each replica's ledger, or 13 to 16 KB with a dispute in every committee.
 
+### Schnorr signatures with 128 outstanding requests
+
+`DURATION=7 scripts/measure.sh sign` made 776; 756; 774 signatures a second at commit a8c5b687, at 32; 34; 33 ms of CPU time each and with at most 1% steal time. The target was then read as 640, which is 1.5 times an earlier measurement of c5569bf2. With 256 outstanding requests on an idle machine, c5569bf2 itself makes 641.
+
 ### Witnesses, before the speed work
 
 Three runs at commit 5025d888, each after a run of the previous release, c5569bf2. Steal time was at most 12%. [Witnessing](witness-cost.md) adds one round trip and one sync to a key or a signature. Members no longer sync a share before they endorse, which more than pays for that in one region.
