@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"math"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -10,6 +11,15 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
+
+// admissionsKey holds an admissionList.
+const admissionsKey = "Retention/admissions"
+
+type admissionList []admittedOperator
+
+func (l *admissionList) Transcode(c *wire.Codec) {
+	wire.List(c, (*[]admittedOperator)(l), math.MaxInt32)
+}
 
 // admittedOperator is an operator outside the genesis whose admission retention has copied.
 type admittedOperator struct {

@@ -39,7 +39,8 @@ func (r *removal) Transcode(c *wire.Codec) {
 // branches, whose operators the referee may still draw, or does not know.
 type removalList struct {
 	removals []removal
-	admitted []admittedOperator
+	// admitted has its own row, because the previous release reads that of removalsKey after a rollback.
+	admitted admissionList
 	// restartTerm is that of the retentionProgress with which the list was stored.
 	restartTerm uint64
 	isStored    bool
@@ -48,12 +49,9 @@ type removalList struct {
 func (l *removalList) Transcode(c *wire.Codec) {
 	wire.Uint(c, &l.restartTerm)
 	wire.List(c, &l.removals, math.MaxInt32)
-	if c.HasSuffix(len(l.admitted) > 0) {
-		wire.List(c, &l.admitted, math.MaxInt32)
-	}
 }
 
-// loadRemovals restarts the copy if an earlier release, which keeps no such list, has made it.
+// loadRemovals restarts the copy if an earlier release, which keeps no removals or no admissions, has made it.
 func (r *retention) loadRemovals() error {
 	exists, err := r.node.readRow(removalsKey, &r.removed)
 	if err != nil {
@@ -62,14 +60,19 @@ func (r *retention) loadRemovals() error {
 	r.removed.isStored = exists && r.removed.restartTerm == r.restartTerm
 	if !r.removed.isStored {
 		r.removed, r.nextIndex = removalList{}, 0
+		return nil
 	}
-	return nil
+	if r.removed.isStored, err = r.node.readRow(admissionsKey, &r.removed.admitted); !r.removed.isStored {
+		r.nextIndex = 0
+	}
+	return err
 }
 
 func (r *retention) storeRemovals(batch kv.Batch) {
 	if !r.removed.isStored || r.removed.restartTerm != r.restartTerm {
 		r.removed.isStored, r.removed.restartTerm = true, r.restartTerm
 		batch.Set([]byte(removalsKey), wire.Encode(&r.removed))
+		batch.Set([]byte(admissionsKey), wire.Encode(&r.removed.admitted))
 	}
 }
 

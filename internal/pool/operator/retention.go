@@ -164,18 +164,13 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	if n.lacksRecovery(replica) { // Its ledger indices must not advance nextIndex past records of the current branch.
 		return
 	}
-	checkpoint, err := validity.VerifyCertifiedCheckpoint(n.options.Authority, &page.Entries[0].Checkpoint,
-		record.CertificationQuorum)
-	if err != nil {
+	bodies, isValid := r.verifyPage(page)
+	if !isValid {
 		return
 	}
 	previousBackup := r.backup
-	for _, entry := range page.Entries {
-		certified, err := validity.VerifyInclusion[record.Body](checkpoint, entry.Index, entry.Entry, entry.Proof)
-		if err != nil {
-			return
-		}
-		r.copyRecord(certified.GetBody(), entry.Index)
+	for index, body := range bodies {
+		r.copyRecord(body, page.Entries[index].Index)
 	}
 	if r.backup != previousBackup {
 		n.sendToReplicas(r.buildBackupNotice())
@@ -190,6 +185,28 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	if isAuthoritySaved && replica == r.replica || r.nextIndex > previousIndex { // Otherwise the running retry applies.
 		r.requestPage(n.stream.replica)
 	}
+}
+
+// verifyPage returns the bodies of page.Entries. After a loss, one must be that recovery or a later one, because the
+// checkpoints of the abandoned branch stay certified.
+func (r *retention) verifyPage(page *message.RetainedRecords) (bodies []record.Body, isValid bool) {
+	checkpoint, err := validity.VerifyCertifiedCheckpoint(r.node.options.Authority, &page.Entries[0].Checkpoint,
+		record.CertificationQuorum)
+	if err != nil {
+		return nil, false
+	}
+	var provenTerm uint64
+	for _, entry := range page.Entries {
+		certified, err := validity.VerifyInclusion[record.Body](checkpoint, entry.Index, entry.Entry, entry.Proof)
+		if err != nil {
+			return nil, false
+		}
+		if recovery := record.GetRecovery(certified.GetBody()); recovery != nil {
+			provenTerm = max(provenTerm, recovery.RestartTerm)
+		}
+		bodies = append(bodies, certified.GetBody())
+	}
+	return bodies, provenTerm >= r.restartTerm
 }
 
 func (r *retention) copyRecord(body record.Body, ledgerIndex uint64) {

@@ -29,7 +29,7 @@ func (m *RetainedRecordRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.Start
 // RetainedRecords responds to a RetainedRecordRequest.
 type RetainedRecords struct {
 	StartIndex uint64
-	// Entries is in ascending order of ledger indices, and has one checkpoint.
+	// Entries has one checkpoint. It holds the latest recovery, if any, and then records in ascending order of indices.
 	Entries []record.CertifiedEntry
 }
 

@@ -92,9 +92,9 @@ func (s *server) serveRequest(from machine.Peer, request *message.RetainedRecord
 	})
 }
 
-// fillPage repeats the latest recovery under the page's checkpoint, which proves that the other entries follow it.
+// fillPage starts each page with the latest recovery, which proves that the page's checkpoint is on its branch.
 func fillPage(page *message.RetainedRecords, view Ledger, log *ledger.CertifiedLog) error {
-	if index := view.GetLatestRecovery().Index; index > 0 && index < page.StartIndex {
+	if index := view.GetLatestRecovery().Index; index > 0 {
 		recovery, err := log.ProveEntry(index)
 		if err != nil {
 			return err

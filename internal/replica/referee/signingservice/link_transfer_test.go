@@ -48,7 +48,8 @@ func (f *fixture) omitRetainedRecords(isOmitted func(to signature.PublicKey, bod
 	}
 }
 
-// The second pool obtains the link only from the first one, which has never received its record either.
+// The second pool obtains the link only from the first one, which has never received its record either. It copies no
+// record at all.
 func TestReshareToLaterOperatorsKeepsAnAttestedLink(t *testing.T) {
 	f := startAttestedCluster(t)
 	f.RequireEqual("the number of first holders that accept link 0", f.countSignersOfLinkZero(), 0)
@@ -65,7 +66,8 @@ func TestReshareToLaterOperatorsKeepsAnAttestedLink(t *testing.T) {
 			laterOperators = append(laterOperators, protocoltest.NewKey(name).GetPublicKey())
 			f.omitRetainedRecords(func(to signature.PublicKey, body record.Body) bool {
 				_, isLink := body.(*record.ExtendChain)
-				return isLink && slices.Contains(laterOperators, to)
+				laterIndex := slices.Index(laterOperators, to)
+				return isLink && laterIndex >= 0 || laterIndex >= int(f.Genesis.CommitteeSize)
 			})
 			f.AdmitOperator(name)
 		}
@@ -230,4 +232,58 @@ func TestOperatorWithSkipLinkTransferJoinsWithoutPages(t *testing.T) {
 	f.SkipLinkTransfer = true
 	f.AdmitOperator(laterOperator)
 	f.waitForEpochSecret(laterOperator)
+}
+
+// An abandoned branch stays certified, and no later record removes an operator that only that branch has admitted.
+func TestOneReplicaStopsNoAttestationWithALostAdmission(t *testing.T) {
+	for replica := range protocol.RefereeCount {
+		t.Run(fmt.Sprint(replica), func(t *testing.T) {
+			f := startEnrolledCluster(t, refereetest.Options{})
+			backup := f.TakeBackup()
+			f.AdmitOperator(laterOperator)
+			var lostEntries []record.CertifiedEntry
+			f.WaitUntil("the operator has copied its admission", 5*time.Second, func() bool {
+				return len(f.Operators[len(f.Operators)-1].ListAdmittedKeys()) == 1
+			})
+			for _, page := range refereetest.ListSent[*message.RetainedRecords](f.Cluster) {
+				if page.StartIndex == 0 {
+					lostEntries = page.Entries
+				}
+			}
+			f.Intercept = func(m *refereetest.Message) {
+				if page, isPage := m.Content.(*message.RetainedRecords); isPage && m.From == f.Genesis.Referees[replica].Key {
+					m.Content = &message.RetainedRecords{StartIndex: page.StartIndex, Entries: lostEntries}
+				}
+			}
+			f.RestoreBackup(backup)
+			f.AcceptLoss()
+			f.Intercept = nil
+			f.enrollApprovers(protocoltest.NewKey("next").GetSigner())
+			if !f.startAttestation()() {
+				t.Fatal("the link is not attested")
+			}
+		})
+	}
+}
+
+// The pages of an operator that joins after a last resort begin before the recovery's record, and end before it too.
+func TestOperatorJoinsAfterALastResortAndSeveralPagesOfLinks(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	for index := range 70 {
+		f.submitRecord(ledgertest.NewLink(f.Leader.GetView(), f.Genesis.Tenants[0].Name,
+			protocoltest.NewKey(fmt.Sprint("replaced-", index)).GetSigner()))
+	}
+	backup := f.TakeBackup()
+	f.enrollApprovers(protocoltest.NewKey("lost").GetSigner())
+	f.Loop.Advance(time.Second)
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.AdmitOperator(laterOperator)
+	f.waitForEpochSecret(laterOperator)
+	f.Sent = nil
+	if !f.startAttestation()() {
+		t.Fatal("the returned link is not attested")
+	}
+	f.RequireEqual("the attestation count", len(refereetest.ListSent[*message.LinkAttestation](f.Cluster)),
+		len(f.Operators))
 }
