@@ -796,8 +796,19 @@ Not yet reviewed by a model that did not write them.
 
 ### The archive's check
 
-Not yet reviewed by a model that did not write it.
+Reviewed [below](#four-last-changes).
 
 | test | change |
 |---|---|
 | `TestCheckReadsNewPagesAndABoundedPartOfTheOthers` | It accepted a missing object until the second check. It now requires the first, and a changed byte tests the cyclic reading. The bound on reads no longer covers a check that finds a missing or truncated object, which reads up to it |
+
+### Four last changes
+
+Reviewed by a model that did not write them.
+
+| test | judgment |
+|---|---|
+| `TestCheckReadsNewPagesAndABoundedPartOfTheOthers` | The old test was wrong to accept a gap for one check. **Weaker without need:** the bound on reads was off for five cases, and only one exceeds it. Four have it again, and that one may read 41 pages |
+| `TestThreeSitesCauseNoDispute` | The fixture is right, since the daemons pass the kernel's round trips. **Weaker without need:** the second test, without those, had lost the expected failure, although 36 of its 40 sessions still need bodies or justifications. That and its known issue are back |
+| The simulation's check of a removed administrator (15aa5044), by reading | The old check was wrong: lost machines cannot know of a later removal, and the API releases that response only after a certification. The exception needs a ledger without the latest recovery, and still fails if that ledger is certified. No test reaches it |
+| `TestReshareToLaterOperatorsKeepsAnAttestedLink` | Stricter in its result: no nonce instead of no signature, two successive pools, and a control signature. It fails with `skip_link_transfer`. Its replicas had withheld only links, where the expected failure's withheld every record. They now do that to the second pool |

@@ -92,8 +92,13 @@ func TestCheckReadsNewPagesAndABoundedPartOfTheOthers(t *testing.T) {
 	// The cyclic reading is past the first page, and reaches page 40 at the second check.
 	for _, damage := range []struct {
 		index, expectedCheckCount int
+		maxReadCount              int32
 		edit                      func([]byte) []byte
-	}{{len(paths) - 1, 1, nil}, {0, 1, nil}, {5, 1, nil}, {40, 1, nil}, {5, 1, dropLastByte}, {40, 2, flipLastByte}} {
+	}{
+		{len(paths) - 1, 1, maxReadCount, nil}, {0, 1, maxReadCount, nil}, {5, 1, maxReadCount, nil},
+		{40, 1, 41, nil}, // A change of the listing makes the check read every page up to the damage.
+		{5, 1, maxReadCount, dropLastByte}, {40, 2, maxReadCount, flipLastByte},
+	} {
 		position, path := *progress, paths[damage.index]
 		position.NextIndex = 17
 		if server.DeleteObject("archive/" + filepath.Base(path)); damage.edit != nil {
@@ -106,9 +111,9 @@ func TestCheckReadsNewPagesAndABoundedPartOfTheOthers(t *testing.T) {
 		for ; err == nil && checkCount < 5; checkCount++ {
 			readCount.Store(0)
 			err = bucket.CheckPages(t.Context(), f.GetView(), &position)
-			// A change of the listing makes the check read every page up to the damage.
-			if readCount.Load() > maxReadCount && (err == nil || damage.expectedCheckCount > 1) {
-				t.Errorf("a check has read %d of %d pages, expected at most %d", readCount.Load(), len(paths), maxReadCount)
+			if readCount.Load() > damage.maxReadCount {
+				t.Errorf("a check has read %d of %d pages after damage to page %d, expected at most %d", readCount.Load(),
+					len(paths), damage.index, damage.maxReadCount)
 			}
 		}
 		if !errors.Is(err, archive.ErrDamaged) || checkCount != damage.expectedCheckCount {

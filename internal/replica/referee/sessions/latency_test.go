@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // oneDeadline is a grace period, a complaint window and the network delays of a session at a low load.
@@ -209,7 +210,13 @@ func TestThreeSitesCauseNoDispute(t *testing.T) {
 
 // A proxy hides the round trips of the links.
 func TestThreeSitesWithUnknownRoundTripsCauseNoDisputedKey(t *testing.T) {
-	createAcrossThreeSites(t, false)
+	c := createAcrossThreeSites(t, false)
+	knownissue.Bug{Name: "distant-members-cause-justifications"}.ExpectFailure(t, func() error {
+		if count := countDisputes(c); count > 0 {
+			return fmt.Errorf("%d sessions needed bodies or justifications, expected none", count)
+		}
+		return nil
+	})
 }
 
 // createAcrossThreeSites requires 40 undisputed keys within a second each.
