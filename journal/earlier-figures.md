@@ -40,6 +40,20 @@ The first pair of each workload favors this release, because c5569bf2 had more s
 
 A key takes 9.8 KB of each replica's ledger, or 13 to 16 KB with a dispute in every committee.
 
+### Latency with signed pads, before the last timer changes
+
+Poisson arrivals for 120 s on a new cluster, with 10 faulty members per committee, at commit d355b4fc and with at most 1% steal time. `worst-delay` is
+the slowest collusion that a [search](serial-timers.md) found. The grace period and the
+complaint window are 275 ms of its time. A run has 136 keys, so the p99 is the second slowest.
+
+| figure | this release | c5569bf2 | ratio of medians | target |
+|---|---|---|---|---|
+| p50, ms | 308; 305; 308 | 324; 320; 320 | 0.96 | |
+| p99, ms | 350; 330; 331 | 354; 349; 344 | 0.95 | **Missed:** 330 |
+| Slowest, ms | 358; 352; 348 | 356; 350; 349 | 1.01 | |
+
+At that rate, a new pool exchanges pads slowly: 29 to 34% of the justifications needed encryptions.
+
 ### Schnorr signatures with 128 outstanding requests
 
 `DURATION=7 scripts/measure.sh sign` made 776; 756; 774 signatures a second at commit a8c5b687, at 32; 34; 33 ms of CPU time each and with at most 1% steal time. The target was then read as 640, which is 1.5 times an earlier measurement of c5569bf2. With 256 outstanding requests on an idle machine, c5569bf2 itself makes 641.
