@@ -83,6 +83,13 @@ def check_erasures(context: Context) -> Iterator[Violation]:
             for record in ledger.by_kind["retire_epoch"]
             if ledger.operator_names[record.operator] == erasure.operator and record.epoch >= erasure.epoch
         ]
+        registration_indices = {
+            record.epoch: record.index
+            for record in ledger.by_kind["register_epoch"]
+            if ledger.operator_names[record.operator] == erasure.operator
+        }
+        if erasure.epoch not in registration_indices:  # No share uses it, and a later epoch ends its registration.
+            retirement_indices += [index for epoch, index in registration_indices.items() if epoch > erasure.epoch]
         if not any(
             record.counted_size > min(retirement_indices, default=math.inf) and record.time < erasure.time
             for record in ledger.by_kind["backup"]

@@ -129,6 +129,8 @@ def decode_pool_record(record: Record, kind: int, decoder: Decoder) -> None:
         record.kind, record.name, record.failure_domain = "admit", decoder.read_text(), decoder.read_text()
     elif kind == 4:
         record.kind, record.operator = "complete_retirement", decoder.read_uint()
+    elif kind in (5, 70):
+        record.kind, record.operator, record.epoch = "register_epoch", decoder.read_uint(), decoder.read_uint()
     elif kind == 6:
         record.kind, record.operator, record.epoch = "retire_epoch", decoder.read_uint(), decoder.read_uint()
     elif kind in (7, 23):
