@@ -49,7 +49,7 @@ Seed 1 with CI's settings also ran three times without a report: in 55 and 63 s,
 | C | `verdict list --follow` exited with status 3 | The tool's error. It had started the command during a disaster, and the first listing has the documented timeout of 10 s. It now passes `--timeout 10m`, and the rule is unchanged |
 | D | A dealer that poisoned absent members qualified in three keys, and was then ejected | The first limit of the security page, with a label |
 
-Seed 31, at ebe62324 with `following_archive` and `surviving_disks`, reported one `L3/early-erasure`. An operator had logged the registration of epochs 3 and 5, around a disaster, and later erased 3 and 4. The ledger retired only 3. The [format](../docs/formats.md) extends an erasure over unregistered numbers, and the rule lacked that case, although the simulation has it. **The rule was changed after it fired:** an epoch that the ledger never registered now needs a recorded backup with a later epoch's registration. The rule for registered epochs is unchanged. That run's history lacks the registrations' fields, so it could not be checked again.
+Seed 31, at ebe62324 with `following_archive` and `surviving_disks`, reported one `L3/early-erasure`. An operator had logged the registration of epochs 3 and 5, around a disaster, and later erased 3 and 4. The ledger retired only 3. The [format](../docs/formats.md) extends an erasure over unregistered numbers, and the rule lacked that case, although the simulation has it. **The rule was changed after it fired:** an epoch that the ledger never registered now needs a recorded backup with a later epoch's registration. The rule for registered epochs is unchanged. That run's history lacks the registrations' fields, so it could not be checked again. A model that did not write the change accepted it. No planted violation targets the new case. Seed 32, at the same commit with `stale_archive` and `second_disaster`, reported nothing in 17,638 calls.
 
 ### Can the rules fire?
 
