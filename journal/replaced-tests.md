@@ -808,7 +808,7 @@ Reviewed by a model that did not write them.
 
 | test | judgment |
 |---|---|
-| `TestCheckReadsNewPagesAndABoundedPartOfTheOthers` | The old test was wrong to accept a gap for one check. **Weaker without need:** the bound on reads was off for five cases, and only one exceeds it. Four have it again, and that one may read 41 pages |
+| `TestCheckReadsNewPagesAndABoundedPartOfTheOthers` | The old test was wrong to accept a gap for one check. **Weaker without need:** the bound on reads was off for five cases, and only one exceeds it. Four got it again, and that one 41 pages. **Those bounds never held against a real server,** where three cases read 32 to 51 pages, because a scan opens 32 files ahead. The three now allow those 32, which leaves page 40 without an effective bound. No second model has checked this |
 | `TestThreeSitesCauseNoDispute` | The fixture is right, since the daemons pass the kernel's round trips. **Weaker without need:** the second test, without those, had lost the expected failure, although 36 of its 40 sessions still need bodies or justifications. That and its known issue are back |
 | The simulation's check of a removed administrator (15aa5044), by reading | The old check was wrong: lost machines cannot know of a later removal, and the API releases that response only after a certification. The exception needs a ledger without the latest recovery, and still fails if that ledger is certified. No test reaches it |
 | `TestReshareToLaterOperatorsKeepsAnAttestedLink` | Stricter in its result: no nonce instead of no signature, two successive pools, and a control signature. It fails with `skip_link_transfer`. Its replicas had withheld only links, where the expected failure's withheld every record. They now do that to the second pool |

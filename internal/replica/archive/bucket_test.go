@@ -89,15 +89,16 @@ func TestCheckReadsNewPagesAndABoundedPartOfTheOthers(t *testing.T) {
 		forward.ServeHTTP(response, request)
 	})
 	paths := protocoltest.Require(filepath.Glob(filepath.Join(server.DownloadObjects("archive/"), "pages-*")))
+	// A change of the listing makes the check read every page up to the damage, and open prefetchCount more.
+	const prefetchCount = 32
 	// The cyclic reading is past the first page, and reaches page 40 at the second check.
 	for _, damage := range []struct {
 		index, expectedCheckCount int
 		maxReadCount              int32
 		edit                      func([]byte) []byte
 	}{
-		{len(paths) - 1, 1, maxReadCount, nil}, {0, 1, maxReadCount, nil}, {5, 1, maxReadCount, nil},
-		{40, 1, 41, nil}, // A change of the listing makes the check read every page up to the damage.
-		{5, 1, maxReadCount, dropLastByte}, {40, 2, maxReadCount, flipLastByte},
+		{len(paths) - 1, 1, maxReadCount, nil}, {0, 1, maxReadCount, nil}, {5, 1, 6 + prefetchCount, nil},
+		{40, 1, 41 + prefetchCount, nil}, {5, 1, 6 + prefetchCount, dropLastByte}, {40, 2, maxReadCount, flipLastByte},
 	} {
 		position, path := *progress, paths[damage.index]
 		position.NextIndex = 17
