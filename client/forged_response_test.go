@@ -145,8 +145,8 @@ func TestForgedResponsesAreRefused(t *testing.T) {
 		"a dealer without an admission": {"administrator quorum", func(f *forgeryFixture, s *protocoltest.Session) error {
 			f.CommitBody(ledgertest.NewEquivocation(s, 1)) // The next generation replaces this member.
 			reshare := f.OpenSession("vault", group.Ed25519)
-			reshared, recovery := reshare.IssueDisputed(0b1110, 0b0001)
-			f.CommitIssue(reshare, reshared, recovery)
+			reshared, recoveryData := reshare.IssueDisputed(0b1110, 0b0001)
+			f.CommitIssue(reshare, reshared, recoveryData)
 			f.forgeAdmission(s.GetMember(1))
 			f.addResponse("vault", 1)
 			return getKey(f)

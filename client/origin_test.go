@@ -87,8 +87,8 @@ func TestGenerationZeroOfAPinnedKeyNeedsAdmittedMembers(t *testing.T) {
 	own := f.startOwnVault(t)
 	f.CommitBody(ledgertest.NewEquivocation(own, 1)) // Generation 2 has neither this member nor this dealer.
 	reshare := f.OpenSession("vault", group.Ed25519)
-	reshared, recovery := reshare.IssueDisputed(0b1110, 0b0001)
-	f.CommitIssue(reshare, reshared, recovery)
+	reshared, recoveryData := reshare.IssueDisputed(0b1110, 0b0001)
+	f.CommitIssue(reshare, reshared, recoveryData)
 	f.IssueKey("vault", group.Ed25519)
 	f.forgeAdmission(own.GetMember(1))
 	f.addResponse("vault", 2)

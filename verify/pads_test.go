@@ -20,8 +20,8 @@ func TestExportsWithSignedPadsVerify(t *testing.T) {
 	var session *protocoltest.Session
 	for _, padDealers := range []protocol.IndexSet{0b0111, 0b0001} {
 		session = f.OpenSession("vault", group.Secp256k1)
-		keyRecord, recovery := session.IssueWithPads(0b0111, 0b1000, padDealers)
-		f.CommitIssue(session, keyRecord, recovery)
+		keyRecord, recoveryData := session.IssueWithPads(0b0111, 0b1000, padDealers)
+		f.CommitIssue(session, keyRecord, recoveryData)
 	}
 	invalid := &protocol.InvalidPadError{Recipient: 4, Pad: session.NewInvalidPad(1, 4, session.NewPad(2, 4).Commitment)}
 	f.CommitBody(&record.Convict{Evidence: *session.Dealers[0].CreatePadEvidence(&session.Dealings[0].Header,

@@ -63,12 +63,12 @@ var getHistory = sync.OnceValue(func() *history {
 	f.CommitBody(&record.SetAvailability{Transitions: []record.Transition{{Operator: 0,
 		Availability: record.AvailabilityOffline}}})
 	disputed := f.OpenSession("vault-b", group.Secp256k1)
-	keyRecord, recovery := disputed.IssueDisputed(0b0111, 0b1000)
-	f.CommitBody(&record.ReleaseRecovery{IssueIndices: []uint64{f.CommitIssue(disputed, keyRecord, recovery).Index}})
+	keyRecord, recoveryData := disputed.IssueDisputed(0b0111, 0b1000)
+	f.CommitBody(&record.ReleaseRecoveryData{IssueIndices: []uint64{f.CommitIssue(disputed, keyRecord, recoveryData).Index}})
 	f.IssueKey("vault-a", group.Ed25519)
 	reshare := f.OpenSession("vault-a", group.Ed25519)
-	keyRecord, recovery = reshare.IssueDisputed(0b1110, 0b0001)
-	f.CommitIssue(reshare, keyRecord, recovery)
+	keyRecord, recoveryData = reshare.IssueDisputed(0b1110, 0b0001)
+	f.CommitIssue(reshare, keyRecord, recoveryData)
 	verdict := f.CommitBody(ledgertest.NewEquivocation(aborted, 2)).Verdict
 
 	const joinerID = 10

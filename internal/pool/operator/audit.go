@@ -75,7 +75,7 @@ func (a *outcomeAudit) deleteIndices(isDeleted func(index uint64) bool) {
 // recordBatch counts a processed batch of the stream as the report of its replica.
 func (a *outcomeAudit) recordBatch(batch *message.CertifiedOutcomeBatch, derivations []*derivation) {
 	for _, d := range derivations {
-		if d.lacksProofs || d.entry != nil && d.entry.State == sharestore.StateRecovering && d.outcome.Recovery == nil {
+		if d.lacksProofs || d.entry != nil && d.entry.State == sharestore.StateRecovering && d.outcome.RecoveryData == nil {
 			a.incompleteIndices = append(a.incompleteIndices, d.outcome.LedgerIndex)
 		} else {
 			a.knownIndices = append(a.knownIndices, d.outcome.LedgerIndex)
@@ -185,7 +185,7 @@ func (a *outcomeAudit) isMissing(certified *validity.Outcome) bool {
 	}
 	switch {
 	case slices.Contains(a.incompleteIndices, outcome.LedgerIndex):
-		return outcome.Recovery != nil
+		return outcome.RecoveryData != nil
 	case outcome.Record == nil:
 		return a.stream.node.member.FindReceiver(&outcome.Descriptor) != nil
 	}

@@ -50,10 +50,10 @@ func TestWithheldRecoveryDataCostsNoShare(t *testing.T) {
 	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	poisoned := f.issueWhileAbsent(true)
-	recovery := f.outcomes[0].Recovery
-	f.outcomes[0].Recovery = nil
+	recoveryData := f.outcomes[0].RecoveryData
+	f.outcomes[0].RecoveryData = nil
 	p.stream.handleBatch(p.stream.replica, f.newBatch(*p.stream.request, 1, nil))
-	f.outcomes[0].Recovery = recovery
+	f.outcomes[0].RecoveryData = recoveryData
 	f.loop.Advance(time.Second)
 	p.requireShares()
 	f.loop.Advance(auditInterval)

@@ -23,7 +23,7 @@ func computeShareCheckDigest(entry *sharestore.Entry, share group.Scalar, commit
 
 // rememberShareCheck spares the confirmation of a newly derived share the check that its derivation has made.
 func (n *Node) rememberShareCheck(d *derivation) {
-	if d.entry == nil || d.err != nil || d.entry.Generation == 0 && d.outcome.Recovery == nil {
+	if d.entry == nil || d.err != nil || d.entry.Generation == 0 && d.outcome.RecoveryData == nil {
 		return
 	}
 	cache := &n.passedChecks
@@ -47,12 +47,12 @@ func (n *Node) matchesCommitments(share *Share, encoded []byte) bool {
 // It runs inside the loop, so each link has at most one request in progress.
 func (n *Node) handleConfirmationRequest(replica signature.PublicKey, request *message.ConfirmationRequest) {
 	share := n.readShare(request.PublicKey)
-	if share == nil || share.SessionID != request.SessionID || request.ReleasesRecovery && !share.CanConfirm {
+	if share == nil || share.SessionID != request.SessionID || request.ReleasesRecoveryData && !share.CanConfirm {
 		return
 	}
 	if n.matchesCommitments(share, request.Commitments) {
 		n.options.Sender.Send(replica, &message.SignedConfirmation{SessionID: request.SessionID,
-			ReleasesRecovery: request.ReleasesRecovery,
-			Signature:        n.options.Keys.SigningKey.Sign(request.ComputeDigest(n.options.Genesis.ClusterID))})
+			ReleasesRecoveryData: request.ReleasesRecoveryData,
+			Signature:            n.options.Keys.SigningKey.Sign(request.ComputeDigest(n.options.Genesis.ClusterID))})
 	}
 }

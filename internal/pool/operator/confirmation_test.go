@@ -16,7 +16,7 @@ func TestOnlyAValidOrdinaryShareReleasesRecoveryData(t *testing.T) {
 	p.requireShares(valid, poisoned)
 	for _, key := range []issuedKey{valid, poisoned} {
 		f.sendFromReplica(f.leader, &message.ConfirmationRequest{SessionID: key.session.SessionID,
-			PublicKey: key.record.PublicKey, Commitments: key.record.Commitments, ReleasesRecovery: true})
+			PublicKey: key.record.PublicKey, Commitments: key.record.Commitments, ReleasesRecoveryData: true})
 	}
 	f.loop.Advance(time.Second)
 	if signed := listReceived[*message.SignedConfirmation](f); len(signed) != 1 ||

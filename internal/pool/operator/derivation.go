@@ -63,7 +63,7 @@ func deriveStoredShare(
 	switch {
 	case d.err == nil:
 		d.entry.CanConfirm = isComplete && record.GetEncryptionRecipients().Contains(index)
-	case errors.Is(d.err, protocol.ErrShareNeedsRecovery):
+	case errors.Is(d.err, protocol.ErrShareNeedsRecoveryData):
 		d.entry.State = sharestore.StateRecovering
 	}
 	return d
@@ -99,7 +99,7 @@ func (d *derivation) recoverShare(ctx context.Context) {
 	// Pads bind an ordinary share to its descriptor, and so to its pin. A justification decrypts under any descriptor.
 	d.err = d.receiver.Session.VerifyKeyOrigin(d.outcome.Record)
 	if d.err == nil {
-		d.share, d.err = d.receiver.RecoverShare(ctx, d.outcome.Record, d.outcome.Recovery)
+		d.share, d.err = d.receiver.RecoverShare(ctx, d.outcome.Record, d.outcome.RecoveryData)
 	}
 }
 

@@ -195,10 +195,10 @@ type issuedKey struct {
 }
 
 func (f *fixture) commitRecord(
-	session *protocoltest.Session, record *protocol.KeyRecord, recovery *protocol.Recovery,
+	session *protocoltest.Session, record *protocol.KeyRecord, recoveryData *protocol.RecoveryData,
 ) issuedKey {
 	f.outcomes = append(f.outcomes, &protocol.Outcome{LedgerIndex: uint64(len(f.outcomes) + 1),
-		Descriptor: *session.Descriptor, Record: record, Recovery: recovery,
+		Descriptor: *session.Descriptor, Record: record, RecoveryData: recoveryData,
 		ExchangeProofs: session.Signed.ExchangeProofs})
 	return issuedKey{session, record}
 }
@@ -221,8 +221,8 @@ func (f *fixture) issueWhileAbsent(isPoisoned bool) issuedKey {
 	if isPoisoned {
 		session.Dealings[1] = session.CorruptShares(2, self, 1)
 	}
-	record, recovery := session.IssueDisputed(session.GetAllIndices()&^self, self)
-	return f.commitRecord(session, record, recovery)
+	record, recoveryData := session.IssueDisputed(session.GetAllIndices()&^self, self)
+	return f.commitRecord(session, record, recoveryData)
 }
 
 func listReceived[T message.Message](f *fixture) (found []T) {

@@ -85,8 +85,8 @@ func TestDecryptionOfALostReshareYieldsNoRecordedShare(t *testing.T) {
 			current := f.issueKeys(1)[0]
 			reshare, self := f.cluster.NewReshare(current.session, current.record, 0), protocol.NewIndexRange(1)
 			reshare.Dealings[1] = reshare.CorruptShares(2, self, 1)
-			record, recovery := reshare.IssueDisputed(reshare.GetAllIndices()&^self, self)
-			f.commitRecord(reshare, record, recovery)
+			record, recoveryData := reshare.IssueDisputed(reshare.GetAllIndices()&^self, self)
+			f.commitRecord(reshare, record, recoveryData)
 			p := f.startProcess(kvtest.NewMemory())
 			p.heldWork = new([]func())
 			f.loop.Advance(time.Second)

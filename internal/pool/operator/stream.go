@@ -353,7 +353,7 @@ func (s *outcomeStream) commitBatch(
 			culprit := evidence.Descriptor.GetDealers()[evidence.Header.Dealer-1].SigningKey
 			n.outbox.addEvidence(&message.EvidenceSubmission{Culprit: culprit, Evidence: *evidence})
 		}
-		if d.entry != nil && d.entry.CanConfirm && d.outcome.Recovery != nil {
+		if d.entry != nil && d.entry.CanConfirm && d.outcome.RecoveryData != nil {
 			confirmed = append(confirmed, d.entry.SessionID)
 		}
 	}

@@ -180,7 +180,7 @@ func MayLackRelease(view *ledger.View, settledSize uint64) (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
-	indices, err := view.ListMissingRecoveries(settledSize, 1)
+	indices, err := view.ListMissingRecoveryData(settledSize, 1)
 	return len(indices) > 0, err
 }
 

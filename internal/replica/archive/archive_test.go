@@ -83,7 +83,7 @@ func TestForgedPagesAreRefused(t *testing.T) {
 		"authority change 1":           func(p *archive.Page) { p.AuthorityChanges[0][0]++ },
 		"lacks its owner":              func(p *archive.Page) { findOwner(p).Owner = nil },
 		"although it opens no vault":   func(p *archive.Page) { p.Entries[0].Owner = findOwner(p).Owner },
-		"does not have the digest 000": func(p *archive.Page) { p.Entries[0].Recovery = []byte{0} },
+		"does not have the digest 000": func(p *archive.Page) { p.Entries[0].RecoveryData = []byte{0} },
 	} {
 		page := new(archive.Page)
 		served := protocoltest.Require(archive.ReadPage(certifyLedger(f), 1, archive.MaxPageSize))

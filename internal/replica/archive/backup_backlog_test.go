@@ -29,8 +29,8 @@ func TestReleasedRecoveryDataCausesABackupWithoutARotation(t *testing.T) {
 	l := newDisputedLedger(protocol.Version6)
 	commitRelease := func() {
 		session := l.OpenSession("vault", group.Ed25519)
-		keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-		l.CommitIssue(session, keyRecord, recovery)
+		keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+		l.CommitIssue(session, keyRecord, recoveryData)
 	}
 	for range 255 {
 		commitRelease()

@@ -26,8 +26,8 @@ func newDisputedLedger(version protocol.Version) disputedLedger {
 	cluster.Genesis.ProtocolVersion = version
 	f := ledgertest.NewFixture(cluster, kvtest.NewMemory())
 	session := f.OpenSession("vault", group.Ed25519)
-	keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-	return disputedLedger{f, f.CommitIssue(session, keyRecord, recovery).Index, wire.Encode(recovery)}
+	keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+	return disputedLedger{f, f.CommitIssue(session, keyRecord, recoveryData).Index, wire.Encode(recoveryData)}
 }
 
 // copyUntilIssue returns the recovery data in a new archive whose catch-up ends right after the key.
@@ -38,14 +38,14 @@ func (l disputedLedger) copyUntilIssue() []byte {
 		protocoltest.Require(0, memory.AppendPage(protocoltest.Require(memory.VerifyPage(page))))
 	}
 	protocoltest.Require(0, memory.WaitForReplay())
-	return protocoltest.Require(memory.GetView().FindEncodedRecovery(l.issueIndex))
+	return protocoltest.Require(memory.GetView().FindEncodedRecoveryData(l.issueIndex))
 }
 
 func TestArchiveGetsReleasedRecoveryDataUntilABackupCoversTheRelease(t *testing.T) {
 	l := newDisputedLedger(protocol.Version5)
 	earlyBackup := ledgertest.NewBackup(l.GetView())
 	l.IssueKey("vault", group.Ed25519)
-	if stored := protocoltest.Require(l.GetView().FindEncodedRecovery(l.issueIndex)); stored != nil {
+	if stored := protocoltest.Require(l.GetView().FindEncodedRecoveryData(l.issueIndex)); stored != nil {
 		t.Fatal("the reshare has not released the recovery data")
 	}
 	l.CommitBody(earlyBackup)

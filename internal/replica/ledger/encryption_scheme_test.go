@@ -14,8 +14,8 @@ import (
 // commitInvalidShare issues a 3-of-4 key whose absent member 4 has an invalid ordinary share.
 func (f fixture) commitInvalidShare(session *protocoltest.Session) {
 	session.Dealings[0] = session.CorruptShares(1, 0b1000, 5)
-	keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-	f.CommitCommand(ledgertest.NewIssueCommand(session, keyRecord, recovery))
+	keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+	f.CommitCommand(ledgertest.NewIssueCommand(session, keyRecord, recoveryData))
 }
 
 // recoverShares derives every share from the ledger's outcome. RecoverShare checks each against the commitments.
@@ -24,7 +24,7 @@ func (f fixture) recoverShares(t *testing.T, session *protocoltest.Session) (sha
 	outcome := protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex))
 	requireEqual(t, "context", outcome.Descriptor.ComputeContext(), session.Context)
 	for _, receiver := range session.Receivers {
-		shares = append(shares, protocoltest.Require(receiver.RecoverShare(t.Context(), outcome.Record, outcome.Recovery)))
+		shares = append(shares, protocoltest.Require(receiver.RecoverShare(t.Context(), outcome.Record, outcome.RecoveryData)))
 	}
 	return shares
 }

@@ -31,11 +31,11 @@ func (f fixture) newErasure() *record.EraseEpoch {
 }
 
 func (f fixture) newConfirmation(
-	session *state.Session, releasesRecovery bool, signers ...uint8,
+	session *state.Session, releasesRecoveryData bool, signers ...uint8,
 ) *record.ConfirmShares {
 	keyRecord := protocoltest.Require(f.GetView().GetKeyRecord(session.CloseIndex))
-	digest := record.ComputeConfirmationDigest(f.Genesis.ClusterID, session.ID, keyRecord.Commitments, releasesRecovery)
-	confirmation := record.Confirmation{OpenIndex: session.OpenIndex, ReleasesRecovery: releasesRecovery}
+	digest := record.ComputeConfirmationDigest(f.Genesis.ClusterID, session.ID, keyRecord.Commitments, releasesRecoveryData)
+	confirmation := record.Confirmation{OpenIndex: session.OpenIndex, ReleasesRecoveryData: releasesRecoveryData}
 	for _, signer := range signers {
 		key := f.Operators[session.Members[int(signer)%len(session.Members)].Operator].SigningKey
 		confirmation.Approvals = append(confirmation.Approvals, protocol.Approval{Signer: signer,
@@ -100,17 +100,17 @@ func TestErasureNeedsAThresholdOfConfirmations(t *testing.T) {
 func TestReleaseNeedsTheRecipientsSignatures(t *testing.T) {
 	f := newErasureFixture()
 	opened := f.OpenSession("vault", group.Ed25519)
-	keyRecord, recovery := opened.IssueDisputed(0b0111, 0b1000)
-	session := f.CommitIssue(opened, keyRecord, recovery).Session
+	keyRecord, recoveryData := opened.IssueDisputed(0b0111, 0b1000)
+	session := f.CommitIssue(opened, keyRecord, recoveryData).Session
 	otherStatement := f.newConfirmation(session, false, 3)
-	otherStatement.Confirmations[0].ReleasesRecovery = true
-	for _, invalid := range []record.Body{&record.ReleaseRecovery{IssueIndices: []uint64{session.CloseIndex}},
+	otherStatement.Confirmations[0].ReleasesRecoveryData = true
+	for _, invalid := range []record.Body{&record.ReleaseRecoveryData{IssueIndices: []uint64{session.CloseIndex}},
 		f.newConfirmation(session, true, 0, 1, 2), otherStatement} {
 		f.requireRejection(t, invalid, state.ErrInvalid)
 	}
 	f.CommitBody(f.newConfirmation(session, true, 3))
 	requireEqual(t, "size of the recovery data",
-		len(protocoltest.Require(f.GetView().FindEncodedRecovery(session.CloseIndex))), 0)
+		len(protocoltest.Require(f.GetView().FindEncodedRecoveryData(session.CloseIndex))), 0)
 }
 
 func TestErasureRecordsNeedVersion3(t *testing.T) {

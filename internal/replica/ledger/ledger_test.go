@@ -203,14 +203,14 @@ func FuzzApply(f *testing.F) {
 	closed := base.OpenSession("closed", group.Ed25519)
 	base.CommitBody(&record.Abort{SessionID: closed.SessionID})
 	session := base.OpenSession("open", group.Ed25519)
-	keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-	f.Add(wire.Encode(ledgertest.NewIssueCommand(session, keyRecord, recovery)))
+	keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+	f.Add(wire.Encode(ledgertest.NewIssueCommand(session, keyRecord, recoveryData)))
 	f.Add(wire.Encode(base.NewOpenCommand("new", group.Secp256k1)))
 	for _, body := range []record.Body{
 		&record.Admit{Admission: ledgertest.NewAdmission(base.Genesis, "joiner", "rack")},
 		base.SignAction(&record.Retire{Operator: "operator-1"}),
 		base.newRegistration(0, 2), &record.RetireEpoch{}, &record.CompleteRetirement{},
-		&record.ReleaseRecovery{IssueIndices: []uint64{1}},
+		&record.ReleaseRecoveryData{IssueIndices: []uint64{1}},
 		&record.SetAvailability{Transitions: []record.Transition{{Availability: record.AvailabilityLost}}},
 		&record.Abort{SessionID: session.SessionID},
 		&record.LateHeader{SessionID: closed.SessionID, Header: closed.Dealings[0].Header},

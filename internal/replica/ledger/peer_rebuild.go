@@ -15,9 +15,9 @@ import (
 const (
 	peerCount = protocol.RefereeCount - 1
 	// recoveryRoundCount is how often each peer is asked for missing recovery data.
-	recoveryRoundCount     = 2
-	maxRequestedRecoveries = 256
-	maxProofSize           = 4 << 10
+	recoveryRoundCount   = 2
+	maxRequestedKeyCount = 256
+	maxProofSize         = 4 << 10
 )
 
 // PeerRebuild extends a replica's ledger to a trusted checkpoint, from peers that it does not trust. Each segment is
@@ -34,32 +34,32 @@ type PeerRebuild struct {
 	request   peerRequest
 	// sourceCount is the number of sources that have been replaced since the ledger last grew.
 	sourceCount int
-	// recoveryCursor is the lowest issue index for which the current source has not been asked.
-	recoveryCursor uint64
+	// recoveryDataCursor is the lowest issue index for which the current source has not been asked.
+	recoveryDataCursor uint64
 }
 
-// peerRequest asks for the recovery data of recoveryIndices or, without them, for the entries from start on.
+// peerRequest asks for the recovery data of issueIndices or, without them, for the entries from start on.
 type peerRequest struct {
 	target record.Checkpoint
 	start  uint64
 	// omitsEntries asks only for the proof that target extends the first start entries.
-	omitsEntries    bool
-	recoveryIndices []uint64
+	omitsEntries bool
+	issueIndices []uint64
 }
 
 func (r *peerRequest) Transcode(c *wire.Codec) {
 	r.target.Transcode(c)
 	wire.Uint(c, &r.start)
 	c.Bool(&r.omitsEntries)
-	wire.UintList(c, &r.recoveryIndices, maxRequestedRecoveries)
+	wire.UintList(c, &r.issueIndices, maxRequestedKeyCount)
 }
 
 type peerResponse struct {
 	segment log.Segment
 	// proof shows that the target extends the ledger that ends with segment.
 	proof record.Proof
-	// recoveries answers a prefix of recoveryIndices. An element is empty if the peer lacks it.
-	recoveries [][]byte
+	// recoveryData answers a prefix of issueIndices. An element is empty if the peer lacks it.
+	recoveryData [][]byte
 	// lists proves the pruned entries of segment.
 	lists log.ProvedLists
 }
@@ -67,7 +67,7 @@ type peerResponse struct {
 func (r *peerResponse) Transcode(c *wire.Codec) {
 	r.segment.Transcode(c)
 	c.Bytes((*[]byte)(&r.proof), maxProofSize)
-	wire.ListFunc(c, &r.recoveries, maxRequestedRecoveries, func(recovery *[]byte, c *wire.Codec) {
+	wire.ListFunc(c, &r.recoveryData, maxRequestedKeyCount, func(recovery *[]byte, c *wire.Codec) {
 		c.Bytes(recovery, log.MaxEntrySize)
 	})
 	r.lists.Transcode(c)
@@ -104,7 +104,7 @@ func (r *PeerRebuild) GetSize() uint64 {
 }
 
 // ChangeSource announces that the next request goes to the next peer.
-func (r *PeerRebuild) ChangeSource() { r.sourceCount, r.recoveryCursor = r.sourceCount+1, 0 }
+func (r *PeerRebuild) ChangeSource() { r.sourceCount, r.recoveryDataCursor = r.sourceCount+1, 0 }
 
 // NextRequest returns the input of ServePeerRebuild, or nil if the current source has nothing more to offer.
 func (r *PeerRebuild) NextRequest() (request []byte, isComplete bool, err error) {
@@ -117,12 +117,12 @@ func (r *PeerRebuild) NextRequest() (request []byte, isComplete bool, err error)
 	if r.request.start < r.target.Size {
 		return wire.Encode(&r.request), false, nil
 	}
-	r.request.recoveryIndices, err = r.rebuilder.GetView().ListMissingRecoveries(r.recoveryCursor, maxRequestedRecoveries)
+	r.request.issueIndices, err = r.rebuilder.GetView().ListMissingRecoveryData(r.recoveryDataCursor, maxRequestedKeyCount)
 	if err != nil || r.sourceCount >= recoveryRoundCount*peerCount {
 		return nil, true, err
 	}
-	if len(r.request.recoveryIndices) == 0 {
-		return nil, r.recoveryCursor == 0, nil
+	if len(r.request.issueIndices) == 0 {
+		return nil, r.recoveryDataCursor == 0, nil
 	}
 	return wire.Encode(&r.request), false, nil
 }
@@ -134,8 +134,8 @@ func (r *PeerRebuild) AddResponse(encoded []byte) error {
 		return err
 	}
 	switch {
-	case len(r.request.recoveryIndices) > 0:
-		return r.addRecoveries(response.recoveries)
+	case len(r.request.issueIndices) > 0:
+		return r.addRecoveryData(response.recoveryData)
 	case r.request.omitsEntries:
 		if r.target.VerifyConsistency(r.own, response.proof) != nil {
 			return r.newDivergenceError()
@@ -161,33 +161,33 @@ func (r *PeerRebuild) AddResponse(encoded []byte) error {
 	return err
 }
 
-func (r *PeerRebuild) addRecoveries(recoveries [][]byte) error {
-	requested := r.request.recoveryIndices
-	if len(recoveries) == 0 || len(recoveries) > len(requested) {
-		return fmt.Errorf("it answers for %d keys' recovery data, expected 1 to %d", len(recoveries), len(requested))
+func (r *PeerRebuild) addRecoveryData(recoveryData [][]byte) error {
+	requested := r.request.issueIndices
+	if len(recoveryData) == 0 || len(recoveryData) > len(requested) {
+		return fmt.Errorf("it answers for %d keys' recovery data, expected 1 to %d", len(recoveryData), len(requested))
 	}
-	for offset, recovery := range recoveries {
+	for offset, recovery := range recoveryData {
 		if len(recovery) > 0 {
-			if err := r.rebuilder.addMissingRecovery(requested[offset], recovery); err != nil {
+			if err := r.rebuilder.addMissingRecoveryData(requested[offset], recovery); err != nil {
 				return fmt.Errorf("ledger index %d: %w", requested[offset], err)
 			}
 		}
-		r.recoveryCursor = requested[offset] + 1
+		r.recoveryDataCursor = requested[offset] + 1
 	}
 	return nil
 }
 
-// addMissingRecovery requires an issueIndex from ListMissingRecoveries.
-func (r *Rebuilder) addMissingRecovery(issueIndex uint64, encoded []byte) error {
-	recovery := new(protocol.Recovery)
+// addMissingRecoveryData requires an issueIndex from ListMissingRecoveryData.
+func (r *Rebuilder) addMissingRecoveryData(issueIndex uint64, encoded []byte) error {
+	recoveryData := new(protocol.RecoveryData)
 	keyRecord, err := r.GetView().GetKeyRecord(issueIndex)
-	if err := errors.Join(err, wire.Decode(encoded, recovery)); err != nil {
+	if err := errors.Join(err, wire.Decode(encoded, recoveryData)); err != nil {
 		return err
 	}
-	if actual, expected := recovery.ComputeDigest(), log.GetRecoveryDigest(keyRecord); actual != expected {
+	if actual, expected := recoveryData.ComputeDigest(), log.GetRecoveryDataDigest(keyRecord); actual != expected {
 		return fmt.Errorf("the recovery data has digest %s, expected %s", actual, expected)
 	}
 	batch := r.store.NewBatch()
-	r.ledger.InsertMissingRecovery(batch, issueIndex, recovery)
+	r.ledger.InsertMissingRecoveryData(batch, issueIndex, recoveryData)
 	return batch.Commit(kv.NoSync)
 }

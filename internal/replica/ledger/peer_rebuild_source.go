@@ -18,8 +18,8 @@ func ServePeerRebuild(rows Reader, encoded []byte, maxBytes int) ([]byte, error)
 	}
 	response := new(peerResponse)
 	var err error
-	if len(request.recoveryIndices) > 0 {
-		response.recoveries, err = readRecoveries(rows, request.recoveryIndices, maxBytes)
+	if len(request.issueIndices) > 0 {
+		response.recoveryData, err = readRecoveryData(rows, request.issueIndices, maxBytes)
 	} else {
 		err = proveSegment(rows, &request, response, maxBytes)
 	}
@@ -29,16 +29,16 @@ func ServePeerRebuild(rows Reader, encoded []byte, maxBytes int) ([]byte, error)
 	return wire.Encode(response), nil
 }
 
-func readRecoveries(rows Reader, issueIndices []uint64, maxBytes int) (recoveries [][]byte, err error) {
+func readRecoveryData(rows Reader, issueIndices []uint64, maxBytes int) (recoveryData [][]byte, err error) {
 	for _, issueIndex := range issueIndices {
-		recovery, err := query.FindStoredRecovery(rows, issueIndex)
+		recovery, err := query.FindStoredRecoveryData(rows, issueIndex)
 		maxBytes -= len(recovery)
-		if err != nil || maxBytes < 0 && len(recoveries) > 0 {
-			return recoveries, err
+		if err != nil || maxBytes < 0 && len(recoveryData) > 0 {
+			return recoveryData, err
 		}
-		recoveries = append(recoveries, recovery)
+		recoveryData = append(recoveryData, recovery)
 	}
-	return recoveries, nil
+	return recoveryData, nil
 }
 
 func proveSegment(rows Reader, request *peerRequest, response *peerResponse, maxBytes int) error {

@@ -87,7 +87,7 @@ func TestPeerRebuildReplacesASourceThatForgesOrWithholds(t *testing.T) {
 	f.requireSameRows(t, store)
 
 	store, _ = f.rebuildFromPeers(t, withholding)
-	missing := protocoltest.Require(f.newRebuilder(store, nil).GetView().ListMissingRecoveries(0, 10))
+	missing := protocoltest.Require(f.newRebuilder(store, nil).GetView().ListMissingRecoveryData(0, 10))
 	requireEqual(t, "the number of keys whose recovery data no peer has", len(missing), 1)
 }
 

@@ -33,9 +33,9 @@ func recordCommands(f fixture) (commands [][]byte, rejections []string) {
 		session := f.LoadSession(protocoltest.Require(f.GetView().GetDescriptor(opened)), nil)
 		issue := ledgertest.NewIssueCommand(session, session.IssueUnanimous(), nil)
 		if index == 1 {
-			keyRecord, recovery := session.IssueDisputed(protocol.NewIndexRange(3), session.GetAllIndices()&^
+			keyRecord, recoveryData := session.IssueDisputed(protocol.NewIndexRange(3), session.GetAllIndices()&^
 				protocol.NewIndexRange(3))
-			issue = ledgertest.NewIssueCommand(session, keyRecord, recovery)
+			issue = ledgertest.NewIssueCommand(session, keyRecord, recoveryData)
 		}
 		forgedIssue := new(state.Command)
 		protocoltest.Require(0, wire.Decode(wire.Encode(issue), forgedIssue))

@@ -26,8 +26,8 @@ func (f fixture) commitRandomSession(random *rand.Rand, vaultID string) {
 	case 0:
 		f.CommitBody(&record.Abort{SessionID: session.SessionID, Headers: []protocol.Header{session.Dealings[0].Header}})
 	case 1:
-		keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-		issued = f.CommitIssue(session, keyRecord, recovery).Session
+		keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+		issued = f.CommitIssue(session, keyRecord, recoveryData).Session
 	default:
 		issued = f.CommitIssue(session, session.IssueUnanimous(), nil).Session
 	}

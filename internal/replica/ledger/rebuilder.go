@@ -225,9 +225,9 @@ func (s *segmentReplay) decodeCommand(entry *log.Entry) (command *state.Command,
 	if err := wire.Decode(entry.Record, &command.Record); err != nil {
 		return nil, err
 	}
-	if len(entry.Recovery) > 0 {
-		command.Recovery = new(protocol.Recovery)
-		if err := wire.Decode(entry.Recovery, command.Recovery); err != nil {
+	if len(entry.RecoveryData) > 0 {
+		command.RecoveryData = new(protocol.RecoveryData)
+		if err := wire.Decode(entry.RecoveryData, command.RecoveryData); err != nil {
 			return nil, fmt.Errorf("recovery data: %w", err)
 		}
 	}

@@ -29,7 +29,7 @@ type historyFixture struct {
 func newHistoryFixture(t *testing.T) *historyFixture {
 	f := &historyFixture{fixture: fixture{newSpendingFixture(t, protocol.VersionJointCheck).Fixture}}
 	f.earlier = f.issueDisputed("earlier")
-	f.CommitBody(&record.ReleaseRecovery{IssueIndices: []uint64{f.earlier.CloseIndex}})
+	f.CommitBody(&record.ReleaseRecoveryData{IssueIndices: []uint64{f.earlier.CloseIndex}})
 	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
 	f.CommitBody(&record.Abort{SessionID: f.commitOpen("reshared").ID, Reason: "timeout"})
 	f.issueDisputed("reshared")
@@ -41,8 +41,8 @@ func newHistoryFixture(t *testing.T) *historyFixture {
 
 func (f fixture) issueDisputed(vaultID string) *state.Session {
 	session := f.OpenSession(vaultID, group.Ed25519)
-	keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-	return f.CommitIssue(session, keyRecord, recovery).Session
+	keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+	return f.CommitIssue(session, keyRecord, recoveryData).Session
 }
 
 // readSegment returns all entries after the genesis, through their encoding.
@@ -106,7 +106,7 @@ func TestRebuilderRefusesAForgedSegmentAndKeepsItsState(t *testing.T) {
 		"starts at":             func(s *log.Segment) { s.Start++ },
 		"has no owner":          func(s *log.Segment) { s.Entries[openOffset].Owner = nil },
 		"contradicts that hash": func(s *log.Segment) { s.Entries[openOffset].Owner.Tenant = "other" },
-		"has digest":            func(s *log.Segment) { s.Entries[issueOffset].Recovery[200]++ },
+		"has digest":            func(s *log.Segment) { s.Entries[issueOffset].RecoveryData[200]++ },
 		"no session has ID":     func(s *log.Segment) { s.Entries[openOffset] = s.Entries[issueOffset] },
 		"verifications of session": func(s *log.Segment) {
 			issue := f.newUnsignedIssue(f.disputed)
@@ -155,11 +155,11 @@ func TestRebuilderListsAnInvalidVersion2Key(t *testing.T) {
 func TestReplicaWithMissingRecoveryDataAcceptsItsRelease(t *testing.T) {
 	f := newHistoryFixture(t)
 	store, segment := kvtest.NewMemory(), f.readSegment()
-	segment.Entries[f.disputed.CloseIndex-1].Recovery = nil
+	segment.Entries[f.disputed.CloseIndex-1].RecoveryData = nil
 	rebuilder := f.newRebuilder(store, nil)
 	requireEqual(t, "the error", rebuilder.AddSegment(segment), nil)
 	requireEqual(t, "the missing recovery data", fmt.Sprint(protocoltest.Require(
-		rebuilder.GetView().ListMissingRecoveries(0, 10))), fmt.Sprint([]uint64{f.disputed.CloseIndex}))
+		rebuilder.GetView().ListMissingRecoveryData(0, 10))), fmt.Sprint([]uint64{f.disputed.CloseIndex}))
 
 	release := f.newConfirmation(f.disputed, true, 3)
 	f.CommitBody(release)

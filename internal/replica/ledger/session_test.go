@@ -74,9 +74,9 @@ func TestIssueChecksTheQualifiedSet(t *testing.T) {
 
 	f.CommitBody(ledgertest.NewEquivocation(session, 4))
 	requireChangeRejected(state.ErrDealerEjected, func(*protocol.KeyRecord) {})
-	record, recovery := session.IssueDisputed(0b0111, 0b1000)
+	record, recoveryData := session.IssueDisputed(0b0111, 0b1000)
 	f.requireCommandRejection(t, ledgertest.NewIssueCommand(session, record, nil), state.ErrInvalid)
-	requireEqual(t, "state", f.CommitIssue(session, record, recovery).Session.State, state.SessionDisputed)
+	requireEqual(t, "state", f.CommitIssue(session, record, recoveryData).Session.State, state.SessionDisputed)
 }
 
 func TestReshareAppendsAGeneration(t *testing.T) {
@@ -121,20 +121,20 @@ func TestRecoveryDataIsDroppedByAReleaseOrTheNextGeneration(t *testing.T) {
 	var sessions []*state.Session
 	for _, vaultID := range []string{"released", "reshared", "kept"} {
 		session := f.OpenSession(vaultID, group.Ed25519)
-		keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-		sessions = append(sessions, f.CommitIssue(session, keyRecord, recovery).Session)
+		keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+		sessions = append(sessions, f.CommitIssue(session, keyRecord, recoveryData).Session)
 	}
-	release := &record.ReleaseRecovery{IssueIndices: []uint64{sessions[0].CloseIndex}}
+	release := &record.ReleaseRecoveryData{IssueIndices: []uint64{sessions[0].CloseIndex}}
 	storedBytes := f.GetView().Counters.StoredBytes
 	f.CommitBody(release)
 	requireEqual(t, "decrease of stored bytes", f.GetView().Counters.StoredBytes < storedBytes, true)
 	f.requireRejection(t, release, state.ErrAlreadyApplied)
-	f.requireRejection(t, &record.ReleaseRecovery{IssueIndices: []uint64{sessions[2].CloseIndex, sessions[2].CloseIndex}},
+	f.requireRejection(t, &record.ReleaseRecoveryData{IssueIndices: []uint64{sessions[2].CloseIndex, sessions[2].CloseIndex}},
 		state.ErrInvalid)
 	f.IssueKey("reshared", group.Ed25519)
 	for index, session := range sessions {
 		requireEqual(t, "presence of recovery data",
-			protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex)).Recovery != nil, index == 2)
+			protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex)).RecoveryData != nil, index == 2)
 	}
 	requireEqual(t, "recovery indices", fmt.Sprint(protocoltest.Require(f.GetView().ListRecoveryIndices(0, 10))),
 		fmt.Sprint([]uint64{sessions[2].CloseIndex}))

@@ -102,11 +102,11 @@ func TestStoredLedgersReplayToTheSameRootsAndRows(t *testing.T) {
 				requireEqual(t, "rejection", result.Rejection, nil)
 			}
 			// A checker's scratch store lists the recovery data that the export must hold, which the stored ledger has.
-			listed := protocoltest.Require((&query.View{View: *replayed.GetAppliedView()}).ListMissingRecoveries(0, 100))
+			listed := protocoltest.Require((&query.View{View: *replayed.GetAppliedView()}).ListMissingRecoveryData(0, 100))
 			requireEqual(t, "keys with recovery data", fmt.Sprint(listed),
 				fmt.Sprint(protocoltest.Require(stored.ListRecoveryIndices(0, 100))))
 			for _, issueIndex := range listed {
-				batch.Delete(table.MissingRecoveries.NewIndexKey(issueIndex))
+				batch.Delete(table.MissingRecoveryData.NewIndexKey(issueIndex))
 			}
 			requireEqual(t, "error of the commit", batch.Commit(kv.NoSync), nil)
 			replayed.Publish()

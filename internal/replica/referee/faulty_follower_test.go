@@ -140,13 +140,13 @@ func (f *faultyFollower) forgeOutcome(victim protocol.Member) *protocol.Outcome 
 	receipt := protocol.Receipt{Dealer: 2, Recipients: protocol.NewIndexRange(1),
 		PadTags: make([]byte, protocol.PadTagSize)}
 	receipt.Signature = dealerKeys[0].Sign(session.ComputeReceiptDigest(&key.Headers[0], &receipt))
-	recovery := &protocol.Recovery{Groups: []protocol.RecoveryGroup{{
+	recoveryData := &protocol.RecoveryData{Groups: []protocol.RecoveryDataGroup{{
 		Dealers: key.GetQualified(), Recipients: receipt.Recipients, Ciphertexts: make([]byte, group.ScalarSize),
 		Points: slices.Concat(slices.Repeat(generator.Append(nil), pve.ChunkCount),
 			slices.Repeat(victim.EncryptionKey, pve.ChunkCount)),
 	}}}
-	key.Dispute = &protocol.DisputeRecord{Receipts: []protocol.Receipt{receipt}, RecoveryDigest: recovery.ComputeDigest()}
-	return &protocol.Outcome{Descriptor: descriptor, Record: key, Recovery: recovery}
+	key.Dispute = &protocol.DisputeRecord{Receipts: []protocol.Receipt{receipt}, RecoveryDataDigest: recoveryData.ComputeDigest()}
+	return &protocol.Outcome{Descriptor: descriptor, Record: key, RecoveryData: recoveryData}
 }
 
 // forgeReshare returns a generation of the issued key in which none of its holders is a member.

@@ -157,10 +157,10 @@ func TestMutatedRecordsStopNoNode(t *testing.T) {
 			descriptor := protocoltest.Require(view.GetDescriptor(protocoltest.Require(view.FindSession(submission.SessionID))))
 			key := new(protocol.KeyRecord)
 			c.RequireSuccess(wire.Decode(wire.Encode(&submission.Record), key))
-			var recovery *protocol.Recovery
+			var recoveryData *protocol.RecoveryData
 			if index%2 == 0 {
-				recovery = &protocol.Recovery{Groups: []protocol.RecoveryGroup{{Dealers: 1, Recipients: 2}}}
-				key.Dispute = &protocol.DisputeRecord{RecoveryDigest: recovery.ComputeDigest(),
+				recoveryData = &protocol.RecoveryData{Groups: []protocol.RecoveryDataGroup{{Dealers: 1, Recipients: 2}}}
+				key.Dispute = &protocol.DisputeRecord{RecoveryDataDigest: recoveryData.ComputeDigest(),
 					Receipts: []protocol.Receipt{{Dealer: 1, Recipients: protocol.IndexSet(random.Uint64())}}}
 			}
 			switch index / 2 {
@@ -174,7 +174,7 @@ func TestMutatedRecordsStopNoNode(t *testing.T) {
 				mutateValue(random, key)
 			}
 			command := state.NewCommand(c.ReadWallClock(), &record.Issue{SessionID: descriptor.SessionID, Key: *key})
-			command.Recovery = recovery
+			command.RecoveryData = recoveryData
 			proposeCommand(wire.Encode(command))
 			c.Leader.HandleMessage(runner, submission) // Otherwise the leader stops assigning sessions to followers.
 		}

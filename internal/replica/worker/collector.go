@@ -197,7 +197,7 @@ func (c *collector) VerifyKey(
 			done(err)
 		default:
 			c.sendToReplica(&message.VerifiedDraft{SessionID: s.SessionID, DraftDigest: r.draftDigest,
-				Runner: uint8(c.ReplicaIndex), Record: key.Record, Recovery: key.Recovery})
+				Runner: uint8(c.ReplicaIndex), Record: key.Record, RecoveryData: key.RecoveryData})
 		}
 	})
 }

@@ -40,7 +40,7 @@ func TestExtraRecipientsOfTenDealersKeepAKeyWithin20KB(t *testing.T) {
 	if outcome == nil || outcome.Record == nil {
 		t.Fatal("the session issued no key")
 	}
-	if size := len(wire.Encode(outcome.Record)) + len(wire.Encode(outcome.Recovery)); size > 20_000 {
+	if size := len(wire.Encode(outcome.Record)) + len(wire.Encode(outcome.RecoveryData)); size > 20_000 {
 		t.Fatalf("the record and its recovery data have %d bytes, expected at most 20000", size)
 	}
 }

@@ -170,7 +170,7 @@ func (h *harness) ProposeIssue(session *protocol.Session, key *protocol.Verified
 				return errors.New("a qualified dealer is ejected")
 			}
 		}
-		h.closeSession(&protocol.Outcome{Descriptor: *session.Descriptor, Record: key.Record, Recovery: key.Recovery})
+		h.closeSession(&protocol.Outcome{Descriptor: *session.Descriptor, Record: key.Record, RecoveryData: key.RecoveryData})
 		return nil
 	}, done)
 }
@@ -238,8 +238,8 @@ func (h *harness) requireKey(s *protocoltest.Session, qualified protocol.IndexSe
 	}
 	for _, receiver := range s.Receivers {
 		_, err := receiver.DeriveShare(record)
-		if errors.Is(err, protocol.ErrShareNeedsRecovery) {
-			_, err = receiver.RecoverShare(h.t.Context(), record, outcome.Recovery)
+		if errors.Is(err, protocol.ErrShareNeedsRecoveryData) {
+			_, err = receiver.RecoverShare(h.t.Context(), record, outcome.RecoveryData)
 		}
 		if err != nil && !h.IsEjected(s.GetMember(receiver.Index).SigningKey) {
 			h.t.Fatalf("member %d: %v", receiver.Index, err)

@@ -118,7 +118,7 @@ func TestFaultyMembersCannotMakeAKeyExceed20KB(t *testing.T) {
 				}
 			}
 			record := h.requireKey(s, s.GetAllIndices()&^faulty)
-			size := len(wire.Encode(record)) + len(wire.Encode(h.outcomes[s.SessionID].Recovery))
+			size := len(wire.Encode(record)) + len(wire.Encode(h.outcomes[s.SessionID].RecoveryData))
 			t.Log(size, "bytes")
 			if size+otherRowsSize > maxKeySize {
 				t.Fatalf("the record and its recovery data have %d bytes, expected at most %d", size, maxKeySize-otherRowsSize)

@@ -35,10 +35,10 @@ func newDisputedLedger() *disputedLedger {
 	cluster.Genesis.Sign(protocoltest.NewKey(administrators[0].Name), protocoltest.NewKey(administrators[1].Name))
 	f := ledgertest.NewFixture(cluster, kvtest.NewMemory())
 	session := f.OpenSession("vault", group.Ed25519)
-	keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-	issueIndex := f.CommitIssue(session, keyRecord, recovery).Index
+	keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+	issueIndex := f.CommitIssue(session, keyRecord, recoveryData).Index
 	return &disputedLedger{f, ledgertest.CertifyView(f.GetView(), record.CertificationQuorum), issueIndex,
-		wire.Encode(recovery)}
+		wire.Encode(recoveryData)}
 }
 
 func (l *disputedLedger) reshareKey() { l.IssueKey("vault", group.Ed25519) }
@@ -106,7 +106,7 @@ func TestBackupFileHoldsRecoveryDataThatIsDeletedWhileItIsWritten(t *testing.T) 
 	}
 	rebuilder := protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), l.Genesis, nil))
 	protocoltest.Require(0, archive.RestoreFile(t.Context(), &output.content, nil, rebuilder, nil))
-	if restored := protocoltest.Require(rebuilder.GetView().FindEncodedRecovery(l.issueIndex)); !bytes.Equal(restored,
+	if restored := protocoltest.Require(rebuilder.GetView().FindEncodedRecoveryData(l.issueIndex)); !bytes.Equal(restored,
 		l.recovery) {
 		t.Errorf("the backup has %d bytes of recovery data, expected %d", len(restored), len(l.recovery))
 	}
@@ -146,8 +146,8 @@ func TestLaterReleasesDoNotChangeAnExport(t *testing.T) {
 	l := newDisputedLedger()
 	for _, vaultID := range []string{"second", "third"} {
 		session := l.OpenSession(vaultID, group.Ed25519)
-		keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-		l.CommitIssue(session, keyRecord, recovery)
+		keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+		l.CommitIssue(session, keyRecord, recoveryData)
 	}
 	checkpoint := ledgertest.CertifyView(l.GetView(), record.CertificationQuorum).GetSigned()
 	var before, after strings.Builder

@@ -12,8 +12,8 @@ type ConfirmationRequest struct {
 	SessionID protocol.SessionID
 	// PublicKey and Commitments are those of the key record.
 	PublicKey, Commitments []byte
-	// ReleasesRecovery also asks for the statement that the member does not need the recovery data.
-	ReleasesRecovery bool
+	// ReleasesRecoveryData also asks for the statement that the member does not need the recovery data.
+	ReleasesRecoveryData bool
 }
 
 // Transcode implements wire.Value.
@@ -21,25 +21,25 @@ func (m *ConfirmationRequest) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	c.Bytes(&m.PublicKey, maxPublicKeySize)
 	c.Bytes(&m.Commitments, protocol.MaxCommitteeSize*maxPublicKeySize)
-	c.Bool(&m.ReleasesRecovery)
+	c.Bool(&m.ReleasesRecoveryData)
 }
 
 // ComputeDigest returns what the member signs.
 func (m *ConfirmationRequest) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
-	return record.ComputeConfirmationDigest(clusterID, m.SessionID, m.Commitments, m.ReleasesRecovery)
+	return record.ComputeConfirmationDigest(clusterID, m.SessionID, m.Commitments, m.ReleasesRecoveryData)
 }
 
 // SignedConfirmation responds to a ConfirmationRequest.
 type SignedConfirmation struct {
-	SessionID        protocol.SessionID
-	ReleasesRecovery bool
-	Signature        signature.Signature
+	SessionID            protocol.SessionID
+	ReleasesRecoveryData bool
+	Signature            signature.Signature
 }
 
 // Transcode implements wire.Value.
 func (m *SignedConfirmation) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
-	c.Bool(&m.ReleasesRecovery)
+	c.Bool(&m.ReleasesRecoveryData)
 	c.Fixed(m.Signature[:])
 }
 

@@ -59,7 +59,7 @@ func (m *ProgressReport) Transcode(c *wire.Codec) { wire.List(c, &m.Sessions, Ma
 type SessionResult struct {
 	SessionID     protocol.SessionID
 	Record        protocol.KeyRecord
-	Recovery      *protocol.Recovery
+	RecoveryData  *protocol.RecoveryData
 	Verifications []protocol.Approval
 	// LateDealers is that of FinalDraft.
 	LateDealers protocol.IndexSet
@@ -70,7 +70,7 @@ func (m *SessionResult) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Record.Transcode(c)
 	m.Record.Hints.Transcode(c)
-	wire.Optional(c, &m.Recovery)
+	wire.Optional(c, &m.RecoveryData)
 	wire.List(c, &m.Verifications, protocol.VerificationQuorum)
 	wire.Uint(c, &m.LateDealers)
 }

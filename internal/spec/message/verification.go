@@ -35,11 +35,11 @@ type VerifiedDraft struct {
 	DraftDigest protocol.Digest
 	// Runner is the index in the genesis of the runner's replica, which gets the signature.
 	Runner uint8
-	// Descriptor is nil from the runner, and Recovery from the verifier.
+	// Descriptor is nil from the runner, and RecoveryData from the verifier.
 	Descriptor *protocol.Descriptor
 	// Record is the result of protocol.Session.VerifyDraft, or nil if the verifier refuses the draft.
-	Record   *protocol.KeyRecord
-	Recovery *protocol.Recovery
+	Record       *protocol.KeyRecord
+	RecoveryData *protocol.RecoveryData
 }
 
 // Transcode implements wire.Value.
@@ -51,7 +51,7 @@ func (m *VerifiedDraft) Transcode(c *wire.Codec) {
 	if wire.Optional(c, &m.Record); m.Record != nil {
 		m.Record.Hints.Transcode(c)
 	}
-	wire.Optional(c, &m.Recovery)
+	wire.Optional(c, &m.RecoveryData)
 }
 
 // KeyVerification carries the signature of a verifier's replica to the runner's replica.

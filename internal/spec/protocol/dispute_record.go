@@ -54,8 +54,8 @@ type DisputeRecord struct {
 	Acknowledgements []Acknowledgement
 	// Receipts holds one per qualified dealer that needed a justification, in ascending index order.
 	Receipts []Receipt
-	// RecoveryDigest is the digest of the Recovery. It is zero unless a receipt is that of a verifiable encryption.
-	RecoveryDigest Digest
+	// RecoveryDataDigest is the digest of the RecoveryData. It is zero unless a receipt is that of a verifiable encryption.
+	RecoveryDataDigest Digest
 }
 
 // Transcode implements wire.Value.
@@ -64,7 +64,7 @@ func (r *DisputeRecord) Transcode(c *wire.Codec) {
 	wire.List(c, &r.ExcludedHeaders, MaxCommitteeSize)
 	wire.List(c, &r.Acknowledgements, MaxCommitteeSize)
 	wire.List(c, &r.Receipts, MaxCommitteeSize)
-	c.Fixed(r.RecoveryDigest[:])
+	c.Fixed(r.RecoveryDataDigest[:])
 }
 
 // GetRecipients returns the members for which a qualified dealer has justified.
@@ -75,7 +75,7 @@ func (r *DisputeRecord) GetRecipients() (recipients IndexSet) {
 	return recipients
 }
 
-// GetEncryptionRecipients returns the members that may need the Recovery.
+// GetEncryptionRecipients returns the members that may need the RecoveryData.
 func (r *KeyRecord) GetEncryptionRecipients() (recipients IndexSet) {
 	if r.Dispute == nil {
 		return 0

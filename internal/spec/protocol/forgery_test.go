@@ -146,13 +146,13 @@ func TestRecoveryYieldsOnlyAValidShareFromTheRecordedData(t *testing.T) {
 	_, s := newSmallSession()
 	s.Dealings[0] = s.CorruptShares(1, 0b1000, 1)
 	poisoned, _ := s.IssueDisputed(0b0111, 0b1000)
-	empty := new(protocol.Recovery)
+	empty := new(protocol.RecoveryData)
 	requireError(t, getError(s.Receivers[3].RecoverShare(t.Context(), poisoned, empty)), "does not match the key record")
-	poisoned.Dispute.RecoveryDigest = empty.ComputeDigest()
+	poisoned.Dispute.RecoveryDataDigest = empty.ComputeDigest()
 	requireError(t, getError(s.Receivers[3].RecoverShare(t.Context(), poisoned, empty)), protocol.ErrInvalidShare.Error())
-	malformed := &protocol.Recovery{Groups: []protocol.RecoveryGroup{{Dealers: 0b10001, Recipients: 0b1000,
+	malformed := &protocol.RecoveryData{Groups: []protocol.RecoveryDataGroup{{Dealers: 0b10001, Recipients: 0b1000,
 		Ciphertexts: make([]byte, group.ScalarSize)}}}
-	poisoned.Dispute.RecoveryDigest = malformed.ComputeDigest()
+	poisoned.Dispute.RecoveryDataDigest = malformed.ComputeDigest()
 	requireError(t, getError(s.Receivers[3].RecoverShare(t.Context(), poisoned, malformed)), "dealer")
 }
 

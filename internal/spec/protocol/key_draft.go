@@ -17,7 +17,7 @@ const VerificationQuorum = 2
 
 // KeyDraft determines a key record, but does not reveal its offset.
 type KeyDraft struct {
-	// Dispute lacks its RecoveryDigest. The draft of a unanimous key has only its acknowledgements.
+	// Dispute lacks its RecoveryDataDigest. The draft of a unanimous key has only its acknowledgements.
 	Dispute   *DisputeRecord
 	Qualified IndexSet
 }
@@ -46,8 +46,8 @@ type DisputeInputs struct {
 // VerifiedKey is what the ledger needs to issue a key.
 type VerifiedKey struct {
 	Record *KeyRecord
-	// Recovery is nil unless Record has receipts of verifiable encryptions.
-	Recovery *Recovery
+	// RecoveryData is nil unless Record has receipts of verifiable encryptions.
+	RecoveryData *RecoveryData
 	// Verifications are replicas' signatures of ComputeVerificationDigest.
 	Verifications []Approval
 }
@@ -146,15 +146,15 @@ func (s *Session) buildDisputedKey(draft *KeyDraft, inputs *DisputeInputs) (*Ver
 	var areCommitmentsCorrect bool
 	var isValid []bool
 	var dealerErr error
-	dispute.RecoveryDigest = (Digest{})
+	dispute.RecoveryDataDigest = (Digest{})
 	parallel.RunAll(func() { isValid = signature.VerifyBatches([]*signature.Batch{signatures, bases}) }, func() {
 		// The certificate of valid dealings passes verifyDealers by construction. The verifier has validated none.
 		dealerErr = s.verifyConstants(slices.DeleteFunc(slices.Clone(dealings), func(dealing *ParsedDealing) bool {
 			return dealing.validatedIn == s
 		}))
 	}, func() { areCommitmentsCorrect = checkCommitments() }, func() {
-		if key.Recovery = s.NewRecovery(justified); key.Recovery != nil {
-			dispute.RecoveryDigest = key.Recovery.ComputeDigest()
+		if key.RecoveryData = s.NewRecoveryData(justified); key.RecoveryData != nil {
+			dispute.RecoveryDataDigest = key.RecoveryData.ComputeDigest()
 		}
 	})
 	switch {

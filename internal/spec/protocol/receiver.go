@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	// ErrShareNeedsRecovery means that a qualified dealer gave this member an invalid ordinary share.
-	ErrShareNeedsRecovery = errors.New("the ordinary share is invalid and must be recovered from the justifications")
+	// ErrShareNeedsRecoveryData means that a qualified dealer gave this member an invalid ordinary share.
+	ErrShareNeedsRecoveryData = errors.New("the ordinary share is invalid and must be recovered from the justifications")
 	// ErrInvalidShare means that a share does not match the joint commitments.
 	ErrInvalidShare = errors.New("the share does not match the joint commitments")
 )
@@ -146,7 +146,7 @@ func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error 
 }
 
 // DeriveShare returns the member's share of a recorded key, checked against the recorded commitments.
-// After ErrShareNeedsRecovery, RecoverShare returns it.
+// After ErrShareNeedsRecoveryData, RecoverShare returns it.
 func (r *Receiver) DeriveShare(record *KeyRecord) (group.Scalar, error) {
 	share, err := r.decryptRecordedShare(record)
 	if err == nil {
@@ -160,7 +160,7 @@ func (r *Receiver) DeriveShare(record *KeyRecord) (group.Scalar, error) {
 	isEncrypted := func(evidence *Evidence) bool { return !evidence.Receipt.UsesPads() }
 	switch {
 	case errors.Is(err, ErrInvalidShare) && slices.ContainsFunc(r.listInvalidReceipts(record), isEncrypted):
-		return nil, ErrShareNeedsRecovery
+		return nil, ErrShareNeedsRecoveryData
 	case err != nil:
 		return nil, err
 	}

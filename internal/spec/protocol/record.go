@@ -203,8 +203,8 @@ type Outcome struct {
 	Descriptor  Descriptor
 	// Record is nil if the session was aborted.
 	Record *KeyRecord
-	// Recovery is set if the record has one that has not been released.
-	Recovery *Recovery
+	// RecoveryData is set if the record has one that has not been released.
+	RecoveryData *RecoveryData
 	// AbortedHeaders lists the headers that the referee held when it aborted the session.
 	AbortedHeaders []Header
 	// ExchangeProofs is set if the record is disputed.
@@ -216,7 +216,7 @@ func (o *Outcome) Transcode(c *wire.Codec) {
 	wire.Uint(c, &o.LedgerIndex)
 	o.Descriptor.Transcode(c)
 	wire.Optional(c, &o.Record)
-	wire.Optional(c, &o.Recovery)
+	wire.Optional(c, &o.RecoveryData)
 	wire.List(c, &o.AbortedHeaders, MaxCommitteeSize)
 	o.ExchangeProofs.Transcode(c)
 }

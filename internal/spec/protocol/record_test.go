@@ -52,7 +52,7 @@ func TestProductionSizeRecords(t *testing.T) {
 	for _, curve := range protocoltest.Curves {
 		s := cluster.NewSession(curve)
 		unanimous := s.IssueUnanimous()
-		disputed, recovery := s.IssueDisputed(s.GetAllIndices()>>10, s.GetAllIndices()>>21<<21)
+		disputed, recoveryData := s.IssueDisputed(s.GetAllIndices()>>10, s.GetAllIndices()>>21<<21)
 		for _, record := range []*protocol.KeyRecord{unanimous, disputed} {
 			requireSuccess(t, s.VerifyKeyRecord(record, cluster.Genesis.VRFKey))
 			shares := s.DeriveShares(record)
@@ -61,7 +61,7 @@ func TestProductionSizeRecords(t *testing.T) {
 				t.Errorf("%v: the threshold is not exactly 21", curve)
 			}
 		}
-		unanimousSize, disputedSize := len(wire.Encode(unanimous)), len(wire.Encode(disputed))+len(wire.Encode(recovery))
+		unanimousSize, disputedSize := len(wire.Encode(unanimous)), len(wire.Encode(disputed))+len(wire.Encode(recoveryData))
 		t.Logf("%v: %d bytes unanimous, %d bytes disputed", curve, unanimousSize, disputedSize)
 		if unanimousSize > 9000 || disputedSize > 17000 {
 			t.Errorf("%v: records have %d and %d bytes, expected at most 9000 and 17000", curve, unanimousSize, disputedSize)
@@ -131,13 +131,13 @@ func TestDealingIsDeterministicAndBoundToItsContext(t *testing.T) {
 func requireRecovery(t *testing.T, cluster *protocoltest.Cluster, s *protocoltest.Session) {
 	t.Helper()
 	s.Dealings[0], s.Dealings[1] = s.CorruptShares(1, 0b1000000, 5), s.CorruptShares(2, 0b1000000, 9)
-	record, recovery := s.IssueDisputed(0b0011111, 0b1100000)
+	record, recoveryData := s.IssueDisputed(0b0011111, 0b1100000)
 	requireSuccess(t, s.VerifyKeyRecord(record, cluster.Genesis.VRFKey))
 	victim := s.Receivers[6]
-	if _, err := victim.DeriveShare(record); !errors.Is(err, protocol.ErrShareNeedsRecovery) {
-		t.Fatalf("DeriveShare returned %v, expected ErrShareNeedsRecovery", err)
+	if _, err := victim.DeriveShare(record); !errors.Is(err, protocol.ErrShareNeedsRecoveryData) {
+		t.Fatalf("DeriveShare returned %v, expected ErrShareNeedsRecoveryData", err)
 	}
-	share, err := victim.RecoverShare(t.Context(), record, recovery)
+	share, err := victim.RecoverShare(t.Context(), record, recoveryData)
 	requireSuccess(t, err)
 	if !protocoltest.Require(s.DecodeCommitments(&record.Transcript)).VerifyShare(s.Group, 7, share) {
 		t.Error("the recovered share is invalid")

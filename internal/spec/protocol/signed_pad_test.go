@@ -113,11 +113,11 @@ func TestPoisonedAbsentMemberDerivesItsShareFromSignedPads(t *testing.T) {
 	runOnPadSessions(t, func(t *testing.T, cluster *protocoltest.Cluster, s *protocoltest.Session) {
 		const qualified, absent = 0b0111101, 0b1100000
 		s.Dealings[0], s.Dealings[3] = s.CorruptShares(1, 0b1000000, 1), s.CorruptShares(4, 0b1000000, 5)
-		record, recovery := s.IssueWithPads(qualified, absent, qualified)
+		record, recoveryData := s.IssueWithPads(qualified, absent, qualified)
 		decoded := new(protocol.KeyRecord)
 		err := errors.Join(wire.Decode(wire.Encode(record), decoded), s.VerifyKeyRecord(decoded, cluster.Genesis.VRFKey))
-		if err != nil || recovery != nil || decoded.GetEncryptionRecipients() != 0 {
-			t.Fatalf("error is %v and the recovery data is %v, expected neither", err, recovery)
+		if err != nil || recoveryData != nil || decoded.GetEncryptionRecipients() != 0 {
+			t.Fatalf("error is %v and the recovery data is %v, expected neither", err, recoveryData)
 		}
 		for index, receiver := range s.Receivers {
 			share, err := receiver.DeriveShare(decoded)
@@ -137,13 +137,13 @@ func TestShareIsRecoveredFromPadsAndEncryptionsTogether(t *testing.T) {
 	runOnPadSessions(t, func(t *testing.T, _ *protocoltest.Cluster, s *protocoltest.Session) {
 		const qualified, absent, padDealers = 0b0011111, 0b1100000, 0b0000111
 		s.Dealings[0], s.Dealings[4] = s.CorruptShares(1, absent, 1), s.CorruptShares(5, 0b1000000, 2)
-		record, recovery := s.IssueWithPads(qualified, absent, padDealers)
+		record, recoveryData := s.IssueWithPads(qualified, absent, padDealers)
 		share, err := s.Receivers[5].DeriveShare(record)
 		requirePadShare(t, s, record, 6, share, err)
-		if _, err = s.Receivers[6].DeriveShare(record); !errors.Is(err, protocol.ErrShareNeedsRecovery) {
-			t.Fatalf("error is %v, expected %v", err, protocol.ErrShareNeedsRecovery)
+		if _, err = s.Receivers[6].DeriveShare(record); !errors.Is(err, protocol.ErrShareNeedsRecoveryData) {
+			t.Fatalf("error is %v, expected %v", err, protocol.ErrShareNeedsRecoveryData)
 		}
-		share, err = s.Receivers[6].RecoverShare(t.Context(), record, recovery)
+		share, err = s.Receivers[6].RecoverShare(t.Context(), record, recoveryData)
 		requirePadShare(t, s, record, 7, share, err)
 	})
 }

@@ -19,8 +19,8 @@ const ErasureQuorum = 4
 type Confirmation struct {
 	// OpenIndex is the ledger index at which the generation's session opened.
 	OpenIndex uint64
-	// ReleasesRecovery is set if the signers also state that they do not need the generation's recovery data.
-	ReleasesRecovery bool
+	// ReleasesRecoveryData is set if the signers also state that they do not need the generation's recovery data.
+	ReleasesRecoveryData bool
 	// Approvals are signatures of ComputeConfirmationDigest. A signer is a member index minus 1.
 	Approvals []protocol.Approval
 }
@@ -28,16 +28,16 @@ type Confirmation struct {
 // Transcode implements wire.Value.
 func (r *Confirmation) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.OpenIndex)
-	c.Bool(&r.ReleasesRecovery)
+	c.Bool(&r.ReleasesRecoveryData)
 	wire.List(c, &r.Approvals, protocol.MaxCommitteeSize)
 }
 
 // ComputeConfirmationDigest returns what a member signs if its share matches a session's joint commitments.
 func ComputeConfirmationDigest(
-	clusterID protocol.ClusterID, sessionID protocol.SessionID, commitments []byte, releasesRecovery bool,
+	clusterID protocol.ClusterID, sessionID protocol.SessionID, commitments []byte, releasesRecoveryData bool,
 ) protocol.Digest {
 	tag := "share-confirmation"
-	if releasesRecovery {
+	if releasesRecoveryData {
 		tag = "recovery-release"
 	}
 	return protocol.ComputeDigest(tag, clusterID[:], sessionID[:], commitments)

@@ -18,7 +18,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	10: (*Abort)(nil),
 	11: (*LateHeader)(nil),
 	12: (*Convict)(nil),
-	13: (*ReleaseRecovery)(nil),
+	13: (*ReleaseRecoveryData)(nil),
 
 	18: (*verifiedIssue)(nil),
 	40: (*Enroll)(nil),

@@ -25,8 +25,8 @@ type OutcomeClaim struct {
 	// Either Omitted or Descriptor is set.
 	Omitted    *OmittedHeaders
 	Descriptor *protocol.Descriptor
-	// Recovery and ExchangeProofs are those of protocol.Outcome.
-	Recovery       *protocol.Recovery
+	// RecoveryData and ExchangeProofs are those of protocol.Outcome.
+	RecoveryData   *protocol.RecoveryData
 	ExchangeProofs protocol.ExchangeProofs
 	// Hints are those of the joint commitments, or empty. They spare each member a square root per point.
 	Hints protocol.DecodingHints
@@ -35,7 +35,7 @@ type OutcomeClaim struct {
 // NewOutcomeClaim returns the claim for outcome, whose closing record is entry.
 func NewOutcomeClaim(outcome *protocol.Outcome, entry []byte) *OutcomeClaim {
 	return &OutcomeClaim{Index: outcome.LedgerIndex, Entry: entry, Descriptor: &outcome.Descriptor,
-		Recovery: outcome.Recovery, ExchangeProofs: outcome.ExchangeProofs}
+		RecoveryData: outcome.RecoveryData, ExchangeProofs: outcome.ExchangeProofs}
 }
 
 // Transcode implements wire.Value.
@@ -44,7 +44,7 @@ func (o *OutcomeClaim) Transcode(c *wire.Codec) {
 	c.Bytes(&o.Entry, MaxRecordSize)
 	wire.Optional(c, &o.Omitted)
 	wire.Optional(c, &o.Descriptor)
-	wire.Optional(c, &o.Recovery)
+	wire.Optional(c, &o.RecoveryData)
 	o.ExchangeProofs.Transcode(c)
 	o.Hints.Transcode(c)
 }

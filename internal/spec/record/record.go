@@ -14,7 +14,7 @@ const FormatVersion = 1
 
 // Limits that decoding enforces.
 const (
-	// MaxBatchSize limits the elements of a SetAvailability or ReleaseRecovery record.
+	// MaxBatchSize limits the elements of a SetAvailability or ReleaseRecoveryData record.
 	MaxBatchSize = 4096
 	// MaxAbortReasonSize limits Abort.Reason, in bytes.
 	MaxAbortReasonSize = 512

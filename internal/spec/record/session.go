@@ -127,13 +127,13 @@ type Convict struct {
 // Transcode implements wire.Value.
 func (v *Convict) Transcode(c *wire.Codec) { v.Evidence.Transcode(c) }
 
-// ReleaseRecovery drops the recovery data of disputed keys whose recipients all confirmed their ordinary shares.
-type ReleaseRecovery struct {
+// ReleaseRecoveryData drops the recovery data of disputed keys whose recipients all confirmed their ordinary shares.
+type ReleaseRecoveryData struct {
 	// IssueIndices are the ledger indices of the Issue records, in ascending order.
 	IssueIndices []uint64
 }
 
 // Transcode implements wire.Value.
-func (r *ReleaseRecovery) Transcode(c *wire.Codec) {
+func (r *ReleaseRecoveryData) Transcode(c *wire.Codec) {
 	wire.UintList(c, &r.IssueIndices, MaxBatchSize)
 }

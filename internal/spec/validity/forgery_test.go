@@ -80,8 +80,8 @@ func TestOmittedHeadersMustBeThoseOfTheRecord(t *testing.T) {
 func TestOmittedHeadersOfAMemberWithoutItsOwnMustNameItsDescriptor(t *testing.T) {
 	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	session, absent := f.OpenSession("vault", group.Secp256k1), protocol.NewIndexRange(1)
-	key, recovery := session.IssueDisputed(session.GetAllIndices()&^absent, absent)
-	result := f.CommitIssue(session, key, recovery)
+	key, recoveryData := session.IssueDisputed(session.GetAllIndices()&^absent, absent)
+	result := f.CommitIssue(session, key, recoveryData)
 	log := ledgertest.CertifyView(f.GetView(), 3)
 	expanders := result.Command.Body.(record.KeyBody).GetIssue().ListAcknowledgingMembers(4)
 	if expected := session.GetAllIndices() &^ absent; expanders != expected {
@@ -108,8 +108,8 @@ func TestOmittedHeadersOfAMemberWithoutItsOwnMustNameItsDescriptor(t *testing.T)
 func TestOwnHeaderBindsAFullClaimOnlyToItsOwnDescriptor(t *testing.T) {
 	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	session, absent := f.OpenSession("vault", group.Ed25519), protocol.NewIndexRange(1)
-	key, recovery := session.IssueDisputed(session.GetAllIndices()&^absent, absent)
-	result := f.CommitIssue(session, key, recovery)
+	key, recoveryData := session.IssueDisputed(session.GetAllIndices()&^absent, absent)
+	result := f.CommitIssue(session, key, recoveryData)
 	log, forged := ledgertest.CertifyView(f.GetView(), 3), *session.Descriptor
 	forged.VaultHash[0]++
 	otherHeader := key.Headers[0]

@@ -111,11 +111,11 @@ func decodeFullClaim(claim *record.OutcomeClaim, findHeaders HeaderFinder) (*Out
 	if len(session.GetDealers()) != len(session.Members) || !isBound && !hasAuthenticHeader(session, key.Headers) {
 		return nil, nil
 	}
-	if claim.Recovery != nil && (key.Dispute == nil || claim.Recovery.ComputeDigest() != key.Dispute.RecoveryDigest) {
+	if claim.RecoveryData != nil && (key.Dispute == nil || claim.RecoveryData.ComputeDigest() != key.Dispute.RecoveryDataDigest) {
 		return nil, errors.New("the key record does not name this recovery data")
 	}
 	key.Hints = claim.Hints
-	verified.outcome.Recovery, verified.outcome.ExchangeProofs = claim.Recovery, claim.ExchangeProofs
+	verified.outcome.RecoveryData, verified.outcome.ExchangeProofs = claim.RecoveryData, claim.ExchangeProofs
 	return verified, nil
 }
 

@@ -46,8 +46,8 @@ func TestBatchProofCoversEverySubsetOfEveryTree(t *testing.T) {
 func TestOutcomeNeedsItsCertifiedRecordDescriptorAndRecoveryData(t *testing.T) {
 	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	session, absent := f.OpenSession("vault", group.Ed25519), protocol.NewIndexRange(1)
-	key, recovery := session.IssueDisputed(session.GetAllIndices()&^absent, absent)
-	index := f.CommitIssue(session, key, recovery).Index
+	key, recoveryData := session.IssueDisputed(session.GetAllIndices()&^absent, absent)
+	index := f.CommitIssue(session, key, recoveryData).Index
 	log := ledgertest.CertifyView(f.GetView(), 3)
 	encoded := wire.Encode(record.NewOutcomeClaim(protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex)),
 		protocoltest.Require(f.GetView().GetEntry(index))))
@@ -78,7 +78,7 @@ func TestOutcomeNeedsItsCertifiedRecordDescriptorAndRecoveryData(t *testing.T) {
 		"no dealers": verifyClaims(func(c *record.OutcomeClaim) {
 			c.Descriptor.Previous = new(protocol.PreviousGeneration)
 		}),
-		"other recovery data": verifyClaims(func(c *record.OutcomeClaim) { c.Recovery.Groups[0].Points[0]++ }),
+		"other recovery data": verifyClaims(func(c *record.OutcomeClaim) { c.RecoveryData.Groups[0].Points[0]++ }),
 		"unknown headers": verifyClaims(func(c *record.OutcomeClaim) {
 			c.Omitted = new(record.OmittedHeaders)
 		}),

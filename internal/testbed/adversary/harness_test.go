@@ -167,7 +167,7 @@ func (h *harness) ProposeIssue(s *protocol.Session, key *protocol.VerifiedKey, d
 				return
 			}
 		}
-		h.outcome = &protocol.Outcome{Record: key.Record, Recovery: key.Recovery}
+		h.outcome = &protocol.Outcome{Record: key.Record, RecoveryData: key.RecoveryData}
 		h.arbiter.FinishSession(s.SessionID)
 		done(nil)
 	})
@@ -213,8 +213,8 @@ func (h *harness) requireKey(s *protocoltest.Session) *protocol.KeyRecord {
 	for _, receiver := range s.Receivers {
 		key := s.GetMember(receiver.Index).SigningKey
 		_, err := receiver.DeriveShare(record)
-		if errors.Is(err, protocol.ErrShareNeedsRecovery) {
-			_, err = receiver.RecoverShare(h.t.Context(), record, h.outcome.Recovery)
+		if errors.Is(err, protocol.ErrShareNeedsRecoveryData) {
+			_, err = receiver.RecoverShare(h.t.Context(), record, h.outcome.RecoveryData)
 		}
 		if err != nil && !h.IsEjected(key) {
 			h.t.Fatalf("member %d: %v", receiver.Index, err)

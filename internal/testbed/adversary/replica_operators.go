@@ -33,8 +33,8 @@ var oracleNonce = protocol.ComputeDigest(attackOracle)
 // forgedOutcome is a key record whose dealers are keys of the replica.
 type forgedOutcome struct {
 	*protocol.Session
-	key      protocol.KeyRecord
-	recovery *protocol.Recovery
+	key          protocol.KeyRecord
+	recoveryData *protocol.RecoveryData
 }
 
 func newUnadmittedKey(index int) *signature.PrivateKey {
@@ -82,12 +82,12 @@ func (r *Replica) forgeOracleQuery(curve group.ID, victim protocol.Member) (*for
 	receipt := protocol.Receipt{Dealer: 2, Recipients: protocol.NewIndexRange(1),
 		PadTags: make([]byte, protocol.PadTagSize)}
 	receipt.Signature = newUnadmittedKey(2).Sign(forged.ComputeReceiptDigest(&key.Headers[0], &receipt))
-	forged.recovery = &protocol.Recovery{Groups: []protocol.RecoveryGroup{{Dealers: key.GetQualified(),
+	forged.recoveryData = &protocol.RecoveryData{Groups: []protocol.RecoveryDataGroup{{Dealers: key.GetQualified(),
 		Recipients: receipt.Recipients, Ciphertexts: make([]byte, group.ScalarSize),
 		Points: append(slices.Repeat(generator.Append(nil), pve.ChunkCount), slices.Repeat(victim.EncryptionKey,
 			pve.ChunkCount)...)}}}
 	key.Dispute = &protocol.DisputeRecord{Receipts: []protocol.Receipt{receipt},
-		RecoveryDigest: forged.recovery.ComputeDigest()}
+		RecoveryDataDigest: forged.recoveryData.ComputeDigest()}
 	return forged, nil
 }
 
@@ -169,7 +169,7 @@ func (r *Replica) forgeBatch(request message.OutcomeRequest, outcomes []*forgedO
 	}
 	for offset, outcome := range outcomes {
 		branch.Claims = append(branch.Claims, wire.Encode(&record.OutcomeClaim{Index: branch.startIndex + uint64(offset),
-			Entry: branch.entries[offset], Descriptor: outcome.Descriptor, Recovery: outcome.recovery}))
+			Entry: branch.entries[offset], Descriptor: outcome.Descriptor, RecoveryData: outcome.recoveryData}))
 	}
 	return &message.CertifiedOutcomeBatch{Request: request, Through: branch.Checkpoint.Size - 1,
 		CertifiedOutcomes: branch.CertifiedOutcomes}, nil
@@ -183,13 +183,13 @@ func (r *Replica) omitOutcomeData(batch message.CertifiedOutcomeBatch) (attackNa
 	if r.logFailure(err) || len(claims) == 0 {
 		return "", nil
 	}
-	if !slices.ContainsFunc(claims, func(claim *record.OutcomeClaim) bool { return claim.Recovery != nil }) {
+	if !slices.ContainsFunc(claims, func(claim *record.OutcomeClaim) bool { return claim.RecoveryData != nil }) {
 		return "omit-outcomes", &batch
 	}
 	for _, claim := range claims {
 		claim.ExchangeProofs = nil
 		if r.random.IntN(2) == 0 {
-			claim.Recovery = nil
+			claim.RecoveryData = nil
 		}
 		batch.Claims = append(batch.Claims, wire.Encode(claim))
 	}

@@ -139,7 +139,7 @@ func (r *Replica) forgeRecoveryRelease(t *target) *state.Command {
 	if t.Record.Dispute == nil {
 		return nil
 	}
-	confirmation := record.Confirmation{OpenIndex: t.Session.OpenIndex, ReleasesRecovery: true}
+	confirmation := record.Confirmation{OpenIndex: t.Session.OpenIndex, ReleasesRecoveryData: true}
 	signed := r.keys.SigningKey.Sign(record.ComputeConfirmationDigest(r.Genesis.ClusterID, t.Session.ID,
 		t.Record.Commitments, true))
 	for member := range t.Record.Dispute.GetRecipients().All() {
@@ -147,7 +147,7 @@ func (r *Replica) forgeRecoveryRelease(t *target) *state.Command {
 			Signature: signed})
 	}
 	if len(confirmation.Approvals) == 0 || r.random.IntN(2) == 0 {
-		return r.newCommand(&record.ReleaseRecovery{IssueIndices: []uint64{t.Session.CloseIndex}})
+		return r.newCommand(&record.ReleaseRecoveryData{IssueIndices: []uint64{t.Session.CloseIndex}})
 	}
 	return r.newCommand(&record.ConfirmShares{Confirmations: []record.Confirmation{confirmation}})
 }

@@ -142,9 +142,9 @@ func checkCurrentKeyIndex(view *ledger.View) error {
 // findDifferentRow lets a replica lack released recovery data after a recovery, because segments and archives do not
 // hold it. Replicas that have such a row must agree on it.
 func (s *simulation) findDifferentRow(a, b map[string][]byte) (key string, differs bool) {
-	const releaseTable, keptRecoveryTable = 'j', 'k'
+	const releaseTable, keptRecoveryDataTable = 'j', 'k'
 	for _, key := range slices.Concat(slices.Sorted(maps.Keys(a)), slices.Sorted(maps.Keys(b))) {
-		isOptional := s.recoveryCount > 0 && (key[1] == releaseTable || key[1] == keptRecoveryTable)
+		isOptional := s.recoveryCount > 0 && (key[1] == releaseTable || key[1] == keptRecoveryDataTable)
 		if isInBoth := (a[key] == nil) == (b[key] == nil); isInBoth && !bytes.Equal(a[key], b[key]) ||
 			!isInBoth && !isOptional {
 			return key, true

@@ -67,7 +67,7 @@ func RecoverShares(ctx context.Context, options Options) error {
 	if err := r.deriveSelected(ctx); err != nil {
 		return err
 	}
-	if err := reader.ScanRecoveryData(r.view, func(issueIndex uint64, data *protocol.Recovery) error {
+	if err := reader.ScanRecoveryData(r.view, func(issueIndex uint64, data *protocol.RecoveryData) error {
 		openIndex, isNeeded := r.undecrypted[issueIndex]
 		delete(r.undecrypted, issueIndex)
 		if !isNeeded {
@@ -83,7 +83,7 @@ func RecoverShares(ctx context.Context, options Options) error {
 			return err
 		}
 		r.OnFailure(keyRecord.PublicKey, fmt.Errorf("%w; export the ledger with --recovery-data",
-			protocol.ErrShareNeedsRecovery))
+			protocol.ErrShareNeedsRecoveryData))
 	}
 	return nil
 }
@@ -184,7 +184,7 @@ func (r *recovery) deriveLastGeneration(
 }
 
 // deriveShare reports the share of one session. If data is nil, it postpones a share that needs recovery data.
-func (r *recovery) deriveShare(ctx context.Context, openIndex uint64, data *protocol.Recovery) error {
+func (r *recovery) deriveShare(ctx context.Context, openIndex uint64, data *protocol.RecoveryData) error {
 	outcome, err := r.view.GetOutcome(openIndex)
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return err
@@ -201,7 +201,7 @@ func (r *recovery) deriveShare(ctx context.Context, openIndex uint64, data *prot
 		return r.OnShare(control.Share{PublicKey: outcome.Record.PublicKey, Curve: outcome.Descriptor.Curve,
 			Generation: outcome.Descriptor.Generation, LedgerIndex: outcome.LedgerIndex, Index: int(receiver.Index),
 			Share: share.Append(nil)})
-	case errors.Is(err, protocol.ErrShareNeedsRecovery):
+	case errors.Is(err, protocol.ErrShareNeedsRecoveryData):
 		r.undecrypted[outcome.LedgerIndex] = openIndex
 	default:
 		r.OnFailure(outcome.Record.PublicKey, err)

@@ -58,7 +58,7 @@ func TestSharesAreRecoveredFromAnExport(t *testing.T) {
 	}
 	shares, failures, err = recoverShares(entries.String(), []byte("unknown"), poisoned.PublicKey)
 	if err != nil || len(shares) > 0 || len(failures) != 2 || !errors.Is(failures[0], ledger.ErrNotFound) ||
-		!errors.Is(failures[1], protocol.ErrShareNeedsRecovery) {
+		!errors.Is(failures[1], protocol.ErrShareNeedsRecoveryData) {
 		t.Fatalf("recovered %v with failures %v and error %v, expected 2 failures", shares, failures, err)
 	}
 	if shares, failures, err = recoverShares(entries.String(), reshared.PublicKey[1:]); err != nil || len(shares) != 1 {

@@ -57,8 +57,8 @@ func newReplicas() *replicas {
 	f.IssueKey("earlier", group.Ed25519)
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	session := f.OpenSession("later", group.Ed25519)
-	keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
-	f.CommitIssue(session, keyRecord, recovery)
+	keyRecord, recoveryData := session.IssueDisputed(0b0111, 0b1000)
+	f.CommitIssue(session, keyRecord, recoveryData)
 	return &replicas{Fixture: f, memory: archivetest.NewMemory(f.Genesis)}
 }
 
@@ -173,7 +173,7 @@ func waitForDeadline(ctx context.Context, linkIndex int) error {
 func TestOneLyingReplicaCannotChangeOrShortenTheArchive(t *testing.T) {
 	for name, startLying := range map[string]func(*replicas){
 		"forged tenants":        func(r *replicas) { r.editPage = editEntries(forgeTenant) },
-		"omitted recovery data": func(r *replicas) { r.editPage = editEntries(func(e *log.Entry) { e.Recovery = nil }) },
+		"omitted recovery data": func(r *replicas) { r.editPage = editEntries(func(e *log.Entry) { e.RecoveryData = nil }) },
 		"omitted salts":         func(r *replicas) { r.editPage = editEntries(func(e *log.Entry) { clear(e.Salt[:]) }) },
 		"a changed entry":       func(r *replicas) { r.editPage = editEntries(func(e *log.Entry) { e.Record[1]++ }) },
 		"no response":           func(r *replicas) { r.intercept = waitForDeadline },

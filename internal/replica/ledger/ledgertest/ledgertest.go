@@ -144,20 +144,20 @@ func (f *Fixture) OpenTypedSession(vaultID string, keyType protocol.KeyType) *pr
 
 // NewIssueCommand returns the command that closes session with record. recovery may be nil.
 func NewIssueCommand(
-	session *protocoltest.Session, keyRecord *protocol.KeyRecord, recovery *protocol.Recovery,
+	session *protocoltest.Session, keyRecord *protocol.KeyRecord, recoveryData *protocol.RecoveryData,
 ) *state.Command {
 	command := state.NewCommand(Now, &record.Issue{SessionID: session.SessionID, Key: *keyRecord,
 		Verifications: session.SignVerifications(keyRecord)})
-	command.Recovery = recovery
+	command.RecoveryData = recoveryData
 	return command
 }
 
 // CommitIssue closes session with a valid record, and keeps the shares for a reshare.
 func (f *Fixture) CommitIssue(
-	session *protocoltest.Session, record *protocol.KeyRecord, recovery *protocol.Recovery,
+	session *protocoltest.Session, record *protocol.KeyRecord, recoveryData *protocol.RecoveryData,
 ) state.Result {
 	f.sharesByVault[session.VaultHash] = session.DeriveShares(record)
-	return f.CommitCommand(NewIssueCommand(session, record, recovery))
+	return f.CommitCommand(NewIssueCommand(session, record, recoveryData))
 }
 
 // IssueKey commits the vault's next generation, unanimously.

@@ -36,8 +36,8 @@ type Entry struct {
 	Owner *Owner
 	// Salt proves Owner to a reader without the vault hash key. It is zero if the source lacks that key too.
 	Salt protocol.Digest
-	// Recovery is the encoded protocol.Recovery of a disputed Issue. It is empty once the source has deleted it.
-	Recovery []byte
+	// RecoveryData is the encoded protocol.RecoveryData of a disputed Issue. It is empty once the source has deleted it.
+	RecoveryData []byte
 }
 
 // Transcode implements wire.Value.
@@ -47,13 +47,13 @@ func (e *Entry) Transcode(c *wire.Codec) {
 	if e.Owner != nil {
 		c.Fixed(e.Salt[:])
 	}
-	c.Bytes(&e.Recovery, MaxEntrySize)
+	c.Bytes(&e.RecoveryData, MaxEntrySize)
 }
 
 // ComputeSize returns an upper bound of the encoded size.
 func (e *Entry) ComputeSize() int {
 	const maxOverheadSize = 16
-	size := len(e.Record) + len(e.Recovery) + maxOverheadSize
+	size := len(e.Record) + len(e.RecoveryData) + maxOverheadSize
 	if e.Owner != nil {
 		size += len(e.Owner.Tenant) + len(e.Owner.VaultID) + len(e.Salt)
 	}
@@ -88,24 +88,24 @@ func (e *Entry) CheckPrivateData(body record.Body) (isProved bool, err error) {
 	}
 	var expectedDigest protocol.Digest
 	if issue, isIssue := body.(*record.Issue); isIssue {
-		expectedDigest = GetRecoveryDigest(&issue.Key)
+		expectedDigest = GetRecoveryDataDigest(&issue.Key)
 	}
-	if len(e.Recovery) > 0 {
-		var recovery protocol.Recovery
-		if wire.Decode(e.Recovery, &recovery) != nil || recovery.ComputeDigest() != expectedDigest {
+	if len(e.RecoveryData) > 0 {
+		var recoveryData protocol.RecoveryData
+		if wire.Decode(e.RecoveryData, &recoveryData) != nil || recoveryData.ComputeDigest() != expectedDigest {
 			return false, fmt.Errorf("the recovery data does not have the digest %s", expectedDigest)
 		}
 	}
 	if e.Owner != nil {
 		return open.VaultHash == protocol.ComputeTenantVaultHash(e.Salt, e.Owner.Tenant, e.Owner.VaultID), nil
 	}
-	return len(e.Recovery) > 0 || expectedDigest == protocol.Digest{}, nil
+	return len(e.RecoveryData) > 0 || expectedDigest == protocol.Digest{}, nil
 }
 
-// GetRecoveryDigest returns the digest of the key's recovery data, or zero if it has none.
-func GetRecoveryDigest(key *protocol.KeyRecord) (digest protocol.Digest) {
+// GetRecoveryDataDigest returns the digest of the key's recovery data, or zero if it has none.
+func GetRecoveryDataDigest(key *protocol.KeyRecord) (digest protocol.Digest) {
 	if key.Dispute != nil {
-		digest = key.Dispute.RecoveryDigest
+		digest = key.Dispute.RecoveryDataDigest
 	}
 	return digest
 }

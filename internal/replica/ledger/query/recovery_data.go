@@ -6,20 +6,20 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 )
 
-// FindEncodedRecovery returns the encoded protocol.Recovery of the Issue at issueIndex, or nil if none is stored.
-func (v *View) FindEncodedRecovery(issueIndex uint64) ([]byte, error) {
-	return FindStoredRecovery(v.Rows, issueIndex)
+// FindEncodedRecoveryData returns the encoded protocol.RecoveryData of the Issue at issueIndex, or nil if none is stored.
+func (v *View) FindEncodedRecoveryData(issueIndex uint64) ([]byte, error) {
+	return FindStoredRecoveryData(v.Rows, issueIndex)
 }
 
-// FindStoredRecovery is View.FindEncodedRecovery for a store.
-func FindStoredRecovery(rows table.Reader, issueIndex uint64) ([]byte, error) {
-	return table.Rows{Reader: rows}.FindValue(table.Recoveries.NewIndexKey(issueIndex))
+// FindStoredRecoveryData is View.FindEncodedRecoveryData for a store.
+func FindStoredRecoveryData(rows table.Reader, issueIndex uint64) ([]byte, error) {
+	return table.Rows{Reader: rows}.FindValue(table.RecoveryData.NewIndexKey(issueIndex))
 }
 
-// ListMissingRecoveries returns at most limit (1 or more) issue indices, from startIndex on, whose recovery data
+// ListMissingRecoveryData returns at most limit (1 or more) issue indices, from startIndex on, whose recovery data
 // a rebuild or a replay has not received and no entry has released.
-func (v *View) ListMissingRecoveries(startIndex uint64, limit int) (indices []uint64, err error) {
-	start, end := table.MissingRecoveries.NewIndexKey(min(startIndex, v.Size)), table.MissingRecoveries.NewIndexKey(v.Size)
+func (v *View) ListMissingRecoveryData(startIndex uint64, limit int) (indices []uint64, err error) {
+	start, end := table.MissingRecoveryData.NewIndexKey(min(startIndex, v.Size)), table.MissingRecoveryData.NewIndexKey(v.Size)
 	err = table.ScanRows(v.Rows, start, end, func(index *table.IndexRow) bool {
 		indices = append(indices, uint64(*index))
 		return len(indices) < limit
@@ -29,7 +29,7 @@ func (v *View) ListMissingRecoveries(startIndex uint64, limit int) (indices []ui
 
 // ListRecoveryIndices returns at most limit issue indices, from startIndex on, whose recovery data is still stored.
 func (v *View) ListRecoveryIndices(startIndex uint64, limit int) (indices []uint64, err error) {
-	err = v.Rows.Scan(table.Recoveries.NewIndexKey(min(startIndex, v.Size)), table.Recoveries.NewIndexKey(v.Size),
+	err = v.Rows.Scan(table.RecoveryData.NewIndexKey(min(startIndex, v.Size)), table.RecoveryData.NewIndexKey(v.Size),
 		func(key, _ []byte) (bool, error) {
 			if len(indices) >= limit {
 				return false, nil
@@ -55,13 +55,13 @@ func (v *View) ScanRecoveryDataAt(size uint64, visit func(issueIndex uint64, enc
 	visitReleased := func(end uint64) (err error) {
 		for ; len(released) > 0 && released[0] < end && err == nil; released = released[1:] {
 			var encoded []byte
-			if encoded, err = findArchivedRecovery(v.Rows, released[0]); encoded != nil {
+			if encoded, err = findArchivedRecoveryData(v.Rows, released[0]); encoded != nil {
 				err = visit(released[0], encoded)
 			}
 		}
 		return err
 	}
-	if err := v.Rows.Scan(table.Recoveries.NewKey(nil), table.Recoveries.NewIndexKey(size),
+	if err := v.Rows.Scan(table.RecoveryData.NewKey(nil), table.RecoveryData.NewIndexKey(size),
 		func(key, encoded []byte) (bool, error) {
 			if err := visitReleased(table.ParseIndexKey(key)); err != nil {
 				return false, err

@@ -105,17 +105,17 @@ func readPrivateData(rows table.Rows, entry *log.Entry, index uint64) (err error
 			entry.Owner, err = &vault.Owner, rows.ReadRow(table.Vaults.NewKey(body.VaultHash[:]), vault)
 		}
 	case *record.Issue:
-		if log.GetRecoveryDigest(&body.Key) != (protocol.Digest{}) {
-			entry.Recovery, err = findArchivedRecovery(rows, index)
+		if log.GetRecoveryDataDigest(&body.Key) != (protocol.Digest{}) {
+			entry.RecoveryData, err = findArchivedRecoveryData(rows, index)
 		}
 	}
 	return err
 }
 
-// findArchivedRecovery is FindEncodedRecovery, but also returns released data that is still kept.
-func findArchivedRecovery(rows table.Rows, issueIndex uint64) ([]byte, error) {
-	if encoded, err := FindStoredRecovery(rows, issueIndex); encoded != nil || err != nil {
+// findArchivedRecoveryData is FindEncodedRecoveryData, but also returns released data that is still kept.
+func findArchivedRecoveryData(rows table.Rows, issueIndex uint64) ([]byte, error) {
+	if encoded, err := FindStoredRecoveryData(rows, issueIndex); encoded != nil || err != nil {
 		return encoded, err
 	}
-	return rows.FindValue(table.KeptRecoveries.NewIndexKey(issueIndex))
+	return rows.FindValue(table.KeptRecoveryData.NewIndexKey(issueIndex))
 }

@@ -28,12 +28,12 @@ func (v *View) GetOutcome(openIndex uint64) (*protocol.Outcome, error) {
 			return nil, err
 		}
 	}
-	if outcome.Record != nil && log.GetRecoveryDigest(outcome.Record) != (protocol.Digest{}) {
-		recovery := new(protocol.Recovery)
-		if found, err := v.Rows.FindRow(table.Recoveries.NewIndexKey(session.CloseIndex), recovery); err != nil {
+	if outcome.Record != nil && log.GetRecoveryDataDigest(outcome.Record) != (protocol.Digest{}) {
+		recoveryData := new(protocol.RecoveryData)
+		if found, err := v.Rows.FindRow(table.RecoveryData.NewIndexKey(session.CloseIndex), recoveryData); err != nil {
 			return nil, err
 		} else if found {
-			outcome.Recovery = recovery
+			outcome.RecoveryData = recoveryData
 		}
 	}
 	return outcome, nil

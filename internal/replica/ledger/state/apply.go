@@ -49,8 +49,8 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 		return preparePrunedEntry(view, body, command)
 	case *record.EraseEpoch:
 		return prepareEraseEpoch(view, body)
-	case *record.ReleaseRecovery:
-		return prepareReleaseRecovery(view, body, command)
+	case *record.ReleaseRecoveryData:
+		return prepareReleaseRecoveryData(view, body, command)
 	case *record.Enroll:
 		return prepareEnroll(view, body)
 	case *record.ExtendChain:

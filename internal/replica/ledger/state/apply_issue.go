@@ -25,7 +25,7 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 	if err := checkPublicKey(i, view, session); err != nil {
 		return nil, err
 	}
-	storeRecovery, err := prepareRecoveryStorage(i, command)
+	storeRecovery, err := prepareRecoveryDataStorage(i, command)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func prepareGeneration(view *View, session *closingSession, isDisputed bool) (mu
 	}
 	var releaseRecovery mutation
 	if session.previous.State == SessionDisputed {
-		if releaseRecovery, err = view.prepareRecoveryRelease(session.Previous.IssueIndex); err != nil {
+		if releaseRecovery, err = view.prepareRecoveryDataRelease(session.Previous.IssueIndex); err != nil {
 			return nil, err
 		}
 	}

@@ -15,15 +15,15 @@ type Command struct {
 	record.Record
 	// Owner accompanies an Open of generation 0.
 	Owner *log.Owner
-	// Recovery accompanies an Issue whose record has a recovery digest.
-	Recovery *protocol.Recovery
+	// RecoveryData accompanies an Issue whose record has a recovery digest.
+	RecoveryData *protocol.RecoveryData
 	// CallerKey, unless zero, is the key of the certificate that requested the record. The leader does not propose the
 	// command after that certificate's revocation. It is not encoded.
 	CallerKey signature.PublicKey
 
-	// isReplay waives Owner and Recovery, which a ledger export does not contain.
+	// isReplay waives Owner and RecoveryData, which a ledger export does not contain.
 	isReplay bool
-	// isRebuild is set, with isReplay, by Machine.Rebuild, whose caller has verified Owner, and may lack Recovery.
+	// isRebuild is set, with isReplay, by Machine.Rebuild, whose caller has verified Owner, and may lack RecoveryData.
 	isRebuild   bool
 	precomputed precomputed
 }
@@ -44,7 +44,7 @@ type commandSuffix Command
 
 func (m *commandSuffix) Transcode(c *wire.Codec) {
 	wire.Optional(c, &m.Owner)
-	wire.Optional(c, &m.Recovery)
+	wire.Optional(c, &m.RecoveryData)
 	if issue, isIssue := m.Body.(*record.Issue); isIssue && c.HasSuffix(len(issue.Key.Hints) > 0) {
 		if issue.Key.Hints.Transcode(c); len(issue.Key.Hints) == 0 {
 			c.Fail("the command ends with an empty list of hints")

@@ -120,8 +120,8 @@ func prepareConfirmation(
 			return nil, err
 		}
 	}
-	if c.ReleasesRecovery {
-		return view.prepareRecoveryRelease(session.CloseIndex)
+	if c.ReleasesRecoveryData {
+		return view.prepareRecoveryDataRelease(session.CloseIndex)
 	}
 	key := table.Unconfirmed.NewIndexKey(c.OpenIndex)
 	if row, err := view.Rows.FindValue(key); row == nil {
@@ -141,7 +141,7 @@ func checkConfirmation(view *View, c *record.Confirmation, session *Session, sig
 		return err
 	}
 	digest := record.ComputeConfirmationDigest(view.Genesis.ClusterID, session.ID, keyRecord.Commitments,
-		c.ReleasesRecovery)
+		c.ReleasesRecoveryData)
 	var signers protocol.IndexSet
 	for _, approval := range c.Approvals {
 		if int(approval.Signer) >= len(session.Members) {
@@ -152,9 +152,9 @@ func checkConfirmation(view *View, c *record.Confirmation, session *Session, sig
 			approval.Signature)
 	}
 	switch missing := view.Registry.CollectRequiredRecipients(session.Members, keyRecord) &^ signers; {
-	case c.ReleasesRecovery && missing != 0:
+	case c.ReleasesRecoveryData && missing != 0:
 		return newRejection(ErrInvalid, "recipients %v of session %s have not signed", missing.ListIndices(), session.ID)
-	case !c.ReleasesRecovery && signers.Count() < int(view.Genesis.Threshold):
+	case !c.ReleasesRecoveryData && signers.Count() < int(view.Genesis.Threshold):
 		return newRejection(ErrInvalid, "%d members confirm session %s, expected at least %d", signers.Count(),
 			session.ID, view.Genesis.Threshold)
 	}

@@ -197,7 +197,7 @@ func prepareBackup(view *View, b *record.Backup, command *Command) (mutation, er
 	if err != nil {
 		return nil, err
 	}
-	deleteRecoveries, err := view.prepareRecoveryDeletion(recordedSize)
+	deleteRecoveries, err := view.prepareRecoveryDataDeletion(recordedSize)
 	return func(t *transaction) {
 		b.Counted = counted
 		t.writeRow(table.Backup.NewKey(nil), (*table.IndexRow)(&recordedSize))

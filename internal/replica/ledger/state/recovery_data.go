@@ -7,29 +7,29 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// prepareRecoveryStorage returns the part of an Issue that stores its recovery data.
-func prepareRecoveryStorage(i *record.Issue, command *Command) (mutation, error) {
-	expected, actual := log.GetRecoveryDigest(&i.Key), protocol.Digest{}
-	if command.Recovery != nil {
-		actual = command.Recovery.ComputeDigest()
+// prepareRecoveryDataStorage returns the part of an Issue that stores its recovery data.
+func prepareRecoveryDataStorage(i *record.Issue, command *Command) (mutation, error) {
+	expected, actual := log.GetRecoveryDataDigest(&i.Key), protocol.Digest{}
+	if command.RecoveryData != nil {
+		actual = command.RecoveryData.ComputeDigest()
 	}
-	if actual != expected && (command.Recovery != nil || !command.isReplay) {
+	if actual != expected && (command.RecoveryData != nil || !command.isReplay) {
 		return nil, newRejection(ErrInvalid, "the recovery data of session %s has digest %s, expected %s", i.SessionID,
 			actual, expected)
 	}
 	return func(t *transaction) {
-		if command.Recovery != nil {
-			t.insertRow(table.Recoveries.NewIndexKey(t.index), command.Recovery)
+		if command.RecoveryData != nil {
+			t.insertRow(table.RecoveryData.NewIndexKey(t.index), command.RecoveryData)
 		} else if actual != expected {
-			t.writeRow(table.MissingRecoveries.NewIndexKey(t.index), (*table.IndexRow)(&t.index))
+			t.writeRow(table.MissingRecoveryData.NewIndexKey(t.index), (*table.IndexRow)(&t.index))
 		}
 	}, nil
 }
 
-// prepareRecoveryRelease returns the deletion of the recovery data of issueIndex, or nil if it is released already.
+// prepareRecoveryDataRelease returns the deletion of the recovery data of issueIndex, or nil if it is released already.
 // Missing data counts as stored, so that a rebuilt replica accepts the same records as its peers.
-func (v *View) prepareRecoveryRelease(issueIndex uint64) (mutation, error) {
-	key, missingKey := table.Recoveries.NewIndexKey(issueIndex), table.MissingRecoveries.NewIndexKey(issueIndex)
+func (v *View) prepareRecoveryDataRelease(issueIndex uint64) (mutation, error) {
+	key, missingKey := table.RecoveryData.NewIndexKey(issueIndex), table.MissingRecoveryData.NewIndexKey(issueIndex)
 	recovery, err := v.Rows.FindValue(key)
 	if err != nil {
 		return nil, err
@@ -38,7 +38,7 @@ func (v *View) prepareRecoveryRelease(issueIndex uint64) (mutation, error) {
 		return func(t *transaction) {
 			t.writer.Delete(key)
 			t.view.Counters.StoredBytes -= uint64(len(key) + size)
-			t.keepReleasedRecovery(issueIndex, recovery)
+			t.keepReleasedRecoveryData(issueIndex, recovery)
 		}, nil
 	}
 	if missing, err := v.Rows.FindValue(missingKey); missing == nil {
@@ -47,7 +47,7 @@ func (v *View) prepareRecoveryRelease(issueIndex uint64) (mutation, error) {
 	return func(t *transaction) { t.writer.Delete(missingKey) }, nil
 }
 
-func prepareReleaseRecovery(view *View, r *record.ReleaseRecovery, command *Command) (mutation, error) {
+func prepareReleaseRecoveryData(view *View, r *record.ReleaseRecoveryData, command *Command) (mutation, error) {
 	if view.Rules.ErasesEpochs {
 		return nil, newRejection(ErrInvalid, "from protocol version 3, a release needs its recipients' signatures")
 	}
@@ -56,7 +56,7 @@ func prepareReleaseRecovery(view *View, r *record.ReleaseRecovery, command *Comm
 		if issueIndex >= view.Size || index > 0 && issueIndex <= r.IssueIndices[index-1] {
 			return nil, newRejection(ErrInvalid, "issue index %d is out of range or not in ascending order", issueIndex)
 		}
-		release, err := view.prepareRecoveryRelease(issueIndex)
+		release, err := view.prepareRecoveryDataRelease(issueIndex)
 		if err != nil {
 			return nil, err
 		}
@@ -74,10 +74,10 @@ func prepareReleaseRecovery(view *View, r *record.ReleaseRecovery, command *Comm
 	}, nil
 }
 
-// InsertMissingRecovery stores verified recovery data that Rebuild has listed in table.MissingRecoveries.
-func (m *Machine) InsertMissingRecovery(batch table.Batch, issueIndex uint64, recovery *protocol.Recovery) {
+// InsertMissingRecoveryData stores verified recovery data that Rebuild has listed in table.MissingRecoveryData.
+func (m *Machine) InsertMissingRecoveryData(batch table.Batch, issueIndex uint64, recoveryData *protocol.RecoveryData) {
 	t := transaction{view: &m.applied, writer: batch}
-	batch.Delete(table.MissingRecoveries.NewIndexKey(issueIndex))
-	t.insertRow(table.Recoveries.NewIndexKey(issueIndex), recovery)
+	batch.Delete(table.MissingRecoveryData.NewIndexKey(issueIndex))
+	t.insertRow(table.RecoveryData.NewIndexKey(issueIndex), recoveryData)
 	t.writeHead()
 }

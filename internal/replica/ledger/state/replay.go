@@ -14,7 +14,7 @@ func (m *Machine) Replay(batch table.Batch, decoded record.Record, startCheck fu
 	return m.applyConcurrently(batch, &Command{Record: decoded, isReplay: true}, startCheck)
 }
 
-// Rebuild is Replay for a command with a verified Owner, which it stores. The command may lack its Recovery.
+// Rebuild is Replay for a command with a verified Owner, which it stores. The command may lack its RecoveryData.
 func (m *Machine) Rebuild(batch table.Batch, command Command, startCheck func(func() error)) (Result, error) {
 	command.isReplay, command.isRebuild = true, true
 	return m.applyConcurrently(batch, &command, startCheck)

@@ -256,7 +256,7 @@ func (d *dispatcher) finishRun(r *run) {
 		return
 	}
 	r.final, r.result = nil, &message.SessionResult{SessionID: r.SessionID, Record: *r.key.Record,
-		Recovery: r.key.Recovery, Verifications: r.key.Verifications, LateDealers: final.LateDealers}
+		RecoveryData: r.key.RecoveryData, Verifications: r.key.Verifications, LateDealers: final.LateDealers}
 	d.sendResult(r)
 }
 

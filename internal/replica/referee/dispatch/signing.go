@@ -124,7 +124,7 @@ func (d *dispatcher) signAsRunner(draft *message.VerifiedDraft) {
 				return
 			}
 			r.draftDigest, r.signedDigest = draft.DraftDigest, signed.digest
-			r.key = protocol.VerifiedKey{Record: signed.record, Recovery: draft.Recovery,
+			r.key = protocol.VerifiedKey{Record: signed.record, RecoveryData: draft.RecoveryData,
 				Verifications: []protocol.Approval{{Signer: uint8(d.ReplicaIndex), Signature: signed.signature}}}
 			for replica := range r.responses {
 				d.checkResponses(r, replica)

@@ -109,7 +109,7 @@ func (m *manager) checkAndProposeKey(s *session, key *protocol.VerifiedKey, done
 
 func (m *manager) newIssue(s *session, key *protocol.VerifiedKey) *state.Command {
 	command := m.NewCommand(&record.Issue{SessionID: s.SessionID, Key: *key.Record, Verifications: key.Verifications})
-	command.Recovery = key.Recovery
+	command.RecoveryData = key.RecoveryData
 	return command
 }
 

@@ -169,7 +169,7 @@ func (m *manager) handleResult(from machine.Peer, result *message.SessionResult)
 		m.runDurations.AddSample(source.GetAge())
 		source.RecordAnswer() // A session's duration depends on its members, not on its runner.
 	}
-	m.issueKey(s, &protocol.VerifiedKey{Record: &result.Record, Recovery: result.Recovery,
+	m.issueKey(s, &protocol.VerifiedKey{Record: &result.Record, RecoveryData: result.RecoveryData,
 		Verifications: result.Verifications})
 }
 

@@ -104,7 +104,7 @@ func checkFaultyRunners(t *testing.T, hasPads bool) {
 		"another key":   func(_ *refereetest.Message, r *message.SessionResult) { r.Record.PublicKey[0] ^= 1 },
 		"one signature": func(_ *refereetest.Message, r *message.SessionResult) { r.Verifications = r.Verifications[:1] },
 		"no recovery": func(_ *refereetest.Message, r *message.SessionResult) {
-			r.Recovery, r.Record.PadDifferences = nil, nil
+			r.RecoveryData, r.Record.PadDifferences = nil, nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -36,14 +36,14 @@ const (
 // Losing its state repeats the requests.
 type collector struct {
 	*Context
-	// releasesRecovery selects the generations with recovery data instead of the unconfirmed reshares.
-	releasesRecovery bool
-	collections      *simplelru.LRU[protocol.SessionID, *collection]
-	complete         []*collection
-	proposalCount    int
-	cursor           uint64
-	isReading        bool
-	nextSweepTime    time.Duration
+	// releasesRecoveryData selects the generations with recovery data instead of the unconfirmed reshares.
+	releasesRecoveryData bool
+	collections          *simplelru.LRU[protocol.SessionID, *collection]
+	complete             []*collection
+	proposalCount        int
+	cursor               uint64
+	isReading            bool
+	nextSweepTime        time.Duration
 }
 
 // collection holds the confirmations of one generation.
@@ -60,8 +60,8 @@ type collection struct {
 	nextRequestTime, requestDelay time.Duration
 }
 
-func newCollector(c *Context, releasesRecovery bool) *collector {
-	s := &collector{Context: c, releasesRecovery: releasesRecovery}
+func newCollector(c *Context, releasesRecoveryData bool) *collector {
+	s := &collector{Context: c, releasesRecoveryData: releasesRecoveryData}
 	// Fails only for a size below 1.
 	s.collections, _ = simplelru.NewLRU[protocol.SessionID, *collection](maxCollectionCount, nil)
 	machine.HandleEvent(c, func(machine.MaintenanceDue) { s.proposeComplete() })
@@ -106,7 +106,7 @@ func (s *collector) collectConfirmations(openIndices []uint64, duration time.Dur
 			if err != nil {
 				return err
 			}
-			loaded = append(loaded, newCollection(view.GetRegistry(), session, keyRecord, s.releasesRecovery))
+			loaded = append(loaded, newCollection(view.GetRegistry(), session, keyRecord, s.releasesRecoveryData))
 		}
 		return nil
 	}, func() {
@@ -131,16 +131,16 @@ func (s *collector) startCollections(loaded []*collection) {
 }
 
 func newCollection(
-	registry *state.Registry, session *state.Session, keyRecord *protocol.KeyRecord, releasesRecovery bool,
+	registry *state.Registry, session *state.Session, keyRecord *protocol.KeyRecord, releasesRecoveryData bool,
 ) *collection {
 	c := &collection{
-		confirmation: record.Confirmation{OpenIndex: session.OpenIndex, ReleasesRecovery: releasesRecovery},
+		confirmation: record.Confirmation{OpenIndex: session.OpenIndex, ReleasesRecoveryData: releasesRecoveryData},
 		// The originals keep the whole record in memory.
 		request: message.ConfirmationRequest{SessionID: session.ID, PublicKey: bytes.Clone(keyRecord.PublicKey),
-			Commitments: bytes.Clone(keyRecord.Commitments), ReleasesRecovery: releasesRecovery},
+			Commitments: bytes.Clone(keyRecord.Commitments), ReleasesRecoveryData: releasesRecoveryData},
 		members: session.Members, unsigned: protocol.NewIndexRange(len(session.Members)),
 	}
-	if releasesRecovery {
+	if releasesRecoveryData {
 		c.unsigned = registry.CollectRequiredRecipients(session.Members, keyRecord)
 	}
 	return c
@@ -219,7 +219,7 @@ func (s *collector) checkCompletion(c *collection) {
 		}
 	}
 	missingCount := int(s.Genesis.Threshold) - len(c.confirmation.Approvals)
-	if s.releasesRecovery {
+	if s.releasesRecoveryData {
 		missingCount = c.unsigned.Count()
 	}
 	if c.isComplete = missingCount <= 0; c.isComplete {

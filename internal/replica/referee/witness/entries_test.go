@@ -18,7 +18,7 @@ type disputedLedger struct {
 	keepsReleased bool
 }
 
-func (l disputedLedger) FindEncodedRecovery(issueIndex uint64) ([]byte, error) {
+func (l disputedLedger) FindEncodedRecoveryData(issueIndex uint64) ([]byte, error) {
 	return make([]byte, issueIndex%2*entrySize), nil
 }
 
@@ -26,10 +26,10 @@ func (l disputedLedger) ReadSegment(start uint64, maxBytes int) (*log.Segment, e
 	page := &log.Segment{Start: start}
 	for page.GetEnd() < l.size && maxBytes > 0 || len(page.Entries) == 0 {
 		entry := log.Entry{Record: make([]byte, entrySize)}
-		if entry.Recovery, _ = l.FindEncodedRecovery(page.GetEnd()); l.keepsReleased {
-			entry.Recovery = make([]byte, entrySize)
+		if entry.RecoveryData, _ = l.FindEncodedRecoveryData(page.GetEnd()); l.keepsReleased {
+			entry.RecoveryData = make([]byte, entrySize)
 		}
-		page.Entries, maxBytes = append(page.Entries, entry), maxBytes-len(entry.Record)-len(entry.Recovery)
+		page.Entries, maxBytes = append(page.Entries, entry), maxBytes-len(entry.Record)-len(entry.RecoveryData)
 	}
 	return page, nil
 }
@@ -38,7 +38,7 @@ func TestReplicasReadTheSameEntriesWhetherOrNotTheyKeepReleasedRecoveryData(t *t
 	for _, leaderKeepsReleased := range []bool{false, true} {
 		leader := disputedLedger{size: 100, keepsReleased: leaderKeepsReleased}
 		proposed := protocoltest.Require(readEntries(leader, 1, leader.size, 31*entrySize))
-		if len(proposed.Entries) != 20 || len(proposed.Entries[0].Recovery) != entrySize {
+		if len(proposed.Entries) != 20 || len(proposed.Entries[0].RecoveryData) != entrySize {
 			t.Fatalf("the leader has read %d entries, expected 20 with their unreleased data", len(proposed.Entries))
 		}
 		follower, plaintext := disputedLedger{size: 200, keepsReleased: !leaderKeepsReleased}, wire.Encode(proposed)

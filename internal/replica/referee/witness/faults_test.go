@@ -130,7 +130,7 @@ func TestFollowersSignOnlyTheNextSegmentOfTheirOwnEntries(t *testing.T) {
 		"witnessed entries":    f.newProposal(view, startIndex-1, nil),
 		"a gap":                f.newProposal(view, startIndex+1, nil),
 		"other private data": f.newProposal(view, startIndex, func(entries *log.Segment, _ *segment.Header) {
-			entries.Entries[0].Recovery = []byte{1}
+			entries.Entries[0].RecoveryData = []byte{1}
 		}),
 		"another root":    f.newProposal(view, startIndex, func(_ *log.Segment, h *segment.Header) { h.End.Root[0]++ }),
 		"another term":    f.newProposal(view, startIndex, func(_ *log.Segment, h *segment.Header) { h.Term++ }),

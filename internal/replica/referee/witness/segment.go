@@ -148,8 +148,8 @@ func readEntries(view Ledger, startIndex, endIndex uint64, maxBytes int) (*log.S
 			return nil, err
 		}
 		for _, entry := range page.Entries[:min(page.GetEnd(), endIndex)-page.Start] {
-			if len(entry.Recovery) > 0 {
-				if entry.Recovery, err = view.FindEncodedRecovery(result.GetEnd()); err != nil {
+			if len(entry.RecoveryData) > 0 {
+				if entry.RecoveryData, err = view.FindEncodedRecoveryData(result.GetEnd()); err != nil {
 					return nil, err
 				}
 			}

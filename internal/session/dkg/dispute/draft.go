@@ -20,7 +20,7 @@ type draft struct {
 func (d *dispute) newDraft(qualified protocol.IndexSet) (*protocol.KeyDraft, *protocol.DisputeInputs) {
 	s := d.session
 	qualified, receipts := d.trimDealers(qualified)
-	if !s.IsReshare() && !s.FitsRecoveryLimit(receipts) {
+	if !s.IsReshare() && !s.FitsRecoveryDataLimit(receipts) {
 		return nil, nil
 	}
 	inputs, record := new(protocol.DisputeInputs), &protocol.DisputeRecord{Ejected: d.ejectedMembers,
@@ -66,7 +66,7 @@ func (d *dispute) trimDealers(qualified protocol.IndexSet) (protocol.IndexSet, [
 		}
 		return dealerCounts[receipt.Recipients]
 	}
-	for qualified.Count() > int(s.Threshold) && len(receipts) > 0 && (s.IsReshare() || !s.FitsRecoveryLimit(receipts)) {
+	for qualified.Count() > int(s.Threshold) && len(receipts) > 0 && (s.IsReshare() || !s.FitsRecoveryDataLimit(receipts)) {
 		dropped := slices.MinFunc(receipts, func(a, b protocol.Receipt) int {
 			return cmp.Compare(computeRank(a), computeRank(b))
 		}).Dealer

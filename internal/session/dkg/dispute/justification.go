@@ -129,7 +129,7 @@ func (d *dispute) repeatJustifications(dealers protocol.IndexSet) (hasRequested 
 		return false
 	}
 	unserved := d.collectUnserved(dealers)
-	if _, receipts := d.trimDealers(dealers); d.session.FitsRecoveryLimit(receipts) ||
+	if _, receipts := d.trimDealers(dealers); d.session.FitsRecoveryDataLimit(receipts) ||
 		unserved.Count() > d.session.GetFaultLimit() {
 		return false
 	}

@@ -215,14 +215,14 @@ func (s *Session) IssueUnanimous() *protocol.KeyRecord {
 }
 
 // IssueDisputed returns the record of a dispute in which the qualified dealers justify for the absent members.
-func (s *Session) IssueDisputed(qualified, absent protocol.IndexSet) (*protocol.KeyRecord, *protocol.Recovery) {
+func (s *Session) IssueDisputed(qualified, absent protocol.IndexSet) (*protocol.KeyRecord, *protocol.RecoveryData) {
 	return s.IssueWithPads(qualified, absent, 0)
 }
 
 // IssueWithPads is IssueDisputed in which padDealers use signed pads.
 func (s *Session) IssueWithPads(
 	qualified, absent, padDealers protocol.IndexSet,
-) (*protocol.KeyRecord, *protocol.Recovery) {
+) (*protocol.KeyRecord, *protocol.RecoveryData) {
 	certificate, parsed := s.combineDealings(qualified)
 	dispute := new(protocol.DisputeRecord)
 	var digests protocol.HeaderDigests
@@ -245,13 +245,13 @@ func (s *Session) IssueWithPads(
 		dispute.Acknowledgements = append(dispute.Acknowledgements, s.Receivers[member-1].CreateAcknowledgement(qualified,
 			&digests, nil))
 	}
-	recovery := s.NewRecovery(justified)
-	if recovery != nil {
-		dispute.RecoveryDigest = recovery.ComputeDigest()
+	recoveryData := s.NewRecoveryData(justified)
+	if recoveryData != nil {
+		dispute.RecoveryDataDigest = recoveryData.ComputeDigest()
 	}
 	record := Require(s.NewKeyRecord(certificate, dispute, s.cluster.VRFKey))
 	record.PadDifferences = s.SumPadDifferences(qualified, justified)
-	return record, recovery
+	return record, recoveryData
 }
 
 // DeriveShares returns every member's ordinary share, by member index - 1.

@@ -11,15 +11,15 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// Recovery holds the verifiable encryptions of a disputed session, summed over dealers where possible.
+// RecoveryData holds the verifiable encryptions of a disputed session, summed over dealers where possible.
 // A recipient needs it only if a qualified dealer gave it an invalid ordinary share.
-type Recovery struct {
-	Groups []RecoveryGroup
+type RecoveryData struct {
+	Groups []RecoveryDataGroup
 }
 
-// RecoveryGroup is the sum of the justifications of Dealers, for Recipients.
+// RecoveryDataGroup is the sum of the justifications of Dealers, for Recipients.
 // In a reshare each dealer has its own group, because Lagrange weights would make the chunks unbounded.
-type RecoveryGroup struct {
+type RecoveryDataGroup struct {
 	Dealers    IndexSet
 	Recipients IndexSet
 	// Points concatenates the randomizers, then each recipient's chunks.
@@ -29,7 +29,7 @@ type RecoveryGroup struct {
 }
 
 // Transcode implements wire.Value.
-func (g *RecoveryGroup) Transcode(c *wire.Codec) {
+func (g *RecoveryDataGroup) Transcode(c *wire.Codec) {
 	wire.Uint(c, &g.Dealers)
 	wire.Uint(c, &g.Recipients)
 	c.Bytes(&g.Points, (MaxCommitteeSize+1)*pve.ChunkCount*maxPointSize)
@@ -37,44 +37,44 @@ func (g *RecoveryGroup) Transcode(c *wire.Codec) {
 }
 
 // Transcode implements wire.Value.
-func (r *Recovery) Transcode(c *wire.Codec) { wire.List(c, &r.Groups, MaxCommitteeSize) }
+func (r *RecoveryData) Transcode(c *wire.Codec) { wire.List(c, &r.Groups, MaxCommitteeSize) }
 
-// ComputeDigest returns the value of DisputeRecord.RecoveryDigest.
-func (r *Recovery) ComputeDigest() Digest { return ComputeDigest("recovery", wire.Encode(r)) }
+// ComputeDigest returns the value of DisputeRecord.RecoveryDataDigest.
+func (r *RecoveryData) ComputeDigest() Digest { return ComputeDigest("recovery", wire.Encode(r)) }
 
-// NewRecovery sums the verifiable encryptions among valid justifications, which must be in ascending dealer order, and
+// NewRecoveryData sums the verifiable encryptions among valid justifications, which must be in ascending dealer order, and
 // returns nil if there is none. Recipients with the same set of justifying dealers share a group.
-func (s *Session) NewRecovery(checks []*JustificationCheck) *Recovery {
+func (s *Session) NewRecoveryData(checks []*JustificationCheck) *RecoveryData {
 	checks = slices.DeleteFunc(slices.Clone(checks),
 		func(check *JustificationCheck) bool { return check.Ciphertext == nil })
 	if len(checks) == 0 {
 		return nil
 	}
-	recovery, receipts := new(Recovery), make([]Receipt, len(checks))
+	recoveryData, receipts := new(RecoveryData), make([]Receipt, len(checks))
 	for index, check := range checks {
 		receipts[index] = check.Justification.Receipt
 	}
 	if s.IsReshare() {
 		for _, receipt := range receipts {
-			single := RecoveryGroup{Recipients: receipt.Recipients}
+			single := RecoveryDataGroup{Recipients: receipt.Recipients}
 			single.Dealers.Add(receipt.Dealer)
-			recovery.Groups = append(recovery.Groups, single)
+			recoveryData.Groups = append(recoveryData.Groups, single)
 		}
 	} else {
 		for recipient := range s.GetAllIndices().All() {
-			recovery.addRecipient(recipient, receipts)
+			recoveryData.addRecipient(recipient, receipts)
 		}
 	}
-	for index := range recovery.Groups {
-		s.sumJustifications(&recovery.Groups[index], checks)
+	for index := range recoveryData.Groups {
+		s.sumJustifications(&recoveryData.Groups[index], checks)
 	}
-	return recovery
+	return recoveryData
 }
 
-// FitsRecoveryLimit reports whether receipts and their recovery data take no more bytes than if t dealers had justified
+// FitsRecoveryDataLimit reports whether receipts and their recovery data take no more bytes than if t dealers had justified
 // for the same f members. That keeps a key of 21 of 31 below 20 KB. It does not apply to a reshare.
 // Signed pads need no recovery data, so all n dealers can use them. They never count as more than encryptions.
-func (s *Session) FitsRecoveryLimit(receipts []Receipt) bool {
+func (s *Session) FitsRecoveryDataLimit(receipts []Receipt) bool {
 	threshold, faultLimit := int(s.Threshold), s.GetFaultLimit()
 	limit := s.computeDisputeSize(threshold, threshold*faultLimit, 1, faultLimit)
 	if s.computeEncryptionSize(receipts) <= limit {
@@ -92,7 +92,7 @@ func (s *Session) FitsRecoveryLimit(receipts []Receipt) bool {
 	return padSize+s.computeEncryptionSize(encryptions) <= limit
 }
 
-// receiptOverhead and groupOverhead are the bytes of a Receipt and a RecoveryGroup beside their lists' elements.
+// receiptOverhead and groupOverhead are the bytes of a Receipt and a RecoveryDataGroup beside their lists' elements.
 const receiptOverhead, groupOverhead = 72, 14
 
 func (s *Session) computeDisputeSize(receiptCount, tagCount, groupCount, recipientCount int) int {
@@ -109,14 +109,14 @@ func (s *Session) computeEncryptionSize(receipts []Receipt) int {
 		recipients |= receipt.Recipients
 		tagCount += receipt.Recipients.Count()
 	}
-	var recovery Recovery
+	var recoveryData RecoveryData
 	for recipient := range recipients.All() {
-		recovery.addRecipient(recipient, receipts)
+		recoveryData.addRecipient(recipient, receipts)
 	}
-	return s.computeDisputeSize(len(receipts), tagCount, len(recovery.Groups), recipients.Count())
+	return s.computeDisputeSize(len(receipts), tagCount, len(recoveryData.Groups), recipients.Count())
 }
 
-func (r *Recovery) addRecipient(recipient Index, receipts []Receipt) {
+func (r *RecoveryData) addRecipient(recipient Index, receipts []Receipt) {
 	var dealers IndexSet
 	for _, receipt := range receipts {
 		if receipt.Recipients.Contains(recipient) {
@@ -126,15 +126,15 @@ func (r *Recovery) addRecipient(recipient Index, receipts []Receipt) {
 	if dealers == 0 {
 		return
 	}
-	index := slices.IndexFunc(r.Groups, func(g RecoveryGroup) bool { return g.Dealers == dealers })
+	index := slices.IndexFunc(r.Groups, func(g RecoveryDataGroup) bool { return g.Dealers == dealers })
 	if index < 0 {
 		index = len(r.Groups)
-		r.Groups = append(r.Groups, RecoveryGroup{Dealers: dealers})
+		r.Groups = append(r.Groups, RecoveryDataGroup{Dealers: dealers})
 	}
 	r.Groups[index].Recipients.Add(recipient)
 }
 
-func (s *Session) sumJustifications(target *RecoveryGroup, checks []*JustificationCheck) {
+func (s *Session) sumJustifications(target *RecoveryDataGroup, checks []*JustificationCheck) {
 	var rows [][]group.Point
 	var dealings []*ParsedDealing
 	for _, check := range checks {
@@ -156,11 +156,11 @@ func (s *Session) sumJustifications(target *RecoveryGroup, checks []*Justificati
 	}
 }
 
-// RecoverShare returns the member's share when DeriveShare reports ErrShareNeedsRecovery.
+// RecoverShare returns the member's share when DeriveShare reports ErrShareNeedsRecoveryData.
 // It can take about a minute, so callers run it in the background.
-func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recovery *Recovery) (group.Scalar, error) {
+func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recoveryData *RecoveryData) (group.Scalar, error) {
 	s := r.Session
-	if record.Dispute == nil || recovery == nil || recovery.ComputeDigest() != record.Dispute.RecoveryDigest {
+	if record.Dispute == nil || recoveryData == nil || recoveryData.ComputeDigest() != record.Dispute.RecoveryDataDigest {
 		return nil, fmt.Errorf("the recovery data of session %s is missing or does not match the key record", s.SessionID)
 	}
 	share, err := r.decryptRecordedShare(record)
@@ -176,8 +176,8 @@ func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recovery
 	}
 	qualified := record.GetQualified()
 	weights := s.computeWeights(qualified)
-	for index := range recovery.Groups {
-		source := &recovery.Groups[index]
+	for index := range recoveryData.Groups {
+		source := &recoveryData.Groups[index]
 		if !source.Recipients.Contains(r.Index) || source.Dealers&invalidDealers == 0 {
 			continue
 		}
@@ -197,7 +197,7 @@ func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recovery
 }
 
 // computeCorrection returns the verifiably encrypted sum of shares minus the ordinary one.
-func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup) (group.Scalar, error) {
+func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryDataGroup) (group.Scalar, error) {
 	s := r.Session
 	recipientCount, index := source.Recipients.Count(), source.Recipients.CountBelow(r.Index)
 	if len(source.Ciphertexts) != recipientCount*group.ScalarSize || source.Dealers&^s.GetAllIndices() != 0 {

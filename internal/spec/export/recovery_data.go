@@ -15,11 +15,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
-// recoveryLine follows the entries of a ledger file that was exported with recovery data. The key record at Index
-// holds the digest of Recovery.
-type recoveryLine struct {
-	Index    uint64   `json:"index"`
-	Recovery wire.Hex `json:"recovery"`
+// recoveryDataLine follows the entries of a ledger file that was exported with recovery data. The key record at Index
+// holds the digest of RecoveryData.
+type recoveryDataLine struct {
+	Index        uint64   `json:"index"`
+	RecoveryData wire.Hex `json:"recovery"`
 }
 
 func formatEndLine(recoveryCount int) string {
@@ -36,12 +36,12 @@ func WriteLedgerWithRecoveryData(output io.Writer, view *ledger.View, checkpoint
 		buffered, recoveryCount := bufio.NewWriterSize(output, writeBufferSize), 0
 		if err := view.ScanRecoveryDataAt(checkpoint.Size, func(issueIndex uint64, encoded []byte) error {
 			recoveryCount++
-			return json.NewEncoder(buffered).Encode(recoveryLine{issueIndex, encoded})
+			return json.NewEncoder(buffered).Encode(recoveryDataLine{issueIndex, encoded})
 		}); err != nil {
 			return err
 		}
 		fmt.Fprintln(buffered, formatEndLine(recoveryCount)) // Flush returns its error.
-		missing, err := view.ListMissingRecoveries(0, 1)
+		missing, err := view.ListMissingRecoveryData(0, 1)
 		if err := cmp.Or(buffered.Flush(), err); err != nil || len(missing) == 0 {
 			return err
 		}
@@ -54,13 +54,13 @@ func WriteLedgerWithRecoveryData(output io.Writer, view *ledger.View, checkpoint
 // any that its entries have not released.
 func (r *LedgerReader) CheckRecoveryData(view *ledger.View) error {
 	isPresent := make(map[uint64]bool)
-	if err := r.ScanRecoveryData(view, func(issueIndex uint64, _ *protocol.Recovery) error {
+	if err := r.ScanRecoveryData(view, func(issueIndex uint64, _ *protocol.RecoveryData) error {
 		isPresent[issueIndex] = true
 		return nil
 	}); err != nil || !r.header.HasRecoveryData {
 		return err
 	}
-	unreleased, err := view.ListMissingRecoveries(0, len(isPresent)+1)
+	unreleased, err := view.ListMissingRecoveryData(0, len(isPresent)+1)
 	for _, issueIndex := range unreleased {
 		if !isPresent[issueIndex] {
 			return fmt.Errorf("the file lacks the recovery data of the key at ledger index %d; export it again", issueIndex)
@@ -72,7 +72,7 @@ func (r *LedgerReader) CheckRecoveryData(view *ledger.View) error {
 // ScanRecoveryData visits the recovery data that follows the entries, after checking it against view, the result of
 // their replay. It requires that ReadEntry has returned io.EOF.
 func (r *LedgerReader) ScanRecoveryData(
-	view *ledger.View, visit func(issueIndex uint64, recovery *protocol.Recovery) error,
+	view *ledger.View, visit func(issueIndex uint64, recoveryData *protocol.RecoveryData) error,
 ) error {
 	for recoveryCount := 0; r.lines.Scan(); recoveryCount++ {
 		lineNumber := r.nextIndex + 2 + uint64(recoveryCount)
@@ -82,12 +82,12 @@ func (r *LedgerReader) ScanRecoveryData(
 			}
 			return r.lines.Err()
 		}
-		index, recovery, err := parseRecoveryLine(view, r.lines.Bytes())
+		index, recoveryData, err := parseRecoveryDataLine(view, r.lines.Bytes())
 		if err != nil {
 			return fmt.Errorf("line %d follows the last of the checkpoint's %d entries, and is not their recovery data: %w",
 				lineNumber, r.Checkpoint.Size, err)
 		}
-		if err := visit(index, recovery); err != nil {
+		if err := visit(index, recoveryData); err != nil {
 			return err
 		}
 	}
@@ -97,18 +97,18 @@ func (r *LedgerReader) ScanRecoveryData(
 	return r.lines.Err()
 }
 
-func parseRecoveryLine(view *ledger.View, text []byte) (issueIndex uint64, recovery *protocol.Recovery, err error) {
-	var line recoveryLine
+func parseRecoveryDataLine(view *ledger.View, text []byte) (issueIndex uint64, recoveryData *protocol.RecoveryData, err error) {
+	var line recoveryDataLine
 	if err := wire.DecodeJSON(text, &line); err != nil {
 		return 0, nil, err
 	}
 	keyRecord, err := view.GetKeyRecord(line.Index)
-	recovery = new(protocol.Recovery)
+	recoveryData = new(protocol.RecoveryData)
 	if err == nil {
-		err = wire.Decode(line.Recovery, recovery)
+		err = wire.Decode(line.RecoveryData, recoveryData)
 	}
-	if err == nil && (keyRecord.Dispute == nil || keyRecord.Dispute.RecoveryDigest != recovery.ComputeDigest()) {
+	if err == nil && (keyRecord.Dispute == nil || keyRecord.Dispute.RecoveryDataDigest != recoveryData.ComputeDigest()) {
 		err = fmt.Errorf("the key record at ledger index %d has another recovery digest", line.Index)
 	}
-	return line.Index, recovery, err
+	return line.Index, recoveryData, err
 }

@@ -20,27 +20,27 @@ import (
 )
 
 const (
-	// maxTrackedRecoveries bounds the disputed keys whose confirmations the leader remembers.
-	maxTrackedRecoveries = 1 << 15
+	// maxTrackedKeyCount bounds the disputed keys whose confirmations the leader remembers.
+	maxTrackedKeyCount = 1 << 15
 	// recoverySweepInterval separates the passes over the keys whose confirmations were lost or forgotten.
 	recoverySweepInterval = time.Second
 	// recoveryRequester is not a valid tenant name.
 	recoveryRequester = "/recovery"
 )
 
-type recoveryTracker struct {
+type recoveryDataTracker struct {
 	*Context
-	tracked *simplelru.LRU[protocol.SessionID, *trackedRecovery]
+	tracked *simplelru.LRU[protocol.SessionID, *trackedRecoveryData]
 	// releasable lists the keys for the next release. They stay tracked until it is applied, so that the sweep
 	// does not repeat it.
-	releasable    []*trackedRecovery
+	releasable    []*trackedRecoveryData
 	sweepCursor   uint64
 	nextSweepTime time.Duration
 	// releases collects the recipients' signatures of the keys that leave releasable.
 	releases *collector
 }
 
-type trackedRecovery struct {
+type trackedRecoveryData struct {
 	sessionID  protocol.SessionID
 	generation state.Generation
 	// unconfirmed lists the recipients that have not confirmed.
@@ -49,37 +49,37 @@ type trackedRecovery struct {
 
 // Start starts the leader's machine.
 func Start(c *Context) {
-	t, reshares := &recoveryTracker{Context: c, releases: newCollector(c, true)}, newCollector(c, false)
+	t, reshares := &recoveryDataTracker{Context: c, releases: newCollector(c, true)}, newCollector(c, false)
 	machine.HandleEvent(c, reshares.sweepUnconfirmed)
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, signed *message.SignedConfirmation) {
-		if signed.ReleasesRecovery {
+		if signed.ReleasesRecoveryData {
 			t.releases.handleSignature(from, signed)
 		} else {
 			reshares.handleSignature(from, signed)
 		}
 	})
 	// Fails only for a size below 1.
-	t.tracked, _ = simplelru.NewLRU[protocol.SessionID, *trackedRecovery](maxTrackedRecoveries, nil)
+	t.tracked, _ = simplelru.NewLRU[protocol.SessionID, *trackedRecoveryData](maxTrackedKeyCount, nil)
 	machine.HandleEvent(c, t.handleCommit)
 	machine.HandleEvent(c, t.releaseConfirmed)
 	machine.HandleEvent(c, t.sweepUnconfirmed)
 	machine.HandleMessage(c, machine.RoleOperator, t.handleConfirmation)
 }
 
-func (t *recoveryTracker) handleCommit(event machine.Committed) {
+func (t *recoveryDataTracker) handleCommit(event machine.Committed) {
 	for _, result := range event.Results {
 		if issue, isIssue := result.Command.Body.(*record.Issue); isIssue {
-			t.trackRecovery(result.Session, &issue.Key)
+			t.trackRecoveryData(result.Session, &issue.Key)
 		}
 	}
 }
 
-// trackRecovery starts to collect the confirmations of an issued key, if it has recovery data.
-func (t *recoveryTracker) trackRecovery(session *state.Session, record *protocol.KeyRecord) *trackedRecovery {
+// trackRecoveryData starts to collect the confirmations of an issued key, if it has recovery data.
+func (t *recoveryDataTracker) trackRecoveryData(session *state.Session, record *protocol.KeyRecord) *trackedRecoveryData {
 	if tracked, found := t.tracked.Get(session.ID); found || record.GetEncryptionRecipients() == 0 {
 		return tracked
 	}
-	tracked := &trackedRecovery{sessionID: session.ID, generation: state.Generation{OpenIndex: session.OpenIndex,
+	tracked := &trackedRecoveryData{sessionID: session.ID, generation: state.Generation{OpenIndex: session.OpenIndex,
 		IssueIndex: session.CloseIndex}}
 	// Before protocol version 3, the ledger accepts a record with any recipients.
 	for recipient := range (record.GetEncryptionRecipients() & protocol.NewIndexRange(len(session.Members))).All() {
@@ -89,7 +89,7 @@ func (t *recoveryTracker) trackRecovery(session *state.Session, record *protocol
 	return tracked
 }
 
-func (t *recoveryTracker) handleConfirmation(from machine.Peer, confirmation *message.ShareConfirmation) {
+func (t *recoveryDataTracker) handleConfirmation(from machine.Peer, confirmation *message.ShareConfirmation) {
 	isSender := func(recipient protocol.OperatorID) bool { return recipient == from.Operator.ID }
 	var untracked []protocol.SessionID
 	for _, id := range confirmation.Sessions {
@@ -105,7 +105,7 @@ func (t *recoveryTracker) handleConfirmation(from machine.Peer, confirmation *me
 	view := t.GetView()
 	t.OffloadQuery(from.Key, func() (message.Message, error) {
 		for _, id := range untracked {
-			key, err := findKeyWithRecovery(view, id)
+			key, err := findKeyWithRecoveryData(view, id)
 			if err != nil {
 				return nil, err
 			}
@@ -125,8 +125,8 @@ func (t *recoveryTracker) handleConfirmation(from machine.Peer, confirmation *me
 	})
 }
 
-// findKeyWithRecovery returns the key of a session, without its descriptor, or nil unless it has recovery data.
-func findKeyWithRecovery(view Ledger, id protocol.SessionID) (*query.Key, error) {
+// findKeyWithRecoveryData returns the key of a session, without its descriptor, or nil unless it has recovery data.
+func findKeyWithRecoveryData(view Ledger, id protocol.SessionID) (*query.Key, error) {
 	session, err := view.FindSession(id)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, nil
@@ -155,8 +155,8 @@ func loadIssuedKey(view Ledger, issueIndex uint64) (*query.Key, error) {
 
 // resumeTracking challenges the key's other recipients, whose confirmations may be lost. They confirm with their
 // proofs.
-func (t *recoveryTracker) resumeTracking(key *query.Key, hasConfirmed func(protocol.OperatorID) bool) {
-	tracked := t.trackRecovery(key.Session, key.Record)
+func (t *recoveryDataTracker) resumeTracking(key *query.Key, hasConfirmed func(protocol.OperatorID) bool) {
+	tracked := t.trackRecoveryData(key.Session, key.Record)
 	t.removeRecipients(key.Session.ID, hasConfirmed)
 	if len(tracked.unconfirmed) > 0 {
 		t.Publish(machine.CheckRequested{Requester: recoveryRequester, Generation: tracked.generation,
@@ -165,7 +165,7 @@ func (t *recoveryTracker) resumeTracking(key *query.Key, hasConfirmed func(proto
 }
 
 // removeRecipients also removes those that are ejected or retired.
-func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed func(protocol.OperatorID) bool) {
+func (t *recoveryDataTracker) removeRecipients(id protocol.SessionID, hasConfirmed func(protocol.OperatorID) bool) {
 	tracked, found := t.tracked.Peek(id)
 	if !found || len(tracked.unconfirmed) == 0 {
 		return
@@ -179,7 +179,7 @@ func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed f
 	}
 }
 
-func (t *recoveryTracker) releaseConfirmed(machine.MaintenanceDue) {
+func (t *recoveryDataTracker) releaseConfirmed(machine.MaintenanceDue) {
 	for batch := range slices.Chunk(t.releasable, record.MaxBatchSize) {
 		var openIndices []uint64
 		for _, tracked := range batch {
@@ -196,7 +196,7 @@ func (t *recoveryTracker) releaseConfirmed(machine.MaintenanceDue) {
 }
 
 // sweepUnconfirmed resumes the tracking of the next key that still has recovery data.
-func (t *recoveryTracker) sweepUnconfirmed(machine.MaintenanceDue) {
+func (t *recoveryDataTracker) sweepUnconfirmed(machine.MaintenanceDue) {
 	if t.Now() < t.nextSweepTime {
 		return
 	}
