@@ -56,7 +56,7 @@ func (c *Client) ExportKeyWithProgress(ctx context.Context, vaultID string, prog
 func (c *Client) repeatLostStream(
 	ctx context.Context, readStream func(context.Context) (hasStarted bool, err error),
 ) error {
-	for timeout := time.Second; ; timeout = min(2*timeout, maxFailoverTimeout) {
+	for timeout := time.Second; ; timeout = eventloop.ComputeBackoff(timeout, 0, maxFailoverTimeout) {
 		hasStarted, err := readStream(context.WithValue(ctx, failoverWaitKey{}, func(ctx context.Context) {
 			// A refusal is a response too.
 			_, _ = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetStatusResponse, error) {

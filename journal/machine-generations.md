@@ -1,5 +1,7 @@
 # Objections and generations
 
+The code calls these generations *eras* (`replication/era.go`), because a generation is otherwise that of a key.
+
 > **Superseded in part** by [one-running-version](one-running-version.md): the rules for older builds.
 
 ## Problem

@@ -64,7 +64,8 @@ var getHistory = sync.OnceValue(func() *history {
 		Availability: record.AvailabilityOffline}}})
 	disputed := f.OpenSession("vault-b", group.Secp256k1)
 	keyRecord, recoveryData := disputed.IssueDisputed(0b0111, 0b1000)
-	f.CommitBody(&record.ReleaseRecoveryData{IssueIndices: []uint64{f.CommitIssue(disputed, keyRecord, recoveryData).Index}})
+	f.CommitBody(&record.ReleaseRecoveryData{IssueIndices: []uint64{f.CommitIssue(disputed, keyRecord,
+		recoveryData).Index}})
 	f.IssueKey("vault-a", group.Ed25519)
 	reshare := f.OpenSession("vault-a", group.Ed25519)
 	keyRecord, recoveryData = reshare.IssueDisputed(0b1110, 0b0001)

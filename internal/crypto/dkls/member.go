@@ -38,9 +38,9 @@ type Member struct {
 	session *Session
 	index   uint8
 	cache   *SetupCache
-	// cacheGeneration is that of the cache at the join.
-	cacheGeneration uint64
-	opening         []byte
+	// erasureCount is that of the cache at the join.
+	erasureCount uint64
+	opening      []byte
 	// secrets is nil once the join is used.
 	secrets *memberSecrets
 
@@ -81,7 +81,7 @@ func NewMember(session *Session, index uint8, share group.Scalar, cache *SetupCa
 	secrets.inputs[0], secrets.mask = computeElement("nonce", secrets.seed[:]), computeElement("mask", secrets.seed[:])
 	salt, nonce := computeDigest("commitment-salt", secrets.seed[:]), secrets.inputs[0].convertToScalar()
 	defer eraseScalars(nonce)
-	return &Member{session: session, index: index, cache: cache, cacheGeneration: cache.getGeneration(), secrets: secrets,
+	return &Member{session: session, index: index, cache: cache, erasureCount: cache.getErasureCount(), secrets: secrets,
 		opening: curve.NewPoint().MultiplyBase(nonce).Append(salt[:])}, nil
 }
 

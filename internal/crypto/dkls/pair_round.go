@@ -140,7 +140,7 @@ func (r *pairRound) buildMultiplyPart() (part []byte, rowsDigest Digest) {
 		return nil, rowsDigest
 	}
 	if m.step.Pass == PassFresh {
-		m.cache.addSetups(r.peerKey, m.cacheGeneration, r.setup, nil)
+		m.cache.addSetups(r.peerKey, m.erasureCount, r.setup, nil)
 	}
 	part, rowsDigest, secrets.sentShares = r.extension.buildProduct(r.pair.digest, &r.seed, &m.secrets.inputs)
 	return part, rowsDigest
@@ -156,7 +156,7 @@ func (r *pairRound) buildAcceptPart() (part []byte) {
 		return nil
 	}
 	secrets.receiverSeed = Seed{}
-	m.cache.addSetups(r.peerKey, m.cacheGeneration, nil, secrets.freshSetup)
+	m.cache.addSetups(r.peerKey, m.erasureCount, nil, secrets.freshSetup)
 	secrets.receivedShares, part = r.product.shares, make([]byte, scalarSize)
 	m.secrets.mask.subtractElement(r.product.chi).storeBytes(part)
 	return part

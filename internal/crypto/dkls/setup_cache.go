@@ -23,8 +23,8 @@ type SetupCache struct {
 	// mutex guards the fields below, and those of each peerSetups.
 	mutex sync.Mutex
 	peers map[signature.PublicKey]*peerSetups
-	// generation counts the calls of EraseSetups.
-	generation uint64
+	// erasureCount counts the calls of EraseSetups.
+	erasureCount uint64
 }
 
 type peerSetups struct {
@@ -59,16 +59,16 @@ func (c *SetupCache) accessPeer(peer signature.PublicKey, access func(*peerSetup
 func (c *SetupCache) EraseSetups() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.generation++
+	c.erasureCount++
 	for _, peer := range c.peers {
 		peer.eraseSetups()
 	}
 }
 
-func (c *SetupCache) getGeneration() uint64 {
+func (c *SetupCache) getErasureCount() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.generation
+	return c.erasureCount
 }
 
 func (p *peerSetups) eraseSetups() {
@@ -122,12 +122,12 @@ func appendSetup[T any](setups []*T, setup *T) []*T {
 	return append(setups, new(*setup))
 }
 
-// addSetups copies the setups that are not nil into the cache, unless it has been erased since generation.
+// addSetups copies the setups that are not nil into the cache, unless erasureCount is outdated.
 func (c *SetupCache) addSetups(
-	peer signature.PublicKey, generation uint64, sender *senderSetup, receiver *receiverSetup,
+	peer signature.PublicKey, erasureCount uint64, sender *senderSetup, receiver *receiverSetup,
 ) {
 	c.accessPeer(peer, func(p *peerSetups) {
-		if p.hasFailedCheck || generation != c.generation {
+		if p.hasFailedCheck || erasureCount != c.erasureCount {
 			return
 		}
 		if sender != nil {

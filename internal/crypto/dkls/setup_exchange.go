@@ -125,7 +125,7 @@ func (c *SetupCache) admitOffer(peer signature.PublicKey, nonce Digest) (isAdmit
 // AnswerOffer caches both setups with peer, and returns the reply.
 func (c *SetupCache) AnswerOffer(peer signature.PublicKey, offer *SetupOffer, random Seed) (*SetupReply, error) {
 	defer clear(random[:])
-	pairID, generation := computeExchangeID(peer, c.signingKey.GetPublicKey(), offer.Nonce), c.getGeneration()
+	pairID, erasureCount := computeExchangeID(peer, c.signingKey.GetPublicKey(), offer.Nonce), c.getErasureCount()
 	offerDigest := computeOfferDigest(pairID, offer)
 	if !signature.Verify(peer, offerDigest, offer.Signature) {
 		return nil, fmt.Errorf("%w: signing key %s did not sign it", ErrOfferRefused, peer)
@@ -144,7 +144,7 @@ func (c *SetupCache) AnswerOffer(peer signature.PublicKey, offer *SetupOffer, ra
 	replyDigest := computeReplyDigest(offerDigest, reply)
 	reverse := extension.deriveReverseSetup(replyDigest)
 	defer eraseValue(reverse)
-	c.addSetups(peer, generation, reverse, setup)
+	c.addSetups(peer, erasureCount, reverse, setup)
 	reply.Signature = c.signingKey.Sign(replyDigest)
 	return reply, nil
 }
@@ -153,10 +153,10 @@ func (c *SetupCache) AnswerOffer(peer signature.PublicKey, offer *SetupOffer, ra
 // extension is checked like one of the cached pass, so a failure ends all caching with peer.
 func (c *SetupCache) FinishExchange(peer signature.PublicKey, reply *SetupReply) error {
 	var exchange *pendingExchange
-	var generation uint64
+	var erasureCount uint64
 	c.accessPeer(peer, func(p *peerSetups) {
 		if p.exchange != nil && signature.Verify(peer, computeReplyDigest(p.exchange.offerDigest, reply), reply.Signature) {
-			exchange, generation, p.exchange = p.exchange, c.generation, nil
+			exchange, erasureCount, p.exchange = p.exchange, c.erasureCount, nil
 		}
 	})
 	if exchange == nil {
@@ -182,6 +182,6 @@ func (c *SetupCache) FinishExchange(peer signature.PublicKey, reply *SetupReply)
 	defer eraseValue(extension)
 	reverse := extension.deriveReverseSetup(computeReplyDigest(exchange.offerDigest, reply))
 	defer eraseValue(reverse)
-	c.addSetups(peer, generation, setup, reverse)
+	c.addSetups(peer, erasureCount, setup, reverse)
 	return nil
 }

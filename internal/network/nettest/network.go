@@ -28,8 +28,8 @@ type Host struct {
 	mutex      sync.Mutex
 	conditions Conditions
 	sockets    []net.Conn
-	// generation counts the calls to DropConnections.
-	generation int
+	// dropCount counts the calls to DropConnections.
+	dropCount int
 }
 
 // NewHost returns a host that works until ctx ends.
@@ -79,7 +79,7 @@ func (h *Host) ResetConnections() {
 func (h *Host) DropConnections() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.generation++
+	h.dropCount++
 }
 
 type acceptedSocket struct {
@@ -101,8 +101,8 @@ func (h *Host) DialFrom(source netip.Addr) (net.Conn, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.sockets = append(h.sockets, clientPeer, serverPeer)
-	go h.forwardBytes(clientPeer, serverPeer, h.generation)
-	go h.forwardBytes(serverPeer, clientPeer, h.generation)
+	go h.forwardBytes(clientPeer, serverPeer, h.dropCount)
+	go h.forwardBytes(serverPeer, clientPeer, h.dropCount)
 	return client, nil
 }
 
@@ -113,13 +113,13 @@ func (h *Host) DialUnbuffered() net.Conn {
 	return dialed
 }
 
-func (h *Host) getState() (_ Conditions, generation int) {
+func (h *Host) getState() (_ Conditions, dropCount int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.conditions, h.generation
+	return h.conditions, h.dropCount
 }
 
-func (h *Host) forwardBytes(source, destination net.Conn, generation int) {
+func (h *Host) forwardBytes(source, destination net.Conn, dropCount int) {
 	previous := make(chan struct{})
 	close(previous)
 	var sendTime time.Time
@@ -127,8 +127,8 @@ func (h *Host) forwardBytes(source, destination net.Conn, generation int) {
 	for isOpen := true; isOpen; {
 		count, err := source.Read(buffer)
 		isOpen = err == nil
-		conditions, currentGeneration := h.getState()
-		if currentGeneration != generation {
+		conditions, currentDropCount := h.getState()
+		if currentDropCount != dropCount {
 			continue
 		}
 		sendTime = time.Now().Add(max(0, time.Until(sendTime), time.Until(conditions.PauseEnd)))

@@ -76,7 +76,7 @@ func NewReplicaClientConfig(certificate tls.Certificate, tracker *protocol.Autho
 		return keys
 	}
 	getCertificate := func() (*tls.Certificate, error) { return &certificate, nil }
-	return newPinnedConfig(getCertificate, tracker, listReplicaKeys, time.Now)
+	return newVerifyingConfig(getCertificate, tracker, listReplicaKeys, time.Now)
 }
 
 // ReadRootCertificate returns the identity key in the self-signed certificate at path, and the certificate as PEM.

@@ -31,11 +31,11 @@ func (i *Identity) NewServerConfig() *tls.Config {
 // NewDialConfig returns a TLS 1.3 client configuration that accepts only the server serverKey.
 func (i *Identity) NewDialConfig(serverKey signature.PublicKey) *tls.Config {
 	listKeys := func() []signature.PublicKey { return []signature.PublicKey{serverKey} }
-	return newPinnedConfig(i.getLeaf, i.authority, listKeys, i.now)
+	return newVerifyingConfig(i.getLeaf, i.authority, listKeys, i.now)
 }
 
-// newPinnedConfig calls listServerKeys after tracker, unless that is nil, has learned the server's changes.
-func newPinnedConfig(
+// newVerifyingConfig calls listServerKeys after tracker, unless that is nil, has learned the server's changes.
+func newVerifyingConfig(
 	getCertificate func() (*tls.Certificate, error), tracker *protocol.AuthorityTracker,
 	listServerKeys func() []signature.PublicKey, now func() time.Time,
 ) *tls.Config {

@@ -166,6 +166,6 @@ func TestClientCredentialFiles(t *testing.T) {
 // newClientConfig returns a TLS 1.3 client configuration that presents certificate and accepts
 // only servers whose identity key is in serverKeys.
 func newClientConfig(certificate tls.Certificate, serverKeys []signature.PublicKey) *tls.Config {
-	return newPinnedConfig(func() (*tls.Certificate, error) { return &certificate, nil }, nil,
+	return newVerifyingConfig(func() (*tls.Certificate, error) { return &certificate, nil }, nil,
 		func() []signature.PublicKey { return serverKeys }, time.Now)
 }

@@ -143,7 +143,7 @@ func (s *outcomeStream) takeRefusalRetry() (replica int, found bool) {
 	for replica := range s.refusals {
 		if r := &s.refusals[replica]; r.retryAt <= now && now < r.until && s.failureCount == 0 &&
 			s.node.link.IsConnected(replica) {
-			r.retryDelay = min(2*r.retryDelay, 2*refusalDuration)
+			r.retryDelay = eventloop.ComputeBackoff(r.retryDelay, 0, 2*refusalDuration)
 			r.retryAt = now + r.retryDelay
 			return replica, true
 		}

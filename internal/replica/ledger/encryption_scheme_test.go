@@ -24,7 +24,8 @@ func (f fixture) recoverShares(t *testing.T, session *protocoltest.Session) (sha
 	outcome := protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex))
 	requireEqual(t, "context", outcome.Descriptor.ComputeContext(), session.Context)
 	for _, receiver := range session.Receivers {
-		shares = append(shares, protocoltest.Require(receiver.RecoverShare(t.Context(), outcome.Record, outcome.RecoveryData)))
+		shares = append(shares, protocoltest.Require(receiver.RecoverShare(t.Context(), outcome.Record,
+			outcome.RecoveryData)))
 	}
 	return shares
 }

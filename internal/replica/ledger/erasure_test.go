@@ -34,7 +34,8 @@ func (f fixture) newConfirmation(
 	session *state.Session, releasesRecoveryData bool, signers ...uint8,
 ) *record.ConfirmShares {
 	keyRecord := protocoltest.Require(f.GetView().GetKeyRecord(session.CloseIndex))
-	digest := record.ComputeConfirmationDigest(f.Genesis.ClusterID, session.ID, keyRecord.Commitments, releasesRecoveryData)
+	digest := record.ComputeConfirmationDigest(f.Genesis.ClusterID, session.ID, keyRecord.Commitments,
+		releasesRecoveryData)
 	confirmation := record.Confirmation{OpenIndex: session.OpenIndex, ReleasesRecoveryData: releasesRecoveryData}
 	for _, signer := range signers {
 		key := f.Operators[session.Members[int(signer)%len(session.Members)].Operator].SigningKey

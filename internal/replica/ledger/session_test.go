@@ -129,7 +129,8 @@ func TestRecoveryDataIsDroppedByAReleaseOrTheNextGeneration(t *testing.T) {
 	f.CommitBody(release)
 	requireEqual(t, "decrease of stored bytes", f.GetView().Counters.StoredBytes < storedBytes, true)
 	f.requireRejection(t, release, state.ErrAlreadyApplied)
-	f.requireRejection(t, &record.ReleaseRecoveryData{IssueIndices: []uint64{sessions[2].CloseIndex, sessions[2].CloseIndex}},
+	f.requireRejection(t, &record.ReleaseRecoveryData{IssueIndices: []uint64{sessions[2].CloseIndex,
+		sessions[2].CloseIndex}},
 		state.ErrInvalid)
 	f.IssueKey("reshared", group.Ed25519)
 	for index, session := range sessions {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
@@ -111,7 +112,7 @@ func (r *Reader) retryDownloads(w *witness) {
 	w.downloads = slices.DeleteFunc(w.downloads, func(d *download) bool { return !d.segment.needsPieces() })
 	for _, d := range w.downloads {
 		if r.options.Loop.Now() >= d.retryTime {
-			d.isOverdue, d.retryDelay = true, min(2*d.retryDelay, gracePeriod)
+			d.isOverdue, d.retryDelay = true, eventloop.ComputeBackoff(d.retryDelay, 0, gracePeriod)
 			w.failureCount++
 			r.requestChunk(w, d)
 		}

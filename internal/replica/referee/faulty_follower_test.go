@@ -145,7 +145,8 @@ func (f *faultyFollower) forgeOutcome(victim protocol.Member) *protocol.Outcome 
 		Points: slices.Concat(slices.Repeat(generator.Append(nil), pve.ChunkCount),
 			slices.Repeat(victim.EncryptionKey, pve.ChunkCount)),
 	}}}
-	key.Dispute = &protocol.DisputeRecord{Receipts: []protocol.Receipt{receipt}, RecoveryDataDigest: recoveryData.ComputeDigest()}
+	key.Dispute = &protocol.DisputeRecord{Receipts: []protocol.Receipt{receipt},
+		RecoveryDataDigest: recoveryData.ComputeDigest()}
 	return &protocol.Outcome{Descriptor: descriptor, Record: key, RecoveryData: recoveryData}
 }
 

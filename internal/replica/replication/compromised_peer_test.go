@@ -41,7 +41,7 @@ func (c *testCluster) drawMessage(receiver *Node) body {
 	}
 	bodies := []body{
 		&announcement{superseded: drawBool(), phase: phase(c.random.IntN(5)), appliedIndex: drawIndex(),
-			grant: drawEntryID()},
+			rejoinEntry: drawEntryID()},
 		&pollResponse{id: id, initialized: drawBool(), term: drawNear(log.term), last: drawEntryID()},
 		&logRequest{id: id, previous: drawEntryID(), target: drawEntryID()},
 		&logResponse{id: id, result: logResult(c.random.IntN(5)), compacted: drawEntryID(), entries: entries},

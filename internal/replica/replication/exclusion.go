@@ -107,8 +107,8 @@ func (n *Node) listDownReplicas() (down replicaSet) {
 	return 0
 }
 
-// updateRejoinDeadline gives p downTicks to take a leader's grant, or no time if it is excluded already. An expired
-// deadline outlasts the outage of a third replica, which ends both the leadership and the exclusion.
+// updateRejoinDeadline gives p downTicks to take a leader's rejoin entry, or no time if it is excluded already. An
+// expired deadline outlasts the outage of a third replica, which ends both the leadership and the exclusion.
 func (n *Node) updateRejoinDeadline(p *peer, announced phase) {
 	switch {
 	case announced == phaseRunning:
@@ -118,7 +118,7 @@ func (n *Node) updateRejoinDeadline(p *peer, announced phase) {
 	case announced == phaseCatchingUp && p.phase != phaseCatchingUp:
 		p.catchUpStartTick = n.tickCount
 	}
-	// A disk of another branch takes every grant, and then refuses each source.
+	// A disk of another branch takes every rejoin entry, and then refuses each source.
 	isWaiting := announced == phaseRejoining ||
 		p.failedCatchUpCount > 0 && n.tickCount < p.catchUpStartTick+progressTicks<<(p.failedCatchUpCount-1)
 	switch {

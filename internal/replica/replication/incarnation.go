@@ -111,8 +111,8 @@ func (n *Node) startAnsweringChallenges(from *peer) {
 		return
 	}
 	n.answersChallenges = true
-	if n.needsGeneration() && n.hasClusterHistory() {
-		n.startGeneration() // A peer that starts later may know an earlier one.
+	if n.needsEra() && n.hasClusterHistory() {
+		n.startEra() // A peer that starts later may know an earlier one.
 	}
 	for _, p := range n.peers {
 		if p != from && n.isChallenger(p) {
@@ -175,18 +175,18 @@ func (n *Node) adoptIncarnation(p *peer, adopted incarnation) {
 }
 
 // handleLaterIncarnation draws a new boot if the process has just started with an old or empty disk. An incarnation
-// of a later generation can be older than the process, and peers without a history are no evidence that it is not.
+// of a later era can be older than the process, and peers without a history are no evidence that it is not.
 func (n *Node) handleLaterIncarnation(from *peer, e *envelope, m *announcement) {
 	later := e.incarnations[n.config.ID-1]
-	isSameGeneration := later.getGeneration() == n.incarnations[n.config.ID-1].getGeneration()
+	isSameEra := later.getEra() == n.incarnations[n.config.ID-1].getEra()
 	holderCount := 0
 	for _, p := range n.peers {
-		if p.hasStoredLocalBoot && (p.hasHistory || isSameGeneration) {
+		if p.hasStoredLocalBoot && (p.hasHistory || isSameEra) {
 			holderCount++
 		}
 	}
 	if n.hasStartedCatchUp || holderCount >= QuorumSize {
-		if isSameGeneration {
+		if isSameEra {
 			n.recordSupersession(from, e, m)
 		} else { // The peers of a lost machine address its boot too.
 			n.stopOnError(errSuperseded)

@@ -184,8 +184,8 @@ type announcement struct {
 	superseded   bool
 	phase        phase
 	appliedIndex uint64
-	// grant is the committed rejoin entry for the receiver's boot, or zero.
-	grant EntryID
+	// rejoinEntry is the committed rejoin entry for the receiver's boot, or zero.
+	rejoinEntry EntryID
 	// hasUpgradedDisk is the sender's Node.hasUpgradedDisk.
 	hasUpgradedDisk bool
 }
@@ -198,7 +198,7 @@ func (m *announcement) Transcode(c *wire.Codec) {
 	c.Bool(&m.superseded)
 	wire.Uint(c, &m.phase)
 	wire.Uint(c, &m.appliedIndex)
-	m.grant.Transcode(c)
+	m.rejoinEntry.Transcode(c)
 	c.Bool(&m.hasUpgradedDisk)
 }
 

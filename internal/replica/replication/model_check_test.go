@@ -132,7 +132,7 @@ func (r *modelReplica) computeHash() (hash uint64) {
 		}
 	}
 	for _, field := range [...]uint64{
-		uint64(r.log)<<32 | uint64(r.target), uint64(r.grant)<<32 | uint64(flags),
+		uint64(r.log)<<32 | uint64(r.target), uint64(r.rejoinEntry)<<32 | uint64(flags),
 		uint64(r.role)<<32 | uint64(r.term)<<24 | uint64(r.targetTerm)<<16 | uint64(r.initializedCount)<<8 | uint64(r.peers),
 	} {
 		hash = (hash ^ field) * 0x9e3779b97f4a7c15

@@ -48,8 +48,8 @@ type modelReplica struct {
 	log modelLog
 	// target is the best log of a poll so far, or the log to catch up to.
 	target modelLog
-	// grant is the log through this boot's rejoin entry, once a leader has appended one.
-	grant                       modelLog
+	// rejoinEntry is the log through this boot's rejoin entry, once a leader has appended one.
+	rejoinEntry                 modelLog
 	role                        modelRole
 	term, targetTerm            uint8
 	voted, initialized, damaged bool
@@ -184,10 +184,10 @@ func (m *model) visitRaftSteps(s *modelState, i int, visit modelVisitor) {
 		other := &s.replicas[j]
 		switch {
 		case j == i:
-		case r.role == roleLeader && other.role == roleRejoining && other.grant.getLastTerm() < r.term && !m.onlyCold:
+		case r.role == roleLeader && other.role == roleRejoining && other.rejoinEntry.getLastTerm() < r.term && !m.onlyCold:
 			next := *s
 			next.replicas[i].log = r.log.appendEntry(r.term)
-			next.replicas[j].grant = next.replicas[i].log
+			next.replicas[j].rejoinEntry = next.replicas[i].log
 			visit(&next, "appends a rejoin entry for", i, j)
 		case !other.isRunning() || other.term > r.term:
 		case r.role == roleLeader:
@@ -233,8 +233,8 @@ func (m *model) visitRejoinSteps(s *modelState, i int, visit modelVisitor) {
 	if m.mutation == mutationNoRejoin {
 		startCatchUp("skips the rejoin", max(r.log, modelGenesis), 1)
 	}
-	if r.grant != 0 && (s.committed.hasPrefix(r.grant) || m.mutation == mutationWarmWithoutCommit) {
-		startCatchUp("starts a warm rejoin", r.grant, r.grant.getLastTerm())
+	if r.rejoinEntry != 0 && (s.committed.hasPrefix(r.rejoinEntry) || m.mutation == mutationWarmWithoutCommit) {
+		startCatchUp("starts a warm rejoin", r.rejoinEntry, r.rejoinEntry.getLastTerm())
 	}
 	missingCount := m.replicaCount - bits.OnesCount8(r.peers)
 	term, isAllowed := r.getTally().decideTerm(m.getQuorumSize())

@@ -46,7 +46,7 @@ type Node struct {
 	incarnations        incarnationTable
 	incarnationsVersion uint64
 	rejoinNumber        rejoinNumber
-	// hasUpgradedDisk is set if the disk had a history but no generation at the start.
+	// hasUpgradedDisk is set if the disk had a history but no era at the start.
 	hasUpgradedDisk bool
 	// hasStartedCatchUp is set once the boot has left phaseRejoining. Its incarnation is final from then on.
 	hasStartedCatchUp bool
@@ -115,7 +115,7 @@ func NewNode(config Config) (*Node, error) {
 			fmt.Errorf("read the referee data directory: %w; if it is damaged, delete it, and the replica copies the state "+
 				"from its peers", err)
 	}
-	n.hasUpgradedDisk = n.log.initialized && n.log.lastIndex > genesisEntryID.Index && !n.hasGeneration()
+	n.hasUpgradedDisk = n.log.initialized && n.log.lastIndex > genesisEntryID.Index && !n.hasEra()
 	n.startBoot(n.incarnations[config.ID-1])
 	return n, nil
 }

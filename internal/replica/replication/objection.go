@@ -38,7 +38,7 @@ type claimState struct {
 	isRunning [ReplicaCount]bool
 	// confirmsLastRejoin marks the running peers that know no local boot after Node.rejoinNumber.
 	confirmsLastRejoin [ReplicaCount]bool
-	// hasUpgradedPeer is set once precedesGenerations has held for an announcement.
+	// hasUpgradedPeer is set once precedesEras has held for an announcement.
 	hasUpgradedPeer bool
 }
 
@@ -82,7 +82,7 @@ func (n *Node) updateClaimState(from *peer, e *envelope, m *announcement) {
 	if !n.hasEnoughChallengers() {
 		n.claim.deadlineTick = n.tickCount + objectionTimeoutTicks
 	}
-	n.claim.hasUpgradedPeer = n.claim.hasUpgradedPeer || precedesGenerations(from.id, e, m)
+	n.claim.hasUpgradedPeer = n.claim.hasUpgradedPeer || precedesEras(from.id, e, m)
 	n.claim.isRunning[from.id-1] = m.phase == phaseRunning
 	n.claim.confirmsLastRejoin[from.id-1] = m.phase == phaseRunning &&
 		e.incarnations != nil && e.incarnations[n.config.ID-1].number <= uint64(n.rejoinNumber)

@@ -63,9 +63,9 @@ type peer struct {
 	// exclusionSendTimes holds, by ReplicaID-1, the time of the last probe to boot that excluded that replica, or zero.
 	exclusionSendTimes [ReplicaCount]time.Duration
 
-	// grant is the committed rejoin entry for boot. proposedTerm is the term in which the
+	// rejoinEntry is the committed rejoin entry for boot. proposedTerm is the term in which the
 	// local replica last proposed one.
-	grant        EntryID
+	rejoinEntry  EntryID
 	proposedTerm uint64
 
 	// outgoingTransfer is the last state transfer to boot. A delayed request cannot reopen it.
@@ -135,7 +135,7 @@ func (n *Node) markUnreachable(p *peer) {
 
 func (n *Node) newAnnouncement(p *peer) *announcement {
 	return &announcement{challenge: p.challenge, echo: p.echo, phase: n.phase, appliedIndex: n.applied.Index,
-		grant: p.grant, hasUpgradedDisk: n.hasUpgradedDisk}
+		rejoinEntry: p.rejoinEntry, hasUpgradedDisk: n.hasUpgradedDisk}
 }
 
 func (n *Node) sendAnnouncement(p *peer) { n.sendMessage(p, n.newAnnouncement(p)) }
@@ -210,7 +210,7 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 		n.sendProbes() // The holders must confirm the withdrawal before they stop, which they may once p is ready.
 	}
 	n.proposeRejoins()
-	n.continueRejoin(p, m.grant)
+	n.continueRejoin(p, m.rejoinEntry)
 }
 
 // handleSupersession stops this process once two peers have confirmed a later one. One peer could be lying.
@@ -234,7 +234,7 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 		p.supersededBoots = append(p.supersededBoots[max(len(p.supersededBoots)+1-maxSupersededBoots, 0):], p.boot)
 	}
 	p.boot, p.challenge, p.incarnationsVersion = boot, n.drawNonce(), 0
-	p.phase, p.grant, p.proposedTerm, p.failedCatchUpCount = phaseStopped, EntryID{}, 0, 0
+	p.phase, p.rejoinEntry, p.proposedTerm, p.failedCatchUpCount = phaseStopped, EntryID{}, 0, 0
 	p.previousExclusion = p.health.report.exclusion
 	if p.isDistrusted() && boot != p.unconfirmedBoot {
 		p.previousExclusion = exclusion{}

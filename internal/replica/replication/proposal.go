@@ -138,7 +138,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 	}
 	for _, e := range entries {
 		if p, _ := n.parseRejoinEntry(e.GetData()); p != nil && n.phase != phaseStopped {
-			n.sendAnnouncement(p) // The new applied index confirms the leader's grant.
+			n.sendAnnouncement(p) // The new applied index confirms the leader's rejoinEntry.
 		}
 	}
 }

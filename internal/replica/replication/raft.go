@@ -48,9 +48,9 @@ func (n *Node) startRaft() {
 	}
 	n.config.Logger.Info("replica is running", "term", n.log.term, "applied_index", n.applied.Index, "last_index",
 		n.log.lastIndex)
-	n.acknowledgeGrant()
-	if n.needsGeneration() || n.rejoin.recovery.RestartTerm != 0 {
-		n.startGeneration()
+	n.acknowledgeRejoinEntry()
+	if n.needsEra() || n.rejoin.recovery.RestartTerm != 0 {
+		n.startEra()
 	}
 	n.raft, n.catchUp, n.rejoin, n.sourceError = node, nil, rejoinState{}, nil
 	n.failedEntry = nil // The new instance releases that entry again.
@@ -60,9 +60,9 @@ func (n *Node) startRaft() {
 	n.enterPhase(phaseRunning)
 }
 
-// acknowledgeGrant keeps the leader from sending again what a warm rejoin has copied. The granted entry is durable, and
-// belongs to the leader of its term.
-func (n *Node) acknowledgeGrant() {
+// acknowledgeRejoinEntry keeps the leader from sending again what a warm rejoin has copied. The rejoin entry is
+// durable, and belongs to the leader of its term.
+func (n *Node) acknowledgeRejoinEntry() {
 	c := n.catchUp
 	if c == nil || c.cold || c.wasRunning || c.target.Term != n.log.term || !n.log.containsEntryID(c.target) {
 		return

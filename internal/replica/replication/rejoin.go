@@ -92,7 +92,7 @@ func (n *Node) proposeRejoins() {
 		boot := p.boot
 		n.enqueueProposal(append([]byte{entryRejoin, byte(p.id)}, boot[:]...), func(result any, _ error) {
 			if entryID, committed := result.(EntryID); committed && p.boot == boot {
-				p.grant = entryID
+				p.rejoinEntry = entryID
 				n.sendAnnouncement(p)
 			}
 		})
@@ -108,19 +108,20 @@ func (n *Node) parseRejoinEntry(data []byte) (p *peer, boot nonce) {
 }
 
 // continueRejoin reacts to an announcement of p, which may grant a warm rejoin.
-func (n *Node) continueRejoin(p *peer, grant EntryID) {
+func (n *Node) continueRejoin(p *peer, rejoinEntry EntryID) {
 	switch {
-	case n.phase != phaseRejoining || n.hasWithdrawn() && !n.mayCopyRecoveredState(grant):
-	case grant.Index == 0:
+	case n.phase != phaseRejoining || n.hasWithdrawn() && !n.mayCopyRecoveredState(rejoinEntry):
+	case rejoinEntry.Index == 0:
 		if n.rejoin.poll == nil && !n.rejoin.refused {
 			n.retryRejoin()
 		}
-	case grant.Term > maxRejoinTerm || !n.isAppliedByOtherPeer(p, grant.Index):
-	case grant.Index <= n.applied.Index:
+	case rejoinEntry.Term > maxRejoinTerm || !n.isAppliedByOtherPeer(p, rejoinEntry.Index):
+	case rejoinEntry.Index <= n.applied.Index:
 		n.reportSourceError(p, newDivergenceError(n.applied))
 	default:
-		n.config.Logger.Info("warm rejoin", "granted_by", n.getName(p.id), "term", grant.Term, "index", grant.Index)
-		n.startCatchUp(&catchUp{target: grant, term: grant.Term, source: p})
+		n.config.Logger.Info("warm rejoin", "granted_by", n.getName(p.id), "term", rejoinEntry.Term, "index",
+			rejoinEntry.Index)
+		n.startCatchUp(&catchUp{target: rejoinEntry, term: rejoinEntry.Term, source: p})
 	}
 }
 

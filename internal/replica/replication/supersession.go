@@ -27,7 +27,7 @@ type supersession struct {
 	refuters replicaSet
 }
 
-// recordSupersession takes an announcement with a later incarnation of the local boot's generation.
+// recordSupersession takes an announcement with a later incarnation of the local boot's era.
 func (n *Node) recordSupersession(from *peer, e *envelope, m *announcement) {
 	s := &n.supersession
 	if s.deadlineTick == 0 {

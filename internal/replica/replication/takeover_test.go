@@ -248,7 +248,7 @@ func TestReplicaMovesBackWithEmptyOrOldDisk(t *testing.T) {
 	}
 }
 
-func TestDiskOfEarlierGenerationRejoinsOnSameMachine(t *testing.T) {
+func TestDiskOfEarlierEraRejoinsOnSameMachine(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	for _, disk := range []testDisk{newEmptyDisk(), c.getReplica(ids[2]).disk.clone()} {
 		c.replaceDisk(ids[2], disk)
@@ -344,7 +344,7 @@ func TestPeerCannotForgeOrReplayObjection(t *testing.T) {
 	}
 }
 
-func TestLaterBootOfSameDiskCopyHasHigherNumberInSameGeneration(t *testing.T) {
+func TestLaterBootOfSameDiskCopyHasHigherNumberInSameEra(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	r := c.getReplica(ids[0])
 	stored := r.node.incarnations[r.id-1]
@@ -353,7 +353,7 @@ func TestLaterBootOfSameDiskCopyHasHigherNumberInSameGeneration(t *testing.T) {
 	for _, r.clockOffset = range []time.Duration{time.Second, time.Second + time.Millisecond, year, year + time.Second,
 		50 * year} {
 		next := incarnation{number: r.node.computeBootNumber(stored)}
-		if next.number <= previous.number || next.getGeneration() != stored.getGeneration() {
+		if next.number <= previous.number || next.getEra() != stored.getEra() {
 			t.Fatalf("after %v, the number is %#x, and the one before %#x", r.clockOffset, next.number, previous.number)
 		}
 		previous = next

@@ -55,10 +55,10 @@ func (n *Node) loadWithdrawal() error {
 	return err
 }
 
-// mayCopyRecoveredState reports whether a withdrawn replica may follow grant, because it has missed a recovery
+// mayCopyRecoveredState reports whether a withdrawn replica may follow rejoinEntry, because it has missed a recovery
 // that may have chosen its branch.
-func (n *Node) mayCopyRecoveredState(grant EntryID) bool {
-	return grant.Index>>restartIndexShift > n.log.lastIndex>>restartIndexShift &&
+func (n *Node) mayCopyRecoveredState(rejoinEntry EntryID) bool {
+	return rejoinEntry.Index>>restartIndexShift > n.log.lastIndex>>restartIndexShift &&
 		len(n.divergence.conflicting) < QuorumSize
 }
 

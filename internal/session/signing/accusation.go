@@ -61,7 +61,7 @@ func (x *accuser) sendEvidence(a *accusation) {
 		x.sender.Send(replica.Key, a.submission)
 	}
 	if a.sendCount++; a.sendCount > evidenceBurstCount {
-		a.interval = min(2*a.interval, maxEvidenceResendInterval)
+		a.interval = eventloop.ComputeBackoff(a.interval, 0, maxEvidenceResendInterval)
 	}
 	a.timer = x.loop.Schedule(a.interval, func() { x.sendEvidence(a) })
 }

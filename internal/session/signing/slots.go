@@ -2,7 +2,7 @@ package signing
 
 import "slices"
 
-// slotQueue limits how many holders have a slot at once, and grants slots in the order of the requests.
+// slotQueue limits how many holders have a slot at once, and assigns slots in the order of the requests.
 type slotQueue struct {
 	freeCount int
 	waiting   []*slot
@@ -11,17 +11,17 @@ type slotQueue struct {
 // slot is one holder's position in a slotQueue. The zero value has none.
 type slot struct {
 	queue *slotQueue
-	// start is nil once the slot is granted.
+	// start is nil once the slot is assigned.
 	start func()
 }
 
 // requestSlot calls start once s has a slot, possibly before it returns.
 func (q *slotQueue) requestSlot(s *slot, start func()) {
 	s.queue, s.start, q.waiting = q, start, append(q.waiting, s)
-	q.grantSlots()
+	q.assignSlots()
 }
 
-func (q *slotQueue) grantSlots() {
+func (q *slotQueue) assignSlots() {
 	for q.freeCount > 0 && len(q.waiting) > 0 {
 		next, start := q.waiting[0], q.waiting[0].start
 		q.freeCount, q.waiting, next.start = q.freeCount-1, slices.Delete(q.waiting, 0, 1), nil
@@ -33,13 +33,13 @@ func (s *slot) isRequested() bool { return s.queue != nil }
 
 // releaseSlot frees the slot or withdraws the request for it, if there is one.
 func (s *slot) releaseSlot() {
-	q, isGranted := s.queue, s.start == nil
+	q, isAssigned := s.queue, s.start == nil
 	*s = slot{}
 	switch {
 	case q == nil:
-	case isGranted:
+	case isAssigned:
 		q.freeCount++
-		q.grantSlots()
+		q.assignSlots()
 	default:
 		q.waiting = slices.DeleteFunc(q.waiting, func(other *slot) bool { return other == s })
 	}

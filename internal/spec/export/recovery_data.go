@@ -97,7 +97,9 @@ func (r *LedgerReader) ScanRecoveryData(
 	return r.lines.Err()
 }
 
-func parseRecoveryDataLine(view *ledger.View, text []byte) (issueIndex uint64, recoveryData *protocol.RecoveryData, err error) {
+func parseRecoveryDataLine(
+	view *ledger.View, text []byte,
+) (issueIndex uint64, recoveryData *protocol.RecoveryData, err error) {
 	var line recoveryDataLine
 	if err := wire.DecodeJSON(text, &line); err != nil {
 		return 0, nil, err

@@ -54,7 +54,8 @@ type DisputeRecord struct {
 	Acknowledgements []Acknowledgement
 	// Receipts holds one per qualified dealer that needed a justification, in ascending index order.
 	Receipts []Receipt
-	// RecoveryDataDigest is the digest of the RecoveryData. It is zero unless a receipt is that of a verifiable encryption.
+	// RecoveryDataDigest is the digest of the RecoveryData. It is zero unless a receipt is that of a verifiable
+	// encryption.
 	RecoveryDataDigest Digest
 }
 

@@ -42,8 +42,8 @@ func (r *RecoveryData) Transcode(c *wire.Codec) { wire.List(c, &r.Groups, MaxCom
 // ComputeDigest returns the value of DisputeRecord.RecoveryDataDigest.
 func (r *RecoveryData) ComputeDigest() Digest { return ComputeDigest("recovery", wire.Encode(r)) }
 
-// NewRecoveryData sums the verifiable encryptions among valid justifications, which must be in ascending dealer order, and
-// returns nil if there is none. Recipients with the same set of justifying dealers share a group.
+// NewRecoveryData sums the verifiable encryptions among valid justifications, which must be in ascending dealer order,
+// and returns nil if there is none. Recipients with the same set of justifying dealers share a group.
 func (s *Session) NewRecoveryData(checks []*JustificationCheck) *RecoveryData {
 	checks = slices.DeleteFunc(slices.Clone(checks),
 		func(check *JustificationCheck) bool { return check.Ciphertext == nil })
@@ -71,8 +71,8 @@ func (s *Session) NewRecoveryData(checks []*JustificationCheck) *RecoveryData {
 	return recoveryData
 }
 
-// FitsRecoveryDataLimit reports whether receipts and their recovery data take no more bytes than if t dealers had justified
-// for the same f members. That keeps a key of 21 of 31 below 20 KB. It does not apply to a reshare.
+// FitsRecoveryDataLimit reports whether receipts and their recovery data take no more bytes than if t dealers had
+// justified for the same f members. That keeps a key of 21 of 31 below 20 KB. It does not apply to a reshare.
 // Signed pads need no recovery data, so all n dealers can use them. They never count as more than encryptions.
 func (s *Session) FitsRecoveryDataLimit(receipts []Receipt) bool {
 	threshold, faultLimit := int(s.Threshold), s.GetFaultLimit()
@@ -158,7 +158,9 @@ func (s *Session) sumJustifications(target *RecoveryDataGroup, checks []*Justifi
 
 // RecoverShare returns the member's share when DeriveShare reports ErrShareNeedsRecoveryData.
 // It can take about a minute, so callers run it in the background.
-func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recoveryData *RecoveryData) (group.Scalar, error) {
+func (r *Receiver) RecoverShare(
+	ctx context.Context, record *KeyRecord, recoveryData *RecoveryData,
+) (group.Scalar, error) {
 	s := r.Session
 	if record.Dispute == nil || recoveryData == nil || recoveryData.ComputeDigest() != record.Dispute.RecoveryDataDigest {
 		return nil, fmt.Errorf("the recovery data of session %s is missing or does not match the key record", s.SessionID)

@@ -111,7 +111,8 @@ func decodeFullClaim(claim *record.OutcomeClaim, findHeaders HeaderFinder) (*Out
 	if len(session.GetDealers()) != len(session.Members) || !isBound && !hasAuthenticHeader(session, key.Headers) {
 		return nil, nil
 	}
-	if claim.RecoveryData != nil && (key.Dispute == nil || claim.RecoveryData.ComputeDigest() != key.Dispute.RecoveryDataDigest) {
+	if claim.RecoveryData != nil &&
+		(key.Dispute == nil || claim.RecoveryData.ComputeDigest() != key.Dispute.RecoveryDataDigest) {
 		return nil, errors.New("the key record does not name this recovery data")
 	}
 	key.Hints = claim.Hints

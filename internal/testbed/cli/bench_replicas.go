@@ -54,7 +54,7 @@ The last line is: keys_per_s=N p50_ms=N p99_ms=N failed=N max_cpu_ms_per_key=N m
 	set.IntVar(&options.Concurrency, "concurrency", 512, "most outstanding creates")
 	set.Float64Var(&options.CreatesPerSecond, "creates-per-second", 0, "mean rate of creates (default: no limit)")
 	set.BoolVar(&options.IsDisputed, "disputed", false, "issue the records of committees with ten faulty members")
-	set.BoolVar(&options.IsPinned, "pin", false, "give each replica two cores of its own, with taskset")
+	set.BoolVar(&options.HasOwnCores, "pin", false, "give each replica two cores of its own, with taskset")
 	return cmd
 }
 

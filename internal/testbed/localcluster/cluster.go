@@ -119,7 +119,7 @@ func Start(ctx context.Context, s *scenario.Scenario, options Options) (_ *Clust
 }
 
 func (c *Cluster) startNodes(ctx context.Context, s *scenario.Scenario) (err error) {
-	if err := c.pinOperators(s.Cluster.OperatorCPUFraction); err != nil {
+	if err := c.confineOperators(s.Cluster.OperatorCPUFraction); err != nil {
 		return err
 	}
 	if c.options.TraceDirectory != "" {
@@ -178,20 +178,20 @@ func (c *Cluster) getWorkPath(elements ...string) string {
 	return filepath.Join(c.Directory, "testbed", filepath.Join(elements...))
 }
 
-// pinOperators confines the operators to a fraction of the cores, unless that is 0.
-func (c *Cluster) pinOperators(fraction float64) error {
+// confineOperators confines the operators to a fraction of the cores, unless that is 0.
+func (c *Cluster) confineOperators(fraction float64) error {
 	if fraction == 0 {
 		return nil
 	}
 	cpus, err := usage.ListAllowedCPUs()
 	if err == nil {
-		c.operatorPrefix, err = BuildPinningPrefix(cpus[:int(math.Ceil(fraction*float64(len(cpus))))])
+		c.operatorPrefix, err = BuildAffinityPrefix(cpus[:int(math.Ceil(fraction*float64(len(cpus))))])
 	}
 	return err
 }
 
-// BuildPinningPrefix returns a command that confines its arguments to cpus.
-func BuildPinningPrefix(cpus []int) ([]string, error) {
+// BuildAffinityPrefix returns a command that confines its arguments to cpus.
+func BuildAffinityPrefix(cpus []int) ([]string, error) {
 	taskset, err := exec.LookPath("taskset")
 	if err != nil {
 		return nil, fmt.Errorf("pinning nodes to cores needs taskset from util-linux: %w", err)

@@ -33,8 +33,8 @@ type Options struct {
 	WorkerCount int
 	// IsDisputed selects the record of a committee with the most faulty members, instead of a unanimous one.
 	IsDisputed bool
-	// IsPinned gives each replica two cores on which no other node runs.
-	IsPinned bool
+	// HasOwnCores gives each replica two cores on which no other node runs.
+	HasOwnCores bool
 	// Concurrency bounds the outstanding creates, and CreatesPerSecond, unless it is 0, their rate.
 	Concurrency      int
 	CreatesPerSecond float64
@@ -64,7 +64,7 @@ type ReplicaCost struct {
 
 // Run measures a new local cluster.
 func Run(ctx context.Context, options Options) (_ *Result, err error) {
-	prefixes, err := buildPinningPrefixes(options.IsPinned)
+	prefixes, err := buildAffinityPrefixes(options.HasOwnCores)
 	if err != nil {
 		return nil, err
 	}
@@ -99,8 +99,8 @@ func (o *Options) prepareCommand(node *cluster.Node, command *exec.Cmd) {
 	}
 }
 
-// buildPinningPrefixes returns what precedes the command of each replica, and then that of all other nodes.
-func buildPinningPrefixes(isPinned bool) (prefixes [protocol.RefereeCount + 1][]string, err error) {
+// buildAffinityPrefixes returns what precedes the command of each replica, and then that of all other nodes.
+func buildAffinityPrefixes(isPinned bool) (prefixes [protocol.RefereeCount + 1][]string, err error) {
 	cpus, err := usage.ListAllowedCPUs()
 	if err != nil || !isPinned {
 		return prefixes, err
@@ -113,7 +113,7 @@ func buildPinningPrefixes(isPinned bool) (prefixes [protocol.RefereeCount + 1][]
 		if index < protocol.RefereeCount {
 			assigned = assigned[:replicaCoreCount]
 		}
-		if prefixes[index], err = localcluster.BuildPinningPrefix(assigned); err != nil {
+		if prefixes[index], err = localcluster.BuildAffinityPrefix(assigned); err != nil {
 			break
 		}
 	}

@@ -178,7 +178,7 @@ func (f *fetcher) adaptToResponse(duration time.Duration) {
 func (f *fetcher) adaptToTimeout() {
 	f.pageBytes, f.timedOutLinks[f.linkIndex] = minPageBytes, true
 	if len(f.timedOutLinks) > len(f.failures)/2 {
-		f.pageTimeout = min(2*f.pageTimeout, maxPageTimeout)
+		f.pageTimeout = eventloop.ComputeBackoff(f.pageTimeout, 0, maxPageTimeout)
 		clear(f.timedOutLinks)
 	}
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 )
 
-// FindEncodedRecoveryData returns the encoded protocol.RecoveryData of the Issue at issueIndex, or nil if none is stored.
+// FindEncodedRecoveryData returns the encoded protocol.RecoveryData of the Issue at issueIndex, or nil if none is
+// stored.
 func (v *View) FindEncodedRecoveryData(issueIndex uint64) ([]byte, error) {
 	return FindStoredRecoveryData(v.Rows, issueIndex)
 }
@@ -19,7 +20,8 @@ func FindStoredRecoveryData(rows table.Reader, issueIndex uint64) ([]byte, error
 // ListMissingRecoveryData returns at most limit (1 or more) issue indices, from startIndex on, whose recovery data
 // a rebuild or a replay has not received and no entry has released.
 func (v *View) ListMissingRecoveryData(startIndex uint64, limit int) (indices []uint64, err error) {
-	start, end := table.MissingRecoveryData.NewIndexKey(min(startIndex, v.Size)), table.MissingRecoveryData.NewIndexKey(v.Size)
+	start, end := table.MissingRecoveryData.NewIndexKey(min(startIndex, v.Size)),
+		table.MissingRecoveryData.NewIndexKey(v.Size)
 	err = table.ScanRows(v.Rows, start, end, func(index *table.IndexRow) bool {
 		indices = append(indices, uint64(*index))
 		return len(indices) < limit

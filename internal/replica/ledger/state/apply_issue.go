@@ -44,7 +44,7 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 
 // prepareGeneration returns the part of an Issue that needs no key record.
 func prepareGeneration(view *View, session *closingSession, isDisputed bool) (mutation, error) {
-	pinEpochs, err := preparePinEpochs(view, session)
+	retainEpochs, err := prepareEpochRetention(view, session)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func prepareGeneration(view *View, session *closingSession, isDisputed bool) (mu
 			counters.Keys++
 		} else {
 			counters.Reshares++
-			pinEpochs(t)
+			retainEpochs(t)
 			t.supersedeGeneration(&session.previous)
 		}
 		if releaseRecovery != nil {

@@ -15,17 +15,17 @@ import (
 // unconfirmedRow exists for each current generation from a reshare that t members have not confirmed.
 type unconfirmedRow struct {
 	openIndex uint64
-	// pinnedEpochs are those of the key's earlier generations, back to the last confirmed one.
-	pinnedEpochs []record.EpochID
+	// retainedEpochs are those of the key's earlier generations, back to the last confirmed one.
+	retainedEpochs []record.EpochID
 }
 
 func (r *unconfirmedRow) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.openIndex)
-	wire.List(c, &r.pinnedEpochs, math.MaxInt32)
+	wire.List(c, &r.retainedEpochs, math.MaxInt32)
 }
 
-// preparePinEpochs returns the part of a reshare's issue that keeps the previous members' epochs from erasure.
-func preparePinEpochs(view *View, session *closingSession) (mutation, error) {
+// prepareEpochRetention returns the part of a reshare's issue that keeps the previous members' epochs from erasure.
+func prepareEpochRetention(view *View, session *closingSession) (mutation, error) {
 	if session.Generation == 0 || !view.Rules.ErasesEpochs {
 		return func(*transaction) {}, nil
 	}
@@ -33,15 +33,15 @@ func preparePinEpochs(view *View, session *closingSession) (mutation, error) {
 	hasPrevious, err := view.Rows.FindRow(previousKey, row)
 	row.openIndex = session.OpenIndex
 	for _, member := range session.previous.Members {
-		if !slices.Contains(row.pinnedEpochs, member) {
-			row.pinnedEpochs = append(row.pinnedEpochs, member)
+		if !slices.Contains(row.retainedEpochs, member) {
+			row.retainedEpochs = append(row.retainedEpochs, member)
 		}
 	}
 	return func(t *transaction) {
 		if hasPrevious {
 			t.writer.Delete(previousKey)
 			// An earlier backup ends with a generation that was never confirmed, so it does not cover these epochs.
-			for _, id := range row.pinnedEpochs {
+			for _, id := range row.retainedEpochs {
 				if view.Registry.Operators[id.Operator].FindEpoch(id.Epoch) == nil {
 					t.writeRow(newRetirementKey(id), (*table.IndexRow)(&t.index))
 				}

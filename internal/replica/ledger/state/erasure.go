@@ -107,7 +107,7 @@ func (v *View) ListEpochStatesAt(backupSize uint64, operators []*Operator) ([]Ep
 		return states, nil
 	}
 	return states, table.ScanTable(v.Rows, table.Unconfirmed, func(row *unconfirmedRow) {
-		for _, id := range row.pinnedEpochs {
+		for _, id := range row.retainedEpochs {
 			if state := retired[id]; state != nil {
 				state.UnconfirmedKeyCount++
 			}

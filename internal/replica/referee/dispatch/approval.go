@@ -3,6 +3,7 @@ package dispatch
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -25,7 +26,7 @@ func (d *dispatcher) requestApproval(r *run, retryDelay time.Duration) {
 			d.Send(replica.Key, request)
 		}
 	}
-	d.Schedule(retryDelay, func() { d.requestApproval(r, min(2*retryDelay, maxApprovalRetryDelay)) })
+	d.Schedule(retryDelay, func() { d.requestApproval(r, eventloop.ComputeBackoff(retryDelay, 0, maxApprovalRetryDelay)) })
 }
 
 // handleApprovalRequest approves only this replica's current leader.

@@ -75,7 +75,9 @@ func (t *recoveryDataTracker) handleCommit(event machine.Committed) {
 }
 
 // trackRecoveryData starts to collect the confirmations of an issued key, if it has recovery data.
-func (t *recoveryDataTracker) trackRecoveryData(session *state.Session, record *protocol.KeyRecord) *trackedRecoveryData {
+func (t *recoveryDataTracker) trackRecoveryData(
+	session *state.Session, record *protocol.KeyRecord,
+) *trackedRecoveryData {
 	if tracked, found := t.tracked.Get(session.ID); found || record.GetEncryptionRecipients() == 0 {
 		return tracked
 	}

@@ -217,7 +217,7 @@ func (w *writer) scheduleResend(s *pendingSegment, delay time.Duration) {
 			}
 		}
 		w.RecordMetric(resendsMetric, sentCount)
-		w.scheduleResend(s, min(2*delay, maxResendDelay))
+		w.scheduleResend(s, eventloop.ComputeBackoff(delay, 0, maxResendDelay))
 	})
 }
 

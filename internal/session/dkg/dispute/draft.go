@@ -66,7 +66,8 @@ func (d *dispute) trimDealers(qualified protocol.IndexSet) (protocol.IndexSet, [
 		}
 		return dealerCounts[receipt.Recipients]
 	}
-	for qualified.Count() > int(s.Threshold) && len(receipts) > 0 && (s.IsReshare() || !s.FitsRecoveryDataLimit(receipts)) {
+	for qualified.Count() > int(s.Threshold) && len(receipts) > 0 &&
+		(s.IsReshare() || !s.FitsRecoveryDataLimit(receipts)) {
 		dropped := slices.MinFunc(receipts, func(a, b protocol.Receipt) int {
 			return cmp.Compare(computeRank(a), computeRank(b))
 		}).Dealer

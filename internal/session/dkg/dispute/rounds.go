@@ -3,6 +3,7 @@ package dispute
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
@@ -176,7 +177,7 @@ func (d *dispute) evaluateRounds() {
 	}
 	for d.hasPassed(d.retransmitTime) {
 		d.broadcastUpdate(d.served)
-		d.retransmitInterval = min(2*d.retransmitInterval, maxRetransmitInterval)
+		d.retransmitInterval = eventloop.ComputeBackoff(d.retransmitInterval, 0, maxRetransmitInterval)
 		d.lastRetransmitTime, d.retransmitTime = d.now, d.now+d.retransmitInterval
 		d.nextTime = d.now // The next evaluation verifies the answers that have waited for a quorum.
 	}

@@ -20,11 +20,11 @@ const (
 // Store is a write-through cache. Each read has the result that the underlying store could give at that time.
 type Store struct {
 	kv.Store
-	generationBytes int
+	mapCapacityBytes int
 
 	mutex sync.Mutex
 	// current and previous map a key to its immutable value, which is nil for an absent key. Once current holds
-	// generationBytes, it replaces previous.
+	// mapCapacityBytes, it replaces previous.
 	current, previous map[string][]byte
 	currentBytes      int
 	// startedCount and runningCount count the commits that change rows. The cache holds no key that a running one writes.
@@ -34,12 +34,12 @@ type Store struct {
 
 // New returns a cache of about capacityBytes for store, which nothing else may write.
 func New(store kv.Store, capacityBytes int) *Store {
-	return &Store{Store: store, generationBytes: capacityBytes / 2, current: make(map[string][]byte)}
+	return &Store{Store: store, mapCapacityBytes: capacityBytes / 2, current: make(map[string][]byte)}
 }
 
 // insertRow requires the mutex.
 func (s *Store) insertRow(key string, value []byte) {
-	if s.currentBytes >= s.generationBytes {
+	if s.currentBytes >= s.mapCapacityBytes {
 		s.previous, s.current, s.currentBytes = s.current, make(map[string][]byte, len(s.current)), 0
 	}
 	s.current[key] = value
@@ -95,7 +95,7 @@ type batch struct {
 }
 
 func (b *batch) recordWrite(key, value []byte) {
-	if b.writeBytes += len(key) + len(value) + rowOverheadBytes; b.writeBytes > b.store.generationBytes {
+	if b.writeBytes += len(key) + len(value) + rowOverheadBytes; b.writeBytes > b.store.mapCapacityBytes {
 		b.writes = nil
 	}
 	if b.writes != nil {

@@ -10,12 +10,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-func TestOldDiskLearnsLaterGenerationAfterEmptyDisksStoreItsBoot(t *testing.T) {
+func TestOldDiskLearnsLaterEraAfterEmptyDisksStoreItsBoot(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	id, survivor, wiped := ids[0], ids[1], ids[2:]
 	oldDisk := c.getReplica(id).disk.clone()
-	c.getReplica(id).node.startGeneration()
-	generation := c.getReplica(id).node.incarnations[id-1].getGeneration()
+	c.getReplica(id).node.startEra()
+	era := c.getReplica(id).node.incarnations[id-1].getEra()
 	c.runUnderLoad(time.Second)
 	c.crashReplicas(ids...)
 	c.replaceDisk(id, oldDisk)
@@ -30,8 +30,8 @@ func TestOldDiskLearnsLaterGenerationAfterEmptyDisksStoreItsBoot(t *testing.T) {
 	c.waitUntil("the empty disks store the boot", 5*time.Second, func() bool {
 		return !slices.ContainsFunc(wiped, func(peer ReplicaID) bool { return !r.node.getPeer(peer).hasStoredLocalBoot })
 	})
-	if actual := r.node.incarnations[id-1].getGeneration(); actual >= generation {
-		t.Fatalf("the old disk has generation %d, expected less than %d", actual, generation)
+	if actual := r.node.incarnations[id-1].getEra(); actual >= era {
+		t.Fatalf("the old disk has era %d, expected less than %d", actual, era)
 	}
 
 	c.blocked[id][survivor] = false
@@ -73,7 +73,7 @@ func connectLostMachines(t *testing.T, wiped ...ReplicaID) (recovered, lost *tes
 	return c, lost
 }
 
-// Beside a surviving disk, the restored replicas keep the generation of the lost machines until the recovery.
+// Beside a surviving disk, the restored replicas keep the era of the lost machines until the recovery.
 func TestKnownIssueLostMachineStopsReplicaThatAwaitsItsRecovery(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.commitCommands(ids[0], 5)
@@ -108,7 +108,7 @@ func TestLostMachineWithEmptyDiskDoesNotSupersedeRecoveredReplica(t *testing.T) 
 	}
 }
 
-func TestEmptyDiskThatMissesARecoveryBesideAnUpgradedDiskStartsAGeneration(t *testing.T) {
+func TestEmptyDiskThatMissesARecoveryBesideAnUpgradedDiskStartsAnEra(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.commitCommands(ids[0], 5)
 	c.clock.Advance(time.Second)
@@ -121,8 +121,8 @@ func TestEmptyDiskThatMissesARecoveryBesideAnUpgradedDiskStartsAGeneration(t *te
 	c.requireWaiting(ids[4], "of 5")
 	c.recoverReplicas(1000, ids[:4]...)
 	c.waitForConvergence(ids...)
-	if !c.getReplica(ids[4]).node.hasGeneration() {
-		t.Fatalf("replica %d runs without a generation", ids[4])
+	if !c.getReplica(ids[4]).node.hasEra() {
+		t.Fatalf("replica %d runs without an era", ids[4])
 	}
 }
 
