@@ -15,6 +15,8 @@ An archive needed a machine with its own disk, held every vault ID in plaintext,
 
 The archiver takes the secret from two replicas that agree, because one could otherwise make it write an archive that nobody can open. Replicas serve it only from protocol version 6, so that a rollback can still restore.
 
+Directories and backup files were at first encrypted too, which [broke a released command](bugs/verify-backup-needs-a-key.md). They now need `--encrypt`.
+
 ## The bucket
 
 The client is minio-go. Its default credential chain can contact a metadata address, so `objectstore` passes static credentials and requires an endpoint. Each page is one immutable object, and a follower polls every 5 s. Rewriting a growing last object would make fewer objects, but it could destroy recorded pages, and it rules out Object Lock.

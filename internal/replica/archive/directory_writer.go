@@ -77,9 +77,13 @@ func (w *DirectoryWriter) ResumeArchive(ctx context.Context, rebuilder *ledger.R
 
 // WritePage implements PageWriter. The page survives a power loss once it returns.
 func (w *DirectoryWriter) WritePage(page *Page) error {
-	if w.end.fileStart == 0 || w.end.frames.key != w.files.Key ||
+	key := w.files.Key
+	if w.files.KeepsPlaintext {
+		key = w.end.frames.key
+	}
+	if w.end.fileStart == 0 || w.end.frames.key != key ||
 		w.end.frames.byteCount >= w.FileSize && w.end.fileStart < w.end.size {
-		frames, start := encodeFileStart(w.files.Genesis, w.files.Key)
+		frames, start := encodeFileStart(w.files.Genesis, key)
 		// The scan under the lock found no page that starts here. After a crash, an empty file would count as damage.
 		if err := fileio.ReplaceFile(filepath.Join(w.directory, formatFileName(w.end.size)), start, 0o600); err != nil {
 			return err

@@ -37,6 +37,8 @@ type Files struct {
 	Genesis  *protocol.Genesis
 	// Key may be nil if no file is encrypted.
 	Key *Key
+	// KeepsPlaintext makes a DirectoryWriter use Key only after an encrypted file. A Bucket is always encrypted.
+	KeepsPlaintext bool
 }
 
 // archiveHead says how far the archive has been synced. It tells a truncation from a write that a crash interrupted.

@@ -16,7 +16,7 @@ var ErrEncrypted = errors.New("the backup is encrypted")
 // keyID tells a wrong key from damage.
 type keyID [16]byte
 
-// Key encrypts the pages in a cluster's backups. Nil writes plaintext, as the releases before protocol version 6 did.
+// Key encrypts the pages in a cluster's backups. Nil writes plaintext.
 type Key struct {
 	id   keyID
 	aead cipher.AEAD

@@ -26,10 +26,7 @@ func TestPlaintextArchiveContinuesEncrypted(t *testing.T) {
 	f.IssueKey("later-customer", group.Ed25519)
 	requireNoError(t, extendArchive(t, f, encrypted, replayed))
 
-	var content []byte
-	for _, path := range protocoltest.Require(filepath.Glob(filepath.Join(directory, "*"))) {
-		content = append(content, protocoltest.Require(os.ReadFile(path))...)
-	}
+	content := readAllFiles(directory)
 	if !bytes.Contains(content, []byte("earlier-customer")) || bytes.Contains(content, []byte("later-customer")) {
 		t.Error("expected only the earlier vault ID in plaintext")
 	}
@@ -47,4 +44,31 @@ func TestPlaintextArchiveContinuesEncrypted(t *testing.T) {
 			t.Errorf("the archive was extended although it %s", expected)
 		}
 	}
+}
+
+func TestDirectoryKeepsTheEncryptionOfItsLastFile(t *testing.T) {
+	f, directory, replayed := newFixture(), t.TempDir(), kvtest.NewMemory()
+	files := openDirectory(f, directory)
+	for _, step := range []struct {
+		vaultID                     string
+		keepsPlaintext, isPlaintext bool
+	}{{"first-customer", true, true}, {"second-customer", true, true}, {"third-customer", false, false},
+		{"fourth-customer", true, false}} {
+		f.IssueKey(step.vaultID, group.Ed25519)
+		files.KeepsPlaintext = step.keepsPlaintext
+		requireNoError(t, extendArchive(t, f, files, replayed))
+		if isPlaintext := bytes.Contains(readAllFiles(directory), []byte(step.vaultID)); isPlaintext != step.isPlaintext {
+			t.Errorf("isPlaintext is %t for %s, expected %t", isPlaintext, step.vaultID, step.isPlaintext)
+		}
+	}
+	if size, err := restoreArchive(t, f, files); err != nil || size != f.GetView().Size {
+		t.Errorf("%d of %d entries restore with error %v", size, f.GetView().Size, err)
+	}
+}
+
+func readAllFiles(directory string) (content []byte) {
+	for _, path := range protocoltest.Require(filepath.Glob(filepath.Join(directory, "*"))) {
+		content = append(content, protocoltest.Require(os.ReadFile(path))...)
+	}
+	return content
 }

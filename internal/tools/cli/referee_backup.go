@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,17 +25,19 @@ import (
 // bucketPollInterval limits a following archive to 17,280 objects a day. The witnesses hold the entries in between.
 const bucketPollInterval = 5 * time.Second
 
+var errNoArchiveKey = errors.New("--encrypt needs protocol version 6; finish the upgrade first")
+
 type backupFlags struct {
-	output, replayDirectory string
-	follow, skipRecord      bool
+	output, replayDirectory     string
+	follow, skipRecord, encrypt bool
 }
 
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup [--output ARCHIVE [--follow]]", Args: cobra.NoArgs,
 		Short: "Create or extend the referee's archive, or write a backup file to standard output",
-		Long: `Append the certified ledger entries that the archive lacks, encrypt and sync them, and verify them by replay.
-Any replica's key file decrypts the archive. A bucket needs --replay-directory, and the variables AWS_ENDPOINT_URL,
-AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+		Long: `Append the certified ledger entries that the archive lacks, sync them, and verify them by replay.
+A bucket is always encrypted. It needs --replay-directory, and the variables AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and
+AWS_SECRET_ACCESS_KEY. A directory or a backup file holds vault IDs in plaintext unless you pass --encrypt.
 
 If an erasure, admission or retirement waits for a backup, the command then records how far the archive reaches.
 Operators erase secrets that only shorter backups need, so keep the archive.
@@ -46,6 +49,10 @@ The profile must be an archivist's or an administrator's. --timeout limits the t
 	cmd.Flags().StringVar(&flags.output, "output", "", "directory of the `ARCHIVE`, or s3://BUCKET/PREFIX")
 	cmd.Flags().BoolVar(&flags.follow, "follow", false, "extend the archive until SIGINT or SIGTERM, through any outage")
 	cmd.Flags().BoolVar(&flags.skipRecord, "no-record", false, "never record the archive: for one that will not be kept")
+	// Off by default, because `verify-backup --genesis` cannot read the result. It hides the vault IDs: turn it on where
+	// others can read the files. See journal/bugs/verify-backup-needs-a-key.md.
+	cmd.Flags().BoolVar(&flags.encrypt, "encrypt", false,
+		"encrypt new pages, for which any replica's key file is the key; an encrypted archive stays encrypted")
 	cmd.Flags().StringVar(&flags.replayDirectory, "replay-directory", "",
 		"`DIRECTORY` of the replayed ledger, a cache as large as the archive (default: --output with the suffix .replay)")
 	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
@@ -57,17 +64,11 @@ The profile must be an archivist's or an administrator's. --timeout limits the t
 		case flags.output == "" && (flags.follow || flags.replayDirectory != "" || cmd.Flags().Changed("output")):
 			return command.NewUsageError("expected --output DIRECTORY")
 		case flags.output == "":
-			return call.writeBackupFile(ctx, options)
+			return call.writeBackupFile(ctx, options, flags.encrypt)
+		case flags.follow:
+			return ignoreInterrupt(ctx, call.extendArchive(ctx, options, flags))
 		}
-		for {
-			err := call.extendArchive(ctx, options, flags)
-			if flags.follow {
-				err = ignoreInterrupt(ctx, err)
-			}
-			if !errors.Is(err, archiver.ErrSecretAvailable) {
-				return err
-			}
-		}
+		return call.extendArchive(ctx, options, flags)
 	})
 }
 
@@ -110,12 +111,14 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 	if objectstore.IsURL(flags.output) {
 		options.PollInterval = bucketPollInterval
 	}
-	files := archive.Files{Genesis: c.genesis}
+	files := archive.Files{Genesis: c.genesis, KeepsPlaintext: !flags.encrypt}
 	if files.Location, err = archive.OpenLocation(flags.output, newStorageOptions(timeout, c.stderr)); err != nil {
 		return command.WithExitStatus(command.ExitUsage, err)
 	}
 	if files.Key, err = fetchArchiveKey(ctx, &options, timeout); err != nil {
 		return fmt.Errorf("the archive in %s was not extended: %w", flags.output, err)
+	} else if files.Key == nil && flags.encrypt {
+		return errNoArchiveKey
 	}
 	directory, err := archiver.OpenDirectory(ctx, files, flags.replayDirectory, options.Logger)
 	if err != nil {
@@ -162,10 +165,12 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 	return err
 }
 
-func (c *adminInvocation) writeBackupFile(ctx context.Context, options archiver.Options) error {
-	key, err := fetchArchiveKey(ctx, &options, c.timeout)
-	if err != nil {
-		return fmt.Errorf("the backup file is incomplete: %w", err)
+func (c *adminInvocation) writeBackupFile(ctx context.Context, options archiver.Options, encrypts bool) (err error) {
+	var key *archive.Key
+	if encrypts {
+		if key, err = fetchArchiveKey(ctx, &options, c.timeout); key == nil {
+			return fmt.Errorf("the backup file is incomplete: %w", cmp.Or(err, errNoArchiveKey))
+		}
 	}
 	writer := archive.NewFileWriter(c.stdout, c.genesis, key)
 	options.Archive = archive.NewUnreplayed(c.genesis, writer)

@@ -23,11 +23,11 @@ import (
 type verifyBackupFlags struct{ genesisPath, configPath, profilePath string }
 
 func newVerifyBackupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify-backup BACKUP --config FILE|--profile FILE", Args: cobra.ExactArgs(1),
+	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis FILE|--config FILE|--profile FILE", Args: cobra.ExactArgs(1),
 		Short: "Verify every record of an archive or a backup file, by restoring it in a temporary directory",
 		Long: `Verify every record of an archive or a backup file, by restoring it in a temporary directory.
-BACKUP is a path or s3://BUCKET/PREFIX. A replica's key file decrypts it. With an archivist's or an administrator's
-profile, the running replicas supply the key instead. A backup from before protocol version 6 needs only --genesis.`}
+BACKUP is a path or s3://BUCKET/PREFIX. A plaintext backup needs only --genesis. An encrypted one needs a replica's key
+file, or an archivist's or an administrator's profile, with which the running replicas supply the key.`}
 	var flags verifyBackupFlags
 	cmd.Flags().StringVar(&flags.configPath, "config", "", "configuration `FILE` of any replica")
 	cmd.Flags().StringVar(&flags.profilePath, "profile", "",

@@ -51,6 +51,7 @@ class Archive:
     def supervise_process(self) -> None:
         """Run `referee backup --follow`, and at times kill it, delete its cache or run it without the flag."""
         arguments = ["referee", "backup", "--output", self.directory, "--profile", self.identity.profile_file]
+        arguments.append("--encrypt")
         with self.lock, self.log_file.open("a") as log:
             if self.process and self.process.poll() is not None:
                 self.run.record_expectation(

@@ -39,7 +39,7 @@ type Options struct {
 	Replicas Replicas
 	Genesis  *protocol.Genesis
 	Archive  *archive.Archive
-	// Secret is the result of FetchSecret, with which Archive encrypts its pages.
+	// Secret is the result of FetchSecret, or nil. A page of a replica that reports another one is refused.
 	Secret *protocol.Secret
 	// PollInterval replaces the pause after a page that leaves a following archive current, unless it is zero.
 	PollInterval time.Duration
@@ -76,9 +76,6 @@ func (a *Archiver) copyPage(ctx context.Context) (*servedPage, error) {
 	page, err := a.fetcher.fetchPage(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if a.options.Secret == nil && a.fetcher.secrets.findConfirmedSecret().isSet {
-		return nil, ErrSecretAvailable
 	}
 	a.requiredSize = max(a.requiredSize, page.RequiredSize)
 	return page, a.options.Archive.AppendPage(page.VerifiedPage)

@@ -11,9 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// ErrSecretAvailable ends an Archiver without Options.Secret once the cluster has selected protocol version 6.
-var ErrSecretAvailable = errors.New("the cluster now encrypts its backups; repeat the command")
-
 // secretReport is what one replica has signed about the secret of archive.NewKey.
 type secretReport struct {
 	isReported, isSet bool

@@ -36,17 +36,3 @@ func TestOneReplicaNeitherReplacesNorWithholdsTheSecret(t *testing.T) {
 		}
 	})
 }
-
-func TestPlaintextArchiveStopsOnceTwoReplicasReportASecret(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, result := newReplicas(), make(chan error)
-		go func() { result <- r.newArchiver().FollowLedger(t.Context()) }()
-		time.Sleep(time.Minute)
-		r.mutex.Lock()
-		r.secrets = [][]byte{{31: 1}, {31: 1}, {31: 1}, {31: 1}, {31: 1}}
-		r.mutex.Unlock()
-		if err := <-result; !errors.Is(err, archiver.ErrSecretAvailable) {
-			t.Errorf("the error is %v, expected ErrSecretAvailable", err)
-		}
-	})
-}
