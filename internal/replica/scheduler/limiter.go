@@ -239,7 +239,8 @@ func (l *Limiter) dispatchWork() {
 		p.startTime, p.startLoad, p.element = l.loop.Now(), l.total.weight, l.running.PushBack(p)
 		p.startPhase = l.controller.phase
 		excessLateness := max(min(l.controller.base.lateness, l.controller.recent.completed.first)-1, 0)
-		l.nextStartTime = max(l.nextStartTime, p.startTime) +
+		// The intervals of starts that canRun exempts from pacing must not accumulate.
+		l.nextStartTime = min(max(l.nextStartTime, p.startTime), p.startTime+maxPacingLead) +
 			time.Duration(excessLateness*float64(p.Cost.Target)*float64(p.Cost.Weight)/float64(capacity))
 		if p.IsBackground {
 			l.background.recordStart(p.Cost.Weight, p.startTime)
