@@ -23,3 +23,14 @@ If both coordinators still cheat after the faults, the first coordinator sends n
 ## Test
 
 With only this change on bdbd146f, the three seeds converge 2.8, 8.1 and 9.4 s after the faults. Later commits give these seeds other schedules.
+
+## The result was still mutated
+
+Seed 8530 failed again at ebe62324. The first coordinator completed its attempts, but a mutated copy still preceded 30% of its results. The leader takes one result per run, found 33 of them invalid, and suspected that coordinator each time. So neither coordinator was honest, and twelve requests reached their timeout of 25 s. Requests that the clients had abandoned filled the tenant's share of the limit, and later ones waited for more than the clients' 5 s.
+
+The first coordinator now also sends no mutated result of an ECDSA run, which `TestFirstOfTwoCheatingCoordinatorsMutatesNoECDSAResult` checks. It still mutates Schnorr results. With that change on 324f5ae0, the seed converges 7.4 s after the faults. The checker and the clients are unchanged.
+
+| other change, alone | seed 8530 |
+|---|---|
+| Clients cancel an abandoned request | Passes, but that also hides [a bug of the limiter](pacing-outlasts-an-outage.md) |
+| The fix of that bug | Fails as before |

@@ -42,6 +42,10 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 		if m.Signature != (signature.Signature{}) {
 			s.result.Delegated++
 		}
+	case *message.SigningAssignment:
+		if len(m.Committee) > 0 {
+			s.signingHistory.ecdsaRuns[m.Request.RunID] = true
+		}
 	case *message.SegmentCertificate:
 		s.result.RelayedSegments++
 	case *message.CertifiedOutcomeBatch:

@@ -29,15 +29,18 @@ var ecdsaBehaviors = []cheat.Behavior{cheat.InvalidExtension, cheat.InvalidProdu
 
 // isHonestInECDSA reports whether coordinator sends no mutated copy of m after the faults. That applies only if both
 // coordinators mutate. A signature is required even then, but ECDSA promises one only with a coordinator that relays an
-// attempt faithfully. See journal/bugs/simulation-has-no-honest-coordinator.md.
+// attempt and its result faithfully. See journal/bugs/simulation-has-no-honest-coordinator.md.
 func (s *simulation) isHonestInECDSA(coordinator *node, m message.Message) bool {
-	switch m.(type) {
+	var isECDSA bool
+	switch m := m.(type) {
 	case *message.ECDSAJoinRequest, *message.ECDSAParts, *message.ECDSARequest:
-		return coordinator == s.coordinators[0] && !slices.ContainsFunc(s.coordinators, func(n *node) bool {
-			return !n.isCheater || !s.coalition.cheatsAfterFaults(n)
-		})
+		isECDSA = true
+	case *message.SigningResult:
+		isECDSA = s.signingHistory.ecdsaRuns[m.RunID]
 	}
-	return false
+	return isECDSA && coordinator == s.coordinators[0] && !slices.ContainsFunc(s.coordinators, func(n *node) bool {
+		return !n.isCheater || !s.coalition.cheatsAfterFaults(n)
+	})
 }
 
 // scheduleECDSAKey enrolls a tenant as early as it can, and then creates its ECDSA key.

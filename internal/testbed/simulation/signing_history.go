@@ -21,8 +21,15 @@ type signingHistory struct {
 	usedNonces map[string]bool
 	// ecdsaPartials is keyed by the commitment to the nonce.
 	ecdsaPartials map[dkls.Digest][]byte
+	// ecdsaRuns holds the IDs of the ECDSA runs that leaders have assigned.
+	ecdsaRuns map[message.RunID]bool
 	// scannedCount is the number of ledger entries that were searched for authorizations.
 	scannedCount int
+}
+
+func newSigningHistory() signingHistory {
+	return signingHistory{requests: make(map[protocol.Digest]*signingRequest), usedNonces: make(map[string]bool),
+		ecdsaPartials: make(map[dkls.Digest][]byte), ecdsaRuns: make(map[message.RunID]bool)}
 }
 
 type signingRequest struct {

@@ -15,7 +15,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
@@ -179,8 +178,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 	s := &simulation{random: rand.New(protocoltest.NewRandom(fmt.Sprint("simulation-", seed))), trace: sha256.New(),
 		result: Result{Seed: seed}, attackCounts: make(map[string]int), earliestConvergence: faultDuration}
 	s.logger = s.newLogger(options.LogOutput)
-	s.signingHistory = signingHistory{requests: make(map[protocol.Digest]*signingRequest),
-		usedNonces: make(map[string]bool), ecdsaPartials: make(map[dkls.Digest][]byte)}
+	s.signingHistory = newSigningHistory()
 	s.keyHistory = keyHistory{closedKeys: make(map[string]bool), dealtConstants: make(map[string]int)}
 	if options.HasDisaster {
 		s.planDisaster()
