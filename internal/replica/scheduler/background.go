@@ -6,13 +6,15 @@ import (
 )
 
 const (
-	// backgroundPercent is the utilization up to which background work runs beside clients. From BusyPercent on, nodes
-	// batch their messages at the expense of latency.
+	// backgroundPercent is the pool's utilization up to which background work runs beside clients. From BusyPercent on,
+	// nodes batch their messages at the expense of latency. The busiest role may reach targetPercent, because a replica's
+	// fixed cost per batch takes most of its cores at a fraction of its highest rate.
 	backgroundPercent = 76
-	// The work also runs faster while it takes less than maxSlowdown times its shortest duration, because other programs,
-	// and a replica's fixed cost per batch, raise the utilization without a queue.
+	// The work also runs faster while it takes less than maxSlowdown times its shortest duration, because other programs
+	// raise the utilization without a queue.
 	maxSlowdown = 1.15
-	// Each report multiplies the rate by the larger of those two ratios of goal to value, to the power of rateGain.
+	// Each report multiplies the rate by the larger of the utilization's and the duration's ratio of goal to value,
+	// to the power of rateGain.
 	rateGain = 0.15
 	// The rate is in sessions per second.
 	minBackgroundRate, initialBackgroundRate = 4, 32
@@ -47,8 +49,10 @@ func (b *backgroundPacer) recordDuration(duration time.Duration) {
 	}
 }
 
-func (b *backgroundPacer) recordUtilization(percent int) {
-	ratio := backgroundPercent / float64(max(percent, backgroundPercent/4))
+func (b *backgroundPacer) recordUtilization(busiestPercent, poolPercent float64) {
+	// The square makes up for the fixed cost, beside which the utilization follows the rate only slowly.
+	busiestRatio := math.Pow(targetPercent/max(busiestPercent, 1), 2)
+	ratio := min(backgroundPercent/max(poolPercent, backgroundPercent/4), busiestRatio)
 	if b.minDuration > 0 {
 		ratio = max(ratio, maxSlowdown*b.minDuration/b.duration)
 	}

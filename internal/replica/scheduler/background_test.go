@@ -57,3 +57,21 @@ func TestPacingEndsAMinuteAfterTheLastClient(t *testing.T) {
 		t.Errorf("the goodput is %.2f and then %.2f, expected a rise by 0.02, to at least 0.9", paced, goodput)
 	}
 }
+
+// The replicas report backgroundPercent at less than a third of their highest rate, while the pool has idle cores.
+func TestBackgroundWorkFillsReplicasWithFixedCosts(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		j := job{sessionCost, 100 * time.Millisecond, 250 * time.Millisecond}
+		w := workload{coreCount: 60, pauseRate: 1, fixedPercent: 70, hiddenPercent: 30, speedSpread: 0.3}.
+			addSource(source{job: j, flow: "repair", priority: PriorityRepair, isBackground: true})
+		unpaced := newModel(1)
+		unpaced.runWorkload(w, 15*time.Second)
+		peak := unpaced.runWorkload(w, 20*time.Second).goodput
+		w = w.addSource(source{job: j, flow: "creates", rate: 2})
+		m.runWorkload(w, 15*time.Second)
+		r := m.runWorkload(w, 20*time.Second)
+		if r.goodput < 0.8*peak {
+			t.Errorf("the goodput is %.2f beside clients, expected at least 80%% of %.2f", r.goodput, peak)
+		}
+	})
+}

@@ -133,12 +133,12 @@ func (l *Limiter) GetCondition() Condition {
 // RecordUtilization must be called with each measurement of the utilization of the cluster's busiest resource.
 func (l *Limiter) RecordUtilization(percent int) {
 	l.controller.recordUtilization(percent)
-	l.background.recordUtilization(percent)
 	l.isCongested = IsSaturated(percent, l.isCongested)
 }
 
-// RecordPoolUtilization must be called with each measurement of the utilization of the median operator.
+// RecordPoolUtilization must follow each call of RecordUtilization, with the utilization of the median operator.
 func (l *Limiter) RecordPoolUtilization(percent int) {
+	l.background.recordUtilization(float64(l.controller.utilizationPercent), float64(percent))
 	l.controller.poolPercent += (float64(percent) - l.controller.poolPercent) / 2
 }
 

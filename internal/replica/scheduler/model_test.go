@@ -159,8 +159,10 @@ func (m *model) startHalf(request *modelRequest) {
 
 func (m *model) reportLoad(w workload) {
 	m.RecordUtilization(m.nextPercent)
-	if w.fixedPercent == 0 { // Otherwise the replicas are the bottleneck.
+	if w.fixedPercent == 0 {
 		m.RecordPoolUtilization(m.nextPercent)
+	} else { // The replicas are the bottleneck.
+		m.RecordPoolUtilization(0)
 	}
 	percent := int(m.busyTime) * (100 - w.hiddenPercent) / int(reportInterval) / w.coreCount
 	percent = w.fixedPercent + percent*(100-w.fixedPercent)/100
