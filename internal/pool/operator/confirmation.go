@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
@@ -8,6 +10,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
+
+// confirmationDelay lets the responses to one packet of the leader's requests share a packet too.
+const confirmationDelay = 10 * time.Millisecond
 
 // maxCachedCheckCount covers the reshares of the few seconds within which the leader asks for their confirmations.
 const maxCachedCheckCount = 512
@@ -51,7 +56,7 @@ func (n *Node) handleConfirmationRequest(replica signature.PublicKey, request *m
 		return
 	}
 	if n.matchesCommitments(share, request.Commitments) {
-		n.options.Sender.Send(replica, &message.SignedConfirmation{SessionID: request.SessionID,
+		n.confirmationSender.Send(replica, &message.SignedConfirmation{SessionID: request.SessionID,
 			ReleasesRecoveryData: request.ReleasesRecoveryData,
 			Signature:            n.options.Keys.SigningKey.Sign(request.ComputeDigest(n.options.Genesis.ClusterID))})
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
+	"github.com/fuller-keyforge/keyforge/internal/node/coalescing"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/leaderlink"
@@ -96,6 +97,8 @@ type Node struct {
 
 	headers      headerStore
 	passedChecks shareCheckCache
+	// confirmationSender applies confirmationDelay.
+	confirmationSender *coalescing.Sender
 
 	witness *witness.Witness
 
@@ -157,6 +160,8 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		WallClock:   options.WallClock,
 	})
 	n.startPads()
+	n.confirmationSender = coalescing.NewSender(options.Sender, n.loop,
+		func(message.Message) time.Duration { return confirmationDelay })
 	n.workers = delegation.NewTable(options.Authority, options.OnWorker)
 	n.member = member.New(member.Config{
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey,

@@ -14,6 +14,8 @@ const (
 	busyDeferral               = 25 * time.Millisecond
 	proposalIntervalPerSession = 250 * time.Microsecond
 	maxProposalInterval        = 40 * time.Millisecond
+	// Each reshare needs a request to every member. maxConfirmationDelay is below the interval of their repetition.
+	confirmationDelayPerSession, maxConfirmationDelay = 3 * time.Millisecond, 400 * time.Millisecond
 )
 
 // rateMeter estimates the records of some kind per second, with a time constant of one second.
@@ -61,6 +63,8 @@ func (n *Node) getSendDelay(m message.Message) time.Duration {
 		return machine.ComputeSendDelay(n.GetSessionRate())
 	case *message.Release, *message.ReplicaState: // No session waits for them.
 		return 3 * machine.ComputeSendDelay(n.GetSessionRate())
+	case *message.ConfirmationRequest:
+		return min(time.Duration(n.GetSessionRate())*confirmationDelayPerSession, maxConfirmationDelay)
 	}
 	return 0
 }

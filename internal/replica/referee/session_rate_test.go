@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 // At 200 sessions a second, the replicas measure the rate themselves.
@@ -78,4 +80,35 @@ func TestFollowerDefersARequestOnlyUnderLoad(t *testing.T) {
 	c.UtilizationPercent = 0
 	c.Loop.Advance(10 * time.Second)
 	requireDeferral("after the load", false)
+}
+
+// Messages that leave for one peer at one instant share a packet. Without a delay, that is one group of 8 requests.
+func TestConfirmationsOfManyResharesSharePackets(t *testing.T) {
+	const keyCount, minConfirmationsPerPacket = 200, 12
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.AddWorkersAtHighRate()
+	createGenerations(c, keyCount, 1)
+	type packet struct {
+		from, to signature.PublicKey
+		sendTime time.Duration
+	}
+	packets, messageCount := make(map[packet]bool), 0
+	c.Intercept = func(m *refereetest.Message) {
+		if refereetest.HasType[*message.ConfirmationRequest](m) || refereetest.HasType[*message.SignedConfirmation](m) {
+			packets[packet{m.From, m.To, c.Loop.Now()}] = true
+			m.Delay += time.Duration(messageCount) // Each request is handled at its own instant.
+			messageCount++
+		}
+	}
+	for index := range keyCount {
+		c.StartReshare(c.Leader, fmt.Sprint(index), 0)
+		c.Loop.Advance(5 * time.Millisecond)
+	}
+	c.WaitUntil("every reshare is confirmed", 3*time.Second, func() bool {
+		return len(protocoltest.Require(c.Leader.GetView().ListUnconfirmedIndices(0, 1))) == 0
+	})
+	if messageCount < minConfirmationsPerPacket*len(packets) {
+		t.Errorf("%d messages take %d packets, expected at least %d per packet", messageCount, len(packets),
+			minConfirmationsPerPacket)
+	}
 }
