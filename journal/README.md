@@ -94,6 +94,7 @@ Each file records one design decision: the problem, the options with their figur
 | [machine-generations](machine-generations.md) | A replaced machine that starts a new process | [one-running-version](one-running-version.md) |
 | [handover-cascade](handover-cascade.md) | Saturated leaders that handed over in turn, and load reports that never counted | |
 | [leader-health](leader-health.md) | Replacing an impaired leader | |
+| [returning-replicas](returning-replicas.md) | No work for a replica that has not caught up | |
 | [leader-placement](leader-placement.md) | Moving the leader to the best site, and away from slow links to the pool | |
 | [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | [waiting-sessions](waiting-sessions.md) |
 | [admission-controller](admission-controller.md) | A limit that follows completed work, also with slow disks, timers and stalled tenants | [admission-goal](admission-goal.md) |

@@ -16,11 +16,14 @@ var remedyByCause = map[replication.Cause]string{
 	replication.CauseRoundTrip: "check its link and its CPU load",
 	replication.CauseOperators: "check its firewall and its published address",
 	replication.CauseClock:     "correct its clock",
+	replication.CauseBacklog:   "wait; if this persists, check its CPU load and its disk",
 }
 
-// IsReplicaImpaired reports whether the replica at index has measured that it serves worse than its peers.
+// IsReplicaImpaired reports whether the replica at index has not rejoined, or has measured that it serves worse than
+// its peers.
 func (n *Node) IsReplicaImpaired(index int) bool {
-	return n.replica.GetHealth(getReplicaID(index)).Cause != 0
+	id := getReplicaID(index)
+	return !n.replica.IsRunning(id) || n.replica.GetHealth(id).Cause != 0
 }
 
 // isSaturatedByDemand reports whether the load explains this replica's latency, which would then follow the lead to any

@@ -221,7 +221,12 @@ func (m *loadMonitor) handleReport(from machine.Peer, report *message.LoadReport
 		link.roundTrips.AddSample(roundTrip)
 		link.unansweredCount = int((m.roundTime - time.Duration(report.SendTime)) / activeLoadInterval)
 	} else if from.Role == machine.RoleReplica || slices.Contains(m.panel, from.Key) {
-		m.reports[from.Key] = loadReport{from.Role, report.UtilizationPercent, report.StealPercent, roundTrip, now}
+		percent := report.UtilizationPercent
+		// No session waits for an impaired replica, and one that catches up is busy at any limit.
+		if from.Role == machine.RoleReplica && m.node.IsReplicaImpaired(from.Index) {
+			percent = message.UnknownUtilization
+		}
+		m.reports[from.Key] = loadReport{from.Role, percent, report.StealPercent, roundTrip, now}
 	}
 }
 

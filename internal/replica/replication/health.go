@@ -43,6 +43,8 @@ const (
 	CauseRoundTrip
 	CauseOperators
 	CauseClock
+	// CauseBacklog means that the replica has yet to apply entries that its peers have applied.
+	CauseBacklog
 )
 
 // Health is a replica's measurement of itself.
@@ -68,6 +70,8 @@ func (h Health) DescribeCause() string {
 		return fmt.Sprintf("only %d operators are connected to it", h.OperatorCount)
 	case CauseClock:
 		return "its wall clock differs from those of the other replicas"
+	case CauseBacklog:
+		return "it is still applying records that the other replicas have applied"
 	}
 	return ""
 }
@@ -76,7 +80,10 @@ type healthState struct {
 	Health
 	syncLatencies     scheduler.Window
 	score, sampleTime time.Duration
-	isImpaired        atomic.Bool
+	// slowCause is the cause of the score's impairment, or zero.
+	slowCause  Cause
+	backlog    backlogState
+	isImpaired atomic.Bool
 	// hasWrongClock and isDiskLow come from the replica's owner.
 	hasWrongClock, isDiskLow bool
 }
@@ -126,13 +133,23 @@ func (n *Node) IsResponsive(id ReplicaID) bool {
 	return id == n.config.ID || p != nil && n.isReachable(p)
 }
 
+// IsRunning reports whether a replica is known to take part in Raft. A link precedes that by the rejoin and the copy of
+// the log.
+func (n *Node) IsRunning(id ReplicaID) bool {
+	if p := n.getPeer(id); p != nil {
+		return n.hasCurrentReport(p)
+	}
+	return n.phase == phaseRunning
+}
+
 func (n *Node) hasCurrentReport(p *peer) bool {
 	return n.isReachable(p) && p.phase == phaseRunning && n.tickCount < p.health.expiryTick
 }
 
 func (n *Node) sendProbe(p *peer) {
 	now := n.getUptime()
-	n.sendMessage(p, &probe{sendTime: now, Health: n.health.Health, isSlow: n.health.score > 0 || n.health.isDiskLow,
+	isSlow := n.health.score > 0 || n.health.isDiskLow || n.health.backlog.isBehind
+	n.sendMessage(p, &probe{sendTime: now, Health: n.health.Health, isSlow: isSlow,
 		loadLatency: n.handover.loadLatency, transitTime: n.placement.transitTime, demand: n.placement.demand,
 		exclusion: n.promiseExclusion(p, now), applied: n.applied})
 }
@@ -171,6 +188,8 @@ func (n *Node) tickHealth() {
 	if n.phase == phaseRunning {
 		n.measureHealth()
 		n.judgeHealth()
+		n.judgeBacklog()
+		n.updateImpairment()
 		n.callRaft(n.tickHandover)
 		n.callRaft(n.tickPlacement)
 	}
@@ -294,15 +313,27 @@ func (n *Node) judgeHealth() {
 	}
 	h.score = min(max(h.score+step, 0), maxScore)
 	if h.score == 0 {
-		h.Cause = 0
-	} else if cause != 0 && (h.score >= slowScore || h.Cause != 0) {
-		h.Cause = cause
+		h.slowCause = 0
+	} else if cause != 0 && (h.score >= slowScore || h.slowCause != 0) {
+		h.slowCause = cause
 	}
-	switch isImpaired := h.Cause != 0; {
-	case h.isImpaired.Swap(isImpaired) == isImpaired:
-	case isImpaired:
-		n.config.Logger.Warn("replica is impaired", "cause", h.DescribeCause())
-	default:
+}
+
+// updateImpairment publishes the results of judgeHealth and judgeBacklog.
+func (n *Node) updateImpairment() {
+	h := &n.health
+	previous := h.Cause
+	if h.Cause = h.slowCause; h.Cause == 0 && h.backlog.isBehind {
+		h.Cause = CauseBacklog
+	}
+	h.isImpaired.Store(h.Cause != 0)
+	switch {
+	case h.Cause == previous:
+	case h.Cause == 0:
 		n.config.Logger.Info("replica is no longer impaired")
+	case h.Cause == CauseBacklog: // It follows most restarts.
+		n.config.Logger.Info("replica is behind its peers", "applied_index", n.applied.Index)
+	case previous == 0 || previous == CauseBacklog:
+		n.config.Logger.Warn("replica is impaired", "cause", h.DescribeCause())
 	}
 }

@@ -57,6 +57,7 @@ func (n *Node) startRaft() {
 	n.election = electionState{scale: 1}
 	n.postponeCampaign()
 	n.expediteCampaign()
+	n.resetBacklog()
 	n.enterPhase(phaseRunning)
 }
 
