@@ -16,13 +16,13 @@ The listing grows with the archive: 6,000 requests per busy year of a bucket. Th
 
 The manual said that no offense in a listed generation can be recorded. That was wrong: evidence carries its descriptor, and convicts (`TestEvidenceFromAPrunedGenerationConvicts`). So a victim that holds an invalid share or two conflicting headers still has its dealer ejected.
 
-What is lost is the comparison with the session's record. A member that saw one header, and was cut off until the generation was pruned, never learns of the other (`TestKnownIssueMemberThatMissesAPrunedOutcomeConvictsNobody`). By the code, the same holds for a false justification.
+What was lost is the comparison with the session's record. A member that saw one header, and was cut off until the generation was pruned, never learned of the other. The third option below has since [fixed that](bugs/pruning-hides-an-offense.md).
 
 | option | cost |
 |---|---|
 | Keep the signed headers | About 4 KB of each reshare's 9 KB, and justifications are still lost |
 | Never prune a disputed generation | It keeps the largest records, and one offline member causes a dispute |
-| Delay the list until the session's absent members have returned or left | Not built. One absent operator delays a tenth of all pruning, and lists are planned in ledger order |
+| Delay the list until the session's absent members have returned or left | One absent operator delays a tenth of all pruning, and lists are planned in ledger order |
 
 An archive that starts after pruning has stubs whose lists come months later. If it is damaged, only the entries before its first stubs restore, although later keys are intact in it. A replica would have to run with keys that lack their current generation.
 

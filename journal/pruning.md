@@ -45,7 +45,7 @@ A deletion of 20 bytes frees 9 KB, so Pebble sees no reason to compact it. Repli
 
 ## Limits
 
-- Evidence is self-contained, and convicts after pruning too. But a member that never receives its session's record [cannot find](pruning-review.md#open) the offenses that only it shows.
+- Evidence is self-contained, and convicts after pruning too. For the offenses that only a session's record shows, the leader [waits for the members' checks](bugs/pruning-hides-an-offense.md).
 - Tenants' redraw requests, aborted sessions and reshares from before protocol version 3 stay.
 - A ledger export cannot continue on another replica if a prune record lies between the two starts.
 - The simulation prunes in one seed of thirteen. `TestPrunedClusterKeepsEveryKeyWithoutItsArchive` does so with real processes.

@@ -79,9 +79,7 @@ func (l *Link) followLeader(replica signature.PublicKey, term, announcementTime 
 	isUnchanged := l.IsLeader(replica) && term == l.term
 	l.leader, l.hasLeader, l.term, l.lastAnnouncement = replica, true, term, l.options.Loop.Now()
 	if !l.isSuspended {
-		heartbeat := l.heartbeat
-		heartbeat.AnnouncementTime = announcementTime
-		l.SendToLeader(&heartbeat)
+		l.SendToLeader(l.buildHeartbeat(announcementTime))
 	}
 	if !isUnchanged {
 		maps.DeleteFunc(l.reportedLeaders, func(_, leader signature.PublicKey) bool { return leader != replica })

@@ -26,6 +26,8 @@ type Options struct {
 	Authority *protocol.AuthorityTracker
 	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
 	MeasureLoad func() int
+	// GetCheckedIndex, if set, supplies message.Heartbeat.CheckedIndex.
+	GetCheckedIndex func() uint64
 	// WallClock, if set, supplies the response to the leader's message.ClockSample.
 	WallClock func() time.Time
 	// OnLeader, if set, is called when the leader or its term changes, and when the leader reconnects.
@@ -168,6 +170,15 @@ func (l *Link) SetRegistration(registration message.Registration) {
 	l.heartbeat.Registration = registration
 }
 
+func (l *Link) buildHeartbeat(announcementTime uint64) *message.Heartbeat {
+	heartbeat := l.heartbeat
+	heartbeat.AnnouncementTime = announcementTime
+	if l.options.GetCheckedIndex != nil {
+		heartbeat.CheckedIndex = l.options.GetCheckedIndex()
+	}
+	return &heartbeat
+}
+
 // HandleConnect records a new link to peer.
 func (l *Link) HandleConnect(peer signature.PublicKey) {
 	if index := l.FindReplica(peer); index >= 0 {
@@ -228,7 +239,7 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		}
 	case *message.HeartbeatRequest:
 		if l.FindReplica(from) >= 0 && !l.isSuspended {
-			l.options.Sender.Send(from, new(l.heartbeat))
+			l.options.Sender.Send(from, l.buildHeartbeat(0))
 		}
 	case *message.ClockSample:
 		if l.IsLeader(from) && l.options.WallClock != nil {

@@ -134,3 +134,11 @@ func (n *Node) verifyOutcomeResponse(response *message.CertifiedOutcomeResponse)
 	}
 	return outcomes[0], nil
 }
+
+// getCheckedIndex returns 0 while a late header is unsettled, because the ledger refuses one of a listed generation.
+func (n *Node) getCheckedIndex() uint64 {
+	if n.member.HasLateHeaders() {
+		return 0
+	}
+	return n.stream.audit.auditedIndex
+}

@@ -155,9 +155,10 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees,
 		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
-		OnRecovery:  n.handleRecovery,
-		MeasureLoad: options.MeasureLoad,
-		WallClock:   options.WallClock,
+		OnRecovery:      n.handleRecovery,
+		MeasureLoad:     options.MeasureLoad,
+		GetCheckedIndex: n.getCheckedIndex,
+		WallClock:       options.WallClock,
 	})
 	n.startPads()
 	n.confirmationSender = coalescing.NewSender(options.Sender, n.loop,

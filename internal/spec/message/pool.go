@@ -99,6 +99,8 @@ type Heartbeat struct {
 	Registration Registration
 	// AnnouncementTime is the SendTime of the LeaderAnnouncement that it answers, or 0.
 	AnnouncementTime uint64
+	// CheckedIndex is a ledger index up to which an operator has checked its outcomes for offenses, or 0.
+	CheckedIndex uint64
 }
 
 // Transcode implements wire.Value.
@@ -106,6 +108,7 @@ func (m *Heartbeat) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.DirectoryRevision)
 	m.Registration.Transcode(c)
 	wire.Uint(c, &m.AnnouncementTime)
+	wire.Uint(c, &m.CheckedIndex)
 }
 
 // CoordinatorNoticeInterval is the time between two CoordinatorNotice messages.

@@ -42,10 +42,13 @@ func TestPrunedClusterKeepsEveryKeyWithoutItsArchive(t *testing.T) {
 		keys = append(keys, protocoltest.Require(f.createKey(number)))
 	}
 	f.reshareKeys(keys, 1)
-	// This holder misses every generation between one that is pruned and the current one.
+	// With its old disk, this holder misses every generation between one that is pruned and the current one.
 	absent := f.operators[protocoltest.Require(f.Administrator.GetKey(f.ctx, keys[0].VaultID)).Committee[0]]
 	requireNoError(t, f.KillNodes([]*cluster.Node{absent}))
+	requireNoError(t, f.SaveOldDisk(absent))
 	f.reshareKeys(keys, 9) // The leader proposes a list at once only if it is full.
+	// The generations that it has missed wait for its check.
+	requireNoError(t, f.RestartNodes([]*cluster.Node{absent}))
 
 	const prunedField = `"pruned":`
 	archive, checker := f.getPath("archive"), loadChecker(f.Cluster.Cluster)
@@ -78,7 +81,8 @@ func TestPrunedClusterKeepsEveryKeyWithoutItsArchive(t *testing.T) {
 	f.requireOutput(true, []string{"share", "recover", f.saveOutput("ledger", "export", "--recovery-data"),
 		current.PublicKey.String(), "--key-file", holder.KeyFile, "--genesis", f.GetGenesisPath()})
 	wiped := []*cluster.Node{f.referees[4], holder}
-	requireNoError(t, f.KillNodes(wiped))
+	requireNoError(t, f.KillNodes(append(wiped, absent)))
+	requireNoError(t, f.ReplaceDisk(absent, scenario.Old))
 	for _, node := range wiped {
 		requireNoError(t, f.ReplaceDisk(node, scenario.Empty))
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -75,7 +76,8 @@ func (r *pruningRun) commitGenerations(numbers []uint64) {
 
 func (r *pruningRun) pruneEntries() {
 	for {
-		lists := protocoltest.Require(r.GetView().PlanPruneLists(4, true))
+		request := query.ListRequest{ListCount: 4, IncludesPartial: true}
+		lists := protocoltest.Require(r.GetView().PlanPruneLists(request)).Lists
 		if len(lists) == 0 {
 			break
 		}

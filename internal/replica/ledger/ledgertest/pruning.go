@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -30,7 +31,8 @@ func (f *Fixture) ReshareKey(vaultID string, count int) (last *state.Session) {
 
 // ListEntries commits the lists of all prunable entries.
 func (f *Fixture) ListEntries() {
-	for _, list := range protocoltest.Require(f.GetView().PlanPruneLists(1<<20, true)) {
+	request := query.ListRequest{ListCount: 1 << 20, IncludesPartial: true}
+	for _, list := range protocoltest.Require(f.GetView().PlanPruneLists(request)).Lists {
 		f.CommitBody(list)
 	}
 }

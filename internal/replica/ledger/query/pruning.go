@@ -18,28 +18,6 @@ func (v *View) listIndexRows(t table.Table, start, end uint64, limit int) (indic
 	return indices, err
 }
 
-// PlanPruneLists returns up to listCount records that list the first prunable entries, in the order in which the ledger
-// accepts them. Each is full, unless includesPartial is set.
-func (v *View) PlanPruneLists(listCount int, includesPartial bool) (lists []*record.PruneList, _ error) {
-	if !v.CanListEntries() {
-		return nil, nil
-	}
-	indices, err := v.listIndexRows(table.Prunable, 0, v.Size, listCount*record.MaxStubCount)
-	if !includesPartial {
-		indices = indices[:len(indices)-len(indices)%record.MaxStubCount]
-	}
-	for position := 0; position < len(indices) && err == nil; position++ {
-		if position%record.MaxStubCount == 0 {
-			lists = append(lists, new(record.PruneList))
-		}
-		var stub *record.Stub
-		if stub, _, err = v.ComputeStub(indices[position]); err == nil {
-			lists[len(lists)-1].Stubs = append(lists[len(lists)-1].Stubs, *stub)
-		}
-	}
-	return lists, err
-}
-
 // PlanPrune returns the record for the first pending lists that a recorded backup contains, or nil if there are none.
 func (v *View) PlanPrune() (*record.Prune, error) {
 	backupSize, sizeErr := v.GetBackupSize()

@@ -21,7 +21,8 @@ import (
 // entryKeySize is what Counters.StoredBytes counts for an entry besides its record.
 var entryKeySize = uint64(len(table.Entries.NewIndexKey(0)))
 
-func (v *View) isPrunable(index uint64) (bool, error) {
+// IsPrunable reports whether the entry at index is in state 1.
+func (v *View) IsPrunable(index uint64) (bool, error) {
 	row, err := v.Rows.FindValue(table.Prunable.NewIndexKey(index))
 	return row != nil, err
 }
@@ -46,7 +47,7 @@ func (v *View) listSupersededEntries(session *Session) (indices []uint64, _ erro
 		return nil, err
 	}
 	for _, generation := range slices.Backward(vault.Generations[1:session.Generation]) {
-		isPrunable, prunableErr := v.isPrunable(generation.IssueIndex)
+		isPrunable, prunableErr := v.IsPrunable(generation.IssueIndex)
 		listing, err := log.FindListing(v.Rows, generation.IssueIndex)
 		if err := cmp.Or(prunableErr, err); err != nil || isPrunable || listing != nil {
 			return indices, err
@@ -132,7 +133,7 @@ func preparePruneList(view *View, list *record.PruneList) (mutation, error) {
 }
 
 func prepareListing(view *View, list *record.PruneList, stub *record.Stub) (mutation, error) {
-	if isPrunable, err := view.isPrunable(stub.Index); err != nil {
+	if isPrunable, err := view.IsPrunable(stub.Index); err != nil {
 		return nil, err
 	} else if !isPrunable {
 		return nil, newRejection(ErrStale, "the entry at ledger index %d is not prunable, or is listed already", stub.Index)
@@ -166,7 +167,7 @@ func prepareListing(view *View, list *record.PruneList, stub *record.Stub) (muta
 // preparePreviousListing notes that list holds the successor of the generation at issueIndex. A key's generations are
 // listed in order.
 func preparePreviousListing(view *View, list *record.PruneList, issueIndex uint64) (mutation, error) {
-	isPrunable, prunableErr := view.isPrunable(issueIndex)
+	isPrunable, prunableErr := view.IsPrunable(issueIndex)
 	listing, err := log.FindListing(view.Rows, issueIndex)
 	switch err := cmp.Or(prunableErr, err); {
 	case err != nil:

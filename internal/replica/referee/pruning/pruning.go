@@ -3,20 +3,28 @@
 package pruning
 
 import (
+	"maps"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// listsPerStep allows 1,000 reshares a second.
-const listsPerStep = 4
+const (
+	// listsPerStep allows 1,000 reshares a second.
+	listsPerStep = 4
+	// pausePerWithheldEntry separates the passes, so that the leader reads at most 200 withheld entries a second on average.
+	pausePerWithheldEntry = 5 * time.Millisecond
+)
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	PlanPrune() (*record.Prune, error)
-	PlanPruneLists(listCount int, includesPartial bool) ([]*record.PruneList, error)
+	PlanPruneLists(request query.ListRequest) (query.ListPlan, error)
 }
 
 type proposer struct {
@@ -26,6 +34,13 @@ type proposer struct {
 	pendingCount int
 	// partialListTime is when a list that is not full may be proposed next.
 	partialListTime time.Duration
+	// checkedIndices holds the largest message.Heartbeat.CheckedIndex of each operator.
+	checkedIndices map[protocol.OperatorID]uint64
+	// cursor is the ledger index at which the pass over the prunable entries continues.
+	cursor uint64
+	// withheldCount is the number of entries that the pass has withheld.
+	withheldCount int
+	nextPassTime  time.Duration
 }
 
 // Start starts the leader's machine.
@@ -34,8 +49,11 @@ func Start(scope *machine.Scope) {
 		return
 	}
 	p := &proposer{Scope: scope, Reader: machine.NewReader(scope, func(view *ledger.View) Ledger { return view }),
-		partialListTime: scope.Now() + scope.Settings.PruneListInterval}
+		partialListTime: scope.Now() + scope.Settings.PruneListInterval, checkedIndices: make(map[protocol.OperatorID]uint64)}
 	machine.HandleEvent(scope, p.planRecords)
+	machine.HandleMessage(scope, machine.RoleOperator, func(from machine.Peer, heartbeat *message.Heartbeat) {
+		p.checkedIndices[from.Operator.ID] = max(p.checkedIndices[from.Operator.ID], heartbeat.CheckedIndex)
+	})
 }
 
 func (p *proposer) planRecords(machine.MaintenanceDue) {
@@ -43,14 +61,17 @@ func (p *proposer) planRecords(machine.MaintenanceDue) {
 	if p.pendingCount > 0 || p.GetWitnessCondition().Shortage != nil {
 		return
 	}
-	view, includesPartial := p.GetView(), p.Now() >= p.partialListTime
-	var lists []*record.PruneList
+	view, checkedIndices, isListDue := p.GetView(), maps.Clone(p.checkedIndices), p.Now() >= p.nextPassTime
+	request := query.ListRequest{StartIndex: p.cursor, ListCount: listsPerStep,
+		IncludesPartial: p.Now() >= p.partialListTime,
+		GetCheckedIndex: func(id protocol.OperatorID) uint64 { return checkedIndices[id] }}
+	var plan query.ListPlan
 	var prune *record.Prune
 	var err error
 	p.pendingCount++
 	p.Offload(func() {
-		if lists, err = view.PlanPruneLists(listsPerStep, includesPartial); err == nil {
-			prune, err = view.PlanPrune()
+		if prune, err = view.PlanPrune(); err == nil && isListDue {
+			plan, err = view.PlanPruneLists(request)
 		}
 	}, func() {
 		if err != nil {
@@ -59,16 +80,27 @@ func (p *proposer) planRecords(machine.MaintenanceDue) {
 			return
 		}
 		p.pendingCount--
-		if includesPartial || len(lists) > 0 {
-			p.partialListTime = p.Now() + p.Settings.PruneListInterval
-		}
-		for _, list := range lists {
-			p.proposeRecord(list)
+		if isListDue {
+			p.proposeLists(plan, request.IncludesPartial)
 		}
 		if prune != nil {
 			p.proposeRecord(prune)
 		}
 	})
+}
+
+func (p *proposer) proposeLists(plan query.ListPlan, includesPartial bool) {
+	p.cursor = plan.NextIndex
+	p.withheldCount += plan.WithheldCount
+	if p.cursor == 0 {
+		p.nextPassTime, p.withheldCount = p.Now()+time.Duration(p.withheldCount)*pausePerWithheldEntry, 0
+	}
+	if includesPartial && p.cursor == 0 || len(plan.Lists) > 0 {
+		p.partialListTime = p.Now() + p.Settings.PruneListInterval
+	}
+	for _, list := range plan.Lists {
+		p.proposeRecord(list)
+	}
 }
 
 func (p *proposer) proposeRecord(body record.Body) {

@@ -2,6 +2,7 @@ package pruning_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -90,9 +91,15 @@ func TestBackupThatNobodyKeepsLosesNoKey(t *testing.T) {
 	c.RequireSharing(c.ExportShares(publicKey), publicKey, 5, 4)
 }
 
+// The holder reports a larger index than it has checked, as if it were to return with an old disk.
 func TestHolderThatMissedAPrunedRemovalStillErasesItsShare(t *testing.T) {
 	c, publicKey := startCluster(t, 8, false)
 	absent := c.GetKey(c.Leader, "vault").Descriptor.Members[0]
+	c.Intercept = func(m *refereetest.Message) {
+		if heartbeat, isHeartbeat := m.Content.(*message.Heartbeat); isHeartbeat && m.From == absent.SigningKey {
+			heartbeat.CheckedIndex = math.MaxUint64
+		}
+	}
 	c.Loop.Advance(5 * time.Second)
 	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == absent.SigningKey || m.To == absent.SigningKey }
 	c.Loop.Advance(30 * time.Second)

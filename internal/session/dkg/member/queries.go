@@ -35,6 +35,9 @@ func (m *Member) FindHeaders(omitted *record.OmittedHeaders) *validity.SeenHeade
 	return seen
 }
 
+// HasLateHeaders reports whether any late header is unsettled.
+func (m *Member) HasLateHeaders() bool { return len(m.lateHeaders.unsettled) > 0 }
+
 // FindLateHeader returns an unsettled late header, or nil.
 func (m *Member) FindLateHeader(id message.HeaderID) *message.LateHeader {
 	for _, late := range m.lateHeaders.unsettled {
