@@ -120,7 +120,7 @@ availability. Each had a failing test first.
 | An operator that was admitted under c5569bf2, and first started after the upgrade, never joined. Also seen on 32 operator processes | The others continued from that release's progress, which was past the admission | An operator without a row of admissions copies from index 0 again |
 | c5569bf2 could not decode an operator's removals after a rollback | The admissions were a suffix of that row | They have their own row |
 | After a last resort, one replica could stop all attestations for good | It sent an admission of the abandoned branch, which stays certified and which no record ends | Each page starts with the latest recovery, and operators require it |
-| One replica can do the same with an admission from before version 4 | Honest replicas send neither it nor a retirement of that time, and may have sent a later one already | Open. Requiring two replicas' copies would let one replica's omission stop a join |
+| One replica can do the same with an admission from before version 4 | Honest replicas send neither it nor a retirement of that time, and may have sent a later one already | Operators [ignore such an admission](bugs/repeated-admission-of-version-3.md) |
 
 With 5,000 chains, 31 operators of which 10 were silent or invented chains, and one silent replica, a join took 11.5 s of
 virtual time. Those are two runs of a test that was not kept.

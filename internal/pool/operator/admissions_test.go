@@ -1,11 +1,12 @@
 package operator
 
 import (
-	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -14,7 +15,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // previousRemovalsRow is an empty removalList of c5569bf2, which refuses a longer encoding.
@@ -79,19 +79,38 @@ func TestCopiedAdmissionLeavesTheRemovalsReadableAfterARollback(t *testing.T) {
 }
 
 // No honest replica sends the retirement, because protocol version 3 retains no record.
-func TestKnownIssueOneReplicaRepeatsAnAdmissionOfVersion3(t *testing.T) {
+func TestAdmissionOfVersion3IsNotCopied(t *testing.T) {
 	f := newFixture(t)
-	ledger, admission := f.newLedgerWithAdmission(protocol.Version3)
-	admissionIndex := ledger.GetView().Size - 1
-	ledger.CommitAction(&record.Retire{Operator: admission.Name})
+	ledger, retired := f.newLedgerWithAdmission(protocol.Version3)
+	retiredIndex := ledger.GetView().Size - 1
+	ledger.CommitAction(&record.Retire{Operator: retired.Name})
 	ledger.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
 	p := f.startProcess(kvtest.NewMemory())
-	p.sendRetainedRecords(0, ledger, admissionIndex)
+	p.sendRetainedRecords(0, ledger, retiredIndex)
 	p.sendRetainedRecords(1, ledger)
-	knownissue.Bug{Name: "repeated-admission-of-version-3"}.ExpectFailure(t, func() error {
-		if !p.isPoolComplete(&message.LinkQuery{PoolDigest: protocol.ComputePoolDigest(nil)}) {
-			return fmt.Errorf("the operator attests only a pool with the retired operator %s", admission.Name)
-		}
-		return nil
-	})
+
+	// Only the stored row tells the restarted operator of the selection.
+	p = f.startProcess(p.crashProcess(0))
+	admit := &record.Admit{Admission: ledgertest.NewAdmission(f.cluster.Genesis, "active", "active")}
+	ledger.CommitBody(admit.ProveTicket(f.cluster.Genesis.ClusterID, f.cluster.VRFKey))
+	p.sendRetainedRecords(0, ledger, retiredIndex)
+	if keys := p.ListAdmittedKeys(); !slices.Equal(keys, []signature.PublicKey{admit.Admission.SigningKey}) {
+		t.Errorf("the operator requires the keys %v, expected only %v", keys, admit.Admission.SigningKey)
+	}
+}
+
+func TestLaterSelectionHidesNoAdmissionOfVersion4(t *testing.T) {
+	f := newFixture(t)
+	ledger, _ := f.newLedgerWithAdmission(protocol.Version3)
+	ledger.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
+	admit := &record.Admit{Admission: ledgertest.NewAdmission(f.cluster.Genesis, "active", "active")}
+	ledger.CommitBody(admit.ProveTicket(f.cluster.Genesis.ClusterID, f.cluster.VRFKey))
+	ledger.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
+	p := f.startProcess(kvtest.NewMemory())
+	p.retention.copyRecord(protocoltest.Require(ledger.GetView().GetRecord(ledger.GetView().Size-1)).Body,
+		ledger.GetView().Size-1)
+	p.sendRetainedRecords(1, ledger)
+	if !p.retention.hasStoredAdmission(&admit.Admission) {
+		t.Error("the operator lacks the admission")
+	}
 }

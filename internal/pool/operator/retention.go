@@ -211,7 +211,7 @@ func (r *retention) verifyPage(page *message.RetainedRecords) (bodies []record.B
 
 func (r *retention) copyRecord(body record.Body, ledgerIndex uint64) {
 	r.addRemoval(body, ledgerIndex)
-	r.updateAdmissions(body)
+	r.updateAdmissions(body, ledgerIndex)
 	switch body := body.(type) {
 	case *record.Backup:
 		if prefix := body.GetRecordedPrefix(); prefix.Size > r.backup.Size {
