@@ -66,6 +66,7 @@ The chosen pacer sets a rate instead, and spaces the starts evenly. It needs no 
 |---|---|
 | The rate also rises while reshares take at most 1.15 times their shortest time. On separate machines, replicas were 60 to 80% busy with fixed costs at 40 to 150 keys a second | In the scheduler's model with every report at 100%: 85 to 88% of the cores, instead of four at a time. With 1.25 the rate overshot, and the creates' p99 rose 1.6 times instead of 1.4 |
 | A create or a signature ends the interval of Raft batches and segments, if reshares have lengthened it | In virtual time beside 200 reshares a second: at most 30 ms instead of 55 to 115, against 20 when idle |
+| A follower passes such a create to the leader at once | In the same test through a follower: 25 ms in the median, instead of 30 |
 | The requests for confirmations are spread over their sweep, instead of one burst a second | Not measured |
 | The leader reads a key's rows and record outside its event loop | 8 of 117 µs per key remain on the loop |
 

@@ -53,6 +53,9 @@ func (n *Node) getProposalInterval() time.Duration {
 
 // getSendDelay returns how long m may wait to share a packet with other messages.
 func (n *Node) getSendDelay(m message.Message) time.Duration {
+	if request, isRequest := m.(*message.KeyRequest); isRequest && request.Generation == 0 && n.isExpediting() {
+		return 0
+	}
 	switch m.(type) {
 	case *message.KeyRequest, *message.ProgressReport:
 		if n.IsBusy() || n.GetSessionRate() >= machine.HighSessionRate {

@@ -10,7 +10,7 @@ import (
 )
 
 // Raft batches and segments wait for longer as the rate of sessions rises. While repairs cause that rate, the few
-// records of clients end those waits. See journal/repair-policy.md.
+// records of clients end those waits, and a follower does not defer a create. See journal/repair-policy.md.
 const (
 	minExpeditingSessionRate = 30
 	// maxExpeditedRecordRate bounds the additional batches per second. A create has two such records.

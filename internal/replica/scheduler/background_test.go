@@ -1,8 +1,11 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestBackgroundWorkFillsOnlyTheCapacityThatClientsLeave(t *testing.T) {
@@ -73,5 +76,26 @@ func TestBackgroundWorkFillsReplicasWithFixedCosts(t *testing.T) {
 		if r.goodput < 0.8*peak {
 			t.Errorf("the goodput is %.2f beside clients, expected at least 80%% of %.2f", r.goodput, peak)
 		}
+	})
+}
+
+// Each request of the model can use all of 8 cores, as a session's 31 members use all cores of one machine.
+func TestKnownIssueRepairDelaysCreatesOnSharedCores(t *testing.T) {
+	create := job{sessionCost, 80 * time.Millisecond, 20 * time.Millisecond}
+	reshare := job{sessionCost, 140 * time.Millisecond, 30 * time.Millisecond}
+	clients := workload{coreCount: 8}.addSource(source{job: create, flow: "creates", rate: 1})
+	measureP99 := func(w workload) time.Duration {
+		m := newModel(1)
+		m.runWorkload(w, 15*time.Second)
+		return findP99(m.runWorkload(w, time.Minute).latencies["creates"])
+	}
+	knownissue.Bug{Name: "repair delays creates"}.ExpectFailure(t, func() error {
+		baseline := measureP99(clients)
+		p99 := measureP99(clients.addSource(source{job: reshare, flow: "repair", priority: PriorityRepair,
+			isBackground: true}))
+		if p99 > baseline*3/2 {
+			return fmt.Errorf("the creates' p99 is %v beside a repair, expected at most 1.5 times %v", p99, baseline)
+		}
+		return nil
 	})
 }
