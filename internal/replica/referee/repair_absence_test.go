@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // Operator 0 is gone for good, so its keys lack a dealer. Operator 1 is offline while those keys begin to move.
@@ -65,4 +66,26 @@ func countIf(condition bool) int {
 		return 1
 	}
 	return 0
+}
+
+// Operator 0 retires while operator 1 is offline, and so signs no pads.
+func TestKnownIssueRepairWithAnOfflineMemberNeedsEncryptions(t *testing.T) {
+	c := startRepairCluster(t, 12)
+	createGenerations(c, 16, 1)
+	offline := c.Genesis.Operators[1].SigningKey
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == offline || m.To == offline }
+	c.WaitUntil("the operator is offline", 5*time.Second, func() bool {
+		return getAvailability(c, 1) == record.AvailabilityOffline
+	})
+	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Genesis.Operators[0].Name}))
+	c.WaitUntil("every key has moved", 15*time.Second, func() bool {
+		return c.Leader.GetView().Registry.Operators[0].CountKeys() == 0
+	})
+	knownissue.Bug{Name: "repair with an offline member"}.ExpectFailure(t, func() error {
+		if count := c.GetMetric(c.Leader, "referee_encrypted_justifications_total"); count > 0 {
+			return fmt.Errorf("%d reshares have %d justifications by verifiable encryption, expected none",
+				c.Leader.GetView().Counters.Reshares, count)
+		}
+		return nil
+	})
 }
