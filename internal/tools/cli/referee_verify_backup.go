@@ -23,7 +23,7 @@ import (
 type verifyBackupFlags struct{ genesisPath, configPath, profilePath string }
 
 func newVerifyBackupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis FILE|--config FILE|--profile FILE", Args: cobra.ExactArgs(1),
+	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis|--config|--profile FILE", Args: cobra.ExactArgs(1),
 		Short: "Verify every record of an archive or a backup file, by restoring it in a temporary directory",
 		Long: `Verify every record of an archive or a backup file, by restoring it in a temporary directory.
 BACKUP is a path or s3://BUCKET/PREFIX. A plaintext backup needs only --genesis. An encrypted one needs a replica's key

@@ -26,7 +26,7 @@ type ListPlan struct {
 	Lists []*record.PruneList
 	// NextIndex is the StartIndex of the next page, or 0 after the last.
 	NextIndex uint64
-	// WithheldCount is the number of entries that wait for a member's check.
+	// WithheldCount is the number of entries that wait for a member's check, or for a full list.
 	WithheldCount int
 }
 
@@ -48,12 +48,12 @@ func (v *View) PlanPruneLists(request ListRequest) (plan ListPlan, _ error) {
 		}
 	}
 	stubs := planner.planned.Stubs
-	plan.WithheldCount = len(indices) - len(stubs)
 	if len(indices) == pageSize {
 		plan.NextIndex = indices[pageSize-1] + 1
 	} else if !request.IncludesPartial {
 		stubs = stubs[:len(stubs)-len(stubs)%record.MaxStubCount]
 	}
+	plan.WithheldCount = len(indices) - len(stubs)
 	for chunk := range slices.Chunk(stubs, record.MaxStubCount) {
 		plan.Lists = append(plan.Lists, &record.PruneList{Stubs: chunk})
 	}

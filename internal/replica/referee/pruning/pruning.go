@@ -17,7 +17,7 @@ import (
 const (
 	// listsPerStep allows 1,000 reshares a second.
 	listsPerStep = 4
-	// pausePerWithheldEntry separates the passes, so that the leader reads at most 200 withheld entries a second on average.
+	// pausePerWithheldEntry separates the passes, so that the leader reads at most 200 such entries a second.
 	pausePerWithheldEntry = 5 * time.Millisecond
 )
 
