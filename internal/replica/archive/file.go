@@ -39,15 +39,15 @@ func (w *FileWriter) writeBytes(content []byte) error {
 	return err
 }
 
-// WriteFile writes all of log as a backup file.
-func WriteFile(output io.Writer, log *ledger.CertifiedLog, key *Key) error {
+// WriteFile writes all of log as a plaintext backup file.
+func WriteFile(output io.Writer, log *ledger.CertifiedLog) error {
 	return log.GetView().ReadSnapshot(log.GetSize(), func(view *ledger.View) error {
-		return writePages(output, view.AttachCheckpoint(log.CertifiedCheckpoint), key)
+		return writePages(output, view.AttachCheckpoint(log.CertifiedCheckpoint))
 	})
 }
 
-func writePages(output io.Writer, log *ledger.CertifiedLog, key *Key) error {
-	writer := NewFileWriter(output, log.GetView().Genesis, key)
+func writePages(output io.Writer, log *ledger.CertifiedLog) error {
+	writer := NewFileWriter(output, log.GetView().Genesis, nil)
 	for size := uint64(1); size < log.GetSize(); {
 		page, err := ReadPage(log, size, MaxPageSize)
 		if err != nil {

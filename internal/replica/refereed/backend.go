@@ -28,9 +28,8 @@ var errStopping = refusal.New(refusal.NoQuorum, "the replica is stopping")
 
 // backend implements apiserver.Backend with blocking calls into a Node's loop.
 type backend struct {
-	archiveKey *archive.Key
-	node       *referee.Node
-	loop       *eventloop.Real
+	node *referee.Node
+	loop *eventloop.Real
 	// recorder may be nil.
 	recorder *tracing.Recorder
 	// leaderID mirrors the node's knowledge, so that responses can name the leader without entering the loop.
@@ -124,10 +123,7 @@ func (b *backend) WriteBackup(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if !log.GetView().Rules.EncryptsBackups {
-		return archive.WriteFile(output, log, nil)
-	}
-	return archive.WriteFile(output, log, b.archiveKey)
+	return archive.WriteFile(output, log)
 }
 
 func (b *backend) RecordRowError() { b.loop.Do(b.node.RecordRowError) }

@@ -43,7 +43,7 @@ type BackupReport struct {
 // RestoreOptions holds the optional arguments of RestoreBackup.
 type RestoreOptions struct {
 	VaultHashKey *protocol.Secret
-	// ArchiveKey may be nil for a backup from before protocol version 6.
+	// ArchiveKey may be nil for a plaintext backup.
 	ArchiveKey *archive.Key
 	// Storage is used if the backup's location is a URL.
 	Storage objectstore.Options

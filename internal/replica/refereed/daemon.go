@@ -23,7 +23,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/host"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
-	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
@@ -84,8 +83,7 @@ func RunWithMiddleware(
 	}
 
 	failures, pendingRecoveries := make(chan error, 1), make(chan *record.SignedAction, 1)
-	api := &backend{loop: process.Loop, recorder: process.Recorder,
-		archiveKey: archive.NewKey(process.Keys.DeriveArchiveSecret())}
+	api := &backend{loop: process.Loop, recorder: process.Recorder}
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "keyforge_referee_session_duration_seconds",
 		Help: "Time from the opening of a session to its closing record.", Buckets: prometheus.ExponentialBuckets(0.005, 2,
 			13)}, []string{"outcome"})

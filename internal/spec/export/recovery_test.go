@@ -101,7 +101,7 @@ func TestBackupFileHoldsRecoveryDataThatIsDeletedWhileItIsWritten(t *testing.T) 
 	l.reshareKey()
 	var deleted bool
 	output := &interruptingWriter{interrupt: func() { l.deleteRecoveryData(); deleted = true }}
-	if err := archive.WriteFile(output, l.certified, nil); err != nil || !deleted {
+	if err := archive.WriteFile(output, l.certified); err != nil || !deleted {
 		t.Fatalf("the error is %v and deleted is %t, expected nil and true", err, deleted)
 	}
 	rebuilder := protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), l.Genesis, nil))
@@ -117,7 +117,7 @@ func TestCopyIsRefusedOnceABackupHasDeletedItsRecoveryData(t *testing.T) {
 	l.deleteRecoveryData()
 	var output strings.Builder
 	for _, err := range []error{export.WriteLedgerWithRecoveryData(&output, l.GetView(), l.certified.GetSigned()),
-		archive.WriteFile(&output, l.certified, nil)} {
+		archive.WriteFile(&output, l.certified)} {
 		if err == nil || !strings.Contains(err.Error(), "repeat it") || output.Len() > 0 {
 			t.Errorf("the error is %v after %d bytes, expected a request to repeat the copy", err, output.Len())
 		}

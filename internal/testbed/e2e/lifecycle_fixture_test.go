@@ -18,7 +18,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -261,9 +260,8 @@ func (l *lifecycle) downloadLedger() *ledger.View {
 	l.Helper()
 	var backup bytes.Buffer
 	requireNoError(l.T, l.Administrator.BackUpReferee(l.ctx, &backup))
-	keys := protocoltest.Require(identity.ReadKeyFile(l.ListNodes(cluster.RoleReferee)[0].KeyFile))
 	rebuilder := protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), l.Genesis, nil))
-	requireNoError(l.T, archive.RestoreFile(l.ctx, &backup, archive.NewKey(keys.DeriveArchiveSecret()), rebuilder, nil))
+	requireNoError(l.T, archive.RestoreFile(l.ctx, &backup, nil, rebuilder, nil))
 	return rebuilder.GetView()
 }
 

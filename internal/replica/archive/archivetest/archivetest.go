@@ -91,7 +91,7 @@ func CertifyView(view *ledger.View, keys ...*signature.PrivateKey) *ledger.Certi
 // EncodeLog returns the backup file of log, in plaintext.
 func EncodeLog(log *ledger.CertifiedLog) []byte {
 	var file bytes.Buffer
-	protocoltest.Require(0, archive.WriteFile(&file, log, nil))
+	protocoltest.Require(0, archive.WriteFile(&file, log))
 	return file.Bytes()
 }
 

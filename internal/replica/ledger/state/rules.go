@@ -112,7 +112,7 @@ type Rules struct {
 	// BindsEpochsToRotation requires a record.RotationClaim with each active operator's next epoch after a
 	// record.RotatePool. An operator without an epoch must replace its first one.
 	BindsEpochsToRotation bool
-	// EncryptsBackups is set once no rollback to a release that reads only plaintext backups is possible.
+	// EncryptsBackups lets archivists fetch the key, once no rollback to a release without encryption is possible.
 	EncryptsBackups bool
 	// PrunesEntries writes table.Prunable, and so accepts record.PruneList and record.Prune.
 	PrunesEntries bool
