@@ -7,6 +7,8 @@ import (
 
 	ristretto "github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 )
 
 // The base OTs of one ordered pair are those of Masny and Rindal, on ristretto255. "Sender" and "receiver" are always
@@ -94,7 +96,7 @@ func deriveColumnExponent(pairID Digest, seed *Seed, column int) *scalar.Scalar 
 // buildSetup returns the Setup part of the sender with seed.
 func buildSetup(pairID Digest, seed *Seed) []byte {
 	setup, choices := make([]byte, setupSize), deriveChoices(pairID, seed)
-	for column := range columnCount {
+	parallel.RunEach(columnCount, func(column int) {
 		choice, exponent := choices.getBit(column), deriveColumnExponent(pairID, seed, column)
 		other := encodeRistrettoPoint(hashToPoint("ot-point", pairID[:], seed[:], []byte{byte(column)}))
 		point := ristretto.NewRistrettoPoint().MulBasepoint(ristretto.RISTRETTO_BASEPOINT_TABLE, exponent)
@@ -104,7 +106,7 @@ func buildSetup(pairID Digest, seed *Seed) []byte {
 			copy(destination, other)
 			subtle.ConstantTimeCopy(int(choice)^position^1, destination, chosen)
 		}
-	}
+	})
 	return setup
 }
 
@@ -133,14 +135,14 @@ func answerSetup(pairID Digest, seed *Seed, setup []byte) (result *receiverSetup
 	defer exponent.Zero()
 	reply = encodeRistrettoPoint(ristretto.NewRistrettoPoint().MulBasepoint(ristretto.RISTRETTO_BASEPOINT_TABLE, exponent))
 	result = &receiverSetup{id: computeSetupID(pairID, setup, reply)}
-	for column := range points {
+	parallel.RunEach(columnCount, func(column int) {
 		encoded := getColumnPoints(setup, column)
 		for choice, point := range points[column] {
 			point.Add(point, computeOffsetPoint(pairID, column, byte(choice), encoded[1-choice]))
 			result.keys[choice][column] = computeOTKey(result.id, column, byte(choice), point.Mul(point, exponent))
 			point.Identity()
 		}
-	}
+	})
 	return result, reply, nil
 }
 

@@ -23,7 +23,7 @@ type Node struct {
 	KeyWrapCommand             string    `toml:"key_wrap_command,omitempty" usage:"shell command that encrypts the key file's data key with an HSM or a KMS (default: a plaintext key file)"`
 	KeyUnwrapCommand           string    `toml:"key_unwrap_command,omitempty" usage:"shell command that inverts key_wrap_command"`
 	SourceHost                 string    `toml:"source_host,omitempty" usage:"local IP address of outgoing connections (default: chosen by the kernel)"`
-	MaxProcs                   uint16    `toml:"max_procs,omitempty" range:"1..4096" usage:"threads that run Go code at once (default: 1 for an operator, otherwise all cores)"`
+	MaxProcs                   uint16    `toml:"max_procs,omitempty" range:"1..4096" usage:"threads that run Go code at once (default: all cores; for an operator 1, and up to 4 for ECDSA)"`
 	Log                        Log       `toml:"log,omitempty"`
 	Telemetry                  Telemetry `toml:"telemetry,omitempty"`
 	CertificateRenewalInterval Duration  `toml:"certificate_renewal_interval,omitempty" range:"100ms..8760h" usage:"age at which the TLS certificate and its key are replaced (default 24h)"`
@@ -133,6 +133,13 @@ type Profile struct {
 
 // GetNode returns the settings that every daemon has.
 func (n *Node) GetNode() *Node { return n }
+
+// GetMaxProcs returns the GOMAXPROCS with which the daemon starts. Zero keeps the runtime's default.
+func (n *Node) GetMaxProcs() int { return int(n.MaxProcs) }
+
+// GetMaxProcs is 1 by default. Operators are packed many to a machine, where idle threads would spin on each other's
+// cores.
+func (o *Operator) GetMaxProcs() int { return max(int(o.MaxProcs), 1) }
 
 // GetKeyWrapper returns what reads and writes KeyFile.
 func (n *Node) GetKeyWrapper() identity.KeyWrapper {

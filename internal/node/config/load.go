@@ -36,12 +36,7 @@ func LoadWorker(path string, flags Flags) (*Worker, error) { return loadFile[Wor
 
 // LoadOperator reads an operator's file. flags is nil or a result of NewFlags.
 func LoadOperator(path string, flags Flags) (*Operator, error) {
-	operator, err := loadFile[Operator](path, flags)
-	if err == nil && operator.MaxProcs == 0 {
-		// Operators are packed many to a machine, where idle threads would spin on each other's cores.
-		operator.MaxProcs = 1
-	}
-	return operator, err
+	return loadFile[Operator](path, flags)
 }
 
 // LoadProfile reads a client profile.

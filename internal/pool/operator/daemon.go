@@ -50,6 +50,11 @@ func RunWithMiddleware(
 		err = errors.Join(err, failure, storage.closeStorage())
 	}()
 
+	var onECDSARun func()
+	if settings.MaxProcs == 0 {
+		onECDSARun = (&ecdsaThreadTuner{loop: process.Loop, measureLoad: new(cpuload.OtherProcessMeter).MeasureLoad,
+			addThreads: addECDSAThreads}).recordRun
+	}
 	var node *Node
 	process.Loop.Do(func() {
 		node, err = NewNode(ctx, Options{
@@ -59,6 +64,7 @@ func RunWithMiddleware(
 			UpdateKeyFile: process.Host.UpdateKeyFile,
 			Loop:          process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
 			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor, IsReceiving: process.IsReceiving,
+			OnECDSARun:       onECDSARun,
 			OnWorker:         process.UpdateWorkerLink,
 			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),

@@ -66,6 +66,8 @@ type Options struct {
 	OnDirectory func(*message.Directory)
 	// OnWorker, if set, receives the changes of the workers that the operator must dial.
 	OnWorker delegation.Change
+	// OnECDSARun is that of signing.SignerConfig.
+	OnECDSARun func()
 	// RunSlowTask, if set, is called outside the loop to run a computation that can take a minute.
 	RunSlowTask func(task func())
 	// RotationInterval is the age at which an epoch is replaced. Zero rotates only on request.

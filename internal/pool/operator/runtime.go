@@ -44,11 +44,3 @@ func (t *collectorTuner) adjustPercent() {
 	*t = collectorTuner{percent, time.Now(), size}
 	runtime.AddCleanup(new(*byte), (*collectorTuner).adjustPercent, t) // The next collection frees that object.
 }
-
-// runOnExtraProcessor keeps task from delaying each message by a 10 ms time slice.
-func runOnExtraProcessor(task func()) {
-	if runtime.GOMAXPROCS(0) == 1 {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	}
-	task()
-}

@@ -58,6 +58,8 @@ type SignerConfig struct {
 	IsEjected func(signature.PublicKey) bool
 	// IsBusy, if set, reports whether the machine lacks idle processor time for setups that no signature needs yet.
 	IsBusy func() bool
+	// OnECDSARun, if set, is called inside the loop when the holder starts an authorized ECDSA run.
+	OnECDSARun func()
 }
 
 // Share is a holder's share of one generation of a key.
@@ -233,6 +235,9 @@ func (r *signerRun) startScheme(join message.JoinRequest, share Share) error {
 	r.share = share
 	if join.GetScheme() == protocol.SchemeECDSA {
 		r.scheme = &ecdsaSigner{signerRun: r}
+		if r.config.OnECDSARun != nil {
+			r.config.OnECDSARun()
+		}
 	} else {
 		r.scheme = newFROSTSigner(r)
 	}

@@ -18,6 +18,7 @@ import (
 type daemonConfig[T any] interface {
 	*T
 	GetNode() *config.Node
+	GetMaxProcs() int
 	CheckDataDirectory(configPath string) error
 }
 
@@ -49,8 +50,8 @@ Each flag except --config overrides a key of the file and has an environment var
 				return err
 			}
 			node := settings.GetNode()
-			if node.MaxProcs > 0 {
-				runtime.GOMAXPROCS(int(node.MaxProcs))
+			if count := settings.GetMaxProcs(); count > 0 {
+				runtime.GOMAXPROCS(count)
 			}
 			return upgrade.RunNode(cmd.Context(), settings, cmd.ErrOrStderr(), func(ctx context.Context) error {
 				for {

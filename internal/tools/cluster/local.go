@@ -197,7 +197,7 @@ func (c *Cluster) planLocalNodes(d *deployment, spec Spec) error {
 		d.addNode(node)
 	}
 	for index := range spec.OperatorCount {
-		node := planNode(RoleOperator, index, spec.OperatorCount, 1)
+		node := planNode(RoleOperator, index, spec.OperatorCount, 0)
 		node.keys = identity.GenerateKeyFile()
 		d.addNode(node)
 		failureDomain := formatName("domain", index%spec.FailureDomainCount, spec.FailureDomainCount)
