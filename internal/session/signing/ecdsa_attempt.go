@@ -285,11 +285,16 @@ func (a *ecdsaAttempt) advanceRound() {
 		return
 	}
 	a.prepareRound(previousStep, requests)
-	if previousStep.Pass == dkls.PassCached && a.rememberResets() && a.restartCount < maxRestartCount &&
-		a.countAvoidablePairs() >= minAvoidedPairCount {
-		a.restartCount++
-		a.collectJoins()
-		return
+	if previousStep.Pass == dkls.PassCached {
+		switch hasResets, hasResetter := a.rememberResets(); {
+		case hasResetter && a.doublingCount == 0: // collectJoins makes it a suspect, so this takes no restart.
+			a.collectJoins()
+			return
+		case hasResets && a.restartCount < maxRestartCount && a.countAvoidablePairs() >= minAvoidedPairCount:
+			a.restartCount++
+			a.collectJoins()
+			return
+		}
 	}
 	if previousStep.Round == dkls.RoundMultiply {
 		a.forwardSlots.requestSlot(&a.forwardSlot, a.sendRequests)
@@ -298,9 +303,10 @@ func (a *ecdsaAttempt) advanceRound() {
 	}
 }
 
-// rememberResets records the pairs that the cached pass has reset although both ends had reported their setups, and
-// reports whether there was one.
-func (a *ecdsaAttempt) rememberResets() bool {
+// rememberResets records the pairs that the cached pass has reset although both ends had reported their setups. It
+// reports whether there was one, and whether a signer is in at least minAvoidedPairCount of them, and in more than
+// faulty peers could explain.
+func (a *ecdsaAttempt) rememberResets() (hasResets, hasResetter bool) {
 	var resets pairSet
 	for sender := range a.transcript.Joins {
 		for receiver := range a.transcript.Joins {
@@ -314,11 +320,12 @@ func (a *ecdsaAttempt) rememberResets() bool {
 		}
 	}
 	for index := range a.signers.All() {
-		if resets[index].Count() > a.session.Threshold-a.getMinHonestCount() {
+		if count := resets[index].Count(); count > a.session.Threshold-a.getMinHonestCount() {
 			a.resetterPenalties.addPenalty(a.session.Committee[index-1], 1)
+			hasResetter = hasResetter || count >= minAvoidedPairCount
 		}
 	}
-	return resets != pairSet{}
+	return resets != pairSet{}, hasResetter
 }
 
 // countAvoidablePairs returns how many fewer pairs would need the fresh pass with the best signers.
