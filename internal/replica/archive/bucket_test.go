@@ -71,9 +71,12 @@ func TestOutageOfABucketIsNoDamageButAMissingObjectIs(t *testing.T) {
 
 func TestCheckReadsNewPagesAndABoundedPartOfTheOthers(t *testing.T) {
 	t.Parallel()
-	const maxReadCount = 20 // The new pages, their predecessor, and 16 earlier ones.
+	const (
+		maxReadCount  = 20 // The new pages, their predecessor, and 16 earlier ones.
+		prefetchCount = 32
+	)
 	f, server, replayed := newFixture(), objectstoretest.StartServer(t), kvtest.NewMemory()
-	for index := range 20 {
+	for index := range 40 {
 		f.IssueKey(fmt.Sprint(index), group.Ed25519)
 	}
 	bucket, progress := openBucket(f, server, time.Minute), new(archive.CheckProgress)
@@ -89,17 +92,31 @@ func TestCheckReadsNewPagesAndABoundedPartOfTheOthers(t *testing.T) {
 		forward.ServeHTTP(response, request)
 	})
 	paths := protocoltest.Require(filepath.Glob(filepath.Join(server.DownloadObjects("archive/"), "pages-*")))
-	// A change of the listing makes the check read every page up to the damage, and open prefetchCount more.
-	const prefetchCount = 32
-	// The cyclic reading is past the first page, and reaches page 40 at the second check.
+	// Without damage, a whole cycle stays within the bound. It reads 16 earlier pages per check.
+	cycle, cycleLength := *progress, 0
+	for ; cycleLength == 0 || cycle.NextIndex != 0 && cycleLength < len(paths); cycleLength++ {
+		readCount.Store(0)
+		requireNoError(t, bucket.CheckPages(t.Context(), f.GetView(), &cycle))
+		if count := readCount.Load(); count > maxReadCount {
+			t.Errorf("check %d of the intact archive read %d pages, expected at most %d", cycleLength, count, maxReadCount)
+		}
+	}
+	if expected := (len(paths) + 15) / 16; cycleLength != expected {
+		t.Errorf("a cycle over %d pages took %d checks, expected %d", len(paths), cycleLength, expected)
+	}
+	// The cyclic reading is past the first page, and reaches page 40 at the second check. A change of the listing makes
+	// the check read the pages before the damage, and open at most prefetchCount from there on.
 	for _, damage := range []struct {
 		index, expectedCheckCount int
 		maxReadCount              int32
 		edit                      func([]byte) []byte
 	}{
-		{len(paths) - 1, 1, maxReadCount, nil}, {0, 1, maxReadCount, nil}, {5, 1, 6 + prefetchCount, nil},
-		{40, 1, 41 + prefetchCount, nil}, {5, 1, 6 + prefetchCount, dropLastByte}, {40, 2, maxReadCount, flipLastByte},
+		{len(paths) - 1, 1, maxReadCount, nil}, {0, 1, 0, nil}, {5, 1, 5 + prefetchCount, nil},
+		{40, 1, 40 + prefetchCount, nil}, {5, 1, 5 + prefetchCount, dropLastByte}, {40, 2, maxReadCount, flipLastByte},
 	} {
+		if int(damage.maxReadCount) >= len(paths)-1 {
+			t.Fatalf("maxReadCount is %d, expected fewer than the %d remaining pages", damage.maxReadCount, len(paths)-1)
+		}
 		position, path := *progress, paths[damage.index]
 		position.NextIndex = 17
 		if server.DeleteObject("archive/" + filepath.Base(path)); damage.edit != nil {
