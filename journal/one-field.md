@@ -30,6 +30,8 @@ Write C = 2^256 - p = 2^32 + 977. Every element is below p.
 - The compiled field, inversion and scan have conditional jumps only for loops, stack growth and bounds of public indices (amd64).
 - Welch's t between zero and random secrets, over 30,000 timings without the slowest fifth: -0.9 for a product of the generator, -0.3 for a batch, -1.0 for another point, and -0.6 for an inversion. The variable-time inversion, as the control, gave -672.
 
+A model that wrote none of it derived the bounds again, and found no fault. In a test that was not kept, `math/big` agreed on all 7^8 inputs of the reduction whose limbs are seven boundary values, and on the inverses, the existence of square roots and a seventh of the pairs of the 7^4 such elements. It confirmed the conditional jumps, also of the point formulas. Only public sums call the variable-time inversion.
+
 ## Each change
 
 Best of five alternating runs on one thread of a busy Xeon, in µs. Compare only within a row.

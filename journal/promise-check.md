@@ -6,7 +6,7 @@ testing, not a proof or an external audit.
 
 ## The checker in the project
 
-Earlier rounds kept their checker outside the repository, so each began by porting it, and nothing ran it in between. A model that wrote none of the product has now rewritten the Python checker of version 5 as [`interop/promises`](../interop/promises), for version 6, and renewed [the list of promises](../interop/promises/promises.md). CI runs one seed. Nobody has reviewed the rewrite. [Testing](../docs/testing.md#the-promise-check) has the commands.
+Earlier rounds kept their checker outside the repository, so each began by porting it, and nothing ran it in between. A model that wrote none of the product has now rewritten the Python checker of version 5 as [`interop/promises`](../interop/promises), for version 6, and renewed [the list of promises](../interop/promises/promises.md). CI runs one seed. Another model has [reviewed it](#review-and-two-more-phases). [Testing](../docs/testing.md#the-promise-check) has the commands.
 
 **In ten runs with 134,540 calls, 494 faults and 18 restores from the witnesses, nothing acknowledged was lost, and no response was wrong. They showed only documented limits.** 312 of the faults began while workers relayed, 62 of them with the unchanged programs.
 
@@ -49,7 +49,7 @@ Seed 1 with CI's settings also ran three times without a report: in 55 and 63 s,
 | C | `verdict list --follow` exited with status 3 | The tool's error. It had started the command during a disaster, and the first listing has the documented timeout of 10 s. It now passes `--timeout 10m`, and the rule is unchanged |
 | D | A dealer that poisoned absent members qualified in three keys, and was then ejected | The first limit of the security page, with a label |
 
-Seed 31, at ebe62324 with `following_archive` and `surviving_disks`, reported one `L3/early-erasure`. An operator had logged the registration of epochs 3 and 5, around a disaster, and later erased 3 and 4. The ledger retired only 3. The [format](../docs/formats.md) extends an erasure over unregistered numbers, and the rule lacked that case, although the simulation has it. **The rule was changed after it fired:** an epoch that the ledger never registered now needs a recorded backup with a later epoch's registration. The rule for registered epochs is unchanged. That run's history lacks the registrations' fields, so it could not be checked again. A model that did not write the change accepted it. No planted violation targets the new case. Seed 32, at the same commit with `stale_archive` and `second_disaster`, reported nothing in 17,638 calls.
+Seed 31, at ebe62324 with `following_archive` and `surviving_disks`, reported one `L3/early-erasure`. An operator had logged the registration of epochs 3 and 5, around a disaster, and later erased 3 and 4. The ledger retired only 3. The [format](../docs/formats.md) extends an erasure over unregistered numbers, and the rule lacked that case, although the simulation has it. **The rule was changed after it fired:** an epoch that the ledger never registered now needs a recorded backup with a later epoch's registration. The rule for registered epochs is unchanged. That run's history lacks the registrations' fields, so it could not be checked again. A model that did not write the change accepted it. `checking/test_examples.py` reaches the new case both ways. Seed 32, at the same commit with `stale_archive` and `second_disaster`, reported nothing in 17,638 calls.
 
 ### Can the rules fire?
 
@@ -64,10 +64,21 @@ Two real bugs were also planted together, with `go build -overlay`, and CI's sce
 
 ### Not checked
 
-- A lying replica or witness, returning lost machines, the last resort, forks and the upgrade.
+- A lying replica or witness, returning lost machines, and forks.
 - Power loss: SIGKILL keeps unsynced writes. Full disks, clock jumps, and archives in a bucket.
 - More than 66 operators, runs of more than five minutes, a quorum of administrators above one, PSBTs, P-256 keys and the proxy.
 - Whether evidence convicts, whether a draw follows from its proof, and the signatures of checkpoints: `keyforge-verify` decides those.
+
+### Review and two more phases
+
+A model that wrote none of the checker compared the list with the requirements, the manual and the rules. Every promise that the list calls checked has a rule or an expectation. It lacked buckets and the proxy, which it now lists as unchecked. One rule [could not fire](replaced-tests.md#checks-that-changed-after-they-fired) for a repeated command. `B9/excluded-dealer` always has a label, so it reports and never fails a run.
+
+| addition | design |
+|---|---|
+| An upgrade | The previous release's records decode with the same decoder, so every rule holds against one ledger across the selection. That release runs no cheaters |
+| The last resort | It runs after the final audit, on a ledger that has been pruned, rotated and recovered, with an expectation per step and a separate history. Segmenting the main history would have changed every rule |
+| Restored replicas | A fault replaces one or two disks with a restore of the following archive |
+| The audit | Also runs `verify-backup`, and verifies `ledger export --archive` |
 
 ## Protocol version 6
 

@@ -808,7 +808,18 @@ Reviewed by a model that did not write them.
 
 | test | judgment |
 |---|---|
-| `TestCheckReadsNewPagesAndABoundedPartOfTheOthers` | The old test was wrong to accept a gap for one check. **Weaker without need:** the bound on reads was off for five cases, and only one exceeds it. Four got it again, and that one 41 pages. **Those bounds never held against a real server,** where three cases read 32 to 51 pages, because a scan opens 32 files ahead. The three now allow those 32, which leaves page 40 without an effective bound. No second model has checked this |
+| `TestCheckReadsNewPagesAndABoundedPartOfTheOthers` | The old test was wrong to accept a gap for one check. **Weaker without need:** the bound on reads was off for five cases, and only one exceeds it. Four got it again, and that one 41 pages. **Those bounds never held against a real server,** where three cases read 32 to 51 pages, because a scan opens 32 files ahead. Allowing those 32 left page 40 without an effective bound: see [below](#checks-that-changed-after-they-fired) |
 | `TestThreeSitesCauseNoDispute` | The fixture is right, since the daemons pass the kernel's round trips. **Weaker without need:** the second test, without those, had lost the expected failure, although 36 of its 40 sessions still need bodies or justifications. That and its known issue are back |
-| The simulation's check of a removed administrator (15aa5044), by reading | The old check was wrong: lost machines cannot know of a later removal, and the API releases that response only after a certification. The exception needs a ledger without the latest recovery, and still fails if that ledger is certified. No test reaches it |
+| The simulation's check of a removed administrator (15aa5044), by reading | The old check was wrong: lost machines cannot know of a later removal, and the API releases that response only after a certification. The exception needs a ledger without the latest recovery, and still fails if that ledger is certified. |
 | `TestReshareToLaterOperatorsKeepsAnAttestedLink` | Stricter in its result: no nonce instead of no signature, two successive pools, and a control signature. It fails with `skip_link_transfer`. Its replicas had withheld only links, where the expected failure's withheld every record. They now do that to the second pool |
+
+### Checks that changed after they fired
+
+Reviewed by a model that wrote none of them.
+
+| check | judgment |
+|---|---|
+| `TestCheckReadsNewPagesAndABoundedPartOfTheOthers` (324f5ae0) | The 32 prefetched files are real, but **one bound exceeded the archive's size,** and the others were one too high. The archive is now larger than every bound, which the test asserts. A missing first page allows no read. A whole cycle without damage, which was the test's purpose and had no case, must stay within 20 reads per check and take one check per 16 pages |
+| The simulation's check of a removed administrator (15aa5044) | Not relaxed: no client can see that commit, and a response would also conflict with the recovery's record. `TestCheckAllowsALostMachineToCommitAnActionWithoutAResponse` fails under the old rule. `TestCheckDetectsALostMachineThatRespondsToARemovedAdministrator` rolls every witness back to before the fence, and fails if the new branch ignores the response |
+| `L3/early-erasure` for an epoch that was never registered (8c342473) | Not relaxed: no share uses such an epoch, and a backup with a later registration means that no restore can register it. `checking/test_examples.py` has the allowed case, and six that must be reported, among them a registered epoch |
+| `C7/unjustified-refusal` for administrators | **Could not fire** for a repeated command: any refusal counted as finding its own change, and the load then assumed that change. The ledger must now hold the record |

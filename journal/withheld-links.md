@@ -125,6 +125,8 @@ availability. Each had a failing test first.
 With 5,000 chains, 31 operators of which 10 were silent or invented chains, and one silent replica, a join took 11.5 s of
 virtual time. Those are two runs of a test that was not kept.
 
+Another model read the fixes (1d5b4c77), and found no fault. A page's next index still comes from its last entry, so the leading recovery skips no record. A recovery from before version 6 satisfies the requirement, because it is converted. A retirement that precedes its admission in a page is repeated at its own index.
+
 ## What remains
 
 An operator with an empty or old disk has an epoch secret, and so makes no transfer. Requiring one would stop every

@@ -49,6 +49,18 @@ def parse_arguments() -> argparse.Namespace:
         "--check", type=pathlib.Path, metavar="FILE", help="check the history.pickle of an earlier run of yours"
     )
     parser.add_argument(
+        "--previous-programs",
+        dest="previous_directory",
+        type=lambda text: pathlib.Path(text).resolve(),
+        help="directory of the previous release, which creates the cluster and serves a first phase before an upgrade",
+    )
+    parser.add_argument(
+        "--last-resort",
+        dest="has_last_resort",
+        action="store_true",
+        help="after the final audit, lose every replica's disk and every witness store, and accept the loss",
+    )
+    parser.add_argument(
         "--seed",
         type=int,
         default=random.randrange(10**6),
@@ -98,8 +110,11 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(
             f"--operators is {arguments.operator_count} and --load {arguments.load}, expected 40 to 200 and above 0"
         )
+    kinds = [kind for kind in DISASTER_KINDS if kind != "no_archive" or not arguments.previous_directory]
     if arguments.disasters is None:
-        arguments.disasters = random.Random(arguments.seed).sample(list(DISASTER_KINDS), 2)
+        arguments.disasters = random.Random(arguments.seed).sample(kinds, 2)
+    if not set(arguments.disasters) <= set(kinds):
+        parser.error("no_archive excludes --previous-programs: no witness stores the entries before an upgrade")
     return arguments
 
 

@@ -18,7 +18,7 @@ For a leader whose ledger lacks the latest recovery, the action counts as accept
 
 ## Test
 
-With this change, the seed passes at 8b60cc11. `TestChecksDetectPlantedFaultsOfARecovery` is unchanged. No test repeats that schedule.
+With this change, the seed passes at 8b60cc11. `TestChecksDetectPlantedFaultsOfARecovery` is unchanged. `revocation_test.go` has lost machines commit such an action, with and without a response.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from checking.context import Context, Violation, describe_call, format_time, is_authorized
+from checking.responses import has_action
 from checking.signatures import is_record_of_call
 from history import (
     RETRYABLE_CODES,
@@ -128,8 +129,10 @@ class Refusal:
 
     def is_justified(self) -> bool:
         operation, code = self.call.operation, self.call.code
-        if operation in ("admin", "transfer"):  # A repeated command can find its own change, or another leader.
-            return operation == "transfer" or self.request["attempt"] > 0
+        if operation == "transfer":  # It can find another leader.
+            return True
+        if operation == "admin":  # A repeated command can find its own change.
+            return self.request["attempt"] > 0 and has_action(self.ledger.records[: self.window[1] + 1], self.call)
         if operation == "forbidden" and code in ("permission_denied", "failure"):
             return True
         is_revoked = not all(self.ledger.certificate_validities[self.call.certificate].list_values(self.window))

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from checking.context import Context, Violation, describe_call
 from formats.derivation import is_address_of_key
+from formats.records import Record
 from history import (
     Call,
 )
@@ -151,6 +152,12 @@ def is_change_recorded(context: Context, call: Call) -> bool:
     )
 
 
+def has_action(records: list[Record], call: Call) -> bool:
+    """Return whether one of records has the fields that the administrator's call expects."""
+    expected = call.request["expected"].items()
+    return any(all(getattr(record, field) == value for field, value in expected) for record in records)
+
+
 def check_changes(context: Context) -> Iterator[Violation]:
     """The final ledger holds every change that a response has confirmed."""
     ledger = context.ledger
@@ -184,10 +191,7 @@ def check_changes(context: Context) -> Iterator[Violation]:
                 if call.ledger_index
                 else ledger.records[: context.get_call_window(call)[1] + 1]
             )
-            if not any(
-                all(getattr(record, field) == value for field, value in call.request["expected"].items())
-                for record in candidates
-            ):
+            if not has_action(candidates, call):
                 yield Violation(
                     "A3/lost-action", f"{describe_call(call)} is not at index {call.ledger_index} of the final ledger"
                 )

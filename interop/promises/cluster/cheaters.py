@@ -72,9 +72,9 @@ class Cheaters:
             if node.role != "worker":
                 self.plan["config_paths"][node.name] = str(node.config_file)
 
-    def draw_groups(self, generator: random.Random, last_start: float) -> None:
+    def draw_groups(self, generator: random.Random, candidates: list[Node], last_start: float) -> None:
         """Select five provable operators, two unprovable ones, one replica's workers and possibly a coordinator."""
-        operators = generator.sample(self.cluster.operators, 7)
+        operators = generator.sample(candidates, 7)
         for behavior in generator.sample(PROVABLE_BEHAVIORS, 5):
             self.add_group(behavior, [operators.pop()], generator.uniform(2, last_start), 0.3)
         self.add_group("accusation-flood", [operators.pop()], 0, 0.5)  # Disputes need signed pads.

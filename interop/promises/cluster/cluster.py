@@ -37,9 +37,15 @@ def kill_nodes(nodes: list[Node]) -> None:
 
 class Cluster:
     def __init__(
-        self, program_directory: pathlib.Path, directory: pathlib.Path, on_exit: Callable[[Node, str, bool], None]
+        self,
+        program_directory: pathlib.Path,
+        previous_directory: pathlib.Path | None,
+        directory: pathlib.Path,
+        on_exit: Callable[[Node, str, bool], None],
     ) -> None:
         self.program_directory = program_directory
+        self.previous_directory = previous_directory  # That of the previous release, until the cluster is upgraded.
+        self.uses_previous_commands = previous_directory is not None
         self.directory = directory
         self.on_exit = on_exit
         self.network = Network()
@@ -52,6 +58,9 @@ class Cluster:
         self.referee_settings: Json = {}
         self.commands: set[subprocess.Popen[str]] = set()
         self.is_stopped = False
+
+    def get_program(self, is_previous: bool, name: str = "keyforge") -> pathlib.Path:
+        return (self.previous_directory if is_previous and self.previous_directory else self.program_directory) / name
 
     def create_nodes(self, operator_count: int, tenant_count: int) -> None:
         """Create the cluster with `keyforge dev`, stop that, and rewrite each configuration."""
@@ -91,7 +100,7 @@ class Cluster:
                 role,
                 directory,
                 f"127.0.{SUBNETS[role]}.{len(nodes) + 1}",
-                self.program_directory / "keyforge",
+                self.get_program(self.uses_previous_commands),
                 self.on_exit,
             )
         )
@@ -144,6 +153,8 @@ class Cluster:
                 "closing_delay": f"{CLOSING_DELAY}s",
                 **self.referee_settings,
             }
+        if self.previous_directory and node.role != "referee" and node.command[0] != self.get_program(True):
+            settings["previous_program"] = str(self.get_program(True))
         if node.role == "worker":
             settings["replica"] = node.replica_name
         lines = [f"{name} = {json.dumps(value)}" for name, value in settings.items()]
@@ -160,7 +171,7 @@ class Cluster:
         environment = {name: value for name, value in os.environ.items() if not name.startswith("KEYFORGE_")}
         environment |= {"GOMAXPROCS": "2", "TMPDIR": str(self.directory), "XDG_STATE_HOME": str(self.directory)}
         process = subprocess.Popen(
-            [str(self.program_directory / program), *map(str, arguments)],
+            [str(self.get_program(self.uses_previous_commands, program)), *map(str, arguments)],
             cwd=self.directory,
             env=environment,
             text=True,

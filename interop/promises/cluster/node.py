@@ -123,6 +123,9 @@ class Node:
                 else:
                     (self.directory / name).mkdir(0o700)
 
+    def delete_witness_store(self) -> None:
+        shutil.rmtree(self.directory / WITNESS_DIRECTORY, ignore_errors=True)
+
     def read_telemetry(self, path: str) -> tuple[int, str]:
         """Return the HTTP status and the body, or 0 and the error."""
         connection = http.client.HTTPConnection(self.host, TELEMETRY_PORT, timeout=2, source_address=(OBSERVER_HOST, 0))

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 
 from formats.encoding import Decoder, compute_digest
 
+PLAINTEXT_HEADER_SIZE = 1 + 32  # That of an encrypted file also has the ID of its key.
 CHACHA_CONSTANT = b"expand 32-byte k"
 QUARTER_ROUNDS = (
     (0, 4, 8, 12),
@@ -62,13 +63,16 @@ def read_frames(path: pathlib.Path) -> Iterator[bytes]:
         offset = end + 32
 
 
-def read_archive_entries(directory: pathlib.Path, referee_secret: bytes) -> list[bytes]:
-    """Return the entries from ledger index 1."""
+def read_archive_entries(directory: pathlib.Path, referee_secret: bytes) -> tuple[list[bytes], int]:
+    """Return the entries from ledger index 1, and the last index that is in a plaintext file, or 0."""
     key = compute_digest("archive-key", hmac.digest(referee_secret, b"keyforge/v1/archive-secret", "sha256"))
     entries: list[bytes] = []
+    last_plaintext_index = 0
     for path in sorted(directory.glob("pages-*")):
-        for payload in filter(None, list(read_frames(path))[1:]):
-            decoder = Decoder(decrypt_page(key, payload))
+        frames = list(read_frames(path))
+        for payload in filter(None, frames[1:]):
+            is_plaintext = len(frames[0]) == PLAINTEXT_HEADER_SIZE
+            decoder = Decoder(payload if is_plaintext else decrypt_page(key, payload))
             if (first_index := decoder.read_uint()) != len(entries) + 1:
                 raise ValueError(f"{path}: a page starts at ledger index {first_index}, expected {len(entries) + 1}")
             for _ in range(decoder.read_uint()):
@@ -78,4 +82,5 @@ def read_archive_entries(directory: pathlib.Path, referee_secret: bytes) -> list
                     decoder.read_bytes()
                     decoder.read_fixed(32)
                 decoder.read_bytes()
-    return entries
+            last_plaintext_index = len(entries) if is_plaintext else last_plaintext_index
+    return entries, last_plaintext_index

@@ -11,6 +11,7 @@ ACTION_NAMES = {
     1: "retire",
     2: "add_tenant",
     3: "revoke_tenant",
+    5: "set_protocol_version",
     6: "revoke_certificate",
     15: "rotate_pool",
     18: "change_authority",

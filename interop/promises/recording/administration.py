@@ -117,9 +117,9 @@ class Administration:
         self.run.unstable_operator_names.discard(name)
         return True
 
-    def replace_operators(self) -> None:
-        """Admit up to three operators, and retire as many in one action. An abrupt departure stops them first."""
-        count = min(self.generator.choice([1, 1, 2, 3]), MAX_ADMISSION_COUNT - self.admission_count)
+    def replace_operators(self, max_count: int = 3) -> None:
+        """Admit up to max_count operators, and retire as many in one action. An abrupt departure stops them first."""
+        count = min(self.generator.choice([1, 1, 2, 3]), max_count, MAX_ADMISSION_COUNT - self.admission_count)
         nodes = self.generator.sample(
             self.run.list_honest_operators(), sum(self.admit_operator() for _ in range(count))
         )

@@ -7,6 +7,7 @@ import time
 
 from cluster.node import Node
 from history import Json, Key, ShareExport
+from recording.client import Identity
 from recording.monitors import Archive, NodeMonitor, record_ledger
 from recording.read_load import ReadLoad
 from recording.signing_load import SigningLoad
@@ -211,7 +212,28 @@ class Audit:
             published_count > len(self.run.history.watched_verdicts) and published_count,
         )
 
-    def audit_cluster(self, archive: Archive) -> None:
+    def verify_archive(self, archive: Archive) -> None:
+        cluster = self.run.cluster
+        result = cluster.run_program(
+            "referee", "verify-backup", archive.directory, "--config", cluster.replicas[0].config_file
+        )
+        self.run.record_expectation("D1", "`verify-backup` accepts the archive", result.returncode and result.stderr)
+
+    def export_history(self, archive: Archive, administrator: Identity) -> None:
+        """Export the ledger with the originals of its pruned entries."""
+        cluster = self.run.cluster
+        result = cluster.run_program(
+            "ledger", "export", "--archive", archive.directory, "--profile", administrator.profile_file
+        )
+        self.run.record_expectation(
+            "L13",
+            "`ledger export --archive` is valid, and has no stub",
+            (result.returncode and result.stderr)
+            or ('"pruned":' in result.stdout and "a stub")
+            or cluster.verify_file("ledger", result.stdout),
+        )
+
+    def audit_cluster(self, archive: Archive, administrator: Identity) -> None:
         cluster, history = self.run.cluster, self.run.history
         self.run.wait_for_readiness(
             [*cluster.replicas, *cluster.workers, *cluster.coordinators, *self.operators], "the last fault"
@@ -228,3 +250,5 @@ class Audit:
         self.recover_shares()
         history.audit_end = time.time()
         self.record_ledgers(archive)
+        self.verify_archive(archive)
+        self.export_history(archive, administrator)

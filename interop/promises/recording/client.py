@@ -126,7 +126,7 @@ class Client:
             tenant,
             fields["vault_id"],
             fields["curve"],
-            fields["scheme"],
+            fields.get("scheme", "schnorr"),  # The previous release omits it.
             fields["public_key"],
             fields["threshold"],
             tuple(fields["committee"]),

@@ -95,6 +95,15 @@ class Disasters:
             process.communicate()
         self.run_step("D5", *arguments)
 
+    def start_waiting_replicas(self) -> None:
+        """They do not become ready before `referee recover`."""
+        start_nodes(self.cluster.replicas)
+        self.run.expect_condition(
+            "D10",
+            "the replicas start",
+            lambda: [node.name for node in self.cluster.replicas if not node.read_telemetry("/livez")[0]],
+        )
+
     def destroy_and_recover(self, kind: str, backup: pathlib.Path | None) -> None:
         cluster, generator = self.cluster, self.generator
         nodes = [node for node in cluster.list_nodes() if node.process] if kind == "whole_cluster" else cluster.replicas
@@ -117,12 +126,7 @@ class Disasters:
             restored_nodes,
             generator.choice([1, 2, 2]),
         )
-        start_nodes(cluster.replicas)
-        self.run.expect_condition(
-            "D10",
-            "the replicas start",
-            lambda: [node.name for node in cluster.replicas if not node.read_telemetry("/livez")[0]],
-        )
+        self.start_waiting_replicas()
         disaster.recover_time = time.time()
         self.run_step(
             "D10", "referee", "recover", "--profile", self.administration.administrator.profile_file, "--timeout", "90s"

@@ -10,6 +10,7 @@ from cluster.cluster import kill_nodes, list_hosts, signal_nodes, start_nodes
 from cluster.network import CLIENT_HOST
 from cluster.node import Node
 from history import COMMITTEE_SIZE, THRESHOLD
+from recording.monitors import Archive
 from recording.run import Run
 
 DURATIONS = [0.05, 0.4, 1, 2.5, 4, 7]
@@ -82,7 +83,22 @@ class FaultInjector:
     def run_weighted_step(self, *steps: tuple[float, Step]) -> None:
         self.generator.choices([step for _, step in steps], [weight for weight, _ in steps])[0]()
 
-    def inject_replica_fault(self, transfer_leader: Step) -> None:
+    def restore_replicas(self, nodes: list[Node], archive: Archive) -> None:
+        """Replace their disks with restores of the archive, which the running peers then extend."""
+        fault = self.run.record_fault("restore", nodes)
+        kill_nodes(nodes)
+        for node in nodes:
+            node.replace_disk()
+            result = self.cluster.run_program(
+                "referee", "restore", archive.directory, "--config", node.config_file, "--skip-key-verification"
+            )
+            self.run.record_expectation("D1", "`referee restore` succeeds", result.returncode and result.stderr)
+        self.wait_for_duration()
+        start_nodes(nodes)
+        self.run.wait_for_readiness(nodes, f"a restore of {fault.nodes}")
+        fault.end = time.time()
+
+    def inject_replica_fault(self, transfer_leader: Step, archive: Archive) -> None:
         cluster, generator = self.cluster, self.generator
         leader_name = self.run.get_status().get("leader")
         replicas = sorted(generator.sample(cluster.replicas, 5), key=lambda node: node.name != leader_name)
@@ -109,6 +125,7 @@ class FaultInjector:
             ),
             (1, lambda: self.partition_nodes(replicas[:1], list_hosts(replicas[1:3]))),
             (1, transfer_leader),
+            (2 * (archive.directory / "head.json").exists(), lambda: self.restore_replicas(nodes, archive)),
         )
 
     def inject_overlapping_faults(self) -> None:
@@ -203,6 +220,10 @@ class FaultInjector:
         self.wait_for_duration()
         worker.kill_process()
         fault.end = time.time()
+
+    def restart_operators(self) -> None:
+        nodes = self.generator.sample(self.run.list_honest_operators(), self.generator.choice([1, 2, 4]))
+        self.kill_and_restart(nodes, self.choose_disks(len(nodes)))
 
     def inject_pool_fault(self) -> None:
         cluster, generator, operators = self.cluster, self.generator, self.run.list_honest_operators()

@@ -46,13 +46,17 @@ class Archive:
         self.log_file = run.cluster.directory / "archive.log"
         self.process: subprocess.Popen[str] | None = None
         self.is_enabled = True
+        self.max_plaintext_index = 0
         self.lock = threading.RLock()
+
+    def list_arguments(self) -> list[object]:
+        flags = [] if self.run.cluster.previous_directory else ["--encrypt"]  # That needs a finished upgrade.
+        return ["referee", "backup", "--output", self.directory, "--profile", self.identity.profile_file, *flags]
 
     def supervise_process(self) -> None:
         """Run `referee backup --follow`, and at times kill it, delete its cache or run it without the flag."""
-        arguments = ["referee", "backup", "--output", self.directory, "--profile", self.identity.profile_file]
-        arguments.append("--encrypt")
         with self.lock, self.log_file.open("a") as log:
+            arguments = self.list_arguments()
             if self.process and self.process.poll() is not None:
                 self.run.record_expectation(
                     "D12", "`referee backup --follow` keeps running", self.log_file.read_text()[-500:] or "no output"
@@ -87,7 +91,13 @@ class Archive:
     def record_content(self, genesis_entry: bytes) -> None:
         self.disable_process()
         secret = bytes.fromhex(json.loads(self.run.cluster.replicas[0].key_file.read_text())["referee_secret"])
-        records = decode_ledger([genesis_entry, *read_archive_entries(self.directory, secret)])
+        entries, last_plaintext_index = read_archive_entries(self.directory, secret)
+        self.run.record_expectation(
+            "D1",
+            f"the archive is encrypted after ledger index {self.max_plaintext_index}",
+            last_plaintext_index > self.max_plaintext_index and f"index {last_plaintext_index} is in a plaintext file",
+        )
+        records = decode_ledger([genesis_entry, *entries])
         self.run.history.archived_records = records
         self.run.history.ledger_copies.append(LedgerCopy("archive", [record.leaf_hash for record in records]))
 

@@ -25,6 +25,8 @@ class Options:
     """`--help` describes the fields."""
 
     program_directory: pathlib.Path
+    previous_directory: pathlib.Path | None
+    has_last_resort: bool
     seed: int
     operator_count: int
     workers_per_replica: int
@@ -44,7 +46,7 @@ class Run:
     def __init__(self, options: Options, directory: pathlib.Path) -> None:
         self.options = options
         self.history = History(has_lost_after=bool(options.lost_after))
-        self.cluster = Cluster(options.program_directory, directory, self.record_exit)
+        self.cluster = Cluster(options.program_directory, options.previous_directory, directory, self.record_exit)
         self.cheaters = Cheaters(self.cluster, options.seed)
         self.client = Client(self.cluster, self.history)
         self.start_time = time.time()

@@ -5,18 +5,20 @@ import functools
 import json
 import time
 
-from cluster.cluster import start_nodes
+from cluster.cluster import kill_nodes, start_nodes
 from recording.administration import Administration
 from recording.audit import Audit
 from recording.client import Identity
 from recording.disasters import Disasters
 from recording.faults import FaultInjector
+from recording.last_resort import LastResort
 from recording.monitors import Archive, NodeMonitor, VerdictWatch, record_ledger
 from recording.read_load import ReadLoad
 from recording.run import Run
 from recording.signing_load import SigningLoad
-from recording.tenants import TENANT_WEIGHTS, Tenant, Tenants
-from recording.threads import AbortedRunError, Loop
+from recording.tenants import ENROLLED_TENANTS, TENANT_WEIGHTS, Tenant, Tenants
+from recording.threads import AbortedRunError, Loop, ThreadGroup
+from recording.upgrade import Upgrade
 from recording.vault_load import VaultLoad
 
 
@@ -26,18 +28,27 @@ def start_cluster(run: Run) -> None:
     if options.lost_after:
         cluster.referee_settings["repair.lost_after"] = options.lost_after
     cluster.create_nodes(options.operator_count, len(TENANT_WEIGHTS))
+    run.history.genesis = json.loads(cluster.genesis_file.read_text())
+    run.observer = Identity(cluster, "observer")
+    if not cluster.previous_directory:
+        add_workers_and_cheaters(run)
+    start_nodes(cluster.list_nodes())
+    run.wait_for_readiness(cluster.list_nodes(), "the first start")
+
+
+def add_workers_and_cheaters(run: Run) -> None:
+    """They take effect at the next start of their nodes."""
+    cluster, options = run.cluster, run.options
     for replica in cluster.replicas * options.workers_per_replica:
         cluster.add_worker(replica)
     run.cheaters.draw_groups(
-        run.create_generator("cheaters"), 0.7 * options.phase_seconds * (len(options.disasters) + 1)
+        run.create_generator("cheaters"),
+        run.list_honest_operators(),
+        0.7 * options.phase_seconds * (len(options.disasters) + 1),
     )
     run.cheaters.write_plan()
     run.write_note(f"cheaters: {run.cheaters.plan['groups']}")
-    run.history.genesis = json.loads(cluster.genesis_file.read_text())
     run.history.cheaters = [node.name for node in run.cheaters.nodes]
-    run.observer = Identity(cluster, "observer")
-    start_nodes(cluster.list_nodes())
-    run.wait_for_readiness(cluster.list_nodes(), "the first start")
 
 
 class Scenario:
@@ -51,7 +62,7 @@ class Scenario:
         self.archive = Archive(run)
         self.watch = VerdictWatch(run)
         self.monitor = NodeMonitor(run)
-        self.injectors = {name: FaultInjector(run, name) for name in ("replicas", "pool", "workers")}
+        self.injectors: dict[str, FaultInjector] = {}
 
     def set_up_clients(self) -> None:
         self.administration.add_auditor(self.run.observer)
@@ -60,24 +71,65 @@ class Scenario:
             "add-archivist", "archivist", self.archive.identity.certificate_file, expected={"kind": "add_archivist"}
         )
         for tenant in self.tenants.values():
-            if "ecdsa" in tenant.list_key_types():
+            if tenant.name in ENROLLED_TENANTS:
                 self.signing_load.enroll_key(tenant, tenant.first_key)
             self.run.client.retry_call(tenant.read_credentials)
-            if tenant.approvers:
-                self.signing_load.enroll_key(tenant, tenant.create_signer(), self.signing_load.draw_policy(tenant))
             for key_type in tenant.list_key_types():
-                call = self.vault_load.create_key(tenant, f"first-{key_type}", key_type)
-                if not self.run.record_expectation(
-                    "K8", "a new cluster issues a key", call.code != "ok" and call.message
-                ):
-                    raise AbortedRunError
+                self.create_first_key(tenant, key_type)
+
+    def create_first_key(self, tenant: Tenant, key_type: str) -> None:
+        call = self.vault_load.create_key(tenant, f"first-{key_type}", key_type)
+        if not self.run.record_expectation("K8", "the cluster issues a key", call.code != "ok" and call.message):
+            raise AbortedRunError
+
+    def set_up_ecdsa_and_approvers(self) -> None:
+        """Both need a recovery key, and protocol version 6."""
+        tenant = self.tenants[ENROLLED_TENANTS[1]]
+        tenant.approvers = [tenant.create_signer() for _ in range(4)]
+        self.signing_load.enroll_key(tenant, tenant.create_signer(), self.signing_load.draw_policy(tenant))
+        for name in ENROLLED_TENANTS:
+            self.tenants[name].has_ecdsa = True
+            self.create_first_key(self.tenants[name], "ecdsa")
+
+    def start_load(self, *loops: Loop) -> ThreadGroup:
+        return self.run.start_loops(
+            *(loop._replace(mean_pause=loop.mean_pause / self.run.options.load) for loop in loops)
+        )
+
+    def run_previous_release(self) -> None:
+        """Run a phase with the previous release's requests and faults of the pool, and upgrade under that load."""
+        run, administration = self.run, self.administration
+        load = self.start_load(
+            *self.vault_load.list_loops(),
+            Loop(lambda: self.signing_load.send_signature("schnorr"), 0.7, 2),
+            Loop(self.signing_load.send_replacement, 6),
+            Loop(self.signing_load.advance_late_enrollment, 8),
+            Loop(self.read_load.send_read, 0.12, 2),
+        )
+        injector = FaultInjector(run, "previous")
+        procedures = [administration.rotate_certificate, administration.replace_vrf_key, administration.rotate_pool]
+        procedures += [lambda: administration.replace_operators(1)]  # That release has no joint retirements.
+        faults = run.start_loops(
+            Loop(injector.restart_operators, run.options.fault_gap),
+            Loop(lambda: administration.generator.choice(procedures)(), run.options.fault_gap),
+        )
+        run.is_aborted.wait(run.options.phase_seconds / 2)
+        faults.stop_loops()
+        Upgrade(administration, self.archive).run_upgrade()
+        add_workers_and_cheaters(run)
+        fault = run.record_fault("kill", run.cheaters.nodes)
+        kill_nodes(run.cheaters.nodes)
+        start_nodes(run.cluster.list_nodes())
+        run.wait_for_readiness(run.cluster.list_nodes(), "the start of the workers and the cheaters")
+        fault.end = time.time()
+        load.stop_loops()
 
     def inject_replica_fault(self) -> None:
         with self.run.replica_lock:
             if self.run.options.has_overlapping_faults:
                 self.injectors["replicas"].inject_overlapping_faults()
             else:
-                self.injectors["replicas"].inject_replica_fault(self.administration.transfer_leader)
+                self.injectors["replicas"].inject_replica_fault(self.administration.transfer_leader, self.archive)
 
     def run_phase(self) -> None:
         options = self.run.options
@@ -96,14 +148,19 @@ class Scenario:
         run, options = self.run, self.run.options
         self.set_up_clients()
         run.start_loops(
-            Loop(self.watch.watch_verdicts, 0.3),
             Loop(self.monitor.read_key_files, 0.5),
             *(Loop(functools.partial(self.monitor.read_metrics, node), 0.4) for node in run.cluster.replicas),
         )
         archive_loop = run.start_loops(Loop(self.archive.supervise_process, 0.3))
-        loops = [*self.vault_load.list_loops(), *self.read_load.list_loops(), *self.signing_load.list_loops()]
-        load = run.start_loops(
-            *(loop._replace(mean_pause=loop.mean_pause / options.load) for loop in loops),
+        if run.cluster.previous_directory:
+            self.run_previous_release()
+        self.set_up_ecdsa_and_approvers()
+        self.injectors = {name: FaultInjector(run, name) for name in ("replicas", "pool", "workers")}
+        watch_loop = run.start_loops(Loop(self.watch.watch_verdicts, 0.3))
+        load = self.start_load(
+            *self.vault_load.list_loops(),
+            *self.read_load.list_loops(),
+            *self.signing_load.list_loops(),
             Loop(self.vault_load.send_closed_loop_create, 0, options.concurrency),
             Loop(self.watch.kill_process, 10),
         )
@@ -115,8 +172,12 @@ class Scenario:
         self.run_phase()
         load.stop_loops()
         run.write_note("the load has ended")
-        Audit(self.read_load, self.signing_load, self.monitor).audit_cluster(self.archive)
+        audit = Audit(self.read_load, self.signing_load, self.monitor)
+        audit.audit_cluster(self.archive, self.administration.administrator)
         archive_loop.stop_loops()
+        if options.has_last_resort:
+            watch_loop.stop_loops(self.watch.kill_process)
+            LastResort(disasters, audit).run_last_resort()
 
 
 def record_history(run: Run) -> None:

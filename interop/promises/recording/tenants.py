@@ -14,6 +14,7 @@ from recording.run import Run
 # The first two enroll before their first vault, and the second one has approvers. The third enrolls late. The last two
 # never enroll, and the fifth receives the closed loop of creates.
 TENANT_WEIGHTS = {"tenant-1": 10, "tenant-2": 5, "tenant-3": 2, "tenant-4": 1, "tenant-5": 1}
+ENROLLED_TENANTS = "tenant-1", "tenant-2"
 
 
 class Link(NamedTuple):
@@ -32,11 +33,12 @@ class Tenant:
         self.signers: dict[str, Signer] = {}
         self.recovery_key = self.create_signer()
         self.first_key = self.create_signer()
-        self.approvers = [self.create_signer() for _ in range(4)] if name == "tenant-2" else []
+        self.approvers: list[Signer] = []
         # What read_credentials has last returned, and every earlier link.
         self.link: Link | None = None
         self.links: list[Link] = []
         self.salt = b""
+        self.has_ecdsa = False
 
     def create_signer(self) -> Signer:
         signer = Signer(self.run.cluster.directory / "clients" / f"{self.name}-{time.monotonic_ns()}.pem")
@@ -64,8 +66,7 @@ class Tenant:
         return random.choice(random.choices([known_keys, usable_keys[-4:], usable_keys[:3]], [4, 3, 3])[0])[0]
 
     def list_key_types(self) -> list[str]:
-        """Only a tenant with a recovery key can create an ECDSA key."""
-        return ["ed25519", "secp256k1", "ecdsa"] if self.name in ("tenant-1", "tenant-2") else ["ed25519", "secp256k1"]
+        return ["ed25519", "secp256k1", "ecdsa"] if self.has_ecdsa else ["ed25519", "secp256k1"]
 
 
 class Tenants(dict[str, Tenant]):

@@ -66,10 +66,12 @@ class ThreadGroup:
         except Exception:
             self.errors.append(traceback.format_exc())
 
-    def stop_loops(self) -> None:
+    def stop_loops(self, interrupt_calls: Callable[[], object] = lambda: None) -> None:
         """Wait for the running calls, and raise AbortedRunError if the run was aborted."""
         self.is_stopped.set()
         for thread in self.threads:
-            thread.join()
+            while thread.is_alive():
+                interrupt_calls()
+                thread.join(0.2)
         if self.is_aborted.is_set():
             raise AbortedRunError

@@ -46,12 +46,14 @@ class VaultLoad:
         self.requested_vaults.append((tenant, vault_id, key_type))
         curve, scheme = ("secp256k1", "ecdsa") if key_type == "ecdsa" else (key_type, "schnorr")
         request = {"vault_id": vault_id, "curve": curve, "scheme": scheme}
+        # The previous release has no schemes.
+        options = {"curve": curve} if self.run.cluster.previous_directory else {"curve": curve, "scheme": scheme}
         if uses_cli:
-            return self.client.call_cli(
-                tenant.identity, "create", request, "key", "create", vault_id, "--curve", curve, "--scheme", scheme
-            )
+            flags = [f"--{name}={value}" for name, value in options.items()]
+            return self.client.call_cli(tenant.identity, "create", request, "key", "create", vault_id, *flags)
+        body = {"vault_id": vault_id} | options
         return self.client.retry_call(
-            lambda: self.client.call_api(tenant.identity, "create", "CreateKey", request, timeout=timeout)
+            lambda: self.client.call_api(tenant.identity, "create", "CreateKey", body, request, timeout)
         )
 
     def send_create(self) -> None:
