@@ -83,21 +83,26 @@ var prefixProcedures = []string{
 // that no recovery contradicts what a caller has seen. It then requires the read lease, so that none has preceded it.
 type outputGate struct{ *server }
 
-// releaseOutput returns handlerErr once the result of a handler of procedure may be sent, or else a refusal.
 func (g outputGate) releaseOutput(ctx context.Context, procedure string, handlerErr error) error {
+	return ReleaseOutput(procedure, handlerErr, func() error { return g.certifyResult(ctx) }, g.Backend.CheckReadLease)
+}
+
+// ReleaseOutput returns handlerErr once the result of a handler of procedure may be sent, or else the error of
+// certifyLedger or checkReadLease. It has no state and reads no clock, so that the simulation can run it.
+func ReleaseOutput(procedure string, handlerErr error, certifyLedger, checkReadLease func() error) error {
 	class := outputClasses[procedure]
 	if class == localOutput || handlerErr != nil && !reflectsLedger(handlerErr) {
 		return handlerErr
 	}
 	if class != recordOutput || handlerErr != nil {
-		if err := g.certifyResult(ctx); err != nil {
+		if err := certifyLedger(); err != nil {
 			return err
 		}
 	}
 	if handlerErr == nil && slices.Contains(prefixProcedures, procedure) {
 		return nil
 	}
-	return cmp.Or(g.Backend.CheckReadLease(), handlerErr)
+	return cmp.Or(checkReadLease(), handlerErr)
 }
 
 // certifyResult is certifyLedger with a refusal for a caller whose request may have changed the ledger.
