@@ -47,4 +47,4 @@ A last resort from a ledger with another witness set fences the lost machines' s
 
 ## Checks
 
-`witnessmodel` visits every state of a model with a set change, delayed reports and restarts, and finds a stale read without any one of four rules. The simulation had exempted lost machines that never stopped from its check of linearizability. That exemption is gone. We expected a seed to catch a lease that never expires, and none of 1,000 reported a stale read. Simulated lost machines are paused while the new ones run, which probably makes them repeat the check after their starts. Five mutants of the lease therefore name deterministic tests.
+`witnessmodel` visits every state of a model with a set change, delayed reports and restarts, and finds a stale read without any one of four rules. The simulation had exempted lost machines that never stopped from its check of linearizability. That exemption is gone. We expected a seed to catch a lease that never expires, and none of 1,000 reported a stale read. Simulated lost machines are paused while the new ones run, which probably makes them repeat the check after their starts. Five mutants of the lease therefore named deterministic tests, until the simulation got [machines that keep running](simulation-of-witnesses.md#a-seed-for-every-mutant).

@@ -48,6 +48,25 @@ No seed can catch three waits, so their mutants must fail a deterministic test i
 
 With signed pads, workers and the [read lease](read-leases.md), at 17c628ed, 13 of the 14 still failed a seed. **The mutant without the check after a start survived 1,000 seeds.** Its violation had been a stale read, and the lease now repeats the same check before any read. The check still keeps such a replica from sending segments, so that mutant must now fail a deterministic test. Nine mutants thus have no seed.
 
+### A seed for every mutant
+
+Three mutants of the workers' certificates then raised that number to twelve. "No seed can catch them" was wrong: the simulation lacked the situations in which these waits matter, or ran a copy of the code.
+
+| obstacle | change | mutants that now fail a seed |
+|---|---|---|
+| The simulation had its own copy of the API's gate | It calls `apiserver.ReleaseOutput`. That function blocks for a certification, so the simulation runs it a second time with the result | The API responds before the certification, or without a lease |
+| Lost machines were paused during the recovery, so they repeated the check after a start. Simulated reads also waited for the whole ledger, which cannot be certified without witnesses | The machines can keep running as separate nodes, without links to the pool. A read of a certified key must fail there once a client has seen the recovery | A lease never expires. A witness does not wait for leases |
+| No report was late by more than 3 s | Reports are held from 6 s before such a disaster until 5 to 10 s after it | A lease counts from the report |
+| At most two disks were old at once | A disaster can start with three old disks, beside two replicas that have missed a key | A lease outlasts an election. A replica skips the check after its start, which shows in exports, since those need no lease |
+| Workers only mutated certificates, which breaks their signatures | One worker builds them from the acknowledgements that witnesses have sent | A certificate needs one acknowledgement less, or counts for another branch or term |
+| Two waits protect no entry that the simulation records as an output | Checks at the message: an approval needs a signed checkpoint with the activation, and a signature of a new set needs the stored prefix | A reshare is approved early. A set change is signed before it is stored |
+
+A comparison with the design found three waits without a mutant: signing only synced entries, storing a fence, and repeating the check after 5 s without a leader. The fence needed one more fault, a power loss of the pool before the lost machines return.
+
+**Five of the 28 mutants fail a check of the rule itself, not of a lost or stale output:** the early approval, the unstored set change, the unsynced entries, the certificate of another term, and restored entries that count as witnessed. The last one used to fail by a needless refusal, which the new check precedes. A certificate of an earlier term is true, so we know of no output that it endangers. The other three rules would need a second rare event within milliseconds.
+
+Two mutants became narrower. The lease that never expires must have existed, and the certificate of another branch must end within the ledger, which otherwise causes a panic.
+
 ## What the seeds found
 
 - The machine that judges evidence runs on every replica, and proposed a late header while a recovery was pending. The ledger then rejected the recovery. `checkPendingRecovery` refuses such proposals.

@@ -71,8 +71,8 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 		"disputed=%d aborted=%d ejected=%d shares_verified=%d signatures=%d ecdsa=%d partials=%d "+
 		"pads=%d relayed=%d delegated=%d abbreviated=%d recoveries=%d erasures=%d authority_changes=%d attacks=%d "+
 		"actions=%d retirements=%d outputs=%d lying_replicas=%d lying_witnesses=%d disasters=%d repeated_disasters=%d "+
-		"restores=%d refusals=%d forged_markers=%d returns=%d last_resorts=%d rescued_keys=%d forks=%d "+
-		"relayed_outcomes=%d relayed_segments=%d pruned=%d max_convergence=%v\n",
+		"restores=%d refusals=%d forged_markers=%d returns=%d rollbacks=%d detachments=%d last_resorts=%d "+
+		"rescued_keys=%d forks=%d relayed_outcomes=%d relayed_segments=%d pruned=%d max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
 		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures,
@@ -81,7 +81,7 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 		summary.Abbreviated, summary.Recoveries, summary.Erasures, summary.AuthorityChanges, summary.Attacks,
 		summary.Actions, summary.Retirements, summary.Outputs, summary.LyingReplicas, summary.LyingWitnesses,
 		summary.Disasters, summary.RepeatedDisasters, summary.Restores, summary.Refusals, summary.ForgedMarkers,
-		summary.Returns, summary.LastResorts, summary.RescuedKeys, summary.Forks,
+		summary.Returns, summary.Rollbacks, summary.Detachments, summary.LastResorts, summary.RescuedKeys, summary.Forks,
 		summary.RelayedOutcomes, summary.RelayedSegments, summary.PrunedEntries,
 		summary.MaxConvergenceTime.Round(time.Millisecond))
 	if err != nil {

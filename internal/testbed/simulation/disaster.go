@@ -26,6 +26,8 @@ type disasterPlan struct {
 	allowsWitnessLoss, losesWitnesses bool
 	// isSimple prevents surviving disks, load, faults and further disasters.
 	isSimple bool
+	// rollsBack starts each disaster with rollBackReplicas.
+	rollsBack bool
 }
 
 func (s *simulation) planDisaster() {
@@ -54,7 +56,14 @@ func (s *simulation) runDisaster() {
 		s.addSettledKeys(s.history.view)
 		s.advanceBy(propagationDelay)
 	}
-	if !s.isSimple {
+	switch isConverged := !s.isEarly; {
+	case s.rollsBack || !s.isSimple && isConverged && !s.losesWitnesses && s.drawBool(0.3):
+		s.rollBackReplicas()
+	case s.isSimple:
+	default:
+		if s.keepsRunning = s.drawBool(0.4); s.keepsRunning && isConverged && s.drawBool(0.5) {
+			s.delayHeadReports()
+		}
 		s.runLoadUntilDisaster()
 	}
 	s.result.Disasters++
@@ -72,6 +81,9 @@ func (s *simulation) recoverFromDisaster() {
 		survivorCount = 0
 	}
 	r.machines = s.saveMachines()
+	if s.keepsRunning {
+		r.detachLostMachines()
+	}
 	s.destroyReplicas(survivorCount)
 	s.damagePool()
 	s.isRecovering = true
@@ -130,7 +142,8 @@ func (r *recoveryRun) attemptUnderFaults() bool {
 	err := r.runRestores(restorers, fence, func() *backup { return r.drawBackup(false) })
 	r.advanceBy(r.drawDuration(2 * time.Second))
 	disconnect()
-	if r.drawBool(0.1) {
+	if r.drawBool(0.15) {
+		r.cutPoolPower(drawElement(r.simulation, []float64{0, 1, 1})) // The fence must survive that.
 		r.returnLostMachines()
 	}
 	action, view, chooseErr := r.chooseLedger(recovery.Request{})
@@ -211,6 +224,7 @@ func (r *recoveryRun) startRecovery(action *record.RecoverLedger, view *ledger.V
 	r.lost = r.history.view
 	if action.AcceptsLoss {
 		r.isLossy = true
+		r.stopDetachedMachines() // The manual requires that.
 		r.acceptLoss(view)
 	} else if err := r.checkOutputs(view); err != nil {
 		r.abortRun(fmt.Errorf("recovery without loss: %w", err))
@@ -255,6 +269,7 @@ func (s *simulation) waitForService(authorization *record.SignedAction, timeout 
 		if s.drawBool(0.1) {
 			s.sendRecovery(authorization)
 		}
+		s.replayCertificates()
 		s.advanceBy(pollInterval)
 	}
 	if isServing {
@@ -270,6 +285,10 @@ func (s *simulation) waitForService(authorization *record.SignedAction, timeout 
 
 // finishRecovery uses every key, and checks the recovered ledger against the lost one.
 func (r *recoveryRun) finishRecovery() {
+	if len(r.detached) > 0 {
+		r.advanceBy(time.Second)
+		r.stopDetachedMachines()
+	}
 	liar := r.findLyingReplica()
 	if liar != nil && liar.hasOtherLedger { // The administrators replace the forged disk.
 		r.crashNode(liar)

@@ -25,7 +25,9 @@ type history struct {
 type acknowledgedState struct {
 	ledgerSize   uint64
 	verdictCount int
-	keys         []acknowledgedKey
+	// term is that of the latest recovery.
+	term uint64
+	keys []acknowledgedKey
 }
 
 type acknowledgedKey struct {
@@ -184,6 +186,7 @@ func (h *history) acknowledgeKey(view *ledger.View, owner log.Owner, generation 
 func (h *history) acknowledgeView(view *ledger.View) {
 	a := &h.acknowledged
 	a.ledgerSize, a.verdictCount = max(a.ledgerSize, view.Size), max(a.verdictCount, len(view.Registry.Verdicts))
+	a.term = max(a.term, view.GetTerm())
 }
 
 // checkView requires that view holds all of the acknowledged state.
@@ -191,6 +194,9 @@ func (a acknowledgedState) checkView(view *ledger.View) error {
 	if verdictCount := len(view.Registry.Verdicts); view.Size < a.ledgerSize || verdictCount < a.verdictCount {
 		return fmt.Errorf("%d entries and %d verdicts, expected at least %d and %d", view.Size, verdictCount, a.ledgerSize,
 			a.verdictCount)
+	}
+	if view.GetTerm() < a.term {
+		return fmt.Errorf("the ledger has term %d, expected the acknowledged recovery of term %d", view.GetTerm(), a.term)
 	}
 	for _, key := range a.keys {
 		publicKey, err := readPublicKey(view, key.owner, key.generation)

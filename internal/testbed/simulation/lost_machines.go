@@ -35,6 +35,7 @@ func (r *recoveryRun) returnLostMachines() {
 // connectLostMachines gives the links of replicas to their lost machines, and sends those requests. The machines have
 // either run throughout or restart. They must produce no output that the recovery lacks.
 func (r *recoveryRun) connectLostMachines(replicas []*node) (disconnect func()) {
+	r.stopDetachedMachines()
 	restarts, isConnected := r.drawBool(0.5), true
 	r.logger.Info("the lost machines return", "restarts", restarts)
 	r.result.Returns++
@@ -60,14 +61,7 @@ func (r *recoveryRun) connectLostMachines(replicas []*node) (disconnect func()) 
 	}
 	blockPool := func(time.Duration) {}
 	if r.drawBool(0.4) { // The machines then cannot learn of the fence.
-		blockPool = func(end time.Duration) {
-			for _, n := range replicas {
-				for _, operator := range r.operators {
-					l := n.links[operator.key]
-					l.blockedUntil, l.disconnectTime = [2]time.Duration{end, end}, 0
-				}
-			}
-		}
+		blockPool = func(end time.Duration) { blockLinks(replicas, r.operators, end) }
 	}
 	blockPool(math.MaxInt64)
 	var sendRequests func()

@@ -23,7 +23,8 @@ func TestEachMutantFailsASeed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			simulate := exec.CommandContext(ctx, m.buildProgram(t), "simulate", m.flag, "--seeds", mutantSeedCount)
+			arguments := append([]string{"simulate", "--seeds", mutantSeedCount}, strings.Fields(m.flags)...)
+			simulate := exec.CommandContext(ctx, m.buildProgram(t), arguments...)
 			lines := bufio.NewScanner(protocoltest.Require(simulate.StderrPipe()))
 			if err := simulate.Start(); err != nil {
 				t.Fatal(err)
@@ -38,18 +39,6 @@ func TestEachMutantFailsASeed(t *testing.T) {
 			cancel()
 			if err := simulate.Wait(); !isDetected {
 				t.Fatalf("%s seeds ended with error %v, expected a violation with %q", mutantSeedCount, err, m.violation)
-			}
-		})
-	}
-}
-
-func TestEachMutantFailsItsTest(t *testing.T) {
-	for name, m := range testedMutants {
-		t.Run(name, func(t *testing.T) {
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.getMutation().writeOverlay(t),
-				"-run", "^"+m.testName+"$", "../../"+m.testPackage).CombinedOutput()
-			if !strings.Contains(string(output), "--- FAIL: "+m.testName) {
-				t.Fatalf("%s does not fail:\n%s", m.testName, output)
 			}
 		})
 	}

@@ -13,8 +13,8 @@ import (
 type mutant struct {
 	// path is relative to the directory internal.
 	path, original, replacement string
-	// flag is that of `keyforge-testbed simulate` with which seeds detect the mutant, and violation part of their report.
-	flag, violation string
+	// flags make the seeds of `keyforge-testbed simulate` detect the mutant, and violation is part of their report.
+	flags, violation string
 }
 
 const (
@@ -24,6 +24,8 @@ const (
 
 	lostOutput, conflictingOutput = "lacks entry", "conflicts at index"
 	needlessRefusal               = "at most f witnesses are faulty or empty"
+	unwitnessedTerm               = "before any witness stored a segment of term"
+	staleRead, staleExport        = "GetKey from an outdated ledger", "ExportLedger from an outdated ledger"
 )
 
 var mutants = map[string]mutant{
@@ -36,7 +38,7 @@ var mutants = map[string]mutant{
 	"replica vouches for uncertified entries": {"replica/referee/machine/outputs.go",
 		"if vouchesForLedger(m) {", "if false {", "--disaster", lostOutput},
 	"restored entries count as witnessed": {writerDirectory + "writer.go",
-		"view.GetLatestRecovery().CertifiedSize", "view.GetLatestRecovery().Index", "--disaster", needlessRefusal},
+		"view.GetLatestRecovery().CertifiedSize", "view.GetLatestRecovery().Index", "--disaster", unwitnessedTerm},
 	"witness acknowledges before its sync": {witnessDirectory + "segments.go", "w.segments.addRecentSegment(piece)",
 		"w.segments.addRecentSegment(piece); w.acknowledgePiece(piece)", "--disaster", lostOutput},
 	"witness accepts a fenced term": {witnessDirectory + "segments.go",
@@ -53,52 +55,43 @@ var mutants = map[string]mutant{
 		"wait.isBounded = s.isDecoding", "if wait = nil; true { continue }", "--disaster", needlessRefusal},
 	"recovery needs one marker": {recoveryDirectory + "plan.go",
 		"const requiredMarkerCount = 2", "const requiredMarkerCount = 1", "--disaster", lostOutput},
-}
-
-// testedMutant removes a wait whose absence no seed can notice, so that a deterministic test must.
-type testedMutant struct {
-	path, original, replacement string
-	// testPackage is relative to the directory internal.
-	testPackage, testName string
-}
-
-var testedMutants = map[string]testedMutant{
 	"API responds before the certification": {"replica/apiserver/outputs.go",
-		"if class != recordOutput || handlerErr != nil {", "if false {",
-		"replica/apiserver", "TestOtherResponsesAndRefusalsWaitForTheWholeLedger"},
+		"if class != recordOutput || handlerErr != nil {", "if false {", "--disaster", lostOutput},
 	"API responds without a lease": {"replica/apiserver/outputs.go",
-		"cmp.Or(g.Backend.CheckReadLease(), handlerErr)", "cmp.Or(handlerErr)",
-		"replica/apiserver", "TestOnlyExportsBackupsAndTheStatusNeedNoReadLease"},
+		"cmp.Or(checkReadLease(), handlerErr)", "cmp.Or(handlerErr)", "--disaster", staleRead},
 	"reshare is approved before its enrollment is certified": {"replica/referee/sessions/approval.go",
 		"a.SendWhenCertified(requiredSize,", "a.SendWhenCertified(min(requiredSize, 1),",
-		"replica/referee/signingservice", "TestReshareWaitsForTheCertificationOfTheActivation"},
+		"--disaster", "pins the uncertified activation"},
 	"set change is signed before it is stored": {writerDirectory + "writer.go",
 		"size = min(w.witnessed.Size, w.findStorageLimit())", "size = w.witnessed.Size",
-		writerDirectory, "TestPreviousSetWitnessesItsChangeWhichIsStoredBeforeItIsSigned"},
+		"--disaster", "has stored a witnessed size of only"},
 	"replica skips the check after its start": {writerDirectory + "writer.go",
-		"(w.hasCurrentPeers() || w.hasConsistentHeads())", "true",
-		writerDirectory, "TestRestartedReplicasNeedAQuorumOfConsistentHeads"},
+		"(w.hasCurrentPeers() || w.hasConsistentHeads())", "true", "--disaster", staleExport},
 	"certificate needs one acknowledgement less": {"spec/segment/certificate.go",
 		"len(c.Acknowledgements) != quorum.AcknowledgementCount", "len(c.Acknowledgements) < quorum.AcknowledgementCount-1",
-		writerDirectory, "TestForgedCertificatesWitnessNothing"},
+		"--fork --separate-workers", conflictingOutput},
 	"certificate of another term counts": {writerDirectory + "certificates.go",
-		"header.Term == w.witnessed.Term", "true", writerDirectory, "TestForgedCertificatesWitnessNothing"},
+		"header.Term == w.witnessed.Term", "true", "--disaster --separate-workers", unwitnessedTerm},
 	"certificate of another branch counts": {writerDirectory + "certificates.go",
-		"w.containsBoundary(header.End)", "true", writerDirectory, "TestForgedCertificatesWitnessNothing"},
-	"lease never expires": {"replica/referee/machine/witnessing.go", "if now < c.LeaseExpiry {", "if true {",
-		writerDirectory, "TestReplicasThatNoWitnessReachesLoseTheirLeaseBeforeAFenceTakesEffect"},
+		"w.containsBoundary(header.End)", "header.End.Size <= w.GetView().GetSize()",
+		"--fork --separate-workers", conflictingOutput},
+	"lease never expires": {"replica/referee/machine/witnessing.go",
+		"if now < c.LeaseExpiry {", "if c.LeaseExpiry > 0 {", "--disaster", staleRead},
 	"lease outlasts an election": {writerDirectory + "lease.go",
-		"!hasLeader || raftTerm == w.raftTerm {", "!hasLeader || true {",
-		"replica/referee/refereetest", "TestImmediateRollbackOfThreeDisksServesNoRead"},
+		"!hasLeader || raftTerm == w.raftTerm {", "!hasLeader || true {", "--disaster", staleRead},
 	"lease counts from the report": {writerDirectory + "heads.go",
-		"h.firstRequestTime+segment.LeaseDuration", "w.Now()+segment.LeaseDuration",
-		writerDirectory, "TestDelayedAndReplayedMessagesExtendNoLease"},
-	"witness does not wait for leases": {witnessDirectory + "segments.go", "w.isAwaitingLeases() {", "false {",
-		writerDirectory, "TestRecoveryIsNotWitnessedWithinTheLeaseOfLostMachines"},
-}
-
-func (m testedMutant) getMutation() mutant {
-	return mutant{path: m.path, original: m.original, replacement: m.replacement}
+		"h.firstRequestTime+segment.LeaseDuration", "w.Now()+segment.LeaseDuration", "--disaster", staleRead},
+	"witness does not wait for leases": {witnessDirectory + "segments.go",
+		"w.isAwaitingLeases() {", "false {", "--disaster", staleRead},
+	"replica signs unsynced entries": {"replica/referee/replicated_ledger.go",
+		"n.replica.SyncState(func() { n.router.DeliverEvent(synced) })",
+		"n.options.Loop.Schedule(0, func() { n.router.DeliverEvent(synced) }); n.replica.SyncState(func() {})",
+		"--disaster", "a power loss leaves only"},
+	"isolated replica does not repeat its check": {writerDirectory + "isolation.go",
+		"w.Now()-w.lastLeaderTime >= isolationTimeout", "false", "--disaster", staleExport},
+	"witness does not store a fence": {witnessDirectory + "store_writer.go", "err = s.appendBatch(pieces, state)",
+		"if len(pieces) == 0 && s.isPrepared && state.term > s.state.term { s.state = state; return }; " +
+			"err = s.appendBatch(pieces, state)", "--disaster", lostOutput},
 }
 
 // applyToSource returns the path of the mutant's file, and its mutated content.
@@ -112,12 +105,9 @@ func (m mutant) applyToSource(t *testing.T) (path, content string) {
 	return path, strings.Replace(content, m.original, m.replacement, 1)
 }
 
-// The tests that build the mutants have the build tag mutants, because they take minutes.
+// The test that builds the mutants has the build tag mutants, because it takes minutes.
 func TestEachMutantMatchesTheSource(t *testing.T) {
 	for name, m := range mutants {
 		t.Run(name, func(t *testing.T) { m.applyToSource(t) })
-	}
-	for name, m := range testedMutants {
-		t.Run(name, func(t *testing.T) { m.getMutation().applyToSource(t) })
 	}
 }

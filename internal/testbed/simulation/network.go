@@ -182,6 +182,10 @@ func (s *simulation) sendMessage(from *process, to signature.PublicKey, m messag
 			receiver.Schedule(0, func() { receiver.receiveMessage(from, decoded) })
 		}
 	}
+	if report, isReport := m.(*message.HeadReport); isReport && s.holdsHeadReports {
+		s.holdHeadReport(from, current.processes[1-end], report)
+		return
+	}
 	if s.drawBool(faults.duplicationRate) {
 		s.clock.Schedule(minMessageDelay+s.drawDuration(maxReorderDelay), deliver)
 	}

@@ -287,11 +287,13 @@ func (s *simulation) crashNode(n *node) {
 	if n.restorer != nil {
 		n.restorer.onCrash()
 	}
+	crashed := n.process
 	n.process, n.restorer = nil, nil
 	s.discardAccusations(n, false)
 	for index, store := range n.disk {
 		n.disk[index] = store.Crash(s.random.IntN(store.CountUnsynced() + 1))
 	}
+	s.reportViolation(crashed.checkSignedEntries())
 }
 
 func (s *simulation) restartNode(n *node, downtime time.Duration) {

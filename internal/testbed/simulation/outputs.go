@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // outputKind names something that leaves an honest node, and on which its receiver relies.
@@ -23,6 +23,7 @@ const (
 	outputPartial    outputKind = "partial signature"
 	outputSettlement outputKind = "settlement of evidence"
 	outputClosing    outputKind = "closing step"
+	outputApproval   outputKind = "approval of a reshare"
 	outputBackup     outputKind = "backup"
 )
 
@@ -112,6 +113,10 @@ func (p *process) observeOutput(sent message.Message) {
 			return
 		}
 		s.recordOutput(outputCheckpoint, p.node, view, m.Size)
+		p.signedSize = max(p.signedSize, m.Size)
+		s.reportViolation(errors.Join(p.checkStoredSetChange(m.Size), p.checkRepeatedWitnessing(m.Size)))
+	case *message.ApprovalResponse:
+		p.observeApproval(m.SessionID)
 	case *message.EvidenceSettled:
 		for _, verdict := range view.Registry.Verdicts {
 			if view.Registry.Operators[verdict.Operator].SigningKey == m.Culprit {
@@ -126,20 +131,35 @@ func (p *process) observeOutput(sent message.Message) {
 	}
 }
 
-// releaseOutput does what the API server does before it responds: it waits until the replica's whole ledger is
-// certified, and checks the read lease. It then records the output, and passes done that ledger.
-func (p *process) releaseOutput(kind outputKind, done func(*ledger.View, error)) {
-	view := p.getView()
-	p.referee.RequestCertification(view.Size, record.CertificationQuorum, func(_ *ledger.CertifiedLog, err error) {
-		if err == nil {
-			err = p.referee.CheckReadLease()
-		}
-		if err == nil {
-			p.simulation.monitorReferees()
-			p.simulation.recordOutput(kind, p.node, view, view.Size)
-		}
-		done(view, err)
-	})
+// observeApproval requires that a replica has signed a checkpoint with the activation of the enrollment that the
+// reshare with id pins. Dealers keep that pin, whether or not the reshare completes.
+func (p *process) observeApproval(id protocol.SessionID) {
+	s, view := p.simulation, p.getView()
+	session, err := view.FindSession(id)
+	if err != nil || session.Pin == (protocol.Digest{}) {
+		return
+	}
+	tenant := protocoltest.Require(view.GetVault(session.VaultHash)).Owner.Tenant
+	index := protocoltest.Require(view.GetEnrollment(tenant)).ChainIndex
+	if index >= session.OpenIndex {
+		return
+	}
+	if index >= uint64(len(s.outputs)) {
+		s.reportViolation(fmt.Errorf("%s approved a reshare that pins the uncertified activation at index %d", p.node.name,
+			index))
+	}
+	s.recordOutput(outputApproval, p.node, view, index+1)
+}
+
+// checkSignedEntries requires that a power loss has left the replica of p every entry that p has signed.
+func (p *process) checkSignedEntries() error {
+	if p == nil || p.signedSize == 0 || !p.referee.GetReplica().GetStatus().Running {
+		return nil // A replica that does not run may be replacing its ledger.
+	}
+	if size := p.simulation.loadView(p.node).Size; size < p.signedSize {
+		return fmt.Errorf("%s has signed %d entries, and a power loss leaves only %d", p.node.name, p.signedSize, size)
+	}
+	return nil
 }
 
 // abandonOutputs forgets the outputs that the last resort has lost by continuing from view.

@@ -41,6 +41,10 @@ type process struct {
 	checkedSize uint64
 	// signedSizes holds the longest ledger whose signature each honest peer has sent a replica on its current link.
 	signedSizes map[*node]uint64
+	// signedSize is that of the replica's largest checkpoint signature.
+	signedSize uint64
+	// storedSetIndex is the StartIndex of the latest witness set that the replica was found to have stored.
+	storedSetIndex uint64
 	// offloadCount is the number of unfinished Offload calls.
 	offloadCount int
 }
@@ -79,6 +83,9 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 	s.observeMessage(p.node, m)
 	if p.referee != nil && !p.node.isCheater && p.isRunning() {
 		p.observeOutput(m)
+	}
+	if p.isRunning() {
+		s.observeWitnessing(p.node, m)
 	}
 	if _, isFinal := m.(*message.FinalDraft); isFinal {
 		s.result.WorkerDrafts++

@@ -67,6 +67,8 @@ type Counters struct {
 	Disasters, RepeatedDisasters uint64
 	// Restores counts the runs of a restore, Refusals those without a marker, and Returns those of the lost machines.
 	Restores, Refusals, ForgedMarkers, Returns uint64
+	// Rollbacks counts the disasters that start with three old disks, and Detachments those whose machines keep running.
+	Rollbacks, Detachments uint64
 	// RescuedKeys counts the keys that a last resort has lost, and that exported shares have yielded.
 	LastResorts, RescuedKeys uint64
 	// PrunedEntries counts those that replicas have deleted.
@@ -115,6 +117,8 @@ type simulation struct {
 	outputHistory
 	recordHistory
 	keyHistory
+	segmentHistory
+	runningMachines
 	triggers
 	accountability
 	// attackCounts is keyed by cheat.Event.Attack.
@@ -191,6 +195,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 		s.addLyingReplica()
 	}
 	s.drawFaultyWitnesses()
+	s.segmentHistory = s.newSegmentHistory()
 	s.scheduleClients()
 	if s.hasPruning = options.HasPruning; s.hasPruning {
 		s.schedulePruning()

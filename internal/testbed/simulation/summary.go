@@ -46,6 +46,8 @@ func (s *Summary) AddResult(result Result) {
 	s.Disasters += result.Disasters
 	s.Restores += result.Restores
 	s.Returns += result.Returns
+	s.Rollbacks += result.Rollbacks
+	s.Detachments += result.Detachments
 	s.RescuedKeys += result.RescuedKeys
 	s.Forks += result.Forks
 	s.WorkerDrafts += result.WorkerDrafts
