@@ -88,6 +88,7 @@ Each file records one design decision: the problem, the options with their figur
 | [repeated-segments](repeated-segments.md) | Segments that a compromised replica sends again | |
 | [last-resort-review](last-resort-review.md) | What the last resort checks, and what it revives | |
 | [ledger-split](ledger-split.md) | The ledger's packages, and its table of rules | |
+| [structure](structure.md) | Names with one meaning, overlapping mechanisms, and large types | |
 | [recovery-records](recovery-records.md) | The witness set, the two kinds of recovery, and suspended tenants | |
 | [rejoin](rejoin.md) | Old and empty disks | |
 | [log-retention](log-retention.md) | Keeping the Raft log for a replica that copies the ledger | |

@@ -30,7 +30,7 @@ func (n *Node) recordClockSample(from machine.Peer, sample *message.ClockSample)
 
 // compareClocks sends the peers this replica's time, and impairs the replica while that contradicts theirs.
 func (n *Node) compareClocks() {
-	n.replica.SetWrongClock(n.findClockError() != 0)
+	n.replica.GetMonitor().SetWrongClock(n.findClockError() != 0)
 	for index := range n.config.Genesis.Referees {
 		n.sendClockSample(index)
 	}

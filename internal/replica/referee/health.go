@@ -4,19 +4,19 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
-	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication/health"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
 // problemCheckInterval is the resolution of a problem's start time.
 const problemCheckInterval = time.Second
 
-var remedyByCause = map[replication.Cause]string{
-	replication.CauseDisk:      "check or replace its disk",
-	replication.CauseRoundTrip: "check its link and its CPU load",
-	replication.CauseOperators: "check its firewall and its published address",
-	replication.CauseClock:     "correct its clock",
-	replication.CauseBacklog:   "wait; if this persists, check its CPU load and its disk",
+var remedyByCause = map[health.Cause]string{
+	health.CauseDisk:      "check or replace its disk",
+	health.CauseRoundTrip: "check its link and its CPU load",
+	health.CauseOperators: "check its firewall and its published address",
+	health.CauseClock:     "correct its clock",
+	health.CauseBacklog:   "wait; if this persists, check its CPU load and its disk",
 }
 
 // IsReplicaImpaired reports whether the replica at index has not rejoined, or has measured that it serves worse than
@@ -73,11 +73,11 @@ func (n *Node) forgetRemovedOperators() {
 			delete(n.connectedOperators, operator.SigningKey)
 		}
 	}
-	n.replica.SetOperatorCount(len(n.connectedOperators))
+	n.replica.GetMonitor().SetOperatorCount(len(n.connectedOperators))
 }
 
 func (n *Node) announceImpairment() {
-	if !n.replica.IsImpaired() {
+	if !n.replica.GetMonitor().IsImpaired() {
 		return
 	}
 	for _, operator := range n.GetView().Registry.Operators {

@@ -116,7 +116,7 @@ func TestLeaderHandsOverOnlyIfItsOwnWorkDoesNotExplainItsLatency(t *testing.T) {
 		}
 	}
 	c.Loop.Advance(10 * time.Second)
-	if !leader.IsLeading() || leader.GetReplica().IsImpaired() {
+	if !leader.IsLeading() || leader.GetReplica().GetMonitor().IsImpaired() {
 		t.Fatalf("the saturated leader has status %+v", leader.GetStatus())
 	}
 	c.SaturatedReplica = nil

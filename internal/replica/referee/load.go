@@ -151,7 +151,7 @@ func (m *loadMonitor) evaluateReports() {
 	m.limiter.RecordUtilization(busiestPercent)
 	m.limiter.RecordPoolUtilization(scheduler.FindMedianUtilization(percents[machine.RoleOperator]))
 
-	distance := m.node.replica.GetQuorumRoundTrip()
+	distance := m.node.replica.GetMonitor().GetQuorumRoundTrip()
 	if len(roundTrips) > 0 {
 		slices.Sort(roundTrips)
 		distance = max(distance, roundTrips[(len(roundTrips)-1)/2])
@@ -265,7 +265,7 @@ func (n *Node) IsBusy() bool { return n.options.Loop.Now() < n.busyDeadline }
 func (n *Node) GetDistance() time.Duration {
 	switch m := n.loadMonitor; {
 	case m == nil || m.roundTime == 0:
-		return n.replica.GetQuorumRoundTrip()
+		return n.replica.GetMonitor().GetQuorumRoundTrip()
 	case n.IsBusy():
 		return m.distances.FindMinimum(busyRoundCount)
 	default:

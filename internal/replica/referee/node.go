@@ -290,6 +290,6 @@ func (n *Node) SetFreeDiskSpace(freeBytes uint64) {
 			n.config.Settings.MinFreeDiskBytes)
 	}
 	n.isDiskLow = isLow
-	n.replica.SetDiskLow(isLow)
+	n.replica.GetMonitor().SetDiskLow(isLow)
 	n.replica.SetSpareDiskSpace(freeBytes - min(freeBytes, n.config.Settings.MinFreeDiskBytes))
 }

@@ -50,7 +50,7 @@ func (n *Node) HandleConnect(key signature.PublicKey) {
 	}
 	if peer.Role == machine.RoleOperator && !peer.Operator.IsRemoved() {
 		n.connectedOperators[key] = true
-		n.replica.SetOperatorCount(len(n.connectedOperators))
+		n.replica.GetMonitor().SetOperatorCount(len(n.connectedOperators))
 	}
 	n.router.DeliverEvent(machine.Connected{Peer: peer})
 }
@@ -76,7 +76,7 @@ func (n *Node) HandleDisconnect(key signature.PublicKey) {
 	n.sender.DiscardMessages(key)
 	delete(n.connected, key)
 	delete(n.connectedOperators, key)
-	n.replica.SetOperatorCount(len(n.connectedOperators))
+	n.replica.GetMonitor().SetOperatorCount(len(n.connectedOperators))
 	peer, _ := n.FindPeer(key)
 	if peer.Role == machine.RoleWorker {
 		n.router.DeliverEvent(dispatch.WorkerLinkChanged{Key: key})

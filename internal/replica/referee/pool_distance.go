@@ -49,7 +49,7 @@ func startPoolDistanceMeter(n *Node, c *machine.Scope) {
 
 func (m *poolDistanceMeter) sendPings() {
 	m.Schedule(pingInterval, m.sendPings)
-	m.node.replica.SetPoolRoundTrip(m.computeRoundTrip())
+	m.node.replica.GetMonitor().SetPoolRoundTrip(m.computeRoundTrip())
 	if len(m.unpinged) == 0 {
 		for key := range m.node.connectedOperators {
 			m.unpinged = append(m.unpinged, key)

@@ -36,7 +36,7 @@ func (n *Node) ReshareKey(
 
 func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
 	request.VaultHash = n.computeVaultHash(request.Owner)
-	n.replica.RecordClientRequest()
+	n.replica.GetMonitor().RecordClientRequest()
 	switch {
 	case n.isStopped || n.isUpgradePending():
 		request.Done(refusal.ErrNotLeader)

@@ -165,7 +165,7 @@ func RunWithMiddleware(
 			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
 			GetConnectionLimit: func() int { return process.Host.PlanDescriptors().APIConnectionCount },
 			HostMemory:         process.Host.MemoryLimit,
-			IsImpaired:         node.GetReplica().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI,
+			IsImpaired:         node.GetReplica().GetMonitor().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI,
 			UsesConfiguredAddress: process.UsesConfiguredAddress, PendingRecoveries: pendingRecoveries,
 			RecoveryMarker: marker, Addresses: addresses})
 	})

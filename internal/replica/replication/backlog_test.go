@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication/health"
 )
 
 // delayAppends keeps the replica with id behind by delay, as a backlog does.
@@ -31,7 +33,7 @@ func TestRestartedReplicaIsAvoidedUntilItHasAppliedItsBacklog(t *testing.T) {
 		if c.clock.Now()%(20*time.Millisecond) < time.Millisecond {
 			c.proposeCommand(ids[0])
 		}
-		if leader.IsRunning(r.id) && leader.GetHealth(r.id).Cause != CauseBacklog {
+		if leader.IsRunning(r.id) && leader.GetHealth(r.id).Cause != health.CauseBacklog {
 			t.Fatalf("the leader takes the replica for healthy at index %d of %d", r.node.applied.Index, leader.applied.Index)
 		}
 	}
@@ -40,7 +42,7 @@ func TestRestartedReplicaIsAvoidedUntilItHasAppliedItsBacklog(t *testing.T) {
 	}
 	c.intercept = nil
 	c.runUnderLoad(1500 * time.Millisecond)
-	if health := leader.GetHealth(r.id); r.node.IsImpaired() || !leader.IsRunning(r.id) || health.Cause != 0 {
+	if health := leader.GetHealth(r.id); r.node.monitor.IsImpaired() || !leader.IsRunning(r.id) || health.Cause != 0 {
 		t.Errorf("the health of the current replica is %+v", health)
 	}
 }
@@ -51,7 +53,7 @@ func TestRunningReplicaIsImpairedOnlyByALongLag(t *testing.T) {
 		c.runUnderLoad(2 * time.Second)
 		c.delayAppends(ids[1], delay)
 		c.runUnderLoad(4 * time.Second)
-		if actual := c.getReplica(ids[1]).node.IsImpaired(); actual != isExpected {
+		if actual := c.getReplica(ids[1]).node.monitor.IsImpaired(); actual != isExpected {
 			t.Errorf("with a lag of %v, IsImpaired returned %t", delay, actual)
 		}
 	}
@@ -61,7 +63,7 @@ func TestOnePeerCannotMakeAReplicaSeemBehind(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	n := c.getReplica(ids[1]).node
 	for liarCount, liar := range ids[2:4] {
-		n.getPeer(liar).health.report.applied = EntryID{Term: n.log.term, Index: 1 << 40}
+		n.getPeer(liar).probes.applied = EntryID{Term: n.log.term, Index: 1 << 40}
 		if index := n.findPeerAppliedIndex(); (index == 1<<40) != (liarCount == 1) {
 			t.Errorf("with %d false reports, findPeerAppliedIndex returned %d", liarCount+1, index)
 		}

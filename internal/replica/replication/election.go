@@ -61,11 +61,11 @@ func (n *Node) forgetLeader(leader ReplicaID) {
 	_ = n.raft.ForgetLeader() // Raft never refuses this local message.
 	var rank uint64
 	for id := leader%ReplicaCount + 1; id != n.config.ID; id = id%ReplicaCount + 1 {
-		if p := n.getPeer(id); n.isReachable(p) && p.phase == phaseRunning && p.health.report.Cause == 0 {
+		if p := n.getPeer(id); n.isReachable(p) && p.phase == phaseRunning && p.probes.Report.Cause == 0 {
 			rank++
 		}
 	}
-	if n.health.Cause != 0 {
+	if n.monitor.Cause != 0 {
 		rank += ReplicaCount
 	}
 	n.election.campaignTick = n.tickCount + 1 + rank*(staggerTicks*n.election.scale+n.countCommitTicks())
@@ -73,12 +73,12 @@ func (n *Node) forgetLeader(leader ReplicaID) {
 
 // computeLeaderTimeout allows for three of the slowest recent round trips to leader, which covers a retransmission.
 func (n *Node) computeLeaderTimeout(leader ReplicaID) uint64 {
-	roundTripTicks := uint64(3 * n.getPeer(leader).health.peakRoundTrip / tickInterval)
+	roundTripTicks := uint64(3 * n.getPeer(leader).probes.PeakRoundTrip / tickInterval)
 	return min(n.election.scale*leaderTimeoutTicks+roundTripTicks, maxLeaderTimeoutTicks)
 }
 
 // countCommitTicks returns the duration of one round of an election.
-func (n *Node) countCommitTicks() uint64 { return uint64(n.health.getCommitLatency() / tickInterval) }
+func (n *Node) countCommitTicks() uint64 { return uint64(n.monitor.GetCommitLatency() / tickInterval) }
 
 // observeRaftMessage updates the timers after Raft has processed m.
 func (n *Node) observeRaftMessage(from ReplicaID, m *raftMessage) {

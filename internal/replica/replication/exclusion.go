@@ -151,7 +151,7 @@ func (n *Node) inheritExclusion(absent replicaSet) {
 // promiseExclusion returns the exclusion for the probe to holder at sendTime. A peer that answers no probes gets none,
 // because it could not confirm the withdrawal.
 func (n *Node) promiseExclusion(holder *peer, sendTime time.Duration) exclusion {
-	if n.exclusion.replicas.containsReplica(holder.id) || holder.health.answeredTime == 0 {
+	if n.exclusion.replicas.containsReplica(holder.id) || holder.probes.answeredTime == 0 {
 		return exclusion{}
 	}
 	for _, p := range n.peers {
@@ -167,7 +167,7 @@ func (n *Node) listExcludedReplicas() (excluded replicaSet) {
 	for _, p := range n.peers {
 		holderCount := 0
 		for _, holder := range n.peers {
-			if sendTime := holder.exclusionSendTimes[p.id-1]; sendTime != 0 && holder.health.answeredTime <= sendTime {
+			if sendTime := holder.exclusionSendTimes[p.id-1]; sendTime != 0 && holder.probes.answeredTime <= sendTime {
 				holderCount++
 			}
 		}
@@ -201,7 +201,7 @@ func (n *Node) distrustExclusions(p *peer, boot nonce) {
 	p.previousExclusion, p.distrustTime, p.unconfirmedBoot = exclusion{}, n.getUptime(), boot
 }
 
-func (p *peer) isDistrusted() bool { return p.health.answeredTime <= p.distrustTime }
+func (p *peer) isDistrusted() bool { return p.probes.answeredTime <= p.distrustTime }
 
 func (n *Node) describeExclusions(pollID uint64) *exclusionReport {
 	report := &exclusionReport{id: pollID}

@@ -253,7 +253,7 @@ func TestInheritedExclusionProvesNothingToLaggingHolders(t *testing.T) {
 	c.startReplicas(ids[2])
 	c.expireObjectionTimeout(ids[2])
 	c.clock.Advance(500 * time.Millisecond)
-	held := c.getReplica(ids[0]).node.getPeer(ids[2]).health.report.exclusion
+	held := c.getReplica(ids[0]).node.getPeer(ids[2]).probes.exclusion
 	absent := replicaSet(1<<ids[3] | 1<<ids[4])
 	lagging := pollTally{term: committed.Term, last: EntryID{Term: committed.Term, Index: committed.Index - 1}}
 	if held.replicas != absent || held.coversReplicas(absent, lagging) {

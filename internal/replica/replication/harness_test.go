@@ -245,7 +245,7 @@ func (c *testCluster) startReplicas(ids ...ReplicaID) {
 		})
 		if err == nil {
 			r.node = node
-			node.SetOperatorCount(40)
+			node.monitor.SetOperatorCount(40)
 			err = node.Start()
 		}
 		if err != nil {

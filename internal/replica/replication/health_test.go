@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication/health"
 )
 
 // modelLinks delivers each link's messages in order, after getDelay. A lost message stalls its link for one
@@ -35,15 +37,15 @@ func TestImpairedLeaderHandsOverOnce(t *testing.T) {
 		}
 	}
 	for name, test := range map[string]struct {
-		cause  Cause
+		cause  health.Cause
 		impair func(*testCluster, *testReplica)
 	}{
-		"hung disk":  {CauseDisk, func(_ *testCluster, r *testReplica) { r.syncDelay = time.Hour }},
-		"slow disk":  {CauseDisk, func(_ *testCluster, r *testReplica) { r.syncDelay = 66 * time.Millisecond }},
-		"slow link":  {CauseRoundTrip, degradeLink(50*time.Millisecond, 0)},
-		"lossy link": {CauseRoundTrip, degradeLink(150*time.Millisecond, 0.05)},
-		"operators":  {CauseOperators, func(_ *testCluster, r *testReplica) { r.node.SetOperatorCount(20) }},
-		"starved CPU": {CauseRoundTrip, func(c *testCluster, r *testReplica) {
+		"hung disk":  {health.CauseDisk, func(_ *testCluster, r *testReplica) { r.syncDelay = time.Hour }},
+		"slow disk":  {health.CauseDisk, func(_ *testCluster, r *testReplica) { r.syncDelay = 66 * time.Millisecond }},
+		"slow link":  {health.CauseRoundTrip, degradeLink(50*time.Millisecond, 0)},
+		"lossy link": {health.CauseRoundTrip, degradeLink(150*time.Millisecond, 0.05)},
+		"operators":  {health.CauseOperators, func(_ *testCluster, r *testReplica) { r.node.monitor.SetOperatorCount(20) }},
+		"starved CPU": {health.CauseRoundTrip, func(c *testCluster, r *testReplica) {
 			for step := range 300 {
 				c.clock.Schedule(time.Duration(step)*121*time.Millisecond,
 					func() { r.pausedUntil = c.clock.Now() + 120*time.Millisecond })
@@ -61,11 +63,11 @@ func TestImpairedLeaderHandsOverOnce(t *testing.T) {
 				}))
 				c.runUnderLoad(20 * time.Second)
 				health := c.getReplica(ids[1]).node.GetHealth(ids[0])
-				if len(c.leaders) != termCount+1 || !impaired.node.IsImpaired() || health.Cause != test.cause {
+				if len(c.leaders) != termCount+1 || !impaired.node.monitor.IsImpaired() || health.Cause != test.cause {
 					t.Fatalf("seed %d: leaders by term are %v, and the published health is %+v", seed, c.leaders, health)
 				}
 				for _, id := range ids[1:] {
-					if c.getReplica(id).node.IsImpaired() {
+					if c.getReplica(id).node.monitor.IsImpaired() {
 						t.Fatalf("seed %d: healthy replica %d reports an impairment", seed, id)
 					}
 				}
@@ -79,7 +81,7 @@ func TestImpairmentEnds(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	r := c.getReplica(ids[1])
 	r.syncDelay = 300 * time.Millisecond
-	c.waitUntil("the follower is impaired", 3*time.Second, r.node.IsImpaired)
+	c.waitUntil("the follower is impaired", 3*time.Second, r.node.monitor.IsImpaired)
 	c.clock.Advance(tickInterval)
 	if _, err := c.getReplica(ids[0]).node.TransferLeadership(r.id); err == nil || !strings.Contains(err.Error(), "disk") {
 		t.Errorf("a transfer to the impaired follower returned %v", err)
@@ -89,7 +91,7 @@ func TestImpairmentEnds(t *testing.T) {
 		t.Error("the impaired follower won the election")
 	}
 	r.syncDelay = 0
-	c.waitUntil("the follower is healthy", 6*time.Second, func() bool { return !r.node.IsImpaired() })
+	c.waitUntil("the follower is healthy", 6*time.Second, func() bool { return !r.node.monitor.IsImpaired() })
 }
 
 func TestLoadOfLeadingCausesOneHandover(t *testing.T) {
@@ -194,7 +196,7 @@ func TestThreeSitesSeeNoElection(t *testing.T) {
 			for end := c.clock.Now() + 30*time.Minute; c.clock.Now() < end; c.clock.Advance(900 * time.Millisecond) {
 				c.proposeCommand(leader)
 				for _, r := range c.replicas {
-					if r.node.IsImpaired() || len(c.leaders) != termCount {
+					if r.node.monitor.IsImpaired() || len(c.leaders) != termCount {
 						t.Fatalf("at %v, replica %d has %+v, and leaders by term are %v", c.clock.Now(), r.id,
 							r.node.GetHealth(r.id), c.leaders)
 					}

@@ -79,7 +79,7 @@ func (n *Node) startBoot(previous incarnation) {
 	for id := ReplicaID(1); id <= ReplicaCount; id++ {
 		if id != n.config.ID {
 			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: n.tickCount + exitTicks,
-				health: newPeerHealth()})
+				probes: newProbeState(id)})
 		}
 	}
 	if !n.verifyIncarnation(n.config.ID, &previous) {

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication/health"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -82,9 +82,7 @@ type Node struct {
 	transferCount int
 	divergence    divergence
 	exclusion     exclusion
-	health        healthState
-	handover      handoverState
-	placement     placementState
+	monitor       *health.Monitor
 
 	// raft is nil except in phaseRunning.
 	raft       *raft.RawNode
@@ -109,7 +107,7 @@ func NewNode(config Config) (*Node, error) {
 	}
 	config.Limits = config.Limits.applyDefaults()
 	n := &Node{config: config, random: rand.New(rand.NewChaCha8(seed))}
-	n.health.syncLatencies = scheduler.NewWindow(windowSize)
+	n.monitor = n.newMonitor()
 	if err := n.loadStorage(); err != nil {
 		return nil,
 			fmt.Errorf("read the referee data directory: %w; if it is damaged, delete it, and the replica copies the state "+

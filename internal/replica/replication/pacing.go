@@ -18,8 +18,8 @@ type periodicSendTimes struct{ probe, announcement, heartbeat time.Duration }
 
 // takeTurn reports whether a periodic message may be sent to p now, and then updates lastSendTime.
 func (n *Node) takeTurn(p *peer, lastSendTime *time.Duration, intervalDuringLag time.Duration) bool {
-	now, h := n.config.Loop.Now()-n.startTime, &p.health
-	isLagging := n.isReachable(p) && h.answeredTime != 0 && now-h.answeredTime > maxAnswerAge+h.minRoundTrip
+	now, h := n.config.Loop.Now()-n.startTime, &p.probes
+	isLagging := n.isReachable(p) && h.answeredTime != 0 && now-h.answeredTime > maxAnswerAge+h.MinRoundTrip
 	if isLagging && now-*lastSendTime < intervalDuringLag {
 		return false
 	}

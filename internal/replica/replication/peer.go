@@ -55,7 +55,7 @@ type peer struct {
 	// reportsSecondProcess is set once the peer has confirmed a later boot of the local replica.
 	reportsSecondProcess bool
 
-	health peerHealth
+	probes probeState
 	// previousExclusion is the last exclusion of the boot before boot. See distrustExclusions for the other two fields.
 	previousExclusion exclusion
 	unconfirmedBoot   nonce
@@ -235,11 +235,11 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	}
 	p.boot, p.challenge, p.incarnationsVersion = boot, n.drawNonce(), 0
 	p.phase, p.rejoinEntry, p.proposedTerm, p.failedCatchUpCount = phaseStopped, EntryID{}, 0, 0
-	p.previousExclusion = p.health.report.exclusion
+	p.previousExclusion = p.probes.exclusion
 	if p.isDistrusted() && boot != p.unconfirmedBoot {
 		p.previousExclusion = exclusion{}
 	}
-	p.health, p.unconfirmedBoot, p.exclusionSendTimes = newPeerHealth(), nonce{}, [ReplicaCount]time.Duration{}
+	p.probes, p.unconfirmedBoot, p.exclusionSendTimes = newProbeState(p.id), nonce{}, [ReplicaCount]time.Duration{}
 	p.closeOutgoingTransfer()
 	p.outgoingTransfer, p.unsentHeartbeat = nil, nil
 	n.markUnreachable(p)

@@ -17,7 +17,7 @@ func startThreeSites(t *testing.T, leader ReplicaID) *testCluster {
 	})
 	c.startReplicas(allReplicas...)
 	for _, r := range c.replicas {
-		r.node.SetPoolRoundTrip(70 * time.Millisecond)
+		r.node.monitor.SetPoolRoundTrip(70 * time.Millisecond)
 	}
 	c.runUnderLoad(5 * time.Second)
 	if _, err := c.getReplica(c.waitForLeader(allReplicas...)).node.TransferLeadership(leader); err != nil {
@@ -39,7 +39,7 @@ func (c *testCluster) countHandovers(duration time.Duration, step func()) int {
 func TestLeaderMovesOnceToTheSiteOfItsClients(t *testing.T) {
 	c := startThreeSites(t, 3)
 	for _, site := range [][]ReplicaID{{1, 2}, {3, 4}} {
-		count := c.countHandovers(3*time.Minute, c.getReplica(site[0]).node.RecordClientRequest)
+		count := c.countHandovers(3*time.Minute, c.getReplica(site[0]).node.monitor.RecordClientRequest)
 		if count != 1 || c.findLeader(site...) == 0 {
 			t.Fatalf("leaders by term are %v after %d handovers, expected one to one of %v", c.leaders, count, site)
 		}
@@ -48,10 +48,10 @@ func TestLeaderMovesOnceToTheSiteOfItsClients(t *testing.T) {
 
 func TestLeaderStaysWithClientsAtTwoSitesOrOneRequest(t *testing.T) {
 	c := startThreeSites(t, 3)
-	c.getReplica(1).node.RecordClientRequest()
+	c.getReplica(1).node.monitor.RecordClientRequest()
 	count := c.countHandovers(time.Minute, func() {})
 	count += c.countHandovers(90*time.Second, func() {
-		c.getReplica(ReplicaID(1 + c.random.IntN(4))).node.RecordClientRequest()
+		c.getReplica(ReplicaID(1 + c.random.IntN(4))).node.monitor.RecordClientRequest()
 	})
 	if count != 0 {
 		t.Fatalf("leaders by term are %v, expected no handover", c.leaders)
@@ -61,8 +61,13 @@ func TestLeaderStaysWithClientsAtTwoSitesOrOneRequest(t *testing.T) {
 func TestOneReplicaCannotAttractTheLead(t *testing.T) {
 	c := startThreeSites(t, 3)
 	liar := c.getReplica(1).node
-	liar.SetPoolRoundTrip(0)
-	if c.countHandovers(time.Minute, func() { c.getReplica(5).node.placement.demand = math.MaxUint32 }) != 0 {
+	liar.monitor.SetPoolRoundTrip(0)
+	saturateDemand := func() {
+		for monitor := c.getReplica(5).node.monitor; monitor.BuildReport().Demand < math.MaxUint32-1024; {
+			monitor.RecordClientRequest()
+		}
+	}
+	if c.countHandovers(time.Minute, saturateDemand) != 0 {
 		t.Fatalf("leaders by term are %v, expected no handover", c.leaders)
 	}
 }
@@ -75,9 +80,9 @@ func TestPoolThatDelaysEveryLeaderCausesEverFewerHandovers(t *testing.T) {
 	c, _ := startCluster(t, 1, Limits{})
 	delayLeader := func() {
 		for _, r := range c.replicas {
-			r.node.SetPoolRoundTrip(0)
+			r.node.monitor.SetPoolRoundTrip(0)
 			if r.node.isLeader() {
-				r.node.SetPoolRoundTrip(time.Second)
+				r.node.monitor.SetPoolRoundTrip(time.Second)
 			}
 		}
 	}

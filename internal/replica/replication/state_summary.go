@@ -108,7 +108,7 @@ func (n *Node) learnRequestedIndices() {
 func (n *Node) learnCommitIndex(index uint64) {
 	status := n.raft.BasicStatus()
 	for _, p := range n.peers {
-		switch applied := p.health.report.applied; {
+		switch applied := p.probes.applied; {
 		case index <= status.GetCommit() || applied.Index != index || applied.Term > maxRejoinTerm:
 			continue
 		case n.log.containsEntryID(applied):

@@ -30,7 +30,7 @@ type enrollmentMonitor struct {
 	delayStarts []record.Timestamp
 }
 
-// StartEnrollmentMonitor starts that machine on a replica.
+// StartEnrollmentMonitor makes a replica report its clock for each pending enrollment.
 func StartEnrollmentMonitor(c *Context) {
 	m := &enrollmentMonitor{Context: c}
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) {
@@ -131,7 +131,7 @@ type pendingAdvance struct {
 	readings quorum.Collector[record.ClockReading]
 }
 
-// StartClockCollector starts that machine on the leader.
+// StartClockCollector makes the leader propose a record from each quorum of ClockReports.
 func StartClockCollector(c *Context) {
 	collector := &clockCollector{c, make(map[string]*pendingAdvance)}
 	machine.HandleMessage(c, machine.RoleReplica, collector.handleReport)

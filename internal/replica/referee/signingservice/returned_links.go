@@ -18,7 +18,7 @@ type linkCollector struct {
 	chains map[protocol.Digest]*protocol.CredentialChain
 }
 
-// StartLinkCollector starts that machine on the leader.
+// StartLinkCollector makes the leader record the links of credential chains that operators return.
 func StartLinkCollector(c *Context) {
 	collector := &linkCollector{Context: c}
 	machine.HandleEvent(c, func(event machine.Committed) {

@@ -1,11 +1,9 @@
-package replication
+package health
 
 import (
 	"cmp"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
@@ -15,8 +13,8 @@ import (
 const (
 	// The round trips of a create in sequence, besides that from the replica which the client calls.
 	quorumRoundTripCount, poolRoundTripCount = 3, 2
-	// estimateTicks is the period of estimates.
-	estimateTicks = 5 * probeTicks
+	// estimateInterval separates the estimates.
+	estimateInterval = 500 * time.Millisecond
 	// maxTransitTime bounds an estimate.
 	maxTransitTime = (quorumRoundTripCount + poolRoundTripCount + 1) * maxSample
 	// A request adds requestWeight to its replica's demand, which loses 1/demandDecayDivisor per probe: a time constant of
@@ -40,70 +38,68 @@ type placementState struct {
 }
 
 // SetPoolRoundTrip reports the typical round trip between this replica and the nodes of the pool.
-func (n *Node) SetPoolRoundTrip(roundTrip time.Duration) {
-	n.placement.poolRoundTrip = min(roundTrip, maxSample)
+func (m *Monitor) SetPoolRoundTrip(roundTrip time.Duration) {
+	m.placement.poolRoundTrip = min(roundTrip, maxSample)
 }
 
 // RecordClientRequest reports that a client has asked this replica for a key.
-func (n *Node) RecordClientRequest() {
-	n.placement.demand = max(n.placement.demand, n.placement.demand+requestWeight) // It saturates.
+func (m *Monitor) RecordClientRequest() {
+	m.placement.demand = max(m.placement.demand, m.placement.demand+requestWeight) // It saturates.
 }
 
 // estimateTransitTime assumes that each client calls its nearest replica, as the SDK does.
-func (n *Node) estimateTransitTime() time.Duration {
-	totalDemand, weightedSum := float64(n.placement.demand), 0.0
-	for _, p := range n.peers {
-		if n.hasCurrentReport(p) {
-			demand := float64(p.health.report.demand)
-			totalDemand += demand
-			weightedSum += demand * float64(n.GetRoundTrip(p.id))
-		}
+func (m *Monitor) estimateTransitTime() time.Duration {
+	totalDemand, weightedSum := float64(m.placement.demand), 0.0
+	for p := range m.config.Peers {
+		demand := float64(p.Report.Demand)
+		totalDemand += demand
+		weightedSum += demand * float64(p.GetRoundTrip())
 	}
-	return quorumRoundTripCount*n.GetQuorumRoundTrip() + poolRoundTripCount*n.placement.poolRoundTrip +
+	return quorumRoundTripCount*m.GetQuorumRoundTrip() + poolRoundTripCount*m.placement.poolRoundTrip +
 		min(time.Duration(weightedSum/max(totalDemand, minDemand)), maxSample)
 }
 
-// listBetterPlacedPeers returns the healthy ones, best first, if this replica leads.
-func (n *Node) listBetterPlacedPeers() (better []*peer) {
-	if !n.isLeader() {
-		return nil
-	}
-	for _, p := range n.peers {
-		report := &p.health.report
-		if n.hasCurrentReport(p) && !report.isSlow &&
-			n.placement.transitTime > report.transitTime+max(report.transitTime/10, 2*n.computeTolerance()) {
+// listBetterPlacedPeers returns the healthy ones, best first.
+func (m *Monitor) listBetterPlacedPeers() (better []*Peer) {
+	for p := range m.config.Peers {
+		report := &p.Report
+		if !report.IsSlow &&
+			m.placement.transitTime > report.TransitTime+max(report.TransitTime/10, 2*m.computeTolerance()) {
 			better = append(better, p)
 		}
 	}
-	slices.SortStableFunc(better, func(a, b *peer) int {
-		return cmp.Compare(a.health.report.transitTime, b.health.report.transitTime)
+	slices.SortStableFunc(better, func(a, b *Peer) int {
+		return cmp.Compare(a.Report.TransitTime, b.Report.TransitTime)
 	})
 	return better
 }
 
-func (n *Node) tickPlacement() {
-	s, now := &n.placement, n.getUptime()
+// SelectBetterPlacedPeer returns the peer to which a healthy leader should hand over now, or nil. It must follow each
+// sample, with the runningTime of SelectHealthierPeer.
+func (m *Monitor) SelectBetterPlacedPeer(role Role, runningTime time.Duration) *Peer {
+	s, now := &m.placement, m.sampleTime
 	s.demand -= min(s.demand, s.demand/demandDecayDivisor+1)
-	if n.tickCount%estimateTicks == 0 {
-		s.transitTime = n.estimateTransitTime()
+	if runningTime%estimateInterval == 0 {
+		s.transitTime = m.estimateTransitTime()
 	}
-	better := n.listBetterPlacedPeers()
+	better := m.listBetterPlacedPeers()
 	// The round trips of a slow replica say nothing about its site.
-	if len(better) < 2 || n.health.score > 0 || n.raft.BasicStatus().LeadTransferee != raft.None {
+	if role != RoleLeader || len(better) < 2 || m.score > 0 {
 		s.wellPlacedTime = now
-		return
+		return nil
 	}
 	delay := minPlacementDelay
 	if now < s.handoverTime+placementMemory {
 		delay = eventloop.ComputeBackoff(s.delay, delay, maxPlacementDelay)
 	}
-	if n.isSaturated() { // The leader's own queues lengthen its round trips.
+	if m.config.IsSaturated() { // The leader's own queues lengthen its round trips.
 		delay = max(delay, saturatedScoreDivisor*slowScore)
 	}
 	if now >= s.wellPlacedTime+delay {
 		s.delay, s.handoverTime, s.wellPlacedTime = delay, now, now
-		n.config.Logger.Info("two replicas are nearer to the clients, the pool or a quorum", "transit_time",
-			s.transitTime, "best_transit_time", better[0].health.report.transitTime)
-		n.startHandover(better[0])
+		m.config.Logger.Info("two replicas are nearer to the clients, the pool or a quorum", "transit_time",
+			s.transitTime, "best_transit_time", better[0].Report.TransitTime)
+		return better[0]
 	}
+	return nil
 }
