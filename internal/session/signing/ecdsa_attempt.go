@@ -167,7 +167,8 @@ func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
 		round.timer.Stop()
 		a.forwardSlot.releaseSlot()
 		if round.step.Pass == dkls.PassCached {
-			a.sampleStragglerDelay(now - round.middleTime)
+			a.sampleStragglerDelay(now-round.middleTime,
+				max(a.computeBaseTimeout(), round.middleTime-round.startTime)<<a.doublingCount)
 		}
 	}
 }

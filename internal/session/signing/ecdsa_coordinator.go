@@ -85,14 +85,21 @@ func (c *ecdsaCoordinator) getFaultPenalty(holder keyHolder) int {
 
 func (c *ecdsaCoordinator) countAttempts() int { return maxAttemptCount - c.attemptSlots.freeCount }
 
-// estimateStragglerTimeout grows with the recent delays and with the concurrent attempts, which queue at the members.
-func (c *ecdsaCoordinator) estimateStragglerTimeout() time.Duration {
-	return min(max(time.Duration(max(c.countAttempts(), 1))*minStragglerTimeout, 4*c.meanStragglerDelay),
-		maxStragglerTimeout)
+// computeBaseTimeout grows with the concurrent attempts, which queue at the members.
+func (c *ecdsaCoordinator) computeBaseTimeout() time.Duration {
+	return time.Duration(max(c.countAttempts(), 1)) * minStragglerTimeout
 }
 
-func (c *ecdsaCoordinator) sampleStragglerDelay(delay time.Duration) {
-	c.meanStragglerDelay += (min(delay, maxStragglerTimeout) - c.meanStragglerDelay) / 16
+// estimateStragglerTimeout also grows with the recent delays.
+func (c *ecdsaCoordinator) estimateStragglerTimeout() time.Duration {
+	return min(max(c.computeBaseTimeout(), 4*c.meanStragglerDelay), maxStragglerTimeout)
+}
+
+// sampleStragglerDelay raises the mean only up to limit, which must not depend on it. Otherwise signers that answer
+// just within each timeout would raise the next one, up to maxStragglerTimeout.
+func (c *ecdsaCoordinator) sampleStragglerDelay(delay, limit time.Duration) {
+	delay = min(delay, max(limit, c.meanStragglerDelay), maxStragglerTimeout)
+	c.meanStragglerDelay += (delay - c.meanStragglerDelay) / 16
 }
 
 // handleLateAnswer judges a partial signature of an abandoned attempt. It ignores any other message.

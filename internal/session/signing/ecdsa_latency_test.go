@@ -51,8 +51,44 @@ func TestSignerThatResetsAllPairsCausesAFreshPassOnlyIfItIsNeeded(t *testing.T) 
 	}
 }
 
-// Each of ten faulty holders answers just within the shortest timeout, and is silent in the last round. A threshold of
-// 2 keeps the test cheap. The last honest holder's penalty makes each attempt include a faulty one, as 21 of 31 do.
+// After five signatures, the penalties of holder 0 make the coordinator replace it.
+func TestAnswersJustInTimeRaiseTheTimeoutAtMostFourfold(t *testing.T) {
+	f := newECDSAFixture(t, 3, 2)
+	f.exchangeSetups()
+	f.preferHolders(0, 1)
+	f.filter = func(d *delivery) {
+		if _, isAnswer := d.message.(*message.ECDSAAnswer); isAnswer && d.from == f.committee[0] {
+			d.delay = f.coordinator.ecdsa.estimateStragglerTimeout() - linkDelay
+		}
+	}
+	for range 5 {
+		f.requireSignature(1, 0)
+	}
+	if timeout := f.coordinator.ecdsa.estimateStragglerTimeout(); timeout > 4*minStragglerTimeout {
+		t.Errorf("the timeout is %v, expected at most %v", timeout, 4*minStragglerTimeout)
+	}
+}
+
+// The distant holder is honest, and needed.
+func TestTimeoutAdaptsToAHolderBeyondItsFourfoldMinimum(t *testing.T) {
+	f := newECDSAFixture(t, 3, 2)
+	f.exchangeSetups()
+	f.holders[2].processes = nil
+	f.filter = func(d *delivery) {
+		if d.from == f.committee[0] {
+			d.delay = 7 * minStragglerTimeout
+		}
+	}
+	for range 3 {
+		f.requireSignature(4, 0)
+	}
+	for range 10 {
+		f.requireSignature(1, 0)
+	}
+}
+
+// Each of ten faulty holders answers just within the timeout, and is silent in the last round. A threshold of 2
+// keeps the test cheap. The last honest holder's penalty makes each attempt include a faulty one, as 21 of 31 do.
 func TestKnownIssueAnswersJustInTimeDelayAnECDSASignature(t *testing.T) {
 	const faultyCount = 10
 	f := newECDSAFixture(t, faultyCount+2, 2)
@@ -69,7 +105,7 @@ func TestKnownIssueAnswersJustInTimeDelayAnECDSASignature(t *testing.T) {
 		case answer.Step.Round == dkls.RoundSign:
 			d.message = nil
 		default:
-			d.delay = minStragglerTimeout - linkDelay
+			d.delay = f.coordinator.ecdsa.estimateStragglerTimeout() - linkDelay
 		}
 	}
 	knownissue.Bug{Name: "ecdsa-answers-just-in-time"}.ExpectFailure(t, func() error {
