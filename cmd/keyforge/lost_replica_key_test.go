@@ -114,12 +114,13 @@ func TestRecoveryReachesAReplicaAfterAllCurrentKeysAreLost(t *testing.T) {
 		c.startReplica(node)
 		c.runCommands("until keyforge referee transfer-leader " + node.Name + "; do sleep 0.1; done")
 	}
-	c.runCommands("keyforge key create vault; " + backUpReferee)
+	c.runCommands("keyforge key create vault; " + backUpReferee + "; " + signFence + "; mv fence.json unused.json")
 	c.signalReplicas(syscall.SIGKILL)
 	for _, node := range replicas {
 		c.waitForExit(node)
 		c.runCommands(fmt.Sprintf(`rm -r %[3]q "$(dirname %[2]q)/%[1]s.authority"; mkdir -m 700 %[3]q
 			mv outdated-%[1]s.key.json "$(dirname %[2]q)/key.json"
+			expect_failure "which the administrators have replaced" referee restore archive --fence unused.json --config %[2]q
 			keyforge referee restore archive --config %[2]q`, node.Name, node.Config, node.DataDirectory))
 		c.startReplica(node)
 	}

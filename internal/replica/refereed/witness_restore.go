@@ -21,6 +21,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -145,12 +146,26 @@ func (r *witnessRestore) addSource(ctx context.Context, staged *stagedStorage) (
 		err = fmt.Errorf("read data_directory %s; if it is damaged, name a backup: %w", r.settings.DataDirectory, err)
 	}
 	if err == nil {
+		err = r.checkKeyIsCurrent(staged.rebuilder.GetView().GetAuthority())
+	}
+	if err == nil {
 		err = source.describeLedger(staged.rebuilder)
 	}
 	if err == nil {
 		r.OnSource(source)
 	}
 	return err
+}
+
+// checkKeyIsCurrent refuses a key file whose key authority has replaced, because no operator would accept its links.
+// An unlisted key passes: it may be the result of a change that follows the source.
+func (r *witnessRestore) checkKeyIsCurrent(authority *protocol.Authority) error {
+	key := r.process.Keys.SigningKey.GetPublicKey()
+	if authority.HasListedNodeKey(key) && !protocol.ContainsParty(authority.Referees, key) {
+		return fmt.Errorf("key_file %s holds identity %s, which the administrators have replaced; use the current key file "+
+			"of %s, or see \"A lost key file\" in docs/disaster-recovery.md", r.settings.KeyFile, key, r.settings.Name)
+	}
+	return nil
 }
 
 func copyDataDirectory(ctx context.Context, directory string, rebuilder *ledger.Rebuilder) error {

@@ -113,6 +113,7 @@ func acceptLoss(ctx context.Context, call *clientInvocation, keys tenantKeys) er
 	if err := call.client.AcceptLoss(ctx, keys.recovery); err != nil {
 		return fmt.Errorf("the checkpoint is reset, but the loss is not accepted: %w", err)
 	}
+	fmt.Fprintln(call.stderr, "The loss is accepted. Restart the programs that use this profile.")
 	return nil
 }
 

@@ -33,7 +33,7 @@ func restoreFromWitnesses(cmd *cobra.Command, settings *config.Referee, flags *r
 				cmd.PrintErrf("warning: %s: %v; continuing from its intact part\n", backupPath, source.Damage)
 			}
 			cmd.PrintErrf("Starting from %s. Sending the fence to the operators that dial %s.\n", describeLedger(source),
-				settings.Listen)
+				getOwnAddress(settings))
 		},
 		OnProgress: func(size uint64, waitReason error) {
 			if waitReason != nil {
@@ -58,6 +58,16 @@ func restoreFromWitnesses(cmd *cobra.Command, settings *config.Referee, flags *r
 	text.WriteString("Once two replicas are restored, start all five and run `keyforge referee recover`.\n")
 	_, err = fmt.Fprint(cmd.OutOrStdout(), text.String())
 	return err
+}
+
+// getOwnAddress returns the link address that settings list for the replica itself. Listen usually lacks the host.
+func getOwnAddress(settings *config.Referee) string {
+	for _, peer := range settings.Referees {
+		if peer.Name == settings.Name {
+			return peer.Address
+		}
+	}
+	return settings.Listen
 }
 
 func newUnprovableError(report *refereed.WitnessReport, dataDirectory string) error {
