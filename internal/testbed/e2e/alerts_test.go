@@ -68,8 +68,9 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	p.waitUntilFiring(requestKeys, "KeyforgeOperatorEjected")
 	p.waitUntilClear()
 
-	checkOutage(c.ListNodes(cluster.RoleCoordinator), requestKeys, "KeyforgeNodeDown", "KeyforgeDisputesFrequent",
-		"KeyforgeNoCoordinator")
+	// The pool has no spare operator, so every committee includes the absent one.
+	checkOutage(operators[:1], requestKeys, "KeyforgeDisputesFrequent")
+	checkOutage(c.ListNodes(cluster.RoleCoordinator), requestKeys, "KeyforgeNodeDown", "KeyforgeNoCoordinator")
 	checkOutage(referees[:3], nil, "KeyforgeNoLeader", "KeyforgeNodeNotReady")
 	removeDelay := c.DelaySyncs(referees[0], time.Second)
 	p.waitUntilFiring(nil, "KeyforgeReplicaImpaired")
@@ -150,15 +151,15 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	requireNoError(t, c.RestartNodes(operators[1:12]))
 	p.waitForQuery(`ALERTS{alertstate="firing", remedy=~".*referee backup.*"}`, nil)
 	p.waitUntilFiring(nil, "KeyforgeProblemPersists")
-	// The archive has recorded no backup, so a restore would need the entries that these witnesses lose.
+	killArchive()
+	p.waitUntilFiring(requestKeys, "KeyforgeArchiveBehind")
+	// The archive lacks the latest keys, so a restore would need the entries that these witnesses lose.
 	requireNoError(t, c.KillNodes(operators[1:13]))
 	for _, node := range operators[1:13] {
 		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
 	}
 	requireNoError(t, c.RestartNodes(operators[1:13]))
 	p.waitUntilFiring(nil, "KeyforgeBackupNotCovered")
-	killArchive()
-	p.waitUntilFiring(requestKeys, "KeyforgeArchiveBehind")
 	startFollowingArchive(ctx, t, archiveDirectory, c.GetProfilePath())
 	p.waitUntilClear()
 
