@@ -244,6 +244,9 @@ func moveStoresAside(dataDirectory string) (directory string, err error) {
 			if directory, err = os.MkdirTemp(dataDirectory, "replaced-"); err != nil {
 				return "", err
 			}
+			if err := fileio.InheritOwner(directory); err != nil {
+				return "", err
+			}
 		}
 		if err := os.Rename(filepath.Join(dataDirectory, name), filepath.Join(directory, name)); err != nil {
 			return "", err
