@@ -184,6 +184,7 @@ Each file records one design decision: the problem, the options with their figur
 | entry | topic | superseded in part by |
 |---|---|---|
 | [manual](manual.md) | The manual, and a trial from the release archive | |
+| [guide-check](guide-check.md) | The operating guides followed literally, under systemd | |
 | [testbed](testbed.md) | The testbed | |
 | [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | [simulation-of-witnesses](simulation-of-witnesses.md) |
 | [simulation](simulation.md) | Whole-cluster simulation | |
