@@ -1,6 +1,9 @@
 package scheduler
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// The least goal falls from idlePoolGoal to busyPoolGoal between those utilizations of the pool. Beside an idle pool,
@@ -46,6 +49,8 @@ type base struct {
 	hasIdleCores bool
 	// isJump is set if it comes from detectJump, and isProbed if from a probe.
 	isJump, isProbed bool
+	// jumpTime is the latest time at which the cause of a jump can have begun. Earlier work was delayed only in part.
+	jumpTime time.Duration
 }
 
 // probe measures the base at half of the limit.
@@ -139,7 +144,7 @@ func (e *baseEstimator) detectJump(s sample) bool {
 		return false
 	}
 	e.setBase(s.lateness, s.startLoad)
-	e.base.isJump, e.probe, e.recent.sampleCount = true, nil, 0
+	e.base.isJump, e.base.jumpTime, e.probe, e.recent.sampleCount = true, e.lastPunctual.endTime, nil, 0
 	return true
 }
 
@@ -170,7 +175,7 @@ func (e *baseEstimator) updateBase(s sample) {
 	b := &e.base
 	switch {
 	case !e.recent.isSettled() || b.load == 0:
-	case b.isJump && b.age < 1: // Earlier work was delayed only in part.
+	case b.isJump && b.age < 1: // detectJump had only one sample.
 		b.lateness, b.initialLateness, b.load = e.sustained, e.sustained, max(b.load, s.endLoad)
 	default:
 		b.lateness = min(b.lateness, e.sustained)

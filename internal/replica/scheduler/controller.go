@@ -40,7 +40,7 @@ const (
 type sample struct {
 	// weight is that of the work. startLoad and endLoad are those of all work that ran at those times, itself included.
 	weight, startLoad, endLoad float64
-	startTime                  time.Duration
+	startTime, endTime         time.Duration
 	// lateness is its duration, divided by its target.
 	lateness float64
 	// phase is that of the baseEstimator at startTime.
@@ -72,6 +72,9 @@ func (c *controller) addSample(s sample) {
 	if c.detectJump(s) {
 		c.setLimit(max(c.limit, s.startLoad/c.capacityFactor))
 		c.safeLimit = 0
+	}
+	if s.startTime < c.base.jumpTime {
+		return
 	}
 	capacity := c.getCapacity()
 	lateness := c.recordSample(s, capacity)

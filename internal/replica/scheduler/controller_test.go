@@ -127,6 +127,18 @@ func TestSlowDisksDoNotCollapseTheLimit(t *testing.T) {
 	})
 }
 
+// The sessions that run at the onset are delayed only in part, so they would give a base that is too low.
+func TestSlowDisksKeepMostOfTheRateFromTheirOnset(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		w := newWorkload(32, job{sessionCost, 75 * time.Millisecond, 150 * time.Millisecond}).addTenants()
+		w.speedSpread = 0.2
+		m.runWorkload(w, 12*time.Second)
+		w.extraDelay, w.delayPerRequest = 1700*time.Millisecond, 800*time.Microsecond
+		r := m.runWorkload(w, 30*time.Second)
+		requireResult(t, r, 0.6, r.durations["large"], 2*w.extraDelay)
+	})
+}
+
 func TestSlowDisksBesideOtherProgramsDoNotCollapseTheLimit(t *testing.T) {
 	runSeeds(t, "seed", func(t *testing.T, m *model) {
 		w := newWorkload(32, slowDiskJob)

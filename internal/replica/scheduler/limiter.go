@@ -304,8 +304,9 @@ func (p *Permit) Release() {
 			l.background.recordDuration(l.loop.Now() - p.startTime)
 		}
 		l.controller.addSample(sample{weight: float64(p.Cost.Weight), startLoad: float64(p.startLoad),
-			endLoad: float64(l.total.weight), startTime: p.startTime, lateness: p.computeLateness(l.computeTransitTime()),
-			phase: p.startPhase, isLimitInUse: l.isLimitInUse(), hasBacklog: l.queue.length > 0})
+			endLoad: float64(l.total.weight), startTime: p.startTime, endTime: l.loop.Now(),
+			lateness: p.computeLateness(l.computeTransitTime()), phase: p.startPhase, isLimitInUse: l.isLimitInUse(),
+			hasBacklog: l.queue.length > 0})
 	}
 	p.Cancel()
 }

@@ -39,7 +39,9 @@ type workload struct {
 	pauseRate float64
 	// fixedPercent of the reported utilization does not depend on the load.
 	fixedPercent int
-	sources      []source
+	// extraDelay, plus delayPerRequest for each running request, stretches every fixedDelay, also one that has begun.
+	extraDelay, delayPerRequest time.Duration
+	sources                     []source
 }
 
 // slowMachine is a machine that no report shows, and for which requestFraction of the requests wait after their first
@@ -192,6 +194,7 @@ func (m *model) advanceRequests(w workload) (completed []*modelRequest) {
 		}
 	}
 	slowWork := w.slowMachine.maxRate * w.slowMachine.requestFraction * (1 - m.slowMachineSlowdown) * modelStep.Seconds()
+	extraDelay := w.extraDelay + w.delayPerRequest*time.Duration(len(m.running))
 	m.running = slices.DeleteFunc(m.running, func(request *modelRequest) bool {
 		if request.cpuLeft > 0 {
 			usedCoreCount := min(w.coreCount, 8*runnableCount)
@@ -207,7 +210,7 @@ func (m *model) advanceRequests(w workload) (completed []*modelRequest) {
 			}
 			return false
 		}
-		request.delayLeft -= modelStep
+		request.delayLeft -= modelStep * request.fixedDelay / (request.fixedDelay + extraDelay)
 		if request.delayLeft > 0 {
 			return false
 		}
