@@ -84,10 +84,17 @@ func (c *controller) addSample(s sample) {
 			c.setLimit(c.limit * factor)
 			c.base.load = c.getCapacity()
 		}
-	case !s.isLimitInUse || s.phase != c.phase || c.getProbeFactor() < 1:
+	case !s.isLimitInUse && !c.isRateBeyondLimit(s, capacity) || s.phase != c.phase || c.getProbeFactor() < 1:
 	case !c.renewBase(s, capacity):
 		c.adjustLimit(s, lateness, s.weight/capacity)
 	}
+}
+
+// isRateBeyondLimit reports whether the current rate would fill capacity if the work took as long as the goal. The
+// cluster sustains that rate, so a limit up to there is safe, and a sudden delay then finds room.
+func (c *controller) isRateBeyondLimit(s sample, capacity float64) bool {
+	otherLoad := min(s.startLoad, s.endLoad) - s.weight
+	return c.recent.isSettled() && otherLoad*c.getLeastGoal() > capacity*c.sustained
 }
 
 // adjustLimit takes the part of the limit that s had.

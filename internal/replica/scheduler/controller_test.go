@@ -259,3 +259,48 @@ func TestNoisyFleetWithFixedCostsReachesItsPeakRate(t *testing.T) {
 		requireResult(t, r, 0.75, r.durations["large"], 1600*time.Millisecond)
 	})
 }
+
+// runSlowMembers returns the latencies of 150 requests a second once slow members add 570 ms to each. For 3 s, dealers
+// lack the signed pads of those members, and a session takes onsetCPUTime.
+func (m *model) runSlowMembers(onsetCPUTime time.Duration) []time.Duration {
+	w := workload{coreCount: 32, sources: []source{{flow: "large", rate: 150}}}
+	runJob := func(cpuTime, fixedDelay, duration time.Duration) []time.Duration {
+		w.sources[0].job = job{sessionCost, cpuTime, fixedDelay} // It also applies to the queued requests.
+		return m.runWorkload(w, duration).latencies["large"]
+	}
+	runJob(90*time.Millisecond, 30*time.Millisecond, 10*time.Second)
+	return append(runJob(onsetCPUTime, 600*time.Millisecond, 3*time.Second),
+		runJob(150*time.Millisecond, 600*time.Millisecond, 42*time.Second)...)
+}
+
+func TestLimitHasRoomForASuddenDelayAtTheCurrentRate(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		if p99 := findP99(m.runSlowMembers(150 * time.Millisecond)); p99 > 2*time.Second {
+			t.Errorf("the p99 is %v, expected at most 2s", p99)
+		}
+	})
+}
+
+func TestKnownIssueOnsetOfSlowMembersBuildsABacklog(t *testing.T) {
+	knownissue.Bug{Name: "onset-of-slow-members"}.ExpectFailure(t, func() error {
+		if p99 := findP99(newModel(0).runSlowMembers(400 * time.Millisecond)); p99 > 2500*time.Millisecond {
+			return fmt.Errorf("the p99 is %v, expected at most 2.5s", p99)
+		}
+		return nil
+	})
+}
+
+// The delays are those of a fleet whose keys took 620 ms at a limit of 230, and 950 ms at 500.
+func TestKnownIssueNoisyFleetStaysBelowItsPeakRate(t *testing.T) {
+	const duration = 30 * time.Second
+	w := newWorkload(220, job{sessionCost, 20 * time.Millisecond, 280 * time.Millisecond})
+	w.delayPerRequest, w.fixedPercent, w.pauseRate = 1200*time.Microsecond, 80, 0.3
+	knownissue.Bug{Name: "noisy-fleet-stays-below-its-peak-rate"}.ExpectFailure(t, func() error {
+		m := newModel(0)
+		m.runWorkload(w, 20*time.Second)
+		if rate := float64(len(m.runWorkload(w, duration).durations["large"])) / duration.Seconds(); rate < 500 {
+			return fmt.Errorf("the rate is %.0f a second at a limit of %d, expected at least 500", rate, m.GetLimit())
+		}
+		return nil
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 var lateSessionCount = flag.Int("late-session-count", 0, "the number of sessions per row of TestMeasureLateMembers")
@@ -123,6 +124,17 @@ func TestFloodExcludesNoLateHonestDealer(t *testing.T) {
 			requireNoExclusion(c, cost)
 		})
 	}
+}
+
+// A runner cannot tell a member that waits for a processor from a silent one.
+func TestKnownIssueLateHonestDealerIsLeftOut(t *testing.T) {
+	c := startLateCluster(t, 3, "", false)
+	knownissue.Bug{Name: "late-honest-dealer-is-left-out"}.ExpectFailure(t, func() error {
+		if cost, _ := c.measureLateSession([]time.Duration{9: 320 * time.Millisecond}); cost.excludedCount > 0 {
+			return fmt.Errorf("%d honest dealers are left out, expected 0", cost.excludedCount)
+		}
+		return nil
+	})
 }
 
 // The first late dealings reach the members in one batch. Later sessions wait for them. Fewer than f members are
