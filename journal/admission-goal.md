@@ -81,6 +81,45 @@ One run each, with 300 operators on 32 cores. The first column is 614f4cf0, with
 - In `slow-machine`, the rate halves for about 6 s after the onset, with saturated processors. That is probably the exchange of pads for the slow members. Its backlog is the p99.
 - With 70 operators, of which one had a tenth of a core, 614f4cf0 aborted 188 of 2,625 sessions under `accusation-flood`. The new controller aborted none, at the same rate, on a machine that other work kept busy.
 
+## A sudden base from later work
+
+The model could not show the miss of `slow-disks`, because its running sessions kept their short delays. Once a fault also stretches those, it does: they end first, with a part of the delay, and were most of the samples of the sudden base. A base that is 13% too low no longer counts as an empty queue, so the limit rose by 7 to 15% per generation instead of 60%.
+
+The base now ignores the work that started before the last punctual session ended. Each cell is the goodput in the 30 s after 1.7 s of syncs are added, over six seeds:
+
+| further delay per running session | before | after |
+|---|---|---|
+| None | 0.60 to 0.78 | 0.75 to 0.78 |
+| 0.3 ms | 0.50 to 0.73 | 0.72 to 0.76 |
+| 0.8 ms | 0.38 to 0.57 | 0.64 to 0.68 |
+
+Ignoring that work already when detecting the jump gave the same goodput, but failed the test of a stall, which needs the jump to restore the limit.
+
+## Room for the current rate
+
+At 150 keys a second and 60 ms each, a third of the limit is rarely in use, so it stayed near 45. When slow members then made each key take 630 ms, the model served 50 to 100 a second beside idle cores. A lateness near the goal hardly raises the limit, and starts a probe, which halves it.
+
+By Little's law, a cluster that sustains a rate can hold that rate times the goal without exceeding the goal. So the limit now also rises up to there, which is about 135 in that case. The p99 of the next 45 s, over six seeds:
+
+| CPU time per key in the first 3 s | before | after |
+|---|---|---|
+| 150 ms, as afterwards | 3.3 to 4.0 s | 0.7 to 1.3 s |
+| 400 ms, which exceeds the cores | 3.2 to 3.7 s | **3.7 to 4.0 s** |
+
+In the second row the limit rightly falls to 50, and then needs the same probe to rise again.
+
+## No longer goal for a deep backlog
+
+A tenant whose requests queue for seconds does not notice a longer session, and a fixed limit gave a fleet half as many keys again. But all sessions share the replicas' batches and the members' queues, so a small tenant gets the same duration. We fitted a model to that fleet, with 300 ms plus 1.2 ms per running session, and pauses. Three seeds:
+
+| least goal | keys a second | a small tenant's median, ms | its p99, s |
+|---|---|---|---|
+| **660 ms** | 416 to 462 | 640 to 733 | 1.0 to 1.1 |
+| 800 ms | 469 to 510 | 759 to 870 | 1.2 to 1.3 |
+| 960 ms | 509 to 528 | 938 to 943 | 1.3 to 1.6 |
+
+We rejected on paper a longer goal that applies only while no small tenant has sent a request for 10 s. A tenant with fewer requests than that would always meet the long queues. At 4,000 live requests an hour, it would never apply.
+
 ## What failed
 
 Each was tried alone, in the model unless it says otherwise.

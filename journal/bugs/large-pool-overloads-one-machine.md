@@ -28,11 +28,11 @@ Neither repeated in a comparison with the previous release, one run each, on 32 
 
 At 7c54c4f3, [an idle pool costs less than half as much](../idle-pool.md#result), and three shortened runs started within 30 s, issued every key and had no violation. They completed about 110 keys a second, so the third phase still misses its target.
 
-At f26a017c, the cluster of `large-pool-idle` had a p99 of 109 ms, and then issued 421,000 keys an hour with 512 outstanding. Each key took 169 ms on operators, against 51 with 300. In one profile, first-time pair keys were 31% of the operators' time, and Go's scheduler and its monitor 11%. The target allows about 95 ms on all nodes, so removing both would not reach it.
+At f26a017c, the cluster of `large-pool-idle` had a p99 of 109 ms, and then issued 421,000 keys an hour with 512 outstanding. Each key took 169 ms on operators, against 51 with 300. In one profile, first-time pair keys were 31% of the operators' time, and Go's scheduler and its monitor 11%. The target allows about 95 ms on all nodes, so removing both would not reach it. Computing all 9 million pair keys in advance would remove the first, and give about a quarter more keys by that profile. We did not build it, because an operator learns its peers' exchange keys only from its sessions.
 
 ## Test
 
-`scenarios/large-pool.json` and `scenarios/large-pool-idle.json`. There is no expected failure, because each needs a whole machine.
+`scenarios/large-pool.json` and `scenarios/large-pool-idle.json` each need a whole machine. `TestKnownIssueNewLargePoolComputesPairKeysInEachSession` counts the largest single cost: even at the required rate, a member computes 14 of its 30 pair keys in each session of the last phase.
 
 ## Cost
 
