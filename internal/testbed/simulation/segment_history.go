@@ -109,7 +109,8 @@ func getExemptSize(view *ledger.View) uint64 {
 
 // checkRepeatedWitnessing requires that a replica that signs size entries does not rely on an earlier term's segments.
 func (p *process) checkRepeatedWitnessing(size uint64) error {
-	if view := p.getView(); size > getExemptSize(view) && !p.simulation.storedTerms[view.GetTerm()] {
+	view := p.getView()
+	if view.GetTerm() > 0 && size > getExemptSize(view) && !p.simulation.storedTerms[view.GetTerm()] {
 		return fmt.Errorf("%s signed %d entries before any witness stored a segment of term %d", p.node.name, size,
 			view.GetTerm())
 	}
