@@ -72,6 +72,22 @@ func TestImmediateRollbackOfThreeDisksServesNoRead(t *testing.T) {
 	}
 }
 
+// A witness that has missed the lost segments would store the new branch, which a restore then cannot rule out.
+func TestImmediateRollbackOfThreeDisksSendsNoSegment(t *testing.T) {
+	c := StartCluster(t, Options{})
+	rollBackQuorum(c, false, 200*time.Millisecond)
+	c.Sent = nil
+	c.Loop.Advance(time.Second)
+	c.WaitForLeader()
+	size := c.Leader.GetView().Size
+	c.StartCreate(c.Leader, "other")
+	c.Loop.Advance(10 * time.Second)
+	if c.Leader.GetView().Size == size || len(ListSent[*message.SegmentProposal](c)) == 0 {
+		t.Fatal("the leader has proposed no segment of the new branch, so the test does not reach the followers' check")
+	}
+	c.RequireEqual("the piece count", len(ListSent[*message.SegmentPiece](c)), 0)
+}
+
 func TestOldMachineBesideTwoOldDisksServesNothingAndLosesNoKey(t *testing.T) {
 	for name, restartsAll := range map[string]bool{"two replicas were down": true, "two were partitioned": false} {
 		t.Run(name, func(t *testing.T) {

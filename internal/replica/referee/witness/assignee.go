@@ -55,8 +55,7 @@ func (w *writer) encodeAssignment() {
 	w.assignments = slices.DeleteFunc(w.assignments, func(a *message.SegmentAssignment) bool {
 		return a.Start < minStart || a.Start >= a.End || a.Term != w.witnessed.Term
 	})
-	// As for a proposal, witnesses that lack the latest segments would store a branch that starts on rolled-back disks.
-	if _, hasLeader := w.GetLeader(); !hasLeader || !w.isCurrent || w.encoding != nil || len(w.assignments) == 0 ||
+	if _, hasLeader := w.GetLeader(); !hasLeader || !w.canSignSegments() || w.encoding != nil || len(w.assignments) == 0 ||
 		w.assignments[0].End > view.GetSize() || len(w.assigned) >= maxWindowLength || pendingSize >= maxWindowSize {
 		return
 	}

@@ -98,7 +98,7 @@ func (w *writer) handleHeadReport(from machine.Peer, report *message.HeadReport)
 	default:
 		return
 	}
-	if !w.isCurrent {
+	if !w.canSignSegments() {
 		w.updateState()
 	} else if report.Term > w.witnessed.Term || !w.hasLease() {
 		w.publishCondition()

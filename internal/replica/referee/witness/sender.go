@@ -98,8 +98,7 @@ func (w *writer) recomputeSegment() {
 			s.header.Term <= w.witnessed.Term && w.resolveSet(s)
 	})
 	leader, hasLeader := w.GetLeader()
-	// Witnesses that lack the latest segments would store a branch that starts on rolled-back disks.
-	if index < 0 || !hasLeader || !w.isCurrent || w.recomputed != nil || isWindowFull(w.sent) {
+	if index < 0 || !hasLeader || !w.canSignSegments() || w.recomputed != nil || isWindowFull(w.sent) {
 		return
 	}
 	s := w.queue[index]
