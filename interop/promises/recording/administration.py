@@ -22,6 +22,7 @@ class Administration:
         self.generator = self.run.create_generator("administration")
         self.administrator = Identity(self.cluster, "admin")
         self.admission_count = 0
+        self.commands: list[tuple[str, tuple[object, ...]]] = []  # With their arguments, in order.
 
     def run_command(
         self,
@@ -36,6 +37,7 @@ class Administration:
 
         expected holds the fields that its record must have.
         """
+        self.commands.append((command, arguments))
         for attempt in range(attempt_count):
             call = self.run.client.call_cli(
                 identity or self.administrator,

@@ -24,7 +24,7 @@ from recording.threads import AbortedRunError, Loop, map_in_parallel
 
 LOST_SECONDS = 8
 PROPAGATION_SECONDS = 7  # docs/disaster-recovery.md, Limits: a key of the last 6 s may lack stored shares.
-RESCUED_KEY_COUNT, SIGNING_KEY_COUNT = 4, 40
+SIGNING_KEY_COUNT = 40
 
 
 class LastResort:
@@ -70,11 +70,17 @@ class LastResort:
         return self.cluster.directory / f"{tenant.name}-keys.json"
 
     def commit_lost_records(self) -> None:
-        """Run the load without an archive, and have each tenant keep its list of keys."""
+        """Run the load and procedures without an archive, and have each tenant keep its list of keys."""
+        administration = self.administration
+        administration.commands.clear()
         load = self.run.start_loops(
             *self.vault_load.list_loops(), *self.signing_load.list_loops(), Loop(self.signing_load.send_replacement, 2)
         )
-        time.sleep(LOST_SECONDS)
+        procedures = [administration.rotate_certificate, administration.replace_operators, administration.rotate_pool]
+        for run_procedure in self.generator.sample(procedures, 2):
+            time.sleep(self.generator.uniform(0, LOST_SECONDS / 2))
+            run_procedure()
+        time.sleep(LOST_SECONDS / 2)
         for tenant in self.tenants.values():
             self.vault_load.create_key(tenant, "lost", self.generator.choice(tenant.list_key_types()))
         load.stop_loops()
@@ -108,6 +114,12 @@ class LastResort:
         )
         self.run.wait_for_readiness(cluster.replicas, "the last resort", "D9")
         self.run_command(self.run.observer, "key", "reconcile", "--accept-loss")
+        # The first administrator is also a tenant, for which this fails after it has reset the checkpoint.
+        cluster.run_program("key", "reconcile", "--accept-loss", "--profile", administrator.profile_file)
+        for command, arguments in list(self.administration.commands):
+            self.expect_nothing(
+                f"`admin {command}` can be repeated", not self.administration.run_command(command, *arguments)
+            )
         if self.generator.random() < 0.5:  # A new archive has stubs for the pruned entries.
             self.archive.directory = cluster.directory / "second-archive"
         self.extend_archive()
@@ -170,14 +182,22 @@ class LastResort:
             ],
         )
 
+    def replace_key(self, key: Key) -> None:
+        """The new key's session has the ID of the lost one, and often the same dealers."""
+        call = self.vault_load.create_key(self.tenants[key.tenant], key.vault_id, key.get_type(), uses_cli=True)
+        self.expect_nothing(
+            f"the vault of {key} gets another key",
+            call.message if call.code != "ok" else call.keys[0][0].public_key == key.public_key,
+        )
+
     def rescue_key(self, key: Key) -> None:
         """Follow "Moving the funds of a lost key", and check the private key."""
         tenant, flags = self.tenants[key.tenant], list[str]()
-        if tenant.link:
+        if key.is_pinned:
             grant = self.run_command(
                 tenant.identity,
                 *("spending-key", "authorize-export", key.vault_id, "--public-key", key.public_key),
-                *("--recovery-key", tenant.recovery_key.path),
+                *("--recovery-key", tenant.recovery_key.path, "--unconfirmed-chains"),
             )[0]["grant"]
             flags = ["--grant", grant]
         directory = self.cluster.directory / f"shares-{time.monotonic_ns()}"
@@ -219,12 +239,16 @@ class LastResort:
     def run_steps(self) -> None:
         saved_keys = self.list_keys()
         self.extend_archive()
+        enrolled_tenants = [tenant for tenant in self.tenants.values() if tenant.link]
         self.commit_lost_records()
+        for tenant in set(self.tenants.values()) - set(enrolled_tenants):  # Its enrollment may be lost.
+            tenant.link = None
         links = {tenant: tenant.link for tenant in self.tenants.values() if tenant.link}
         lost_keys = [key for public_key, (key, _) in self.list_keys().items() if public_key not in saved_keys]
         signing_keys = [key for key, state in saved_keys.values() if state == "open" and self.tenants[key.tenant].link]
         self.destroy_and_recover()
         self.reset_operators()
+        self.audit.operators = self.run.list_honest_operators()
         self.expect_nothing(
             "the ledger has the vaults of the backup, in their states",
             {(key.public_key, state) for key, state in self.list_keys().values()}
@@ -236,8 +260,8 @@ class LastResort:
             self.accept_loss(tenant, lost_keys)
             if tenant in links:
                 self.check_links(tenant, links[tenant], own_keys)
-            call = self.vault_load.create_key(tenant, "resumed", "ed25519", uses_cli=True)
-            self.expect_nothing(f"{tenant.name} creates a key once it has resumed", call.code != "ok" and call.message)
+        lost_keys = [key for key in lost_keys if key.vault_id == "lost"]
+        map_in_parallel(self.replace_key, lost_keys)
         self.check_signatures(signing_keys)
         # The shares of lost keys must outlast the erasure of their epochs, and a further recovery.
         self.archive.is_enabled = True
@@ -249,7 +273,7 @@ class LastResort:
         archive_loop.stop_loops()
         self.archive.disable_process()
         self.check_signatures(signing_keys)
-        for key in sample_keys(lost_keys, RESCUED_KEY_COUNT):
+        for key in lost_keys:
             self.rescue_key(key)
         error, export = record_ledger(self.run, self.generator.choice(self.cluster.replicas))
         self.expect_nothing("keyforge-verify accepts the ledger", error or self.cluster.verify_file("ledger", export))
