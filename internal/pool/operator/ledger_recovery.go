@@ -82,6 +82,9 @@ func (n *Node) handleRecovery(entry *record.CertifiedEntry, signed *record.Signe
 	if isNewLoss {
 		state.loss = entry
 	}
+	if isNewLoss && recovery.RestartTerm > n.retention.restartTerm {
+		clear(n.erasure.statuses[:])
+	}
 	if isNewLoss && recovery.RestartTerm > n.retention.restartTerm && n.shares.GetProgress().PinnedSize > 0 {
 		state.staleEpoch = n.epochs.getLatestEpoch()
 		n.logger.Warn("the administrators have accepted a loss of ledger entries", "ledger_size", recovery.Size)
@@ -181,9 +184,13 @@ func (n *Node) ResetCheckpoint() error {
 // followRestoredLedger ends the halt, and drops or repeats whatever rests on records that the ledger may have lost.
 func (n *Node) followRestoredLedger() {
 	eventloop.StopTimer(n.recoveries.timer)
+	var erasure erasureState
+	if n.isLossPending() { // These statuses have arrived since the loss, and replicas repeat them only once a minute.
+		erasure.statuses = n.erasure.statuses
+	}
 	n.retention.restartCopy(max(n.retention.restartTerm, n.recoveries.lossTerm))
 	n.resolveFork()
-	n.erasure = erasureState{}
+	n.erasure = erasure
 	n.outbox.resubmitSettled()
 	n.links.reportAllLinks()
 	n.link.SuspendHeartbeats(false)

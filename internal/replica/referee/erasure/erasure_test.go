@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
 // startRotatedCluster returns a cluster whose key has moved to epoch 2, and a backup from before the rotation.
@@ -125,4 +126,20 @@ func TestPoolRotationNeedsAMajorityAndShowsItsProgress(t *testing.T) {
 	c.Intercept = nil
 	c.Loop.Advance(90 * time.Second)
 	requireDelay(c, "until a backup covers", "referee backup")
+}
+
+// Administrators repeat a lost rotation at once, and owners reset their operators later.
+func TestRotationThatPrecedesTheResetsNeedsNoRepeatedStatus(t *testing.T) {
+	c, backup := startRotatedCluster(t, nil)
+	c.RestoreBackup(backup)
+	c.AuthorizeRecovery(c.Replicas[0].GetView().ComputeCheckpoint())
+	c.WaitForLeader()
+	c.Loop.Advance(segment.LeaseWait + 3*time.Second)
+	c.RequireSuccess(c.SubmitAction(new(record.RotatePool)))
+	c.ResetOperators()
+	for _, operator := range c.Leader.GetView().Registry.Operators {
+		if epoch := operator.GetCurrentEpoch().Keys.Epoch; epoch <= 2 {
+			t.Errorf("%s is at epoch %d, expected one after the lost epoch 2", operator.Name, epoch)
+		}
+	}
 }
