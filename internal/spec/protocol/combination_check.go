@@ -5,8 +5,12 @@ import (
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 )
+
+// degreesPerPart divides computeCommitments among idle cores. Smaller parts share too few inversions on secp256k1.
+const degreesPerPart = 6
 
 // PadCombination checks the members' CombinedPads against the dealings. A member's commitment is correct if it is the
 // weighted sum of the commitments to the pads under which its shares are valid. It is safe for concurrent use.
@@ -114,8 +118,14 @@ func (c *PadCombination) testCommitments(members IndexSet, commitments []group.P
 
 // computeCommitments returns the correct commitments, by member index - 1.
 func (c *PadCombination) computeCommitments() []group.Point {
-	g := c.session.Group
-	combined := vss.Commitments(group.CombineRowsByScalars(g, c.weights, listCommitments(c.dealings)))
+	g, combined := c.session.Group, make(vss.Commitments, c.session.Threshold)
+	parallel.RunEach((len(combined)+degreesPerPart-1)/degreesPerPart, func(part int) {
+		start, rows := part*degreesPerPart, listCommitments(c.dealings)
+		for index, row := range rows {
+			rows[index] = row[start:min(start+degreesPerPart, len(row))]
+		}
+		copy(combined[start:], group.CombineRowsByScalars(g, c.weights, rows))
+	})
 	commitments := group.MultiplyBaseEachPublic(g, c.ciphertexts)
 	for index, publicShare := range combined.ListPublicShares(g, len(commitments)) {
 		commitments[index].Subtract(commitments[index], publicShare)

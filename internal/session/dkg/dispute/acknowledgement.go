@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
@@ -19,7 +20,7 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 	if state.acknowledgement != nil && acknowledgement.Accepted&^state.getAccepted() == 0 {
 		return
 	}
-	state.unverified = acknowledgement
+	state.unverified, state.claimed = acknowledgement, acknowledgement.Accepted
 	if !d.answered.Contains(member) {
 		d.answered.Add(member)
 		state.answerTime = d.runner.config.Loop.Now()
@@ -50,9 +51,12 @@ func (d *dispute) verifyDueAcknowledgements() {
 	d.isVerifyingAcknowledgements = true
 	s, digests, combination, isValid := d.session, d.headerDigests, d.combination, make([]bool, len(batch))
 	d.offloadVerification(func() {
-		areAllValid := s.VerifyAcknowledgements(&digests, combination, batch...)
-		for index, acknowledgement := range batch {
-			isValid[index] = areAllValid || len(batch) > 1 && s.VerifyAcknowledgements(&digests, combination, acknowledgement)
+		if s.VerifyAcknowledgements(&digests, combination, batch...) {
+			isValid = slices.Repeat([]bool{true}, len(batch))
+		} else if len(batch) > 1 { // The complaint windows of the members with invalid ones start only after this.
+			parallel.RunEach(len(batch), func(index int) {
+				isValid[index] = s.VerifyAcknowledgements(&digests, combination, batch[index])
+			})
 		}
 	}, func() {
 		d.isVerifyingAcknowledgements = false

@@ -86,6 +86,8 @@ type memberState struct {
 	// unverified is the latest acknowledgement that waits for a batch, or nil. answerTime is when the first one arrived.
 	unverified *protocol.Acknowledgement
 	answerTime time.Duration
+	// claimed lists the dealings that its latest acknowledgement accepts, whether or not that is valid.
+	claimed protocol.IndexSet
 	// needsDealings is set after an acknowledgement that is invalid, which it is if a combined share is.
 	needsDealings bool
 	// rejected lists the dealings that the member neither accepts nor complains about.

@@ -51,9 +51,13 @@ func (d *dispute) serveDealings() {
 	for member := range (d.session.GetAllIndices() &^ d.ejectedMembers).All() {
 		state := &d.members[member-1]
 		unsent := d.served &^ (state.sent | state.getAccepted() | state.rejected | d.ejectedDealers)
-		if unsent&d.firstServed != 0 && d.sentHeaders.Contains(member) && !state.needsDealings &&
-			((d.answered &^ d.checked).Contains(member) || !d.areOverdue(1<<(member-1))) {
-			unsent &^= d.firstServed
+		if d.sentHeaders.Contains(member) && !state.needsDealings {
+			if (d.answered &^ d.checked).Contains(member) { // It needs the others whether or not its answer is valid.
+				unsent &^= d.firstServed & state.claimed
+			}
+			if unsent&d.firstServed != 0 && !d.areOverdue(1<<(member-1)) {
+				unsent &^= d.firstServed
+			}
 		}
 		if unsent != 0 {
 			d.sendUpdate(d.session.GetMember(member).SigningKey, unsent, false)
