@@ -11,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -58,7 +59,10 @@ func newKeyVerifier(
 func (v *keyVerifier) verifyCertificate(
 	ctx context.Context, certificate *keyforgev1.KeyCertificate, checkpoint *validity.CertifiedCheckpoint,
 ) (*Key, error) {
-	verified, err := v.verifyRecord(certificate, checkpoint)
+	var verified *validity.Key
+	var err error
+	parallel.RunAll(func() { verified, err = v.verifyRecord(certificate, checkpoint) },
+		func() { v.prepareCredentials(certificate.GetCredentials()) })
 	var key *Key
 	if err == nil {
 		key, err = convertVerifiedKey(verified, certificate)
@@ -88,6 +92,14 @@ func (v *keyVerifier) verifyCertificate(
 		return nil, err
 	}
 	return key, nil
+}
+
+// prepareCredentials leaves the work to verifyCommittee while another request verifies credentials.
+func (v *keyVerifier) prepareCredentials(attached [][]byte) {
+	if len(attached) > 0 && v.coldMutex.TryLock() {
+		defer v.coldMutex.Unlock()
+		v.admissions.PrepareCredentials(attached)
+	}
 }
 
 // verifyOrigin returns the session that created the public key of current, for the same vault. Its dealers' signatures
