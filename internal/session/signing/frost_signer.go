@@ -10,18 +10,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// frostSigner is a holder's part in ROAST. It always has one unused nonce.
+// frostSigner is a holder's part in ROAST. It has at most one unused nonce.
 type frostSigner struct {
 	*signerRun
 	attemptCount int
 	secretNonce  frost.SecretNonce
-	publicNonce  frost.PublicNonce
-}
-
-func newFROSTSigner(run *signerRun) *frostSigner {
-	s := &frostSigner{signerRun: run}
-	s.generateNonce()
-	return s
+	// publicNonce is empty until a nonce is requested, and after an attempt that omits the next one.
+	publicNonce frost.PublicNonce
 }
 
 func (s *frostSigner) eraseSecrets() { s.secretNonce.EraseSecret() }
@@ -29,6 +24,9 @@ func (s *frostSigner) eraseSecrets() { s.secretNonce.EraseSecret() }
 func (s *frostSigner) handleMessage(received message.RunMessage) error {
 	switch received := received.(type) {
 	case *message.NonceRequest:
+		if s.publicNonce.Points == nil {
+			s.generateNonce()
+		}
 		s.sendToCoordinator(&message.NonceResponse{RunID: s.id, Nonce: s.publicNonce})
 		return nil
 	case *message.PartialRequest:
@@ -70,7 +68,10 @@ func (s *frostSigner) signPartial(request *message.PartialRequest) error {
 	partial := protocol.PartialSignature{Value: [group.ScalarSize]byte(value)}
 	partial.Signature = s.config.SigningKey.Sign(s.ComputePartialDigest(&request.Attempt, s.share.Index, partial.Value))
 	s.logSignature()
-	s.generateNonce()
+	s.publicNonce = frost.PublicNonce{}
+	if !request.OmitsNextNonce {
+		s.generateNonce()
+	}
 	s.sendToCoordinator(&message.PartialResponse{Partial: partial,
 		Next: message.NonceResponse{RunID: s.id, Nonce: s.publicNonce}})
 	return nil

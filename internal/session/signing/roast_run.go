@@ -27,7 +27,8 @@ const (
 // valid partial signature. So a faulty holder blocks at most one attempt, and one of the first n-t+1 succeeds.
 //
 // A run with spare holders saves processor time at the cost of latency: it asks only the other holders for nonces, and
-// verifies their partial signatures in one batch. After spareDelay in either round, it continues like any other.
+// verifies their partial signatures in one batch. Those bring no new nonces. After spareDelay in either round, it
+// requests the missing nonces and continues like any other.
 type roastRun struct {
 	*Coordinator
 	*message.SigningAssignment
@@ -35,7 +36,7 @@ type roastRun struct {
 	leader    signature.PublicKey
 	startTime time.Duration
 
-	// invited holders have not sent their first nonce, and ready ones have an unused nonce.
+	// invited holders have not answered a request for a nonce, and ready ones have an unused nonce.
 	invited, ready protocol.IndexSet
 	// spares have not been invited.
 	spares protocol.IndexSet
@@ -115,8 +116,9 @@ func (r *roastRun) stopRun() {
 	eventloop.StopTimer(r.spareTimer)
 }
 
+// handleNonce ignores a duplicate of the holder's previous nonce, which it has used.
 func (r *roastRun) handleNonce(index protocol.Index, nonce frost.PublicNonce) {
-	if r.invited.Contains(index) {
+	if r.invited.Contains(index) && !slices.Equal(nonce.Points, r.nonces[index].Points) {
 		r.invited.Remove(index)
 		r.addNonce(index, nonce)
 	}
@@ -169,6 +171,7 @@ func (r *roastRun) startAttempt() {
 		})}
 	if r.Spares != 0 && !r.hasAttempt {
 		r.batch, started.batchResponses = started, make(map[protocol.Index]*message.PartialResponse)
+		request.OmitsNextNonce = true
 		eventloop.StopTimer(r.spareTimer)
 		r.spareTimer = r.config.Loop.Schedule(spareDelay, r.endGracePeriod)
 	}
@@ -262,7 +265,12 @@ func (r *roastRun) acceptResponse(
 	if !r.isFinished && !slices.ContainsFunc(pending.partials, func(partial []byte) bool { return partial == nil }) {
 		r.finishRun(session, pending.partials)
 	}
-	r.addNonce(index, response.Next.Nonce)
+	if pending.request.OmitsNextNonce {
+		r.invited.Add(index)
+		r.repeatRequest(index)
+	} else {
+		r.addNonce(index, response.Next.Nonce)
+	}
 }
 
 // buildEvidence returns nil unless the holder signed its invalid partial signature. It is safe outside the loop.

@@ -239,7 +239,7 @@ func (r *signerRun) startScheme(join message.JoinRequest, share Share) error {
 			r.config.OnECDSARun()
 		}
 	} else {
-		r.scheme = newFROSTSigner(r)
+		r.scheme = &frostSigner{signerRun: r}
 	}
 	return r.scheme.handleMessage(join)
 }

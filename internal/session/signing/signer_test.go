@@ -35,9 +35,11 @@ type signerFixture struct {
 	request   message.NonceRequest
 	sent      []message.Message
 	// pin is that of the share.
-	pin         protocol.Digest
-	lookupCount int
-	log         strings.Builder
+	pin protocol.Digest
+	// omitsNextNonce is that of each request for a partial signature.
+	omitsNextNonce bool
+	lookupCount    int
+	log            strings.Builder
 }
 
 func newSignerFixture(t *testing.T) *signerFixture {
@@ -98,7 +100,8 @@ func (f *signerFixture) requestPartial(messageIndex int) error {
 	}
 	_, other := frost.GenerateNonce(rand.Reader, group.Secp256k1Group, group.Secp256k1Group.NewScalar())
 	return f.continueRun(f.genesis.Coordinators[0].Key, &message.PartialRequest{Attempt: protocol.SigningAttempt{
-		Signers: protocol.NewIndexRange(3), Nonces: slices.Concat(response.Nonce.Points, other.Points, other.Points)}})
+		Signers: protocol.NewIndexRange(3), Nonces: slices.Concat(response.Nonce.Points, other.Points, other.Points)},
+		OmitsNextNonce: f.omitsNextNonce})
 }
 
 // requireResult checks err and the number of messages so far. An empty expectedText requires success.
@@ -179,4 +182,29 @@ func TestSignerRefusesTrailingNonceBytes(t *testing.T) {
 		Nonces: slices.Repeat(f.sent[0].(*message.NonceResponse).Nonce.Points, 4)}
 	f.requireResult(f.continueRun(f.genesis.Coordinators[0].Key, &message.PartialRequest{Attempt: attempt}),
 		"the nonces have 264 bytes", 1)
+}
+
+func TestSignerDrawsAnOmittedNonceOnlyOnRequest(t *testing.T) {
+	f := newSignerFixture(t)
+	f.omitsNextNonce = true
+	f.requireResult(f.requestNonce(), "", 1)
+	f.requireResult(f.requestPartial(0), "", 2)
+	if next := f.sent[1].(*message.PartialResponse).Next.Nonce; len(next.Points) > 0 {
+		t.Errorf("the response has nonce %x, expected none", next.Points)
+	}
+	f.requireResult(f.requestNonce(), "", 3)
+	f.requireResult(f.requestNonce(), "", 4)
+	getPoints := func(index int) []byte { return f.sent[index].(*message.NonceResponse).Nonce.Points }
+	if slices.Equal(getPoints(0), getPoints(2)) || !slices.Equal(getPoints(2), getPoints(3)) {
+		t.Errorf("the nonces are %x, %x and %x, expected one new nonce twice", getPoints(0), getPoints(2), getPoints(3))
+	}
+	f.requireResult(f.requestPartial(2), "", 5)
+}
+
+func TestSignerWithoutANextNonceRefusesItsUsedOne(t *testing.T) {
+	f := newSignerFixture(t)
+	f.omitsNextNonce = true
+	f.requireResult(f.requestNonce(), "", 1)
+	f.requireResult(f.requestPartial(0), "", 2)
+	f.requireResult(f.requestPartial(0), frost.ErrNonceUsed.Error(), 2)
 }

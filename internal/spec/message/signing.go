@@ -121,6 +121,8 @@ type PartialRequest struct {
 	Attempt protocol.SigningAttempt
 	// Hints concatenates those of the nonces.
 	Hints []byte
+	// OmitsNextNonce asks for a response without a nonce. The signer draws one if the NonceRequest is repeated.
+	OmitsNextNonce bool
 }
 
 // Transcode implements wire.Value.
@@ -128,6 +130,7 @@ func (m *PartialRequest) Transcode(c *wire.Codec) {
 	c.Fixed(m.RunID[:])
 	m.Attempt.Transcode(c)
 	c.Bytes(&m.Hints, 2*group.HintSize*protocol.MaxCommitteeSize)
+	c.Bool(&m.OmitsNextNonce)
 }
 
 // GetRunID implements RunMessage.

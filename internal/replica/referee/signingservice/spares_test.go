@@ -1,9 +1,11 @@
 package signingservice_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -72,4 +74,24 @@ func TestInvalidPartialSignatureInABatchEjectsOnlyItsSigner(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One signer of the batch is silent. Each holder's first nonce arrives again just before its second.
+func TestDuplicateOfAUsedNonceDoesNotEnterTheSecondAttempt(t *testing.T) {
+	f := startBusyCluster(t)
+	firstNonces, hasDroppedPartial := make(map[signature.PublicKey]*message.NonceResponse), false
+	f.Intercept = func(m *refereetest.Message) {
+		switch response := m.Content.(type) {
+		case *message.PartialResponse:
+			m.IsDropped, hasDroppedPartial = !hasDroppedPartial, true
+		case *message.NonceResponse:
+			if first := firstNonces[m.From]; first == nil {
+				firstNonces[m.From] = response
+			} else if !bytes.Equal(first.Nonce.Points, response.Nonce.Points) {
+				f.SendMessage(m.From, m.To, first)
+				m.Delay += 5 * time.Millisecond
+			}
+		}
+	}
+	f.requireSignature(400 * time.Millisecond)
 }
