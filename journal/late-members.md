@@ -63,6 +63,15 @@ A runner that reported progress was replaced after eight timeouts. That was too 
 
 The leader cannot tell those cases apart, so it now hedges early but rations that: four sessions plus a sixteenth of the open ones. Two censoring runners cost under 3 s in virtual time, the slowest of 182 real keys beside three cheating ones took 3.1 s, and of 16 sessions with one slow member at most 5 are hedged.
 
+## Honest dealers that are left out
+
+A temporary log line recorded each dealer that a key omitted, with 3 of 100 operators flooding, on cores that other work saturated too. It had 62 lines in 18 s. Of the 31 that we read:
+
+- 15 had justified in time, but the size limit left them out. The pool was new, so their justifications were probably encryptions.
+- 16 were late with a dealing, an acknowledgement or a justification, mostly by 150 to 300 ms after the typical member. Twelve of those sessions had started while the cluster counted as idle, between two waves of work, and so had the short timers.
+
+A runner cannot tell such a dealer from a silent one. To wait for it, every key with a silent member would have to wait as long, so we changed no timer. `TestKnownIssueLateHonestDealerIsLeftOut` shows the second case in virtual time.
+
 ## Not built
 
 | option | reason |
