@@ -77,6 +77,8 @@ An own header binds the descriptor as a verified one does: the operator has sign
 | One signature for an acknowledgement and its basis | 2% (profile), but 0.5 to 1 KB more in every record |
 | Confirmations in batches | 3% of a reshare (profile), for a new record |
 | Writing headers on the event loop | It would spare the monitor, but a stalled disk would stop the operator |
+| Profile-guided optimization of `keyforge`, with a profile of `mixed` | 76, 74 and 68 ms per key against 90, 74 and 68, in alternating runs of `mixed`. The first pair had the most steal time |
+| The field's reduction inside its multiplication; a loop over its rows, against the compiler's spills | 6% of a multiplication, which is under 1% of a key, for a repeated block; 2% slower |
 | Single verifications for batches of pad deliveries with one or two signatures | 36 against 58 µs for one, and no gain for two |
 
 ## Result
@@ -96,5 +98,20 @@ Reshares with ten silent members in both committees took 138, 156 and 114 ms of 
 ## What stands in the way
 
 - **Honest keys are at 1.5 times the bound, and flooded ones at 2.0.** No part that the design could lose exceeds 4%. The target of 2.5 needs 60 ms, and the options above sum to about 9%.
-- **The machine was 15 to 25% idle** in every run, as was c5569bf2's once its wait for the disk is counted. The reshares and signatures had all 128 requests of their client running, so more concurrency may raise those two. For keys it does not: 550 open sessions used 86% of the cores, and 125 used 84%. The cause is unknown.
+- **The machine was 15 to 25% idle** in every run, as was c5569bf2's once its wait for the disk is counted. The reshares and signatures had all 128 requests of their client running, so more concurrency may raise those two. For keys it does not: 550 open sessions used 86% of the cores, and 125 used 84%. [The kernel leaves those cores idle](#the-idle-cores).
 - **A pool of 300 is still filling its pads after 15 s.** Batches then have about three pads. In one profile of it, at 71 keys a second on shared cores, verifying their signatures was 2.8%, and the runtime's monitor thread, which each write of headers wakes, 3.8%.
+
+## The idle cores
+
+We suspected admission, the client, batching delays and a serial stage. Each of those would leave too few threads runnable, so we sampled their number from `/proc/loadavg` every 5 ms, beside the idle time in `/proc/stat`. These are the ten measured seconds of three runs of `mixed` at 324f5ae0, on 32 AMD EPYC vCPUs under Linux.
+
+| figure | first run | second | third |
+|---|---|---|---|
+| Thousand keys an hour | 950 | 1,167 | 1,347 |
+| Idle time, % | 19 | 20 | 16 |
+| Mean number of runnable threads | 114 | 122 | 125 |
+| Cores beyond the number of runnable threads, % | 5 | 6 | 2 |
+
+So gaps in the work explain at most a third of the idle time. In seconds without any gap, 14 to 17% were still idle. The guest's kernel then leaves cores idle while threads wait on others, or is slow to wake them. We did not find out which. Linux may also count threads that have just gone to sleep as runnable, which would hide some gaps.
+
+We left the placement of the processes to the kernel: pinning them, or another scheduling class, would tune the measurement and change nothing for a deployment.

@@ -24,10 +24,12 @@ The leader's limit of 256 jobs capped the rate at 533 a second with a round trip
 run of `wide-area-signing` made only 457 a second, at a p50 of 944 ms against 650 ms under a light load. The cause is not
 known. The limit of the scheduler starts low, and may need much of those 20 s to rise.
 
+A batch's partial signatures bring no next nonce, since nearly every run ends with them. That saves 21 of 42 nonces. Each takes 32 to 39 µs in `BenchmarkRoles`, and the next ones were about 4% of the holders' profile. It was not measured end to end. After a failed batch, the valid signers need one more round trip, which the spare holders need anyway.
+
 ## Rejected
 
 | option | why |
 |---|---|
 | Verify only the aggregate signature, and the parts after a failure | Two invalid partial signatures that cancel would go unpunished. The batch uses random weights |
 | A signer does not verify its own partial signature | A hardware fault would eject an honest operator |
-| Send the next nonce only on request | One more round trip for each further attempt, which faulty holders can force |
+| Send every next nonce only on request | One more round trip for each further attempt, which faulty holders can force |

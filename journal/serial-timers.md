@@ -75,3 +75,22 @@ The host withheld 2% of the CPU time in the last run of the last row, and at mos
 **We did not lower the share of encryptions at 4,000 keys an hour.** It is that of a pool's first two minutes, in which each dealer misses once per curve. Those 1,000 encryptions cost a fifth of the prefetch that ends them, and fit into the complaint window.
 
 At a high rate, each stream learned its demand from its own few uses. A dealer now also sizes its orders by its total demand. For the 1.6 pads per second and stream of 1,000 keys a second, the first 100 justifications had 1 miss and 118 orders, instead of 4 and 177 (`TestSuddenLoadCausesFewMissesAndOrders`).
+
+## The time outside the timers
+
+We traced the first 20 s of `peak-worst-delay`, in which the pool is newest: 26 keys in each of three alternating runs, on 32 otherwise idle AMD EPYC vCPUs. The cells are the median key's times, in ms after the request.
+
+| event | before | with earlier bodies |
+|---|---|---|
+| Most members have dealt | 10; 8; 8 | 9; 8; 8 |
+| The headers leave | 35; 33; 34 | 34; 34; 34 |
+| The last bodies leave | 46; 44; 44 | 39; 41; 39 |
+| 21 justifications have arrived | 97; 89; 87 | 87; 89; 88 |
+| The draft is final | 296; 294; 294 | 289; 292; 290 |
+| The key is certified | 310; 306; 305 | 303; 304; 301 |
+| The client has verified it | 321; 316; 312 | 312; 313; 311 |
+| The same for the second slowest key | 334; 320; 328 | 329; 327; 324 |
+
+- **The colluders' windows started 10 ms after the headers,** because the runner first verified their acknowledgements. One that omits a dealing needs the body whether or not it is valid, so it no longer waits for that. After a forged one, the exact commitments and the single verifications now use all cores. The two were measured only together: the bodies leave 5 ms earlier.
+- **Encryptions were the wrong suspect.** The justifications end 200 ms before the window does, with or without pads.
+- **The slowest keys have no common cause.** They lose 5 to 15 ms in one or two of the first dealings, the commit with its witnesses, and the client, which verifies each credential once.
