@@ -414,7 +414,7 @@ All three were wrong reports, and no share of an open vault was lost. 9052059 fi
 The first proposal was to delete such entries on a proof of closing. That needs a query per key, reports lost shares
 until it ends, and would delete unrecorded shares before a backup holds the closing. It was not built.
 
-The checker's author corrected two of its rules after that run. One compared a listing with a vault ID that the call
+The model that wrote the checker corrected two of its rules after that run. One compared a listing with a vault ID that the call
 ignores; the review confirmed the correction. The other matched an invalid partial signature by session ID, which the
 cheat log lacks. That correction would have accepted a verdict from long before the cheat, so the review added a bound:
 from 1 s before it, for clock skew, to 30 s after. The first run also had no equivocation, which needs a colluding

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A witness remembered its last 512 headers, and stored any older one again. A signed segment stays valid for its whole term, so one compromised follower could resend 1 GiB of them, and displace every real piece without leading or writing a record. The author of [the store](witness-store.md) had noted it.
+A witness remembered its last 512 headers, and stored any older one again. A signed segment stays valid for its whole term, so one compromised follower could resend 1 GiB of them, and displace every real piece without leading or writing a record. The model that wrote [the store](witness-store.md) had noted it.
 
 ## Options
 

@@ -201,7 +201,7 @@ These changes were not listed either, and need nothing:
 | `FuzzRestoreBackup`, `TestBackupOfSeveralFramesRestoresIdentically` | `FuzzRestoreFile` and `TestRestoreYieldsEveryRowForAnyPageSize` |
 | `TestVaultSaltsSpanPages`, `TestManualFitsItsWordLimit` | The salts' stream and the word limit are gone |
 
-The reviewer changed one test itself. `TestStaleResponsesHideNoClosingAndAForkEndsByTheManual` passed either surviving disk to `--source`, and failed once when that had 62 entries and the other 69: a replica rightly refuses to abandon entries. It now names the longer one. Its assertions are unchanged.
+The reviewing model changed one test itself. `TestStaleResponsesHideNoClosingAndAForkEndsByTheManual` passed either surviving disk to `--source`, and failed once when that had 62 entries and the other 69: a replica rightly refuses to abandon entries. It now names the longer one. Its assertions are unchanged.
 
 ## Repeated signatures
 
@@ -215,7 +215,7 @@ The model that ran the [promise check](promise-check.md) wrote none of these. It
 
 | change | result |
 |---|---|
-| `scenarios/large-pool-idle.json` lost its p99 limit of 350 ms in 9a6c68f, which was not listed | **Not justified, and restored.** The reviewer did not run that scenario, so the limit may be missed |
+| `scenarios/large-pool-idle.json` lost its p99 limit of 350 ms in 9a6c68f, which was not listed | **Not justified, and restored.** The reviewing model did not run that scenario, so the limit may be missed |
 | A key whose draw skipped an answering operator was accepted only after a verifier's crash. 88edd22 accepts any fault of the link between an honest verifier and that operator | Justified: a replica promises to refuse only while the operator answers it. But the check kept only the last skipped operator of a draw, so that one's fault excused the others. **It now checks each** |
 | Draws may skip a cheater that mutates its messages (1fe210a) | Justified: it fails possession checks, which [the manual](../docs/security.md) names as the exception. The check of honest operators is unchanged |
 | A read that a lying leader answers must show only what two honest peers had signed | Weaker than linearizability, and exactly the manual's limit for a compromised leader. It applies to one follower, and only to reads in progress when the old index is sent. All other reads keep the full check |
@@ -395,7 +395,7 @@ With these rules, 2,165 seeds with a disaster met the first exemption once and t
 
 `TestAbandonedEpochIsErasableOnlyAfterARecordedBackup` needs a ledger that has skipped epoch 2. After an unrelated change, its seed drew a second disaster, which restored the branch that had registered and retired that epoch. The test's deletion of that retirement then made a valid erasure a violation. It now has one disaster, and the same assertions.
 
-Review, by the test's author, who did not write the change. As strict: the test's premise excludes a return to the lost branch, and other seeds keep the second disaster.
+Review, by the model that wrote the test but not the change. As strict: the test's premise excludes a return to the lost branch, and other seeds keep the second disaster.
 
 ## Using up a recovery's authorization
 

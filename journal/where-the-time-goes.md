@@ -58,7 +58,7 @@ With everyone honest and 256 outstanding, the cluster issued 165 keys a second, 
 
 The question is now whether separate workers raise the rate toward 1,000 keys a second, and which role stops it.
 
-This is ae27c15d, with 100 pool machines and 10 or 40 workers, all with two cores. The virtual machines' own agents took 0.4 to 0.5 cores of a busy replica, and other guests 5 to 40% of a core, which left its process 0.85 cores. The limit of the rate is now 940 keys a second: the remaining 1.5 cores, at the 1.6 ms per key that the design allows a replica.
+This is ae27c15d, with 100 pool machines and 10 or 40 workers, all with two cores. The virtual machines' own system processes took 0.4 to 0.5 cores of a busy replica, and other guests 5 to 40% of a core, which left its process 0.85 cores. The limit of the rate is now 940 keys a second: the remaining 1.5 cores, at the 1.6 ms per key that the design allows a replica.
 
 | | `accusation-flood`, 8 a second | `worst-delay`, 8 a second | `accusation-flood`, 512 outstanding |
 |---|---|---|---|

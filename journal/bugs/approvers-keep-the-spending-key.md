@@ -2,7 +2,7 @@
 
 ## Found by
 
-The author of [approvals](../approvals.md) named it as a limit. A model's [review](../custody-review.md) reproduced the enrollment on real processes.
+The entry on [approvals](../approvals.md) named it as a limit. A model's [review](../custody-review.md) reproduced the enrollment on real processes.
 
 ## Symptom
 

@@ -18,7 +18,7 @@ Every key restarts it.
 
 ## Test
 
-`TestLaterLinesOfABulkFileRestartItsTimeout` in `internal/tools/cli`. The tester's script fails without the fix, and passes with it.
+`TestLaterLinesOfABulkFileRestartItsTimeout` in `internal/tools/cli`. The script that found the bug fails without the fix, and passes with it.
 
 ## Cost
 

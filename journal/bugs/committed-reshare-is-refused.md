@@ -18,7 +18,7 @@ A recorded request is recognized whatever its approval, so the leader waits for 
 
 ## Test
 
-`TestRecordedRedrawIsRecognizedAfterTheReplacementOfItsSpendingKey` in `internal/replica/ledger` fails without the fix. The tester's script passes on real processes.
+`TestRecordedRedrawIsRecognizedAfterTheReplacementOfItsSpendingKey` in `internal/replica/ledger` fails without the fix. The script that found the bug passes on real processes.
 
 ## Cost
 

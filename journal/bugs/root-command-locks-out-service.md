@@ -18,7 +18,7 @@ A copy gets the owner and mode of the chain file that the client has read, [also
 
 ## Test
 
-`TestCopiedChainDoesNotTakeTheAccessOfThePrivateKey` in `client` fails without the fix. The tester's script passes.
+`TestCopiedChainDoesNotTakeTheAccessOfThePrivateKey` in `client` fails without the fix. The script that found the bug passes.
 
 ## Cost
 

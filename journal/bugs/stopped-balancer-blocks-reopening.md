@@ -18,7 +18,7 @@ A round that needs two results, has one, and could not connect to an endpoint co
 
 ## Test
 
-`TestAgreementBypassesAStoppedLoadBalancer` in `client` fails without the fix. The tester's script passes on real processes.
+`TestAgreementBypassesAStoppedLoadBalancer` in `client` fails without the fix. The script that found the bug passes on real processes.
 
 ## Cost
 

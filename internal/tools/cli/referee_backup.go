@@ -39,7 +39,7 @@ func newBackupCommand() *cobra.Command {
 A bucket is always encrypted. It needs --replay-directory, and the variables AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and
 AWS_SECRET_ACCESS_KEY. A directory or a backup file holds vault IDs in plaintext unless you pass --encrypt.
 
-If an erasure, admission or retirement waits for a backup, the command then records how far the archive reaches.
+If an erasure, a retirement or pruning waits for a backup, the command then records how far the archive reaches.
 Operators erase secrets that only shorter backups need, so keep the archive.
 
 Without --output, it writes a backup file to standard output, which is never recorded.
