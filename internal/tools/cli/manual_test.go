@@ -59,16 +59,16 @@ func listAnchors(content string) (anchors []string) {
 }
 
 func TestManualLinksResolve(t *testing.T) {
-	contentByPath := readManual(t)
-	for path, content := range contentByPath {
-		for _, link := range regexp.MustCompile(`\]\(([\w./-]*[./][\w-]*)?(?:#([\w-]+))?\)`).FindAllStringSubmatch(content,
-			-1) {
+	linkPattern := regexp.MustCompile(`\]\(([\w./-]*[./][\w-]*)?(?:#([^)]+))?\)`)
+	for path, content := range readManual(t) {
+		for _, link := range linkPattern.FindAllStringSubmatch(content, -1) {
 			target := path
 			if link[1] != "" {
 				target = filepath.Join(filepath.Dir(path), link[1])
 			}
-			if _, err := os.Stat(target); err != nil || link[2] != "" && !slices.Contains(listAnchors(contentByPath[target]),
-				link[2]) {
+			_, err := os.Stat(target)
+			targetContent, _ := os.ReadFile(target) // A directory has no content, and so no anchor.
+			if err != nil || link[2] != "" && !slices.Contains(listAnchors(string(targetContent)), link[2]) {
 				t.Errorf("%s: the link %s has no target", path, link[0][1:])
 			}
 		}
