@@ -55,3 +55,25 @@ The stored cursor is a checkpoint, so an index of another ledger starts over. A 
 ## Results
 
 [Scaling](../docs/scaling.md#300-million-keys) has the table. The guess was that only scans grow with the ledger. Point reads grow too, until the ledger is far larger than the 32 MiB of block cache and the 128 open files. Opening the store checks every file. Looking up the address before the three forms of a public key took a hit from 501 to 283 µs at 3 million keys, and from 195-288 to 114-160 at 300,000, in different runs on a shared machine.
+
+## Open files
+
+A lookup by address still grew 1.8 times between 300,000 and 3 million keys. The guess was the block cache. The larger ledger had 1,175 files, and the store kept 128 open. These are medians of three alternating runs of 4,000 lookups, in µs of CPU time:
+
+| open files | cache, MiB | 300,000 keys | 3 million keys |
+|---|---|---|---|
+| 128 | 96 | 119 | 206 |
+| 128 | 512 | 111 | 200 |
+| 4,096 | 96 | 92 | 132 |
+| 4,096 | 512 | 121 | 152 |
+
+| option | outcome |
+|---|---|
+| Store the public key in the index, so that a lookup reads no record | Rejected. The API reads that record next, so only the benchmark would gain |
+| A higher fixed limit | Rejected. A replica that may open 1,024 files could no longer start |
+| Larger files | Not tried. It changes flushes and the rewriting after a prune, and no existing store |
+| **An eighth of the process's limit, from 16,384 on** | Chosen. In seven more runs, 3 million keys took 148 µs instead of 200, and 300,000 took 106 and 99 |
+
+That only moves the threshold: 8,192 files hold about 60 GB. Beyond it, each of a lookup's five reads reopens its files, and the cost stops growing for that reason. An unknown address gained nothing: it took 28 and 64 µs in those seven runs, and 25 and 37 in `bench-ledger`. It makes four reads, which all miss the block cache in the larger ledger.
+
+A restart without a write-ahead log grows with the files: 13 ms for 160, and 45 for 1,175. Pebble reads its manifest, lists the directory, and checks and opens every table. Our check of the blob files' sizes is a fifth of that. Without it the ratio would still exceed 1.5, and a missing file would [stop a replica later](disk-faults.md), so it stays.

@@ -70,15 +70,18 @@ The chosen pacer sets a rate instead, and spaces the starts evenly. It needs no 
 | The requests for confirmations are spread over their sweep, instead of one burst a second | Not measured |
 | The leader reads a key's rows and record outside its event loop | 8 of 117 µs per key remain on the loop |
 
+Sessions that share all cores behave like one server with processor sharing, whose slowdown at a utilization u is 1 / (1 - u). That is 2 at half load and 4.2 at 76%, as measured, and 1.5 would need a third of the cores. A runner that holds back every round of its reshares during a create was not built: members would still derive and confirm their shares meanwhile, and each round's timeout would have to stop too.
+
 ### On separate machines
 
 A [fleet of two-core machines](where-the-time-goes.md#failures-and-repair) repaired 115 keys a second, although it created 360 to 516. Its replicas reported 62 to 90% at every rate from 40 reshares a second, and 84 to 88% while creates saturated them. The pool had idle cores. There were two causes.
 
 | change | gain alone |
 |---|---|
-| The goal of 76% applies to the median operator, and the busiest role may reach 94%. On one machine, both have the same utilization, so nothing changes there | In the scheduler's model, with replicas whose fixed cost is 70%: 93 to 98% of the rate without clients, instead of 32 to 41%. The creates' p99 rises from 0.6-0.8 to 1.0-1.3 s |
+| The goal of 76% applies to the median operator, and the busiest role may reach 94%. | In the scheduler's model, with replicas whose fixed cost is 70%: 93 to 98% of the rate without clients, instead of 32 to 41%. The creates' p99 rises from 0.6-0.8 to 1.0-1.3 s |
 | A request for a confirmation waits for up to 400 ms for others to the same operator, and a response for 10 ms | The leader exchanged 62 messages per reshare with the members, nearly each in its own packet. At the fleet's 60 µs per packet, that is 3.7 ms, against 2.1 ms for a whole create. With 300 operators at 360 a second, they need 4 packets (computed) |
 
+- On one machine, the median operator reports less than the busiest of the replicas did. Both changes together gave 204 to 225 reshares a second there, instead of 183 to 199, and a median create of 99 to 145 ms, instead of 65 to 101 (three alternating runs).
 - The first guess was that only the pacer was at fault. But in the last seconds of that run the pacing had ended, and the admission limit fell from 216 to 82, where creates had kept about 200.
 - A pacer that follows only the pool would be simpler. It would leave replicas with embedded workers at the admission goal, where every create takes 660 ms.
 - The leader still verifies each reshare's 21 confirmations twice, in 0.5 and 0.4 ms, and each follower once. So a reshare remains dearer for a replica than a create.

@@ -6,7 +6,7 @@ During 30 minutes at saturation with random faults, each replica gained about 23
 
 ## Descriptors
 
-The new descriptors were the store's blob files, about one per 2,000 keys. Pebble keeps each file that it has read open, up to a limit that we had set to 4,096 per store, which a ledger reaches at about eight million keys. The limit is now 128, in two shards, because Pebble otherwise divides it by the number of cores.
+The new descriptors were the store's blob files, about one per 2,000 keys. Pebble keeps each file that it has read open, up to a limit that we had set to 4,096 per store, which a ledger reaches at about eight million keys. The limit is now 128, [or more](current-keys.md#open-files) if the process's own is high, in two shards, because Pebble otherwise divides it by the number of cores.
 
 | open files | a uniformly random read from 500 tables and 500 blob files, µs |
 |---|---|

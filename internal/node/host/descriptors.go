@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
 
 const (
@@ -24,8 +25,12 @@ type DescriptorBudget struct {
 }
 
 func (r Requirements) planDescriptors(limit uint64, peerCount int) DescriptorBudget {
-	b := DescriptorBudget{Limit: int(min(limit, math.MaxInt32)), MinLimit: r.reservedDescriptorCount + peerCount,
-		FullLimit: r.reservedDescriptorCount + transport.MaxLinksPerPeer*peerCount}
+	reservedCount := r.reservedDescriptorCount
+	if r.hasLargeStore {
+		reservedCount += pebblekv.CountExtraOpenFiles(limit)
+	}
+	b := DescriptorBudget{Limit: int(min(limit, math.MaxInt32)), MinLimit: reservedCount + peerCount,
+		FullLimit: reservedCount + transport.MaxLinksPerPeer*peerCount}
 	spareCount := b.Limit - b.FullLimit
 	if r.acceptsLinks {
 		b.HandshakeCount = min(b.Limit/handshakeShareDivisor, transport.MaxHandshakeCount)

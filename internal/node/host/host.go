@@ -20,6 +20,7 @@ type Requirements struct {
 	// reservedDescriptorCount covers the stores, the local listeners, the tunnels and the forwarding of requests.
 	reservedDescriptorCount int
 	acceptsLinks, servesAPI bool
+	hasLargeStore           bool
 	replacesKeyFile         bool
 	minMemory               int64
 	// minFreeBytes is 0 for a replica, whose watermark is a setting that also stops sessions.
@@ -28,7 +29,8 @@ type Requirements struct {
 
 // The requirements of the roles.
 var (
-	Replica     = Requirements{reservedDescriptorCount: 512, acceptsLinks: true, servesAPI: true, minMemory: 1600 << 20}
+	Replica = Requirements{reservedDescriptorCount: 512, acceptsLinks: true, servesAPI: true, hasLargeStore: true,
+		minMemory: 1600 << 20}
 	Coordinator = Requirements{reservedDescriptorCount: 128, acceptsLinks: true, minMemory: 400 << 20}
 	Operator    = Requirements{reservedDescriptorCount: 256, replacesKeyFile: true, minMemory: 80 << 20,
 		minFreeBytes: 256 << 20}

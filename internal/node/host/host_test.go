@@ -10,14 +10,18 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
 
 func TestConnectionsAndHandshakesLeaveTheReservedDescriptors(t *testing.T) {
 	for _, required := range []Requirements{Replica, Coordinator, Operator} {
 		for _, peerCount := range []int{7, 38, 307, 3007} {
-			for _, limit := range []uint64{64, 256, 1024, 4096, 8192, 65536, math.MaxUint64} {
+			for _, limit := range []uint64{64, 256, 1024, 4096, 8192, 16384, 65536, math.MaxUint64} {
 				b := required.planDescriptors(limit, peerCount)
 				usedCount := required.reservedDescriptorCount + peerCount + b.HandshakeCount + b.APIConnectionCount
+				if required == Replica {
+					usedCount += pebblekv.CountExtraOpenFiles(limit)
+				}
 				if b.Limit >= b.MinLimit && usedCount > b.Limit {
 					t.Errorf("%+v with %d peers uses %d descriptors", b, peerCount, usedCount)
 				}

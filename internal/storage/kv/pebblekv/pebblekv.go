@@ -25,9 +25,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
-// maxOpenFileCount bounds the file descriptors of a store of any size (journal/replica-memory.md).
-const maxOpenFileCount = 128
-
 // Profile selects the memory and compaction settings of a Pebble store.
 type Profile int
 
@@ -125,7 +122,7 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 		// Pebble reserves the two memtables from the cache, which leaves 1 MiB for blocks.
 		CacheSize:    2 << 20,
 		MemTableSize: 512 << 10,
-		MaxOpenFiles: maxOpenFileCount,
+		MaxOpenFiles: computeMaxOpenFileCount(profile),
 	}
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if profile == ProfileSmall {
