@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision: the problem, the options with their figures, and the wrong guesses. Figures belong to the commits that they name. The [manual](../README.md#documentation) describes today's product. A superseded entry says at its top which part no longer holds. [bugs/](bugs) has one file per fixed bug.
+Each file records one design decision: the problem, the options with their figures, and the wrong guesses. Figures belong to the commits that they name. "The design" or "the plan" of an entry is what was intended before its code was written. Every review in these entries is by a language model. The [manual](../README.md#documentation) describes today's product. A superseded entry says at its top which part no longer holds. [bugs/](bugs) has one file per fixed bug.
 
 ## Protocol
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A restore used to roll the ledger back to a backup, list what the operators still had, and propose single records again. Each kind of record needed its own rollback rule, and a round of fixes left 30 known issues. With witnessed entries, a restore can instead be exact, but only if it can tell "no further segment exists" from "nobody has shown me one". [The model](witness-model.md) fixed the rules. This entry is about what it left open.
+A restore used to roll the ledger back to a backup, list what the operators still had, and propose single records again. Each kind of record needed its own rollback rule, and 30 known issues remained after many fixes. With witnessed entries, a restore can instead be exact, but only if it can tell "no further segment exists" from "nobody has shown me one". [The model](witness-model.md) fixed the rules. This entry is about what it left open.
 
 Deleting the inventory, reinstatement, record confirmation, `--intact` and the unapplied Raft log removed 13,400 lines with their tests. The reader, the choice of the ledger and the commands have about 2,000 without tests.
 
