@@ -53,6 +53,9 @@ func (s *simulation) runDisaster() {
 		if s.allowsWitnessLoss {
 			s.ensureBackupBeyondGenesis()
 		}
+		if s.losesWitnesses && !s.isSimple && s.drawBool(0.3) {
+			s.wipeWitnessesBeforeDisaster()
+		}
 		s.addSettledKeys(s.history.view)
 		s.advanceBy(propagationDelay)
 	}

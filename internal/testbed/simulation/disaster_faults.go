@@ -165,6 +165,21 @@ func (s *simulation) cutPoolPower(fraction float64) {
 	}
 }
 
+// wipeWitnessesBeforeDisaster empties most stores after a key that no backup holds, and early enough for them to get a
+// first position. The disaster then leaves the stores as they are.
+func (s *simulation) wipeWitnessesBeforeDisaster() {
+	s.waitForNewKey()
+	s.logger.Info("witness stores are emptied before the disaster")
+	for _, n := range s.operators {
+		if s.drawBool(0.8) {
+			s.restartNode(n, s.drawDuration(time.Second))
+			s.wipeWitness(n)
+		}
+	}
+	s.losesWitnesses = false
+	s.waitForConvergence()
+}
+
 // damagePool cuts the power of some or all operators and coordinators, keeps some operators down, and wipes the data
 // directories of at most f operators in a run. It empties or rolls back witness stores.
 func (s *simulation) damagePool() {

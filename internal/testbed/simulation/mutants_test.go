@@ -90,7 +90,7 @@ var mutants = map[string]mutant{
 	"isolated replica does not repeat its check": {writerDirectory + "isolation.go",
 		"w.Now()-w.lastLeaderTime >= isolationTimeout", "false", "--disaster", staleExport},
 	"follower signs segments before the check of an election": {writerDirectory + "rollback.go",
-		"(w.isRaftTermChecked || w.hasLease())", "true", "--disaster", "too few witnesses deny either"},
+		"(w.isRaftTermChecked || w.hasLease())", "true", "--disaster", "sent a segment of a rolled-back ledger"},
 	"witness does not store a fence": {witnessDirectory + "store_writer.go", "err = s.appendBatch(pieces, state)",
 		"if len(pieces) == 0 && s.isPrepared && state.term > s.state.term { s.state = state; return }; " +
 			"err = s.appendBatch(pieces, state)", "--disaster", lostOutput},

@@ -42,6 +42,7 @@ func (s *simulation) rollBackReplicas() {
 		}
 	}
 	blockLinks(quorum, minority, s.clock.Now())
+	s.isRolledBack = true
 	for end := s.clock.Now() + 4*time.Second; s.clock.Now() < end; s.advanceClock() {
 		s.probeReplicas(replicas, recordProcedure)
 		// Otherwise two peers vouch for the ledger. That suffices for an export, which claims only a certified prefix.
@@ -52,6 +53,7 @@ func (s *simulation) rollBackReplicas() {
 			s.requestUnawaitedKey()
 		}
 	}
+	s.isRolledBack = false
 	for _, n := range replicas {
 		s.addOtherBranch(n)
 	}

@@ -23,6 +23,8 @@ type segmentHistory struct {
 	segments map[protocol.Digest]*observedSegment
 	// storedTerms holds each term of which a witness that does not lie has acknowledged a segment.
 	storedTerms map[uint64]bool
+	// isRolledBack is set while all replicas lack an output, and may therefore send no new segment.
+	isRolledBack bool
 	// certifyingWorker, if set, sends all replicas a certificate of every segment, of any branch: one with a quorum of
 	// acknowledgements, and before that one that lacks the last. It has the signature of each witness that has
 	// acknowledged, as if it had relayed the piece itself.
@@ -49,6 +51,9 @@ func (s *simulation) newSegmentHistory() segmentHistory {
 func (s *simulation) observeWitnessing(sender *node, sent message.Message) {
 	switch m := sent.(type) {
 	case *message.SegmentPiece:
+		if end := m.Header.End; s.isRolledBack && !s.isOutputPrefix(end.Size, end.Root) {
+			s.reportViolation(fmt.Errorf("%s sent a segment of a rolled-back ledger of %d entries", sender.name, end.Size))
+		}
 		digest := m.Header.ComputeDigest()
 		if s.segments[digest] == nil {
 			s.segments[digest] = &observedSegment{segment.Certificate{Header: m.Header}, map[signature.PublicKey]uint8{}}
