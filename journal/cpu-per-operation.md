@@ -115,3 +115,20 @@ We suspected admission, the client, batching delays and a serial stage. Each of 
 So gaps in the work explain at most a third of the idle time. In seconds without any gap, 14 to 17% were still idle. The guest's kernel then leaves cores idle while threads wait on others, or is slow to wake them. We did not find out which. Linux may also count threads that have just gone to sleep as runnable, which would hide some gaps.
 
 We left the placement of the processes to the kernel: pinning them, or another scheduling class, would tune the measurement and change nothing for a deployment.
+
+## The slow runs of `worst-cost`
+
+Six runs of 7 s, on the same kind of machine, printed the session limit. Three were of 982bd50d, and three also kept the cluster busy for 2 s after a saturation while requests waited.
+
+| build | limit | the cluster is busy, % of the samples | thousand keys an hour | CPU per key, ms |
+|---|---|---|---|---|
+| 982bd50d | 54 to 84 | 100 | 425 | 214 |
+| Busy for longer | 59 to 82 | 100 | 389 | 233 |
+| Busy for longer | 23 to 54 | 93 | 357 | 252 |
+| 982bd50d | 25 to 32 | 100 | 227 | 355 |
+| 982bd50d | 16 to 37 | 33 | 223 | 347 |
+| Busy for longer | 9 to 37 | 53 | 182 | 410 |
+
+**The rate follows the limit, which has no single stable value in this workload.** By Little's law, a session took about 0.45 s at a limit of 28 and 0.65 s at 80, so twice the load takes about 1.3 times as long. Admission aims at 1.35 times the duration at half of the load, which nearly every limit meets. The utilization gives no direction either: it is 77 to 86% at both limits, so the CPU time per key is highest where the rate is lowest. We infer that smaller batches and more wake-ups take that time. The three slowest runs also waited longest for the host's cores, which may be what lowers the limit at first.
+
+The leader also read the closing record twice and verified the signature for each member's report of a late header. It now ignores reports of a header that it is proposing. In one profile of each build, with 60 operators on shared cores, `View.FindHeader` fell from 4.2 to 1.0% of the replicas' time, and the verifications from 3.1% to under 1%.

@@ -48,6 +48,7 @@ type harness struct {
 	// undecidedVerdictCount is the number of verdict proposals that fail before one is applied.
 	undecidedVerdictCount int
 	lateHeaderCount       int
+	headerLookupCount     int
 	closeTime             time.Duration
 	messageCount          int
 }
@@ -133,6 +134,7 @@ func (h *harness) restartLeader() {
 func (h *harness) IsEjected(operator signature.PublicKey) bool { return h.verdicts[operator] != 0 }
 
 func (h *harness) FindHeader(id protocol.SessionID, dealer protocol.Index) (*protocol.Descriptor, *protocol.Header) {
+	h.headerLookupCount++
 	outcome := h.outcomes[id]
 	if outcome == nil {
 		return nil, nil

@@ -13,7 +13,7 @@ func (j *Judge) HandleForwardedHeader(from signature.PublicKey, late *message.La
 
 // handleLateHeader records the first header per closed session and dealer, and convicts on a second.
 func (j *Judge) handleLateHeader(from signature.PublicKey, late *message.LateHeader, isForwarded bool) {
-	if j.pendingJudgments[from] >= maxPendingJudgments {
+	if j.pendingJudgments[from] >= maxPendingJudgments || j.isProposed(late) {
 		return
 	}
 	descriptor, known := j.config.Ledger.FindHeader(late.SessionID, late.Header.Dealer)
@@ -32,10 +32,17 @@ func (j *Judge) handleLateHeader(from signature.PublicKey, late *message.LateHea
 			err = session.VerifyHeader(&late.Header)
 		}
 	}, func() {
-		if err == nil {
+		if err == nil && !j.isProposed(late) {
 			j.recordLateHeader(from, session, late)
 		}
 	})
+}
+
+// isProposed spares the ledger reads and the verification when all members report one header at once. Their next
+// attempts find the result of the proposal.
+func (j *Judge) isProposed(late *message.LateHeader) bool {
+	proposed := j.proposedHeaders[late.GetHeaderID()]
+	return proposed != nil && proposed.HasSameContent(&late.Header)
 }
 
 // recordLateHeader takes an authentic header. It keeps at most one proposal per session and dealer in flight.
@@ -60,7 +67,7 @@ func (j *Judge) recordLateHeader(from signature.PublicKey, session *protocol.Ses
 			finishJudgment(err == nil)
 		})
 	case known.HasSameContent(&late.Header):
-		finishJudgment(false) // The sender's next attempt finds the result of that proposal.
+		finishJudgment(false) // The sender's next attempt settles it.
 	default:
 		j.ProposeVerdict(session.NewEquivocationEvidence(*known, late.Header), dealer, func() {
 			finishJudgment(j.config.Ledger.IsEjected(dealer))
