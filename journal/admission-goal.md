@@ -108,6 +108,8 @@ By Little's law, a cluster that sustains a rate can hold that rate times the goa
 
 In the second row the limit rightly falls to 50, and then needs the same probe to rise again.
 
+On real processes this rule showed no gain, because that scenario is short of processor time. With 4 s before the onset and 11 s after it, three alternating runs had a p99 of 4.6; 4.7; 3.7 s, against 5.5; 4.0; 5.9 s without it, where the last had 9% steal time. The limit was 84 to 94 before the onset on both sides. [The supply of pads](bugs/onset-of-slow-members.md) was the cause.
+
 ## No longer goal for a deep backlog
 
 A tenant whose requests queue for seconds does not notice a longer session, and a fixed limit gave a fleet half as many keys again. But all sessions share the replicas' batches and the members' queues, so a small tenant gets the same duration. We fitted a model to that fleet, with 300 ms plus 1.2 ms per running session, and pauses. Three seeds:

@@ -80,3 +80,14 @@ A runner cannot tell such a dealer from a silent one. To wait for it, every key 
 | Ask for justifications only half a window after the bodies | It saves them only for members that are 75 to 200 ms late, and adds that time to the wait for a withheld proof |
 | Remember which operators are often late, and wait for those | Faulty members can earn the same history |
 | More than f recipients with signed pads, so that no key needs its slowest honest member | Beside ten silent members, that member is also one of exactly t dealers |
+
+## A pool on 8 cores
+
+`slowness-70-percent` left out 0.56% of the honest dealers in its last phase. We ran it six times with phases of 8, 1 and 13 s instead of 15, 2 and 40. The new pool was saturated by its first pair keys, and enough members were late that it exchanged pads with everyone: about 550,000 in 9 to 12 s. It issued 31 to 44 keys a second meanwhile.
+
+| runner's waits | left out while saturated, % | at 70% of that rate |
+|---|---|---|
+| As today | 0.70; 1.14; 0.98 | 0; 0; 0 |
+| Always those of a busy cluster | 1.32; 0.82; 0.64 | 0; 0; 0 |
+
+The short first phase understates the capacity, so these runs neither reproduce the miss nor show a gain of the longer waits, which we did not keep. The cause at the full rate is not traced.

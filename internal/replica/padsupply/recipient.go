@@ -27,6 +27,8 @@ const (
 	prefetchRoundCount = int(10 * time.Second / roundInterval)
 	minPrefetchCost    = 48
 	prefetchCostPerUse = 16
+	// Prefetches are a burst while they wait for more than one in burstDivisor of the relay's operators.
+	burstDivisor = 4
 	// minRangeCost is the number of pads that a smaller range counts as.
 	minRangeCost = protocol.MaxPadCount / protocol.MaxPadRangeCount
 )
@@ -111,6 +113,23 @@ func (r *Relay) sendRequests(target *recipient) {
 				Ranges: ranges}}
 		target.requests = append(target.requests, added)
 		r.sendRequest(target, added)
+	}
+}
+
+// expeditePrefetches treats prefetches as ordinary orders unless they are a burst. Those for a few operators follow a
+// fault of these, and every session with one of them takes encryptions until they arrive.
+func (r *Relay) expeditePrefetches() {
+	var targets []*recipient
+	for _, id := range r.roundOrder {
+		if target := r.recipients[id]; len(target.prefetchQueue) > 0 {
+			targets = append(targets, target)
+		}
+	}
+	if burstDivisor*len(targets)*r.config.RelayCount > r.config.GetPool().getSize() {
+		return
+	}
+	for _, target := range targets {
+		target.queue, target.prefetchQueue = append(target.queue, target.prefetchQueue...), nil
 	}
 }
 

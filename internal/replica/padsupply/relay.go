@@ -23,6 +23,8 @@ type Config struct {
 	Sender      message.Sender
 	GetPool     func() *Pool
 	IsConnected func(operator signature.PublicKey) bool
+	// RelayCount is the number of relays among which dealers divide the recipients of their prefetches.
+	RelayCount int
 	// OnOverdue, if set, receives each change of whether a recipient has left a request unanswered for too long.
 	OnOverdue func(operator protocol.OperatorID, isOverdue bool)
 }
@@ -128,6 +130,7 @@ func (r *Relay) runRound() {
 		}
 	}
 	clear(r.deliveries)
+	r.expeditePrefetches()
 	r.roundOrder = slices.DeleteFunc(r.roundOrder, func(id protocol.OperatorID) bool {
 		target := r.recipients[id]
 		if _, isDrawn := pool.findDrawnMember(id, target.member.Epoch); !isDrawn {

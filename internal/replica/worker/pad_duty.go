@@ -24,7 +24,7 @@ type padDuty struct {
 func newPadDuty(n *Node) *padDuty {
 	d := &padDuty{loop: n.options.Loop, pool: new(padsupply.Pool)}
 	d.Relay = padsupply.New(padsupply.Config{Genesis: n.worker.config.Genesis, Loop: d.loop, Sender: n.sender,
-		GetPool: func() *padsupply.Pool { return d.pool }, IsConnected: nodeHost{n}.IsConnected})
+		GetPool: func() *padsupply.Pool { return d.pool }, IsConnected: nodeHost{n}.IsConnected, RelayCount: 1})
 	return d
 }
 

@@ -40,7 +40,8 @@ type relay struct {
 func Start(c *Context) {
 	r := &relay{Context: c}
 	r.supply = padsupply.New(padsupply.Config{Genesis: c.Genesis, Loop: c.Scope, Sender: c.Scope, GetPool: r.getPool,
-		IsConnected: c.IsConnected, OnOverdue: func(operator protocol.OperatorID, isOverdue bool) {
+		IsConnected: c.IsConnected, RelayCount: protocol.RefereeCount - 1,
+		OnOverdue: func(operator protocol.OperatorID, isOverdue bool) {
 			c.Publish(machine.PadsOverdue{Operator: operator, IsOverdue: isOverdue})
 		}})
 	machine.HandleEvent(c, r.recordSessions)
