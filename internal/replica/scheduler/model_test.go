@@ -210,7 +210,8 @@ func (m *model) advanceRequests(w workload) (completed []*modelRequest) {
 			}
 			return false
 		}
-		request.delayLeft -= modelStep * request.fixedDelay / (request.fixedDelay + extraDelay)
+		speed := float64(request.fixedDelay) / float64(request.fixedDelay+extraDelay)
+		request.delayLeft -= time.Duration(speed * float64(modelStep))
 		if request.delayLeft > 0 {
 			return false
 		}
