@@ -65,7 +65,7 @@ Two real bugs were also planted together, with `go build -overlay`, and CI's sce
 ### Not checked
 
 - A lying replica or witness, returning lost machines, and forks.
-- Power loss: SIGKILL keeps unsynced writes. Full disks, clock jumps, and archives in a bucket.
+- Full disks, clock jumps, and archives in a bucket.
 - More than 66 operators, runs of more than five minutes, a quorum of administrators above one, PSBTs, P-256 keys and the proxy.
 - Whether evidence convicts, whether a draw follows from its proof, and the signatures of checkpoints: `keyforge-verify` decides those.
 
@@ -77,8 +77,38 @@ A model that wrote none of the checker compared the list with the requirements, 
 |---|---|
 | An upgrade | The previous release's records decode with the same decoder, so every rule holds against one ledger across the selection. That release runs no cheaters |
 | The last resort | It runs after the final audit, on a ledger that has been pruned, rotated and recovered, with an expectation per step and a separate history. Segmenting the main history would have changed every rule |
+| Power loss | The image of a loop device holds only what has left its file system's page cache. So the run kills the nodes, copies the image, and mounts the copy over the original. ext4's shutdown call would also stop background writeback, but on a wrong path it would stop the machine's own file system. No sector is torn |
 | Restored replicas | A fault replaces one or two disks with a restore of the following archive |
 | The audit | Also runs `verify-backup`, and verifies `ledger export --archive` |
+
+Each run was made once, while the phases were being written, on 32 shared cores with a load between 60 and 670. Workers relayed from 8 sessions a second. The calls exclude those of the last resort. **None lost an acknowledged record outside the last resort, or gave a wrong response.** The logs of seed 6 showed [one bug](bugs/reset-forgets-a-rotation.md).
+
+| seed | upgrade | power loss | disasters | last resort | calls | pruned entries | reports |
+|---|---|---|---|---|---|---|---|
+| 101 | | | `following_archive`, `whole_cluster` | | 9,611 | 1,536 | |
+| 1 | After a rollback | | `stale_archive` | Stopped | 6,474 | 896 | A, B |
+| 3 | Yes | | `no_archive` | | 2,511 | 0 | C |
+| 2, 10 | | | | Yes | 809; 1,226 | 0 | 2: B at first |
+| 4 | After a rollback | | `second_disaster` | Yes | 5,325 | 128 | |
+| 5 | | | `killed_restore`, `following_archive` | Yes | 7,477 | 768 | |
+| 6, 7 | | | | With lost actions, as from here on | 556; 574 | 0 | B at first |
+| 8, in a bucket that paused | | | `killed_restore` | Yes | 4,498 | 128 | D |
+| 9 | Yes | | | From a backup before the upgrade | Not checked | | |
+| 11, overlapping faults | Yes | | `surviving_disks` | Yes | 6,269 | 384 | |
+| 12 | | Yes | `whole_cluster` twice | | 7,098 | 128 | |
+| 13 | Yes | Yes | `whole_cluster`, `stale_archive` | Yes | 8,918 | 640 | |
+| 15 | After a rollback | Yes | `whole_cluster` | | 5,386 | 384 | |
+
+| | report | outcome |
+|---|---|---|
+| A | 44 entries after the selection were in a plaintext file | The following archive restarted itself only after that page. Directories are now [encrypted on request](bugs/verify-backup-needs-a-key.md), and the rule applies from that restart |
+| B | A step of the last resort failed | The tool's errors: it awaited the readiness of ejected operators, and had a tenant without a recovery key accept the loss by itself |
+| C | The restore refused | Correct: no witness stores the entries before an upgrade. The tool now refuses that combination |
+| D | The checker found the archive empty | The download of a script that was not kept had failed. `verify-backup`, `ledger export --archive` and the restores read the bucket without a report |
+
+As a control, witnesses were built without the sync of appended pieces. With `--power-loss`, the first run lost an acknowledged key, which `D5/lost-record` and `K1/second-key` reported.
+
+**A wrong guess.** The index of addresses keeps its position in memory, and a recovery replaces a running replica's ledger, so new keys seemed to stay unindexed. On real processes, that replica refuses any ledger that does not extend its own.
 
 ## Protocol version 6
 

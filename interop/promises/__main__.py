@@ -61,6 +61,12 @@ def parse_arguments() -> argparse.Namespace:
         help="after the final audit, lose every replica's disk and every witness store, and accept the loss",
     )
     parser.add_argument(
+        "--power-loss",
+        dest="has_power_loss",
+        action="store_true",
+        help="put the nodes on a loop device, and drop their unsynced writes several times; needs root",
+    )
+    parser.add_argument(
         "--seed",
         type=int,
         default=random.randrange(10**6),
@@ -120,7 +126,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_cluster(options: Options, output_directory: pathlib.Path | None) -> tuple[History, list[str]]:
     """Return the history, and the exceptions of this program's threads."""
-    enter_network_namespace()
+    enter_network_namespace(options.has_power_loss)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     print(f"seed {options.seed}, disasters {options.disasters}", flush=True)
     with tempfile.TemporaryDirectory(prefix="keyforge-promises-", ignore_cleanup_errors=True) as name:
@@ -138,6 +144,8 @@ def run_cluster(options: Options, output_directory: pathlib.Path | None) -> tupl
                 for path in [*directory.glob("*.log"), *run.cluster.directory.glob("*.log")]:
                     shutil.copy(path, output_directory)
                 (output_directory / "history.pickle").write_bytes(pickle.dumps(run.history))
+            if run.cluster.disk:
+                run.cluster.disk.unmount_images()
         return run.history, list(run.errors)
 
 

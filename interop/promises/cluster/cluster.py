@@ -8,6 +8,7 @@ import subprocess
 from collections.abc import Callable, Iterable
 from typing import IO
 
+from cluster.disk import Disk
 from cluster.network import Network
 from cluster.node import API_PORT, DATA_DIRECTORY, LINK_PORT, TELEMETRY_PORT, Node
 from history import CLOSING_DELAY, ENROLLMENT_DELAY, Json
@@ -49,6 +50,7 @@ class Cluster:
         self.directory = directory
         self.on_exit = on_exit
         self.network = Network()
+        self.disk: Disk | None = None
         self.replicas: list[Node] = []
         self.coordinators: list[Node] = []
         self.operators: list[Node] = []
@@ -58,6 +60,7 @@ class Cluster:
         self.referee_settings: Json = {}
         self.commands: set[subprocess.Popen[str]] = set()
         self.is_stopped = False
+        self.lost_log_bytes = 0  # Evidence that cut_power has dropped writes. The logs are restored.
 
     def get_program(self, is_previous: bool, name: str = "keyforge") -> pathlib.Path:
         return (self.previous_directory if is_previous and self.previous_directory else self.program_directory) / name
@@ -86,6 +89,29 @@ class Cluster:
             self.add_node(description["name"], description["role"], pathlib.Path(description["config"]).parent)
         for node in self.list_nodes():
             self.write_config(node)
+
+    def move_to_disk(self) -> None:
+        """Put the files of replicas and operators on a Disk. No node may run."""
+        self.disk = Disk(self.directory.parent)
+        for name in ("referees", "operators"):
+            self.disk.move_directory(self.directory / name)
+
+    def sync_disk(self) -> None:
+        """This program does not sync the configurations and the snapshots that it writes."""
+        if self.disk:
+            self.disk.sync_files()
+
+    def cut_power(self, nodes: list[Node]) -> None:
+        """Kill nodes, which must be all running ones. With a disk, they also lose their unsynced writes."""
+        kill_nodes(nodes)  # A process exits only after its running sync.
+        if not self.disk:
+            return
+        logs = {node: node.log_file.read_bytes() for node in self.list_nodes() if node.log_file.exists()}
+        self.disk.copy_image()
+        self.disk.mount_latest_image()
+        for node, content in logs.items():
+            self.lost_log_bytes += len(content) - node.log_file.stat().st_size
+            node.log_file.write_bytes(content)
 
     def add_node(self, name: str, role: str, directory: pathlib.Path) -> Node:
         nodes = {

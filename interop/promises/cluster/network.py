@@ -17,11 +17,11 @@ FILTER_RULES = """table ip faults {
 """
 
 
-def enter_network_namespace() -> None:
-    """Execute this program again in a new network namespace, whose ports and packet filter affect nobody else."""
+def enter_network_namespace(needs_mounts: bool) -> None:
+    """Execute this program again in new namespaces, whose ports, packet filter and mounts affect nobody else."""
     namespace = str(pathlib.Path("/proc/self/ns/net").readlink())
     if PARENT_NAMESPACE_VARIABLE not in os.environ:
-        flags = ["--net"] if os.getuid() == 0 else ["--net", "--map-root-user"]
+        flags = ["--net", *["--mount"] * needs_mounts, *["--map-root-user"] * (os.getuid() != 0)]
         environment = os.environ | {PARENT_NAMESPACE_VARIABLE: namespace, "PATH": os.environ["PATH"] + ":/usr/sbin"}
         os.execvpe("unshare", ["unshare", *flags, sys.executable, *sys.argv], environment)
     if namespace == os.environ[PARENT_NAMESPACE_VARIABLE]:

@@ -17,7 +17,7 @@ DISASTER_KINDS = {
     "no_archive": "restore everything from the witnesses",
     "surviving_disks": "restore two replicas from their own disks",
     "isolated_referee": "the replicas first commit records while they reach no witness",
-    "whole_cluster": "every other node is killed at the same time",
+    "whole_cluster": "every other node is killed at the same time, or with --power-loss loses power",
     "killed_restore": "each restore is killed once",
     "second_disaster": "all disks are lost again within 2 s after the recovery",
 }
@@ -95,6 +95,21 @@ class Disasters:
             process.communicate()
         self.run_step("D5", *arguments)
 
+    def cut_power_and_restart(self) -> None:
+        """Every node loses its unsynced writes twice, the second time soon after its start. All keep their disks."""
+        cluster = self.cluster
+        cluster.sync_disk()
+        nodes = [node for node in cluster.list_nodes() if node.process]
+        time.sleep(self.generator.uniform(3, 8))
+        fault = self.run.record_fault("power_loss", nodes)
+        for delay in (0, self.generator.uniform(0.2, 4)):
+            time.sleep(delay)
+            cluster.cut_power(nodes)
+            start_nodes(nodes)
+        self.run.wait_for_readiness([node for node in nodes if node.role != "worker"], "a power loss")
+        fault.end = time.time()
+        time.sleep(3)
+
     def start_waiting_replicas(self) -> None:
         """They do not become ready before `referee recover`."""
         start_nodes(self.cluster.replicas)
@@ -108,7 +123,10 @@ class Disasters:
         cluster, generator = self.cluster, self.generator
         nodes = [node for node in cluster.list_nodes() if node.process] if kind == "whole_cluster" else cluster.replicas
         fault = self.run.record_fault("disaster", nodes, kind)
-        kill_nodes(nodes)
+        if kind == "whole_cluster":
+            cluster.cut_power(nodes)
+        else:
+            kill_nodes(nodes)
         disaster = Disaster(kind, time.time())
         self.run.history.disasters.append(disaster)
         restored_nodes = generator.sample(cluster.replicas, 2)
@@ -126,6 +144,9 @@ class Disasters:
             restored_nodes,
             generator.choice([1, 2, 2]),
         )
+        if kind == "whole_cluster" and cluster.disk:  # The fence and the restored ledgers must be durable too.
+            cluster.cut_power(nodes)
+            start_nodes(nodes)
         self.start_waiting_replicas()
         disaster.recover_time = time.time()
         self.run_step(

@@ -11,7 +11,7 @@ import pathlib
 import time
 
 from checking.signatures import verify_signature
-from cluster.cluster import kill_nodes, start_nodes
+from cluster.cluster import start_nodes
 from cluster.node import Node
 from formats.curves import CURVES
 from history import RETRYABLE_CODES, Call, History, Json, Key
@@ -80,6 +80,7 @@ class LastResort:
         for run_procedure in self.generator.sample(procedures, 2):
             time.sleep(self.generator.uniform(0, LOST_SECONDS / 2))
             run_procedure()
+        self.cluster.sync_disk()
         time.sleep(LOST_SECONDS / 2)
         for tenant in self.tenants.values():
             self.vault_load.create_key(tenant, "lost", self.generator.choice(tenant.list_key_types()))
@@ -95,7 +96,7 @@ class LastResort:
         cluster, administrator = self.cluster, self.administration.administrator
         nodes = [node for node in cluster.list_nodes() if node.process]
         self.run.record_fault("last_resort", nodes)
-        kill_nodes(nodes)
+        cluster.cut_power(nodes)
         for node in cluster.replicas:
             node.replace_disk()
         for node in cluster.operators:

@@ -27,6 +27,7 @@ class Options:
     program_directory: pathlib.Path
     previous_directory: pathlib.Path | None
     has_last_resort: bool
+    has_power_loss: bool
     seed: int
     operator_count: int
     workers_per_replica: int

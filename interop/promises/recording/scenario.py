@@ -28,6 +28,8 @@ def start_cluster(run: Run) -> None:
     if options.lost_after:
         cluster.referee_settings["repair.lost_after"] = options.lost_after
     cluster.create_nodes(options.operator_count, len(TENANT_WEIGHTS))
+    if options.has_power_loss:
+        cluster.move_to_disk()
     run.history.genesis = json.loads(cluster.genesis_file.read_text())
     run.observer = Identity(cluster, "observer")
     if not cluster.previous_directory:
@@ -168,6 +170,8 @@ class Scenario:
         disasters = Disasters(self.administration, self.archive)
         for kind in options.disasters:
             self.run_phase()
+            if options.has_power_loss:
+                disasters.cut_power_and_restart()
             disasters.run_disaster(kind)
         self.run_phase()
         load.stop_loops()
@@ -196,4 +200,6 @@ def record_history(run: Run) -> None:
         run.is_aborted.set()
         run.cluster.stop_processes()
         run.write_note("the cluster has stopped")
+    if run.cluster.disk:
+        run.history.metric_totals["unsynced_log_bytes_lost"] = run.cluster.lost_log_bytes
     run.history.cheats = run.cheaters.read_log()

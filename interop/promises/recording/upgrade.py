@@ -47,6 +47,7 @@ class Upgrade:
             self.run.wait_for_readiness(cluster.replicas + pool, "the rollback", "U1")
             time.sleep(3)
         self.restart_nodes(cluster.replicas)
+        cluster.sync_disk()
         call = self.run.client.call_cli(
             self.administration.administrator,
             "admin",
@@ -56,6 +57,9 @@ class Upgrade:
         )
         if not self.run.record_expectation("U1", "the selection is committed", call.code != "ok" and call.message):
             raise AbortedRunError
+        if cluster.disk:
+            cluster.cut_power(cluster.replicas + pool)
+            start_nodes(cluster.replicas + pool)
         self.run.wait_for_readiness(cluster.replicas + pool, "the selection", "U1")
         with self.archive.lock:  # Its next process encrypts.
             self.archive.kill_process()
