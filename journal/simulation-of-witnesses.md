@@ -63,7 +63,18 @@ Three mutants of the workers' certificates then raised that number to twelve. "N
 
 A comparison with the design found three waits without a mutant: signing only synced entries, storing a fence, and repeating the check after 5 s without a leader. The fence needed one more fault, a power loss of the pool before the lost machines return.
 
-**Five of the 28 mutants fail a check of the rule itself, not of a lost or stale output:** the early approval, the unstored set change, the unsynced entries, the certificate of another term, and restored entries that count as witnessed. The last one used to fail by a needless refusal, which the new check precedes. A certificate of an earlier term is true, so we know of no output that it endangers. The other three rules would need a second rare event within milliseconds.
+The rollbacks found [a fault of the product](bugs/rolled-back-quorum-blocks-the-restore.md), whose fix is the 29th mutant. That seed first appeared as the detection of another mutant, with the expected violation. So a rare detection needs a run of its seed without the mutant.
+
+That other mutant, the empty store that denies earlier segments, had survived 161 seeds. Stores were mostly emptied at the disaster, and so had no first position. They can now be emptied some seconds earlier.
+
+**Six of the 29 mutants fail a check of the rule itself, not of a lost or stale output or of a refusal:**
+
+| mutant | why |
+|---|---|
+| A reshare is approved early; a set change or an unsynced entry is signed | A consequence needs a second rare event within milliseconds |
+| A certificate of another term counts | It is true, so we know of no output that it endangers |
+| Restored entries count as witnessed | It used to fail by a needless refusal, which the check for the previous row precedes |
+| A follower signs segments before the check of an election | The refusal occurred in one of 162 seeds |
 
 Two mutants became narrower. The lease that never expires must have existed, and the certificate of another branch must end within the ledger, which otherwise causes a panic.
 
