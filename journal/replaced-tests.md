@@ -823,3 +823,24 @@ Reviewed by a model that wrote none of them.
 | The simulation's check of a removed administrator (15aa5044) | Not relaxed: no client can see that commit, and a response would also conflict with the recovery's record. `TestCheckAllowsALostMachineToCommitAnActionWithoutAResponse` fails under the old rule. `TestCheckDetectsALostMachineThatRespondsToARemovedAdministrator` rolls every witness back to before the fence, and fails if the new branch ignores the response |
 | `L3/early-erasure` for an epoch that was never registered (8c342473) | Not relaxed: no share uses such an epoch, and a backup with a later registration means that no restore can register it. `checking/test_examples.py` has the allowed case, and six that must be reported, among them a registered epoch |
 | `C7/unjustified-refusal` for administrators | **Could not fire** for a repeated command: any refusal counted as finding its own change, and the load then assumed that change. The ledger must now hold the record |
+
+### From 324f5ae0 to a17f0368
+
+Reviewed by a model that wrote none of them. No scenario, limit or seed has changed.
+
+| test | judgment |
+|---|---|
+| `TestHolderThatMissedAPrunedRemovalStillErasesItsShare` | As strict. An outage alone no longer lets the generation be pruned, so the holder reports a false index. The assertions and timing are the same |
+| `TestLateHeaderOfAPrunedGenerationIsSettled`, `TestEvidenceFromAPrunedGenerationConvicts` | As strict. Both still require the prune before the member returns. Their fixture waits longer before the backup, because the members' checks take up to 10 s |
+| `TestPrunedClusterKeepsEveryKeyWithoutItsArchive` | As strict. The holder still returns on a disk that has missed nine generations, and every assertion remains |
+| `TestKnownIssueMemberThatMissesAPrunedOutcomeConvictsNobody` | It was wrong: it dropped the second header too. `TestMemberThatWasCutOffConvictsInASupersededGeneration` requires exactly one verdict, against the dealer, and then the prune |
+| `TestKnownIssueOneReplicaRepeatsAnAdmissionOfVersion3` | Its replacement compares the exact list of required keys, after a restart. Stricter |
+| `TestPlaintextArchiveStopsOnceTwoReplicasReportASecret` | Deleted with its behavior: a directory no longer becomes encrypted by itself. `TestDirectoryKeepsTheEncryptionOfItsLastFile` and `backup-encryption.txtar` test the new rule. The promise check now passes `--encrypt`, so D1 is as strict |
+| `TestOneReplicaCannotAttractTheLead` | As strict: the demand is within 1,024 of its maximum of 2^32 − 1 |
+| Other tests of replication (7d6aa40d) | Only names changed |
+| `TestEachAlertFiresUnderItsFaultAndClears` | The old faults no longer cause two alerts. The same alerts must fire and clear |
+| `TestCheckReadsNewPagesAndABoundedPartOfTheOthers`, `TestCreatesBesideManyResharesWaitForNoBatchOrSegment` | Stricter |
+| The simulation's faithful coordinator (dd475c24) | The old run required a signature without any honest coordinator, which the product does not promise. Only the first of two cheating coordinators, and only its ECDSA results, are exempt from mutation |
+| `TestEachMutantFailsItsTest` (677c2ec5) | Deleted. Each of its twelve mutants must now fail a seed, two of them in a narrower form. The deterministic tests remain, but no longer run against mutants |
+| `checkRepeatedWitnessing` (97404302) | A new rule, narrowed to terms above 0 because it preceded another violation on a mutant. The product had not failed it, and the check of lost outputs covers term 0 |
+| `TestKnownIssueAnswersJustInTimeDelayAnECDSASignature` | The faulty signers follow the current timeout, not the shortest. Stricter |

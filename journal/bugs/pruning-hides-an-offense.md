@@ -10,7 +10,7 @@ A generation became prunable once 21 members had confirmed its successor. Nothin
 
 ## Fix
 
-Each heartbeat carries the ledger index up to which two replicas have reported the operator's outcomes, or 0 while it has an unsettled late header. The leader withholds a generation from its lists until every member of its disputed or aborted sessions has passed them, or has left the pool. No ledger rule changes, so a lying leader can still list early.
+Each heartbeat carries the ledger index up to which two replicas have reported the operator's outcomes, but [none beyond](late-header-stops-pruning.md) an unsettled late header. The leader withholds a generation from its lists until every member of its disputed or aborted sessions has passed them, or has left the pool. No ledger rule changes, so a lying leader can still list early.
 
 | option | outcome |
 |---|---|
@@ -20,7 +20,7 @@ Each heartbeat carries the ledger index up to which two replicas have reported t
 | Members sign their checks, and the ledger requires them | Rejected. It adds 31 signatures to each disputed reshare |
 | **Withhold only the keys concerned** | Chosen. The leader walks the prunable entries with a cursor, and pauses 5 ms per withheld entry between passes |
 
-A faulty operator can keep the keys whose reshares it disputes from being pruned until it is removed. That is a tenth of all keys in a pool of 300, at the disk use of 0.4.0. An operator with a late header that a last resort has made unsettleable has the same effect.
+A faulty operator can keep the keys whose reshares it disputes from being pruned until it is removed. That is a tenth of all keys in a pool of 300, at the disk use of 0.4.0.
 
 ## Tests
 

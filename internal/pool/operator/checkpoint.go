@@ -135,10 +135,7 @@ func (n *Node) verifyOutcomeResponse(response *message.CertifiedOutcomeResponse)
 	return outcomes[0], nil
 }
 
-// getCheckedIndex returns 0 while a late header is unsettled, because the ledger refuses one of a listed generation.
+// getCheckedIndex stays below each unsettled late header, because the ledger refuses one of a listed generation.
 func (n *Node) getCheckedIndex() uint64 {
-	if n.member.HasLateHeaders() {
-		return 0
-	}
-	return n.stream.audit.auditedIndex
+	return n.member.FindSettledIndex(n.stream.audit.auditedIndex)
 }

@@ -177,6 +177,7 @@ func (n *Node) ResetCheckpoint() error {
 		n.stopOnError(fmt.Errorf("reset the share store: %w", err))
 		return n.failure
 	}
+	n.member.DiscardLateHeaders(branchIndex)
 	n.followRestoredLedger()
 	return n.failure
 }

@@ -28,6 +28,15 @@ type ListPlan struct {
 	NextIndex uint64
 	// WithheldCount is the number of entries that wait for a member's check, or for a full list.
 	WithheldCount int
+	// MissingChecks holds the first check for which those entries wait, of each operator that has any.
+	MissingChecks map[protocol.OperatorID]MissingCheck
+}
+
+// MissingCheck is an outcome that a member has not reported as checked.
+type MissingCheck struct {
+	OutcomeIndex uint64
+	// EntryTime is that of the withheld entry.
+	EntryTime record.Timestamp
 }
 
 // PlanPruneLists lists one page of the prunable entries. It withholds a generation, and the later ones of its key,
@@ -41,7 +50,8 @@ func (v *View) PlanPruneLists(request ListRequest) (plan ListPlan, _ error) {
 	if err != nil || len(indices) < record.MaxStubCount && !request.IncludesPartial {
 		return plan, err
 	}
-	planner := listPlanner{view: v, getCheckedIndex: request.GetCheckedIndex}
+	plan.MissingChecks = make(map[protocol.OperatorID]MissingCheck)
+	planner := listPlanner{view: v, getCheckedIndex: request.GetCheckedIndex, missingChecks: plan.MissingChecks}
 	for _, index := range indices {
 		if err := planner.addEntry(index); err != nil {
 			return plan, err
@@ -65,6 +75,9 @@ type listPlanner struct {
 	view            *View
 	getCheckedIndex func(protocol.OperatorID) uint64
 	planned         record.PruneList
+	missingChecks   map[protocol.OperatorID]MissingCheck
+	// entryTime is that of the entry that addEntry examines.
+	entryTime record.Timestamp
 }
 
 func (p *listPlanner) addEntry(index uint64) error {
@@ -72,6 +85,7 @@ func (p *listPlanner) addEntry(index uint64) error {
 	if err != nil {
 		return err
 	}
+	p.entryTime = stub.Time
 	var session *state.Session
 	switch body := stub.Body.(type) {
 	case *record.OpenStub:
@@ -125,7 +139,19 @@ func (p *listPlanner) isGenerationChecked(issued *state.Session) (bool, error) {
 
 // isOutcomeChecked holds for every unanimous session, whose members have all acknowledged the recorded headers.
 func (p *listPlanner) isOutcomeChecked(session *state.Session) bool {
-	return session.State == state.SessionUnanimous || !slices.ContainsFunc(session.Members, func(m record.EpochID) bool {
-		return p.getCheckedIndex(m.Operator) < session.CloseIndex && !p.view.Registry.Operators[m.Operator].IsRemoved()
-	})
+	if session.State == state.SessionUnanimous {
+		return true
+	}
+	isChecked := true
+	for _, member := range session.Members {
+		id := member.Operator
+		if p.getCheckedIndex(id) >= session.CloseIndex || p.view.Registry.Operators[id].IsRemoved() {
+			continue
+		}
+		isChecked = false
+		if _, isKnown := p.missingChecks[id]; !isKnown {
+			p.missingChecks[id] = MissingCheck{OutcomeIndex: session.CloseIndex, EntryTime: p.entryTime}
+		}
+	}
+	return isChecked
 }

@@ -4,11 +4,14 @@ package pruning
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -19,10 +22,13 @@ const (
 	listsPerStep = 4
 	// pausePerWithheldEntry separates the passes, so that the leader reads at most 200 such entries a second.
 	pausePerWithheldEntry = 5 * time.Millisecond
+	// maxCheckDelay is the age of a withheld entry from which the status names the operators that it waits for.
+	maxCheckDelay = 10 * time.Minute
 )
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
+	GetRegistry() *state.Registry
 	PlanPrune() (*record.Prune, error)
 	PlanPruneLists(request query.ListRequest) (query.ListPlan, error)
 }
@@ -36,6 +42,8 @@ type proposer struct {
 	partialListTime time.Duration
 	// checkedIndices holds the largest message.Heartbeat.CheckedIndex of each operator.
 	checkedIndices map[protocol.OperatorID]uint64
+	// missingChecks holds the earliest known one of each operator. It may have been reported since.
+	missingChecks map[protocol.OperatorID]query.MissingCheck
 	// cursor is the ledger index at which the pass over the prunable entries continues.
 	cursor uint64
 	// withheldCount is the number of entries that the pass has withheld.
@@ -49,7 +57,9 @@ func Start(scope *machine.Scope) {
 		return
 	}
 	p := &proposer{Scope: scope, Reader: machine.NewReader(scope, func(view *ledger.View) Ledger { return view }),
-		partialListTime: scope.Now() + scope.Settings.PruneListInterval, checkedIndices: make(map[protocol.OperatorID]uint64)}
+		partialListTime: scope.Now() + scope.Settings.PruneListInterval, checkedIndices: make(map[protocol.OperatorID]uint64),
+		missingChecks: make(map[protocol.OperatorID]query.MissingCheck)}
+	machine.HandleEvent(scope, p.addProblems)
 	machine.HandleEvent(scope, p.planRecords)
 	machine.HandleMessage(scope, machine.RoleOperator, func(from machine.Peer, heartbeat *message.Heartbeat) {
 		p.checkedIndices[from.Operator.ID] = max(p.checkedIndices[from.Operator.ID], heartbeat.CheckedIndex)
@@ -92,6 +102,11 @@ func (p *proposer) planRecords(machine.MaintenanceDue) {
 func (p *proposer) proposeLists(plan query.ListPlan, includesPartial bool) {
 	p.cursor = plan.NextIndex
 	p.withheldCount += plan.WithheldCount
+	for id, check := range plan.MissingChecks {
+		if p.checkedIndices[id] >= p.missingChecks[id].OutcomeIndex {
+			p.missingChecks[id] = check
+		}
+	}
 	if p.cursor == 0 {
 		p.nextPassTime, p.withheldCount = p.Now()+time.Duration(p.withheldCount)*pausePerWithheldEntry, 0
 	}
@@ -100,6 +115,23 @@ func (p *proposer) proposeLists(plan query.ListPlan, includesPartial bool) {
 	}
 	for _, list := range plan.Lists {
 		p.proposeRecord(list)
+	}
+}
+
+// addProblems reports a notice, because one faulty operator can cause it.
+func (p *proposer) addProblems(report *status.Replica) {
+	var names []string
+	for id, check := range p.missingChecks {
+		operator := p.GetView().GetRegistry().Operators[id]
+		if p.checkedIndices[id] < check.OutcomeIndex && !operator.IsRemoved() &&
+			p.WallClock().Sub(check.EntryTime.ToTime()) >= maxCheckDelay {
+			names = append(names, operator.Name)
+		}
+	}
+	if slices.Sort(names); len(names) > 0 {
+		report.AddProblem(status.Notice, "bring those operators back or, if the replicas' disks fill up, retire them",
+			"pruning waits for %s to check disputed sessions: %s", protocol.FormatCount(len(names), "operator", "operators"),
+			protocol.FormatNames(names))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,4 +147,36 @@ func TestRetiredHolderThatMissedAPrunedRemovalDeletesItsShare(t *testing.T) {
 	c.WaitUntil("the share is deleted", 5*time.Minute, func() bool {
 		return c.Operators[absent.Operator].GetStatus().ShareCount == 0
 	})
+}
+
+// The operator is online, so no other problem names it.
+func TestStatusNamesAnOperatorThatDelaysPruning(t *testing.T) {
+	c, _ := startCluster(t, 4, false)
+	faulty := c.Genesis.Operators[0]
+	c.Intercept = func(m *refereetest.Message) {
+		if heartbeat, isHeartbeat := m.Content.(*message.Heartbeat); isHeartbeat && m.From == faulty.SigningKey {
+			heartbeat.CheckedIndex = 0
+		}
+		m.IsDropped = m.From == faulty.SigningKey && refereetest.HasType[*message.AcknowledgementSubmission](m)
+	}
+	requireNotice := func(isExpected bool) {
+		t.Helper()
+		problems := fmt.Sprint(c.Leader.GetStatus().Problems)
+		if strings.Contains(problems, "pruning waits") != isExpected ||
+			isExpected && !strings.Contains(problems, "1 operator to check disputed sessions: "+faulty.Name) {
+			t.Fatalf("the problems are %s, expected a notice about %s: %t", problems, faulty.Name, isExpected)
+		}
+	}
+	reshareKey(c, 2)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 1, 2)
+	requireNotice(false)
+	c.Loop.Advance(10 * time.Minute)
+	requireNotice(true)
+
+	c.Intercept = nil
+	c.Loop.Advance(5 * time.Second)
+	requireNotice(false)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 2)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
@@ -116,6 +117,70 @@ func TestMemberThatWasCutOffConvictsInASupersededGeneration(t *testing.T) {
 			e.reconnectWitness()
 			e.requireOnlyEquivocatorEjected()
 			e.waitForPrune(isPruned)
+		})
+	}
+}
+
+// Under load with a late dealer, a member always has a recent late header. No index reaches the leader before that.
+func TestUnsettledLateHeaderWithholdsNoEarlierGeneration(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5,
+		Settings: machine.Settings{PruneListInterval: time.Second}})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 10*time.Second))
+	hideCheckedIndex := func(m *refereetest.Message) {
+		if heartbeat, isHeartbeat := m.Content.(*message.Heartbeat); isHeartbeat {
+			heartbeat.CheckedIndex = 0
+		}
+	}
+	c.Intercept = func(m *refereetest.Message) {
+		hideCheckedIndex(m)
+		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey &&
+			refereetest.HasType[*message.AcknowledgementSubmission](m)
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "vault", 0), 10*time.Second))
+	disputed := c.GetKey(c.Leader, "vault").Session
+	if disputed.State == state.SessionUnanimous {
+		t.Fatal("generation 1 is unanimous")
+	}
+
+	e := interceptEquivocation(c)
+	e.isDropped = func(m *refereetest.Message) bool { return dropLateHeaders(e, m) }
+	equivocate := c.Intercept
+	c.Intercept = func(m *refereetest.Message) { hideCheckedIndex(m); equivocate(m) }
+	c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "vault", 1), 10*time.Second))
+	c.WaitUntil("a late header is sent", 10*time.Second, func() bool {
+		return len(refereetest.ListSent[*message.LateHeader](c)) > 0
+	})
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.LateHeader](m) }
+	e.waitForPrune(func() bool { return protocoltest.Require(c.Leader.GetView().IsPruned(disputed.CloseIndex)) })
+}
+
+func TestLateHeaderOfALostSessionStopsNoCheck(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			e := startEquivocation(t)
+			backup := e.TakeBackup()
+			e.isDropped = func(m *refereetest.Message) bool { return dropLateHeaders(e, m) }
+			e.RequireSuccess(e.WaitForCall(e.StartCreate(e.Leader, "vault"), 10*time.Second))
+			if e.Loop.Advance(10 * time.Second); len(refereetest.ListSent[*message.LateHeader](e.Cluster)) == 0 {
+				t.Fatal("member 2 sent no late header")
+			}
+			if restarts {
+				e.restartWitness()
+			}
+			e.RestoreBackup(backup)
+			var checkedIndex uint64
+			e.Intercept = func(m *refereetest.Message) {
+				if heartbeat, isHeartbeat := m.Content.(*message.Heartbeat); isHeartbeat && m.From == e.getKey(2) {
+					checkedIndex = heartbeat.CheckedIndex
+				}
+			}
+			e.AcceptLoss()
+			e.RequireSuccess(e.WaitForCall(e.StartCreate(e.Leader, "later"), time.Minute))
+			closeIndex := e.GetKey(e.Leader, "later").Session.CloseIndex
+			e.Loop.Advance(30 * time.Second)
+			if checkedIndex < closeIndex {
+				t.Errorf("member 2 reports CheckedIndex %d, expected at least %d", checkedIndex, closeIndex)
+			}
 		})
 	}
 }

@@ -94,8 +94,24 @@ func (m *Member) compareOutcome(s *session, outcome *protocol.Outcome) {
 		}
 	}
 	for _, header := range s.SelectAuthenticHeaders(late) {
-		m.lateHeaders.addHeader(&message.LateHeader{SessionID: s.SessionID, Header: *header})
+		m.lateHeaders.addHeader(&message.LateHeader{SessionID: s.SessionID, Header: *header}, outcome.LedgerIndex)
 	}
+}
+
+// DiscardLateHeaders forgets the late headers of the outcomes from branchIndex on, which the ledger has lost and so
+// never settles. That includes the restored ones, whose index is unknown.
+func (m *Member) DiscardLateHeaders(branchIndex uint64) {
+	for _, late := range slices.Clone(m.lateHeaders.unsettled) {
+		if late.outcomeIndex == 0 || late.outcomeIndex >= branchIndex {
+			m.lateHeaders.removeHeader(late.GetHeaderID())
+		}
+	}
+}
+
+type unsettledHeader struct {
+	*message.LateHeader
+	// outcomeIndex is the ledger index of the record that lacks the header, or 0 after a restart.
+	outcomeIndex uint64
 }
 
 // lateHeaderQueue sends late headers to the leader until it has settled them.
@@ -103,26 +119,26 @@ type lateHeaderQueue struct {
 	loop              eventloop.Loop
 	host              Host
 	store             HeaderStore
-	unsettled         []*message.LateHeader
+	unsettled         []unsettledHeader
 	isResendScheduled bool
 	// resendCount halves in each interval, down to 1, and rises with each new or settled header. A fixed count would keep
 	// a slow leader too busy to settle any. See journal/bugs/starved-cluster-makes-no-progress.md.
 	resendCount int
 }
 
-func (q *lateHeaderQueue) addHeader(late *message.LateHeader) {
+func (q *lateHeaderQueue) addHeader(late *message.LateHeader, outcomeIndex uint64) {
 	if len(q.unsettled) >= maxLateHeaders {
 		q.removeHeader(q.unsettled[0].GetHeaderID())
 	}
 	q.store.PutLateHeader(late)
-	q.unsettled = append(q.unsettled, late)
+	q.unsettled = append(q.unsettled, unsettledHeader{late, outcomeIndex})
 	q.host.SendToLeader(late)
 	q.resendCount = maxResendCount
 	q.scheduleResend()
 }
 
 func (q *lateHeaderQueue) removeHeader(id message.HeaderID) {
-	q.unsettled = slices.DeleteFunc(q.unsettled, func(late *message.LateHeader) bool { return late.GetHeaderID() == id })
+	q.unsettled = slices.DeleteFunc(q.unsettled, func(late unsettledHeader) bool { return late.GetHeaderID() == id })
 	q.store.DeleteLateHeader(id)
 	q.resendCount = min(q.resendCount+2, maxResendCount)
 }
@@ -136,7 +152,7 @@ func (q *lateHeaderQueue) scheduleResend() {
 		count := min(len(q.unsettled), max(q.resendCount, 1))
 		q.resendCount /= 2
 		for _, late := range q.unsettled[:count] {
-			q.host.SendToLeader(late)
+			q.host.SendToLeader(late.LateHeader)
 		}
 		q.unsettled, q.isResendScheduled = slices.Concat(q.unsettled[count:], q.unsettled[:count]), false
 		q.scheduleResend()

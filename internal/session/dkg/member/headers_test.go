@@ -23,7 +23,7 @@ func TestLateHeadersAreResentAsFastAsTheLeaderSettlesThem(t *testing.T) {
 	loop, host := new(eventloop.Virtual), new(recordingHost)
 	queue := &lateHeaderQueue{loop: loop, host: host, store: discardingStore{}}
 	for index := range 100 {
-		queue.addHeader(&message.LateHeader{SessionID: protocol.SessionID{byte(index)}})
+		queue.addHeader(&message.LateHeader{SessionID: protocol.SessionID{byte(index)}}, 1)
 	}
 	var counts []int
 	for interval := range 12 {

@@ -35,14 +35,19 @@ func (m *Member) FindHeaders(omitted *record.OmittedHeaders) *validity.SeenHeade
 	return seen
 }
 
-// HasLateHeaders reports whether any late header is unsettled.
-func (m *Member) HasLateHeaders() bool { return len(m.lateHeaders.unsettled) > 0 }
+// FindSettledIndex returns the largest ledger index up to limit at or below which no outcome has an unsettled header.
+func (m *Member) FindSettledIndex(limit uint64) uint64 {
+	for _, late := range m.lateHeaders.unsettled {
+		limit = min(limit, max(late.outcomeIndex, 1)-1)
+	}
+	return limit
+}
 
 // FindLateHeader returns an unsettled late header, or nil.
 func (m *Member) FindLateHeader(id message.HeaderID) *message.LateHeader {
 	for _, late := range m.lateHeaders.unsettled {
 		if late.GetHeaderID() == id {
-			return late
+			return late.LateHeader
 		}
 	}
 	return nil

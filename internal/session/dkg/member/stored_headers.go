@@ -42,7 +42,7 @@ func (m *Member) RestoreSessionHeaders(context protocol.Digest, headers []protoc
 
 // RestoreLateHeader takes what an earlier process has passed to PutLateHeader.
 func (m *Member) RestoreLateHeader(late *message.LateHeader) {
-	m.lateHeaders.unsettled = append(m.lateHeaders.unsettled, late)
+	m.lateHeaders.unsettled = append(m.lateHeaders.unsettled, unsettledHeader{LateHeader: late})
 	m.lateHeaders.scheduleResend()
 }
 
