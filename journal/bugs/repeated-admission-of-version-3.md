@@ -16,4 +16,4 @@ Requiring two replicas' copies of an admission was rejected, because one replica
 
 ## Tests
 
-`TestAdmissionOfVersion3IsNotCopied` fails without the fix. `TestLaterSelectionHidesNoAdmissionOfVersion4` covers a replica that sends a later selection first.
+`TestAdmissionOfVersion3IsNotCopied` fails without the fix. `TestLaterSelectionHidesNoAdmissionOfVersion4` covers a replica that sends a later selection first. `TestUpgradedClusterTransfersAndAttestsLinks` admits an operator to the stored cluster of version 3, and replaces a spending key.
