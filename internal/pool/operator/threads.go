@@ -12,8 +12,9 @@ import (
 const (
 	// maxECDSAThreadCount threads share a signer's 20 pairs. See journal/ecdsa-latency.md.
 	maxECDSAThreadCount = 4
-	// From maxOtherProcessLoad percent, the additional threads would find no idle core.
-	maxOtherProcessLoad  = 80
+	// From maxOtherProcessLoad percent, the additional threads would find few idle cores. It is well below the 85% that
+	// a saturated machine reports.
+	maxOtherProcessLoad  = 60
 	threadReviewInterval = 2 * time.Second
 	// ecdsaThreadDuration is how long after the latest ECDSA run the reviews continue.
 	ecdsaThreadDuration = 30 * time.Second

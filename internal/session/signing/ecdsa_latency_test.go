@@ -116,3 +116,67 @@ func TestKnownIssueAnswersJustInTimeDelayAnECDSASignature(t *testing.T) {
 		return nil
 	})
 }
+
+// Busy holders make no offers in advance.
+func TestKnownIssueNewPoolExchangesSetupsWhileRequestsWait(t *testing.T) {
+	f, offerCount := newECDSAFixture(t, 4, 3), 0
+	f.allowsExchanges = true
+	f.filter = func(d *delivery) {
+		if exchange, isExchange := d.message.(*message.SetupExchange); isExchange && exchange.Offer != nil &&
+			d.to == f.getCoordinatorKey() {
+			offerCount++
+		}
+	}
+	knownissue.Bug{Name: "ecdsa-new-pool"}.ExpectFailure(t, func() error {
+		if f.requireSignature(1, 0); offerCount > 0 {
+			return fmt.Errorf("a signature of 3 signers waited for %d exchanges, expected none", offerCount)
+		}
+		return nil
+	})
+}
+
+// The victim must cache no more setups with the cheater, which could otherwise repeat its guesses.
+func TestKnownIssueFailedCheckAddsAFreshPassToLaterAttempts(t *testing.T) {
+	f := newECDSAFixture(t, 2, 2)
+	f.allowsExchanges = true
+	f.exchangeSetups()
+	f.holders[0].cheat = signingtest.Cheat{Kind: signingtest.Invalid, Round: dkls.RoundMultiply, Pass: dkls.PassCached}
+	f.requireSignature(2, 2)
+	f.holders[0].cheat = signingtest.Cheat{}
+	f.loop.Advance(exchangeTimeout)
+	knownissue.Bug{Name: "ecdsa-fresh-pass-after-a-failed-check"}.ExpectFailure(t, func() error {
+		if f.requireSignature(1, 1); f.freshPassCount > 0 {
+			return fmt.Errorf("a signature without a cheat took %d fresh passes, expected none", f.freshPassCount)
+		}
+		return nil
+	})
+}
+
+// All holders share one machine that makes 27 signatures a second, so the model queues their answers for its time.
+func TestKnownIssueOverlappingECDSASignaturesQueueForProcessors(t *testing.T) {
+	const requestCount, signerCount, roundCount, maxLatency = 4, 2, 4, 150 * time.Millisecond
+	const answerDuration = time.Second / 27 / (signerCount * roundCount)
+	f := newECDSAFixture(t, 3, signerCount)
+	f.exchangeSetups()
+	var idleTime time.Duration
+	f.filter = func(d *delivery) {
+		if _, isAnswer := d.message.(*message.ECDSAAnswer); isAnswer {
+			idleTime = max(idleTime, f.loop.Now()) + answerDuration
+			d.delay += idleTime - f.loop.Now()
+		}
+	}
+	knownissue.Bug{Name: "ecdsa-overlapping-requests"}.ExpectFailure(t, func() error {
+		var assignments []*message.SigningAssignment
+		for range requestCount {
+			assignments = append(assignments, f.assignRun(f.buildAssignment()))
+		}
+		var duration time.Duration
+		for _, assignment := range assignments {
+			duration += f.waitForSignature(assignment)
+		}
+		if duration > maxLatency {
+			return fmt.Errorf("%d simultaneous requests took %v, expected at most %v", requestCount, duration, maxLatency)
+		}
+		return nil
+	})
+}
