@@ -64,7 +64,7 @@ Each file records one design decision: the problem, the options with their figur
 | [threshold-ecdsa](threshold-ecdsa.md) | DKLs23 with evidence: its cost, timeouts and setups | |
 | [ecdsa-cost](ecdsa-cost.md) | Cheaper hashes and arithmetic, and base OTs that were withdrawn | |
 | [ecdsa-setups](ecdsa-setups.md) | Exchanges on demand, reverse setups, and restarts after resets | |
-| [ecdsa-latency](ecdsa-latency.md) | Threads for ECDSA, a suspect at once for resets, and what bounds the latency | |
+| [ecdsa-latency](ecdsa-latency.md) | Threads for ECDSA, earlier suspects, a bound on the timeout, and what limits the latency | |
 | [ecdsa-vaults](ecdsa-vaults.md) | ECDSA as a kind of key, its admission, and go-ethereum | |
 | [schnorr-signing-cost](schnorr-signing-cost.md) | Spare holders, and batches of partial signatures | |
 | [proxy](proxy.md) | The SDK as JSON on a Unix socket | |
