@@ -43,9 +43,7 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 			s.result.Delegated++
 		}
 	case *message.SigningAssignment:
-		if len(m.Committee) > 0 {
-			s.signingHistory.ecdsaRuns[m.Request.RunID] = true
-		}
+		s.signingHistory.observeAssignment(m)
 	case *message.SegmentCertificate:
 		s.result.RelayedSegments++
 	case *message.CertifiedOutcomeBatch:

@@ -44,6 +44,7 @@ func (s *simulation) acceptLoss(view *ledger.View) {
 	for _, t := range s.tenants {
 		t.hasUnacceptedLoss = true
 	}
+	s.signingHistory.markRunsBeforeLoss()
 	s.requestLostVaults(view)
 }
 

@@ -41,6 +41,25 @@ type signingRequest struct {
 	tenant      string
 	// isRevoked is set if the spending key was revoked before it made the request.
 	isRevoked bool
+	// isAssigned is set once a leader has given the request to a coordinator. precedesLoss is set from the next last
+	// resort until a leader does so again. That coordinator needs no replica to continue.
+	isAssigned, precedesLoss bool
+}
+
+func (h *signingHistory) observeAssignment(assignment *message.SigningAssignment) {
+	if len(assignment.Committee) > 0 {
+		h.ecdsaRuns[assignment.Request.RunID] = true
+	}
+	if request := h.requests[assignment.Request.Context.AuthorizationDigest]; request != nil {
+		request.isAssigned, request.precedesLoss = true, false
+	}
+}
+
+// markRunsBeforeLoss must be called at a last resort. See journal/bugs/simulation-rejects-an-earlier-run.md.
+func (h *signingHistory) markRunsBeforeLoss() {
+	for _, request := range h.requests {
+		request.precedesLoss = request.isAssigned
+	}
 }
 
 // signingInbox records the signing requests that reach an operator's process.
@@ -120,7 +139,7 @@ func (s *simulation) checkAuthorization(signer *node, session *protocol.SigningS
 		return fmt.Errorf("%s signed by %s for purpose %d", signer.name, scheme, request.purpose)
 	case request.isRevoked:
 		return fmt.Errorf("%s signed for a revoked spending key", signer.name)
-	case s.findTenant(request.tenant).hasUnacceptedLoss:
+	case s.findTenant(request.tenant).hasUnacceptedLoss && !request.precedesLoss:
 		return fmt.Errorf("%s signed before its tenant accepted the loss", signer.name)
 	}
 	s.recordOutput(outputPartial, signer, s.history.view, request.ledgerIndex+1)
