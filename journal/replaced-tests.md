@@ -824,7 +824,7 @@ Reviewed by a model that wrote none of them.
 | `L3/early-erasure` for an epoch that was never registered (8c342473) | Not relaxed: no share uses such an epoch, and a backup with a later registration means that no restore can register it. `checking/test_examples.py` has the allowed case, and six that must be reported, among them a registered epoch |
 | `C7/unjustified-refusal` for administrators | **Could not fire** for a repeated command: any refusal counted as finding its own change, and the load then assumed that change. The ledger must now hold the record |
 
-### From 324f5ae0 to a17f0368
+### From 324f5ae0 to 2a681921
 
 Reviewed by a model that wrote none of them. No scenario, limit or seed has changed.
 
@@ -844,3 +844,7 @@ Reviewed by a model that wrote none of them. No scenario, limit or seed has chan
 | `TestEachMutantFailsItsTest` (677c2ec5) | Deleted. Each of its twelve mutants must now fail a seed, two of them in a narrower form. The deterministic tests remain, but no longer run against mutants |
 | `checkRepeatedWitnessing` (97404302) | A new rule, narrowed to terms above 0 because it preceded another violation on a mutant. The product had not failed it, and the check of lost outputs covers term 0 |
 | `TestKnownIssueAnswersJustInTimeDelayAnECDSASignature` | The faulty signers follow the current timeout, not the shortest. Stricter |
+| The promise check's archive (c707ce1f) | Its reader accepts plaintext files, but D1 fails for any page in one after the upgrade. As strict |
+| `TestOpenFilesDoNotGrowWithTheStore` | The same bound, under a descriptor limit of 1,024. From 16,384 the product keeps more files open by design, and the descriptor budget reserves them |
+| The mutant "follower signs segments before the check of an election" (79e0b1ab) | It expects an earlier violation, of a new check. No rule was removed |
+| `TestManualLinksResolve` | It resolves anchors in the journal instead of refusing them, and checks more links |
