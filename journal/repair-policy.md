@@ -81,7 +81,7 @@ A [fleet of two-core machines](where-the-time-goes.md#failures-and-repair) repai
 | The goal of 76% applies to the median operator, and the busiest role may reach 94%. | In the scheduler's model, with replicas whose fixed cost is 70%: 93 to 98% of the rate without clients, instead of 32 to 41%. The creates' p99 rises from 0.6-0.8 to 1.0-1.3 s |
 | A request for a confirmation waits for up to 400 ms for others to the same operator, and a response for 10 ms | The leader exchanged 62 messages per reshare with the members, nearly each in its own packet. At the fleet's 60 µs per packet, that is 3.7 ms, against 2.1 ms for a whole create. With 300 operators at 360 a second, they need 4 packets (computed) |
 
-- On one machine, the median operator reports less than the busiest of the replicas did. Both changes together gave 204 to 225 reshares a second there, instead of 183 to 199, and a median create of 99 to 145 ms, instead of 65 to 101 (three alternating runs).
+- On one machine, the median operator reports less than the busiest of the replicas did. Both changes together gave 204 to 225 reshares a second there, instead of 183 to 199, and a median create of 99 to 145 ms, instead of 65 to 101 (three alternating runs). At 80 ms, they gave 144 to 147 instead of 134 to 141, and the slowest create took 1.56 to 1.64 times its value without a repair, instead of 1.46 to 1.59. A lower goal was not chosen, because one run had only 82% of the closed loop's rate.
 - The first guess was that only the pacer was at fault. But in the last seconds of that run the pacing had ended, and the admission limit fell from 216 to 82, where creates had kept about 200.
 - A pacer that follows only the pool would be simpler. It would leave replicas with embedded workers at the admission goal, where every create takes 660 ms.
 - The leader still verifies each reshare's 21 confirmations twice, in 0.5 and 0.4 ms, and each follower once. So a reshare remains dearer for a replica than a create.
