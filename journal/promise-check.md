@@ -98,6 +98,8 @@ Each run was made once, while the phases were being written, on 32 shared cores 
 | 12 | | Yes | `whole_cluster` twice | | 7,098 | 128 | |
 | 13 | Yes | Yes | `whole_cluster`, `stale_archive` | Yes | 8,918 | 640 | |
 | 15 | After a rollback | Yes | `whole_cluster` | | 5,386 | 384 | |
+| 16, at f6b825e9 | After a rollback | Yes | `whole_cluster` | Yes | 7,505 | 1,152 | |
+| 17, at b4566e8a, `lost_after` 3 s | | Yes | `whole_cluster`, `killed_restore` | | 12,333 | 1,664 | |
 
 | | report | outcome |
 |---|---|---|
