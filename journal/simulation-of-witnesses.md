@@ -76,6 +76,8 @@ That other mutant, the empty store that denies earlier segments, had survived 16
 | Restored entries count as witnessed | It used to fail by a needless refusal, which the check for the previous row precedes |
 | A follower signs segments before the check of an election | The refusal occurred in one of 162 seeds |
 
+With the simulation of 79e0b1ab, all 29 reported their violation: 22 within 13 seeds, and the unstored fence last, at seed 141. Without a mutant, seeds 1 to 170 passed with `--disaster`, and so did the seeds of the forks.
+
 Two mutants became narrower. The lease that never expires must have existed, and the certificate of another branch must end within the ledger, which otherwise causes a panic.
 
 ## What the seeds found
