@@ -11,7 +11,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -59,10 +58,7 @@ func newKeyVerifier(
 func (v *keyVerifier) verifyCertificate(
 	ctx context.Context, certificate *keyforgev1.KeyCertificate, checkpoint *validity.CertifiedCheckpoint,
 ) (*Key, error) {
-	var verified *validity.Key
-	var err error
-	parallel.RunAll(func() { verified, err = v.verifyRecord(certificate, checkpoint) },
-		func() { v.prepareCredentials(certificate.GetCredentials()) })
+	verified, err := v.verifyRecord(certificate, checkpoint)
 	var key *Key
 	if err == nil {
 		key, err = convertVerifiedKey(verified, certificate)
@@ -92,14 +88,6 @@ func (v *keyVerifier) verifyCertificate(
 		return nil, err
 	}
 	return key, nil
-}
-
-// prepareCredentials leaves the work to verifyCommittee while another request verifies credentials.
-func (v *keyVerifier) prepareCredentials(attached [][]byte) {
-	if len(attached) > 0 && v.coldMutex.TryLock() {
-		defer v.coldMutex.Unlock()
-		v.admissions.PrepareCredentials(attached)
-	}
 }
 
 // verifyOrigin returns the session that created the public key of current, for the same vault. Its dealers' signatures

@@ -123,34 +123,12 @@ func (v *CredentialVerifier) verifyCredential(
 		return fmt.Errorf("the credential of operator %q does not match the keys of member %d", credential.Admission.Name,
 			index+1)
 	}
-	if err := v.verifyAdmission(encoded, credential); err != nil {
-		return fmt.Errorf("member %d: %w", index+1, err)
-	}
-	return nil
-}
-
-// verifyAdmission takes the encoding of credential.
-func (v *CredentialVerifier) verifyAdmission(encoded []byte, credential *Credential) error {
 	digest := ComputeDigest("admitted-credential", encoded)
-	if _, isAdmitted := v.verified.Get(digest); isAdmitted {
-		return nil
-	}
-	err := credential.Verify(v.authority)
-	if err == nil {
+	if _, isAdmitted := v.verified.Get(digest); !isAdmitted {
+		if err := credential.Verify(v.authority); err != nil {
+			return fmt.Errorf("member %d: %w", index+1, err)
+		}
 		v.verified.Add(digest, struct{}{})
 	}
-	return err
-}
-
-// PrepareCredentials remembers the valid ones of a committee's encoded credentials, before the committee is known. It
-// only makes VerifyCommittee faster, and stops at an invalid one.
-func (v *CredentialVerifier) PrepareCredentials(encoded [][]byte) {
-	var hasFailed atomic.Bool
-	parallel.RunEach(min(len(encoded), MaxCommitteeSize), func(index int) {
-		credential := new(Credential)
-		if hasFailed.Load() || wire.Decode(encoded[index], credential) != nil ||
-			v.verifyAdmission(encoded[index], credential) != nil {
-			hasFailed.Store(true)
-		}
-	})
+	return nil
 }
