@@ -131,4 +131,11 @@ Six runs of 7 s, on the same kind of machine, printed the session limit. Three w
 
 **The rate follows the limit, which has no single stable value in this workload.** By Little's law, a session took about 0.45 s at a limit of 28 and 0.65 s at 80, so twice the load takes about 1.3 times as long. Admission aims at 1.35 times the duration at half of the load, which nearly every limit meets. The utilization gives no direction either: it is 77 to 86% at both limits, so the CPU time per key is highest where the rate is lowest. We infer that smaller batches and more wake-ups take that time. The three slowest runs also waited longest for the host's cores, which may be what lowers the limit at first.
 
+Neither remedy that we tried was kept:
+
+- **Staying busy for 2 s** shows no gain in that table.
+- **A goal of at least the base plus 0.575,** up to 1.65, while the pool is 75 to 90% busy. In the scheduler's model with these delays, it raised the rate from about 111 to about 125 a second. From 70%, or without the upper bound, it failed the model's limits on the p99. On real processes it gave 132, 92 and 149 thousand keys an hour, against 110, a timeout and 112. The host withheld 8 to 41% of the cores' time, so that says nothing about the change.
+
+Those last runs do show that steal time drives this workload's limit down to 8 to 32, with samples of two to eight times the target duration. The model does not reproduce that.
+
 The leader also read the closing record twice and verified the signature for each member's report of a late header. It now ignores reports of a header that it is proposing. In one profile of each build, with 60 operators on shared cores, `View.FindHeader` fell from 4.2 to 1.0% of the replicas' time, and the verifications from 3.1% to under 1%.

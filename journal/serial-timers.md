@@ -94,3 +94,4 @@ We traced the first 20 s of `peak-worst-delay`, in which the pool is newest: 26 
 - **The colluders' windows started 10 ms after the headers,** because the runner first verified their acknowledgements. One that omits a dealing needs the body whether or not it is valid, so it no longer waits for that. After a forged one, the exact commitments and the single verifications now use all cores. The two were measured only together: the bodies leave 5 ms earlier.
 - **Encryptions were the wrong suspect.** The justifications end 200 ms before the window does, with or without pads.
 - **The slowest keys have no common cause.** They lose 5 to 15 ms in one or two of the first dealings, the commit with its witnesses, and the client, which verifies each credential once.
+- **Verifying the credentials beside the record in the SDK** (88a93c3b) was removed again. From the certified key to the client, the median took 13, 21 and 12 ms without it, and 13, 23 and 9 with it. The host withheld 8 to 41% of the cores' time in those runs, so a gain of 2 ms would not have shown.
