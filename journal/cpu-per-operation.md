@@ -136,6 +136,6 @@ Neither remedy that we tried was kept:
 - **Staying busy for 2 s** shows no gain in that table.
 - **A goal of at least the base plus 0.575,** up to 1.65, while the pool is 75 to 90% busy. In the scheduler's model with these delays, it raised the rate from about 111 to about 125 a second. From 70%, or without the upper bound, it failed the model's limits on the p99. On real processes it gave 132, 92 and 149 thousand keys an hour, against 110, a timeout and 112. The host withheld 8 to 41% of the cores' time, so that says nothing about the change.
 
-Those last runs do show that steal time drives this workload's limit down to 8 to 32, with samples of two to eight times the target duration. The model does not reproduce that.
+Those last runs do show that steal time drives this workload's limit down to 8 to 32, with sessions that take up to eight times their target. The model does not reproduce that.
 
 The leader also read the closing record twice and verified the signature for each member's report of a late header. It now ignores reports of a header that it is proposing. In one profile of each build, with 60 operators on shared cores, `View.FindHeader` fell from 4.2 to 1.0% of the replicas' time, and the verifications from 3.1% to under 1%.

@@ -67,8 +67,8 @@ The leader cannot tell those cases apart, so it now hedges early but rations tha
 
 A temporary log line recorded each dealer that a key omitted, with 3 of 100 operators flooding, on cores that other work saturated too. It had 62 lines in 18 s. Of the 31 that we read:
 
-- 15 had justified in time, but the size limit left them out. The pool was new, so their justifications were probably encryptions.
-- 16 were late with a dealing, an acknowledgement or a justification, mostly by 150 to 300 ms after the typical member. Twelve of those sessions had started while the cluster counted as idle, between two waves of work, and so had the short timers.
+- 14 had justified in time, but the size limit left them out. The pool was new, so their justifications were probably encryptions.
+- 17 were late with a dealing, an acknowledgement or a justification, mostly by 150 to 300 ms after the typical member. Twelve of those sessions had started while the cluster counted as idle, between two waves of work, and so had the short timers.
 
 A runner cannot tell such a dealer from a silent one. To wait for it, every key with a silent member would have to wait as long, so we changed no timer. `TestKnownIssueLateHonestDealerIsLeftOut` shows the second case in virtual time.
 
