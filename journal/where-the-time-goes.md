@@ -190,3 +190,7 @@ Repair had 5 to 30 sessions open on machines C. Its pacing aims at a utilization
 2. **The last third of the rate costs the p99.** Batching adds about 120 ms, and a key waits for the slowest of its 21 honest members, its two workers and their replicas. Some pool machines lose half of their time to other guests, so the mean passes 660 ms before the replicas are full. Admission stops there.
 3. **Sending dominates an unloaded key:** 57 to 74 ms, where its round trips need 10. Streaming to the verifier did not visibly change that.
 4. **With silent members, timers are 243 of 350 ms.** [No overlap](serial-timers.md) that keeps the promises is known.
+
+## The final fleet test
+
+One machine cannot show whether two-core replicas reach 1,000 keys a second, whether returning replicas still delay requests, or whether repair now uses such a fleet's spare capacity. The same 157 machines answer each question three times.
