@@ -848,4 +848,13 @@ Reviewed by a model that wrote none of them. No scenario, limit or seed has chan
 | `TestOpenFilesDoNotGrowWithTheStore` | The same bound, under a descriptor limit of 1,024. From 16,384 the product keeps more files open by design, and the descriptor budget reserves them |
 | The mutant "follower signs segments before the check of an election" (79e0b1ab) | It expects an earlier violation, of a new check. No rule was removed |
 | `TestManualLinksResolve` | It resolves anchors in the journal instead of refusing them, and checks more links |
-| The simulation's check of a suspended tenant's signatures ([e20a0f75](bugs/simulation-rejects-an-earlier-run.md)), by reading | **Weaker, and not restored.** The old rule was wrong, since it bound holders before they could know of the last resort. The exemption also covers holders that do know, as in the seed that failed, and the manual's promise is narrower too. It gives a coordinator no signature that it could not have obtained earlier: the request must be in the restored ledger, and a revoked spending key is still reported |
+| The simulation's check of a suspended tenant's signatures ([e20a0f75](bugs/simulation-rejects-an-earlier-run.md)), by reading | **Weaker, and [since replaced](#from-da279573-to-8bb6da64).** The old rule was wrong, since it bound holders before they could know of the last resort. The exemption also covers holders that do know, as in the seed that failed, and the manual's promise is narrower too. It gives a coordinator no signature that it could not have obtained earlier: the request must be in the restored ledger, and a revoked spending key is still reported |
+
+### From da279573 to 8bb6da64
+
+Reviewed by a model that wrote none of them. `TestPreparedCredentialsChangeNoVerdict` was deleted with its function, and no other test changed. That model also read 30a66c1e, 48a78510, 0b437dae, ab8acd8c and 0ef81d5c, and found [one bug](bugs/lost-checks-allow-pruning.md). It then made these changes, which nobody else has reviewed:
+
+| test | change |
+|---|---|
+| The simulation's check of a suspended tenant's signatures, and its `TestOnlyARunThatWasLastAssignedBeforeTheLossIsExempt` | Stricter: it [exempts only a holder](bugs/simulation-rejects-an-earlier-run.md) that the last resort has not reached. The test is now `TestOnlyAnEarlierRunOfAHolderWithoutTheLastResortIsExempt` |
+| The forged requests of `signingservice` (`certifyGrant`) | They had index 0 and time 0, for which a holder now refuses any request after a last resort. They have a high index and the current time, so that holders still judge the grant |

@@ -8,9 +8,11 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/session/signing"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -33,10 +35,13 @@ type recoveryState struct {
 	// staleEpoch is the highest epoch in the key file when the operator learned of loss. A rotation of the pool that the
 	// ledger has lost may have replaced its secret, so the operator does not register it again.
 	staleEpoch uint32
+	// fencedLossTerm is the term of the latest last resort whose fence has preceded its certified record, or 0.
+	fencedLossTerm uint64
 
-	// lossTerm is that of loss, or 0. It is not stored.
-	lossTerm uint64
-	timer    eventloop.Timer
+	// lossTerm is that of loss, or 0. It and lastResort are derived, and not stored.
+	lossTerm   uint64
+	lastResort signing.LastResort
+	timer      eventloop.Timer
 }
 
 // Transcode implements wire.Value.
@@ -45,6 +50,9 @@ func (s *recoveryState) Transcode(c *wire.Codec) {
 	wire.Optional(c, &s.latest)
 	wire.Optional(c, &s.loss)
 	wire.Uint(c, &s.staleEpoch)
+	if c.HasSuffix(s.fencedLossTerm > 0) {
+		wire.Uint(c, &s.fencedLossTerm)
+	}
 }
 
 // decodeRecovery returns the action of a verified entry, and its term. Both are zero if entry is nil.
@@ -81,6 +89,7 @@ func (n *Node) handleRecovery(entry *record.CertifiedEntry, signed *record.Signe
 	}
 	if isNewLoss {
 		state.loss = entry
+		n.signer.DiscardRuns()
 	}
 	if isNewLoss && recovery.RestartTerm > n.retention.restartTerm {
 		clear(n.erasure.statuses[:])
@@ -94,6 +103,27 @@ func (n *Node) handleRecovery(entry *record.CertifiedEntry, signed *record.Signe
 	}
 }
 
+// handleFence stops signatures at the fence of a last resort, which precedes its certification by segment.LeaseWait.
+func (n *Node) handleFence(fence *record.SignedAction) {
+	if recovery := record.GetLossyRecovery(fence); recovery == nil || recovery.RestartTerm <= n.GetLastResortTerm() {
+		return
+	}
+	if term, err := segment.VerifyFence(n.options.Authority, fence); err == nil {
+		n.recoveries.fencedLossTerm = term
+		n.recoveries.updateLastResort()
+		n.signer.DiscardRuns()
+		n.writeRow(recoveryStateKey, &n.recoveries)
+	}
+}
+
+func (s *recoveryState) updateLastResort() {
+	_, latestTerm := decodeRecovery(s.latest)
+	s.lastResort.IsAwaitingRecord = s.fencedLossTerm > latestTerm
+	if decoded := new(record.Record); s.loss != nil && wire.Decode(s.loss.Entry, decoded) == nil {
+		s.lastResort.Index, s.lastResort.Time = s.loss.Index, decoded.Time
+	}
+}
+
 func (n *Node) applyRecoveries() {
 	state := &n.recoveries
 	// The recoveries of earlier protocol versions precede every segment.
@@ -102,6 +132,7 @@ func (n *Node) applyRecoveries() {
 			n.witness.RaiseTerm(recovery.RestartTerm)
 		}
 	}
+	state.updateLastResort()
 	if _, state.lossTerm = decodeRecovery(state.loss); n.isLossPending() {
 		n.link.RequireRecovery(state.lossTerm)
 		n.link.SuspendHeartbeats(true)
@@ -109,6 +140,11 @@ func (n *Node) applyRecoveries() {
 		n.scheduleForkNotice()
 		n.requestExtensionProof()
 	}
+}
+
+// GetLastResortTerm returns the term of the latest last resort whose fence or record has arrived, or 0.
+func (n *Node) GetLastResortTerm() uint64 {
+	return max(n.recoveries.lossTerm, n.recoveries.fencedLossTerm)
 }
 
 // isLossPending reports whether the operator has halted at a last resort.

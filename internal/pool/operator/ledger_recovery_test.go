@@ -242,3 +242,32 @@ func TestRowsOfEarlierReleasesStayUntilTheCertifiedSelection(t *testing.T) {
 		t.Errorf("the operator reports the backup %+v, expected that of the deleted row", reported)
 	}
 }
+
+func TestOnlyAValidFenceOfALastResortStopsSignaturesUntilARecoveryIsCertified(t *testing.T) {
+	for _, acceptsLoss := range []bool{true, false} { // A later recovery without a loss can replace the last resort.
+		f := newFixture(t)
+		f.issueKeys(2)
+		p := f.startProcess(kvtest.NewMemory())
+		sendFence := func(fence *record.SignedAction) {
+			f.sendFromReplica(0, &message.FenceRequest{Fence: *fence})
+			f.loop.Advance(time.Second)
+		}
+		requireAwaiting := func(expected bool) {
+			t.Helper()
+			if actual := p.newSpendingPolicy().LastResort.IsAwaitingRecord; actual != expected {
+				t.Fatalf("IsAwaitingRecord is %t, expected %t", actual, expected)
+			}
+		}
+		lastResort := &record.RecoverLedger{RestartTerm: 7, AcceptsLoss: true}
+		sendFence(&record.SignedAction{Action: lastResort})
+		sendFence(f.signAction(&record.Fence{Term: 6}))
+		requireAwaiting(false)
+		sendFence(f.signAction(lastResort))
+		requireAwaiting(true)
+		p = f.startProcess(p.crashProcess(0))
+		requireAwaiting(true)
+		f.announceAction(f.commitRecovery(8, 2, acceptsLoss))
+		sendFence(f.signAction(lastResort))
+		requireAwaiting(false)
+	}
+}

@@ -214,6 +214,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	if proof, isProof := received.(*message.ConsistencyProof); isProof {
 		n.handleExtensionProof(proof)
 	}
+	if request, isFence := received.(*message.FenceRequest); isFence {
+		n.handleFence(&request.Fence)
+	}
 	if n.witness.HandleMessage(replica, received) { // Witnessing does not depend on the ledger that the operator follows.
 		return
 	}

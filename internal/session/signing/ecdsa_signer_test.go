@@ -216,3 +216,25 @@ func TestPartsBeyondTheirSlotsAreIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestDiscardedRunSendsNoPartialSignatureThatIsBeingComputed(t *testing.T) {
+	f := newECDSAFixture(t, 2, 2)
+	holder, discardCount := f.holders[0], 0
+	holder.workDuration = 10 * linkDelay
+	f.filter = func(d *delivery) {
+		switch m := d.message.(type) {
+		case *message.ECDSARequest:
+			if m.Step.Round == dkls.RoundSign && d.to == f.committee[0] {
+				discardCount++
+				f.loop.Schedule(2*linkDelay, holder.processes[0].DiscardRuns)
+			}
+		case *message.ECDSAAnswer:
+			if m.Step.Round == dkls.RoundSign && d.from == f.committee[0] {
+				t.Error("the holder has answered the last round")
+			}
+		}
+	}
+	if f.requireNoSignature(f.buildAssignment()); discardCount == 0 {
+		t.Error("no attempt has reached the last round")
+	}
+}

@@ -29,6 +29,17 @@ type Policy struct {
 	StoreLink func(rootDigest protocol.Digest, link *protocol.ChainLink) error
 	// CheckBranch returns an error once the holder has seen conflicting certified checkpoints.
 	CheckBranch func() error
+	// LastResort, if set, is the latest recovery with a loss that the holder has stored. Its owner updates it.
+	LastResort *LastResort
+}
+
+// LastResort describes a recovery with a loss. It is zero without one.
+type LastResort struct {
+	// Index and Time are those of its certified record.
+	Index uint64
+	Time  record.Timestamp
+	// IsAwaitingRecord is set while the holder has only the fence of a later one, which has no ledger index.
+	IsAwaitingRecord bool
 }
 
 func (p *Policy) getClusterID() protocol.ClusterID {
@@ -40,6 +51,9 @@ func (p *Policy) VerifyRequest(claim *record.CertifiedEntry, purpose protocol.Pu
 	certified, err := validity.VerifyCertified[*record.SpendingRequest](p.Authority, claim, record.CertificationQuorum)
 	if err != nil {
 		return nil, err
+	}
+	if purpose.IsSigning() && p.precedesLastResort(certified.GetIndex(), certified.GetTime()) {
+		return nil, fmt.Errorf("the request at ledger index %d does not follow the last resort", certified.GetIndex())
 	}
 	request := certified.GetBody()
 	if request.DelayStart != 0 {
@@ -56,6 +70,14 @@ func (p *Policy) VerifyRequest(claim *record.CertifiedEntry, purpose protocol.Pu
 	grant := &protocol.Grant{Authorization: request.Authorization, Opening: request.Opening,
 		Approvals: request.Approvals}
 	return grant, p.VerifyGrant(grant, purpose)
+}
+
+// precedesLastResort reports whether a record may precede the last resort. A lost record can have a higher
+// index, so only its time shows that. A last resort that is dated in the future must not block later requests.
+func (p *Policy) precedesLastResort(index uint64, recordTime record.Timestamp) bool {
+	loss := p.LastResort
+	return loss != nil && (loss.IsAwaitingRecord || index < loss.Index ||
+		recordTime < loss.Time && !p.WallClock().Before(loss.Time.ToTime()))
 }
 
 // VerifyGrant checks that grant is for purpose, in force, and signed by the keys that its own chain names. It trusts

@@ -139,6 +139,15 @@ func (r *coordinatorRuns) discardRun(_ message.RunID, run *signerRun) {
 	}
 }
 
+// DiscardRuns ends every run, and erases its secrets. An ECDSA answer that is being computed is not sent.
+func (s *Signer) DiscardRuns() {
+	for _, coordinator := range s.config.Authority.GetAuthority().Genesis.Coordinators {
+		for runs := s.runsByCoordinator[coordinator.Key]; runs != nil && runs.Len() > 0; {
+			runs.RemoveOldest()
+		}
+	}
+}
+
 func (s *Signer) logRefusal(coordinator signature.PublicKey, context *protocol.SigningContext, err error) {
 	if s.warningLimiter.AllowN(eventloop.ConvertLoopTime(s.config.Loop.Now()), 1) {
 		s.config.Logger.Warn("refused to sign", "coordinator", coordinator, "session", context.SessionID, "error", err)

@@ -208,3 +208,24 @@ func TestSignerWithoutANextNonceRefusesItsUsedOne(t *testing.T) {
 	f.requireResult(f.requestPartial(0), "", 2)
 	f.requireResult(f.requestPartial(0), frost.ErrNonceUsed.Error(), 2)
 }
+
+func TestSignerRefusesARequestFromBeforeTheLastResort(t *testing.T) {
+	now := record.NewTimestamp(ledgertest.Now) // The request has ledger index 0 and time 0.
+	for name, c := range map[string]struct {
+		lastResort   LastResort
+		expectedText string
+		sentCount    int
+	}{
+		"no last resort":            {LastResort{}, "", 1},
+		"only the fence":            {LastResort{IsAwaitingRecord: true}, "last resort", 0},
+		"lower index":               {LastResort{Index: 1}, "last resort", 0},
+		"earlier time":              {LastResort{Time: now}, "last resort", 0},
+		"last resort in the future": {LastResort{Time: now + 1}, "", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSignerFixture(t)
+			f.config.LastResort = &c.lastResort
+			f.requireResult(f.requestNonce(), c.expectedText, c.sentCount)
+		})
+	}
+}

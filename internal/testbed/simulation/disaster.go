@@ -228,7 +228,7 @@ func (r *recoveryRun) startRecovery(action *record.RecoverLedger, view *ledger.V
 	if action.AcceptsLoss {
 		r.isLossy = true
 		r.stopDetachedMachines() // The manual requires that.
-		r.acceptLoss(view)
+		r.acceptLoss(view, action.RestartTerm)
 	} else if err := r.checkOutputs(view); err != nil {
 		r.abortRun(fmt.Errorf("recovery without loss: %w", err))
 	}

@@ -28,8 +28,8 @@ func (s *simulation) drawRetiredOperators() (names []string) {
 	return names
 }
 
-// acceptLoss forgets what the run has observed beyond view, from which the last resort continues.
-func (s *simulation) acceptLoss(view *ledger.View) {
+// acceptLoss forgets what the run has observed beyond view, from which the last resort continues in restartTerm.
+func (s *simulation) acceptLoss(view *ledger.View, restartTerm uint64) {
 	s.result.LastResorts++
 	s.abandonOutputs(view)
 	for _, branch := range append(slices.Clone(s.branches), s.history.view) {
@@ -44,7 +44,7 @@ func (s *simulation) acceptLoss(view *ledger.View) {
 	for _, t := range s.tenants {
 		t.hasUnacceptedLoss = true
 	}
-	s.signingHistory.markRunsBeforeLoss()
+	s.signingHistory.markRunsBeforeLoss(restartTerm)
 	s.requestLostVaults(view)
 }
 

@@ -41,9 +41,16 @@ type signingRequest struct {
 	tenant      string
 	// isRevoked is set if the spending key was revoked before it made the request.
 	isRevoked bool
-	// isAssigned is set once a leader has given the request to a coordinator. precedesLoss is set from the next last
-	// resort until a leader does so again. That coordinator needs no replica to continue.
-	isAssigned, precedesLoss bool
+	// isAssigned is set once a leader has given the request to a coordinator, which needs no replica to continue.
+	isAssigned bool
+	// lossTerm is the term of the first last resort after the latest assignment, or 0.
+	lossTerm uint64
+}
+
+// isExemptFromSuspension reports whether the request was assigned before a last resort of which neither the fence nor
+// the record has reached a holder. knownLossTerm is the term of the latest one that has.
+func (r *signingRequest) isExemptFromSuspension(knownLossTerm uint64) bool {
+	return knownLossTerm < r.lossTerm
 }
 
 func (h *signingHistory) observeAssignment(assignment *message.SigningAssignment) {
@@ -51,14 +58,16 @@ func (h *signingHistory) observeAssignment(assignment *message.SigningAssignment
 		h.ecdsaRuns[assignment.Request.RunID] = true
 	}
 	if request := h.requests[assignment.Request.Context.AuthorizationDigest]; request != nil {
-		request.isAssigned, request.precedesLoss = true, false
+		request.isAssigned, request.lossTerm = true, 0
 	}
 }
 
 // markRunsBeforeLoss must be called at a last resort. See journal/bugs/simulation-rejects-an-earlier-run.md.
-func (h *signingHistory) markRunsBeforeLoss() {
+func (h *signingHistory) markRunsBeforeLoss(lossTerm uint64) {
 	for _, request := range h.requests {
-		request.precedesLoss = request.isAssigned
+		if request.isAssigned && request.lossTerm == 0 {
+			request.lossTerm = lossTerm
+		}
 	}
 }
 
@@ -139,7 +148,8 @@ func (s *simulation) checkAuthorization(signer *node, session *protocol.SigningS
 		return fmt.Errorf("%s signed by %s for purpose %d", signer.name, scheme, request.purpose)
 	case request.isRevoked:
 		return fmt.Errorf("%s signed for a revoked spending key", signer.name)
-	case s.findTenant(request.tenant).hasUnacceptedLoss && !request.precedesLoss:
+	case s.findTenant(request.tenant).hasUnacceptedLoss &&
+		!request.isExemptFromSuspension(signer.process.operator.GetLastResortTerm()):
 		return fmt.Errorf("%s signed before its tenant accepted the loss", signer.name)
 	}
 	s.recordOutput(outputPartial, signer, s.history.view, request.ledgerIndex+1)

@@ -7,7 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-func TestOnlyARunThatWasLastAssignedBeforeTheLossIsExempt(t *testing.T) {
+func TestOnlyAnEarlierRunOfAHolderWithoutTheLastResortIsExempt(t *testing.T) {
 	h := newSigningHistory()
 	assignRequest := func(digest protocol.Digest) {
 		h.observeAssignment(&message.SigningAssignment{
@@ -18,11 +18,19 @@ func TestOnlyARunThatWasLastAssignedBeforeTheLossIsExempt(t *testing.T) {
 		new(signingRequest)
 	assignRequest(earlier)
 	assignRequest(repeated)
-	h.markRunsBeforeLoss()
+	const lossTerm = 7
+	h.markRunsBeforeLoss(lossTerm)
 	assignRequest(repeated)
 	for digest, request := range h.requests {
-		if expected := digest == earlier; request.precedesLoss != expected {
-			t.Errorf("precedesLoss of request %d is %t, expected %t", digest[0], request.precedesLoss, expected)
+		for _, knownTerm := range []uint64{0, lossTerm - 1, lossTerm, lossTerm + 1} {
+			if expected := digest == earlier && knownTerm < lossTerm; request.isExemptFromSuspension(knownTerm) != expected {
+				t.Errorf("the exemption of request %d at known term %d is %t, expected %t", digest[0], knownTerm, !expected,
+					expected)
+			}
 		}
+	}
+	h.markRunsBeforeLoss(lossTerm + 1)
+	if h.requests[earlier].isExemptFromSuspension(lossTerm) || !h.requests[repeated].isExemptFromSuspension(lossTerm) {
+		t.Error("a second last resort does not exempt exactly the request that was assigned after the first")
 	}
 }

@@ -218,6 +218,8 @@ func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
 		reason = "before the latest replacement of the spending key" // Holders refuse an earlier link for the same key too.
 	case recorded.Opening == nil && vault.IsPinned():
 		reason = "before the key was pinned" // Holders refuse a record without the credential chain.
+	case first.Purpose.IsSigning() && index < v.GetLatestLoss().Index:
+		reason = "before the last resort" // Holders refuse such a record.
 	default:
 		return index, nil
 	}

@@ -45,14 +45,20 @@ func (f *fixture) newGrant(
 		Authorization: ledgertest.SignAuthorization(f.Genesis.ClusterID, signer, f.newRequest(purpose).Authorization)}
 }
 
-// certifyGrant returns the record of grant as the only entry of a log.
+// certifyGrant returns the record of grant as the last entry of a forged log. Its index and time follow every recovery,
+// so that a holder judges the grant itself.
 func (f *fixture) certifyGrant(grant *protocol.Grant) *record.CertifiedEntry {
-	entry := wire.Encode(&record.Record{Body: &record.SpendingRequest{Tenant: f.Genesis.Tenants[0].Name,
-		Authorization: grant.Authorization, Opening: grant.Opening, Approvals: grant.Approvals}})
-	checkpoint := record.Checkpoint{Size: 1, Root: protocol.Digest(tlog.RecordHash(entry))}
+	const index = 1 << 20
+	entry := wire.Encode(&record.Record{Time: record.NewTimestamp(f.ReadWallClock()),
+		Body: &record.SpendingRequest{Tenant: f.Genesis.Tenants[0].Name, Authorization: grant.Authorization,
+			Opening: grant.Opening, Approvals: grant.Approvals}})
+	var prefixRoot tlog.Hash
+	checkpoint := record.Checkpoint{Size: index + 1,
+		Root: protocol.Digest(tlog.NodeHash(prefixRoot, tlog.RecordHash(entry)))}
 	checkpoint.Approvals = ledgertest.SignAsReplicas(f.Genesis, checkpoint.ComputeDigest(f.Genesis.ClusterID),
 		protocol.RefereeCount)
-	return &record.CertifiedEntry{Checkpoint: checkpoint, Entry: entry}
+	return &record.CertifiedEntry{Checkpoint: checkpoint, Index: index, Entry: entry,
+		Proof: record.NewProof([]tlog.Hash{prefixRoot})}
 }
 
 // signOutsideLedger reports whether any holder of key answers a request by signer that no ledger holds. They must
