@@ -28,7 +28,9 @@ const (
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
+	GetLatestLoss() state.Recovery
 	GetRegistry() *state.Registry
+	GetSize() uint64
 	PlanPrune() (*record.Prune, error)
 	PlanPruneLists(request query.ListRequest) (query.ListPlan, error)
 }
@@ -61,9 +63,24 @@ func Start(scope *machine.Scope) {
 		missingChecks: make(map[protocol.OperatorID]query.MissingCheck)}
 	machine.HandleEvent(scope, p.addProblems)
 	machine.HandleEvent(scope, p.planRecords)
-	machine.HandleMessage(scope, machine.RoleOperator, func(from machine.Peer, heartbeat *message.Heartbeat) {
+	machine.HandleEvent(scope, p.discardLostChecks)
+	machine.HandleMessage(scope, machine.RoleOperator, p.recordCheck)
+}
+
+// recordCheck ignores an index of the lost ledger, which an operator reports until it has the record of a last resort.
+func (p *proposer) recordCheck(from machine.Peer, heartbeat *message.Heartbeat) {
+	if view := p.GetView(); view.GetLatestLoss().Index == 0 || heartbeat.CheckedIndex < view.GetSize() {
 		p.checkedIndices[from.Operator.ID] = max(p.checkedIndices[from.Operator.ID], heartbeat.CheckedIndex)
-	})
+	}
+}
+
+// discardLostChecks covers the indices that have arrived before the commit of a last resort.
+func (p *proposer) discardLostChecks(event machine.Committed) {
+	for _, result := range event.Results {
+		if record.GetLossyRecovery(result.Command.Body) != nil {
+			clear(p.checkedIndices)
+		}
+	}
 }
 
 func (p *proposer) planRecords(machine.MaintenanceDue) {

@@ -15,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func startCluster(t *testing.T, operatorCount int, keepsHistory bool) (c *refereetest.Cluster, publicKey []byte) {
@@ -179,4 +180,65 @@ func TestStatusNamesAnOperatorThatDelaysPruning(t *testing.T) {
 	requireNotice(false)
 	c.TakeBackup()
 	requireStoredGenerations(c, 0, 2)
+}
+
+// The operators report indices of the lost ledger to the new leader, before the last resort is certified.
+func TestChecksOfALostLedgerAllowNoPruning(t *testing.T) {
+	c, _ := startCluster(t, 4, false)
+	backup, unchecking := c.TakeBackup(), c.Genesis.Operators[0].SigningKey
+	reshareKey(c, 20)
+	c.RestoreBackup(backup)
+	c.AcceptLoss()
+	c.Intercept = func(m *refereetest.Message) {
+		if heartbeat, isHeartbeat := m.Content.(*message.Heartbeat); isHeartbeat && m.From == unchecking {
+			heartbeat.CheckedIndex = 0
+		}
+		m.IsDropped = m.From == unchecking && refereetest.HasType[*message.AcknowledgementSubmission](m)
+	}
+	reshareKey(c, 2)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 1, 2)
+
+	c.Intercept = nil
+	c.Loop.Advance(5 * time.Second)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 2)
+}
+
+// countStoredGenerations first records a backup of the pending lists.
+func countStoredGenerations(c *refereetest.Cluster) (count int) {
+	c.Loop.Advance(20 * time.Second)
+	c.TakeBackup()
+	c.Loop.Advance(5 * time.Second)
+	view := c.Leader.GetView()
+	for _, generation := range protocoltest.Require(view.FindVault(c.GetOwner("vault"))).Generations {
+		if !protocoltest.Require(view.IsPruned(generation.IssueIndex)) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestKnownIssueAbsentMemberWithholdsPruning(t *testing.T) {
+	const expectedCount = 2 // Generation 0 and the current one.
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 8,
+		Settings: machine.Settings{PruneListInterval: time.Second, LostAfter: time.Minute}})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	absent := c.GetKey(c.Leader, "vault").Descriptor.Members[0]
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == absent.SigningKey || m.To == absent.SigningKey }
+	reshareKey(c, 4)
+	for _, availability := range []record.Availability{record.AvailabilityOffline, record.AvailabilityLost} {
+		c.WaitUntil(fmt.Sprint("the member has availability ", availability), 2*time.Minute, func() bool {
+			return c.Leader.GetView().Registry.Operators[absent.Operator].Availability == availability
+		})
+		knownissue.Bug{Name: "absent-member-withholds-pruning"}.ExpectFailure(t, func() error {
+			if count := countStoredGenerations(c); count > expectedCount {
+				return fmt.Errorf("%d generations are stored at availability %v, expected %d", count, availability,
+					expectedCount)
+			}
+			return nil
+		})
+	}
+	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Genesis.Operators[absent.Operator].Name, Immediate: true}))
+	c.RequireEqual("the stored generation count after the retirement", countStoredGenerations(c), expectedCount)
 }
