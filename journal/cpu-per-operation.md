@@ -138,4 +138,6 @@ Neither remedy that we tried was kept:
 
 Those last runs do show that steal time drives this workload's limit down to 8 to 32, with sessions that take up to eight times their target. The model does not reproduce that.
 
+The model does show a low limit once it reports 80% for the pool too, which lowers the goal from 660 to 460 ms, beside 340 ms of timers. After 3 s of light honest load, and with these delays, seconds 3 to 10 had 87 and 80 keys a second for two seeds, against 124 and 123 with an idle pool. The rate was still 112 against 127 in the second half minute. `TestKnownIssueWorstCostKeepsTheLimitLow` has that case. With one pause of up to 400 ms a second, one seed fell to a limit of 15 from a cold start.
+
 The leader also read the closing record twice and verified the signature for each member's report of a late header. It now ignores reports of a header that it is proposing. In one profile of each build, with 60 operators on shared cores, `View.FindHeader` fell from 4.2 to 1.0% of the replicas' time, and the verifications from 3.1% to under 1%.

@@ -304,3 +304,27 @@ func TestKnownIssueNoisyFleetStaysBelowItsPeakRate(t *testing.T) {
 		return nil
 	})
 }
+
+// The delays are those of worst-cost on one machine, where a key took 450 ms at a limit of 28, and 650 ms at 80. The
+// utilization was about 80% at both. A busy pool's goal of 460 ms is near those timers, and the base is from before.
+func TestKnownIssueWorstCostKeepsTheLimitLow(t *testing.T) {
+	const duration, minRate = 27 * time.Second, 110
+	measureRate := func(poolPercent int) float64 {
+		m := newModel(0)
+		m.runWorkload(workload{coreCount: 32, sources: []source{{job: honestJob, flow: "large", rate: 20}}}, 3*time.Second)
+		w := newWorkload(220, job{sessionCost, 20 * time.Millisecond, 340 * time.Millisecond})
+		w.delayPerRequest = 3850 * time.Microsecond
+		w.fixedPercent, w.fixedPoolPercent, w.hiddenPercent = BusyPercent, poolPercent, 100
+		m.runWorkload(w, 3*time.Second)
+		return float64(len(m.runWorkload(w, duration).durations["large"])) / duration.Seconds()
+	}
+	if rate := measureRate(0); rate < minRate {
+		t.Fatalf("the rate beside an idle pool is %.0f a second, expected at least %d", rate, minRate)
+	}
+	knownissue.Bug{Name: "worst-cost-keeps-the-limit-low"}.ExpectFailure(t, func() error {
+		if rate := measureRate(BusyPercent); rate < minRate {
+			return fmt.Errorf("the rate beside a busy pool is %.0f a second, expected at least %d", rate, minRate)
+		}
+		return nil
+	})
+}

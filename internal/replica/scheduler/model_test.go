@@ -39,6 +39,8 @@ type workload struct {
 	pauseRate float64
 	// fixedPercent of the reported utilization does not depend on the load.
 	fixedPercent int
+	// fixedPoolPercent is the pool's reported utilization if fixedPercent is set. Zero makes the replicas the bottleneck.
+	fixedPoolPercent int
 	// extraDelay, plus delayPerRequest for each running request, stretches every fixedDelay, also one that has begun.
 	extraDelay, delayPerRequest time.Duration
 	sources                     []source
@@ -163,8 +165,8 @@ func (m *model) reportLoad(w workload) {
 	m.RecordUtilization(m.nextPercent)
 	if w.fixedPercent == 0 {
 		m.RecordPoolUtilization(m.nextPercent)
-	} else { // The replicas are the bottleneck.
-		m.RecordPoolUtilization(0)
+	} else {
+		m.RecordPoolUtilization(w.fixedPoolPercent)
 	}
 	percent := int(m.busyTime) * (100 - w.hiddenPercent) / int(reportInterval) / w.coreCount
 	percent = w.fixedPercent + percent*(100-w.fixedPercent)/100
