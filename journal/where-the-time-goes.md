@@ -184,13 +184,49 @@ The leader, a worker and a pool machine were killed under `accusation-flood`, an
 
 Repair had 5 to 30 sessions open on machines C. Its pacing aims at a utilization of 76%, which the replicas' fixed cost per batch reaches at a low rate.
 
-## What stands in the way
-
-1. **The replicas are again the busiest,** at 69 to 89% of their cores for 516 keys a second. No part dominates. A follower's busy time is 23% Pebble, 22% the tunnel and kernel threads, 11% the VRF, 9% signatures, 7% links and 4% the API. The largest step left is a smaller record: it has 14 KB, is written four times, and the leader sends it four times.
-2. **The last third of the rate costs the p99.** Batching adds about 120 ms, and a key waits for the slowest of its 21 honest members, its two workers and their replicas. Some pool machines lose half of their time to other guests, so the mean passes 660 ms before the replicas are full. Admission stops there.
-3. **Sending dominates an unloaded key:** 57 to 74 ms, where its round trips need 10. Streaming to the verifier did not visibly change that.
-4. **With silent members, timers are 243 of 350 ms.** [No overlap](serial-timers.md) that keeps the promises is known.
-
 ## The final fleet test
 
-One machine cannot show whether two-core replicas reach 1,000 keys a second, whether returning replicas still delay requests, or whether repair now uses such a fleet's spare capacity. The same 157 machines answer each question three times.
+One machine cannot show whether two-core replicas reach 1,000 keys a second, whether returning replicas still delay requests, or whether repair now uses such a fleet's spare capacity. The same 157 machines answered each question three times, at b3f48875. [Scaling](../docs/scaling.md#with-workers) has the results.
+
+- **The rate is 428, 678 and 548 keys a second.** The same build on the same machines varies by a factor of 1.6 within ten minutes. In the slowest run two replicas lost 18 and 30% to other guests, and the leader changed once. We did not run the previous build beside it, so the step from 364 and 516 is not shown to be a gain.
+- **Returning replicas no longer delay requests:** 1.0 to 1.4 s instead of 6.9. Only one replica returned this time, where two had before.
+- **The death of ten pool machines now causes the slowest requests.** The leader aborted 49 to 168 sessions in those runs. With ten flooding members, one more dead member exceeds the fault limit. Earlier runs killed one machine.
+- **Repair rose from 115 to 346-412 reshares a second,** with the replicas at about 90%. Two changes landed together, the pacing and the shared packets of confirmations, so neither has a gain of its own on the fleet. Creates beside it take about 0.5 s instead of 0.08. Shares were audited before the repairs, and not after them.
+
+| | `accusation-flood`, 8 a second | `worst-delay`, 8 a second | `accusation-flood`, 600 outstanding |
+|---|---|---|---|
+| Keys traced | 122 | 166 | 1,119 |
+| **Result; limit** | **p50 105, p99 215 ms; 29** | **p50 353, p99 1,009 ms; 304** | **501 a second; 940** |
+| *Half; 90%; all of the machines had finished, in ms, for the typical key (for the slowest 1%)* | | | |
+| A worker has the session | 13 (44) | 15 (54) | 208 (1,891) |
+| Dealings arrived | 18; 21; 28 (49; 51; 66) | 21; 43; 50 (59; 93; 233) | 230; 236; 340 (2,030) |
+| Acknowledgements arrived | 34; 37; 44 (61; 64; 106) | 54; 59; 66 (110; 116; 491) | 293; 305; 410 (2,095) |
+| Justifications arrived | 45; 48; 53 (91; 95; 120) | 102; 136; 239 (524; 527; 946) | 326; 343; 469 (2,196) |
+| The draft is final | 60 (132) | 313 (974) | 496 (2,207) |
+| *The critical path, in mean ms, for the fastest 90% (for the slowest 1%)* | | | |
+| Computing | 14 (24) | 16 (173) | 96 (46) |
+| Sending | 75 (86) | 63 (439) | 167 (363) |
+| On disk | 6 (10) | 15 (182) | 60 (18) |
+| Waiting for a core or an event loop | 5 (8) | 9 (138) | 86 (152) |
+| Waiting for timers, admission or other keys | 5 (88) | 249 (116) | 606 (1,952) |
+| *The median machine's time, in percent: user; kernel; other guests; idle* | | | |
+| Replicas | 7; 16; 10; 68 | 8; 22; 21; 43 | 30; 26; 10; 30 |
+| Workers | 2; 5; 2; 91 | 2; 5; 2; 90 | 21; 14; 4; 58 |
+| Pool machines | 1; 4; 2; 93 | 2; 5; 2; 90 | 11; 13; 2; 74 |
+| Why the last were last | A timer on one replica, after the draft | One pool machine's links, disk and cores together. It lost 59% to other guests in the next run | Admission |
+
+The first column is of a pool that had exchanged its pads, unlike in the previous table.
+
+## What stands in the way
+
+1. **The replicas are the busiest role,** at 63 to 76% of their cores for 678 keys a second, besides up to 8% for other guests. Full replicas would give about 850. No part dominates:
+
+   | share of the busy time, % | tunnel and kernel threads | links | Pebble | API | signatures | VRF | garbage collection | other |
+   |---|---|---|---|---|---|---|---|---|
+   | Leader | 22 | 19 | 13 | 10 | 9 | 6 | 6 | 15 |
+   | Follower | 26 | 14 | 17 | 3 | 8 | 9 | 3 | 20 |
+
+   The largest step left is a smaller record: it has 14 KB, is written four times, and the leader sends it four times. We tried [batching](light-leader.md), [fewer packets and the workers' duties](replica-traffic.md), and larger replicas.
+2. **The last part of the rate costs the p99.** Batching adds about 120 ms, and a key waits for the slowest of its 21 honest members, its two workers and their replicas. Some pool machines lose half of their time to other guests, so the mean passes 660 ms before the replicas are full. Admission stops there.
+3. **Sending dominates an unloaded key:** 63 to 75 ms, where its round trips need 10. Streaming to the verifier did not visibly change that.
+4. **With silent members, timers are 231 of 354 ms.** [No overlap](serial-timers.md) that keeps the promises is known.
