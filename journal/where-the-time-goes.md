@@ -219,7 +219,7 @@ The first column is of a pool that had exchanged its pads, unlike in the previou
 
 ## What stands in the way
 
-1. **The replicas are the busiest role,** at 63 to 76% of their cores for 678 keys a second, besides up to 8% for other guests. Full replicas would give about 850. No part dominates:
+1. **The replicas are the busiest role,** at 61 to 76% of their cores for 678 keys a second, besides up to 8% for other guests. Full replicas would give about 820. No part dominates:
 
    | share of the busy time, % | tunnel and kernel threads | links | Pebble | API | signatures | VRF | garbage collection | other |
    |---|---|---|---|---|---|---|---|---|
