@@ -6,6 +6,135 @@ Signed pads, workers and the new admission have outdated these measurements. [Pe
 
 300 operators on 32 AMD EPYC vCPUs, with 70% secp256k1, measured by `scripts/measure.sh`.
 
+### Throughput before the last fixes
+
+```sh
+CGO_ENABLED=0 go build -o bin/ ./cmd/...
+DURATION=10 scripts/measure.sh flood mixed
+DURATION=10 scripts/measure.sh selectively-silent reshare:256
+DURATION=10 scripts/measure.sh worst-cost 10-flood reshare-absent
+```
+
+Each workload ran three times for 10 s, each time after a run of the previous release, c5569bf2, with the same flags. The first `measure.sh` command ran at commit 100866cf, the second at 222ab9b2, and the third at 9f075bd0. The client keeps 256 requests outstanding, or 512 in `selectively-silent`. Reshares are of Ed25519 keys, and each counts as a key.
+
+| workload | faulty members | warm-up, s |
+|---|---|---|
+| `flood` | Ten in every committee accuse every honest dealer | 15 |
+| `selectively-silent` | Ten in every committee do not deal, but answer the referee's probes, and so stay in the draw | 15 |
+| `worst-cost` | Ten in every committee use the costliest behavior that a [search](signed-pads.md) found. Each release runs its own | 15 |
+| `10-flood` | Ten of the 300 operators always flood | 15 |
+| `mixed` | None | 5 |
+| `reshare` | None | 12 |
+| `reshare-absent` | Ten in both committees are `selectively-silent` | 16 |
+
+The operators exchange their first [pads](../docs/signed-pads.md) during the warm-up.
+
+| workload | thousand keys an hour | at c5569bf2 | ratio of medians | ratio in each pair | target |
+|---|---|---|---|---|---|
+| `flood` | 716; 929; 865 | 181; 207; 207 | 4.18 | 3.96; 4.48; 4.18 | 3 |
+| `selectively-silent` | 692; 954; 921 | 237; 262; 273 | 3.52 | 2.92; 3.65; 3.38 | 3, **missed in one pair** |
+| `worst-cost` | 455; 517; 310 | 109; 137; 134 | 3.40 | 4.18; 3.78; 2.31 | 3, **missed in one pair** |
+| `10-flood` | 1,050; 1,239; 1,179 | 268; 382; 379 | 3.11 | 3.92; 3.25; 3.11 | 2.5 |
+| `mixed` | 1,286; 1,451; 1,383 | 653; 706; 742 | 1.96 | 1.97; 2.06; 1.86 | **Missed:** 2.5 |
+| `reshare` | 816; 898; 939 | 467; 493; 492 | 1.82 | 1.75; 1.82; 1.91 | **Missed:** 2 |
+| `reshare-absent` | 422; 499; 508 | 128; 177; 194 | 2.82 | 3.30; 2.82; 2.62 | 2 |
+
+| workload | p50, s | p99, s | CPU per key, ms | of that on replicas | CPU per key at c5569bf2 | steal time, % | at c5569bf2 |
+|---|---|---|---|---|---|---|---|
+| `flood` | 1.7; 1.2; 1.3 | 2.5; 1.7; 2.0 | 122; 100; 105 | 49; 39; 42 | 494; 446; 446 | 1; 0; 0 | 4; 2; 0 |
+| `selectively-silent` | 3.1; 2.8; 2.8 | 5.4; 3.7; 3.9 | 114; 92; 93 | 48; 38; 39 | 384; 355; 347 | 1; 0; 0 | 4; 2; 0 |
+| `worst-cost` | 2.6; 2.2; 3.4 | 3.8; 3.6; 7.3 | 201; 179; 267 | 76; 67; 106 | 753; 642; 680 | 1; 0; 0 | 5; 0; 0 |
+| `10-flood` | 0.9; 0.8; 0.8 | 1.8; 1.8; 1.6 | 86; 74; 80 | 35; 30; 32 | 298; 236; 245 | 2; 0; 0 | 9; 0; 0 |
+| `mixed` | 0.7; 0.6; 0.7 | 1.8; 1.3; 1.3 | 71; 63; 65 | 28; 25; 26 | 131; 124; 120 | 1; 0; 0 | 1; 0; 0 |
+| `reshare` | 1.3; 1.1; 1.1 | 2.3; 1.9; 1.8 | 108; 102; 97 | 44; 41; 39 | 186; 179; 182 | 1; 0; 0 | 0; 0; 0 |
+| `reshare-absent` | 3.1; 1.8; 1.7 | 6.6; 4.5; 4.3 | 188; 158; 159 | 80; 69; 69 | 664; 523; 483 | 4; 0; 0 | 10; 0; 0 |
+
+No run had a violation or an unissued key. The first pair of each workload with faulty members favors this release, because c5569bf2 had more steal time. The third run of `worst-cost` had no steal time, and the cause of its low rate is unknown. In `reshare-absent`, the figures of c5569bf2 include some creates of the warm-up that finished late.
+
+`honest_exclusion_fraction` is the share of honest dealers that were left out of keys. The testbed does not measure it for reshares.
+
+| workload | honest dealers left out, % | at c5569bf2 | target |
+|---|---|---|---|
+| `flood`, `selectively-silent`, `worst-cost` | 0 in every run | 0 in every run | 0 under a flood |
+| `10-flood` | 0.063; 0.018; 0.035 | 0.003; 0.035; 0.010 | **Missed:** 0 |
+| `mixed` | 0.028; 0; 0.002 | 0; 0; 0 | |
+
+With ten faulty members in every committee, at most 0.3% of the justifications needed encryptions instead of pads, and in `10-flood` at most 1.7%.
+
+A key takes about 10 KB of each replica's ledger, or 13 to 16 KB with a dispute in every committee.
+
+### Latency before the last fixes
+
+```sh
+scripts/measure.sh peak-worst-delay
+```
+
+Poisson arrivals for 120 s on a new cluster, with 10 faulty members per committee. `worst-delay` is
+the slowest collusion that a [search](serial-timers.md) found. The grace period and the
+complaint window are 275 ms of its time. A run has 136 keys, so the p99 is the second slowest.
+
+This release ran twice, at commit d5f37d66 and without steal time. The three runs of c5569bf2 did not alternate with those, and use its own `worst-delay`.
+
+| figure | this release | c5569bf2 | target |
+|---|---|---|---|
+| p50, ms | 307; 306 | 324; 320; 320 | |
+| p99, ms | 338; 328 | 354; 349; 344 | 330, **missed in one run** |
+| Slowest, ms | 342; 329 | 356; 350; 349 | |
+
+At that rate, a new pool exchanges pads slowly: 27 to 28% of the justifications needed encryptions. At 10 keys a second on a new pool, the p99 was 345; 345; 492 ms, in [three runs](serial-timers.md) shortly before commit fd7d6e16, of which the last had 2% steal time.
+
+With everyone honest, the median was 52 to 55 ms, or 662 to 667 ms with a round trip of 80 ms. That is three runs of `peak-honest` and `peak-round-trip` with 21 keys each, at commit 5025d888, before signed pads and workers.
+
+### Schnorr signatures before the last fixes
+
+```sh
+DURATION=10 scripts/measure.sh sign:256
+```
+
+Schnorr signatures with 100 keys and 256 outstanding requests, in three runs at commit 222ab9b2, each after a run of c5569bf2. No signature failed.
+
+| figure | this release | c5569bf2 | ratio of medians | target |
+|---|---|---|---|---|
+| Signatures a second | 699; 931; 998 | 627; 649; 641 | 1.45 | **Missed:** 1.5 |
+| CPU each, ms | 34; 27; 26 | 39; 37; 39 | 0.71 | |
+| p50, ms | 346; 261; 249 | 394; 380; 391 | 0.67 | |
+| p99, ms | 795; 567; 476 | 686; 692; 651 | 0.83 | |
+| Steal time, % | 5; 0; 0 | 0; 0; 0 | | |
+
+### ECDSA before the last fixes
+
+Semicolons separate three runs, each after a run of commit 324f5ae0 with the same flags. [The journal](ecdsa-latency.md) has those too.
+
+```sh
+bench="bin/keyforge-testbed bench --sign --scheme ecdsa --report report.json"
+$bench --warmup 44s --duration 10s --dir cluster
+$bench --operators 31 --signatures-per-second 2 --duration 16s
+$bench --operators 31 --signatures-per-second 2 --duration 6s --faulty-operators 10 --fault-mode force-resets
+$bench --operators 40 --concurrency 1 --duration 6s --faulty-per-committee 10 --fault-mode delay-signing
+$bench --operators 40 --concurrency 1 --duration 8s --faulty-per-committee 10 --fault-mode malformed-signing
+scripts/measure.sh ecdsa-flood
+```
+
+The first command ran at commit fdb4b2dc, with 300 new operators, 100 keys and 32 outstanding requests. Steal time was at most 0.9%.
+
+| at saturation | signatures a second | CPU each, ms | target |
+|---|---|---|---|
+| From 44 to 54 s | 26.9; 25.8; 27.2 | 1,037; 1,059; 1,028 | 25 |
+| From 5 to 35 s, while the pool [exchanges its setups](../docs/ecdsa.md#limits) | 15.7; 15.4; 15.3 | | **Missed:** 25 |
+
+The second row counts the request IDs in the operators' `signed` log lines. Its interval is the one that `bench` measures by default.
+
+The next four ran with the changes of commit 71174c7c, after the default warm-up of 5 s. With so few signatures, the slowest one stands for the p99. **Steal time was high in most runs,** and lengthens every round.
+
+| at a low load | signatures | p50, ms | slowest, ms | steal time, % | target for the p99 |
+|---|---|---|---|---|---|
+| 31 honest operators, with 2 requests a second, which overlap | 34 each | 78; 236; 85 | 161; 1,494; 158 | 0; 22; 3 | **Missed:** 150 |
+| Ten of them `force-resets` | 14 each | 91; 90; 100 | 201; 148; 189 | 1; 2; 2 | 1,500 |
+| 40 operators, one request at a time, and ten other members of each key `delay-signing` | 8; 6; 10 | 881; 818; 637 | 1,454; 1,843; 1,605 | 7; 14; 18 | **Missed in two runs:** 1,500 |
+| The same with `malformed-signing` | 6; 12; 6 | 1,534; 461; 1,475 | 2,126; 1,790; 2,107 | 27; 15; 15 | **Missed:** 1,500 |
+
+Coordinators learn to avoid operators that are always faulty, which does not help in the last two rows. During the warm-up, a new pool's slowest signature against `force-resets` took its coordinator 0.76; 1.12; 0.98 s.
+
 ### Signed pads and workers, before the last CPU and admission changes
 
 ```sh
