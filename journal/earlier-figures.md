@@ -6,6 +6,42 @@ Signed pads, workers and the new admission have outdated these measurements. [Pe
 
 300 operators on 32 AMD EPYC vCPUs, with 70% secp256k1, measured by `scripts/measure.sh`.
 
+### The runs behind the current figures
+
+Each run followed one of c5569bf2 with the same flags, and none was repeated or discarded. `flood`, `worst-cost`, `selectively-silent` and `peak-worst-delay` ran at commit 8bb6da64, and the others at e133697b. Closed loops ran for 10 s.
+
+| workload | thousand keys an hour | at c5569bf2 | ratio in each pair | steal time, % | at c5569bf2 |
+|---|---|---|---|---|---|
+| `flood` | 810; 887; 897 | 197; 224; 220 | 4.10; 3.95; 4.08 | 0; 0; 0 | 1; 0; 0 |
+| `selectively-silent` | 968; 978; 897 | 265; 270; 294 | 3.66; 3.62; 3.05 | 0; 0; 0 | 1; 0; 0 |
+| `worst-cost` | 337; 508; 492 | 126; 136; 133 | 2.66; 3.72; 3.70 | 0; 0; 0 | 1; 0; 0 |
+| `10-flood` | 1,059; 1,071; 1,141 | 312; 365; 365 | 3.39; 2.93; 3.13 | 0; 0; 0 | 4; 0; 0 |
+| `mixed` | 1,285; 1,333; 1,426 | 546; 699; 725 | 2.35; 1.91; 1.97 | 1; 0; 0 | 5; 0; 0 |
+| `reshare:256` | 920; 861; 917 | 442; 472; 472 | 2.08; 1.82; 1.94 | 0; 0; 0 | 2; 0; 0 |
+| `reshare-absent` | 446; 429; 467 | 158; 164; 176 | 2.82; 2.62; 2.66 | 0; 0; 0 | 1; 1; 0 |
+| `sign:256`, in signatures a second | 1,001; 1,034; 999 | 585; 603; 655 | 1.71; 1.71; 1.52 | 0; 0; 0 | 1; 0; 0 |
+
+| workload | p50, ms | p99, ms | CPU each, ms | of that on replicas | CPU each at c5569bf2 |
+|---|---|---|---|---|---|
+| `flood` | 1,471; 1,290; 1,212 | 2,103; 1,910; 1,819 | 110; 104; 101 | 43; 41; 40 | 466; 421; 431 |
+| `selectively-silent` | 2,817; 2,666; 2,863 | 3,652; 3,679; 4,110 | 92; 91; 94 | 38; 37; 39 | 353; 349; 322 |
+| `worst-cost` | 3,882; 2,275; 2,465 | 5,153; 3,409; 3,504 | 256; 184; 189 | 99; 70; 71 | 696; 657; 679 |
+| `10-flood` | 901; 922; 867 | 1,667; 1,541; 1,391 | 86; 85; 82 | 35; 34; 33 | 279; 254; 253 |
+| `mixed` | 660; 671; 630 | 1,408; 1,282; 1,255 | 67; 65; 64 | 27; 26; 25 | 150; 128; 123 |
+| `reshare:256` | 1,100; 1,138; 1,082 | 1,949; 2,227; 1,771 | 99; 105; 99 | 40; 42; 40 | 194; 190; 188 |
+| `reshare-absent` | 1,926; 1,882; 1,826 | 5,128; 5,388; 4,773 | 177; 176; 170 | 79; 77; 73 | 582; 558; 532 |
+| `sign:256` | 243; 238; 245 | 502; 481; 497 | 25; 25; 26 | 3; 3; 3 | 41; 40; 38 |
+
+The slow run of `worst-cost` had at most 57 concurrent sessions, and the others 107 and 95, which fits a [low admission limit](cpu-per-operation.md#the-slow-runs-of-worst-cost). `10-flood` left out 0.033; 0.042; 0.004% of the honest dealers, and 0; 0; 0.011% at c5569bf2. In `reshare-absent`, the figures of c5569bf2 include some creates of the warm-up that finished late.
+
+| `peak-worst-delay`, with 0% steal time | this release | c5569bf2 |
+|---|---|---|
+| p50, ms | 304; 304; 303 | 325; 321; 323 |
+| p99, ms | 327; 327; 320 | 357; 343; 352 |
+| Slowest, ms | 328; 332; 343 | 370; 364; 354 |
+
+c5569bf2 exceeded the scenario's limit of 350 ms in two runs.
+
 ### Throughput before the last fixes
 
 ```sh
