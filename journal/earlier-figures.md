@@ -1,6 +1,6 @@
 # Figures of earlier designs
 
-Signed pads, workers and the new admission have outdated these measurements. [Performance](../docs/performance.md) and [Scaling](../docs/scaling.md) have the current ones. "This release" means the commit that a section names. Semicolons separate runs.
+Signed pads, workers and the new admission have outdated these measurements. [Performance](../docs/performance.md) and [Scaling](../docs/scaling.md) have the current ones, and the first section has the individual runs behind the former. "This release" means the commit that a section names. Semicolons separate runs.
 
 ## One machine
 
@@ -41,6 +41,19 @@ The slow run of `worst-cost` had at most 57 concurrent sessions, and the others 
 | Slowest, ms | 328; 332; 343 | 370; 364; 354 |
 
 c5569bf2 exceeded the scenario's limit of 350 ms in two runs.
+
+The ECDSA workloads ran for 12 s at commit e133697b, each after a run of 324f5ae0, because c5569bf2 has no ECDSA. Steal time was 0% in every run. Saturation and `force-resets` were not measured again, and [their runs](ecdsa-latency.md#results) are earlier.
+
+| workload | commit | signatures | p50, ms | slowest, ms | CPU each, ms |
+|---|---|---|---|---|---|
+| `ecdsa-idle` | e133697b | 28; 28; 28 | 78; 75; 83 | 155; 157; 154 | 1,088; 1,086; 1,143 |
+| | 324f5ae0 | 28; 28; 28 | 99; 98; 103 | 191; 182; 190 | 976; 960; 1,017 |
+| `ecdsa-first-delay-signing` | e133697b | 21; 23; 23 | 528; 80; 146 | 1,192; 1,226; 1,217 | 4,564; 4,110; 4,255 |
+| | 324f5ae0 | 23; 20; 31 | 196; 667; 94 | 1,321; 1,343; 1,339 | 3,311; 3,804; 2,562 |
+| `ecdsa-first-malformed-signing` | e133697b | 19; 16; 16 | 376; 644; 989 | 1,421; 1,639; 1,800 | 6,994; 7,074; 7,755 |
+| | 324f5ae0 | 10; 10; 11 | 1,335; 1,163; 1,321 | 1,940; 2,033; 1,813 | 9,697; 9,347; 8,892 |
+
+The median CPU time per signature rose by 11% with everyone honest, and by 29% under `delay-signing`. The cause was not examined.
 
 ### Throughput before the last fixes
 
