@@ -852,9 +852,28 @@ Reviewed by a model that wrote none of them. No scenario, limit or seed has chan
 
 ### From da279573 to 8bb6da64
 
-Reviewed by a model that wrote none of them. `TestPreparedCredentialsChangeNoVerdict` was deleted with its function, and no other test changed. That model also read 30a66c1e, 48a78510, 0b437dae, ab8acd8c and 0ef81d5c, and found [one bug](bugs/lost-checks-allow-pruning.md). It then made these changes, which nobody else has reviewed:
+Reviewed by a model that wrote none of them. `TestPreparedCredentialsChangeNoVerdict` was deleted with its function, and no other test changed. That model also read 30a66c1e, 48a78510, 0b437dae, ab8acd8c and 0ef81d5c, and found [one bug](bugs/lost-checks-allow-pruning.md). It then made these changes, which [another model has reviewed](#62bdc8ba-and-256baa1a):
 
 | test | change |
 |---|---|
 | The simulation's check of a suspended tenant's signatures, and its `TestOnlyARunThatWasLastAssignedBeforeTheLossIsExempt` | Stricter: it [exempts only a holder](bugs/simulation-rejects-an-earlier-run.md) that the last resort has not reached. The test is now `TestOnlyAnEarlierRunOfAHolderWithoutTheLastResortIsExempt` |
 | The forged requests of `signingservice` (`certifyGrant`) | They had index 0 and time 0, for which a holder now refuses any request after a last resort. They have a high index and the current time, so that holders still judge the grant |
+
+### 62bdc8ba and 256baa1a
+
+Reviewed by reading, by a model that wrote none of them. It found no lost data, no wrong answer and no reuse of a nonce. No scenario, limit or seed has changed.
+
+| change | verdict |
+|---|---|
+| The simulation's check of a suspended tenant's signatures | Stricter: each exempt signature was exempt before. It asks the holder itself whether the last resort has arrived, so it would excuse one that ignores both messages. `TestHoldersEndAndRefuseEarlierRunsOnceTheyKnowOfTheLastResort` covers that |
+| `certifyGrant` | As strict. `requireOnlyTenantSigns` still has a control case that must sign with the same index and time |
+| Holders discard their runs | Accepted. It is the path of an eviction, which erases the nonce. A pending lookup or ECDSA answer then sends nothing, and a new run draws new randomness |
+| Holders stop at the fence | Accepted. It needs a quorum of the current administrators, so nobody can forge it, and a repetition has no effect. Each replica repeats the certified record at every connection and every 10 s, which ends the stop |
+| Holders compare times | Accepted. A leader that postdates the last resort blocks only requests that are in flight at that time. One that backdates it lets a lost request sign until its authorization expires, which is a stated power of a compromised replica. A holder with a slow clock does so too, which the manual now says |
+| The referee refuses earlier request IDs | Accepted. Only a query has changed, so stored ledgers replay as before. The promise check repeated no ID across a last resort, and now does (D13) |
+| The leader forgets checked indices | Accepted, with the gap below |
+
+Two gaps remain. Neither was reproduced:
+
+- **An unused last resort.** The dry run of `referee recover` sends the signed action to every replica. A compromised one could already stop the witnesses with it, until the next recovery. It can now also stop only signatures, by sending it to the operators that are no witnesses, and only their logs show that. The manual now states this limit.
+- **A checked index of the lost ledger** still counts if it is below the size of the new ledger, and reaches the leader after the commit, before the operator has the certified record. A replica sends that record before its announcement, so an operator that returns later is affected only while no replica has proved the record since its start. The leader could then prune a disputed generation that this operator has not checked. No key depends on such an entry. Closing the gap needs the recovery's term in each heartbeat.

@@ -19,6 +19,7 @@ from recording.audit import Audit, sample_keys
 from recording.client import Identity
 from recording.disasters import Disasters
 from recording.monitors import record_ledger
+from recording.sign_request import SignRequest
 from recording.tenants import Link, Tenant
 from recording.threads import AbortedRunError, Loop, map_in_parallel
 
@@ -147,6 +148,37 @@ class LastResort:
         request = dataclasses.replace(request, link=link or request.link)
         return self.signing_load.sign_with_api(request, timeout, may_abandon=False)
 
+    def sign_once_per_tenant(self, signing_keys: list[Key]) -> list[SignRequest]:
+        keys = {key.tenant: key for key in signing_keys if key.scheme == "schnorr"}
+        requests = list(map(self.signing_load.create_request, keys.values()))
+        calls = list(map(self.send_request, requests))
+        self.run.record_expectation(
+            "S14", "each enrolled tenant signs", [call.message for call in calls if call.code != "ok"]
+        )
+        return requests
+
+    def send_request(self, request: SignRequest) -> Call:
+        """Authorize request with its tenant's current spending key."""
+        request = dataclasses.replace(request, link=request.tenant.link or request.link)
+        return self.signing_load.sign_with_api(request, 240, may_abandon=False)
+
+    def check_request_ids(self, kept_requests: list[SignRequest], lost_requests: list[SignRequest]) -> None:
+        """The referee also refuses a kept ID that has expired, or whose spending key has been replaced."""
+        for call in map(self.send_request, kept_requests):
+            self.run.write_note(f"a kept request ID of {call.tenant}: {call.code} {call.message}")
+            self.run.record_expectation(
+                "D13",
+                f"a request ID of {call.tenant} that the last resort has kept is refused",
+                (call.code != "failed_precondition" or "use a new request ID" not in call.message)
+                and f"{call.code} {call.message}",
+            )
+        for call in map(self.send_request, lost_requests):
+            self.run.record_expectation(
+                "D13",
+                f"a request ID of {call.tenant} that the last resort has lost signs again",
+                (call.code != "ok" or not verify_signature(call)) and f"{call.code} {call.message}",
+            )
+
     def check_suspension(self, tenant: Tenant, signing_keys: list[Key]) -> None:
         calls = [self.vault_load.create_key(tenant, "lost", "ed25519")]
         calls += [self.sign_message(key, timeout=20) for key in signing_keys[:1]]
@@ -239,14 +271,16 @@ class LastResort:
 
     def run_steps(self) -> None:
         saved_keys = self.list_keys()
+        signing_keys = [key for key, state in saved_keys.values() if state == "open" and self.tenants[key.tenant].link]
+        kept_requests = self.sign_once_per_tenant(signing_keys)
         self.extend_archive()
+        lost_requests = self.sign_once_per_tenant(signing_keys)
         enrolled_tenants = [tenant for tenant in self.tenants.values() if tenant.link]
         self.commit_lost_records()
         for tenant in set(self.tenants.values()) - set(enrolled_tenants):  # Its enrollment may be lost.
             tenant.link = None
         links = {tenant: tenant.link for tenant in self.tenants.values() if tenant.link}
         lost_keys = [key for public_key, (key, _) in self.list_keys().items() if public_key not in saved_keys]
-        signing_keys = [key for key, state in saved_keys.values() if state == "open" and self.tenants[key.tenant].link]
         self.destroy_and_recover()
         self.reset_operators()
         self.audit.operators = self.run.list_honest_operators()
@@ -261,6 +295,7 @@ class LastResort:
             self.accept_loss(tenant, lost_keys)
             if tenant in links:
                 self.check_links(tenant, links[tenant], own_keys)
+        self.check_request_ids(kept_requests, lost_requests)
         lost_keys = [key for key in lost_keys if key.vault_id == "lost"]
         map_in_parallel(self.replace_key, lost_keys)
         self.check_signatures(signing_keys)
