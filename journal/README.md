@@ -184,6 +184,7 @@ Each file records one design decision: the problem, the options with their figur
 | entry | topic | superseded in part by |
 |---|---|---|
 | [manual](manual.md) | The manual, and a trial from the release archive | |
+| [scenario-runs](scenario-runs.md) | Every scenario on the final design, and the tests on two cores | |
 | [guide-check](guide-check.md) | The operating guides followed literally, under systemd | |
 | [testbed](testbed.md) | The testbed | |
 | [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | [simulation-of-witnesses](simulation-of-witnesses.md) |

@@ -497,3 +497,19 @@ about 0.6 cores and 380 MB, and has 8.7 GiB.
 
 That is one run, with mostly Ed25519 keys. With protocol version 2, a wiped 8-core replica copied a million keys from
 its peers in 165 s under load.
+
+## Summary of the runs on separate machines
+
+These releases had no witnesses, signed pads or workers.
+
+| workload | result | target |
+|---|---|---|
+| The leader, a follower or a pool machine is killed, paused or partitioned, at 4,000 keys an hour | The slowest request took 95 to 504 ms, and up to 1,545 ms at 20 keys a second | 700 ms |
+| The leader's disk is slow or frozen, or its link is slow and lossy | The slowest request took 329 to 1,415 ms | 3,000 ms |
+| 700 ms of delay on one pool machine of twelve, at saturation | 79 to 107% of the healthy rate | 80%, **missed** in one run of five |
+| Three sites with round trips of 70 to 200 ms | p99 608 to 647 ms, or 723 to 780 ms with 0.1% packet loss. Witnessing has since added a round trip | 650 and 800 ms |
+| 20,000 linearizable reads a second, beside creates | p99 108 ms | 20 ms, **missed** |
+| 3,000 operators on 1,000 machines, of which ten are dead and ten slow | p99 660 ms at 4,000 keys an hour | 350 ms, **missed** |
+| The same in a burst of 30 s | 1,316,000 keys an hour | 1,000,000 |
+| Thirty minutes at saturation, with 48 random faults | All 830,827 keys were issued. No replica exceeded 873 MB | |
+| A restore of 1,001,320 keys on 8 cores, without verifying them | 415 s and 321 MiB | 600 s |
