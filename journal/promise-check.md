@@ -112,6 +112,27 @@ As a control, witnesses were built without the sync of appended pieces. With `--
 
 **A wrong guess.** The index of addresses keeps its position in memory, and a recovery replaces a running replica's ledger, so new keys seemed to stay unindexed. On real processes, that replica refuses any ledger that does not extend its own.
 
+### The check after the last fixes
+
+A model that wrote none of the product ran these seeds on the programs of e133697b, with the checker's new promise D13. Each ran once. The first four started together on 32 shared cores, whose load rose from 85 to 495. Seed 5005 was added after 5004 had ended early, and does not replace it. The counts exclude the last resort.
+
+**In 40,975 calls with 197 faults, nothing acknowledged was lost outside the last resort, and no response was wrong. Seed 5004 failed, because three replicas started too slowly for `referee recover`.** No rule was changed.
+
+| seed | setting | disasters | calls | keys and reshares | signatures (ECDSA) | pruned entries | faults | during relay | plants reported | reports |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5001 | `--plant` | `isolated_referee`, `whole_cluster` | 10,985 | 654 | 517 (35) | 512 | 58 | 0 | 99 of 99 | A |
+| 5002 | `--plant`, relay from 8 sessions a second, 3 outstanding creates | `isolated_referee`, `killed_restore` | 12,441 | 2,508 | 561 (36) | 1,792 | 65 | 51 | 99 of 99 | |
+| 5003 | Upgrade, power loss, last resort, phases of 15 s | `whole_cluster` | 5,176 | 476 | 254 (8) | 512 | 28 | 0 | | |
+| 5004 | The same | `whole_cluster` | 5,286 | 506 | 301 (6) | 384 | 26 | 0 | | **B** |
+| 5005 | The same | `whole_cluster` | 7,087 | 426 | 359 (12) | 128 | 20 | 0 | | |
+
+| | report | outcome |
+|---|---|---|
+| A | One key lacks an honest dealer, although no fault preceded it | The known issue of saturation, with a label |
+| B | `D10/expectation`: in the disaster that follows the last resort, `referee recover` exited with status 1, because three replicas refused its connections for 10 s | **No stated limit.** Both restores had returned every acknowledged entry. The tool waits only for `/livez`, which answers before a replica opens its store. Those three had logged nothing when the run ended, 11 s after their start. The other two logged their first lines after 9 s, and 2 ms apart. So the inferred cause is a stall of their common loop device: the host had 7.9 GB of dirty pages soon afterwards. It was not reproduced. The command is safe to repeat, but the tool ends the run, so this seed lacks the later signatures, the export of lost keys and the last verification of the ledger |
+
+Each of the nine request IDs that a last resort had lost signed again, and each of the nine kept ones was refused. Only one of those refusals, in seed 5005, named the last resort. For the other eight, the load had also replaced the spending key, which the referee checks first.
+
 ## Protocol version 6
 
 A model that wrote none of the product ported the Python recorder and checker of version 5, which are outside the repository. The same model reviewed the tests, and made [one fix](bugs/reset-keeps-lost-sharing.md). Nobody has reviewed the port.
