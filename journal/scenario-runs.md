@@ -6,7 +6,7 @@
 
 ## Three misses
 
-- **`slowness-70-percent` left out 4.1% of the honest dealers,** where the previous single run had 0.56%. The mean latency was 80 ms for 18 s, then 0.5 to 3.2 s for 18 s, and then 100 ms again. A second run beside other work met the limit, at a lower rate. We guess that a short delay made many members late, whose disputes and exchanges of pads then kept the pool's 8 cores full. That is not traced.
+- **`slowness-70-percent` left out 4.1% of the honest dealers,** where the previous single run had 0.56%. The mean latency was 80 ms for 18 s, then 0.5 to 3.2 s for 18 s, and then 100 ms again. In three more runs on a quiet machine it left out 0.01; 1.5; 1.5%, at 181, 265 and 281 thousand keys an hour. Alternating with those, 324f5ae0 left out 0; 2.4; 0% at 75, 269 and 235. So both builds fail from about 265,000, and the scenario's first phase decides the offered rate. We guess that a short delay made many members late, whose disputes and exchanges of pads then kept the pool's 8 cores full. That is not traced.
 - **`slow-machine-saturated` kept 52% of its rate.** It fell from 480 keys a second to 34, took 12 s to reach about 290, and stayed there until the fault ended. We did not trace that plateau. `slow-machine-outstanding`, a closed loop with the same delay, kept 84%.
 - **`large-pool` issued 649,000 keys an hour.** [The pair keys](bugs/large-pool-overloads-one-machine.md) are the known cause.
 
