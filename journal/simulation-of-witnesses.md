@@ -108,3 +108,7 @@ Seeds 1 to 10,000 at 624e7889 had ten violations, and none was a lost output.
 | 3948, 6258, 8324 | Simulated administrators | They did not repeat a rejected retirement, or an interrupted restore |
 
 Each passes at that commit with its fix. A seed takes about 3 s of CPU.
+
+### With rollbacks
+
+Seeds 1 to 2,250 at e133697b had two violations, and neither was a lost output. In seeds 1498 and 1555, a separate worker "sent a segment of a rolled-back ledger", 2 and 16 ms after the rollback. Workers do not restart with their replicas, so we guess that each relayed a segment from before the rollback, which no output covered yet. The check would then be wrong. We have not compared the segments with the two branches, and the check is unchanged.
