@@ -111,4 +111,4 @@ Each passes at that commit with its fix. A seed takes about 3 s of CPU.
 
 ### With rollbacks
 
-Seeds 1 to 2,250 at e133697b had two violations, and neither was a lost output. In seeds 1498 and 1555, a separate worker "sent a segment of a rolled-back ledger", 2 and 16 ms after the rollback. Workers do not restart with their replicas, so we guess that each relayed a segment from before the rollback, which no output covered yet. The check would then be wrong. We have not compared the segments with the two branches, and the check is unchanged.
+Seeds 1 to 2,250 at e133697b had two violations, and neither was a lost output. In seeds 1498 and 1555, a separate worker "sent a segment of a rolled-back ledger", 2 and 16 ms after the rollback. Each segment ends with the size and root that the three replicas had before the rollback, so it belongs to the original branch. Workers do not restart with their replicas, and the check accepts only prefixes of the outputs, which these segments exceed. It should accept prefixes of the ledger before the rollback. It is unchanged, and both seeds end at that point.
