@@ -20,6 +20,7 @@ func (s *suite) addEncryptionSchemeCases(operatorCount int) {
 	}{
 		{"secp256k1-version-2-", protocol.VersionJointCheck, group.Ed25519},
 		{"secp256k1-version-3-", protocol.Version3, group.Secp256k1},
+		{"secp256k1-version-6-", protocol.Version6, group.Secp256k1},
 		// A checker that lacks the version of new sessions refuses all evidence of a running cluster.
 		{fmt.Sprintf("secp256k1-version-%d-", protocol.LatestVersion), protocol.LatestVersion, group.Secp256k1},
 	} {

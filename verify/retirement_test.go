@@ -12,7 +12,7 @@ import (
 
 func TestLedgerWithAJointRetirementThatCompletesWithoutAScanVerifies(t *testing.T) {
 	f := newFixture()
-	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 	members := f.IssueKey("vault", group.Ed25519).Session.Members[:2]
 	names := []string{f.Genesis.Operators[members[0].Operator].Name, f.Genesis.Operators[members[1].Operator].Name}
 	f.CommitAction(record.NewRetirement(names, false))

@@ -58,7 +58,7 @@ export function decodeDescriptor(encoded: Uint8Array): Descriptor {
 
   const curve = [ed25519Curve, secp256k1Curve].find(({ id }) => id === curveId);
   const memberCount = members.length;
-  refuseUnless(version >= 1 && version <= 6, `descriptor has version ${version}, expected 1 to 6`);
+  refuseUnless(version >= 1 && version <= 7, `descriptor has version ${version}, expected 1 to 7`);
   refuseUnless(curve !== undefined, `descriptor has curve ${curveId}, expected 1 or 2`);
   refuseUnless(
     threshold >= 2 && threshold <= memberCount && threshold > 2 * (memberCount - threshold),

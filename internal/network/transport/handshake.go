@@ -14,9 +14,9 @@ import (
 const (
 	// linkProtocol is the ALPN name. It states the protocol version and the formats of all frames, so each release that
 	// changes one has a new name.
-	linkProtocol = "keyforge-link/2"
-	// previousLinkProtocol is that of protocol versions 1 to 5. A dialer offers it only to identify such a peer.
-	previousLinkProtocol = "keyforge-link/1"
+	linkProtocol = "keyforge-link/3"
+	// previousLinkProtocol is that of protocol version 6. A dialer offers it only to identify such a peer.
+	previousLinkProtocol = "keyforge-link/2"
 
 	handshakeTimeout = 5 * time.Second
 	maxRefusalSize   = 512

@@ -133,7 +133,7 @@ func TestBranchDecidesWhetherAnAddressFollowsARecovery(t *testing.T) {
 
 func TestAddressFromAFastClockDoesNotOutrankALaterOne(t *testing.T) {
 	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
-	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 	moved := f.Genesis.Coordinators[0]
 	certifyMove := func(address string, now time.Time) *message.CertifiedAction {
 		signed := &record.SignedAction{Expiry: record.NewTimestamp(now), Action: &record.MoveNode{

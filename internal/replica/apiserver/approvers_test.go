@@ -30,7 +30,7 @@ var twoApprovers = client.ApprovalPolicy{Quorum: 2,
 
 func TestOfflineMachineIsShownThePolicyOfEachLink(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		var shown string
 		recoveryKey := ledgertest.GetRecoveryKey("alice")
 		offline := &client.OfflineSigner{PublicKey: recoveryKey.Public(),
@@ -59,7 +59,7 @@ func TestOfflineMachineIsShownThePolicyOfEachLink(t *testing.T) {
 
 func TestNoSpendingKeyGetsAStricterPolicyThanAnEarlierLinkGaveIt(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		c, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
 		protocoltest.Require(c.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
 			SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
@@ -100,7 +100,7 @@ func TestNoSpendingKeyGetsAStricterPolicyThanAnEarlierLinkGaveIt(t *testing.T) {
 
 func TestReplacementDoesNotCopyThePolicyOfAnEarlierLink(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		c, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
 		spendingKey := derivePublicKey("spending")
 		protocoltest.Require(c.EnrollApprovers(t.Context(), spendingKey, client.ApprovalPolicy{}, recoveryKey))
@@ -132,7 +132,7 @@ func (s observedSigner) Sign(random io.Reader, digest []byte, options crypto.Sig
 // copyLedger returns a view of the records so far. An earlier view of s.fixture would show later rows.
 func (s *virtualService) copyLedger() *ledger.View {
 	copied := newService().fixture
-	copied.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	copied.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 	for index, view := copied.GetView().Size, s.fixture.GetView(); index < view.Size; index++ {
 		copied.CommitCommand(state.NewCommand(time.Now(), protocoltest.Require(view.GetRecord(index)).Body))
 	}
@@ -154,7 +154,7 @@ func TestReplacementNeverOutranksApproversThatTheReplicasHide(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runVirtualService(t, func(t *testing.T, s *virtualService) {
-				s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+				s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 				other, host := s.connectClient(t, "alice", s.endpoints...), s.connectClient(t, "alice", s.endpoints...)
 				ctx, recoveryKey := t.Context(), ledgertest.GetRecoveryKey("alice")
 				protocoltest.Require(host.EnrollCredentials(ctx, client.Enrollment{RecoveryKey: recoveryKey.Public(),
@@ -202,7 +202,7 @@ func TestReplacementNeverOutranksApproversThatTheReplicasHide(t *testing.T) {
 // The ledger lacks the link with the approvers throughout, as after a last resort or under five lying replicas.
 func TestReplacementFailsWhileOnlyTheOperatorsKnowTheApprovers(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
 		protocoltest.Require(host.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
 			SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
@@ -221,7 +221,7 @@ func TestReplacementFailsWhileOnlyTheOperatorsKnowTheApprovers(t *testing.T) {
 
 func TestHostThatConfirmsAnEnrollmentRemembersItsApprovers(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		recoveryKey, spendingKey := ledgertest.GetRecoveryKey("alice"), protocoltest.NewKey("spending").GetSigner()
 		status := protocoltest.Require(s.connectClient(t, "alice", s.endpoints...).EnrollApprovers(t.Context(),
 			spendingKey.Public(), twoApprovers, recoveryKey))
@@ -236,7 +236,7 @@ func TestHostThatConfirmsAnEnrollmentRemembersItsApprovers(t *testing.T) {
 
 func TestApproversOfATenantWithAVaultWaitForItsRecoveryKey(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		s.issueTenantKey("alice", "vault")
 		size := s.fixture.GetView().Size
 		_, err := s.connectClient(t, "alice", s.endpoints...).EnrollApprovers(t.Context(), derivePublicKey("spending"),

@@ -66,7 +66,7 @@ func TestEventListingIsCompleteAndResumableBeforeDuringAndAfterTheBackfill(t *te
 		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
 		issueKeys(70)
 		checkListing()
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		checkListing()
 		issueKeys(2)
 		if view := s.fixture.GetView(); view.VaultChangeIndexSize != view.Size {
@@ -80,7 +80,7 @@ func TestEventListingIsCompleteAndResumableBeforeDuringAndAfterTheBackfill(t *te
 
 func TestEventWatchOutlastsAStaleReplicaAndAnOutage(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		s.replicas[0].staleView.Store(s.fixture.GetView())
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
@@ -117,7 +117,7 @@ func TestEventWatchOutlastsAStaleReplicaAndAnOutage(t *testing.T) {
 func TestEventsReportAClosingAndALossyRecovery(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		f := s.fixture
-		f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		f.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		publicKey := s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519).IssueUnanimous().PublicKey
 		request := ledgertest.NewClosingRequest(f.GetView(), publicKey, "alice", false, ledgertest.Now)
 		f.CommitBody(request)
@@ -147,7 +147,7 @@ func TestEventsReportAClosingAndALossyRecovery(t *testing.T) {
 func TestLongEventListingIsComplete(t *testing.T) {
 	s, credential := startService(t), protocoltest.NewKey("credential").GetSigner()
 	f := s.fixture
-	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 	f.CommitBody(ledgertest.NewEnroll(f.GetView(), "alice", protocoltest.NewKey("alice").GetSigner(), credential, nil))
 	publicKey := s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519).IssueUnanimous().PublicKey
 	for number := range uint32(*eventCount) {

@@ -84,7 +84,7 @@ func requireUnattested(t *testing.T, err error, expectedNames ...string) {
 
 func TestEnrollmentIsIncompleteUntilAllButOneOperatorAttestItsLink(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		admit := &record.Admit{Admission: ledgertest.NewAdmission(s.fixture.Genesis, "late", "late")}
 		s.fixture.CommitBody(admit.ProveTicket(s.fixture.Genesis.ClusterID, s.fixture.VRFKey))
 		names := []string{s.fixture.Genesis.Operators[0].Name, "late"}
@@ -109,7 +109,7 @@ func TestEnrollmentIsIncompleteUntilAllButOneOperatorAttestItsLink(t *testing.T)
 // A program that follows the documentation of c5569bf2 expects no error while operators are offline.
 func TestReplacementWithoutApproversNeedsOnlyAThresholdOfAttestations(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		for _, name := range []string{"late-1", "late-2"} {
 			admit := &record.Admit{Admission: ledgertest.NewAdmission(s.fixture.Genesis, name, name)}
 			s.fixture.CommitBody(admit.ProveTicket(s.fixture.Genesis.ClusterID, s.fixture.VRFKey))
@@ -140,7 +140,7 @@ func TestReplacementWithoutApproversNeedsOnlyAThresholdOfAttestations(t *testing
 func TestOneReplicaThatReturnsAttestationsCompletesAnEnrollment(t *testing.T) {
 	for honestIndex := range protocol.RefereeCount {
 		runVirtualService(t, func(t *testing.T, s *virtualService) {
-			s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+			s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 			s.changeAttestation.Store(new(func(a *attestation) {
 				if a.replicaIndex != honestIndex {
 					attestLinkZero(a)
@@ -153,7 +153,7 @@ func TestOneReplicaThatReturnsAttestationsCompletesAnEnrollment(t *testing.T) {
 
 func TestRetiredAndEjectedOperatorsNeedNotAttestALink(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		session := s.fixture.OpenSession("vault", group.Ed25519)
 		var names []string
 		for _, member := range session.Members[:3] {
@@ -171,7 +171,7 @@ func TestRetiredAndEjectedOperatorsNeedNotAttestALink(t *testing.T) {
 // A caller that follows the documentation of c5569bf2 signs such a link.
 func TestAPIRefusesALinkThatDropsTheApproversWithoutAPolicyEpoch(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		requireSuccess(t, s.enrollTwoApprovers(t))
 		time.Sleep(time.Second)
 		link := ledgertest.NewLink(s.fixture.GetView(), "alice", deriveSigner("next")).Chain.Latest

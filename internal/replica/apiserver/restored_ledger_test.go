@@ -58,7 +58,7 @@ func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
 	defer cancel()
 	spendingKey, recoveryKey := protocoltest.NewKey("spending").GetSigner(), ledgertest.GetRecoveryKey("alice")
 	enrollChain := func() {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", protocoltest.NewKey("alice").GetSigner(),
 			spendingKey, nil))
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestRecoveryKeyResumesItsTenantAlsoFromAnOfflineMachine(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 		s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"),
 			deriveSigner("spending"), nil))
 		alice, recoveryKey := s.connectClient(t, "alice", s.endpoints[0]), ledgertest.GetRecoveryKey("alice")

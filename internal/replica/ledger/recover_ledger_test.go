@@ -98,7 +98,7 @@ func TestLastResortSelectsVersion6AndItsResultingSetWitnessesIt(t *testing.T) {
 			f.createVault()
 			f.CommitAction(&record.Retire{Operator: f.Genesis.Operators[3].Name, Immediate: true})
 			recovery := ledgertest.NewRecovery(f.GetView(), 1, true)
-			recovery.RetiredOperators = []string{"unknown"}
+			recovery.SelectsVersion7, recovery.RetiredOperators = false, []string{"unknown"}
 			f.requireRejected(f.SignAction(recovery), `no operator is named "unknown"`)
 			recovery.RetiredOperators = []string{f.Genesis.Operators[0].Name, f.Genesis.Operators[3].Name}
 			index := f.CommitAction(recovery).Index
@@ -113,6 +113,20 @@ func TestLastResortSelectsVersion6AndItsResultingSetWitnessesIt(t *testing.T) {
 			requireEqual(t, "need for a backup", protocoltest.Require(view.NeedsBackup(f.Genesis.Administrators[0].Key)), true)
 			f.getFixture().requireSameStateAfterRestart(t)
 		})
+	}
+}
+
+func TestLastResortOfThisReleaseSelectsVersion7(t *testing.T) {
+	for version := protocol.VersionFullCheck; version <= protocol.Version7; version++ {
+		f := newSpendingFixture(t, version)
+		f.createVault()
+		recovery := ledgertest.NewRecovery(f.GetView(), 1, true)
+		recovery.AcceptsErasedSecrets = version%2 == 0
+		index := f.CommitAction(recovery).Index
+		stored := protocoltest.Require(f.GetView().GetRecord(index))
+		requireEqual(t, "stored action", fmt.Sprint(record.GetRecovery(stored.Body)), fmt.Sprint(recovery))
+		requireEqual(t, "version", f.GetView().ProtocolVersion, protocol.Version7)
+		f.getFixture().requireSameStateAfterRestart(t)
 	}
 }
 

@@ -158,7 +158,7 @@ func TestSelectionOfWitnessingFromEachVersion(t *testing.T) {
 func TestSelectionOfWitnessingNeedsAnEligibleOperator(t *testing.T) {
 	f := newFixture(4, 4, 3)
 	f.setAvailability(record.AvailabilityLost, 0, 1, 2, 3)
-	selection := f.SignAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	selection := f.SignAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 	f.requireRejection(t, selection, state.ErrNoCommittee)
 	f.setAvailability(record.AvailabilityOnline, 2)
 	f.CommitBody(selection)

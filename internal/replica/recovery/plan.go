@@ -70,7 +70,7 @@ func ChooseLedger(replicas []Replica, request Request) (action *record.RecoverLe
 			return nil, 0, fmt.Errorf("the disk of %s holds no ledger: stop that replica, run `keyforge referee restore`, and "+
 				"start it again", source.Name)
 		}
-		action.AcceptsLoss, action.AcceptsErasedSecrets = true, request.AcceptsErasedSecrets
+		action.AcceptsLoss, action.SelectsVersion7, action.AcceptsErasedSecrets = true, true, request.AcceptsErasedSecrets
 		action.RetiredOperators = slices.Compact(slices.Sorted(slices.Values(request.RetiredOperators)))
 		action.RestartTerm = record.ChooseRestartTerm(request.Now, max(source.Term, source.Marker.Term))
 		return action, sourceIndex, nil

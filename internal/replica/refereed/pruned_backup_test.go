@@ -20,7 +20,7 @@ import (
 // A second archive is extended after two rounds of pruning, and a disaster can end that after any page.
 func TestArchiveThatEndsBeforeAPruneListRestoresItsEarlierEntries(t *testing.T) {
 	f := ledgertest.NewFixture(protocoltest.NewCluster(4, 4, 3), kvtest.NewMemory())
-	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
 	// completeSizes holds the sizes from before each round's first pruned entry.
 	var completeSizes, listIndices []uint64
 	for _, vaultID := range []string{"a", "b"} {

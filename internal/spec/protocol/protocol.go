@@ -31,8 +31,10 @@ const (
 	Version5 Version = 5
 	// Version6 has operators witness the ledger, and dealers justify with signed pads.
 	Version6 Version = 6
+	// Version7 has the sessions of Version6, and stricter ledger rules.
+	Version7 Version = 7
 	// LatestVersion is the version that this build runs.
-	LatestVersion = Version6
+	LatestVersion = Version7
 )
 
 // CheckSessionSupport returns an error unless this build runs sessions of the version.

@@ -20,8 +20,10 @@ type RecoverLedger struct {
 	// Nonces holds the current recovery nonce of each addressed replica, so that the authorization cannot be replayed.
 	Nonces []uint64
 	// AcceptsLoss marks the last resort, after which certified entries may be missing. It is valid at every protocol
-	// version, selects version 6, and suspends all tenants.
+	// version, selects at least version 6, and suspends all tenants.
 	AcceptsLoss bool
+	// SelectsVersion7 marks a last resort that selects at least protocol version 7. It is encoded only with AcceptsLoss.
+	SelectsVersion7 bool
 	// AcceptsErasedSecrets marks a last resort whose ledger may lack the latest recorded backup. It has no effect on the
 	// ledger, and shows that risk to each administrator who signs.
 	AcceptsErasedSecrets bool
@@ -48,6 +50,7 @@ func (r *RecoverLedger) Transcode(c *wire.Codec) {
 }
 
 // transcodeKind encodes 0 for a recovery without a loss, 1 for AcceptsLoss, and 2 for AcceptsErasedSecrets too.
+// SelectsVersion7 turns 1 into 3, and 2 into 4.
 func (r *RecoverLedger) transcodeKind(c *wire.Codec) {
 	var kind uint8
 	if r.AcceptsLoss && r.AcceptsErasedSecrets {
@@ -55,12 +58,15 @@ func (r *RecoverLedger) transcodeKind(c *wire.Codec) {
 	} else if r.AcceptsLoss {
 		kind = 1
 	}
+	if r.AcceptsLoss && r.SelectsVersion7 {
+		kind += 2
+	}
 	wire.Uint(c, &kind)
-	if kind > 2 {
-		c.Fail("the kind of a recovery is %d, expected 0 to 2", kind)
+	if kind > 4 {
+		c.Fail("the kind of a recovery is %d, expected 0 to 4", kind)
 	}
 	if c.IsDecoding() {
-		r.AcceptsLoss, r.AcceptsErasedSecrets = kind > 0, kind == 2
+		r.AcceptsLoss, r.AcceptsErasedSecrets, r.SelectsVersion7 = kind > 0, kind == 2 || kind == 4, kind > 2
 	}
 }
 

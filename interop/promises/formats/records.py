@@ -1,4 +1,4 @@
-"""The ledger's records, as docs/formats.md specifies them for protocol version 6."""
+"""The ledger's records, as docs/formats.md specifies them for protocol version 7."""
 
 import dataclasses
 import hashlib
@@ -122,7 +122,7 @@ def decode_action(record: Record, decoder: Decoder) -> None:
         record.term, record.size = decoder.read_uint(), decoder.read_uint()
         decoder.read_fixed(32)
         decoder.read_list(decoder.read_uint)
-        record.has_loss = decoder.read_flag()
+        record.has_loss = decoder.read_uint() > 0
 
 
 def decode_pool_record(record: Record, kind: int, decoder: Decoder) -> None:

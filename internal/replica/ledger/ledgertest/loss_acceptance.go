@@ -18,7 +18,7 @@ func NewLossAcceptance(view *ledger.View, tenantKey *signature.PrivateKey) *reco
 // NewRecovery returns the recovery that continues from view in restartTerm. Without a loss, all of view is certified.
 func NewRecovery(view *ledger.View, restartTerm uint64, acceptsLoss bool) *record.RecoverLedger {
 	recovery := &record.RecoverLedger{RestartTerm: restartTerm, Size: view.Size, Root: view.ComputeCheckpoint().Root,
-		AcceptsLoss: acceptsLoss}
+		AcceptsLoss: acceptsLoss, SelectsVersion7: acceptsLoss}
 	if !acceptsLoss {
 		recovery.CertifiedSize = view.Size
 	}

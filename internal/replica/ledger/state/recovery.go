@@ -166,12 +166,16 @@ func prepareLastResort(view *View, r *record.RecoverLedger) (mutation, error) {
 	if err := view.checkFirstWitnessSet(remaining); err != nil {
 		return nil, err
 	}
+	version := protocol.Version6
+	if r.SelectsVersion7 {
+		version = protocol.Version7
+	}
 	suspendTenants, err := prepareTenantSuspension(view)
 	return func(t *transaction) {
 		for _, operator := range retired {
 			t.putOperator(operator)
 		}
-		t.selectVersion(max(view.highestVersion, protocol.Version6))
+		t.selectVersion(max(view.highestVersion, version))
 		suspendTenants(t)
 	}, err
 }

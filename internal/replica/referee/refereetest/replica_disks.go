@@ -87,6 +87,6 @@ func SignRecovery(
 	authority *protocol.Authority, checkpoint *record.Checkpoint, now time.Time,
 ) *record.SignedAction {
 	action := &record.RecoverLedger{RestartTerm: uint64(now.Unix()), Size: checkpoint.Size, Root: checkpoint.Root,
-		AcceptsLoss: true}
+		AcceptsLoss: true, SelectsVersion7: true}
 	return ledgertest.SignCurrentAction(authority, action)
 }
