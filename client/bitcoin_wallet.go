@@ -23,9 +23,10 @@ type Descriptor struct {
 	ChainCode         Hex    `json:"chain_code"`
 	Fingerprint       Hex    `json:"fingerprint"`
 	ExtendedPublicKey string `json:"xpub"`
-	// Receive and Change are the output descriptors (BIP 380) of m/0/* and m/1/*.
+	// Receive, Change and Own are the output descriptors (BIP 380) of m/0/*, of m/1/* and of the vault's own address.
 	Receive string `json:"receive"`
 	Change  string `json:"change"`
+	Own     string `json:"own"`
 }
 
 func (k *ExtendedKey) newWallet(networkName string) (*bitcoin.Wallet, error) {
@@ -46,7 +47,8 @@ func (k *ExtendedKey) GetDescriptor(network string) (*Descriptor, error) {
 	fingerprint := wallet.Key.GetFingerprint()
 	return &Descriptor{VaultID: k.Key.VaultID, PublicKey: k.Key.PublicKey, ChainCode: k.ChainCode[:],
 		Fingerprint: fingerprint[:], ExtendedPublicKey: wallet.Key.EncodePublic(wallet.Network == address.Mainnet),
-		Receive: wallet.FormatDescriptor(bitcoin.ReceiveBranch), Change: wallet.FormatDescriptor(bitcoin.ChangeBranch)}, nil
+		Receive: wallet.FormatDescriptor(bitcoin.ReceiveSuffix), Change: wallet.FormatDescriptor(bitcoin.ChangeSuffix),
+		Own: wallet.FormatDescriptor(bitcoin.OwnSuffix)}, nil
 }
 
 // CreatePSBT returns an unsigned withdrawal in base64, and its review. It knows no blockchain, so the caller decides

@@ -43,8 +43,10 @@ func TestGuideWithdrawsBitcoinsWithTwoApprovers(t *testing.T) {
 	runSection("Receive")
 	addresses := strings.Fields(string(require(os.ReadFile(filepath.Join(c.Directory, "addresses.txt")))))
 	environment += fmt.Sprintf("DEPOSIT_ID=%s\n", node.confirmDeposit(t, 1_000_000, addresses...).TxHash())
+	runSection("List each deposit")
+	environment += "ORDER=order AMOUNT=0.07 FEE_RATE=5\n"
 	runSection("Request")
-	c.runShell(t, environment+`cp bitcoin-request.json one.json
+	c.runShell(t, environment+`cp order.json one.json
 		keyforge signature approve one.json --approver-key alice.pem
 		if keyforge signature submit one.json --spending-key spending.pem; then exit 1; fi`)
 	runSection("Approve")

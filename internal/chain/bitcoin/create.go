@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
-	"slices"
-	"sync"
+	"strconv"
 
 	"github.com/btcsuite/btcd/wire/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 )
@@ -23,9 +20,9 @@ const (
 	dustLimit Amount = 546
 	// maxVirtualSize is that of the largest transaction that nodes relay.
 	maxVirtualSize = 100_000
-	maxFeeRate     = 100_000
-	// maxEmbeddedSize leaves room in MaxPSBTSize for all other fields.
-	maxEmbeddedSize = MaxPSBTSize - 2<<20
+	// minFeeRate is the lowest rate that nodes relay by default. It also refuses a rate in bitcoins per 1,000 bytes.
+	minFeeRate = 0.1
+	maxFeeRate = 100_000
 )
 
 // Payment is an output of a Withdrawal.
@@ -38,36 +35,39 @@ type Payment struct {
 
 // Withdrawal describes a transaction to create.
 type Withdrawal struct {
-	// Deposits holds raw transactions. The withdrawal spends all of their outputs that belong to the vault, except those
-	// that one of them spends.
+	// Deposits holds raw transactions, earlier withdrawals included. The withdrawal spends all of their outputs that
+	// belong to the vault, except those that one of them spends. No two of them may spend the same output.
 	Deposits [][]byte
 	Payments []Payment
 	// FeeRate is in satoshis per virtual byte.
 	FeeRate float64
 	// ChangeIndex selects the change address, m/1/ChangeIndex. It is below ScanCount.
 	ChangeIndex uint32
-	// ScanCount bounds the index i of the addresses m/0/i and m/1/i at which deposits are found.
+	// ScanCount ends the search for deposits at m/0/i and m/1/i, after this many consecutive unpaid values of i.
 	ScanCount uint32
 }
 
 // CreatePSBT returns the unsigned withdrawal, which allows a replacement with a higher fee (BIP 125).
 func (w *Wallet) CreatePSBT(ctx context.Context, withdrawal *Withdrawal) (*PSBT, error) {
-	if rate := withdrawal.FeeRate; !(rate > 0 && rate <= maxFeeRate) {
-		return nil, fmt.Errorf("the fee rate is %v sat/vB, expected more than 0 and at most %d", rate, maxFeeRate)
+	if rate := withdrawal.FeeRate; !(rate >= minFeeRate && rate <= maxFeeRate) {
+		return nil, fmt.Errorf("the fee rate is %.30s sat/vB, expected %v to %d; multiply a rate in BTC/kvB by 100000",
+			strconv.FormatFloat(rate, 'f', -1, 64), minFeeRate, maxFeeRate)
 	}
 	p := &PSBT{transaction: wire.NewMsgTx(2)}
 	paymentAmount, remainder, err := w.addPayments(p, withdrawal.Payments)
 	if err != nil {
 		return nil, err
 	}
-	inputAmount, err := w.addDeposits(ctx, p, withdrawal)
-	if err != nil {
-		return nil, err
-	}
-	hasChange := remainder == nil
-	if scanCount := cmp.Or(withdrawal.ScanCount, DefaultScanCount); hasChange && withdrawal.ChangeIndex >= scanCount {
+	hasChange, scanCount := remainder == nil, cmp.Or(withdrawal.ScanCount, DefaultScanCount)
+	if scanCount > bip32.MaxIndex {
+		return nil, fmt.Errorf("the scan count is %d, expected at most %d", scanCount, bip32.MaxIndex)
+	} else if hasChange && withdrawal.ChangeIndex >= scanCount {
 		return nil, fmt.Errorf("the change index is %d, expected less than the scan count, %d, or no later withdrawal "+
 			"finds the change", withdrawal.ChangeIndex, scanCount)
+	}
+	inputAmount, skipped, err := w.addDeposits(ctx, p, withdrawal.Deposits, scanCount)
+	if err != nil {
+		return nil, err
 	}
 	if hasChange {
 		key, err := w.deriveKey(bip32.Path{ChangeBranch, withdrawal.ChangeIndex}, nil)
@@ -76,6 +76,8 @@ func (w *Wallet) CreatePSBT(ctx context.Context, withdrawal *Withdrawal) (*PSBT,
 		}
 		remainder = p.addOutput(0, key.script)
 		w.addDerivation(&p.outputs[len(p.outputs)-1], outputTypes, key)
+	} else if len(skipped.Outputs) > 0 {
+		p.skipped = skipped
 	}
 	computeFee := func() Amount {
 		return Amount(math.Ceil(withdrawal.FeeRate * float64(w.estimateVirtualSize(p.transaction))))
@@ -128,92 +130,4 @@ func (w *Wallet) addPayments(p *PSBT, payments []Payment) (sum Amount, remainder
 		}
 	}
 	return sum, remainder, nil
-}
-
-func (w *Wallet) addDeposits(ctx context.Context, p *PSBT, withdrawal *Withdrawal) (sum Amount, _ error) {
-	deposits, isSpent := make([]*wire.MsgTx, len(withdrawal.Deposits)), make(map[wire.OutPoint]bool)
-	isPaid := make(map[string]bool)
-	for index, encoded := range withdrawal.Deposits {
-		deposit, err := decodeTransaction(encoded)
-		if err != nil {
-			return 0, fmt.Errorf("deposit %d: %w", index+1, err)
-		}
-		for _, input := range deposit.TxIn {
-			isSpent[input.PreviousOutPoint], input.Witness = true, nil
-		}
-		for _, output := range deposit.TxOut {
-			isPaid[string(output.PkScript)] = true
-		}
-		deposits[index] = deposit
-	}
-	scanCount := cmp.Or(withdrawal.ScanCount, DefaultScanCount)
-	keyByScript, err := w.scanKeys(ctx, isPaid, scanCount)
-	if err != nil {
-		return 0, err
-	}
-	embeddedSize := 0
-	for _, deposit := range deposits {
-		id, hasOwnOutput := deposit.TxHash(), false
-		for index, output := range deposit.TxOut {
-			outpoint := wire.OutPoint{Hash: id, Index: uint32(index)}
-			key, isOwn := keyByScript[string(output.PkScript)]
-			if hasOwnOutput = hasOwnOutput || isOwn; !isOwn || isSpent[outpoint] {
-				continue
-			}
-			if len(p.inputs) == MaxInputCount {
-				return 0, fmt.Errorf("the deposits have more than %d outputs of the vault; split them", MaxInputCount)
-			} else if err := addAmount(&sum, output.Value); err != nil {
-				return 0, fmt.Errorf("deposit %s: %w", outpoint, err)
-			}
-			isSpent[outpoint] = true // A deposit may be listed twice.
-			w.addInput(p, outpoint, deposit, key)
-			if w.IsECDSA {
-				if embeddedSize += deposit.SerializeSize(); embeddedSize > maxEmbeddedSize {
-					return 0, fmt.Errorf("the inputs' previous transactions exceed %d bytes; split the deposits", maxEmbeddedSize)
-				}
-			}
-		}
-		if !hasOwnOutput {
-			return 0, fmt.Errorf("transaction %s pays neither the vault's own address nor m/0/i or m/1/i for i below %d; "+
-				"remove it, or raise the scan count", id, scanCount)
-		}
-	}
-	return sum, nil
-}
-
-func (w *Wallet) addInput(p *PSBT, outpoint wire.OutPoint, deposit *wire.MsgTx, key walletKey) {
-	var fields fieldMap
-	if w.IsECDSA {
-		fields.setValue(inputPreviousTransaction, nil, encodeTransaction(deposit))
-	}
-	fields.setValue(inputWitnessUTXO, nil, encodeOutput(deposit.TxOut[outpoint.Index]))
-	w.addDerivation(&fields, inputTypes, key)
-	p.inputs = append(p.inputs, fields)
-	p.transaction.AddTxIn(&wire.TxIn{PreviousOutPoint: outpoint, Sequence: wire.MaxTxInSequenceNum - 2})
-}
-
-// scanKeys returns those keys whose scripts are in isPaid: the vault's own, and scanCount of each branch.
-func (w *Wallet) scanKeys(ctx context.Context, isPaid map[string]bool, scanCount uint32) (map[string]walletKey, error) {
-	var mutex sync.Mutex
-	keyByScript := make(map[string]walletKey)
-	visitPath := func(path bip32.Path) error {
-		key, err := w.deriveKey(slices.Clone(path), nil)
-		if isPaid[string(key.script)] {
-			mutex.Lock()
-			defer mutex.Unlock()
-			keyByScript[string(key.script)] = key
-		}
-		return err
-	}
-	var workers errgroup.Group
-	workerCount := uint64(runtime.GOMAXPROCS(0))
-	for first := range workerCount {
-		workers.Go(func() (err error) {
-			for position := first; position < 2*uint64(scanCount) && err == nil; position += workerCount {
-				err = cmp.Or(ctx.Err(), visitPath(bip32.Path{uint32(position % 2), uint32(position / 2)}))
-			}
-			return err
-		})
-	}
-	return keyByScript, cmp.Or(workers.Wait(), visitPath(nil))
 }

@@ -43,6 +43,8 @@ const (
 	inputWitnessUTXO         = 0x01
 	inputPartialSignature    = 0x02
 	inputSighashType         = 0x03
+	inputRedeemScript        = 0x04
+	inputWitnessScript       = 0x05
 	inputDerivation          = 0x06
 	inputFinalScript         = 0x07
 	inputFinalWitness        = 0x08
@@ -89,6 +91,8 @@ type PSBT struct {
 	global          fieldMap
 	inputs, outputs []fieldMap
 	transaction     *wire.MsgTx
+	// skipped is set only by CreatePSBT, and is not encoded.
+	skipped *SkippedOutputs
 }
 
 // ParsePSBT accepts a PSBT in binary, base64 or hex. It ignores a byte order mark and whitespace in text.
@@ -150,21 +154,20 @@ func decodePSBT(reader *bytes.Buffer) (p *PSBT, err error) {
 	case outputCount == 0 || outputCount > MaxOutputCount:
 		return nil, fmt.Errorf("it has %d outputs, expected 1 to %d", outputCount, MaxOutputCount)
 	}
-	p.inputs, p.outputs = make([]fieldMap, inputCount), make([]fieldMap, outputCount)
-	for index := range p.inputs {
-		if p.inputs[index], err = readFieldMap(reader); err != nil {
-			return nil, fmt.Errorf("input %d: %w", index, err)
-		}
+	isVersion2 := p.transaction == nil
+	if err := p.global.checkFormats(globalFormats, isVersion2); err != nil {
+		return nil, fmt.Errorf("global fields: %w", err)
 	}
-	for index := range p.outputs {
-		if p.outputs[index], err = readFieldMap(reader); err != nil {
-			return nil, fmt.Errorf("output %d: %w", index, err)
-		}
+	if p.inputs, err = readFieldMaps(reader, inputCount, inputFormats, isVersion2); err != nil {
+		return nil, fmt.Errorf("input %w", err)
+	}
+	if p.outputs, err = readFieldMaps(reader, outputCount, outputFormats, isVersion2); err != nil {
+		return nil, fmt.Errorf("output %w", err)
 	}
 	if reader.Len() > 0 {
 		return nil, fmt.Errorf("%d bytes follow its last output", reader.Len())
 	}
-	if p.transaction == nil {
+	if isVersion2 {
 		p.transaction, err = p.buildTransaction()
 	}
 	return p, err
@@ -204,6 +207,22 @@ func readBytes(reader *bytes.Buffer) ([]byte, error) {
 		return nil, errTruncated
 	}
 	return slices.Clip(reader.Next(int(length))), nil
+}
+
+// readFieldMaps returns an error that starts with the index of the invalid map.
+func readFieldMaps(
+	reader *bytes.Buffer, count uint64, formats map[uint64]fieldFormat, isVersion2 bool,
+) (maps []fieldMap, err error) {
+	maps = make([]fieldMap, count)
+	for index := range maps {
+		if maps[index], err = readFieldMap(reader); err == nil {
+			err = maps[index].checkFormats(formats, isVersion2)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%d: %w", index, err)
+		}
+	}
+	return maps, nil
 }
 
 func readFieldMap(reader *bytes.Buffer) (fields fieldMap, err error) {

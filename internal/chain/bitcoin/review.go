@@ -2,6 +2,7 @@ package bitcoin
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -15,26 +16,26 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 )
 
-// maxChangeDistance is how far the index of change may exceed that of inputs with half of the vault's amount. No wallet
-// would find an output far beyond them, so its creator could demand a ransom for the path. The highest index would not
-// do, because that creator can make a small deposit at any.
-const maxChangeDistance = 100_000
-
 // Review describes what the signatures of a PSBT allow. They are invalid unless all of it is true.
 type Review struct {
-	// TransactionID changes if a later signer adds a signature script.
-	TransactionID string          `json:"transaction_id"`
-	Network       address.Network `json:"network"`
-	Inputs        []Input         `json:"inputs"`
-	Outputs       []Output        `json:"outputs"`
+	// TransactionID covers the signature scripts of the finalized inputs.
+	TransactionID string `json:"transaction_id"`
+	// CanIDChange is set if another party can still add or replace a signature script.
+	CanIDChange bool            `json:"transaction_id_can_change,omitempty"`
+	Network     address.Network `json:"network"`
+	Inputs      []Input         `json:"inputs"`
+	Outputs     []Output        `json:"outputs"`
 	// PaymentAmount sums the outputs that are not change.
 	PaymentAmount Amount `json:"payment_satoshis"`
 	Fee           Amount `json:"fee_satoshis"`
 	// VirtualSize is that of the signed transaction, or 0 if another party signs an input.
-	VirtualSize int    `json:"virtual_size,omitempty"`
-	LockTime    uint32 `json:"lock_time"`
+	VirtualSize int `json:"virtual_size,omitempty"`
+	// LockTime is 0 unless the sequence of an input enables it.
+	LockTime uint32 `json:"lock_time"`
 	// IsComplete is set if the transaction needs no further signature after those of the vault.
 	IsComplete bool `json:"complete"`
+	// Skipped is set only for a sweep that CreatePSBT has just returned.
+	Skipped *SkippedOutputs `json:"skipped,omitempty"`
 }
 
 // Input is a spent output.
@@ -56,6 +57,8 @@ type Output struct {
 	Script  string `json:"script"`
 	// ChangePath is empty unless the vault's key alone can spend the output, from a path that wallets scan.
 	ChangePath string `json:"change_path,omitempty"`
+	// UnverifiedChangePath replaces ChangePath if that depends on an unverified chain code. The output is a payment then.
+	UnverifiedChangePath string `json:"unverified_change_path,omitempty"`
 }
 
 // InputRequest is a signature that a PSBT needs from the vault.
@@ -73,15 +76,15 @@ type InputRequest struct {
 // ReviewPSBT returns the description of p, and the signatures that the vault contributes. It refuses a PSBT whose
 // fee or outputs could differ from that description.
 func (w *Wallet) ReviewPSBT(p *PSBT) (*Review, []InputRequest, error) {
-	review := &Review{TransactionID: p.transaction.TxID(), Network: w.Network, LockTime: p.transaction.LockTime,
-		IsComplete: true}
+	review := &Review{Network: w.Network, LockTime: getLockTime(p.transaction), IsComplete: true, Skipped: p.skipped}
+	finalized := p.transaction.Copy()
 	spentOutputs := make(map[wire.OutPoint]*wire.TxOut)
 	var requests []InputRequest
 	var inputAmount Amount
 	for index, input := range p.transaction.TxIn {
 		spent, err := w.readSpentOutput(p, index)
 		if err == nil {
-			err = addAmount(&inputAmount, spent.Value)
+			err = cmp.Or(addAmount(&inputAmount, spent.Value), checkInputScripts(p.inputs[index], spent.PkScript))
 		}
 		if err == nil && spentOutputs[input.PreviousOutPoint] != nil {
 			err = errors.New("an earlier input spends the same output")
@@ -99,22 +102,33 @@ func (w *Wallet) ReviewPSBT(p *PSBT) (*Review, []InputRequest, error) {
 		if request != nil {
 			request.Index, described.Path = index, request.Path.String()
 			requests = append(requests, *request)
-		} else if !copyFinalFields(new(wire.TxIn), p.inputs[index]) {
+		} else if !copyFinalFields(finalized.TxIn[index], p.inputs[index]) {
 			review.IsComplete = false
+		}
+		if !isOnlySignatureScript(finalized.TxIn[index].SignatureScript, spent.PkScript) {
+			review.CanIDChange = true
 		}
 		review.Inputs = append(review.Inputs, described)
 	}
 	if len(requests) == 0 {
 		return nil, nil, fmt.Errorf("none of the PSBT's unfinalized inputs belongs to the vault, whose descriptor is %s; "+
-			"an input from a derived address needs its BIP 32 derivation", w.FormatDescriptor(ReceiveBranch))
+			"an input from a derived address needs its BIP 32 derivation", w.FormatDescriptor(ReceiveSuffix))
 	}
 	if err := w.reviewOutputs(p, requests, inputAmount, review); err != nil {
 		return nil, nil, err
 	}
+	review.TransactionID = finalized.TxID()
 	if len(requests) == len(p.inputs) {
 		review.VirtualSize = w.estimateVirtualSize(p.transaction)
 	}
 	return review, requests, w.computeSighashes(p.transaction, spentOutputs, requests)
+}
+
+func getLockTime(transaction *wire.MsgTx) uint32 {
+	if slices.ContainsFunc(transaction.TxIn, func(in *wire.TxIn) bool { return in.Sequence != wire.MaxTxInSequenceNum }) {
+		return transaction.LockTime
+	}
+	return 0
 }
 
 func getRelativeLock(transaction *wire.MsgTx, input *wire.TxIn) uint32 {
@@ -165,7 +179,7 @@ func (w *Wallet) readSpentOutput(p *PSBT, index int) (*wire.TxOut, error) {
 // findInputRequest returns nil for an input that is finalized, or is not the vault's.
 func (w *Wallet) findInputRequest(fields fieldMap, script []byte) (*InputRequest, error) {
 	merkleRoot, _ := fields.findValue(inputTaprootMerkleRoot)
-	if w.IsECDSA || len(merkleRoot) != chainhash.HashSize {
+	if w.IsECDSA {
 		merkleRoot = nil
 	}
 	key, found := w.findKey(script, merkleRoot, fields, w.selectType(inputTypes))
@@ -186,47 +200,29 @@ func (w *Wallet) findInputRequest(fields fieldMap, script []byte) (*InputRequest
 
 func (w *Wallet) reviewOutputs(p *PSBT, requests []InputRequest, inputAmount Amount, review *Review) error {
 	var outputAmount Amount
-	isChangePath := w.newChangeFilter(requests, review.Inputs)
+	var ownOutputs []ownOutput
+	review.Outputs = make([]Output, len(p.outputs))
 	for index, output := range p.transaction.TxOut {
 		if err := addAmount(&outputAmount, output.Value); err != nil {
 			return fmt.Errorf("output %d: %w", index, err)
 		}
-		described := Output{Amount: Amount(output.Value), Address: formatAddress(output.PkScript, w.Network),
+		review.Outputs[index] = Output{Amount: Amount(output.Value), Address: formatAddress(output.PkScript, w.Network),
 			Script: hex.EncodeToString(output.PkScript)}
 		// An output with a script tree is never change, since a script could let another party spend it.
-		key, found := w.findKey(output.PkScript, nil, p.outputs[index], w.selectType(outputTypes))
-		if found && isChangePath(key.path) {
-			described.ChangePath = key.path.String()
-		} else {
-			review.PaymentAmount += described.Amount
+		if key, found := w.findKey(output.PkScript, nil, p.outputs[index], w.selectType(outputTypes)); found {
+			ownOutputs = append(ownOutputs, ownOutput{&review.Outputs[index], key.path})
 		}
-		review.Outputs = append(review.Outputs, described)
 	}
 	if review.Fee = inputAmount - outputAmount; review.Fee < 0 {
 		return fmt.Errorf("the outputs sum to %s, and the inputs to only %s", outputAmount, inputAmount)
 	}
-	return nil
-}
-
-func (w *Wallet) newChangeFilter(requests []InputRequest, inputs []Input) func(bip32.Path) bool {
-	isScanned := func(path bip32.Path) bool { return len(path) == 2 && path[0] <= ChangeBranch }
-	isNearInputs := func(index uint32) bool {
-		var nearAmount, distantAmount Amount
-		for _, request := range requests {
-			if index <= maxChangeDistance || isScanned(request.Path) && index <= request.Path[1]+maxChangeDistance {
-				nearAmount += inputs[request.Index].Amount
-			} else {
-				distantAmount += inputs[request.Index].Amount
-			}
+	w.markChange(ownOutputs, requests, review.Inputs)
+	for _, output := range review.Outputs {
+		if output.ChangePath == "" {
+			review.PaymentAmount += output.Amount
 		}
-		return nearAmount >= distantAmount
 	}
-	// Under a forged chain code, no signature spends from a real child address. It can spend from the vault's own.
-	spendsOwnKey := slices.ContainsFunc(requests, func(r InputRequest) bool { return len(r.Path) == 0 })
-	trustsChildren := !w.IsChainCodeUnverified || !spendsOwnKey
-	return func(path bip32.Path) bool {
-		return len(path) == 0 || trustsChildren && isScanned(path) && isNearInputs(path[1])
-	}
+	return nil
 }
 
 func (w *Wallet) computeSighashes(

@@ -120,25 +120,8 @@ func TestOnlyASpendableAndDiscoverableOutputIsChange(t *testing.T) {
 		}
 		leavesNothing := review.PaymentAmount+review.Fee == satoshisPerBitcoin
 		if review.Outputs[1].ChangePath != c.expected || leavesNothing != (c.expected == "") ||
-			strings.Contains(review.String(), "change") == leavesNothing {
+			strings.Contains(review.String(), "\nchange") == leavesNothing {
 			t.Errorf("%s: expected the change path %q in\n%s", name, c.expected, review)
-		}
-	}
-}
-
-// Anyone who knows the descriptor can make a small deposit at any index.
-func TestSmallInputAtADistantIndexMakesNoOutputChange(t *testing.T) {
-	for amount, expectedPath := range map[int64]string{546: "", satoshisPerBitcoin - 1: "",
-		satoshisPerBitcoin: "m/1/2000000000"} {
-		f := newFixture(t, false, bip32.Path{0, 5})
-		input := protocoltest.Require(f.deriveKey(bip32.Path{0, 2_000_000_000}, nil))
-		deposit := &wire.MsgTx{TxIn: f.deposit.TxIn, TxOut: []*wire.TxOut{wire.NewTxOut(amount, input.script)}}
-		f.addInput(f.psbt, wire.OutPoint{Hash: deposit.TxHash()}, deposit, input)
-		change := protocoltest.Require(f.deriveKey(bip32.Path{1, 2_000_000_000}, nil))
-		f.psbt.outputs[1], f.psbt.transaction.TxOut[1].PkScript = nil, change.script
-		f.addDerivation(&f.psbt.outputs[1], outputTypes, change)
-		if review, _, err := f.reviewPSBT(); err != nil || review.Outputs[1].ChangePath != expectedPath {
-			t.Errorf("with %d satoshis, expected the change path %q in\n%s(%v)", amount, expectedPath, review, err)
 		}
 	}
 }
@@ -166,7 +149,7 @@ func TestOtherPartysInputsAreKeptAndCounted(t *testing.T) {
 	f := newFixture(t, false, bip32.Path{0, 0}, bip32.Path{0, 1})
 	_, requests, _ := f.reviewPSBT()
 	f.psbt.inputs[1].deleteType(inputTaprootDerivation)
-	f.psbt.inputs[1].setValue(0xfc, []byte("proprietary"), []byte("value"))
+	f.psbt.inputs[1].setValue(0xfc, []byte("\x0bproprietary\x00"), []byte("value"))
 	review, ownRequests, err := f.reviewPSBT()
 	if err != nil || len(ownRequests) != 1 || review.IsComplete || review.VirtualSize != 0 ||
 		f.signPSBT(ownRequests) != nil || !bytes.Contains(f.psbt.Encode(), []byte("proprietary")) {

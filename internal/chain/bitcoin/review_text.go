@@ -12,6 +12,9 @@ import (
 func (r *Review) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "transaction  %s, with addresses of %s\n", r.TransactionID, r.Network)
+	if r.CanIDChange {
+		text.WriteString("             the ID can change, because it covers the signature script of another party's input\n")
+	}
 	var ownAmount, otherAmount Amount
 	var ownCount, lockCount, paymentCount int
 	for _, input := range r.Inputs {
@@ -30,11 +33,18 @@ func (r *Review) String() string {
 		fmt.Fprintf(&text, rowFormat, "inputs", otherAmount,
 			fmt.Sprintf("in %d that it does not sign now; they may also be the vault's", otherCount))
 	}
+	if s := r.Skipped; s != nil {
+		fmt.Fprintf(&text, rowFormat, "not swept", s.Amount, fmt.Sprintf("in %d of the deposits' outputs, which pay neither "+
+			"m nor m/0/i or m/1/i for i below %d; if one is the vault's, raise the scan count", len(s.Outputs), s.ScannedCount))
+	}
 	for _, output := range r.Outputs {
 		switch {
 		case output.ChangePath != "":
 			fmt.Fprintf(&text, rowFormat, "change", output.Amount, "to the vault's "+output.ChangePath+", "+output.Address)
 			continue
+		case output.UnverifiedChangePath != "":
+			fmt.Fprintf(&text, rowFormat, "payment", output.Amount, "to "+output.Address+", which is change at "+
+				output.UnverifiedChangePath+" according to the request; verify that with a profile, or in your own wallet")
 		case output.Address != "":
 			fmt.Fprintf(&text, rowFormat, "payment", output.Amount, "to "+output.Address)
 		default:

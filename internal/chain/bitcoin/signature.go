@@ -50,22 +50,25 @@ func isFinalized(fields fieldMap) bool {
 	return hasScript || hasWitness
 }
 
-// copyFinalFields reports whether fields hold a well-formed signature script or witness for input.
+// copyFinalFields reports whether fields hold a signature script or a witness for input.
 func copyFinalFields(input *wire.TxIn, fields fieldMap) bool {
 	input.SignatureScript, _ = fields.findValue(inputFinalScript)
-	encoded, hasWitness := fields.findValue(inputFinalWitness)
-	if !hasWitness {
-		return isFinalized(fields)
+	if encoded, hasWitness := fields.findValue(inputFinalWitness); hasWitness {
+		input.Witness, _ = decodeWitness(encoded) // ParsePSBT has checked it.
 	}
-	const maxItemCount = 1000 // Script execution limits the stack.
+	return isFinalized(fields)
+}
+
+func decodeWitness(encoded []byte) (witness wire.TxWitness, isValid bool) {
+	const maxItemCount = 1003 // The largest stack, a script, a control block and an annex.
 	reader := bytes.NewBuffer(encoded)
 	itemCount, err := wire.ReadVarInt(reader, 0)
-	for err == nil && uint64(len(input.Witness)) < min(itemCount, maxItemCount) {
+	for err == nil && uint64(len(witness)) < min(itemCount, maxItemCount) {
 		var item []byte
 		item, err = readBytes(reader)
-		input.Witness = append(input.Witness, item)
+		witness = append(witness, item)
 	}
-	return err == nil && reader.Len() == 0
+	return witness, err == nil && reader.Len() == 0 && itemCount <= maxItemCount
 }
 
 func decodeOutput(encoded []byte) (*wire.TxOut, error) {

@@ -8,18 +8,20 @@ import (
 
 	btcaddress "github.com/btcsuite/btcd/address/v2"
 	"github.com/btcsuite/btcd/btcec/v2"
-	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 )
 
-// The first index of the paths that wallets scan.
+// ChangeBranch is the first index of the paths of change. Deposits have 0.
+const ChangeBranch = 1
+
+// The arguments of FormatDescriptor for m, m/0/* and m/1/*.
 const (
-	ReceiveBranch = 0
-	ChangeBranch  = 1
+	OwnSuffix     = ""
+	ReceiveSuffix = "/0/*"
+	ChangeSuffix  = "/1/*"
 )
 
 // Wallet is the public data of a vault.
@@ -56,9 +58,17 @@ func (w *Wallet) deriveKey(path bip32.Path, merkleRoot []byte) (walletKey, error
 	return key, err
 }
 
+// hasScriptType reports whether script is of the kind that the vault's addresses have.
+func (w *Wallet) hasScriptType(script []byte) bool {
+	if w.IsECDSA {
+		return txscript.IsPayToWitnessPubKeyHash(script)
+	}
+	return txscript.IsPayToTaproot(script)
+}
+
 // findKey returns the key whose output script is script: that of the path which fields claim, or the vault's own.
 func (w *Wallet) findKey(script, merkleRoot []byte, fields fieldMap, derivationType byte) (_ walletKey, found bool) {
-	if w.IsECDSA && !txscript.IsPayToWitnessPubKeyHash(script) || !w.IsECDSA && !txscript.IsPayToTaproot(script) {
+	if !w.hasScriptType(script) {
 		return walletKey{}, false
 	}
 	for _, path := range []bip32.Path{w.findClaimedPath(fields, derivationType), nil} {
@@ -69,8 +79,8 @@ func (w *Wallet) findKey(script, merkleRoot []byte, fields fieldMap, derivationT
 	return walletKey{}, false
 }
 
-// findClaimedPath returns the first path with the vault's fingerprint, or else the last path: a wallet that has
-// imported only the xpub records any fingerprint.
+// findClaimedPath returns the first path with the vault's fingerprint, or else the last path, without everything up to
+// its last hardened index. A wallet that has imported only the xpub records any fingerprint and account path.
 func (w *Wallet) findClaimedPath(fields fieldMap, derivationType byte) (path bip32.Path) {
 	fingerprint := w.Key.GetFingerprint()
 	for _, f := range fields {
@@ -79,15 +89,15 @@ func (w *Wallet) findClaimedPath(fields fieldMap, derivationType byte) (path bip
 		}
 		origin := bytes.NewBuffer(f.value)
 		if !w.IsECDSA {
-			leafCount, err := wire.ReadVarInt(origin, 0)
-			if err != nil || leafCount > uint64(origin.Len()) {
-				continue
-			}
-			origin.Next(int(leafCount) * chainhash.HashSize)
+			origin = bytes.NewBuffer(skipLeafHashes(f.value))
 		}
 		claimedFingerprint := origin.Next(len(fingerprint))
 		for path = nil; origin.Len() >= 4 && len(path) <= bip32.MaxDepth; {
-			path = append(path, binary.LittleEndian.Uint32(origin.Next(4)))
+			if index := binary.LittleEndian.Uint32(origin.Next(4)); index > bip32.MaxIndex {
+				path = nil
+			} else {
+				path = append(path, index)
+			}
 		}
 		if bytes.Equal(claimedFingerprint, fingerprint[:]) {
 			break
@@ -126,14 +136,14 @@ func (w *Wallet) addDerivation(fields *fieldMap, types derivationTypes, key wall
 	fields.setValue(types.internalKey, nil, key.publicKey[1:])
 }
 
-// FormatDescriptor returns the output descriptor (BIP 380) of the addresses at m/branch/*.
-func (w *Wallet) FormatDescriptor(branch uint32) string {
+// FormatDescriptor returns the output descriptor (BIP 380) of the addresses whose paths follow m with pathSuffix.
+func (w *Wallet) FormatDescriptor(pathSuffix string) string {
 	function := "tr"
 	if w.IsECDSA {
 		function = "wpkh"
 	}
-	descriptor := fmt.Sprintf("%s([%x]%s/%d/*)", function, w.Key.GetFingerprint(),
-		w.Key.EncodePublic(w.Network == address.Mainnet), branch)
+	descriptor := fmt.Sprintf("%s([%x]%s%s)", function, w.Key.GetFingerprint(),
+		w.Key.EncodePublic(w.Network == address.Mainnet), pathSuffix)
 	return descriptor + "#" + computeDescriptorChecksum(descriptor)
 }
 

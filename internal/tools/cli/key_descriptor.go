@@ -20,8 +20,8 @@ func newKeyDescriptorCommand() *cobra.Command {
 	var network string
 	cmd := newRequestCommand(&cobra.Command{
 		Use:   "descriptor VAULT_ID",
-		Short: "Verify a secp256k1 vault's key, and print the descriptors of its deposit and change addresses",
-		Long: `Verify a secp256k1 vault's key, and print the output descriptors of its deposit and change addresses.
+		Short: "Verify a secp256k1 vault's key, and print the descriptors of its addresses",
+		Long: `Verify a secp256k1 vault's key, and print the output descriptors of m/0/*, m/1/* and its own address.
 A watch-only wallet imports them, and --json also prints the xpub, from which any BIP 32 library derives the keys.
 
 Keep a copy: a rescue of the key needs it to find the addresses. Whoever reads it can follow all of the vault's funds.`,
@@ -39,7 +39,7 @@ Keep a copy: a rescue of the key needs it to find the addresses. Whoever reads i
 		if call.json {
 			return printJSONLine(call.stdout, descriptor)
 		}
-		_, err = fmt.Fprintf(call.stdout, "%s\n%s\n", descriptor.Receive, descriptor.Change)
+		_, err = fmt.Fprintf(call.stdout, "%s\n%s\n%s\n", descriptor.Receive, descriptor.Change, descriptor.Own)
 		return err
 	})
 	addBitcoinNetworkFlag(cmd, &network)

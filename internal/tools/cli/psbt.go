@@ -75,9 +75,10 @@ func newPSBTCommand() *cobra.Command {
 		Short: "Print an unsigned Bitcoin transaction that spends deposits",
 		Long: `Print an unsigned Bitcoin transaction, as a PSBT for "keyforge sign --psbt".
 
-The file holds the raw transactions of the deposits in hex, one per line, as a node's getrawtransaction prints them.
-The PSBT spends all of their outputs that belong to the vault, except those that one of them spends. Keyforge knows no
-blockchain: for coin selection, let a watch-only wallet with "keyforge key descriptor" create the PSBT.`,
+The file holds the raw transactions of the deposits and of all earlier withdrawals in hex, one per line, as a node's
+getrawtransaction prints them. The PSBT spends all of their outputs that belong to the vault, except those that one of
+them spends. Keyforge knows no blockchain: for coin selection, let a watch-only wallet with "keyforge key descriptor"
+create the PSBT.`,
 		Args: cobra.ExactArgs(1),
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) (err error) {
 		if withdrawal.Payments, err = parsePayments(payments); err != nil {
@@ -110,7 +111,7 @@ blockchain: for coin selection, let a watch-only wallet with "keyforge key descr
 	flags.Float64Var(&withdrawal.FeeRate, "fee-rate", 0, "the fee `RATE` in satoshis per virtual byte")
 	flags.Uint32Var(&withdrawal.ChangeIndex, "change-index", 0, "send the change to m/1/`INDEX`")
 	flags.Uint32Var(&withdrawal.ScanCount, "scan-count", bitcoin.DefaultScanCount,
-		"find deposits at this `NUMBER` of addresses m/0/i, and as many m/1/i")
+		"search m/0/i and m/1/i for deposits until this `NUMBER` of consecutive values of i has none")
 	for _, name := range []string{"deposits", "to", "fee-rate"} {
 		cobra.CheckErr(create.MarkFlagRequired(name))
 	}
