@@ -12,6 +12,7 @@ import (
 // openHostMonitor sets Host, and makes the garbage collector keep the process within the host's memory.
 func (s *Process) openHostMonitor(options Options) (err error) {
 	monitored := host.Options{Requirements: host.Operator, KeyFile: options.Node.KeyFile,
+		Keys:          s.Keys,
 		KeyWrapper:    options.Node.GetKeyWrapper(),
 		DataDirectory: options.DataDirectory, PeerCount: len(s.Genesis.Referees) + len(s.Genesis.Coordinators)}
 	if options.Listen != "" {

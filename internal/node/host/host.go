@@ -51,17 +51,22 @@ type Options struct {
 	Requirements Requirements
 	KeyFile      string
 	KeyWrapper   identity.KeyWrapper
+	// Keys is the content of KeyFile.
+	Keys *identity.KeyFile
 	// DataDirectory is empty for a coordinator.
 	DataDirectory string
 	// PeerCount is the first value of Monitor.SetPeerCount.
 	PeerCount int
 }
 
-// Monitor checks a node's host. It is safe for concurrent use, except for CheckHost.
+// Monitor checks a node's host. It is safe for concurrent use.
 type Monitor struct {
 	// MemoryLimit is in bytes, as of the node's start.
 	MemoryLimit int64
+	// KeyFileChanges receives a value after a check has found that another process has changed an operator's epochs.
+	KeyFileChanges chan struct{}
 
+	keyFile   *identity.KeyFileGuard
 	options   Options
 	peerCount atomic.Int64
 	shortages atomic.Pointer[[]Shortage]
@@ -71,7 +76,8 @@ type Monitor struct {
 
 // NewMonitor refuses a host on which the node's links alone would take the file descriptors of its storage.
 func NewMonitor(options Options) (*Monitor, error) {
-	m := &Monitor{MemoryLimit: readMemoryLimit(os.DirFS("/")), options: options}
+	m := &Monitor{MemoryLimit: readMemoryLimit(os.DirFS("/")), options: options, KeyFileChanges: make(chan struct{}, 1),
+		keyFile: options.KeyWrapper.NewKeyFileGuard(options.KeyFile, options.Keys)}
 	m.shortages.Store(new([]Shortage))
 	m.SetPeerCount(options.PeerCount)
 	if budget := m.PlanDescriptors(); budget.Limit < budget.MinLimit {
@@ -86,13 +92,6 @@ func (m *Monitor) SetPeerCount(count int) { m.peerCount.Store(int64(count)) }
 // PlanDescriptors returns the budget for the current limit and peers.
 func (m *Monitor) PlanDescriptors() DescriptorBudget {
 	return m.options.Requirements.planDescriptors(readResourceLimit(unix.RLIMIT_NOFILE), int(m.peerCount.Load()))
-}
-
-// UpdateKeyFile is that of the node's KeyWrapper, for its key file. After a failure, CheckHost checks that file again.
-func (m *Monitor) UpdateKeyFile(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
-	keys, err := m.options.KeyWrapper.UpdateKeyFile(m.options.KeyFile, update)
-	m.isKeyFileReplaceable.Store(err == nil)
-	return keys, err
 }
 
 // GetShortages returns the result of the latest CheckHost.
@@ -131,15 +130,7 @@ func (m *Monitor) CheckHost() (shortages []Shortage) {
 		addShortage(message.HostKeyDirectory, "the node cannot store replaced keys and addresses beside its key file, in "+
 			"%s: %v; make that directory writable", directory, err)
 	}
-	// Only a write shows whether a file can be replaced, so a success is not repeated.
-	if required.replacesKeyFile && !m.isKeyFileReplaceable.Load() {
-		err := m.options.KeyWrapper.RewriteKeyFile(m.options.KeyFile)
-		m.isKeyFileReplaceable.Store(err == nil)
-		if errors.Is(err, identity.ErrKeyFileNotReplaced) {
-			addShortage(message.HostKeyFile, "%v; the operator cannot rotate or erase its secrets until the key file is in "+
-				"a writable directory and is not a mount point itself, and any key_wrap_command works", err)
-		}
-	}
+	shortages = append(shortages, m.checkKeyFile()...)
 	m.shortages.Store(&shortages)
 	return shortages
 }

@@ -9,7 +9,9 @@ import (
 	"testing/fstest"
 
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
 
@@ -65,7 +67,8 @@ func TestVolumeWithoutInodesHasNoUsableBytes(t *testing.T) {
 func TestCheckNamesEachShortageUntilItEnds(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "keys", "key.json")
-	m, err := NewMonitor(Options{KeyFile: path, DataDirectory: directory,
+	keys := identity.GenerateKeyFile()
+	m, err := NewMonitor(Options{KeyFile: path, DataDirectory: directory, Keys: keys,
 		Requirements: Requirements{replacesKeyFile: true, minMemory: math.MaxInt64, minFreeBytes: math.MaxUint64}})
 	requireStep := func(err error, expected ...message.HostResource) {
 		t.Helper()
@@ -85,7 +88,7 @@ func TestCheckNamesEachShortageUntilItEnds(t *testing.T) {
 	m.options.Requirements = Requirements{replacesKeyFile: true}
 	requireStep(os.Mkdir(filepath.Dir(path), 0o700))
 	requireStep(os.Symlink("missing/lock", path+".lock"))
-	const content = "the check keeps these bytes"
+	content := string(protocoltest.Require(keys.Encode()))
 	requireStep(os.WriteFile(path, []byte(content), 0o600), message.HostKeyFile)
 	requireStep(os.Remove(path + ".lock"))
 	if stored, err := os.ReadFile(path); string(stored) != content {

@@ -201,16 +201,6 @@ func (w KeyWrapper) UpdateKeyFile(path string, update func(*KeyFile) error) (*Ke
 	return keys, nil
 }
 
-// RewriteKeyFile replaces the key file at path by one with the same secrets, to learn whether UpdateKeyFile can.
-// A plaintext file keeps its bytes.
-func (w KeyWrapper) RewriteKeyFile(path string) error {
-	if w == (KeyWrapper{}) {
-		return replaceKeyFile(path, readStoredKeyFile)
-	}
-	_, err := w.UpdateKeyFile(path, func(*KeyFile) error { return nil })
-	return err
-}
-
 // ErrKeyFileNotReplaced wraps the errors of the host's file system and of a KeyWrapper's commands. The key file then
 // has its old or its new content, and the write may be repeated.
 var ErrKeyFileNotReplaced = errors.New("the key file cannot be replaced")

@@ -47,6 +47,7 @@ func RunWithMiddleware(
 	defer func() {
 		stop()
 		process.Close()
+		process.Host.CheckHost() // Memory may hold the only copy of a secret.
 		err = errors.Join(err, failure, storage.closeStorage())
 	}()
 
@@ -91,6 +92,16 @@ func RunWithMiddleware(
 	go func() {
 		served <- control.Serve(ctx, listener, local)
 		stop()
+	}()
+	go func() {
+		for {
+			select {
+			case <-process.Host.KeyFileChanges:
+				process.Loop.Do(node.ReloadKeyFile)
+			case <-ctx.Done():
+				return
+			}
+		}
 	}()
 	// A dispute waits for its slowest prover, and most committees of a new pool have one that has never proved.
 	pve.PrepareProver(group.Ed25519Group)

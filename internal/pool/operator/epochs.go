@@ -94,6 +94,8 @@ type epochManager struct {
 	registration message.Registration
 	// reloadedFor is the registration for which the key file was last read and synced.
 	reloadedFor message.Registration
+	// isKeyFileChanged is set from a call of ReloadKeyFile until the next read starts.
+	isKeyFileChanged bool
 	// requestedEpoch is the lowest epoch that satisfies all rotation requests.
 	requestedEpoch   uint32
 	nextReplacement  time.Duration
@@ -170,7 +172,7 @@ func (m *epochManager) reconcileEpochs() {
 	mayCreate := isActive && unregistered == nil
 	mustReplace := mayCreate && isMissing && m.node.loop.Now() >= m.nextReplacement
 	// Another copy of the operator may have added the missing epoch, or crashed before it synced the unregistered one.
-	mustReload := (isMissing || unregistered != nil) && m.reloadedFor != m.registration
+	mustReload := m.isKeyFileChanged || (isMissing || unregistered != nil) && m.reloadedFor != m.registration
 	erasable := m.listErasableEpochs()
 	isStale := unregistered != nil && unregistered.getNumber() <= m.node.recoveries.staleEpoch
 	mustRotate := mayCreate && m.isRotationDue() || isActive && (isStale || m.needsRotatedSecret())
@@ -192,6 +194,12 @@ func (m *epochManager) reconcileEpochs() {
 	case m.node.options.RotationInterval > 0:
 		m.timer = m.node.loop.Schedule(min(m.node.options.RotationInterval, rotationCheckInterval), m.reconcileEpochs)
 	}
+}
+
+// ReloadKeyFile adopts the epochs that another process has put into the key file, and erases retired ones again.
+func (n *Node) ReloadKeyFile() {
+	n.epochs.isKeyFileChanged = true
+	n.epochs.reconcileEpochs()
 }
 
 // sendRegistration sends a first epoch to every replica, so that a leader cannot keep the operator out of draws.
@@ -237,7 +245,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		return nil
 	}
 	var err error
-	m.isUpdating, m.erasing = true, erasable
+	m.isUpdating, m.erasing, m.isKeyFileChanged = true, erasable, false
 	write := func() {
 		if len(erasable) > 0 {
 			if err = options.Database.Sync(); err != nil {

@@ -43,7 +43,7 @@ type Options struct {
 	AuthorityStore *authorityfile.Store
 	// Keys is the content of the key file at the start.
 	Keys *identity.KeyFile
-	// UpdateKeyFile has the contract of identity.KeyWrapper.UpdateKeyFile. It is called outside the loop.
+	// UpdateKeyFile has the contract of identity.KeyFileGuard.UpdateKeyFile. It is called outside the loop.
 	UpdateKeyFile func(update func(*identity.KeyFile) error) (*identity.KeyFile, error)
 	Database      kv.Store
 	// HeaderDirectory holds the header log, and WitnessDirectory the witness store.

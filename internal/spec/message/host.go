@@ -18,6 +18,7 @@ const (
 	HostFileSize
 	HostKeyDirectory
 	HostKeyFile
+	HostKeyFileContent
 	HostResourceCount
 )
 

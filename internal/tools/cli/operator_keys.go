@@ -190,9 +190,15 @@ func newOperatorRestoreCommand() *cobra.Command {
 			return fmt.Errorf("%s: %w", backupPath, err)
 		}
 		keys := restored
+		var skipped []uint32
 		if err = wrapper.CreateKeyFile(keyPath, restored); errors.Is(err, fs.ErrExist) {
 			if keys, err = wrapper.UpdateKeyFile(keyPath, func(keys *identity.KeyFile) error {
-				return backup.MergeEpochs(keys, restored)
+				added, conflicting, err := keys.MergeEpochs(restored)
+				if len(conflicting) > 0 && len(added) == 0 {
+					return fmt.Errorf("the backup and the key file have different secrets for epochs %v", conflicting)
+				}
+				skipped = conflicting
+				return err
 			}); err != nil {
 				return fmt.Errorf("cannot add to the existing key file: %w; restore to another --key-file, and keep both files, "+
 					"because each may hold the only secret of some shares", err)
@@ -200,6 +206,10 @@ func newOperatorRestoreCommand() *cobra.Command {
 		}
 		if err != nil {
 			return err
+		}
+		if len(skipped) > 0 {
+			cmd.PrintErrf("warning: the backup has other secrets for epochs %v, as after an interrupted rotation. The key file "+
+				"keeps its own; keep the backup too while `keyforge operator status` counts lost shares\n", skipped)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s holds epochs %v; start or restart the operator\n", keyPath, listEpochNumbers(keys))
 		return nil

@@ -75,6 +75,27 @@ func TestOperatorBackupAndRestore(t *testing.T) {
 	requireOperatorOutput(t, 0, "epochs [1 2]", restore...)
 }
 
+func TestOperatorRestoreAddsEpochsBesideAConflictingOne(t *testing.T) {
+	t.Chdir(t.TempDir())
+	backedUp, current := identity.GenerateKeyFile(), new(identity.KeyFile)
+	*current = *backedUp
+	backedUp.Epochs = []identity.EpochSecret{{Epoch: 4, Secret: identity.Secret{4}}, {Epoch: 5}}
+	current.Epochs = []identity.EpochSecret{{Epoch: 5, Secret: identity.Secret{6}}}
+	if err := errors.Join(identity.CreateKeyFile("original.json", backedUp), identity.CreateKeyFile("key.json", current),
+		os.WriteFile("passphrase", []byte("a long passphrase"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	requireOperatorOutput(t, 0, "epochs [4 5]", "operator", "backup", "backup.age", "--key-file", "original.json",
+		"--passphrase-file", "passphrase")
+	restore := []string{"operator", "restore", "backup.age", "--key-file", "key.json", "--passphrase-file", "passphrase"}
+	requireOperatorOutput(t, 0, "other secrets for epochs [5]", restore...)
+	requireOperatorOutput(t, command.ExitFailure, "different secrets for epochs [5]", restore...)
+	if stored := protocoltest.Require(identity.ReadKeyFile("key.json")).Epochs; len(stored) != 2 ||
+		stored[0] != backedUp.Epochs[0] || stored[1] != current.Epochs[0] {
+		t.Fatalf("the key file holds %v, expected the backup's epoch 4 and its own epoch 5", stored)
+	}
+}
+
 func TestShareExportErrors(t *testing.T) {
 	directory := t.TempDir()
 	path, peers := filepath.Join(directory, "operator.toml"), []config.Peer{{Name: "peer", Address: "127.0.0.1:0"}}

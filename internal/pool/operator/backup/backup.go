@@ -4,11 +4,9 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"unicode/utf8"
 
 	"filippo.io/age"
@@ -67,24 +65,4 @@ func Decrypt(ciphertext []byte, passphrase string) (*identity.KeyFile, error) {
 		return nil, fmt.Errorf("the backup is truncated or corrupt: %w", err)
 	}
 	return identity.DecodeKeyFile(plaintext)
-}
-
-// MergeEpochs adds to keys the epochs that only restored has. It never removes or replaces a secret.
-func MergeEpochs(keys, restored *identity.KeyFile) error {
-	if keys.SigningKey.GetPublicKey() != restored.SigningKey.GetPublicKey() {
-		return fmt.Errorf("the backup has signing key %s, the key file has %s", restored.SigningKey.GetPublicKey(),
-			keys.SigningKey.GetPublicKey())
-	}
-	for _, epoch := range restored.Epochs {
-		index, found := slices.BinarySearchFunc(keys.Epochs, epoch, func(a, b identity.EpochSecret) int {
-			return cmp.Compare(a.Epoch, b.Epoch)
-		})
-		switch {
-		case !found:
-			keys.Epochs = slices.Insert(keys.Epochs, index, epoch)
-		case keys.Epochs[index].Secret != epoch.Secret:
-			return fmt.Errorf("the backup and the key file have different secrets for epoch %d", epoch.Epoch)
-		}
-	}
-	return nil
 }

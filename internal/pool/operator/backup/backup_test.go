@@ -49,13 +49,15 @@ func TestBackupRoundTrip(t *testing.T) {
 
 func TestMergeEpochsNeverLosesSecret(t *testing.T) {
 	keys := newKeyFile("operator", 1, 4)
-	if err := MergeEpochs(keys, newKeyFile("operator", 1, 2, 5)); err != nil ||
+	if _, _, err := keys.MergeEpochs(newKeyFile("operator", 1, 2, 5)); err != nil ||
 		!slices.Equal(keys.Epochs, newKeyFile("operator", 1, 2, 4, 5).Epochs) {
 		t.Fatalf("merged epochs are %v, error %v", keys.Epochs, err)
 	}
 	conflicting := newKeyFile("operator", 4)
 	conflicting.Epochs[0].Secret[5]++
-	if MergeEpochs(keys, conflicting) == nil || MergeEpochs(keys, newKeyFile("other", 9)) == nil {
+	_, skipped, _ := keys.MergeEpochs(conflicting)
+	if _, _, err := keys.MergeEpochs(newKeyFile("other", 9)); err == nil || !slices.Equal(skipped, []uint32{4}) ||
+		!slices.Equal(keys.Epochs, newKeyFile("operator", 1, 2, 4, 5).Epochs) {
 		t.Fatal("a backup with a conflicting secret or another signing key is merged")
 	}
 }

@@ -22,6 +22,8 @@ var hostProblems = [message.HostResourceCount]struct{ format, remedy string }{
 	message.HostKeyDirectory: {"the key file's directory is not writable on %s", "make it writable"},
 	message.HostKeyFile: {"the key file cannot be replaced on %s, which delays rotations",
 		"put it in a writable directory, and mount that directory instead of the file"},
+	message.HostKeyFileContent: {"the key file was damaged, deleted or overwritten on %s",
+		"do not restart a node before you have followed the warning in its log"},
 }
 
 type hostReport struct {

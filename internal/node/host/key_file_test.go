@@ -1,0 +1,145 @@
+package host
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+type keyFileFixture struct {
+	*testing.T
+	*Monitor
+	path string
+	keys *identity.KeyFile
+}
+
+func listEpochSecrets(numbers ...uint32) (epochs []identity.EpochSecret) {
+	for _, number := range numbers {
+		epochs = append(epochs, identity.EpochSecret{Epoch: number, Secret: identity.Secret{byte(number)}})
+	}
+	return epochs
+}
+
+func newKeyFileFixture(t *testing.T, isOperator bool, epochs ...uint32) *keyFileFixture {
+	f := &keyFileFixture{T: t, path: filepath.Join(t.TempDir(), "key.json"), keys: identity.GenerateKeyFile()}
+	f.keys.Epochs = listEpochSecrets(epochs...)
+	f.writeKeys(f.keys)
+	f.Monitor = protocoltest.Require(NewMonitor(Options{KeyFile: f.path, Keys: f.keys,
+		Requirements: Requirements{replacesKeyFile: isOperator}}))
+	f.requireWarning("")
+	return f
+}
+
+func (f *keyFileFixture) requireSuccess(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *keyFileFixture) writeKeys(keys *identity.KeyFile) {
+	f.requireSuccess(os.WriteFile(f.path, protocoltest.Require(keys.Encode()), 0o600))
+}
+
+// requireWarning runs a check, which must report no shortage if expected is empty.
+func (f *keyFileFixture) requireWarning(expected string) {
+	f.Helper()
+	shortages := f.CheckHost()
+	if expected == "" && len(shortages) > 0 || expected != "" && (len(shortages) != 1 ||
+		shortages[0].Resource != message.HostKeyFileContent || !strings.Contains(shortages[0].Description, expected)) {
+		f.Fatalf("the shortages are %v, expected %q", shortages, expected)
+	}
+}
+
+func (f *keyFileFixture) requireEpochs(expected ...uint32) {
+	f.Helper()
+	if keys, err := identity.ReadKeyFile(f.path); err != nil || !slices.Equal(keys.Epochs, listEpochSecrets(expected...)) {
+		f.Fatalf("the key file holds %v with error %v, expected epochs %v", keys, err, expected)
+	}
+}
+
+func addThirdEpoch(keys *identity.KeyFile) error {
+	keys.Epochs = append(keys.Epochs, listEpochSecrets(3)...)
+	return nil
+}
+
+func TestSecretsInMemorySurviveEachDefectOfTheKeyFile(t *testing.T) {
+	for defect, injectFault := range map[string]func(*keyFileFixture){
+		"is damaged": func(f *keyFileFixture) { f.requireSuccess(os.Truncate(f.path, 9)) },
+		"is missing": func(f *keyFileFixture) { f.requireSuccess(os.Remove(f.path)) },
+		"lacks epochs [2]": func(f *keyFileFixture) {
+			f.writeKeys(&identity.KeyFile{SigningKey: f.keys.SigningKey, Epochs: f.keys.Epochs[:1]})
+		},
+	} {
+		t.Run(defect+" at a check", func(t *testing.T) {
+			f := newKeyFileFixture(t, true, 1, 2)
+			injectFault(f)
+			f.requireWarning(defect)
+			f.requireEpochs(1, 2)
+			f.requireWarning(defect)
+		})
+		t.Run(defect+" at a rotation", func(t *testing.T) {
+			f := newKeyFileFixture(t, true, 1, 2)
+			injectFault(f)
+			protocoltest.Require(f.UpdateKeyFile(addThirdEpoch))
+			f.requireEpochs(1, 2, 3)
+			f.requireWarning(defect)
+		})
+	}
+}
+
+func TestKeyFileWithOtherSecretsIsNeitherAdoptedNorOverwritten(t *testing.T) {
+	for _, hasOtherSigningKey := range []bool{false, true} {
+		f, other := newKeyFileFixture(t, true, 1, 2), identity.GenerateKeyFile()
+		if !hasOtherSigningKey {
+			other.SigningKey, other.Epochs = f.keys.SigningKey, []identity.EpochSecret{{Epoch: 2}}
+		}
+		f.writeKeys(other)
+		f.requireWarning("do not stop the daemon")
+		if _, err := f.UpdateKeyFile(addThirdEpoch); !errors.Is(err, identity.ErrKeyFileNotReplaced) {
+			t.Fatalf("UpdateKeyFile returned %v, expected an error that the operator retries", err)
+		}
+		if !slices.Equal(protocoltest.Require(os.ReadFile(f.path)), protocoltest.Require(other.Encode())) {
+			t.Fatal("the other secrets were overwritten")
+		}
+		f.requireSuccess(os.Rename(f.path, f.path+".other"))
+		f.requireWarning("has restored the key file")
+		f.requireEpochs(1, 2)
+	}
+}
+
+func TestErasedSecretsAndDestroyedKeyFileAreNotRestored(t *testing.T) {
+	f := newKeyFileFixture(t, true, 1, 2)
+	eraseEpoch := func(keys *identity.KeyFile) error { keys.Epochs = keys.Epochs[1:]; return nil }
+	protocoltest.Require(f.UpdateKeyFile(eraseEpoch))
+	f.requireWarning("")
+	f.requireEpochs(2)
+
+	f.writeKeys(f.keys)
+	f.requireWarning("")
+	if len(f.KeyFileChanges) != 1 {
+		t.Fatal("the operator is not told that an erased secret has returned")
+	}
+	protocoltest.Require(f.UpdateKeyFile(eraseEpoch))
+	protocoltest.Require(f.UpdateKeyFile(eraseEpoch))
+	f.requireSuccess(os.Remove(f.path))
+	f.requireWarning("")
+	if _, err := os.Stat(f.path); err == nil {
+		t.Fatal("a destroyed key file without epochs was written again")
+	}
+}
+
+func TestOtherRolesReportADamagedKeyFileUntilItIsRestored(t *testing.T) {
+	f := newKeyFileFixture(t, false)
+	f.requireSuccess(os.Truncate(f.path, 9))
+	f.requireWarning("restore the file before the node restarts")
+	f.writeKeys(f.keys)
+	f.requireWarning("")
+}
