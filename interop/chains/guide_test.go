@@ -32,7 +32,8 @@ func TestGuideWithdrawsBitcoinsWithTwoApprovers(t *testing.T) {
 	c.writeFile(t, "rpc.crt", string(rpc.Certificates))
 	c.writeFile(t, "btcctl.conf", "")
 	// Each approver enters yes, and btcd's client takes the same commands as Bitcoin Core's.
-	environment := fmt.Sprintf(`keyforge() { command keyforge "$@" <<< yes; }
+	environment := fmt.Sprintf(`
+		keyforge() { if [[ $2 == approve ]]; then command keyforge "$@" <<< yes; else command keyforge "$@"; fi; }
 		bitcoin-cli() { %s -C btcctl.conf --rpccert rpc.crt -s %s -u %s -P %s "${@:2}"; }
 		RECIPIENT=%s
 	`, strings.TrimSpace(string(require(exec.CommandContext(t.Context(), "go", "tool", "-n", "btcctl").Output()))),
