@@ -37,9 +37,6 @@ func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOp
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
-	if keyType.Scheme == protocol.SchemeSchnorr {
-		options.Scheme = "" // Replicas of earlier releases refuse the field.
-	}
 	key, err := c.waitForKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery,
 		pin *keyforgev1.Pin) (keyResponse, error) {
 		return service.CreateKey(ctx, &keyforgev1.CreateKeyRequest{

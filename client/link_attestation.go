@@ -9,8 +9,6 @@ import (
 	"log/slog"
 	"strings"
 
-	"connectrpc.com/connect"
-
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
@@ -35,7 +33,7 @@ type UnattestedLinkError struct {
 func (e *UnattestedLinkError) Error() string {
 	return "the referee reports the new link as active, but " + e.describeTally() + "; three compromised replicas could " +
 		"still have a replaced spending key sign, under its earlier approvers; repeat the request until it succeeds, and " +
-		"tell the administrators if it does not"
+		"tell the administrators if it does not; after a last resort, name the approvers again with another new key"
 }
 
 func (e *UnattestedLinkError) describeTally() string {
@@ -60,8 +58,7 @@ func (c *Client) AttestLink(ctx context.Context, status *SpendingKeyStatus) (*Sp
 
 // ConfirmLink is the check with which ReplaceSpendingKey and EnrollApprovers end, and which EnrollCredentials omits.
 // With approvers it is AttestLink. Any other link needs only as many attestations as a signature needs holders,
-// so that offline operators do not fail the response to a leak, and none if the replicas may run an earlier release and
-// return none. If AttestLink would fail, that is logged to slog.Default.
+// so that offline operators do not fail the response to a leak. If AttestLink would fail, slog.Default logs that.
 func (c *Client) ConfirmLink(ctx context.Context, status *SpendingKeyStatus) (*SpendingKeyStatus, error) {
 	return c.checkReportedLink(ctx, status, false)
 }
@@ -117,12 +114,6 @@ func (c *Client) waitForAttestations(
 			status = latest
 		}
 	}
-	// Clients are upgraded first. The previous release lacks the method, and refuses a revoked certificate before that.
-	if !needsWholePool && unattested.Cause != nil &&
-		c.authority.GetAuthority().Genesis.ProtocolVersion < protocol.Version6 {
-		logUnattestedLink(unattested)
-		return status, nil
-	}
 	return status, unattested
 }
 
@@ -138,20 +129,14 @@ func (c *Client) requestAttestations(ctx context.Context, root *protocol.ChainRo
 	var nonce protocol.Digest
 	rand.Read(nonce[:])
 	var replicaIndex int32
-	var isUnimplemented bool
 	response, err := repeatAttempts(ctx, c.replicas, func() (response *keyforgev1.AttestLinkResponse, _ int32, err error) {
 		response, replicaIndex, err = callReplica(c.replicas, choosePreferred,
 			func(service serviceClient) (*keyforgev1.AttestLinkResponse, error) {
 				return service.AttestLink(ctx, &keyforgev1.AttestLinkRequest{Nonce: nonce[:]})
 			})
-		if isUnimplemented = connect.CodeOf(err) == connect.CodeUnimplemented; isUnimplemented {
-			err = nil // repeatAttempts takes status 404 for a failed connection.
-		}
 		return response, replicaIndex, err
 	})
-	if isUnimplemented {
-		err = errors.New("a replica runs a release without attestations")
-	} else if err == nil {
+	if err == nil {
 		err = verifyAttestations(c.authority.GetAuthority(), root, link, nonce, response)
 	}
 	if err != nil {

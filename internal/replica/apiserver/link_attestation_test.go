@@ -19,6 +19,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
 // attestation is what one operator is about to sign for the replica at replicaIndex.
@@ -34,6 +35,9 @@ type attestation struct {
 func (b fixtureBackend) AttestLink(
 	_ context.Context, tenant string, nonce protocol.Digest,
 ) (linkattestation.Result, error) {
+	if b.withholdsAttestations.Load() {
+		return linkattestation.Result{}, refusal.New(refusal.Rejected, "no attestations")
+	}
 	view := b.fixture.GetView()
 	chain := protocoltest.Require(view.GetEnrollment(tenant)).Chain
 	nonceRoot, proofs := protocol.BuildApprovalTree([]protocol.Digest{nonce, {1}})
@@ -134,6 +138,23 @@ func TestReplacementWithoutApproversNeedsOnlyAThresholdOfAttestations(t *testing
 		requireUnattested(t, s.enrollTwoApprovers(t), names[threshold:]...)
 		_, err = host.ReplaceSpendingKey(t.Context(), derivePublicKey("third"), recoveryKey)
 		requireUnattested(t, err, names[threshold:]...)
+	})
+}
+
+func TestReplacementWithoutAttestationsFailsInAClusterOfAnEarlierRelease(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		if version := s.fixture.Genesis.ProtocolVersion; version >= protocol.Version6 {
+			t.Fatalf("the genesis has protocol version %d, expected less than 6", version)
+		}
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version6})
+		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
+		protocoltest.Require(host.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
+			SpendingKey: client.NewPrivateKey(deriveSigner("first"))}))
+		s.withholdsAttestations.Store(true)
+		_, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("second"), recoveryKey)
+		requireError(t, err, client.ErrIncomplete, "no attestations were returned")
+		s.withholdsAttestations.Store(false)
+		protocoltest.Require(host.ReplaceSpendingKey(t.Context(), derivePublicKey("second"), recoveryKey))
 	})
 }
 

@@ -59,6 +59,8 @@ type service struct {
 	staleView atomic.Pointer[ledger.View]
 	// changeAttestation, if set, changes what each operator signs in AttestLink.
 	changeAttestation atomic.Pointer[func(*attestation)]
+	// withholdsAttestations makes AttestLink fail.
+	withholdsAttestations atomic.Bool
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.
 	onReadBarrier atomic.Pointer[func(ctx context.Context, index int) error]
 }
