@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -48,7 +49,8 @@ func (p ApprovalPolicy) encodePolicy(tenantKeys ...crypto.PublicKey) (_ *protoco
 //
 // Three replicas could present an earlier link to operators that join later. So the call fails with ErrConflict if
 // spendingKey has had a policy that allows more, and the caller should destroy the earlier keys. For a tenant without a
-// vault or an enrollment, the call is also the first enrollment, and names a discarded key in link 0.
+// vault or an enrollment, the call is also the first enrollment, and names a discarded key in link 0. It enrolls
+// nothing before recoveryKey has signed.
 func (c *Client) EnrollApprovers(
 	ctx context.Context, spendingKey crypto.PublicKey, policy ApprovalPolicy, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {
@@ -57,18 +59,21 @@ func (c *Client) EnrollApprovers(
 		return nil, err
 	}
 	status, err := c.readSpendingKey(ctx)
-	if err == nil && status.GetRecoveryKey() == "" {
-		err = c.enrollDiscardedKey(ctx, status, recoveryKey.Public())
-	}
 	if err != nil {
 		return nil, err
+	}
+	if status.GetRecoveryKey() == "" {
+		return c.enrollFirstLink(ctx, status, spendingKey, encoded, recoveryKey)
 	}
 	return c.extendChain(ctx, spendingKey, recoveryKey, &statedPolicy{encoded})
 }
 
-func (c *Client) enrollDiscardedKey(
-	ctx context.Context, status *SpendingKeyStatus, recoveryKey crypto.PublicKey,
-) error {
+// checkImmediateEnrollment refuses a tenant whose first enrollment would be delayed.
+func (c *Client) checkImmediateEnrollment(ctx context.Context, status *SpendingKeyStatus) error {
+	if status.GetPendingRecoveryKey() != "" {
+		return newConflictError("the recovery key of tenant %s is pending; name the approvers again once the enrollment "+
+			"delay has ended", status.GetTenant())
+	}
 	needsDelay := status.GetActiveKey() != "" || status.GetPendingKey() != ""
 	for _, err := range c.ListKeys(ctx, "") {
 		if err != nil {
@@ -77,22 +82,62 @@ func (c *Client) enrollDiscardedKey(
 		needsDelay = true
 		break
 	}
-	if !needsDelay {
-		_, discardedKey, err := ed25519.GenerateKey(nil)
-		if err != nil {
-			return err
-		}
-		defer clear(discardedKey)
-		status, err = c.EnrollCredentials(ctx,
-			Enrollment{SpendingKey: NewPrivateKey(discardedKey), RecoveryKey: recoveryKey, KeepPending: true})
-		if err != nil || status.GetRecoveryKey() != "" {
-			return err
+	if needsDelay {
+		return newConflictError("tenant %s has a vault or a spending key, but no recovery key; enroll without approvers "+
+			"first, and name them once the enrollment delay has ended", status.GetTenant())
+	}
+	return nil
+}
+
+// enrollFirstLink starts a chain with a discarded spending key, and replaces that by spendingKey and policy.
+func (c *Client) enrollFirstLink(
+	ctx context.Context, status *SpendingKeyStatus, spendingKey crypto.PublicKey, policy *protocol.ApprovalPolicy,
+	recoveryKey crypto.Signer,
+) (*SpendingKeyStatus, error) {
+	key, keyErr := protocol.NewSpendingKey(spendingKey)
+	signerKey, signerErr := protocol.NewSpendingKey(recoveryKey.Public())
+	if err := cmp.Or(keyErr, signerErr); err != nil {
+		return nil, newArgumentError(err)
+	}
+	if bytes.Equal(key, signerKey) {
+		return nil, newConflictError("the spending key and the recovery key are both %x; create a separate one", key)
+	}
+	if err := c.checkImmediateEnrollment(ctx, status); err != nil {
+		return nil, err
+	}
+	firstKey, discardedKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(discardedKey)
+	root := protocol.ChainRoot{Tenant: status.GetTenant(), SpendingKey: []byte(firstKey), RecoveryKey: signerKey}
+	link := protocol.ChainLink{Sequence: computeLinkSequence(status, new(TrustedChain), true), SpendingKey: key,
+		Policy: policy}
+	signed, err := c.signStatement(ctx, recoveryKey, &linkStatement{protocol.CredentialChain{Root: root}, link})
+	if err != nil {
+		return nil, err
+	}
+	if _, isOffline := recoveryKey.(*OfflineSigner); isOffline { // The tenant may have created a vault meanwhile.
+		if err := c.checkImmediateEnrollment(ctx, status); err != nil {
+			return nil, err
 		}
 	}
-	if status.GetPendingRecoveryKey() != "" {
-		return newConflictError("the recovery key of tenant %s is pending; name the approvers again once the enrollment "+
-			"delay has ended", status.GetTenant())
+	status, err = c.EnrollCredentials(ctx,
+		Enrollment{SpendingKey: NewPrivateKey(discardedKey), RecoveryKey: recoveryKey.Public(), KeepPending: true})
+	if err != nil {
+		return nil, err
 	}
-	return newConflictError("tenant %s has a vault or a spending key, but no recovery key; enroll without approvers "+
-		"first, and name them once the enrollment delay has ended", status.GetTenant())
+	if status.GetRecoveryKey() == "" {
+		return nil, newConflictError("this call has enrolled recovery key %x of tenant %s, which is pending; name the "+
+			"approvers again once the enrollment delay has ended", signerKey, root.Tenant)
+	}
+	trusted, err := c.selectChain(status, signerKey)
+	if err == nil {
+		status, err = c.activateLink(ctx, trusted, link, signed)
+	}
+	if err != nil {
+		return status, fmt.Errorf("this call has permanently enrolled recovery key %x, but has not confirmed the spending "+
+			"key and the approvers, so repeat it: %w", signerKey, err)
+	}
+	return status, nil
 }

@@ -124,7 +124,8 @@ func (s *chainStore) bindCertificate(tenant string) error {
 	return s.saveChain(new(*chain))
 }
 
-// saveChain replaces the chain of the client's tenant. The client uses chain even if the save fails.
+// saveChain replaces the chain of the client's tenant, and keeps the stored links of the same chain. The client uses
+// chain even if the save fails.
 func (s *chainStore) saveChain(chain *TrustedChain) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
@@ -132,9 +133,18 @@ func (s *chainStore) saveChain(chain *TrustedChain) error {
 	if stored := s.findChain(chain.Tenant); stored != nil && !s.isConfigured && stored.hasSameOpenings(chain) {
 		chain.ClusterID = stored.ClusterID // A chain that was stored without one may belong to another cluster.
 	}
-	previous := *s.chains.Swap(&[]*TrustedChain{chain})
+	previous := *s.chains.Load()
+	adoptChain := func(storedChains []*TrustedChain) {
+		chain = new(*chain) // Other goroutines may read the earlier value.
+		for _, stored := range storedChains {
+			chain.mergeLinks(stored)
+		}
+		s.chains.Store(&[]*TrustedChain{chain})
+	}
+	adoptChain(previous)
 	var written *savedState
 	replaceChain := func(state *savedState) (bool, error) {
+		adoptChain(state.Chains)
 		replaced := slices.Concat(previous, state.Chains)
 		state.Chains = append(slices.DeleteFunc(state.Chains, func(other *TrustedChain) bool {
 			return s.isOwnChain(other, chain.Tenant)

@@ -15,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // convertChain returns the active or pending chain that status claims, or nil.
@@ -278,8 +279,8 @@ func newSupersededLinkError(status *SpendingKeyStatus) error {
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
 // may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
 // It keeps the tenant's approvers: its link never outranks one of EnrollApprovers that the referee did not report.
-// It ends with ConfirmLink. It fails with ErrConflict if this host has had a link signed that lets spendingKey sign
-// with fewer approvals, even one that never took effect.
+// It ends with ConfirmLink. It fails with ErrConflict if another link takes effect while recoveryKey signs, or if this
+// host has had a link signed that lets spendingKey sign with fewer approvals, even one that never took effect.
 // After ErrIncomplete, repeat the call: the key may be replaced, but the witnesses or the operators have not stored
 // that. With an *UnattestedLinkError, the status is returned too.
 // If spendingKey is active already, the call confirms that, without a signature or a record. Only the first such call
@@ -316,10 +317,8 @@ func (c *Client) extendChain(
 	}
 	current := chain.GetHighestLink()
 	link := protocol.ChainLink{Sequence: current.Sequence, SpendingKey: key, Policy: current.Policy}
-	computeSequence := current.ComputeNextSequence
 	if stated != nil {
-		highestKnown := protocol.ChainLink{Sequence: max(current.Sequence, trusted.PolicySequence)}
-		link.Policy, computeSequence = stated.policy, highestKnown.ComputeNextEpochSequence
+		link.Policy = stated.policy
 	} else if current.Sequence < trusted.PolicySequence {
 		return nil, newConflictError("the referee lacks link %d, whose approvers this host has enrolled or confirmed; "+
 			"name the approvers again", trusted.PolicySequence)
@@ -335,12 +334,19 @@ func (c *Client) extendChain(
 	if err := link.CheckKeyReuse(append(chain.ListLinks(), trusted.listSignedLinks()...)...); err != nil {
 		return nil, newConflictError("%v", err)
 	}
-	link.Sequence = computeSequence(time.Now())
+	link.Sequence = computeLinkSequence(status, trusted, stated != nil)
 	signed, err := c.signStatement(ctx, recoveryKey, &linkStatement{Chain: chain, Link: link})
 	if err != nil {
 		return nil, err
 	}
-	trusted.addSignedLink(link) // A replica can keep the link, whatever it answers.
+	return c.activateLink(ctx, trusted, link, signed)
+}
+
+// activateLink submits link with the recovery key's signature, and waits for the operators' attestations.
+func (c *Client) activateLink(
+	ctx context.Context, trusted *TrustedChain, link protocol.ChainLink, signed protocol.SpendingSignature,
+) (*SpendingKeyStatus, error) {
+	trusted.addSignedLink(wire.Encode(&link)) // A replica can keep the link, whatever it answers.
 	logUnsavedChain(c.chains.saveChain(new(*trusted)))
 	link.Signature = signed.Value
 	_, submitErr := c.submitLink(ctx, link)
@@ -348,7 +354,8 @@ func (c *Client) extendChain(
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
 		return nil, submitErr
 	}
-	if status, err = c.readSpendingKey(ctx); err != nil {
+	status, err := c.readSpendingKey(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if status.GetLinkSequence() > link.Sequence && !showsLink(status, &link) {
@@ -359,6 +366,28 @@ func (c *Client) extendChain(
 			"a replica confirmed the new spending key, but two others show key %s", status.GetActiveKey()))
 	}
 	return c.confirmActiveLink(ctx, trusted, status)
+}
+
+// computeLinkSequence returns the sequence of the link after the one in status. A link that states a policy gets the
+// earliest time that the referee accepts, so that it outranks no link that takes effect before it is submitted.
+func computeLinkSequence(status *SpendingKeyStatus, trusted *TrustedChain, statesPolicy bool) uint64 {
+	current, now := convertHighestLink(status), time.Now()
+	minTime := time.Unix(int64(status.GetNextPolicyEpoch()), 0)
+	// An offline machine would refuse the time of a record that a fast clock has dated.
+	if minTime.Unix() == 0 || minTime.After(now.Add(maxClockLag/2)) || !statesPolicy && minTime.Before(now) {
+		minTime = now
+	}
+	if !statesPolicy {
+		return current.ComputeNextSequence(minTime)
+	}
+	sequence := current.ComputeNextEpochSequence(minTime)
+	// The referee may lack the links that this host has had signed or has confirmed.
+	for _, known := range append(trusted.listSignedLinks(), protocol.ChainLink{Sequence: trusted.PolicySequence}) {
+		if known.GetPolicyEpoch() > current.GetPolicyEpoch() {
+			sequence = max(sequence, known.ComputeNextEpochSequence(minTime))
+		}
+	}
+	return sequence
 }
 
 // confirmActiveLink saves the link in status, and waits for the operators' attestations.

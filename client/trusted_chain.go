@@ -39,9 +39,24 @@ type TrustedChain struct {
 const maxSignedLinkCount = 16
 
 // addSignedLink does not modify the previous slice, which copies of t share.
-func (t *TrustedChain) addSignedLink(link protocol.ChainLink) {
+func (t *TrustedChain) addSignedLink(encoded Hex) {
 	kept := t.SignedLinks[max(len(t.SignedLinks)-maxSignedLinkCount+1, 0):]
-	t.SignedLinks = append(slices.Clone(kept), wire.Encode(&link))
+	t.SignedLinks = append(slices.Clone(kept), encoded)
+}
+
+// mergeLinks adds what other knows of the links of the same chain. A command can wait for hours for an offline
+// signature, while others save the chain.
+func (t *TrustedChain) mergeLinks(other *TrustedChain) {
+	if !t.hasSameOpenings(other) {
+		return
+	}
+	ownLinks := t.SignedLinks
+	t.PolicySequence, t.SignedLinks = max(t.PolicySequence, other.PolicySequence), other.SignedLinks
+	for _, encoded := range ownLinks {
+		if !slices.ContainsFunc(t.SignedLinks, func(known Hex) bool { return bytes.Equal(known, encoded) }) {
+			t.addSignedLink(encoded)
+		}
+	}
 }
 
 func (t *TrustedChain) listSignedLinks() (links []protocol.ChainLink) {

@@ -702,8 +702,11 @@ type GetSpendingKeyResponse struct {
 	EnrollmentToken string `protobuf:"bytes,18,opt,name=enrollment_token,json=enrollmentToken,proto3" json:"enrollment_token,omitempty"`
 	// That of the link that names active_key. Absent if the spending key alone authorizes a signature.
 	ApprovalPolicy *ApprovalPolicy `protobuf:"bytes,19,opt,name=approval_policy,json=approvalPolicy,proto3" json:"approval_policy,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The policy epoch of the next link that states approvers, or none: a Unix time in seconds after the highest link's
+	// record, the selection of protocol version 7 and the latest last resort. 0 before that selection.
+	NextPolicyEpoch uint32 `protobuf:"varint,20,opt,name=next_policy_epoch,json=nextPolicyEpoch,proto3" json:"next_policy_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyResponse) Reset() {
@@ -869,6 +872,13 @@ func (x *GetSpendingKeyResponse) GetApprovalPolicy() *ApprovalPolicy {
 	return nil
 }
 
+func (x *GetSpendingKeyResponse) GetNextPolicyEpoch() uint32 {
+	if x != nil {
+		return x.NextPolicyEpoch
+	}
+	return 0
+}
+
 type EnrollSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// GetSpendingKeyResponse.sequence plus 1. That sequence itself repeats the latest enrollment: the request then
@@ -1010,7 +1020,8 @@ func (x *EnrollSpendingKeyResponse) GetLedgerIndex() uint64 {
 type ReplaceSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Above GetSpendingKeyResponse.link_sequence. Use the Unix time in milliseconds if that is higher. A link that changes
-	// approval_policy needs a later policy epoch: use the Unix time in seconds times 2^32.
+	// approval_policy needs a later policy epoch: use GetSpendingKeyResponse.next_policy_epoch times 2^32. A sequence
+	// that encodes a time before the record of the highest link is rejected.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// 32 bytes for Ed25519, or an uncompressed P-256 point.
 	SpendingKey []byte `protobuf:"bytes,2,opt,name=spending_key,json=spendingKey,proto3" json:"spending_key,omitempty"`
@@ -1447,7 +1458,7 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"z\n" +
 	"\x15GetSpendingKeyRequest\x12-\n" +
 	"\x12include_activation\x18\x01 \x01(\bR\x11includeActivation\x122\n" +
-	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\"\xa9\x06\n" +
+	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\"\xd5\x06\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1471,7 +1482,8 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\vtenant_salt\x18\x10 \x01(\tR\n" +
 	"tenantSalt\x12)\n" +
 	"\x10enrollment_token\x18\x12 \x01(\tR\x0fenrollmentToken\x12D\n" +
-	"\x0fapproval_policy\x18\x13 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\"\xc2\x02\n" +
+	"\x0fapproval_policy\x18\x13 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\x12*\n" +
+	"\x11next_policy_epoch\x18\x14 \x01(\rR\x0fnextPolicyEpoch\"\xc2\x02\n" +
 	"\x18EnrollSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bidentity\x12>\n" +

@@ -4,18 +4,22 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-func describeChain(response *keyforgev1.GetSpendingKeyResponse, view *ledger.View, enrollment *state.Enrollment) {
+// maxLinkClockLead is how far the record of a link may be ahead of this clock, and still restrict the next link.
+const maxLinkClockLead = time.Minute
+
+func (s *server) describeChain(response *keyforgev1.GetSpendingKeyResponse, enrollment *state.Enrollment) error {
+	view := s.Backend.GetView()
 	response.SupportsRecoveryKey, response.TenantSalt = true, view.DeriveTenantSalt(enrollment.ID.Tenant).String()
 	response.PendingRecoveryKey = hex.EncodeToString(enrollment.PendingRecoveryKey)
 	response.PendingEndorsed = enrollment.IsPendingEndorsed
@@ -26,6 +30,15 @@ func describeChain(response *keyforgev1.GetSpendingKeyResponse, view *ledger.Vie
 		response.LinkSequence, response.LinkSignature = link.Sequence, hex.EncodeToString(link.Signature)
 		response.ChainStartIndex, response.ApprovalPolicy = enrollment.ChainIndex, apilink.EncodeApprovalPolicy(link.Policy)
 	}
+	if !view.Rules.OrdersLinksByTime {
+		return nil
+	}
+	history, err := s.recentLinks.readHistory(view, enrollment.ID.Tenant)
+	minTime := max(history.linkTime, history.barrierTime).ToTime().Add(time.Second)
+	current := protocol.ChainLink{Sequence: response.GetLinkSequence()}
+	next := protocol.ChainLink{Sequence: current.ComputeNextEpochSequence(minTime)}
+	response.NextPolicyEpoch = uint32(next.GetPolicyEpoch())
+	return err
 }
 
 // parseOptionalSignature returns nil for an absent source.
@@ -38,13 +51,24 @@ func parseOptionalSignature(source *keyforgev1.SpendingSignature, name string) (
 }
 
 // checkNewLink compares a new link with each earlier one. The SDK knows only the first and the highest.
-func checkNewLink(view *ledger.View, chain *protocol.CredentialChain, link *protocol.ChainLink) error {
-	current := chain.GetHighestLink()
+func (s *server) checkNewLink(chain *protocol.CredentialChain, link *protocol.ChainLink) error {
+	view, current := s.Backend.GetView(), chain.GetHighestLink()
 	if link.Sequence <= current.Sequence {
 		return nil
 	}
 	if err := link.CheckPolicyEpoch(&current); err != nil {
 		return refusal.New(refusal.Rejected, "%v", err)
+	}
+	history, err := s.recentLinks.readHistory(view, chain.Root.Tenant)
+	if err != nil {
+		return err
+	}
+	// The current link may have waited for its signature, so its own time does not show when it took effect.
+	if recordTime := history.linkTime.ToTime(); link.GetTime() > 0 && link.GetTime() < uint64(recordTime.Unix()) &&
+		time.Until(recordTime) < maxLinkClockLead {
+		return refusal.New(refusal.Rejected, "link %d is dated before %s, when another link made %x the spending key; "+
+			"check this machine's clock and `keyforge spending-key status`, and repeat the request if it is still intended",
+			link.Sequence, history.linkTime, current.SpendingKey)
 	}
 	if link.Policy == nil {
 		return nil
@@ -91,7 +115,7 @@ func (s *server) ReplaceSpendingKey(
 			Root: enrollment.Chain.Root,
 			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value,
 				Policy: policy}}}
-		if err := checkNewLink(s.Backend.GetView(), enrollment.Chain, body.Chain.Latest); err != nil {
+		if err := s.checkNewLink(enrollment.Chain, body.Chain.Latest); err != nil {
 			return nil, err
 		}
 		response := new(keyforgev1.ReplaceSpendingKeyResponse)
@@ -100,8 +124,8 @@ func (s *server) ReplaceSpendingKey(
 			if isRepeated, readErr := s.Backend.GetView().IsRepeatedLink(body); readErr != nil {
 				err = readErr
 			} else if isRepeated {
-				response.LedgerIndex = 0
-				response.PrecedesRecovery, err = s.recentLinks.precedesRecovery(s.Backend.GetView(), tenant)
+				history, err := s.recentLinks.readHistory(s.Backend.GetView(), tenant)
+				return &keyforgev1.ReplaceSpendingKeyResponse{PrecedesRecovery: history.precedesRecovery}, err
 			}
 		}
 		return response, err

@@ -222,7 +222,9 @@ func (s *server) GetSpendingKey(
 		return nil, err
 	}
 	response := &keyforgev1.GetSpendingKeyResponse{Tenant: tenant, Sequence: enrollment.ID.Sequence}
-	describeChain(response, s.Backend.GetView(), enrollment)
+	if err := s.describeChain(response, enrollment); err != nil {
+		return nil, err
+	}
 	if active := enrollment.Active; active != nil {
 		response.ActiveKey = hex.EncodeToString(active.Key)
 		registry := s.Backend.GetView().Registry

@@ -140,7 +140,7 @@ func (p *Policy) RememberChain(chain *protocol.CredentialChain) error {
 	case err != nil:
 		return err
 	case link.Sequence > known.Sequence:
-		if err := chain.VerifyLink(p.getClusterID()); err != nil {
+		if err := cmp.Or(link.CheckTimeOrder(&known), chain.VerifyLink(p.getClusterID())); err != nil {
 			return err
 		}
 		return p.StoreLink(rootDigest, &link)

@@ -31,7 +31,7 @@ func (r *ChainRoot) ComputeDigest(clusterID ClusterID) Digest {
 	return computeValueDigest("credential-root", r, clusterID[:])
 }
 
-// ChainLink replaces the spending key of every link with a lower sequence.
+// ChainLink replaces every link with a lower sequence for which it passes CheckTimeOrder.
 type ChainLink struct {
 	// Sequence is above 0, and need not be consecutive. See ComputeNextSequence.
 	Sequence    uint64

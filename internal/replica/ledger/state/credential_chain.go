@@ -56,6 +56,11 @@ func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
 		return nil, newRejection(ErrStale, "the link's sequence is %d, expected more than %d", link.Sequence,
 			current.Sequence)
 	}
+	if view.Rules.OrdersLinksByTime {
+		if err := checkLinkTime(view, e); err != nil {
+			return nil, err
+		}
+	}
 	if link.Policy != nil {
 		if !view.Rules.CountsApprovals {
 			return nil, newRejection(ErrInvalid, "approvers need protocol version 6")
@@ -69,6 +74,18 @@ func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
 		err = cmp.Or(err, checkTenantSigningKey(view, root.Tenant, root.RecoveryKey))
 	}
 	return func(t *transaction) { t.putEnrollment(enrollment) }, err
+}
+
+// checkLinkTime rejects a link that holders refuse. The tenant must have a chain.
+func checkLinkTime(view *View, e *record.ExtendChain) error {
+	enrollment, err := view.GetEnrollment(e.Chain.Root.Tenant)
+	if err != nil {
+		return err
+	}
+	if err := e.Chain.Latest.CheckTimeOrder(new(enrollment.Chain.GetHighestLink())); err != nil {
+		return newRejection(ErrInvalid, "%v", err)
+	}
+	return nil
 }
 
 // DeriveTenantSalt returns the result of protocol.DeriveTenantSalt. The referee reveals it only to tenant.

@@ -127,5 +127,8 @@ func (v *View) CheckCommand(command *Command) error {
 	if signed, isAction := decoded.Body.(*record.SignedAction); isAction && err == nil {
 		return checkSubmittedAction(v, signed)
 	}
+	if extension, isLink := decoded.Body.(*record.ExtendChain); isLink && err == nil { // Apply checks from version 7.
+		return checkLinkTime(v, extension)
+	}
 	return err
 }

@@ -109,6 +109,8 @@ type Rules struct {
 	CountsApprovals bool
 	// MarksReturnedLinks accepts record.ExtendChain.IsReturned.
 	MarksReturnedLinks bool
+	// OrdersLinksByTime rejects a link that fails protocol.ChainLink.CheckTimeOrder.
+	OrdersLinksByTime bool
 	// BindsEpochsToRotation requires a record.RotationClaim with each active operator's next epoch after a
 	// record.RotatePool. An operator without an epoch must replace its first one.
 	BindsEpochsToRotation bool
@@ -184,6 +186,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			SuspendsTenants:       since(protocol.Version6),
 			CountsApprovals:       since(protocol.Version6),
 			MarksReturnedLinks:    since(protocol.Version6),
+			OrdersLinksByTime:     since(protocol.Version7),
 			BindsEpochsToRotation: since(protocol.Version6),
 			EncryptsBackups:       since(protocol.Version6),
 			PrunesEntries:         since(protocol.Version6),

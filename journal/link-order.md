@@ -1,0 +1,60 @@
+# The order of links
+
+**Problem.** A link's sequence ordered it by policy epoch first, so that [a copied policy never outranks a stated
+one](withheld-links.md). A change of approvers could therefore wait for any time, and then outrank every replacement of
+the spending key that had happened meanwhile. It usually keeps the spending key, so it [brought a leaked key
+back](bugs/earlier-policy-change-restores-replaced-key.md).
+
+Two links whose signers did not know of each other have no correct order. The first one that takes effect must stay, and
+the second must be refused. A holder has to decide that from two links alone, since it can miss those between them. It
+must also accept a link whose signer could not know of one that a last resort has lost.
+
+| option | result |
+|---|---|
+| Links expire | Shortens the window only. A holder that returns later must accept an expired link, so holders could not enforce it |
+| The request names the link that it extends, unsigned | Whoever has the signed link changes that field, and the compromised host has it |
+| The link signs its predecessor | Exact at the referee. But holders still need a time for lost links, and links of 0.5.0 need a second rule. Every offline machine must be upgraded before the next leak |
+| Holders remember replaced keys | A stored ledger may have returned to an earlier key on purpose, and it does nothing for removed approvers |
+| Holders compare with the time at which they stored the link | A holder that catches up late then refuses the next valid link |
+| Compare the times that the sequences encode | Needs no new format, and covers links of 0.5.0. Alone, it fails if the replacement was requested first and waited for its signature, and with a fast clock |
+| That, and a stated policy gets the earliest time after everything that its signer knows (chosen) | The time then names the predecessor. Two changes of one state tie, and any replacement that follows the state is later. No clock decides, and no format, checker or offline machine changes |
+
+The earliest time follows three records, and the referee reports it:
+
+- The highest link's. The API refuses earlier times, which also orders the links that older clients date by their clocks.
+- The latest last resort, so that the link outranks lost ones.
+- The selection of version 7. The first design lacked it. A new change of approvers would then have had a lower epoch
+  than one that 0.5.0 had signed earlier.
+
+A record's time is the leader's claim. One that lies in the future would block every replacement, since an offline
+machine refuses such a link. So the API ignores it beyond a minute, and the SDK beyond 150 s, and that check is not a
+ledger rule.
+
+A link with the current spending key is exempt from the comparison. After a last resort, a tenant may confirm its key
+under the restored policy before the operators have returned the lost approvers, and those must still come back.
+
+## The other signatures
+
+Each was read for what it does after a later change.
+
+| signer | signature | why it undoes nothing |
+|---|---|---|
+| Recovery key | Closing | Names the vault's next sequence, which a reopening uses up, and expires in 30 minutes |
+| | Export, resumption | No change revokes the first. The second names a ledger that includes the latest last resort |
+| Spending key | Authorization, redraw | Checked against the key of the highest link, when it arrives |
+| | Enrollment, cancellation, approval of a certificate | Name the enrollment's sequence |
+| Approver | Approval | Checked against the policy of the highest link |
+| Administrators | Actions | A change of the administrators voids them. Revocations, retirements and versions are permanent, keys and names are not reused, and moves have a time |
+| Certificate | Reopening | Could cancel a later closing, which is the safe direction |
+
+`TestNoRemovedKeyRegainsARightInAnyOrderOfSignatures` delivers links, approved requests, enrollments and cancellations
+in seeded orders, through the API and past it.
+
+## What remains
+
+Two links that both wait are ordered only by the API if a clock dated the second one: under version 6, or by a client of
+0.5.0. A holder sees the same two sequences if that signer did know of the first link, so it cannot refuse. One more
+replacement voids them all.
+
+An operator that replays a ledger of version 6 with links out of time order takes the last link of each page of 64
+records. If a page ends between two such links, it keeps the first, and signs for that tenant again after the next link.
