@@ -35,16 +35,23 @@ var (
 	version3Cluster = storedCluster{name: "v3/cluster", operators: listOperators(1, 13), holders: listOperators(1, 7)}
 	// version4Cluster is from 36c4681. Its keys are pinned.
 	version4Cluster = storedCluster{name: "v4/cluster", operators: listOperators(2, 8), holders: listOperators(2, 8)}
-	// version5Cluster and the remaining ones are from c5569bf2. TestWriteArchives is their history.
+	// version5Cluster and the others in v5 are from c5569bf2. TestWriteArchives of dbe2ef61 is their history.
 	version5Cluster    = storedCluster{name: "v5/cluster", operators: listOperators(2, 8), holders: listOperators(2, 8)}
 	interruptedCluster = storedCluster{name: "v5/interrupted", operators: listOperators(2, 8),
 		holders: listOperators(2, 8), abortedSessionCount: 2}
 	recoveredClusters = []storedCluster{
 		{name: "v5/one-recovery", operators: listOperators(2, 8), holders: listOperators(2, 8)},
 		{name: "v5/two-recoveries", operators: listOperators(2, 8), holders: listOperators(2, 8)},
+		{name: "v6/two-recoveries", operators: listOperators(2, 8), holders: listOperators(2, 8)},
 	}
+	// version6Cluster and the others in v6 are from dbe2ef61. TestWriteArchives is their history.
+	version6Cluster = storedCluster{name: "v6/cluster", operators: listOperators(2, 8), holders: listOperators(2, 8)}
+	// unwitnessedCluster ends with openings that no witness has stored.
+	unwitnessedCluster = storedCluster{name: "v6/interrupted", operators: listOperators(2, 8),
+		holders: listOperators(2, 8), abortedSessionCount: 1}
 	// releasedClusters has one cluster of each release.
-	releasedClusters = []storedCluster{version2Cluster, version3Cluster, version4Cluster, version5Cluster}
+	releasedClusters = []storedCluster{version2Cluster, version3Cluster, version4Cluster, version5Cluster,
+		version6Cluster}
 )
 
 // Files in a stored cluster. It also has exports/KIND/NAME, with the released checker's report in reports/KIND/NAME.
@@ -72,6 +79,11 @@ const (
 	refereeArchiveName = "archive"
 	recoveryKeyName    = spendingKeyName + ".recovery"
 	auditEventsName    = "events.jsonl"
+
+	// Clusters from version 6 on have these. approvingTenant has two approvers, and no vault.
+	encryptedArchiveName = "encrypted-archive"
+	approvingTenant      = "approving"
+	policyName           = "policy.json" // its output of "spending-key status"
 
 	// lostKeyName is in recoveredClusters. It is the output of the create of a key that the first recovery has lost.
 	lostKeyName = "lost-key-1.json"

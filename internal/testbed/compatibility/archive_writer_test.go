@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
@@ -42,11 +42,9 @@ func TestWriteArchives(t *testing.T) {
 	interrupted.interruptSessions()
 	interrupted.writeArchive("interrupted")
 
-	for number, name := range []string{"one-recovery", "two-recoveries"} {
-		f = f.startClone()
-		f.loseAndRecoverLedger(number + 1)
-		f.finishArchive(name)
-	}
+	f = f.startClone()
+	f.recoverTwice()
+	f.finishArchive("two-recoveries")
 }
 
 func (f *fixture) writeHistory() {
@@ -82,7 +80,16 @@ func (f *fixture) writeHistory() {
 	f.requireOutput("key", "create", "unanimous")
 	f.requireOutput("key", "reshare", "unanimous", "--spending-key", spendingKeyName)
 	f.requireOutput("spending-key", "authorize-export", "unanimous", "--recovery-key", recoveryKeyName)
+	f.requireOutput("key", "create", "ecdsa", "--curve", "secp256k1", "--scheme", "ecdsa")
+	f.enrollApprovers()
 	// These keys' shares of absentOperator exist only in recovery data.
+	for range record.MaxStubCount / 2 { // Only a full list is pruned at once.
+		f.requireOutput("key", "reshare", "unanimous", "--spending-key", spendingKeyName)
+	}
+	f.waitUntil("the ledger has a pruned entry", func() bool {
+		f.requireOutput("referee", "backup", "--output", refereeArchiveName)
+		return bytes.Contains(f.requireOutput("ledger", "export"), []byte(`"prune_index"`))
+	})
 	f.stopNodes(absentOperator)
 	f.createKeys("absent", true)
 	f.signWithAllKeys()
@@ -96,16 +103,16 @@ func (f *fixture) closeVault(vaultID string) {
 
 // finishArchive writes the exports and backups, stops the cluster, and archives it.
 func (f *fixture) finishArchive(name string) {
-	f.stopNodes(slices.DeleteFunc(listOperators(2, 8), func(name string) bool {
-		process := f.supervisor.GetProcess(f.getNode(name))
-		return !process.IsRunning()
-	})...)
 	f.requireNoError(removeFiles(f.Directory, "exports", "reports", operatorBackupName))
 	f.requireOutput("referee", "backup", "--output", refereeArchiveName)
 	f.writeExportsAndBackups()
 	f.writeFile(auditEventsName, f.listAuditEvents())
+	f.writeFile(policyName, f.getApprovalPolicy())
 	f.requireOutput("referee", "backup", "--output", refereeArchiveName)
-	f.stopNodes(f.listNames(cluster.RoleReferee, cluster.RoleCoordinator)...)
+	f.requireOutput("referee", "backup", "--output", encryptedArchiveName, "--encrypt", "--no-record")
+	f.stopNodes(slices.DeleteFunc(append(f.listServers(), listOperators(2, 8)...), func(name string) bool {
+		return !f.supervisor.GetProcess(f.getNode(name)).IsRunning()
+	})...)
 	f.writeArchive(name)
 }
 
@@ -117,58 +124,49 @@ func (f *fixture) startClone() *fixture {
 	return clone
 }
 
-// interruptSessions kills every node after the members have endorsed a key generation and a reshare, and before the
-// referee has received the endorsements.
+// interruptSessions kills every node after the referee has opened a key generation, which no operator has seen.
 func (f *fixture) interruptSessions() {
-	referees, coordinators := f.listNames(cluster.RoleReferee), f.listNames(cluster.RoleCoordinator)
 	time.Sleep(3 * time.Second) // The operators catch up.
-	f.signalNodes(syscall.SIGSTOP, coordinators...)
-	var requests errgroup.Group
-	for _, arguments := range [][]string{{"create", "interrupted"},
-		{"reshare", "unanimous", "--spending-key", spendingKeyName}} {
-		requests.Go(func() error {
-			if _, err := f.runKeyforge(slices.Concat([]string{"key"}, arguments, []string{"--timeout", "3s"})...); err == nil {
-				return fmt.Errorf("key %v succeeded, expected a timeout", arguments)
-			}
-			return nil
-		})
-	}
-	time.Sleep(300 * time.Millisecond)
-	f.signalNodes(syscall.SIGSTOP, referees...)
-	f.signalNodes(syscall.SIGCONT, coordinators...)
-	time.Sleep(time.Second)
-	f.killNodes(slices.Concat(referees, coordinators, listOperators(2, 8))...)
-	f.requireNoError(requests.Wait())
+	f.signalNodes(syscall.SIGSTOP, listOperators(2, 8)...)
+	f.requireRefusal("", "key", "create", "interrupted", "--timeout", "700ms")
+	f.killNodes(append(f.listServers(), listOperators(2, 8)...)...)
 }
 
-// loseAndRecoverLedger restores a backup that lacks a key, a reshare, a closing and a revocation. The recovery
-// reinstates the last two. After the second recovery, tenant-1 does not accept the loss.
-func (f *fixture) loseAndRecoverLedger(number int) {
-	auditor, closed := fmt.Sprint("auditor-", number), fmt.Sprint("closed-", number)
-	f.requireOutput("credentials", "create", auditor, "--dir", "clients")
-	f.requireOutput("admin", "add-auditor", auditor, "clients/"+auditor+".crt")
-	f.requireOutput("key", "create", closed)
+// recoverTwice takes the last resort from a backup that lacks a key and a reshare, and then recovers without a loss.
+func (f *fixture) recoverTwice() {
+	f.stored.operators = listOperators(2, 8)
 	f.requireOutput("referee", "backup", "--output", refereeArchiveName)
-	f.writeFile(fmt.Sprintf("lost-key-%d.json", number),
-		f.requireOutput("key", "create", fmt.Sprint("lost-", number), "--json"))
+	f.writeFile(lostKeyName, f.requireOutput("key", "create", "lost-1", "--json"))
 	f.requireOutput("key", "reshare", "unanimous", "--spending-key", spendingKeyName)
-	f.closeVault(closed)
-	f.requireOutput("admin", "revoke-auditor", auditor)
 	time.Sleep(2 * time.Second) // The operators receive the outcomes.
-
-	referees := f.listNames(cluster.RoleReferee)
-	f.killNodes(referees...)
-	f.requireNoError(removeFiles(f.Directory, "referees/*/data/*"))
-	f.requireOutput("referee", "restore", refereeArchiveName, "--config", f.getNode(referees[0]).Config)
-	f.startNodes(f.clientBuild, referees...)
-	time.Sleep(8 * time.Second) // The operators reconnect.
-	f.Logf("%s", f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss"))
-	f.waitForOutput("key", "reconcile", "--accept-loss")
-	if number == 1 {
-		f.requireOutput("key", "reconcile", "--accept-loss", "--profile", tenantProfileName)
-	}
-	f.requireOutput("key", "create", fmt.Sprint("after-recovery-", number), "--curve", curves[number%2])
+	f.destroyReplicas()
+	f.recoverWithLoss(refereeArchiveName)
+	time.Sleep(15 * time.Second) // The operators learn of the loss.
+	f.resetOperators()
+	f.resumeTenants(tenants...)
+	f.runKeyCommand("create", "after-recovery-1")
+	f.requireOutput("referee", "backup", "--output", refereeArchiveName)
+	f.runKeyCommand("create", "witnessed")
+	f.destroyReplicas()
+	f.recoverWithoutLoss(refereeArchiveName)
+	f.waitUntilReady(f.listActiveNodes()...)
+	f.runKeyCommand("create", "after-recovery-2")
 	f.signWithAllKeys()
+}
+
+func (f *fixture) enrollApprovers() {
+	f.requireOutput("credentials", "create", approvingTenant, "--dir", "clients")
+	f.requireOutput("admin", "add-tenant", approvingTenant, "clients/"+approvingTenant+".crt")
+	for _, name := range []string{"approving-1.pem", "approving-2.pem", "approving-3.pem", "approver-1.pem"} {
+		f.requireOutput("spending-key", "create", name)
+	}
+	f.requireOutput("spending-key", "create", "approver-2.pem", "--algorithm", "p256")
+	enroll := []string{"spending-key", "enroll", "--profile", f.writeTenantProfile(approvingTenant)}
+	f.requireOutput(append(enroll, "approving-1.pem")...)
+	enroll = append(enroll, "--recovery-key", "approving-1.pem.recovery")
+	f.requireOutput(slices.Concat(enroll, []string{"approving-2.pem", "--approver", "approver-1.pem.pub", "--approver",
+		"approver-2.pem.pub", "--quorum", "2"})...)
+	f.requireOutput(append(enroll, "approving-3.pem")...)
 }
 
 // writeArchive compresses all files together, because the replicas hold the same incompressible records.

@@ -34,7 +34,7 @@ func (f *fixture) recoverWithoutLoss(backup string, profileFlags ...string) {
 		})
 	}
 	f.requireNoError(restores.Wait())
-	f.startNodes(currentBuild, f.listNames(cluster.RoleReferee)...)
+	f.startNodes(f.clientBuild, f.listNames(cluster.RoleReferee)...)
 	f.waitForOutput(append([]string{"referee", "recover"}, profileFlags...)...)
 }
 
@@ -42,7 +42,7 @@ func (f *fixture) recoverWithoutLoss(backup string, profileFlags ...string) {
 func (f *fixture) recoverWithLoss(backup string) {
 	f.Helper()
 	f.requireOutput("referee", "restore", backup, "--config", f.ListNodes(cluster.RoleReferee)[0].Config)
-	f.startNodes(currentBuild, f.listNames(cluster.RoleReferee)...)
+	f.startNodes(f.clientBuild, f.listNames(cluster.RoleReferee)...)
 	f.waitForOutput("referee", "recover", "--accept-loss")
 }
 
@@ -79,9 +79,9 @@ func (f *fixture) resumeTenants(owners ...tenant) {
 
 func TestBackupThatEndsBeforeTheSelectionRestoresWithoutLoss(t *testing.T) {
 	runWithEachCluster(t, slices.Concat(releasedClusters, recoveredClusters), func(f *fixture) {
-		f.startReadyNodes(currentBuild, f.listNames(cluster.RoleReferee)...)
+		remainingNodes := f.startReadableReferee()
 		f.requireOutput("referee", "backup", "--output", refereeArchiveName, "--no-record") // It extends a stored one.
-		f.startNodes(currentBuild, append(f.listNames(cluster.RoleCoordinator), f.stored.operators...)...)
+		f.startNodes(currentBuild, remainingNodes...)
 		f.selectLatestVersion()
 		f.waitUntilReady(f.listActiveNodes()...)
 		f.enrollCredentials()
@@ -128,6 +128,9 @@ func TestBackupOfEachReleaseSignsAfterTheLastResort(t *testing.T) {
 		if f.hasFile(refereeArchiveName) {
 			backup = refereeArchiveName
 			f.requireOutput("referee", "verify-backup", backup, "--genesis", f.GetGenesisPath())
+		}
+		if f.hasFile(encryptedArchiveName) {
+			backup = encryptedArchiveName
 		}
 		f.requireOutput("operator", "restore", operatorBackupName, "--key-file", keyFile, "--passphrase-file", passphraseName)
 		// The return of absentOperator adds a verdict to version2Cluster.

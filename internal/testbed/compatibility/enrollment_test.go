@@ -40,7 +40,7 @@ func (f *fixture) requireNote(expectedText string, arguments ...string) {
 // Clients are upgraded first. The runbook for a leak also allows a revoked certificate.
 func TestCurrentClientReplacesASpendingKeyAtThePreviousRelease(t *testing.T) {
 	previous := getPreviousBuild(t)
-	f := version5Cluster.openCopy(t)
+	f := version6Cluster.openCopy(t)
 	f.startReadyNodes(previous, f.listActiveNodes()...)
 	for _, name := range []string{"first.pem", "second.pem", "third.pem", "offline.pem"} {
 		f.requireOutput("spending-key", "create", name)
@@ -53,9 +53,9 @@ func TestCurrentClientReplacesASpendingKeyAtThePreviousRelease(t *testing.T) {
 	submitAction("add-tenant", "leaked", "clients/leaked.crt")
 	flags := []string{"--recovery-key", "offline.pem", "--profile", f.writeTenantProfile("leaked")}
 	f.requireOutput(append([]string{"spending-key", "enroll", "first.pem"}, flags...)...)
-	f.requireNote("without attestations", append([]string{"spending-key", "enroll", "second.pem"}, flags...)...)
+	f.requireOutput(append([]string{"spending-key", "enroll", "second.pem"}, flags...)...)
 	submitAction("revoke-tenant", "leaked")
-	f.requireNote("no attestations", append([]string{"spending-key", "enroll", "third.pem"}, flags...)...)
+	f.requireOutput(append([]string{"spending-key", "enroll", "third.pem"}, flags...)...)
 }
 
 func TestNewCertificateResumesSigningDuringTheEnrollmentDelay(t *testing.T) {

@@ -75,6 +75,11 @@ func (f *fixture) listServers() []string {
 
 func (f *fixture) listActiveNodes() []string { return append(f.listServers(), f.stored.operators...) }
 
+func (f *fixture) getApprovalPolicy() []byte {
+	f.Helper()
+	return f.requireOutput("spending-key", "status", "--json", "--profile", f.writeTenantProfile(approvingTenant))
+}
+
 func (f *fixture) listAuditEvents() []byte {
 	f.Helper()
 	return f.requireOutput("signature", "list", "--enrollments", "--json")

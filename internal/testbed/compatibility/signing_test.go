@@ -4,11 +4,13 @@ package compatibility
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
@@ -21,14 +23,26 @@ func (f *fixture) requireRefusal(expectedText string, arguments ...string) {
 	}
 }
 
+var signedDigest = [client.DigestSize]byte{1, 2}
+
 func listSignArguments(key client.Key, spendingKeyFile string) []string {
+	if key.Scheme == client.ECDSA {
+		return []string{"sign", key.VaultID, "--digest", hex.EncodeToString(signedDigest[:]), "--spending-key",
+			spendingKeyFile, "--json"}
+	}
 	return []string{"sign", key.VaultID, "--message", "0102", "--spending-key", spendingKeyFile, "--json"}
 }
 
 func (f *fixture) requireSignature(key client.Key, spendingKeyFile string, flags ...string) {
 	f.Helper()
 	output := f.requireOutput(append(listSignArguments(key, spendingKeyFile), flags...)...)
-	signed := decodeJSON[client.Signature](f, output).Signature
+	result := decodeJSON[client.Signature](f, output)
+	signed := result.Signature
+	if key.Scheme == client.ECDSA {
+		f.requireNoError(dkls.VerifySignature(key.PublicKey, signedDigest,
+			dkls.Signature{Value: [64]byte(signed), RecoveryID: result.RecoveryID}))
+		return
+	}
 	if message := []byte{1, 2}; key.Curve == client.Ed25519 && !ed25519.Verify([]byte(key.PublicKey), message, signed) ||
 		key.Curve == client.Secp256k1 && !frost.VerifySignature(group.Secp256k1Group, key.PublicKey[1:], message, signed) {
 		f.Fatalf("the signature of vault %s is invalid", key.VaultID)

@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
@@ -54,12 +55,12 @@ func TestStoredShareStoresOpenWithoutReferee(t *testing.T) {
 }
 
 func TestStoredClusterUpgradesAndSignsAndResharesEveryKey(t *testing.T) {
-	clusters := slices.Concat(releasedClusters, recoveredClusters, []storedCluster{interruptedCluster})
+	clusters := slices.Concat(releasedClusters, recoveredClusters, []storedCluster{interruptedCluster, unwitnessedCluster})
 	runWithEachCluster(t, clusters, func(f *fixture) {
-		f.startReadyNodes(currentBuild, f.listNames(cluster.RoleReferee)...)
+		remainingNodes := f.startReadableReferee()
 		f.requireArchivedLedger(false)
 		abortedSessionCount := f.verifyLedger().AbortedSessionCount + f.stored.abortedSessionCount
-		f.startNodes(currentBuild, append(f.listNames(cluster.RoleCoordinator), f.stored.operators...)...)
+		f.startNodes(currentBuild, remainingNodes...)
 		if f.stored.name == version2Cluster.name {
 			// No repair replaces a share before the selection.
 			f.requireArchivedShares(f.stored.operators...)
@@ -91,6 +92,21 @@ func TestStoredClusterUpgradesAndSignsAndResharesEveryKey(t *testing.T) {
 		}
 		f.auditCluster(1)
 	})
+}
+
+// startReadableReferee starts the replicas, and the operators only if the stored ledger has witnesses. It returns the
+// names of the other active nodes.
+func (f *fixture) startReadableReferee() (remainingNodes []string) {
+	f.Helper()
+	referees, remainingNodes := f.listNames(cluster.RoleReferee), f.listNames(cluster.RoleCoordinator)
+	if f.Genesis.ProtocolVersion < protocol.Version6 {
+		f.startReadyNodes(currentBuild, referees...)
+		return append(remainingNodes, f.stored.operators...)
+	}
+	f.startNodes(currentBuild, f.stored.operators...)
+	f.startReadyNodes(currentBuild, referees...)
+	f.waitForOutput("verdict", "list")
+	return remainingNodes
 }
 
 // requireErasureAfterRotation shows that no stored pending or unrecorded share keeps the secret of its epoch.
@@ -148,7 +164,7 @@ func (f *fixture) reshareAndSignWithAllKeys() {
 }
 
 func TestDevCommandUpgradesAStoredCluster(t *testing.T) {
-	f := version5Cluster.openCopy(t)
+	f := version6Cluster.openCopy(t)
 	f.Close() // The command takes the directory's lock, and reserves the ports.
 	command := exec.Command(currentBuild.getPath("keyforge"), "dev", "--dir", f.Directory)
 	log, err := os.Create(filepath.Join(f.Directory, "dev.log"))
@@ -210,6 +226,9 @@ func (f *fixture) requireArchivedLedger(isRecovered bool) {
 		verdicts = cursorPattern.ReplaceAll(verdicts, nil)
 	}
 	f.requireNoError(compareOutput("verdicts", f.requireOutput("verdict", "list", "--json"), verdicts))
+	if f.hasFile(policyName) {
+		f.requireNoError(compareOutput("approval policy", f.getApprovalPolicy(), f.readFile(policyName)))
+	}
 	if f.hasFile(auditEventsName) {
 		f.requireArchivedAuditEvents()
 	}

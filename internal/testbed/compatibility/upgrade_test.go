@@ -20,9 +20,12 @@ const selectionName = "selection.json"
 // The steps are those of the changelog. No request is repeated, and each has requestTimeout.
 func TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest(t *testing.T) {
 	previous := getPreviousBuild(t)
-	f := version5Cluster.openCopy(t)
+	f := version6Cluster.openCopy(t)
 	referees := f.listNames(cluster.RoleReferee)
 	nodes := append(f.listNames(cluster.RoleCoordinator), f.stored.operators...)
+	// One operator has had its key file wrapped by the previous release, and the other nodes get the settings later.
+	wrapped := f.stored.operators[0]
+	f.setKeyWrapping(wrapped)
 	f.startReadyNodes(previous, f.listActiveNodes()...)
 	stopArchivist := f.startArchivist(currentBuild, refereeArchiveName)
 	load := f.startLoad(spendingKeyName)
@@ -30,14 +33,17 @@ func TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest(t *testing.T) {
 	load.step.Store("installation")
 	for _, name := range nodes {
 		f.stopNodes(name)
-		f.setPreviousProgram(name, previous)
+		f.prependSettings(name, fmt.Sprintf("previous_program = %q\n", previous.getPath("keyforge")))
+		if name != wrapped {
+			f.setKeyWrapping(name)
+		}
 		f.startReadyNodes(currentBuild, name)
 		f.requireProgramStarts(name, true)
 	}
 	load.waitForAnySession()
 	f.requireOutput("admin", "set-protocol-version", fmt.Sprint(latestVersion), "--output", selectionName)
 	// A replica of the previous release skips a command in its Raft log that it cannot decode, instead of halting.
-	f.requireRefusal("protocol version 6 is not supported by", "admin", "submit", selectionName)
+	f.requireRefusal("this build runs only version 6", "admin", "submit", selectionName)
 
 	load.step.Store("upgrade of one follower")
 	leader := f.getClusterStatus().Leader
@@ -75,6 +81,9 @@ func TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest(t *testing.T) {
 	f.requireLatestVersion()
 	for _, name := range nodes {
 		path := filepath.Join(filepath.Dir(f.getNode(name).KeyFile), fmt.Sprint(name, ".version-", latestVersion))
+		if keys, err := os.ReadFile(f.getNode(name).KeyFile); !strings.Contains(string(keys), `"wrapped_key"`) {
+			t.Errorf("the key file of %s is not wrapped, read error %v", name, err)
+		}
 		f.waitUntil(name+" stores the selection", func() bool {
 			_, err := os.Stat(path)
 			return err == nil
@@ -89,16 +98,16 @@ func TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest(t *testing.T) {
 	load.stopAndAudit()
 }
 
-func (f *fixture) setPreviousProgram(name string, previous build) {
+func (f *fixture) prependSettings(name, settings string) {
 	f.Helper()
 	path := f.getNode(name).Config
 	content, err := os.ReadFile(path)
 	f.requireNoError(err)
-	setting := fmt.Appendf(nil, "previous_program = %q\n", previous.getPath("keyforge"))
-	if f.getNode(name).Role == cluster.RoleOperator { // The previous program would refuse this key too.
-		setting = append(setting, "witness_directory = 'witness'\n"...)
-	}
-	f.requireNoError(os.WriteFile(path, append(setting, content...), 0o600))
+	f.requireNoError(os.WriteFile(path, append([]byte(settings), content...), 0o600))
+}
+
+func (f *fixture) setKeyWrapping(name string) {
+	f.prependSettings(name, "key_wrap_command = 'base64 | tr A-Z B-ZA'\nkey_unwrap_command = 'tr B-ZA A-Z'\n")
 }
 
 // requireProgramStarts waits until the node has logged exactly these starts, each true for the previous program.
@@ -138,7 +147,7 @@ func (f *fixture) requireRefusedState(previous build, name string) {
 	process := f.supervisor.GetProcess(f.getNode(name))
 	f.waitUntil(name+" exits", func() bool { return !process.IsRunning() })
 	if cause := process.DescribeExit().Error(); !strings.Contains(cause, "newer build") &&
-		!strings.Contains(cause, "this build supports 1 to 5") {
+		!strings.Contains(cause, "this build supports 1 to 6") {
 		f.Fatalf("%s, expected a refusal of the protocol version", cause)
 	}
 	f.startReadyNodes(currentBuild, name)
@@ -160,7 +169,7 @@ func (w *workload) stopAndAudit() {
 }
 
 func TestReplicaThatMissesTheSelectionCatchesUpAndLeads(t *testing.T) {
-	f := version5Cluster.openCopy(t)
+	f := version6Cluster.openCopy(t)
 	f.startNodes(currentBuild, f.listActiveNodes()...)
 	absent := f.listNames(cluster.RoleReferee)[4]
 	f.waitUntil("a replica leads", func() bool {

@@ -46,8 +46,8 @@ type previousProgram struct {
 	role     cluster.Role
 	node     *config.Node
 	referees []config.Peer
-	// configuration includes the values of flags and environment variables. It omits the settings that are new,
-	// because every release refuses a key, flag or variable that it does not know.
+	// configuration includes the values of flags and environment variables. It omits previous_program. It must
+	// also omit any new setting, because every release refuses a key, flag or variable that it does not know.
 	configuration []byte
 	logOutput     io.Writer
 }
@@ -55,13 +55,11 @@ type previousProgram struct {
 // newPreviousProgram returns nil if settings names no previous program, or if the node has stored the selection.
 func newPreviousProgram(settings any, logOutput io.Writer) (_ *previousProgram, err error) {
 	p := &previousProgram{logOutput: logOutput}
-	var witnessDirectory string
 	switch original := settings.(type) {
 	case *config.Operator:
 		file := *original
 		p.path, p.role, p.node, p.referees = file.PreviousProgram, cluster.RoleOperator, &file.Node, file.Referees
-		file.PreviousProgram, file.WitnessDirectory, file.SkipLinkTransfer, settings = "", "", false, &file
-		witnessDirectory = original.GetWitnessDirectory()
+		file.PreviousProgram, settings = "", &file
 	case *config.Coordinator:
 		file := *original
 		p.path, p.role, p.node, p.referees = file.PreviousProgram, cluster.RoleCoordinator, &file.Node, file.Referees
@@ -70,8 +68,6 @@ func newPreviousProgram(settings any, logOutput io.Writer) (_ *previousProgram, 
 	if p.path == "" {
 		return nil, nil
 	}
-	// The previous program reads only a plaintext key file, which this one wraps when it takes over.
-	p.node.KeyWrapCommand, p.node.KeyUnwrapCommand = "", ""
 	if _, err := os.Stat(getNodeFilePath(p.node, selectionSuffix)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -81,13 +77,6 @@ func newPreviousProgram(settings any, logOutput io.Writer) (_ *previousProgram, 
 	if err != nil {
 		return nil, fmt.Errorf("previous_program: %w", err)
 	}
-	// A failure at the switch would come in the middle of the upgrade, after the node was counted as ready for it.
-	if witnessDirectory != "" {
-		if err := fileio.CreateDirectory(witnessDirectory, 0o700); err != nil {
-			return nil, fmt.Errorf("witness_directory: %w", err)
-		}
-	}
-	p.node.Telemetry.TraceDirectory = ""
 	p.configuration, err = config.EncodeResolved(settings)
 	return p, err
 }

@@ -41,7 +41,7 @@ func newRefereeProber(node *config.Node, referees []config.Peer) (*refereeProber
 			return nil, fmt.Errorf("the configuration names referee %q, which the genesis does not list", referee.Name)
 		}
 	}
-	keys, err := identity.ReadKeyFile(node.KeyFile)
+	keys, err := node.GetKeyWrapper().ReadKeyFile(node.KeyFile)
 	if err != nil {
 		return nil, err
 	}

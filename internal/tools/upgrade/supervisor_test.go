@@ -143,10 +143,11 @@ func newOperatorSettings(t *testing.T, script string) *config.Operator {
 	return settings
 }
 
-func TestPreviousProgramReceivesOnlyResolvedSettingsThatItKnows(t *testing.T) {
+func TestPreviousProgramReceivesEveryOtherSettingResolved(t *testing.T) {
 	t.Setenv("KEYFORGE_PREVIOUS_PROGRAM", "set")
 	settings, output := newOperatorSettings(t, `echo "$@" "${KEYFORGE_PREVIOUS_PROGRAM-unset}"; cat "$4"; exit 7`),
 		new(strings.Builder)
+	settings.KeyWrapCommand, settings.KeyUnwrapCommand = "wrap", "unwrap"
 	previous, err := newPreviousProgram(settings, output)
 	if err != nil {
 		t.Fatal(err)
@@ -158,7 +159,9 @@ func TestPreviousProgramReceivesOnlyResolvedSettingsThatItKnows(t *testing.T) {
 	lines := strings.Split(output.String(), "\n")
 	if err != nil || lines[0] != "operator run --config /dev/stdin unset" ||
 		!slices.Contains(lines, "data_directory = '"+dataDirectory+"'") ||
-		strings.Contains(output.String(), "previous_program") || strings.Contains(output.String(), "witness_directory") {
+		!slices.Contains(lines, "witness_directory = '"+settings.WitnessDirectory+"'") ||
+		!slices.Contains(lines, "key_wrap_command = 'wrap'") || !slices.Contains(lines, "key_unwrap_command = 'unwrap'") ||
+		strings.Contains(output.String(), "previous_program") {
 		t.Errorf("the program printed %q, with error %v", output, err)
 	}
 }
@@ -176,13 +179,5 @@ func TestMissingPreviousProgramIsRefusedOnlyBeforeTheSelection(t *testing.T) {
 	if err := errors.Join(storeSelection(&settings.Node),
 		RunNode(t.Context(), settings, io.Discard, runCurrent)); err != nil || runCount != 1 {
 		t.Errorf("after the selection, the error is %v after %d runs, expected one run", err, runCount)
-	}
-}
-
-func TestUnusableWitnessDirectoryIsRefusedBeforeTheSwitch(t *testing.T) {
-	settings := newOperatorSettings(t, "")
-	settings.WitnessDirectory = filepath.Join(settings.PreviousProgram, "below-a-file")
-	if _, err := newPreviousProgram(settings, io.Discard); !strings.HasPrefix(fmt.Sprint(err), "witness_directory: ") {
-		t.Errorf("the error is %v, expected it to name witness_directory", err)
 	}
 }
