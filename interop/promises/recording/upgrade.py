@@ -36,7 +36,7 @@ class Upgrade:
             self.run.wait_for_readiness(pool[start : start + 8], "the installation of the release", "U1")
         selection = cluster.directory / "selection.json"
         cluster.run_program(
-            *("admin", "set-protocol-version", 6, "--output", selection),
+            *("admin", "set-protocol-version", 7, "--output", selection),
             *("--profile", self.administration.administrator.profile_file),
         ).check_returncode()
         if self.generator.random() < 0.5:

@@ -118,6 +118,9 @@ func (c *collector) getSession(id protocol.SessionID) *collectedSession {
 }
 
 func (c *collector) handleInspection(result *inspection) {
+	if result.expiredCount > 0 {
+		c.RecordMetric(droppedMetric, result.expiredCount)
+	}
 	for _, evidence := range result.evidence {
 		c.Publish(machine.VerdictRequested{Evidence: evidence,
 			Culprit: result.GetDealer(evidence.Header.Dealer).SigningKey, Done: func() {}})

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // inspection is what a replica can tell about dealings without their recipients.
@@ -19,6 +20,10 @@ type inspection struct {
 	// dealings are authentic and in no key. Each is well formed, or only a header that needs no member.
 	dealings []message.UncheckedDealing
 	evidence []*protocol.Evidence
+	// emptyRequest is the encoded result of buildEmptyRequest, if the session is closed and dealings is not empty.
+	emptyRequest []byte
+	// expiredCount counts the dealings of a session that is pruned or older than maxSessionAge.
+	expiredCount int
 }
 
 // inspectDealings returns nil if view lacks the session with id, and no dealing of a pruned one. It is safe outside the
@@ -26,7 +31,7 @@ type inspection struct {
 func inspectDealings(view Ledger, id protocol.SessionID, dealings []message.UncheckedDealing) (*inspection, error) {
 	switch result, err := inspectSession(view, id, dealings); {
 	case errors.Is(err, ledger.ErrPruned):
-		return new(inspection), nil
+		return &inspection{expiredCount: len(dealings)}, nil
 	case errors.Is(err, ledger.ErrNotFound):
 		return nil, nil
 	default:
@@ -42,6 +47,7 @@ func inspectSession(view Ledger, id protocol.SessionID, dealings []message.Unche
 	result := &inspection{closeIndex: session.CloseIndex}
 	if session.State != state.SessionOpen {
 		if view.GetSize()-session.CloseIndex > maxSessionAge {
+			result.expiredCount = len(dealings)
 			return result, nil
 		}
 		outcome, err := view.ReadClosingRecord(session)
@@ -59,7 +65,23 @@ func inspectSession(view Ledger, id protocol.SessionID, dealings []message.Unche
 	if result.Session, err = protocol.NewSession(descriptor); err != nil {
 		return nil, err
 	}
-	return result, result.validateDealings(view, session, dealings)
+	if err := result.validateDealings(view, session, dealings); err != nil {
+		return nil, err
+	}
+	if result.closeIndex > 0 && len(result.dealings) > 0 {
+		request, err := buildEmptyRequest(view, descriptor)
+		if err != nil {
+			return nil, err
+		}
+		result.emptyRequest = wire.Encode(request)
+	}
+	return result, nil
+}
+
+// buildEmptyRequest returns all that a member needs to check a dealing of the session of descriptor.
+func buildEmptyRequest(view Ledger, descriptor *protocol.Descriptor) (*message.DealingAuditRequest, error) {
+	proofs, err := view.ListExchangeProofs(descriptor)
+	return &message.DealingAuditRequest{Descriptor: *descriptor, ExchangeProofs: proofs}, err
 }
 
 // applyKeyRecord returns the dealings that key, which may be nil, does not contain. It adds their acknowledgements.

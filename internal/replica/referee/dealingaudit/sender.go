@@ -32,7 +32,7 @@ var (
 	sentMetric = machine.NewMetric("referee_audited_dealings_total",
 		"Unused dealings that this replica or its workers have sent to members, counted per member and attempt.")
 	droppedMetric = machine.NewMetric("referee_dropped_dealings_total",
-		"Unused dealings that exceeded their sender's budget, or the queue of one of their members.")
+		"Unused dealings that exceeded their sender's budget or a member's queue, or whose session was too old.")
 )
 
 // sender stores dealings, and sends each to its members until they respond.
@@ -41,6 +41,8 @@ type sender struct {
 	hasLedger bool
 	// queues is nil until the stored audits are loaded.
 	queues map[protocol.OperatorID]*memberQueue
+	// auditCounts holds the number of stored dealings of each session.
+	auditCounts map[protocol.SessionID]int
 	// due lists the queues whose next request is due.
 	due []*memberQueue
 	// isBusy is set while a request is read, and for the interval after it.
@@ -56,7 +58,7 @@ type memberQueue struct {
 }
 
 func startSender(c *Context) *sender {
-	s := &sender{Context: c}
+	s := &sender{Context: c, auditCounts: make(map[protocol.SessionID]int)}
 	machine.HandleEvent(c, s.handleLedger)
 	machine.HandleEvent(c, func(peer machine.Connected) {
 		if peer.Role == machine.RoleOperator {
@@ -84,6 +86,7 @@ func (s *sender) handleLedger(event machine.LedgerReplaced) {
 }
 
 func (s *sender) enqueueAudit(added *audit) {
+	s.auditCounts[added.sessionID]++
 	for _, operator := range added.members {
 		q := s.queues[operator]
 		if q == nil {
@@ -97,6 +100,7 @@ func (s *sender) enqueueAudit(added *audit) {
 // storeDealings takes the inspection of a closed session.
 func (s *sender) storeDealings(result *inspection) {
 	registry, batch := s.GetView().GetRegistry(), s.Store.NewBatch()
+	earlierCount := s.auditCounts[result.SessionID]
 	for _, unchecked := range result.dealings {
 		added := &audit{sessionID: result.SessionID, closeIndex: result.closeIndex, dealer: unchecked.Dealing.Header.Dealer}
 		dealer, isTruncated := result.GetDealer(added.dealer), false
@@ -121,6 +125,9 @@ func (s *sender) storeDealings(result *inspection) {
 			s.enqueueAudit(added)
 			s.RecordMetric(storedMetric, 1)
 		}
+	}
+	if s.auditCounts[result.SessionID] > earlierCount {
+		batch.Set(buildRequestKey(result.SessionID), result.emptyRequest)
 	}
 	s.commitBatch(batch)
 	s.sendNextRequest()
@@ -158,6 +165,9 @@ func (s *sender) removeAudits(q *memberQueue, isSelected func(*audit) bool) {
 		}
 		a.members = slices.DeleteFunc(a.members, func(member protocol.OperatorID) bool { return member == q.operator })
 		a.writeRow(batch)
+		if len(a.members) == 0 {
+			s.releaseSession(a.sessionID, batch)
+		}
 		return true
 	})
 	s.commitBatch(batch)
@@ -166,6 +176,14 @@ func (s *sender) removeAudits(q *memberQueue, isSelected func(*audit) bool) {
 		delete(s.queues, q.operator)
 	}
 	s.resetRetry(q)
+}
+
+// releaseSession deletes the request of a session together with its last dealing.
+func (s *sender) releaseSession(id protocol.SessionID, writer kv.Writer) {
+	if s.auditCounts[id]--; s.auditCounts[id] == 0 {
+		delete(s.auditCounts, id)
+		writer.Delete(buildRequestKey(id))
+	}
 }
 
 // resetRetry makes the request of q, which may be nil, due at once.
@@ -226,7 +244,11 @@ func (s *sender) sendRequest(q *memberQueue) {
 		case err == nil && len(request.Dealings) > 0:
 			s.Send(member, request)
 			s.RecordMetric(sentMetric, len(request.Dealings))
-		case err == nil || errors.Is(err, ledger.ErrNotFound): // A last resort can lose the session.
+		case errors.Is(err, ledger.ErrNotFound):
+			s.RecordMetric(droppedMetric, len(keys))
+			s.Logger.Warn("dropped the unused dealings of a session that is pruned or lost", "session", id)
+			fallthrough
+		case err == nil:
 			s.removeAudits(q, func(a *audit) bool { return a.sessionID == id })
 		default:
 			s.ReportFailure(err)
@@ -237,6 +259,18 @@ func (s *sender) sendRequest(q *memberQueue) {
 func readRequest(
 	view Ledger, store kv.Reader, id protocol.SessionID, keys [][]byte,
 ) (*message.DealingAuditRequest, error) {
+	request, err := readEmptyRequest(store, id)
+	if request == nil {
+		request, err = rebuildEmptyRequest(view, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	request.Dealings, err = readDealings(store, keys)
+	return request, err
+}
+
+func rebuildEmptyRequest(view Ledger, id protocol.SessionID) (*message.DealingAuditRequest, error) {
 	session, err := view.FindSession(id)
 	if err != nil {
 		return nil, err
@@ -245,10 +279,5 @@ func readRequest(
 	if err != nil {
 		return nil, err
 	}
-	request := &message.DealingAuditRequest{Descriptor: *descriptor}
-	if request.ExchangeProofs, err = view.ListExchangeProofs(descriptor); err != nil {
-		return nil, err
-	}
-	request.Dealings, err = readDealings(store, keys)
-	return request, err
+	return buildEmptyRequest(view, descriptor)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -17,6 +18,12 @@ const (
 	auditPrefix   = "DealingAudit/"
 	dealingPrefix = "UnusedDealing/"
 )
+
+// requestPrefix is followed by a session ID. The row holds a message.DealingAuditRequest without dealings, so that an
+// audit needs no ledger row that can be pruned.
+const requestPrefix = "DealingAuditRequest/"
+
+func buildRequestKey(id protocol.SessionID) []byte { return append([]byte(requestPrefix), id[:]...) }
 
 // audit describes one stored dealing.
 type audit struct {
@@ -64,6 +71,19 @@ func readAudits(store kv.Reader) (audits []*audit, err error) {
 	})
 	slices.SortStableFunc(audits, func(a, b *audit) int { return cmp.Compare(a.closeIndex, b.closeIndex) })
 	return audits, wrapStorageError(err)
+}
+
+// readEmptyRequest returns nil for a session whose dealings a release before protocol version 7 has stored.
+func readEmptyRequest(store kv.Reader, id protocol.SessionID) (*message.DealingAuditRequest, error) {
+	encoded, err := store.Get(buildRequestKey(id))
+	if errors.Is(err, kv.ErrNotFound) {
+		return nil, nil
+	}
+	request := new(message.DealingAuditRequest)
+	if err == nil {
+		err = wire.Decode(encoded, request)
+	}
+	return request, wrapStorageError(err)
 }
 
 // readDealings omits the keys that have been deleted.

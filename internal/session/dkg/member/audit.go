@@ -46,12 +46,13 @@ func (m *Member) handleAuditRequest(from signature.PublicKey, request *message.D
 	}
 }
 
-// newAuditReceiver returns nil if descriptor is invalid, or names no keys that the member holds.
+// newAuditReceiver returns nil if descriptor is invalid, or names no keys that the member holds. A replica may have
+// stored the dealings before the upgrade from protocol version 6.
 func (m *Member) newAuditReceiver(descriptor *protocol.Descriptor) *protocol.Receiver {
 	index := protocol.FindIndex(descriptor.Members, m.config.SigningKey)
 	described, err := protocol.NewSession(descriptor)
 	if err != nil || index == 0 || descriptor.ClusterID != m.config.Genesis.ClusterID ||
-		descriptor.Version.CheckSessionSupport() != nil {
+		descriptor.Version < protocol.Version6 {
 		return nil
 	}
 	keyring := m.config.Host.GetKeyring(described.GetMember(index).Epoch)
