@@ -68,5 +68,17 @@ func (k *ExtendedKey) CreatePSBT(
 	if err != nil {
 		return "", nil, cmp.Or(ctx.Err(), newArgumentError(err))
 	}
+	if err := k.Key.checkChange(review); err != nil {
+		return "", nil, err
+	}
 	return psbt.String(), review, nil
+}
+
+// checkChange refuses change that would be a deposit to a vault which is not open.
+func (k *Key) checkChange(review *TransactionReview) error {
+	if review.HasChange() && k.checkOpen() != nil {
+		return newConflictError("the transaction has change, and vault %q is %s; pay the rest to another address, or "+
+			"run `keyforge key reopen`", k.VaultID, k.State)
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -26,7 +27,8 @@ func (c *Client) GetExtendedKey(ctx context.Context, vaultID string) (*ExtendedK
 	return c.ExtendKey(ctx, key)
 }
 
-// ExtendKey is GetExtendedKey for a key that the caller has. With a TrustedChain, it needs no referee.
+// ExtendKey is GetExtendedKey for a key that the caller has. With a TrustedChain, it needs no referee. It does not
+// check that key is the tenant's, and returns a wrong chain code if it is not.
 func (c *Client) ExtendKey(ctx context.Context, key *Key) (*ExtendedKey, error) {
 	if key.Curve != Secp256k1 {
 		return nil, newArgumentError(fmt.Errorf("vault %q has a key on %s, and only one on %s has BIP 32 children; "+
@@ -37,6 +39,25 @@ func (c *Client) ExtendKey(ctx context.Context, key *Key) (*ExtendedKey, error) 
 		return nil, err
 	}
 	return &ExtendedKey{Key: key, ChainCode: protocol.DeriveChainCode(salt, key.VaultID)}, nil
+}
+
+// ExtendPinnedKey is ExtendKey for a key that the referee cannot return. pin is that of its exported shares, and must
+// match key.VaultID and a chain that this host has enrolled. It makes no request.
+func (c *Client) ExtendPinnedKey(key *Key, pin []byte) (*ExtendedKey, error) {
+	state, err := c.chains.file.readState()
+	if err != nil {
+		return nil, err
+	}
+	var digest protocol.Digest
+	copy(digest[:], pin)
+	for _, chain := range slices.Concat(*c.chains.chains.Load(), state.Chains, state.ReplacedChains) {
+		if _, err := chain.newOpening(key.VaultID).OpenPin(c.getClusterID(), digest); err == nil &&
+			len(chain.Salt) == SaltSize {
+			return &ExtendedKey{Key: key, ChainCode: protocol.DeriveChainCode(protocol.Digest(chain.Salt), key.VaultID)}, nil
+		}
+	}
+	return nil, newConflictError("the key's pin is not that of vault %q of a tenant that this host has enrolled",
+		key.VaultID)
 }
 
 // getAgreedTenantSalt does not use Client.tenantSalt, with which one replica could choose the deposit addresses.

@@ -38,7 +38,8 @@ type PSBTOptions struct {
 	Network string
 	// MaxFee refuses a transaction with a higher fee. The default is DefaultMaxFee.
 	MaxFee Satoshis
-	// RequestID is that of SignOptions. The ID of each input's record derives from it.
+	// RequestID is that of SignOptions. The record of the first signed input has it, and the IDs of the others derive from
+	// it. The review lists them all.
 	RequestID []byte
 	// OnReview, if set, precedes the first signature, and prevents all by returning an error.
 	OnReview func(*TransactionReview) error
@@ -97,7 +98,7 @@ func newPSBTPlan(key *ExtendedKey, wallet *bitcoin.Wallet, psbt *bitcoin.PSBT) (
 	return plan, nil
 }
 
-// preparePSBT parses and reviews content, and applies MaxFee and OnReview.
+// preparePSBT parses and reviews content, and applies MaxFee.
 func (c *Client) preparePSBT(
 	ctx context.Context, vaultID string, content []byte, options *PSBTOptions,
 ) (*ExtendedKey, *psbtPlan, error) {
@@ -121,14 +122,19 @@ func (c *Client) preparePSBT(
 		return nil, nil, newArgumentError(fmt.Errorf("the fee is %s, which exceeds the maximum of %s; if it is "+
 			"intended, raise --max-fee", plan.review.Fee, maxFee))
 	}
-	return key, plan, options.reviewTransaction(plan.review)
+	return key, plan, c.checkChange(ctx, vaultID, plan.review)
 }
 
-func (o *PSBTOptions) reviewTransaction(review *TransactionReview) error {
-	if o.OnReview == nil {
+// checkChange asks two replicas for the vault's state, so that one can neither hide a closing nor invent one.
+func (c *Client) checkChange(ctx context.Context, vaultID string, review *TransactionReview) error {
+	if !review.HasChange() {
 		return nil
 	}
-	return o.OnReview(review)
+	status, err := c.GetVault(ctx, vaultID)
+	if err != nil {
+		return err
+	}
+	return (&Key{VaultID: vaultID, State: status.GetState()}).checkChange(review)
 }
 
 // SignPSBT signs every input of a Bitcoin transaction that belongs to the vault: Taproot key spends for a Schnorr key,
@@ -173,35 +179,49 @@ func deriveInputDigest(tag string, seed []byte, inputIndex int) protocol.Digest 
 
 func (p *psbtPlan) setRequestIDs(requestID protocol.RequestID) {
 	for offset, job := range p.jobs {
-		digest := deriveInputDigest("input-request-id", requestID[:], p.requests[offset].Index)
-		copy(job.authorization.RequestID[:], digest[:])
+		inputIndex, id := p.requests[offset].Index, &job.authorization.RequestID
+		if *id = requestID; offset > 0 {
+			digest := deriveInputDigest("input-request-id", requestID[:], inputIndex)
+			copy(id[:], digest[:])
+		}
+		p.review.Inputs[inputIndex].RequestID = Hex(id[:]).String()
 	}
 }
 
 func (c *Client) runPSBTPlan(
 	ctx context.Context, plan *psbtPlan, credential crypto.Signer, options *PSBTOptions,
 ) (*SignedPSBT, error) {
+	if options.OnReview != nil {
+		if err := options.OnReview(plan.review); err != nil {
+			return nil, err
+		}
+	}
 	plan.jobs[0].reportStart(options.OnStart)
 	signed := &SignedPSBT{Review: plan.review, Signatures: make([]InputSignature, len(plan.jobs))}
 	values := make([][]byte, len(plan.jobs))
+	runJob := func(ctx context.Context, offset int) error {
+		job, inputIndex := plan.jobs[offset], plan.requests[offset].Index
+		signature, err := c.runSigningJob(ctx, job, credential)
+		if err != nil {
+			return fmt.Errorf("input %d: %w", inputIndex, err)
+		}
+		signed.Signatures[offset], values[offset] = InputSignature{inputIndex, job.message, signature}, signature.Signature
+		if options.OnProgress != nil {
+			options.OnProgress()
+		}
+		return nil
+	}
+	// The first record binds the request ID to the whole transaction. If the ID is in use, no other input is signed.
+	if err := runJob(ctx, 0); err != nil {
+		return nil, err
+	}
 	calls, groupContext := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentSchnorrInputs)
 	if plan.wallet.IsECDSA {
 		calls.SetLimit(maxConcurrentECDSAInputs)
 	}
-	for offset, job := range plan.jobs {
-		calls.Go(func() error {
-			inputIndex := plan.requests[offset].Index
-			signature, err := c.runSigningJob(groupContext, job, credential)
-			if err != nil {
-				return fmt.Errorf("input %d: %w", inputIndex, err)
-			}
-			signed.Signatures[offset], values[offset] = InputSignature{inputIndex, job.message, signature}, signature.Signature
-			if options.OnProgress != nil {
-				options.OnProgress()
-			}
-			return nil
-		})
+	for offset := 1; offset < len(plan.jobs); offset++ {
+		calls.Go(func() error { return runJob(groupContext, offset) })
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err

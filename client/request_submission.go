@@ -181,7 +181,7 @@ func (c *Client) SubmitSignatureRequest(
 		plan.jobs[0].authorization.RequestID = requestID
 		plan.jobs[0].reportStart(options.OnStart)
 		signed.Signature, err = c.runSigningJob(ctx, plan.jobs[0], credential)
-	} else if err = options.reviewTransaction(plan.psbt.review); err == nil {
+	} else if err = c.checkChange(ctx, r.file.VaultID, plan.psbt.review); err == nil {
 		plan.psbt.setRequestIDs(requestID)
 		signed.PSBT, err = c.runPSBTPlan(ctx, plan.psbt, credential, &options)
 	}

@@ -45,6 +45,8 @@ type Input struct {
 	Address  string `json:"address,omitempty"`
 	// Path is empty unless the vault signs the input.
 	Path string `json:"path,omitempty"`
+	// RequestID is that of the record of the vault's signature, in hex. It is empty until the signing starts.
+	RequestID string `json:"request_id,omitempty"`
 	// RelativeLock is the input's sequence, if that delays the transaction (BIP 68).
 	RelativeLock uint32 `json:"relative_lock,omitempty"`
 }
@@ -59,6 +61,11 @@ type Output struct {
 	ChangePath string `json:"change_path,omitempty"`
 	// UnverifiedChangePath replaces ChangePath if that depends on an unverified chain code. The output is a payment then.
 	UnverifiedChangePath string `json:"unverified_change_path,omitempty"`
+}
+
+// HasChange reports whether an output returns to the vault.
+func (r *Review) HasChange() bool {
+	return slices.ContainsFunc(r.Outputs, func(output Output) bool { return output.ChangePath != "" })
 }
 
 // InputRequest is a signature that a PSBT needs from the vault.

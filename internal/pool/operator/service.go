@@ -38,7 +38,7 @@ func (s *Share) ConvertToExport() control.Share {
 	return control.Share{
 		PublicKey: s.PublicKey, Curve: s.Curve, Generation: s.Generation, LedgerIndex: s.LedgerIndex,
 		Index: int(s.Index), Share: s.Value.Append(nil), Unconfirmed: s.IsUnconfirmed, OtherGenerations: others,
-		TranscriptDigest: s.TranscriptDigest,
+		TranscriptDigest: s.TranscriptDigest, Pin: s.Pin,
 	}
 }
 

@@ -37,6 +37,7 @@ var methodsWithoutCheckpoint = map[string]string{
 	"Close": "local", "GetEndpointCount": "local", "GetLinkCount": "local", "GetPinnedSize": "local",
 	"GetTrustedChain": "local", "ListAuthorityChanges": "local", "Format": "local", "LogValue": "local",
 	"CheckAuthorityConflict": "local", "GetPinnedCheckpoint": "local", "ExtendKey": "local with a trusted chain",
+	"ExtendPinnedKey": "local",
 
 	"ResetCheckpoint": "recovery", "RecoverReplica": "recovery",
 	"ValidateRecovery":            "recovery",

@@ -54,6 +54,11 @@ func (c *clientInvocation) newReviewPrinter(isExtracted bool) func(*client.Trans
 			return command.NewUsageError("--extract needs a PSBT whose other inputs are finalized; omit it, and pass the " +
 				"PSBT to their signers")
 		}
+		for index, input := range review.Inputs { // Also with --json, which prints nothing after a failure.
+			if input.RequestID != "" {
+				fmt.Fprintf(c.stderr, "request ID   %s for input %d\n", input.RequestID, index)
+			}
+		}
 		if !c.json {
 			fmt.Fprint(c.stderr, review)
 		}

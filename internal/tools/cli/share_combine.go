@@ -3,12 +3,10 @@ package cli
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -34,13 +32,15 @@ The result is always checked against the public key. With --key, or a tenant's p
 against the key's commitments, and invalid ones are named and left out.
 
 The addresses of a secp256k1 key's children need the extended private key. The file has that with --descriptor, or
-with the tenant's profile. Ethereum wallets import one private key per address, which --path adds.`,
+with the tenant's profile. Without the referee, the profile needs the vault's ID, from --key or --vault. Ethereum
+wallets import one private key per address, which --path adds.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(cmd, readTimeout)
 	keyPath := cmd.Flags().String("key", "", "`FILE` with the output of \"keyforge key get --json\"")
 	publicKeyText := cmd.Flags().String("public-key", "", "the key's `HEX`, if the files have shares of several keys")
 	descriptorPath := cmd.Flags().String("descriptor", "", "`FILE` with the output of \"keyforge key descriptor\"")
+	vaultID := cmd.Flags().String("vault", "", "the `VAULT_ID` of the key, if neither --key nor the referee names it")
 	pathTexts := cmd.Flags().StringSlice("path", nil, "add the private keys of the BIP 32 children at these `PATHS`")
 	outputPath := cmd.Flags().String("output", "", "the new `FILE` (default: private-key-PUBLIC_KEY.json)")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
@@ -62,6 +62,7 @@ with the tenant's profile. Ethereum wallets import one private key per address, 
 			if len(publicKey) == 0 {
 				publicKey = key.PublicKey
 			}
+			*vaultID = cmp.Or(*vaultID, key.VaultID)
 		}
 		var extended *bip32.ExtendedKey
 		if *descriptorPath != "" {
@@ -76,10 +77,14 @@ with the tenant's profile. Ethereum wallets import one private key per address, 
 		if len(publicKey) == 0 {
 			publicKey = shares[0].PublicKey // All files name this key.
 		}
-		profilePath := cmp.Or(flags.profile, os.Getenv(profileVariable))
-		if key == nil && profilePath != "" {
-			// The referee may be lost, or lack the key after a restore.
-			if key, err = fetchKey(cmd.Context(), profilePath, flags, publicKey); err != nil {
+		profile, err := openRescueProfile(flags, publicKey)
+		if err != nil {
+			cmd.PrintErrln("warning: the profile is ignored:", err)
+		} else if profile != nil {
+			defer profile.connection.Close()
+		}
+		if key == nil && profile != nil {
+			if key, err = profile.findKey(cmd.Context()); err != nil {
 				cmd.PrintErrln("warning: cannot read the key's commitments:", err)
 			}
 		}
@@ -101,16 +106,21 @@ with the tenant's profile. Ethereum wallets import one private key per address, 
 		}
 		path := cmp.Or(*outputPath, fmt.Sprintf("private-key-%x.json", publicKey))
 		isExtensible := result.Curve.String() == client.Secp256k1
-		if isExtensible && extended == nil && key != nil && profilePath != "" {
-			if extended, err = fetchExtendedKey(cmd.Context(), profilePath, flags, key); err != nil {
-				cmd.PrintErrln("warning: cannot read the key's chain code:", err)
+		file := &privateKeyFile{Result: result, publicKey: publicKey, extended: extended, paths: childPaths}
+		if isExtensible && extended == nil && profile != nil {
+			if err := profile.setChainCode(cmd.Context(), file, *vaultID, shares); err != nil && len(childPaths) > 0 {
+				return fmt.Errorf("--path needs the key's chain code, or --descriptor: %w", err)
+			} else if err != nil {
+				cmd.PrintErrln("warning: cannot determine the key's chain code:", err)
 			}
 		}
-		file := &privateKeyFile{Result: result, publicKey: publicKey, extended: extended, paths: childPaths}
 		if err := file.writeFile(path); err != nil {
 			return err
 		}
-		if isExtensible && extended == nil {
+		if file.isChainCodeUnverified {
+			cmd.PrintErrf("warning: nothing confirms that the key is that of vault %q of the profile's tenant, so the "+
+				"extended private key is in the field \"unverified\"; compare a derived address with your records\n", *vaultID)
+		} else if isExtensible && file.extended == nil {
 			cmd.PrintErrln("note: if the vault has derived addresses, pass --descriptor to obtain their extended private key")
 		}
 		if flags.json {
@@ -192,15 +202,4 @@ func readShares(paths []string, publicKey []byte, warnings io.Writer) (shares []
 		return nil, command.WithExitStatus(command.ExitNotFound, errors.New("the files have no share of the key"))
 	}
 	return shares, nil
-}
-
-func fetchKey(ctx context.Context, profilePath string, flags *clientFlags, publicKey []byte) (*client.Key, error) {
-	connection, err := client.Open(profilePath)
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, flags.timeout)
-	defer cancel()
-	return connection.FindKey(ctx, publicKey)
 }

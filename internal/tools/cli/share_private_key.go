@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -19,47 +17,14 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/rescue"
 )
 
-const maxDescriptorFileSize = 1 << 20
-
-var extendedKeyPattern = regexp.MustCompile(`\b[xt]pub\w{107}\b`)
-
-// readDescriptorFile returns the first extended public key in a file.
-func readDescriptorFile(path string) (*bip32.ExtendedKey, error) {
-	content, err := fileio.ReadFile(path, maxDescriptorFileSize)
-	if err != nil {
-		return nil, err
-	}
-	key, err := bip32.ParseExtendedKey(extendedKeyPattern.FindString(string(fileio.DecodeText(content))))
-	if err != nil {
-		return nil, fmt.Errorf("%s is not an output of `keyforge key descriptor`: %w", path, err)
-	}
-	return key, nil
-}
-
-// fetchExtendedKey needs no referee on a host that has enrolled.
-func fetchExtendedKey(
-	ctx context.Context, profilePath string, flags *clientFlags, key *client.Key,
-) (*bip32.ExtendedKey, error) {
-	connection, err := client.Open(profilePath)
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, flags.timeout)
-	defer cancel()
-	extended, err := connection.ExtendKey(ctx, key)
-	if err != nil {
-		return nil, err
-	}
-	return bip32.NewExtendedKey(key.PublicKey, extended.ChainCode)
-}
-
 // privateKeyFile is the input of the file that `share combine` writes.
 type privateKeyFile struct {
 	*rescue.Result
 	publicKey []byte
 	// extended is nil if the chain code is unknown.
 	extended *bip32.ExtendedKey
+	// isChainCodeUnverified moves the fields that need extended into an object of their own.
+	isChainCodeUnverified bool
 	// paths name the children to include. They need extended.
 	paths []bip32.Path
 }
@@ -123,6 +88,9 @@ func (f *privateKeyFile) writeFile(path string) error {
 	fields, err := f.describeKey(f.PrivateKey, f.publicKey)
 	switch {
 	case err != nil:
+	case f.isChainCodeUnverified:
+		unverified := make(map[string]any)
+		fields["unverified"], err = unverified, f.addExtendedKey(unverified)
 	case f.extended != nil:
 		err = f.addExtendedKey(fields)
 	case len(f.paths) > 0:

@@ -71,6 +71,8 @@ type Share struct {
 	LedgerIndex uint64 `json:"ledger_index"`
 	// TranscriptDigest distinguishes the sharings of a disputed reshare if LedgerIndex is 0.
 	TranscriptDigest Hex `json:"transcript_digest,omitempty"`
+	// Pin is that of a pinned generation. With it, the tenant can confirm the vault of the key without the referee.
+	Pin protocol.Digest `json:"pin,omitzero"`
 	// Index is the evaluation point, from 1 to the committee size.
 	Index int `json:"index"`
 	// Share is the scalar in its RFC 9591 encoding.

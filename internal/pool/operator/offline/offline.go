@@ -200,7 +200,7 @@ func (r *recovery) deriveShare(ctx context.Context, openIndex uint64, data *prot
 	case err == nil:
 		return r.OnShare(control.Share{PublicKey: outcome.Record.PublicKey, Curve: outcome.Descriptor.Curve,
 			Generation: outcome.Descriptor.Generation, LedgerIndex: outcome.LedgerIndex, Index: int(receiver.Index),
-			Share: share.Append(nil)})
+			Share: share.Append(nil), Pin: outcome.Descriptor.Pin})
 	case errors.Is(err, protocol.ErrShareNeedsRecoveryData):
 		r.undecrypted[outcome.LedgerIndex] = openIndex
 	default:
