@@ -66,8 +66,10 @@ func (h *memberHost) ReportEvidence(submission *message.EvidenceSubmission) {
 	h.node.outbox.addEvidence(submission)
 }
 
-// HasCurrentOutcomes implements member.Host.
-func (h *memberHost) HasCurrentOutcomes() bool { return h.node.stream.isCaughtUp }
+// GetOutcomeCursor implements member.Host.
+func (h *memberHost) GetOutcomeCursor() (index uint64, isCurrent bool) {
+	return h.node.shares.GetProgress().Cursor, h.node.stream.isCaughtUp
+}
 
 // SendToLeader implements member.Host. Followers forward late headers.
 func (h *memberHost) SendToLeader(m message.Message) { h.node.link.SendToReferee(m) }

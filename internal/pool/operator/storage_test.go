@@ -62,9 +62,16 @@ func TestHeaderRowOfAnEarlierReleaseIsRestoredAndExpires(t *testing.T) {
 	batch.Set(key, wire.Encode(entry))
 	f.requireSuccess(batch.Commit(kv.Sync))
 	f.startProcess(database)
-	f.loop.Advance(2 * time.Minute)
+	f.loop.Advance(10 * time.Minute) // A ledger that does not grow says nothing about the session.
+	growLedgerForTwoMinutes := func() {
+		for range 2 {
+			f.issueKeys(1)
+			f.loop.Advance(time.Minute)
+		}
+	}
+	growLedgerForTwoMinutes()
 	protocoltest.Require(database.Get(key))
-	f.loop.Advance(2 * time.Minute)
+	growLedgerForTwoMinutes()
 	if _, err := database.Get(key); !errors.Is(err, kv.ErrNotFound) {
 		t.Errorf("reading the expired row returned %v, expected %v", err, kv.ErrNotFound)
 	}

@@ -82,8 +82,11 @@ func (h memberHost) ReserveRecipients(s *protocol.Session, recipients protocol.I
 	return h.recipients.ReserveRecipients(h.key, s, recipients)
 }
 
-func (h memberHost) RequestSync(done func())        { done() }
-func (h memberHost) HasCurrentOutcomes() bool       { return !h.cutOff[h.key] }
+func (h memberHost) RequestSync(done func()) { done() }
+
+// GetOutcomeCursor describes a ledger that never stops growing.
+func (h memberHost) GetOutcomeCursor() (uint64, bool) { return uint64(h.loop.Now()), !h.cutOff[h.key] }
+
 func (h memberHost) SendToLeader(m message.Message) { h.Send(h.leader, m) }
 
 func (memberHost) CheckRecipients(*protocol.SignedDescriptor) error { return nil }

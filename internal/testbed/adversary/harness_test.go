@@ -66,7 +66,7 @@ func (p *port) ReserveRecipients(s *protocol.Session, recipients protocol.IndexS
 
 func (p *port) RequestSync(done func()) { done() }
 
-func (p *port) HasCurrentOutcomes() bool { return true }
+func (p *port) GetOutcomeCursor() (uint64, bool) { return 0, true }
 
 func (p *port) SendToLeader(m message.Message) {
 	p.interceptor.Send(p.cluster.Genesis.Referees[0].Key, m)

@@ -2,6 +2,7 @@ package verdicts_test
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
@@ -103,6 +104,29 @@ func TestMemberThatRestartsAfterTheIssueConvictsAnEquivocator(t *testing.T) {
 	e.isDropped = func(*refereetest.Message) bool { return false }
 	e.restartWitness()
 	e.requireOnlyEquivocatorEjected()
+}
+
+// The replicas answer polls with the certified prefix meanwhile, so member 2 has read its stream to the end.
+func TestHeaderOutlastsAWitnessOutage(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart=", restarts), func(t *testing.T) {
+			e := startEquivocation(t)
+			e.startSession()
+			e.isDropped = func(m *refereetest.Message) bool {
+				return refereetest.HasType[*message.SegmentPiece](m) ||
+					m.To == e.getKey(2) && refereetest.HasType[*message.DisputeUpdate](m)
+			}
+			e.Loop.Advance(10 * time.Second)
+			if restarts {
+				e.restartWitness()
+			}
+			e.Loop.Advance(10 * time.Minute)
+			e.RequireEqual("the number of keys", int(e.Leader.GetView().Counters.Keys), 1)
+			e.RequireEqual("the verdict count", len(e.Leader.GetView().Registry.Verdicts), 0)
+			e.isDropped = func(*refereetest.Message) bool { return false }
+			e.requireOnlyEquivocatorEjected()
+		})
+	}
 }
 
 // The closing record lacks dealer 1, and member 2 restarts before the leader has its late header. Member 3 reports

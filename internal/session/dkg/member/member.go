@@ -33,8 +33,9 @@ type Host interface {
 	ReserveRecipients(session *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet
 	// RequestSync calls done inside the loop, once all reservations and evidence so far are durable.
 	RequestSync(done func())
-	// HasCurrentOutcomes reports whether the operator has read its outcome stream to the end.
-	HasCurrentOutcomes() bool
+	// GetOutcomeCursor returns the ledger index up to which the operator has handled its outcomes, and whether that is
+	// the end of its stream. The stream ends with the certified entries.
+	GetOutcomeCursor() (index uint64, isCurrent bool)
 	// SendToLeader sends a message to the referee leader, if one is known.
 	SendToLeader(m message.Message)
 }
@@ -66,6 +67,8 @@ type Member struct {
 	verifier          *protocol.CredentialVerifier
 	sessions          *simplelru.LRU[protocol.SessionID, *session]
 	isExpiryScheduled bool
+	// expiryCursor is the outcome cursor at the last expiry check that found the stream current.
+	expiryCursor      uint64
 	replayFilter      *replayFilter
 	meter, auditMeter *fairshare.Meter
 	warningLimiter    *rate.Limiter
@@ -81,7 +84,7 @@ type session struct {
 	conflicting []*session
 	// deferredEvidence exceeded the quota, and waits for the outcome to show that the session is the ledger's.
 	deferredEvidence []*message.EvidenceSubmission
-	// expiryCount is the number of expiry checks that found the outcome stream current.
+	// expiryCount is the number of expiry checks that have counted for the session.
 	expiryCount int
 	receiver    *protocol.Receiver // Nil unless the operator is a member.
 	dealer      *protocol.Dealer   // Nil until it has dealt.

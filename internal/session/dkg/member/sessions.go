@@ -16,6 +16,7 @@ import (
 const (
 	// A session whose outcome never arrives is dropped after maxExpiryCount checks, expiryInterval apart.
 	// A check counts only while the outcome stream is current, so a member that is cut off keeps the headers that it saw.
+	// For a session with stored headers, the stream must also have advanced, because an outcome can stay uncertified.
 	expiryInterval = time.Minute
 	maxExpiryCount = 3
 	// warningsPerSecond and warningBurst limit the log lines about refused sessions.
@@ -129,9 +130,16 @@ func (m *Member) openSession(signed *protocol.SignedDescriptor, quota *replicaQu
 }
 
 func (m *Member) expireSessions() {
-	if m.config.Host.HasCurrentOutcomes() {
-		m.expireRestoredHeaders()
+	if cursor, isCurrent := m.config.Host.GetOutcomeCursor(); isCurrent {
+		hasAdvanced := cursor != m.expiryCursor
+		if m.expiryCursor = cursor; hasAdvanced {
+			m.expireRestoredHeaders()
+		}
+		hasHeaders := func(s *session) bool { return s.hasStoredHeaders }
 		for _, s := range m.sessions.Values() {
+			if !hasAdvanced && (hasHeaders(s) || slices.ContainsFunc(s.conflicting, hasHeaders)) {
+				continue
+			}
 			s.expiryCount++
 			if s.expiryCount == maxExpiryCount {
 				m.removeSessions(s)
