@@ -91,6 +91,8 @@ func (w *Witness) HandleMessage(replica int, received message.Message) bool {
 		w.reportHead(replica, received.Nonce)
 	case *message.LedgerSizeResponse:
 		w.handleLedgerSize(replica, received)
+	case *message.CheckpointRequest:
+		w.relayCheckpoint(replica, received)
 	case *message.FenceRequest:
 		w.handleFence(replica, received)
 	case *message.HeaderListRequest, *message.PieceRequest:

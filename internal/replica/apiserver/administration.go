@@ -62,14 +62,18 @@ func (s *server) SubmitAdminAction(
 	submitToLeader := func(ctx context.Context) (*keyforgev1.SubmitAdminActionResponse, error) {
 		return serveOnLeader(ctx, s, request,
 			func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
-				// An action whose effect the local ledger has succeeds without a proposal.
-				if err := s.confirmLeadership(ctx); err != nil {
-					return nil, err
+				// An action whose effect the local ledger has succeeds without a proposal. An upgrade always needs one, and
+				// must not wait for the witnesses that it may replace.
+				selection := state.GetVersionSelection(decoded.Body)
+				if selection == nil || selection.Version <= s.Backend.GetView().GetProtocolVersion() {
+					if err := s.confirmLeadership(ctx); err != nil {
+						return nil, err
+					}
 				}
 				if err := s.Backend.GetView().CheckSubmissionBinding(&decoded); err != nil {
 					return nil, machine.ConvertRejection(err)
 				}
-				if state.GetVersionSelection(decoded.Body) != nil {
+				if selection != nil {
 					if err := s.Backend.CheckSelectionConditions(request.GetForce()); err != nil {
 						return nil, err
 					}

@@ -81,8 +81,9 @@ func (n *Node) checkUpgrade(body record.Body) error {
 }
 
 // CheckSelectionConditions refuses the selection of protocol.LatestVersion until the cluster can continue under it, and
-// an archive holds the entries that precede it. isForced skips only conditions whose failure stalls the cluster until
-// more nodes connect. It never skips the archive, because no witness stores those entries.
+// an archive holds the entries that no witness stores. isForced skips only conditions whose failure stalls the cluster
+// until more nodes connect, and so never the archive. A ledger with witnesses needs none: an archive lacks its
+// unwitnessed entries, which are witnessed only after the selection.
 func (n *Node) CheckSelectionConditions(isForced bool) error {
 	if !n.IsLeading() {
 		return refusal.ErrNotLeader
@@ -90,7 +91,7 @@ func (n *Node) CheckSelectionConditions(isForced bool) error {
 		return nil
 	}
 	unmet := n.checkWitnessConnections(isForced)
-	if local, size := n.GetStatus(), n.GetView().Size; local.ArchiveSize < size {
+	if local, size := n.GetStatus(), n.GetView().Size; local.ArchiveSize < size && !n.GetView().Rules.WitnessesEntries {
 		unmet = append(unmet, fmt.Sprintf("an archive has reported %d of the %d ledger entries to the leader, so run "+
 			"`keyforge referee backup --output DIRECTORY --follow` with a profile that has the endpoint of %s",
 			local.ArchiveSize, size, local.Name))
@@ -105,23 +106,29 @@ func (n *Node) CheckSelectionConditions(isForced bool) error {
 		"protocol version %d is not selected yet: %s", protocol.LatestVersion, strings.Join(unmet, "; "))
 }
 
-// checkWitnessConnections returns the unmet condition on the first witness set, if any. Unless isForced, the connected
-// witnesses must suffice even if the tolerated number of them is faulty. A small set has no witness beyond that number,
-// so minUpgradedPercent of it suffice as well.
+// checkWitnessConnections returns the unmet condition on the selection's witness set, if any. Unless isForced, the
+// connected witnesses must suffice even if the tolerated number of them is faulty. A small set has no witness beyond
+// that number, so minUpgradedPercent of its live holders suffice as well.
 func (n *Node) checkWitnessConnections(isForced bool) (unmet []string) {
 	view, genesis := n.GetView(), n.config.Genesis
-	members := view.GetWitnessSet().Members
+	members := view.SelectFullWitnessSet()
 	if len(members) == 0 {
 		return []string{"no operator can be a witness"}
 	}
 	var missing []string
+	liveCount := 0
 	for _, id := range members {
-		if operator := view.Registry.Operators[id]; !n.connected[operator.SigningKey] {
+		operator := view.Registry.Operators[id]
+		if !n.connected[operator.SigningKey] {
 			missing = append(missing, operator.Name)
+		}
+		if operator.IsLiveHolder() {
+			liveCount++
 		}
 	}
 	quorum := segment.NewQuorum(len(members), int(genesis.CommitteeSize-genesis.Threshold))
-	defaultCount := min(quorum.AcknowledgementCount+quorum.FaultCount, (minUpgradedPercent*len(members)+99)/100)
+	defaultCount := min(quorum.AcknowledgementCount+quorum.FaultCount,
+		max((minUpgradedPercent*liveCount+99)/100, quorum.AcknowledgementCount))
 	requiredCount := defaultCount
 	if isForced {
 		requiredCount = quorum.AcknowledgementCount

@@ -25,7 +25,7 @@ func (m *CheckpointSignature) Transcode(c *wire.Codec) {
 	c.Bool(&m.IsRepeated)
 }
 
-// CheckpointRequest asks another replica for a RelayedCheckpoint of at least MinSize entries, if it has one.
+// CheckpointRequest asks a replica or a witness for a RelayedCheckpoint of at least MinSize entries, if it has one.
 type CheckpointRequest struct{ MinSize uint64 }
 
 // Transcode implements wire.Value.

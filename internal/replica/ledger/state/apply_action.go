@@ -202,14 +202,19 @@ func prepareSetProtocolVersion(view *View, s *record.SetProtocolVersion) (mutati
 			return nil, err
 		}
 	}
-	return func(t *transaction) { t.selectVersion(s.Version) }, nil
+	return func(t *transaction) {
+		previous := view.Rules
+		switch t.selectVersion(s.Version); {
+		case view.Rules.WitnessesEntries && !previous.WitnessesEntries:
+			t.restartWitnessSet()
+		case view.Rules.FillsWitnessSets && !previous.FillsWitnessSets:
+			t.replaceSmallWitnessSets()
+		}
+	}, nil
 }
 
 func (t *transaction) selectVersion(version protocol.Version) {
 	view := t.view
 	view.ProtocolVersion, view.highestVersion = version, max(view.highestVersion, version)
 	view.Rules = GetRules(view.highestVersion)
-	if view.Rules.WitnessesEntries {
-		t.updateWitnessSet(t.index) // The first set witnesses the selection.
-	}
 }

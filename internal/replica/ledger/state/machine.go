@@ -97,7 +97,7 @@ func (m *Machine) applyCommand(batch table.Batch, command *Command) (Result, err
 	if err == nil {
 		applyBody(&t)
 		if t.changesWitnessEligibility && view.Rules.WitnessesEntries {
-			t.updateWitnessSet(t.index + 1) // The previous set witnesses this record.
+			t.updateWitnessSet()
 		}
 		err = t.appendEntry(command)
 	}

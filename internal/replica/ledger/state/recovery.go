@@ -176,6 +176,7 @@ func prepareLastResort(view *View, r *record.RecoverLedger) (mutation, error) {
 			t.putOperator(operator)
 		}
 		t.selectVersion(max(view.highestVersion, version))
+		t.restartWitnessSet()
 		suspendTenants(t)
 	}, err
 }

@@ -126,6 +126,9 @@ type Rules struct {
 	IgnoresScanSize bool
 	// RetiresJointly accepts record.RetireOperators.
 	RetiresJointly bool
+
+	// FillsWitnessSets keeps each witness set at GetMinWitnessCount members, with operators that are not eligible.
+	FillsWitnessSets bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
@@ -195,6 +198,8 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			IndexesCurrentState: since(protocol.Version6),
 			IgnoresScanSize:     since(protocol.Version6),
 			RetiresJointly:      since(protocol.Version6),
+
+			FillsWitnessSets: since(protocol.Version7),
 		}
 	}
 	return rules

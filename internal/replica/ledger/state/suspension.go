@@ -145,6 +145,9 @@ func prepareResumeTenant(view *View, r *record.ResumeTenant, approval *protocol.
 	case backupSize <= lossIndex:
 		err = newRejection(ErrStale, "no recorded backup contains the recovery at ledger index %d yet; an administrator "+
 			"runs `keyforge referee backup` first", lossIndex)
+	case view.Rules.FillsWitnessSets && view.HasSmallWitnessSet():
+		err = newRejection(ErrNoCommittee, "the recovery has left %d witnesses, expected at least %d; the administrators "+
+			"admit operators first", len(view.GetWitnessSet().Members), GetMinWitnessCount(view.Genesis))
 	default:
 		err = view.requirePrefix(r.Size, r.Root, "repeat `keyforge key reconcile`")
 	}

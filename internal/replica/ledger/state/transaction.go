@@ -70,7 +70,8 @@ func (t *transaction) putOperator(operator *Operator) {
 	if previous.IsLiveHolder() != operator.IsLiveHolder() {
 		t.view.HolderChangeIndex = t.index
 	}
-	if registry.isEligibleWitness(previous) != registry.isEligibleWitness(operator) {
+	if registry.isEligibleWitness(previous) != registry.isEligibleWitness(operator) ||
+		t.view.Rules.FillsWitnessSets && getFillRank(previous) != getFillRank(operator) {
 		t.changesWitnessEligibility = true
 	}
 	registry.Operators[operator.ID] = operator

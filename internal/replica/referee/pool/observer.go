@@ -57,6 +57,8 @@ type observer struct {
 type subject struct {
 	// silenceStart is the time of the first round of probes after the last heartbeat.
 	silenceStart time.Duration
+	// outageDuration is the part of that silence during which the pool could not witness.
+	outageDuration time.Duration
 	// nextProbeTime is 0, for the next round, while the ledger shows the operator absent.
 	nextProbeTime            time.Duration
 	suspicionEnd, lossExpiry time.Duration
@@ -131,7 +133,13 @@ func (o *observer) isSilent(operator *state.Operator, s *subject) bool {
 }
 
 func (o *observer) isExpired(s *subject) bool {
-	return o.clock-s.silenceStart >= max(o.Settings.LostAfter, probeTimeout)
+	return o.clock-s.silenceStart-s.outageDuration >= max(o.Settings.LostAfter, probeTimeout)
+}
+
+// canPoolWitness reports whether a quorum of witnesses reaches this replica. Otherwise an operator's silence may be an
+// outage of the pool or of this replica's network, and nobody could store the record of its loss.
+func (o *observer) canPoolWitness() bool {
+	return o.GetWitnessCondition().Shortage == nil && o.HasReadLease()
 }
 
 func (o *observer) probeSubjects() {
@@ -202,6 +210,9 @@ func (o *observer) probeSubject(operator *state.Operator, s *subject) {
 	case wasAbsent:
 		o.answerStarts[operator.ID] += probeInterval
 	}
+	if !o.canPoolWitness() && o.clock > s.silenceStart {
+		s.outageDuration += probeInterval
+	}
 	if !isLost && o.isExpired(s) {
 		o.Publish(machine.OperatorExpired{Operator: operator.ID})
 	}
@@ -209,7 +220,7 @@ func (o *observer) probeSubject(operator *state.Operator, s *subject) {
 
 func (o *observer) handleHeartbeat(from machine.Peer, _ *message.Heartbeat) {
 	if s := o.subjects[from.Operator.ID]; s != nil {
-		s.silenceStart, s.hasAnswered = max(o.clock+probeInterval, s.nextProbeTime), true
+		s.silenceStart, s.outageDuration, s.hasAnswered = max(o.clock+probeInterval, s.nextProbeTime), 0, true
 	}
 }
 
@@ -307,7 +318,7 @@ func (o *observer) observeAvailability(operator *state.Operator, s *subject) rec
 	switch {
 	case o.isStarting():
 		return record.AvailabilityOnline
-	case o.isExpired(s) || o.clock < s.lossExpiry:
+	case o.canPoolWitness() && (o.isExpired(s) || o.clock < s.lossExpiry):
 		return record.AvailabilityLost
 	case o.isSilent(operator, s) || o.isDealerSilent(operator.ID, dealProbeTimeout):
 		return record.AvailabilityOffline

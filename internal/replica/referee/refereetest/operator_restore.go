@@ -6,6 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
@@ -17,7 +18,7 @@ func (c *Cluster) RestoreOperator(id protocol.OperatorID) {
 	c.replaceOperator(id, c.StartOperator)
 }
 
-// RestartOperator replaces an operator of the genesis by a process with its key file, and with what it has synced.
+// RestartOperator replaces an operator by a process with its key file, and with what it has synced.
 func (c *Cluster) RestartOperator(id protocol.OperatorID) {
 	c.replaceOperator(id, func(name string) {
 		c.startOperatorOn(name, c.KeyFiles[name], c.operatorDisks[name].CloneDurable(), c.headerDisks[name].CloneDurable(),
@@ -42,21 +43,21 @@ func (c *Cluster) DeleteOperatorRow(id protocol.OperatorID, key string) {
 }
 
 func (c *Cluster) replaceOperator(id protocol.OperatorID, startOperator func(name string)) {
-	admitted := c.Genesis.Operators[id]
+	name := c.operatorNames[id]
 	for _, peer := range slices.Concat(c.Genesis.Referees, c.Genesis.Coordinators) {
 		c.Operators[id].HandleDisconnect(peer.Key)
 		if handler := c.handlers[peer.Key]; handler != nil {
-			handler.HandleDisconnect(admitted.SigningKey)
+			handler.HandleDisconnect(protocoltest.NewKey(name).GetPublicKey())
 		}
 	}
 	operatorCount := len(c.Operators)
-	startOperator(admitted.Name)
+	startOperator(name)
 	c.Operators[id], c.Operators = c.Operators[operatorCount], c.Operators[:operatorCount]
 }
 
-// EmptyWitnessStore restarts an operator of the genesis without its witness store.
+// EmptyWitnessStore restarts an operator without its witness store.
 func (c *Cluster) EmptyWitnessStore(id protocol.OperatorID) {
-	c.WitnessDisks[c.Genesis.Operators[id].Name] = kvtest.NewMemory()
+	c.WitnessDisks[c.operatorNames[id]] = kvtest.NewMemory()
 	c.RestartOperator(id)
 }
 

@@ -19,15 +19,19 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
-// TakeBackup returns a backup of the leader, and records it.
-func (c *Cluster) TakeBackup() []byte {
-	c.Helper()
+// EncodeBackup returns a backup of the leader's whole ledger.
+func (c *Cluster) EncodeBackup() []byte {
 	var keys []*signature.PrivateKey
 	for _, party := range c.Genesis.Referees {
 		keys = append(keys, c.KeyFiles[party.Name].SigningKey)
 	}
-	view := c.Leader.GetView()
-	backup := archivetest.EncodeLog(archivetest.CertifyView(view, keys...))
+	return archivetest.EncodeLog(archivetest.CertifyView(c.Leader.GetView(), keys...))
+}
+
+// TakeBackup returns a backup of the leader, and records it.
+func (c *Cluster) TakeBackup() []byte {
+	c.Helper()
+	view, backup := c.Leader.GetView(), c.EncodeBackup()
 	isRecorded := false
 	c.Leader.SubmitAdminAction(ledgertest.NewBackup(view), func(_ uint64, err error) {
 		c.RequireSuccess(err)

@@ -20,11 +20,13 @@ type Ledger interface {
 	GetBackupSize() (uint64, error)
 	GetLatestLoss() state.Recovery
 	GetLatestRecovery() state.Recovery
+	GetProtocolVersion() protocol.Version
 	GetRegistry() *state.Registry
 	GetSize() uint64
 	GetTerm() uint64
 	GetWitnessBaseSize() uint64
 	GetWitnessSetAt(index uint64) (set *state.WitnessSet, endIndex uint64)
+	ListOriginalWitnessSets(index uint64) []*state.WitnessSet
 	ProvePrefixConsistency(size, oldSize uint64) (record.Proof, error)
 	ReadSegment(start uint64, maxBytes int) (*log.Segment, error)
 }

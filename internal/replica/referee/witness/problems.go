@@ -1,10 +1,9 @@
 package witness
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
-	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
 // memberProblems omits disconnected and unresponsive witnesses, which the status reports as offline operators.
@@ -21,6 +20,7 @@ var memberProblems = []struct {
 }
 
 func (w *writer) addMemberProblems(report *status.Replica) {
+	w.addSetProblems(report)
 	for _, problem := range memberProblems {
 		var names []string
 		for _, member := range report.Witnessing.Members {
@@ -35,35 +35,26 @@ func (w *writer) addMemberProblems(report *status.Replica) {
 	}
 }
 
-// countMembersWithoutBackupEnd returns the index at which a restore from the latest recorded backup or the following
-// archive continues, and how many of its witnesses report that they no longer retain it. The count is 0 if enough
-// others remain for a restore.
-func (w *writer) countMembersWithoutBackupEnd() (index uint64, count int) {
-	if !w.isReadable() {
-		return 0, 0
-	}
+// addSetProblems reports a pool that is too small to fill the latest set.
+func (w *writer) addSetProblems(report *status.Replica) {
 	view := w.GetView()
-	backupSize, err := view.GetBackupSize()
-	index = max(backupSize, w.archiveSize, view.GetWitnessBaseSize())
-	set := w.findSet(index)
-	if set == nil || err != nil {
-		return index, 0
+	set, _ := view.GetWitnessSetAt(view.GetSize())
+	if set == nil || !state.GetRules(view.GetProtocolVersion()).FillsWitnessSets {
+		return
 	}
-	// A recovery without a loss keeps the indices, so only the term of the latest loss matters.
-	isLater := func(retained *segment.Position) bool {
-		return retained != nil && retained.Term >= view.GetLatestLoss().RestartTerm && retained.Index > index
+	var names []string
+	for _, id := range set.Members {
+		if operator := view.GetRegistry().Operators[id]; operator.IsRemoved() {
+			names = append(names, operator.Name)
+		}
 	}
-	count = w.countReports(set, func(report *message.HeadReport) bool { return isLater(report.RetainedPosition) })
-	if set.quorum.WitnessCount-count >= set.quorum.DenialCount {
-		return index, 0
+	if len(names) > 0 {
+		report.AddProblem(status.Degraded, "admit other operators, and keep retired ones running until then",
+			"the pool is too small to replace %s: %s",
+			protocol.FormatCount(len(names), "removed witness", "removed witnesses"), protocol.FormatNames(names))
 	}
-	return index, count
-}
-
-func (w *writer) addCoverageProblem(report *status.Replica) {
-	if index, count := w.countMembersWithoutBackupEnd(); count > 0 {
-		report.AddProblem(status.Degraded, "start `keyforge referee backup --output DIRECTORY --follow`",
-			"the latest recorded backup is older than the witnesses' coverage: %s ledger index %d, so a restore after a "+
-				"disaster may fail", protocol.FormatCount(count, "witness no longer holds", "witnesses no longer hold"), index)
+	if minCount := state.GetMinWitnessCount(w.Genesis); len(set.Members) < minCount {
+		report.AddProblem(status.Degraded, "admit operators", "the ledger has %s, expected at least %d",
+			protocol.FormatCount(len(set.Members), "witness", "witnesses"), minCount)
 	}
 }

@@ -57,6 +57,8 @@ type writer struct {
 	isolationState
 	storageState
 	conditionState
+	coverageState
+	replacedSetState
 }
 
 // Start starts the machine of every replica. stored is the result of ReadStoredPrefix.
@@ -96,6 +98,7 @@ func Start(context *Context, stored Prefix) {
 	machine.HandleMessage(w, machine.RoleReplica, w.handlePeerPrefix)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleAcknowledgement)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleHeadReport)
+	machine.HandleMessage(w, machine.RoleOperator, w.handleWitnessCheckpoint)
 	startQueryServer(context)
 	w.publishCondition()
 	w.Schedule(tickInterval, w.handleTick)
@@ -238,6 +241,8 @@ func (w *writer) handleTick() {
 	w.publishCondition()
 	if w.isReadable() {
 		w.pollHeads()
+		w.pollFormerWitnesses()
+		w.requestWitnessCheckpoint()
 		w.repeatAnnouncement()
 		w.checkProposals()
 	}
