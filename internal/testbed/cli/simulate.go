@@ -42,6 +42,8 @@ func newSimulateCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.HasFork, "fork", false, "end every seed with a fork by a lying replica")
 	cmd.Flags().BoolVar(&options.HasPruning, "pruning", false, "prune superseded generations in every seed")
 	cmd.Flags().BoolVar(&options.HasWorkers, "separate-workers", false, "give replicas separate workers in every seed")
+	cmd.Flags().BoolVar(&options.HasPoolChange, "pool-change", false,
+		"give every seed a long outage, a growth or a replacement of the pool")
 	cmd.MarkFlagsMutuallyExclusive("disaster", "fork")
 	return cmd
 }
@@ -72,7 +74,7 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 		"pads=%d relayed=%d delegated=%d abbreviated=%d recoveries=%d erasures=%d authority_changes=%d attacks=%d "+
 		"actions=%d retirements=%d outputs=%d lying_replicas=%d lying_witnesses=%d disasters=%d repeated_disasters=%d "+
 		"restores=%d refusals=%d forged_markers=%d returns=%d rollbacks=%d detachments=%d last_resorts=%d "+
-		"rescued_keys=%d forks=%d relayed_outcomes=%d relayed_segments=%d pruned=%d max_convergence=%v\n",
+		"rescued_keys=%d forks=%d relayed_outcomes=%d relayed_segments=%d pruned=%d pool_changes=%d max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
 		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures,
@@ -82,7 +84,7 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 		summary.Actions, summary.Retirements, summary.Outputs, summary.LyingReplicas, summary.LyingWitnesses,
 		summary.Disasters, summary.RepeatedDisasters, summary.Restores, summary.Refusals, summary.ForgedMarkers,
 		summary.Returns, summary.Rollbacks, summary.Detachments, summary.LastResorts, summary.RescuedKeys, summary.Forks,
-		summary.RelayedOutcomes, summary.RelayedSegments, summary.PrunedEntries,
+		summary.RelayedOutcomes, summary.RelayedSegments, summary.PrunedEntries, summary.PoolChanges,
 		summary.MaxConvergenceTime.Round(time.Millisecond))
 	if err != nil {
 		return err

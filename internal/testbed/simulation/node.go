@@ -61,7 +61,7 @@ type machineState struct {
 	// process is nil while the node is down.
 	process *process
 	disk    disk
-	// isStopped is set while the administrators keep a replica down.
+	// isStopped is set while the administrators keep a replica down, or a pool change an operator.
 	isStopped bool
 	// hasOtherLedger is set while a replica is on an abandoned branch or has a forged disk.
 	hasOtherLedger bool
@@ -99,6 +99,8 @@ type node struct {
 	impairedUntil, staleReadTime time.Duration
 	// returnTime is the last time at which a draw could skip this operator.
 	returnTime time.Duration
+	// absenceDuration is how long a pool change has kept this operator down while the others could witness.
+	absenceDuration time.Duration
 }
 
 func (n *node) readKeyFile() *identity.KeyFile {
@@ -226,7 +228,7 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	switch n.role {
 	case roleReferee:
 		settings := machine.Settings{EnrollmentDelay: enrollmentDelay, ClosingDelay: closingDelay,
-			PruneListInterval: s.getPruneListInterval()}
+			PruneListInterval: s.getPruneListInterval(), LostAfter: s.getLostAfter()}
 		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(),
 			Name: n.name, Authority: n.authority, Storage: n.disk.getStorage(), OnLeadershipChange: p.handleLeadership,
 			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,

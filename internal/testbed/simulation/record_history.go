@@ -154,14 +154,7 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 			return fmt.Errorf("no tenant requested a new committee for key %x", body.PublicKey)
 		}
 	}
-	for _, operator := range view.Registry.Operators {
-		n := s.findOperator(operator.SigningKey)
-		if !n.isCheater && (operator.Status != state.StatusActive && !n.isRetiring ||
-			operator.Availability == record.AvailabilityLost) {
-			return fmt.Errorf("honest operator %s is %v and %v", operator.Name, operator.Status, operator.Availability)
-		}
-	}
-	return nil
+	return errors.Join(s.checkOperatorStates(view), s.checkWitnessCount(view, index))
 }
 
 // checkChosenDraw accepts a key from such a draw only if an honest verifier has since lost its link to each skipped
@@ -204,7 +197,7 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 	previous := protocoltest.Require(view.GetKey(session.Previous))
 	for offset, member := range previous.Session.Members {
 		n := s.findOperator(previous.Descriptor.Members[offset].SigningKey)
-		if session.Members[offset].Operator != member.Operator && !n.isCheater && !n.isRetiring &&
+		if session.Members[offset].Operator != member.Operator && !n.isCheater && !n.isRetiring && !n.mayBeLost() &&
 			!s.redrawnKeys[string(previous.Record.PublicKey)] {
 			return fmt.Errorf("a reshare of vault %v replaces %s without its tenant's request", owner, n.name)
 		}

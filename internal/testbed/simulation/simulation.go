@@ -74,7 +74,7 @@ type Counters struct {
 	// PrunedEntries counts those that replicas have deleted.
 	PrunedEntries uint64
 	// Each of these is at most 1 per run.
-	LyingReplicas, LyingWitnesses, Forks uint64
+	LyingReplicas, LyingWitnesses, Forks, PoolChanges uint64
 }
 
 // Result describes one run.
@@ -103,6 +103,8 @@ type simulation struct {
 	// utilization is the percentage of its processors that every node reports as used.
 	utilization int
 	hasPruning  bool
+	// changePool is nil unless the run changes its pool.
+	changePool poolChange
 
 	// nodes is the concatenation of the four roles.
 	nodes, referees, coordinators, workers, operators []*node
@@ -163,6 +165,8 @@ type Options struct {
 	HasWorkers bool
 	// HasPruning adds reshares and backups, and lets the leader prune, as some seeds do.
 	HasPruning bool
+	// HasPoolChange adds a long outage, a growth or a replacement of the pool, as some seeds do.
+	HasPoolChange bool
 }
 
 // RunSeed runs the simulation of seed.
@@ -172,6 +176,7 @@ func RunSeed(seed uint64, options Options) Result {
 	}
 	options.HasWorkers = options.HasWorkers || isWorkerSeed(seed)
 	options.HasPruning = options.HasPruning || isPruningSeed(seed)
+	options.HasPoolChange = options.HasPoolChange || isPoolChangeSeed(seed)
 	s := newSimulation(seed, options)
 	s.scheduleFaults()
 	s.scheduleActions()
@@ -199,6 +204,9 @@ func newSimulation(seed uint64, options Options) *simulation {
 	s.scheduleClients()
 	if s.hasPruning = options.HasPruning; s.hasPruning {
 		s.schedulePruning()
+	}
+	if options.HasPoolChange {
+		s.changePool = drawElement(s, poolChanges)
 	}
 	return s
 }
@@ -228,15 +236,19 @@ func (s *simulation) runToCompletion() (result Result) {
 		s.startNode(n)
 	}
 	s.clock.Schedule(faultDuration, s.endFaults)
-	if s.isEarly {
+	isEarly := s.isEarly
+	if isEarly {
 		s.advanceBy(s.drawDuration(drawElement(s, []time.Duration{5 * time.Second, faultDuration})))
 	} else {
 		s.waitForConvergence()
+		s.runPoolChange()
 	}
 	switch s.ending {
 	case endingNone:
 	case endingDisaster:
-		s.runDisaster()
+		if s.runDisaster(); isEarly {
+			s.runPoolChange()
+		}
 		if s.drawBool(0.3+0.3*float64(s.result.LastResorts)) && !s.isSimple {
 			s.runDisaster()
 		}

@@ -50,6 +50,7 @@ func (s *Summary) AddResult(result Result) {
 	s.Detachments += result.Detachments
 	s.RescuedKeys += result.RescuedKeys
 	s.Forks += result.Forks
+	s.PoolChanges += result.PoolChanges
 	s.WorkerDrafts += result.WorkerDrafts
 	s.PrunedEntries += result.PrunedEntries
 	s.Pads += result.Pads
