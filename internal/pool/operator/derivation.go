@@ -112,6 +112,11 @@ func (n *Node) storeDerivation(transaction *sharestore.Transaction, d *derivatio
 	if err := transaction.PinEarlierGenerations(d.outcome.Record.PublicKey, &d.outcome.Descriptor); err != nil {
 		return err
 	}
+	if generation := d.outcome.Descriptor.Generation; generation > 0 {
+		if err := transaction.KeepSuperseded(d.outcome.Record.PublicKey, generation, n.retention.backup.Size); err != nil {
+			return err
+		}
+	}
 	switch {
 	case d.entry == nil:
 		return transaction.DeleteSuperseded(d.outcome.Record.PublicKey, d.outcome.Descriptor.Generation)

@@ -13,10 +13,10 @@ const confirmationQuorum = 2
 // tell whether enough holders of the current one remain. If the referee does not answer, the share is unconfirmed.
 func (n *Node) ExportShare(publicKey []byte, callback ShareCallback) {
 	l := &lookup{publicKey: publicKey, requiredCount: confirmationQuorum,
-		hasFallback: n.readShare(publicKey) != nil || len(n.listUnrecorded(publicKey)) > 0}
+		hasFallback: n.readShare(publicKey) != nil || len(n.listUnrecorded(publicKey, true)) > 0}
 	l.done = func() {
 		n.resolveLookup(l, func(share *Share, err error) {
-			unrecorded := n.listUnrecorded(publicKey)
+			unrecorded := n.listUnrecorded(publicKey, l.outcome == nil)
 			if err != nil && len(unrecorded) > 0 {
 				share, err = selectUnrecorded(unrecorded), nil
 			}

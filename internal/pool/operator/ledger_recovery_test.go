@@ -146,7 +146,7 @@ func TestOperatorThatHasSeenLostEntriesHaltsUntilItsReset(t *testing.T) {
 	p.requireHalt(false)
 	p.requireShares(append(later, original[0])...)
 	f.requireValidShare(original[2], protocoltest.Require(p.exportShare(original[2])))
-	if len(p.listUnrecorded(original[0].record.PublicKey)) != 0 || !p.GetStatus().HasUnrecordedShares ||
+	if len(p.listUnrecorded(original[0].record.PublicKey, false)) != 0 || !p.GetStatus().HasUnrecordedShares ||
 		protocoltest.Require(p.readLink(rootDigest)).Sequence != 5 ||
 		protocoltest.Require(p.shares.GetRecipients(1, rootDigest)) != 6 {
 		t.Error("the reset has not kept exactly the lost shares, the credential link and the recipients")

@@ -294,6 +294,8 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		n.handleOutcomeResponse(replica, received)
 	case *message.ConfirmationRequest:
 		n.handleConfirmationRequest(from, received)
+	case *message.ShareStorageQuery:
+		n.handleStorageQuery(replica, received)
 	case *message.ClosedKeyProof:
 		n.handleClosedKeyProof(received)
 	case *message.EpochStatus:

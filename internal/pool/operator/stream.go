@@ -58,9 +58,13 @@ type outcomeStream struct {
 	request *message.OutcomeRequest
 	// sentRequests holds each replica's last request since the last commit or rewind, unless its batch has arrived.
 	sentRequests [protocol.RefereeCount]*message.OutcomeRequest
-	requestTime  time.Duration
-	isProcessing bool
-	isCaughtUp   bool
+	// overtakenRequest is the preferred replica's, if another replica has answered first and it has not since.
+	overtakenRequest *message.OutcomeRequest
+	// prunedBackupSize is the last argument of sharestore.Store.PruneSuperseded.
+	prunedBackupSize uint64
+	requestTime      time.Duration
+	isProcessing     bool
+	isCaughtUp       bool
 	// wasBatchEmpty is set if the last batch had no outcome.
 	wasBatchEmpty bool
 	// isStalled makes the next request leave the current replica.
@@ -240,15 +244,34 @@ func (s *outcomeStream) selectReplica(replica int) {
 	s.replica, s.streamID, s.isCaughtUp, s.isStalled = replica%protocol.RefereeCount, 0, false, false
 }
 
+// hedgeRequest sends the awaited request to replica too, whose client waits for an outcome. The first batch counts.
+func (s *outcomeStream) hedgeRequest(replica int) {
+	n := s.node
+	if s.request == nil || s.isProcessing || s.sentRequests[replica] != nil || n.isReceiving(s.replica) {
+		return
+	}
+	hedged := *s.request
+	hedged.StreamID += 2 * uint64(replica+1)
+	s.sentRequests[replica] = &hedged
+	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key,
+		&message.CertifiedOutcomeRequest{OutcomeRequest: hedged})
+}
+
 // resumeAbandonedRequest makes the request of a late batch with outcomes the current one again. On a slow link, its
 // replacement has less of the same data so far.
 func (s *outcomeStream) resumeAbandonedRequest(replica int, batch *message.CertifiedOutcomeBatch) {
+	if s.overtakenRequest != nil && batch.Request == *s.overtakenRequest {
+		s.overtakenRequest, s.preferredRetryAt = nil, 0
+	}
 	sent := s.sentRequests[replica]
 	if sent == nil || batch.Request != *sent {
 		return
 	}
 	s.sentRequests[replica] = nil
 	if s.request != nil && !s.isProcessing && len(batch.Claims) > 0 {
+		if s.replica == s.preferred && replica != s.replica && !s.usesRelay() {
+			s.overtakenRequest, s.preferredRetryAt = s.request, s.node.loop.Now()+preferredRetryDelay
+		}
 		s.replica, s.streamID, s.request = replica, sent.StreamID, sent
 	}
 }
@@ -360,6 +383,9 @@ func (s *outcomeStream) commitBatch(
 	if progress != n.shares.GetProgress() && !n.updateShares(func(t *sharestore.Transaction) error {
 		t.Progress = progress
 		s.storeCertification(t)
+		if err := s.pruneSuperseded(t); err != nil {
+			return err
+		}
 		for _, d := range derivations {
 			if err := n.storeDerivation(t, d); err != nil {
 				return err
@@ -372,13 +398,14 @@ func (s *outcomeStream) commitBatch(
 	if len(confirmed) > 0 {
 		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})
 	}
+	hasNewKey := n.sendStorageReceipt(derivations)
 	s.request, s.isCaughtUp, s.wasBatchEmpty = nil, !batch.HasMore(), len(batch.Claims) == 0
 	clear(s.sentRequests[:])
 	if s.isCaughtUp {
 		s.transfer = transferTimeout{}
 	}
 	s.needsFullOutcomes = s.needsFullOutcomes && batch.HasMore()
-	if delay := s.requestTime + minPollInterval - n.loop.Now(); delay > 0 && !batch.HasMore() {
+	if delay := s.requestTime + minPollInterval - n.loop.Now(); delay > 0 && !batch.HasMore() && !hasNewKey {
 		s.timer = n.loop.Schedule(delay, s.sendRequest)
 	} else {
 		s.sendRequest()
@@ -390,6 +417,16 @@ func (s *outcomeStream) commitBatch(
 	if len(n.epochs.listErasableEpochs()) > 0 {
 		n.epochs.reconcileEpochs()
 	}
+}
+
+// pruneSuperseded requires a batch that extends the pin, because the retention may have read another branch.
+func (s *outcomeStream) pruneSuperseded(t *sharestore.Transaction) error {
+	backupSize := s.node.retention.backup.Size
+	if backupSize == s.prunedBackupSize {
+		return nil
+	}
+	s.prunedBackupSize = backupSize
+	return s.node.shares.PruneSuperseded(t, backupSize)
 }
 
 // rewindForRestoredEpochs reads outcomes again whose epoch secret was missing and is now in the key file.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
@@ -61,16 +62,23 @@ func (n *Node) reviewKeys(publicKeys [][]byte) {
 }
 
 // listUnrecorded returns the key's unrecorded shares that the key file decrypts, by ascending generation.
-func (n *Node) listUnrecorded(publicKey []byte) (shares []*Share) {
-	if err := n.shares.ScanUnrecorded(publicKey, func(entry *sharestore.Entry) error {
+// includesSuperseded adds the superseded ones.
+func (n *Node) listUnrecorded(publicKey []byte, includesSuperseded bool) (shares []*Share) {
+	addShare := func(entry *sharestore.Entry) error {
 		if share := n.epochs.set.openShare(entry); share != nil {
 			share.IsUnconfirmed = true
 			shares = append(shares, share)
 		}
 		return nil
-	}); err != nil {
+	}
+	err := n.shares.ScanUnrecorded(publicKey, addShare)
+	if err == nil && includesSuperseded {
+		err = n.shares.ScanSuperseded(publicKey, addShare)
+	}
+	if err != nil {
 		n.stopOnError(err)
 	}
+	slices.SortStableFunc(shares, func(a, b *Share) int { return cmp.Compare(a.Generation, b.Generation) })
 	return shares
 }
 

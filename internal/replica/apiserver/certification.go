@@ -22,6 +22,9 @@ type CertificationBackend interface {
 	// WaitForLedgerCertification is WaitForCertification for every entry that a read of the store has reflected. The
 	// store can be ahead of the latest view.
 	WaitForLedgerCertification(ctx context.Context) error
+	// WaitForStoredShares returns once a threshold of members have synced their shares of each recent new key whose
+	// record has one of indices, which must be certified. With isRead, it also returns nil after a short time.
+	WaitForStoredShares(ctx context.Context, indices []uint64, isRead bool) error
 	// ApproveOwners returns the approvals of the protocol.OwnerClaim of each of a tenant's vaults.
 	ApproveOwners(ctx context.Context, tenantKey signature.PublicKey, vaultIDs []string) ([][]protocol.Approval, error)
 }

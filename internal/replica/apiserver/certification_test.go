@@ -30,6 +30,13 @@ func (b fixtureBackend) WaitForLedgerCertification(context.Context) error {
 	return nil
 }
 
+func (b fixtureBackend) WaitForStoredShares(ctx context.Context, indices []uint64, isRead bool) error {
+	if wait := b.waitForShares.Load(); wait != nil {
+		return (*wait)(ctx, indices, isRead)
+	}
+	return nil
+}
+
 func (b fixtureBackend) ApproveOwners(
 	_ context.Context, tenantKey signature.PublicKey, vaultIDs []string,
 ) (approvals [][]protocol.Approval, _ error) {

@@ -57,6 +57,9 @@ func (s *server) ListEvents(
 			}
 			continue
 		}
+		if err := s.waitForStoredShares(ctx, indices, true); err != nil {
+			return nil, err
+		}
 		response := &keyforgev1.ListEventsResponse{NextCursor: branch.NewCursor(nextIndex - 1),
 			HasMore: nextIndex < view.Size, Tenant: tenant, Ledger: proof}
 		for _, index := range indices {

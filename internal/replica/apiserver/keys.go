@@ -145,6 +145,9 @@ func (s *server) createKey(
 		return nil, refusal.New(refusal.CurveConflict, "vault %q has a key with scheme %s, not %s; a vault has one key "+
 			"forever", owner.VaultID, vault.Scheme, keyType.Scheme)
 	}
+	if err := s.waitForStoredShares(ctx, ListNewKeyIndices(vault.Vault), false); err != nil {
+		return nil, err
+	}
 	key, certificate, err := s.presentCertifiedKey(ctx, vault, request.GetQuery(), request.GetPin())
 	return &keyforgev1.CreateKeyResponse{Key: key, Certificate: certificate, Ledger: vault.proof}, err
 }
@@ -242,7 +245,7 @@ func (s *server) ListKeys(
 		return nil, err
 	}
 	page := vaults[:min(len(vaults), pageSize)]
-	proof, err := s.provePrefix(ctx, view, findShownSize(view, page...), request.GetPin())
+	proof, err := s.proveVaults(ctx, view, request.GetPin(), page...)
 	if err != nil {
 		return nil, err
 	}

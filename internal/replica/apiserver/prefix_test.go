@@ -24,6 +24,8 @@ type laggingBackend struct {
 
 func (b laggingBackend) GetView() *ledger.View { return b.view }
 
+func (laggingBackend) WaitForStoredShares(context.Context, []uint64, bool) error { return nil }
+
 func (b laggingBackend) WaitForCertification(_ context.Context, size uint64) (*ledger.CertifiedLog, error) {
 	if size > b.certifiedView.Size {
 		return ledgertest.CertifyView(b.view, record.CertificationQuorum), nil

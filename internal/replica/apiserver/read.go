@@ -94,8 +94,19 @@ func (s *server) readLocalVaults(
 			return read, err
 		}
 	}
-	read.proof, err = s.provePrefix(ctx, read.view, findShownSize(read.view, read.vaults...), pin)
+	read.proof, err = s.proveVaults(ctx, read.view, pin, read.vaults...)
 	return read, err
+}
+
+// proveVaults is provePrefix for the records that a description of vaults shows. It then waits for their shares.
+func (s *server) proveVaults(
+	ctx context.Context, view *ledger.View, pin *keyforgev1.Pin, vaults ...*state.Vault,
+) (*keyforgev1.LedgerProof, error) {
+	proof, err := s.provePrefix(ctx, view, findShownSize(view, vaults...), pin)
+	if err != nil {
+		return nil, err
+	}
+	return proof, s.waitForStoredShares(ctx, ListNewKeyIndices(vaults...), true)
 }
 
 // findShownSize returns a ledger size that includes every record that a description of vaults shows. A vault's closing

@@ -38,6 +38,9 @@ type fixtureBackend struct {
 
 // service is five API servers.
 type service struct {
+	// waitForShares, if set, replaces an immediate success of WaitForStoredShares.
+	waitForShares atomic.Pointer[func(ctx context.Context, indices []uint64, isRead bool) error]
+
 	mutex     sync.Mutex
 	fixture   *ledgertest.Fixture
 	keys      identity.KeyFile

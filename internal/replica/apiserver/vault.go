@@ -44,7 +44,7 @@ func (s *server) readVaultByPublicKey(ctx context.Context, encoded string) (foun
 		err = ledger.ErrNotFound
 	}
 	if err == nil {
-		_, err = s.provePrefix(ctx, found.view, findShownSize(found.view, found.Vault), nil)
+		_, err = s.proveVaults(ctx, found.view, nil, found.Vault)
 	}
 	return found, convertNotFound(err, "tenant %s has no vault with public key %s", tenant, strings.ToLower(encoded))
 }

@@ -46,6 +46,9 @@ func (n *Node) GetSessionRate() int {
 	return rate
 }
 
+// GetNewKeyRate implements machine.Host.
+func (n *Node) GetNewKeyRate() int { return int(n.newKeyRate.getRate(n.options.Loop.Now())) }
+
 // getProposalInterval grows with the rate of sessions, from 10 ms at 40 a second to its limit at 160.
 func (n *Node) getProposalInterval() time.Duration {
 	return min(time.Duration(n.GetSessionRate())*proposalIntervalPerSession, maxProposalInterval)

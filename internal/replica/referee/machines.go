@@ -87,6 +87,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	witness.Start(c.witness, n.storedPrefix)
 	certification.StartOwnerApprover(c.certification)
 	outcomes.Start(c.outcomes)
+	outcomes.StartStorageTracker(c.outcomes, &n.settledShareSize)
 	relay.StartClient(c.relay)
 	pool.StartDirectoryRelay(c.pool)
 	pool.StartReporter(c.pool)

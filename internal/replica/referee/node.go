@@ -96,8 +96,10 @@ type Node struct {
 	stealHandover stealHandover
 	busyDeadline  time.Duration
 	// leaderLimit is message.LoadRequest.Limit of the latest leader.
-	leaderLimit                   int
-	sessionRate, clientRecordRate rateMeter
+	leaderLimit                               int
+	sessionRate, newKeyRate, clientRecordRate rateMeter
+	// settledShareSize belongs to outcomes.StartStorageTracker.
+	settledShareSize atomic.Uint64
 
 	replica    *replication.Node
 	leadership replication.Leadership

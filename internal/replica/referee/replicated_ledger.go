@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/outcomes"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -184,6 +185,7 @@ func (m *replicatedLedger) HandleCommit() {
 	n.ledger.Publish()
 	n.sessionRate.recordResults(results, n.options.Loop.Now(),
 		func(result *state.Result) bool { return result.ClosedSession != nil })
+	n.newKeyRate.recordResults(results, n.options.Loop.Now(), outcomes.IsNewKey)
 	if len(results) > 0 {
 		synced := machine.LedgerSynced{Size: n.GetView().Size}
 		n.replica.SyncState(func() { n.router.DeliverEvent(synced) })

@@ -24,6 +24,15 @@ func (b *backend) WaitForLedgerCertification(ctx context.Context) error {
 	})
 }
 
+func (b *backend) WaitForStoredShares(ctx context.Context, indices []uint64, isRead bool) error {
+	if !b.node.MayAwaitShares(indices) {
+		return nil
+	}
+	return b.waitForCompletion(ctx, func(done func(error)) func() {
+		return b.node.WaitForStoredShares(indices, isRead, done)
+	})
+}
+
 func (b *backend) ApproveOwners(
 	ctx context.Context, tenantKey signature.PublicKey, vaultIDs []string,
 ) ([][]protocol.Approval, error) {

@@ -84,6 +84,8 @@ var prototypes = map[byte]Message{
 	35:  (*Registration)(nil),
 	36:  (*EpochRegistration)(nil),
 	41:  (*ShareConfirmation)(nil),
+	90:  (*ShareStorageReceipt)(nil),
+	91:  (*ShareStorageQuery)(nil),
 	42:  (*PossessionChallenge)(nil),
 	43:  (*PossessionProof)(nil),
 	44:  (*Replication)(nil),

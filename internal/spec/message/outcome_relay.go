@@ -21,6 +21,8 @@ type OutcomeFeed struct {
 	Claims [][]byte
 	// Checkpoint is certified, and ends with these entries. It is nil if a further feed precedes it.
 	Checkpoint *record.Checkpoint
+	// NewKeyIntervalMs replaces MinOutcomeBatchInterval before a batch with a new key, if it is shorter.
+	NewKeyIntervalMs uint16
 }
 
 // Transcode implements wire.Value.
@@ -30,6 +32,7 @@ func (m *OutcomeFeed) Transcode(c *wire.Codec) {
 	c.Bytes((*[]byte)(&m.Leaves), MaxFeedLength*tlog.HashSize)
 	wire.ListFunc(c, &m.Claims, MaxFeedLength, func(claim *[]byte, c *wire.Codec) { c.Bytes(claim, maxOutcomeSize) })
 	wire.Optional(c, &m.Checkpoint)
+	wire.Uint(c, &m.NewKeyIntervalMs)
 }
 
 // OutcomeReferral (from a worker) tells an operator to send this request to the worker's replica instead.

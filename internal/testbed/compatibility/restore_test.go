@@ -129,10 +129,12 @@ func TestLastResortKeepsTheSharesOfLostRecords(t *testing.T) {
 	f.waitForOperators("stores the last key", func(status control.Status) bool {
 		return status.LedgerIndex >= lateKeys[len(lateKeys)-1].LedgerIndex
 	})
+	lastKey := f.runKeyCommand("create", "last")
 
 	f.destroyReplicas()
 	f.recoverWithLoss(refereeBackupName)
 	f.resetOperators()
+	f.requireHolders(lastKey, int(f.Genesis.Threshold))
 	for _, key := range lateKeys {
 		f.requireRefusal("has no key", "key", "get", key.VaultID)
 		f.requireHolders(key, len(key.Committee))

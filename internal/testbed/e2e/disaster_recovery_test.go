@@ -240,6 +240,7 @@ func TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants(t *testing.T)
 	knownKeys := f.saveOutput("key", "list", "--csv")
 	f.waitForStoredShares(2)
 	time.Sleep(6 * time.Second) // Operators sync their checkpoints within 5 s, and the test kills them.
+	last := protocoltest.Require(runKeyforge[*client.Key](f.ctx, f.addProfile("key", "create", "last")...))
 	operators := f.ListNodes(cluster.RoleOperator)
 	emptyStores := func(nodes []*cluster.Node) {
 		requireNoError(t, f.KillNodes(nodes))
@@ -259,7 +260,7 @@ func TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants(t *testing.T)
 	}
 	f.destroyReplicas()
 	emptyStores(operators[:11])
-	requireRefusal("20 of 31 witnesses", "expected 21", "because they are new", "2 keys")
+	requireRefusal("20 of 31 witnesses", "expected 21", "because they are new", "3 keys")
 	emptyStores(operators[11:])
 	requireRefusal("0 of 31 witnesses", "is unchanged")
 	f.destroyReplicas() // Their disks hold the lost key, which the first restore has read.
@@ -271,6 +272,7 @@ func TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants(t *testing.T)
 	waitForOutput(t, f.ctx, f.Cluster, "keyforge operator reset", "status")
 	f.resetOperators()
 	requireNoError(t, errors.Join(f.Administrator.ResetCheckpointWithContext(f.ctx), f.WaitUntilReady(f.ctx, f.Nodes)))
+	f.requireExportableKey(last)
 	f.requireOutput(false, f.newSignCommand(recorded.VaultID, "spending.pem"), "suspended")
 	f.requireOutput(false, f.addProfile("key", "create", lost.VaultID), "suspended")
 	f.requireOutput(false, f.addProfile("key", "reconcile", knownKeys), lost.PublicKey.String(), "1 of 2 keys")
@@ -283,6 +285,23 @@ func TestRestoreRefusesTooFewStoresAndTheLastResortSuspendsTenants(t *testing.T)
 	f.destroyReplicas()
 	f.recoverWithoutLoss(archive)
 	f.requireSignatures([]*client.Key{recorded, later}, "spending.pem")
+}
+
+// requireExportableKey requires that a threshold of operators export their shares of key with the tenant's grant.
+func (f *disasterFixture) requireExportableKey(key *client.Key) {
+	f.Helper()
+	_, grant, _ := strings.Cut(string(f.runClient("spending-key", "authorize-export", key.VaultID, "--recovery-key",
+		f.getPath("recovery.pem"), "--public-key", key.PublicKey.String())), "--grant ")
+	shareCount := 0
+	for _, node := range f.ListNodes(cluster.RoleOperator) {
+		if _, err := runProgram(f.ctx, programs.Keyforge, "share", "export", key.PublicKey.String(), "--config", node.Config,
+			"--grant", strings.TrimSpace(grant)); err == nil {
+			shareCount++
+		}
+	}
+	if shareCount < int(f.Genesis.Threshold) {
+		f.Fatalf("%d operators export a share of %s, expected %d", shareCount, key.VaultID, f.Genesis.Threshold)
+	}
 }
 
 // The replicas keep their disks, but eleven of the 31 witnesses are gone for good.

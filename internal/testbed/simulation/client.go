@@ -100,12 +100,19 @@ func (s *simulation) attemptRequest(r request) {
 			s.finishRequest(r, p.node, view)
 		}
 	}
+	replacedDiskCount := s.replacedDiskCount
 	done := func(err error) {
 		if err != nil {
 			finish(nil, err)
-		} else {
-			p.releaseOutput(outputKey, finish)
+			return
 		}
+		p.releaseOutput(outputKey, func(view *ledger.View, err error) {
+			if err != nil || r.minGeneration > 0 {
+				finish(view, err)
+			} else {
+				p.acknowledgeNewKey(view, r.owner, replacedDiskCount, func(err error) { finish(view, err) })
+			}
+		})
 	}
 	p.Schedule(0, func() {
 		if r.minGeneration == 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -17,8 +18,10 @@ import (
 
 // keyHistory covers every branch of the ledger.
 type keyHistory struct {
-	// issuedKeys holds the generations that a converged cluster has held.
+	// issuedKeys holds the acknowledged new keys, and the generations that a converged cluster has held.
 	issuedKeys []issuedKey
+	// replacedDiskCount counts the operators' data directories that were wiped, rolled back or duplicated.
+	replacedDiskCount int
 	// closedKeys holds, by public key, whether a branch that a last resort has left had closed the vault.
 	closedKeys map[string]bool
 	// dealtConstants holds, by its commitment, the recoveryCount at which a dealer first sent a constant term.
@@ -34,8 +37,8 @@ type issuedKey struct {
 	curve      group.ID
 	publicKey  []byte
 	generation uint32
-	// hasRecentReshare is set if a reshare has followed so shortly before a disaster that only some members know it.
-	hasRecentReshare bool
+	// replacedDiskCount is that of the keyHistory at the key's request, or -1 if every member has had time to store it.
+	replacedDiskCount int
 }
 
 func (k *issuedKey) String() string {
@@ -48,17 +51,30 @@ func (s *simulation) addSettledKeys(view *ledger.View) {
 		for _, vault := range listVaults(view, t.name) {
 			key := protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))
 			s.issuedKeys = append(s.issuedKeys, issuedKey{vault.Owner, vault.Curve, key.Record.PublicKey,
-				key.Session.Generation, false})
+				key.Session.Generation, -1})
 		}
 	}
 }
 
-// markUnsettledKeys notes the reshares and the closings of a branch that the last resort may lose.
+// acknowledgeNewKey waits as the API server does before it responds to a create, and adds the key to issuedKeys.
+func (p *process) acknowledgeNewKey(view *ledger.View, owner log.Owner, replacedDiskCount int, done func(error)) {
+	s, vault := p.simulation, protocoltest.Require(view.FindVault(owner))
+	p.referee.WaitForStoredShares(apiserver.ListNewKeyIndices(vault), false, func(err error) {
+		if err == nil {
+			key := protocoltest.Require(view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex))
+			if !slices.ContainsFunc(s.issuedKeys, func(k issuedKey) bool { return slices.Equal(k.publicKey, key.PublicKey) }) {
+				s.issuedKeys = append(s.issuedKeys, issuedKey{owner, vault.Curve, key.PublicKey, 0, replacedDiskCount})
+			}
+		}
+		done(err)
+	})
+}
+
+// markUnsettledKeys notes the closings of a branch that the last resort may lose.
 func (s *simulation) markUnsettledKeys(branch *ledger.View) {
 	for index := range s.issuedKeys {
 		key := &s.issuedKeys[index]
 		if vault, err := branch.FindVaultByPublicKey(key.publicKey); err == nil {
-			key.hasRecentReshare = key.hasRecentReshare || len(vault.Generations) > int(key.generation)+1
 			if vault.Closing.State == state.VaultClosed {
 				s.closedKeys[string(key.publicKey)] = true
 			}
@@ -79,17 +95,19 @@ func (s *simulation) listLostKeys(view *ledger.View) (lost []*issuedKey) {
 	return lost
 }
 
-// rescueLostKeys requires that the operators' exports yield each key that the ledger lacks. A recent reshare can
-// leave too few shares of each generation.
+// rescueLostKeys requires that the operators' exports yield each key that the ledger lacks. Only a threshold of
+// members must have stored a key that was just acknowledged, so each data directory that was lost since may be missing.
 func (s *simulation) rescueLostKeys() {
 	for _, key := range s.listLostKeys(s.history.view) {
 		shares := s.exportShares(key.publicKey)
 		_, err := rescue.CombineShares(key.publicKey, shares, nil, func(share control.Share) {
 			s.reportViolation(fmt.Errorf("share %d of %v is invalid", share.Index, key))
 		})
+		firstShares := slices.DeleteFunc(shares, func(share control.Share) bool { return share.Generation > 0 })
 		if err == nil {
 			s.result.RescuedKeys++
-		} else if !key.hasRecentReshare {
+		} else if key.replacedDiskCount < 0 || len(firstShares) >= int(s.genesis.Threshold) ||
+			len(firstShares)+s.replacedDiskCount-key.replacedDiskCount < int(s.genesis.Threshold) {
 			s.reportViolation(fmt.Errorf("rescue %v: %w", key, err))
 		}
 	}

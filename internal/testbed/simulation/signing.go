@@ -145,6 +145,7 @@ func (s *simulation) duplicateOperator(_ *node, duration time.Duration) {
 	swapProcesses = func() {
 		s.discardAccusations(n, true)
 		n.markImpaired(s.clock.Now())
+		s.replacedDiskCount++
 		n.process, n.disk, otherProcess, otherDisk = otherProcess, otherDisk, n.process, n.disk
 		s.startNode(n)
 		if n.process == nil {

@@ -24,6 +24,7 @@ const (
 	prefixRecovery   = 'r' // Followed by the public key. The value is a protocol.Outcome.
 	prefixMark       = 'c' // See switchKey.
 	prefixUnrecorded = 'd' // See buildUnrecordedKey.
+	prefixSuperseded = 'y' // See buildCopyKey.
 	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index. See replayEndKey.
 	prefixPin        = 'p' // Followed by the public key.
 	prefixVaultPin   = 'h' // Followed by the vault's hash.

@@ -13,21 +13,28 @@ import (
 // An unrecorded share is one whose generation the ledger lacks, after a recovery with a loss. Nothing can recompute
 // it, so it is kept apart from the entries: it counts toward no epoch, and is re-encrypted before its epoch is erased.
 
-func buildUnrecordedPrefix(publicKey []byte) []byte {
-	return append([]byte{prefixUnrecorded, byte(len(publicKey))}, publicKey...)
+func buildCopyPrefix(table byte, publicKey []byte) []byte {
+	return append([]byte{table, byte(len(publicKey))}, publicKey...)
 }
 
-func buildUnrecordedKey(entry *Entry) []byte {
-	key := binary.BigEndian.AppendUint32(buildUnrecordedPrefix(entry.PublicKey), entry.Generation)
+// buildCopyKey returns the key of entry in a table with several shares per key.
+func buildCopyKey(table byte, entry *Entry) []byte {
+	key := binary.BigEndian.AppendUint32(buildCopyPrefix(table, entry.PublicKey), entry.Generation)
 	return slices.Concat(binary.BigEndian.AppendUint64(key, entry.LedgerIndex), entry.SessionID[:], entry.TranscriptDigest)
 }
+
+func buildUnrecordedKey(entry *Entry) []byte { return buildCopyKey(prefixUnrecorded, entry) }
 
 // ScanUnrecorded visits the unrecorded shares of publicKey by ascending generation, or all if publicKey is nil,
 // until visit fails. It is safe for concurrent use.
 func (s *Store) ScanUnrecorded(publicKey []byte, visit func(*Entry) error) error {
-	prefix := []byte{prefixUnrecorded}
+	return s.scanCopies(prefixUnrecorded, publicKey, visit)
+}
+
+func (s *Store) scanCopies(table byte, publicKey []byte, visit func(*Entry) error) error {
+	prefix := []byte{table}
 	if publicKey != nil {
-		prefix = buildUnrecordedPrefix(publicKey)
+		prefix = buildCopyPrefix(table, publicKey)
 	}
 	return s.database.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, value []byte) (bool, error) {
 		entry, err := decodeEntry(bytes.Clone(key[2:][:key[1]]), bytes.Clone(value))
@@ -51,7 +58,7 @@ func (t *Transaction) deleteUnrecorded(publicKey []byte) error {
 		return nil
 	}
 	var keys [][]byte
-	prefix := buildUnrecordedPrefix(publicKey)
+	prefix := buildCopyPrefix(prefixUnrecorded, publicKey)
 	err := t.batch.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
 		keys = append(keys, bytes.Clone(key))
 		return true, nil

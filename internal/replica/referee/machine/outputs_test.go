@@ -41,14 +41,14 @@ var messageClasses = map[string]string{
 		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice Ping
 		LinkPageQuery LinkQuery RelayedLinkPage
 		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece
-		OutcomeReferral SegmentRelayRequest`,
+		OutcomeReferral SegmentRelayRequest ShareStorageQuery`,
 
 	"stays among the replicas, whose own outputs wait": `ApprovalRequest CheckpointRequest
 		KeyCancellation KeyRequest KeyResponse KeyVerification
 		KeyVerificationRequest MissingPeers ObservationRequest ObservationResponse OwnerRequest OwnerResponse
 		RecoveryNotice RelayedChallenge RelayedProof ReopeningNotice ReplicaReport Replication ReturnReport
 		RootComparison RunnerApprovalRequest RunnerApprovalResponse SegmentProposal TunnelFrame
-		SegmentAssignment SegmentSignature`,
+		SegmentAssignment SegmentSignature ShareStorageReceipt`,
 
 	"originates at an operator or a coordinator": `AcknowledgementSubmission ActionRequest
 		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice

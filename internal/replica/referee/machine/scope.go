@@ -59,6 +59,8 @@ type Host interface {
 	IsSaturatedByOwnWork() bool
 	// GetSessionRate returns the number of sessions that have closed in about the last second.
 	GetSessionRate() int
+	// GetNewKeyRate is GetSessionRate for the sessions that have issued a new key.
+	GetNewKeyRate() int
 	scheduler.Load
 	// GetReplicaLink and GetCoordinatorLink take an index in the genesis. Only the leader knows coordinators' round trips.
 	GetReplicaLink(index int) scheduler.Link

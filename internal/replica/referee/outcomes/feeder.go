@@ -95,6 +95,7 @@ func (f *feeder) sendFeed(current *feed, log *ledger.CertifiedLog) {
 			f.feed = nil
 			f.ReportFailure(err)
 		default:
+			built.NewKeyIntervalMs = uint16(min(f.computeNewKeyInterval(), message.MinOutcomeBatchInterval).Milliseconds())
 			f.Send(current.worker, built)
 			current.nextIndex, current.unfed, current.isBusy = end, current.unfed[len(built.Claims):], false
 			if built.Checkpoint == nil {

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// The interval between batches grows with the pool, so that all streams together need at most 2,000 a second.
-	batchIntervalPerOperator = 500 * time.Microsecond
 	// An operator's next batch, on any of its streams, waits batchPause, plus outcomePause per outcome,
 	// plus scanPause per ledger entry that a scan has passed.
 	batchPause   = 5 * time.Millisecond
@@ -55,6 +53,8 @@ type subscriber struct {
 	// recent lists all of the operator's closed sessions from ledger index recentStart on.
 	recent      []listedOutcome
 	recentStart uint64
+	// newKeyIndex is the ledger index of the latest new key of which the operator is a member.
+	newKeyIndex uint64
 	streams     []*stream
 	isReading   bool
 	readyTime   time.Duration
@@ -75,6 +75,8 @@ type stream struct {
 	dueTime       time.Duration
 	isStarted     bool
 	nextBatchTime time.Duration
+	// nextNewKeyTime replaces nextBatchTime for a batch with a new key.
+	nextNewKeyTime time.Duration
 	// maxBytes limits a batch. fullBatchTime is when the last one was sent, or 0 unless it was truncated.
 	maxBytes      int
 	fullBatchTime time.Duration
@@ -174,6 +176,9 @@ func (o *server) handleCommit(results []state.Result) {
 		for _, participant := range slices.Concat(closed.Members, closed.PreviousMembers) {
 			sub := o.getSubscriber(participant.Operator)
 			sub.addClosedSession(listedOutcome{openIndex: closed.OpenIndex, closeIndex: closed.CloseIndex})
+			if IsNewKey(&results[index]) {
+				sub.newKeyIndex = closed.CloseIndex
+			}
 			if len(sub.streams) > 0 {
 				waiting = append(waiting, sub)
 			}
@@ -222,6 +227,9 @@ func (o *server) serveStreams(sub *subscriber) {
 		dueTime := s.deadline
 		if !s.isStarted || sub.needsScan(s.request) || sub.hasClosedSessionAfter(s.request.After) {
 			dueTime = min(dueTime, max(sub.readyTime, s.nextBatchTime))
+		}
+		if sub.newKeyIndex > s.request.After {
+			dueTime = min(dueTime, max(sub.readyTime, s.nextNewKeyTime))
 		}
 		if dueTime <= now {
 			s.cancelTimer()
@@ -299,8 +307,7 @@ func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
 			if read.outcomeCount > 0 && read.isTruncated {
 				s.fullBatchTime = o.Now()
 			} else if read.outcomeCount > 0 {
-				poolInterval := time.Duration(len(read.view.GetRegistry().Operators)) * batchIntervalPerOperator
-				s.nextBatchTime = now + max(message.MinOutcomeBatchInterval, poolInterval)
+				s.nextBatchTime, s.nextNewKeyTime = now+o.computeBatchInterval(), now+o.computeNewKeyInterval()
 			}
 		}
 		pause := time.Duration(read.outcomeCount) * outcomePause

@@ -42,10 +42,13 @@ type Relay struct {
 	// subscriberOrder makes iteration deterministic.
 	subscriberOrder []*subscriber
 	sentCount       uint64
+	// newKeyInterval is that of the latest feed.
+	newKeyInterval time.Duration
 }
 
 type outcome struct {
 	index     uint64
+	isNewKey  bool
 	fullClaim []byte
 	// abbreviate is nil for an aborted session.
 	abbreviate   func() []byte
@@ -65,7 +68,9 @@ type subscriber struct {
 	// request is the one that awaits an answer by deadline, or nil.
 	request                 *message.OutcomeRequest
 	deadline, nextBatchTime time.Duration
-	timer                   eventloop.Timer
+	// nextNewKeyTime replaces a later nextBatchTime for a batch with a new key.
+	nextNewKeyTime time.Duration
+	timer          eventloop.Timer
 }
 
 // New returns a relay that refers every request until it has a feed.
@@ -105,6 +110,7 @@ func (r *Relay) HandleFeed(feed *message.OutcomeFeed) error {
 		return fmt.Errorf("the feed from ledger index %d: %w", feed.Start, err)
 	}
 	r.evictOutcomes()
+	r.newKeyInterval = time.Duration(feed.NewKeyIntervalMs) * time.Millisecond
 	if feed.Checkpoint != nil {
 		r.checkpoint = feed.Checkpoint
 		for _, sub := range r.subscriberOrder {
@@ -150,6 +156,7 @@ func (r *Relay) appendClaim(encoded []byte) error {
 	added, members := &outcome{index: claim.Index, fullClaim: encoded}, claim.Descriptor.Members
 	var expanders protocol.IndexSet
 	if issue, isIssue := closing.Body.(*record.Issue); isIssue {
+		added.isNewKey = !claim.Descriptor.IsReshare()
 		expanders, issue.Key.Hints = issue.ListAcknowledgingMembers(len(members)), claim.Hints
 		added.abbreviate = sync.OnceValue(func() []byte { return wire.Encode(record.AbbreviateClaim(added.index, closing)) })
 	}
@@ -221,6 +228,9 @@ func (r *Relay) serveRequest(sub *subscriber) {
 	}
 	dueTime, pending := sub.deadline, sub.listOutcomes(request.After, r.checkpoint.Size)
 	isReady := len(pending) > 0 && request.PinnedSize <= r.checkpoint.Size
+	if slices.ContainsFunc(pending, func(listed listedOutcome) bool { return listed.isNewKey }) {
+		sub.nextBatchTime = min(sub.nextBatchTime, sub.nextNewKeyTime)
+	}
 	if isReady {
 		dueTime = min(dueTime, sub.nextBatchTime)
 	}
@@ -253,6 +263,7 @@ func (r *Relay) sendBatch(sub *subscriber, pending []listedOutcome) {
 	size := r.checkpoint.Size
 	batch := &message.CertifiedOutcomeBatch{Request: *sub.request, Through: size - 1}
 	batch.Checkpoint, sub.nextBatchTime = *r.checkpoint, r.loop.Now()+message.MinOutcomeBatchInterval
+	sub.nextNewKeyTime = r.loop.Now() + max(r.newKeyInterval, truncatedBatchPause)
 	var indices []uint64
 	batchBytes := 0
 	for _, listed := range pending {

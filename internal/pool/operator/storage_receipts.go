@@ -1,0 +1,43 @@
+package operator
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+// sendStorageReceipt syncs the new keys' shares among derivations, for which clients wait, and then tells every
+// replica. It reports whether there is any.
+func (n *Node) sendStorageReceipt(derivations []*derivation) bool {
+	receipt := new(message.ShareStorageReceipt)
+	for _, d := range derivations {
+		if d.entry != nil && d.entry.Generation == 0 && d.entry.State != sharestore.StateLost {
+			receipt.Indices = append(receipt.Indices, d.entry.LedgerIndex)
+		}
+	}
+	if len(receipt.Indices) > 0 {
+		n.syncer.requestSync(func() { n.sendToReplicas(receipt) })
+	}
+	return len(receipt.Indices) > 0
+}
+
+func (n *Node) handleStorageQuery(replica int, query *message.ShareStorageQuery) {
+	if n.checkBranch() != nil {
+		return
+	}
+	receipt := new(message.ShareStorageReceipt)
+	for _, key := range query.Keys {
+		entry, err := n.shares.GetEntry(key.PublicKey)
+		switch {
+		case err != nil:
+			n.stopOnError(err)
+			return
+		case entry != nil && entry.State != sharestore.StateLost:
+			receipt.Indices = append(receipt.Indices, key.Index)
+		case key.Index > n.shares.GetProgress().Cursor:
+			n.stream.hedgeRequest(replica)
+		}
+	}
+	if len(receipt.Indices) > 0 {
+		n.syncer.requestSync(func() { n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, receipt) })
+	}
+}

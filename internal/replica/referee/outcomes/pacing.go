@@ -1,0 +1,28 @@
+package outcomes
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+const (
+	// The interval between batches grows with the pool, so that all streams together need at most 2,000 a second.
+	batchIntervalPerOperator = 500 * time.Microsecond
+	// A client waits for the members of a new key. So the interval before such a batch is 0 up to minPacedKeyRate new
+	// keys a second, and grows to that of other batches at maxPacedKeyRate.
+	minPacedKeyRate = 20
+	maxPacedKeyRate = 500
+)
+
+// computeBatchInterval returns the time from a batch with all outcomes to the stream's next one.
+func (c *Context) computeBatchInterval() time.Duration {
+	poolSize := len(c.GetView().GetRegistry().Operators)
+	return max(message.MinOutcomeBatchInterval, time.Duration(poolSize)*batchIntervalPerOperator)
+}
+
+// computeNewKeyInterval is computeBatchInterval for a next batch that has a new key.
+func (c *Context) computeNewKeyInterval() time.Duration {
+	rate := min(max(c.GetNewKeyRate(), minPacedKeyRate), maxPacedKeyRate)
+	return c.computeBatchInterval() * time.Duration(rate-minPacedKeyRate) / (maxPacedKeyRate - minPacedKeyRate)
+}
