@@ -145,15 +145,17 @@ func (n *Node) continueLookup(l *lookup) {
 		return
 	}
 	replica, found := n.stream.findReplica(l.replica)
+	retryDelay := queryRetryInterval
 	if l.challenge != nil { // Otherwise one replica's challenges could exhaust the operator's query budget at the others.
-		replica = l.challenger
+		elapsed := n.loop.Now() - l.startTime // Each query waits behind the earlier ones, so the delay doubles.
+		replica, retryDelay = l.challenger, max(min(elapsed, timeout-elapsed), retryDelay)
 	}
 	if found {
 		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.CertifiedOutcomeQuery{QueryID: l.queryID,
 			PublicKey: l.publicKey})
 		l.replica = replica + 1
 	}
-	l.timer = n.loop.Schedule(queryRetryInterval, func() { n.continueLookup(l) })
+	l.timer = n.loop.Schedule(retryDelay, func() { n.continueLookup(l) })
 }
 
 func (n *Node) handleOutcomeResponse(replica int, response *message.CertifiedOutcomeResponse) {

@@ -49,28 +49,32 @@ func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
 }
 
 // CheckKey has the reachable members of the vault's current committee prove possession against a fresh challenge.
-func (n *Node) CheckKey(owner log.Owner, done func(machine.CheckResult, error)) {
-	if n.term == nil {
-		done(machine.CheckResult{}, refusal.ErrNotLeader)
-		return
+// After cancel, a check that has started continues.
+func (n *Node) CheckKey(owner log.Owner, done func(machine.CheckResult, error)) (cancel func()) {
+	request := &machine.TenantCheck{Tenant: owner.Tenant, VaultHash: n.computeVaultHash(owner)}
+	submitCheck := func() {
+		switch vault, err := n.GetView().GetVault(request.VaultHash); {
+		case n.term == nil:
+			done(machine.CheckResult{}, refusal.ErrNotLeader)
+		case err != nil:
+			done(machine.CheckResult{}, err)
+		case !vault.IsIssued():
+			done(machine.CheckResult{}, refusal.New(refusal.NotFound, "the vault has no key"))
+		default:
+			n.router.DeliverEvent(machine.TenantCheckRequested{TenantCheck: request})
+		}
 	}
-	switch vault, err := n.GetView().GetVault(n.computeVaultHash(owner)); {
-	case err != nil:
-		done(machine.CheckResult{}, err)
-	case !vault.IsIssued():
-		done(machine.CheckResult{}, refusal.New(refusal.NotFound, "the vault has no key"))
-	default:
-		n.router.DeliverEvent(machine.CheckRequested{Requester: owner.Tenant, Generation: vault.GetCurrentGeneration(),
-			Done: func(result machine.CheckResult, err error) {
-				// Holders do not prove a superseded share. The repeated call reports a failed read.
-				latest, readErr := n.GetView().GetVault(vault.Hash)
-				if err == nil && (readErr != nil || len(latest.Generations) != len(vault.Generations)) {
-					n.CheckKey(owner, done)
-				} else {
-					done(result, err)
-				}
-			}})
+	request.Done = func(result machine.CheckResult, err error) {
+		// Holders do not prove a superseded share. The repeated call reports a failed read.
+		latest, readErr := n.GetView().GetVault(request.VaultHash)
+		if err == nil && (readErr != nil || len(latest.Generations) != int(result.Generation)+1) {
+			submitCheck()
+		} else {
+			done(result, err)
+		}
 	}
+	submitCheck()
+	return func() { n.router.DeliverEvent(machine.TenantCheckCanceled{TenantCheck: request}) }
 }
 
 // AttestLink passes to done what the active operators have signed about the highest link of tenant.

@@ -186,8 +186,7 @@ func (b *backend) CheckKey(
 	ctx context.Context, owner log.Owner,
 ) (generation uint32, proved, failed protocol.IndexSet, err error) {
 	result, err := waitForResult(ctx, b.loop, func(done func(machine.CheckResult, error)) func() {
-		b.node.CheckKey(owner, done)
-		return nil
+		return b.node.CheckKey(owner, done)
 	})
 	return result.Generation, result.Proved, result.Failed, err
 }

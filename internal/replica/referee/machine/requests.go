@@ -38,7 +38,7 @@ type KeyCanceled struct{ *KeyRequest }
 
 // CheckRequested asks the reachable members of a generation to prove possession against a fresh challenge.
 type CheckRequested struct {
-	// Requester has a limit on running checks. It is a tenant's name, or starts with a slash.
+	// Requester has a limit on running checks. It starts with a slash, unless it is the tenant of a TenantCheck.
 	Requester  string
 	Generation state.Generation
 	// Operators, unless nil, restricts the challenged members.
@@ -47,11 +47,27 @@ type CheckRequested struct {
 	Done func(CheckResult, error)
 }
 
+// TenantCheck is a client's demand for a possession check of a vault's current key. Its address identifies it.
+type TenantCheck struct {
+	Tenant    string
+	VaultHash protocol.Digest
+	Done      func(CheckResult, error)
+}
+
+// TenantCheckRequested queues a check on the leader.
+type TenantCheckRequested struct{ *TenantCheck }
+
+// TenantCheckCanceled withdraws a check that is still queued.
+type TenantCheckCanceled struct{ *TenantCheck }
+
 // CheckResult is the result of a possession check of one generation.
 type CheckResult struct {
 	Generation uint32
 	// Proved lists the members with a valid proof, and Failed those that responded without one.
 	Proved, Failed protocol.IndexSet
+	// IsBacklogged is set if the check has timed out below the threshold while enough members to reach it were still
+	// answering earlier checks.
+	IsBacklogged bool
 }
 
 // VerdictRequested submits evidence that a runner or an audit has found.

@@ -19,7 +19,7 @@ import (
 
 const (
 	possessionTimeout = 3 * time.Second
-	// maxCheckCount limits the running checks of one requester.
+	// maxCheckCount limits the queued and running checks of one requester.
 	maxCheckCount = 32
 	// maxProbeCount limits the operators that one maintenance step challenges.
 	maxProbeCount = 8
@@ -36,20 +36,29 @@ var (
 		"Holders that answered a possession check without a valid proof.")
 )
 
+var errCheckLimit = refusal.NewWithDelay(refusal.Overloaded, refusal.UnavailableRetryDelay,
+	"%d possession checks of this tenant are running, which is the limit", maxCheckCount)
+
 // checker runs possession checks and keeps what they show about each operator.
 type checker struct {
 	*Context
 	getReachability func(*state.Operator) liveness.State
 	// onResult runs after a check of a current generation, with the members that have failed it.
-	onResult    func(check *possessionCheck, failed protocol.IndexSet)
+	onResult func(check *possessionCheck, failed protocol.IndexSet)
+	// onProgress runs once a check has a threshold of proofs, and once it has ended.
+	onProgress  func()
 	onReadError func(error)
-	operators   map[protocol.OperatorID]*operatorState
+	// proofTimes holds the arrival time of each operator's latest response, to any check.
+	proofTimes map[protocol.OperatorID]time.Duration
+	operators  map[protocol.OperatorID]*operatorState
 	// checks is in order of their start.
 	checks []*possessionCheck
 }
 
 type possessionCheck struct {
 	requester   string
+	isForTenant bool
+	startTime   time.Duration
 	challenge   *message.PossessionChallenge
 	session     *state.Session
 	group       group.Group
@@ -68,26 +77,43 @@ type possessionCheck struct {
 }
 
 func startChecker(c *Context) *checker {
-	p := &checker{Context: c, onReadError: c.ReportFailure, operators: make(map[protocol.OperatorID]*operatorState)}
+	p := &checker{Context: c, onReadError: c.ReportFailure, operators: make(map[protocol.OperatorID]*operatorState),
+		onProgress: func() {}, proofTimes: make(map[protocol.OperatorID]time.Duration)}
 	machine.HandleMessage(c, machine.RoleOperator, p.handleProof)
 	machine.HandleStop(c, p.cancelChecks)
 	return p
 }
 
 func (p *checker) handleRequest(request machine.CheckRequested) {
-	if err := p.startCheck(request); err != nil && request.Done != nil {
+	if err := p.startCheck(request, false); err != nil && request.Done != nil {
 		p.Defer(func() { request.Done(machine.CheckResult{}, err) })
 	}
 }
 
-func (p *checker) hasCapacity(requester string) bool {
-	checkCount := 0
+func (p *checker) hasCapacity(requester string) bool { return p.countChecks(requester) < maxCheckCount }
+
+func (p *checker) countChecks(requester string) (checkCount int) {
 	for _, check := range p.checks {
 		if check.requester == requester {
 			checkCount++
 		}
 	}
-	return checkCount < maxCheckCount
+	return checkCount
+}
+
+func (p *checker) isProved(check *possessionCheck) bool {
+	return check.result.Proved.Count() >= int(p.Genesis.Threshold)
+}
+
+// listBusyMembers returns the members without a response that have answered another check since the start of check. A
+// member answers in order, so their challenges, or their heartbeats, are probably still queued.
+func (p *checker) listBusyMembers(check *possessionCheck) (busy protocol.IndexSet) {
+	for member := range (check.awaited | check.unreached).All() {
+		if p.proofTimes[check.session.Members[member-1].Operator] > check.startTime {
+			busy.Add(member)
+		}
+	}
+	return busy
 }
 
 func loadCheck(view Ledger, generation state.Generation) (*possessionCheck, error) {
@@ -112,10 +138,9 @@ func loadCheck(view Ledger, generation state.Generation) (*possessionCheck, erro
 }
 
 // startCheck does not call request.Done after an error.
-func (p *checker) startCheck(request machine.CheckRequested) error {
+func (p *checker) startCheck(request machine.CheckRequested, isForTenant bool) error {
 	if !p.hasCapacity(request.Requester) {
-		return refusal.NewWithDelay(refusal.Overloaded, refusal.UnavailableRetryDelay,
-			"%d possession checks of this tenant are running, which is the limit", maxCheckCount)
+		return errCheckLimit
 	}
 	check, err := loadCheck(p.GetView(), request.Generation)
 	if _, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
@@ -150,6 +175,7 @@ func (p *checker) startCheck(request machine.CheckRequested) error {
 		p.Schedule(relayDelay, func() { p.requestRelays(check) })
 	}
 	check.requester, check.done, p.checks = request.Requester, request.Done, append(p.checks, check)
+	check.isForTenant, check.startTime = isForTenant, p.Now()
 	check.timer = p.Schedule(possessionTimeout, func() { p.finishCheck(check) })
 	p.finishCompleteCheck(check)
 	return nil
@@ -170,8 +196,7 @@ func (p *checker) challengeConnectedMember(event machine.ReachabilityChanged) {
 // finishCompleteCheck ends a check before its timeout, unless a member could still respond, or connect and supply a
 // proof that the threshold lacks.
 func (p *checker) finishCompleteCheck(check *possessionCheck) {
-	if check.pendingCount == 0 && check.awaited == 0 &&
-		(check.unreached == 0 || check.result.Proved.Count() >= int(p.Genesis.Threshold)) {
+	if check.pendingCount == 0 && check.awaited == 0 && (check.unreached == 0 || p.isProved(check)) {
 		p.finishCheck(check)
 	}
 }
@@ -193,6 +218,7 @@ func (c *possessionCheck) removeAwaited(member protocol.Index) {
 
 // handleProof verifies the first response of each challenged member.
 func (p *checker) handleProof(from machine.Peer, proof *message.PossessionProof) {
+	p.proofTimes[from.Operator.ID] = p.Now()
 	check := p.findCheck(proof.Nonce)
 	if check == nil {
 		return
@@ -217,7 +243,10 @@ func (p *checker) verifyProof(
 	check.pendingCount++
 	var isValid bool
 	p.Offload(func() { isValid = check.challenge.VerifyProof(check.group, check.commitments, member, proof) }, func() {
-		done(isValid)
+		wasProved := p.isProved(check)
+		if done(isValid); p.isProved(check) != wasProved {
+			p.onProgress()
+		}
 		check.pendingCount--
 		p.finishCompleteCheck(check)
 	})
@@ -238,9 +267,12 @@ func (p *checker) finishCheck(check *possessionCheck) {
 		vault.CheckNotClosed() == nil {
 		p.onResult(check, p.recordResults(check))
 	}
+	check.result.IsBacklogged = !p.isProved(check) &&
+		check.result.Proved.Count()+check.pendingCount+p.listBusyMembers(check).Count() >= int(p.Genesis.Threshold)
 	if check.done != nil {
 		p.Defer(func() { check.done(check.result, nil) })
 	}
+	p.onProgress()
 }
 
 func (p *checker) cancelChecks() {

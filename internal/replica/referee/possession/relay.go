@@ -18,16 +18,17 @@ const (
 	maxRelayCount = 1024
 )
 
-// requestRelays runs on the leader.
+// requestRelays runs on the leader. It omits the members that the leader reaches, whose queues a relay would lengthen.
 func (p *checker) requestRelays(check *possessionCheck) {
-	if check.awaited == 0 {
+	silent := check.awaited &^ p.listBusyMembers(check)
+	if silent == 0 {
 		return
 	}
 	request := &message.RelayedChallenge{Nonce: check.challenge.Nonce, VaultHash: check.session.VaultHash,
-		Members: check.awaited}
+		Members: silent}
 	for index, replica := range p.Genesis.Referees {
 		if index != p.ReplicaIndex {
-			check.relayed[index] = check.awaited
+			check.relayed[index] = silent
 			p.Send(replica.Key, request)
 		}
 	}

@@ -31,6 +31,7 @@ func Start(c *Context) {
 	p.getReachability = func(operator *state.Operator) liveness.State { return reachability[operator.ID] }
 	p.onResult = p.publishResult
 	machine.HandleEvent(c, p.handleRequest)
+	startAdmission(p.checker)
 	machine.HandleEvent(c, p.challengeConnectedMember)
 	machine.HandleMessage(c, machine.RoleReplica, p.handleRelayedProof)
 	machine.HandleEvent(c, p.sampleKeys)
