@@ -40,6 +40,8 @@ type writer struct {
 	requiredSize uint64
 	// authorityNumber is that of the keys that have signed the pending headers.
 	authorityNumber uint32
+	// protocolVersion is that of the ledger when the pending headers got their sets.
+	protocolVersion protocol.Version
 	// archiveSize is the Size of the last machine.ArchiveSynced for this ledger, or 0.
 	archiveSize uint64
 	// roots caches the ledger's roots by size.
@@ -180,9 +182,10 @@ func (w *writer) handleCommit(event machine.Committed) {
 	if view.GetTerm() != w.witnessed.Term {
 		w.resetTermState()
 	}
-	// Witnesses refuse the signatures of replaced keys.
-	if number := view.GetAuthority().Number; number != w.authorityNumber {
-		w.authorityNumber = number
+	// Witnesses refuse the signatures of replaced keys, and an upgrade can replace the sets of earlier entries.
+	if number, version := view.GetAuthority().Number, view.GetProtocolVersion(); number != w.authorityNumber ||
+		version != w.protocolVersion {
+		w.authorityNumber, w.protocolVersion = number, version
 		w.discardSegments()
 	}
 	// Nobody waits for the certification of an Open.
