@@ -178,16 +178,23 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 	n.startTerm()
 }
 
-// startTerm starts the leader's machines, if the replica leads and neither a recovery nor an upgrade is pending.
+// startTerm starts the leader's machines, if the replica leads and no recovery is pending. During an upgrade it only
+// announces the term, so that the entries of the previous release are witnessed.
 func (n *Node) startTerm() {
-	if n.term == nil && n.process.IsLeader(n.config.ReplicaIndex) && !n.isStopped && !n.restoration.isPending &&
-		!n.isUpgradePending() {
+	switch {
+	case n.term != nil || !n.process.IsLeader(n.config.ReplicaIndex) || n.isStopped || n.restoration.isPending:
+		return
+	case !n.isUpgradePending():
 		n.term = n.router.StartMachines(n.config, host{n}, n.startLeaderMachines)
-		n.router.DeliverEvent(machine.TermStarted{Term: n.leadership.Term})
+	case n.isTermAnnounced:
+		return
 	}
+	n.isTermAnnounced = true
+	n.router.DeliverEvent(machine.TermStarted{Term: n.leadership.Term})
 }
 
 func (n *Node) endTerm() {
+	n.isTermAnnounced = false
 	if term := n.term; term != nil {
 		n.term, n.loadMonitor = nil, nil
 		n.router.StopMachines(term)

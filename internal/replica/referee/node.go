@@ -90,7 +90,9 @@ type Node struct {
 	router  *machine.Router
 	// process is the scope of every replica's machines, and term that of the leader's, or nil unless this replica leads.
 	process, term *machine.Scope
-	metrics       machine.MetricValues
+	// isTermAnnounced is set once the current term has had a machine.TermStarted.
+	isTermAnnounced bool
+	metrics         machine.MetricValues
 	// loadMonitor is nil unless term is set. busyDeadline is when the leader's last notice of a busy cluster expires.
 	loadMonitor   *loadMonitor
 	stealHandover stealHandover

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -145,4 +146,19 @@ func TestStatusNamesTheNodesThatHaveNotProbedRecently(t *testing.T) {
 	requireMissing(second.Name)
 	c.Loop.Advance(time.Minute)
 	requireMissing(first.Name + ", " + second.Name)
+}
+
+// The previous release leaves such entries when it stops under load. Most reads wait for their certification.
+func TestEntriesOfVersion6AreCertifiedBeforeTheSelection(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version6})
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.SegmentPiece](m) }
+	c.RegisterFirstEpochs()
+	c.Loop.Advance(time.Second)
+	c.RequireEqual("the uncertified entries", int(c.Leader.GetStatus().UncertifiedCount), len(c.Operators))
+	c.RestartAllReplicas()
+	c.Intercept = nil
+	c.Loop.Advance(10 * time.Second)
+	c.WaitForLeader()
+	c.RequireEqual("the uncertified entries after the restart", int(c.Leader.GetStatus().UncertifiedCount), 0)
+	c.RequireEqual("the ledger's size", int(c.Leader.GetView().Size), 1+len(c.Operators))
 }

@@ -21,7 +21,7 @@ type Disconnected struct{ Peer }
 // LeadershipChanged reports a new result of Host.GetLeader, or a new term.
 type LeadershipChanged struct{ Term uint64 }
 
-// TermStarted is the first event of the leader's machines.
+// TermStarted is the first event of the leader's machines. During an upgrade, it also occurs once without them.
 type TermStarted struct{ Term uint64 }
 
 // Committed holds the accepted records of one batch. The view already shows all of them.
