@@ -1,7 +1,9 @@
 package eventloop
 
 import (
+	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,7 @@ func (r *Real) runCallback(span Span, callback func()) bool {
 	span.ReadyTime = r.readSpanTime()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	defer exitOnPanic()
 	if r.closed {
 		return false
 	}
@@ -44,6 +47,16 @@ func (r *Real) runCallback(span Span, callback func()) bool {
 		r.handleSpan(span)
 	}
 	return true
+}
+
+// exitOnPanic repeats a panic on a goroutine where nothing recovers it, since the caller may be an HTTP handler. It
+// never unlocks the loop, whose state may be half changed.
+func exitOnPanic() {
+	if cause := recover(); cause != nil {
+		description := fmt.Sprintf("%v\n\nin the event loop, on %s", cause, debug.Stack())
+		go panic(description)
+		select {}
+	}
 }
 
 // GetBusyTime returns the total duration of the finished callbacks. It must be called inside the loop.
