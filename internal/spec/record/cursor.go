@@ -1,5 +1,7 @@
 package record
 
+import "math"
+
 const (
 	// cursorIndexBits is the number of low bits of a cursor that hold its ledger index.
 	cursorIndexBits = 40
@@ -22,17 +24,22 @@ func (b Branch) NewCursor(index uint64) uint64 { return b.ID<<cursorIndexBits | 
 // GetCursorIndex returns the ledger index in cursor.
 func GetCursorIndex(cursor uint64) uint64 { return cursor & (1<<cursorIndexBits - 1) }
 
-// FindStartIndex returns the ledger index from which a reader misses nothing, if it has read all before cursor.
+// FindStartIndex returns the ledger index from which a reader misses nothing, if it has read all before cursor. For a
+// value that cannot be a cursor, the result is beyond every ledger and below math.MaxUint64.
 func (b Branch) FindStartIndex(cursor uint64) uint64 {
-	switch cursor >> cursorIndexBits {
-	case b.ID:
+	switch id := cursor >> cursorIndexBits; {
+	case id == b.ID:
 		return GetCursorIndex(cursor)
-	case 0:
+	case id == 0:
 		return min(cursor, b.CommonSize)
+	case b.ID == 0 || id > MaxBranchID: // A ledger that has lost a recovery holds a later one.
+		return min(cursor, math.MaxUint64-1)
 	default:
 		return 0
 	}
 }
 
 // FindAfterIndex is FindStartIndex for a reader that has also read the entry at cursor, and reads after the result.
-func (b Branch) FindAfterIndex(cursor uint64) uint64 { return max(b.FindStartIndex(cursor+1), 1) - 1 }
+func (b Branch) FindAfterIndex(cursor uint64) uint64 {
+	return max(b.FindStartIndex(max(cursor+1, cursor)), 1) - 1
+}

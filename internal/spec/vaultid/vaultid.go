@@ -20,8 +20,10 @@ const (
 	// asciiHomoglyphs resemble ASCII punctuation or letters, and are neither dashes nor compatibility characters.
 	asciiHomoglyphs = "\u2212\u2043\u02d7\u2500\u2018\u2019\u201a\u201b\u201c\u201d\u2032\u02b9\u02bc\u2044\u2215" +
 		"\u2216\u2217\u2223\u2236\u223c\ua789\u01c0\u01c3\u0251\u0261\u0269\u1d04\u1d0f\u1d1c\u1d20\u1d21\u1d22\ua731"
-	// latinHomoglyphs are the Cyrillic, Greek and Armenian letters that have the glyph of a Latin letter.
-	latinHomoglyphs = "аеорсухѕіјһԁԛԝӏАВЕКМНОРСТУХЅІЈԚԜӀҮ" + "ονϳΑΒΕΖΗΙΚΜΝΟΡΤΥΧͿ" + "օսոհՕՍՏ"
+	// latinHomoglyphs are the Cyrillic, Greek, Armenian, Coptic, Cherokee and Lisu letters that have the glyph of a
+	// Latin letter.
+	latinHomoglyphs = "аеорсухѕіјһԁԛԝӏАВЕКМНОРСТУХЅІЈԚԜӀҮ" + "ονϳΑΒΕΖΗΙΚΜΝΟΡΤΥΧͿ" + "օսոհՕՍՏ" +
+		"ⲀⲂⲈⲌⲎⲒⲔⲘⲚⲞⲢⲤⲦⲨⲬⲟⲣⲥ" + "ᎠᎡᎢᎥᎩᎪᎫᎬᎳᎷᎻᎽᏀᏂᏃᏎᏒᏔᏕᏙᏚᏞᏟᏢᏦᏧᏳᏴ" + "ꓐꓑꓒꓓꓔꓖꓗꓙꓚꓜꓝꓟꓠꓡꓢꓣꓦꓧꓪꓫꓬꓮꓰꓲꓳꓴ"
 )
 
 // similarScripts have glyphs in common, so one word may use only one of them. Latin is first.
@@ -44,6 +46,8 @@ func CheckUnambiguous(vaultID string) error {
 		problem = "has decomposed accents, so it differs from the same text as typed; convert it to Unicode NFC"
 	case slices.ContainsFunc(strings.FieldsFunc(vaultID, isWordSeparator), mixesScripts):
 		problem = "mixes similar scripts, such as Latin and Cyrillic, in one word; use one script"
+	case mixesDigits(vaultID):
+		problem = "mixes the digits of several scripts in one number; use those of one script"
 	case resemblesLatin(vaultID):
 		problem = "has only letters that resemble Latin letters; use the Latin letters"
 	default:
@@ -98,6 +102,18 @@ func mixesScripts(word string) bool {
 		} else if script >= 0 && script != wordScript {
 			return true
 		}
+	}
+	return false
+}
+
+// mixesDigits relies on each script's ten digits being consecutive, and far from any other's.
+func mixesDigits(text string) bool {
+	var previous rune
+	for _, character := range text {
+		if unicode.IsDigit(previous) && unicode.IsDigit(character) && max(character-previous, previous-character) > 9 {
+			return true
+		}
+		previous = character
 	}
 	return false
 }

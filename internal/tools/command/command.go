@@ -92,9 +92,11 @@ func Execute(ctx context.Context, root *cobra.Command, arguments []string, stdou
 	return status
 }
 
-// prepareCommands makes each command in the tree refuse empty values and URLs and call onRun before its RunE, and
-// makes each group refuse a missing or unknown subcommand, which cobra would answer with help and status 0.
+// prepareCommands makes each command in the tree read decimal integers, refuse empty values and URLs, and call onRun
+// before its RunE. It makes each group refuse a missing or unknown subcommand, which cobra would answer with status 0.
 func prepareCommands(cmd *cobra.Command, onRun func()) {
+	cmd.Flags().VisitAll(requireDecimal)
+	cmd.PersistentFlags().VisitAll(requireDecimal)
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 			if err := cmp.Or(checkEmptyValues(cmd, arguments), checkURLs(cmd, arguments)); err != nil {

@@ -56,3 +56,22 @@ func TestExitStatuses(t *testing.T) {
 		}
 	}
 }
+
+func TestIntegerFlagsAreDecimal(t *testing.T) {
+	for value, expected := range map[string]string{
+		"10": "10 10", "010": "10 10", "09": "9 9", "000": "0 0", "0x10": "decimal", "0b1": "decimal", "1_0": "decimal",
+		"256": "out of range",
+	} {
+		root := &cobra.Command{Use: "program"}
+		small, signed := root.Flags().Uint8("small", 0, ""), root.PersistentFlags().Int("signed", 0, "")
+		root.RunE = func(cmd *cobra.Command, _ []string) error {
+			cmd.Print(*small, " ", *signed)
+			return nil
+		}
+		var output bytes.Buffer
+		Execute(t.Context(), root, []string{"--signed", value, "--small", value}, &output, &output)
+		if !strings.Contains(output.String(), expected) {
+			t.Errorf("the output for %q is %q, expected %q", value, &output, expected)
+		}
+	}
+}

@@ -14,6 +14,8 @@ const textMarker = "'"
 
 const monthNames = `(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
 
+const keyTypeNames = `(ed25519|secp256k1|ecdsa|schnorr)`
+
 var (
 	roundedNumberPattern = compileLazily(
 		`^(?:-?\d([.,]\d+)?[eE]\+\d+$|\d[.,]\d+[eE]-?\d+$|\d+[.,]0+$|\d{1,3}(,\d{3})+$)`)
@@ -30,8 +32,8 @@ var (
 	datePattern = compileLazily(
 		`^(?:(\d\d?-` + monthNames + `(-\d+)?|` + monthNames + `-\d\d)$|\d\d?/\d\d?/(\d\d){1,2}$|\d\d?\.\d\d?\.\d{4}$)`)
 	// unsplitRowPattern matches a row whose delimiter differs from the rest of the file, or a line of text output.
-	unsplitRowPattern  = compileLazily(`(?i)[,;|]$|[,;| ](ed25519|secp256k1)($|[,;| ])`)
-	curveColumnPattern = compileLazily(`(?i)^(curve|ed25519|secp256k1)$`)
+	unsplitRowPattern  = compileLazily(`(?i)[,;|]$|[,;| ]` + keyTypeNames + `($|[,;| ])`)
+	curveColumnPattern = compileLazily(`(?i)^(curve|` + keyTypeNames + `)$`)
 	// convertiblePattern matches what a spreadsheet may read as a formula, number, date or Boolean.
 	convertiblePattern = compileLazily(
 		`(?i)^(\PL|(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/. ]*\d)`)
@@ -71,7 +73,7 @@ func checkArtifact(cell string) error {
 	case unsplitRowPattern().MatchString(cell):
 		problem = "looks like a row with another delimiter; use commas on every line, as the output of --csv does"
 	case curveColumnPattern().MatchString(cell):
-		problem = "looks like a cell of the curve column; add a vault_id column"
+		problem = "looks like a cell of the curve column or the scheme column; add a vault_id column"
 	case roundedNumberPattern().MatchString(cell):
 		problem = "looks like a number that a spreadsheet rounded; format the column as text and enter it again"
 	case datePattern().MatchString(cell):
