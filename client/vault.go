@@ -29,6 +29,8 @@ const (
 const (
 	closingPollInterval     = 100 * time.Millisecond
 	reopeningBroadcastDelay = time.Second
+	// closingLifetime applies to every closing and reopening, because the ledger orders two of them by their expiries.
+	closingLifetime = offlineLifetime
 )
 
 // VaultStatus holds the state of a vault.
@@ -90,11 +92,25 @@ func (c *Client) ReopenKey(ctx context.Context, vaultID string) (*VaultStatus, e
 	if err != nil {
 		return nil, c.checkRefusal(ctx, err)
 	}
+	pinContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if err := c.pinLedger(pinContext); errors.Is(err, ErrLedgerDiverged) { // One replica can cause any other error.
+		return nil, err
+	}
 	publicKey, err := hex.DecodeString(status.GetPublicKey())
 	if err != nil {
 		return nil, newVerificationError("the public key of vault %q: %v", vaultID, err)
 	}
 	return c.submitClosingRequest(ctx, &Key{VaultID: vaultID, PublicKey: publicKey}, status, true, nil)
+}
+
+// readReopenedVault is GetVault after a reopening.
+func (c *Client) readReopenedVault(ctx context.Context, vaultID string) (*VaultStatus, error) {
+	status, err := c.readVaultStatus(ctx, &keyforgev1.GetVaultRequest{VaultId: vaultID})
+	if err == nil {
+		_ = c.pinLedger(ctx) // The reopening is in effect, even if it cannot be pinned.
+	}
+	return status, err
 }
 
 // waitForClosingDecision returns the vault's status once no closing request awaits the replicas' clocks, which reopen
@@ -154,7 +170,7 @@ func (c *Client) submitClosingRequest(
 	isChanged := func(status *VaultStatus) bool { return (status.GetState() == StateOpen) == isReopening }
 	getStatus := c.waitForClosingDecision
 	if isReopening {
-		getStatus = c.GetVault
+		getStatus = c.readReopenedVault
 	}
 	identityKey, err := protocol.NewSpendingKey(c.getIdentity().Public())
 	if err != nil {
@@ -162,7 +178,7 @@ func (c *Client) submitClosingRequest(
 	}
 	body := new(record.RequestClosing)
 	body.PublicKey, body.Sequence = key.PublicKey, status.GetSequence()+1
-	body.IsReopening, body.Expiry = isReopening, computeExpiry(recoveryKey, protocol.MaxAuthorizationLifetime)
+	body.IsReopening, body.Expiry = isReopening, record.NewTimestamp(time.Now().Add(closingLifetime))
 	copy(body.TenantKey[:], identityKey)
 	digest := body.ComputeDigest(c.getClusterID())
 	signed, err := protocol.NewSpendingSignature(bindSigner(ctx, c.getIdentity()), digest)

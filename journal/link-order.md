@@ -45,7 +45,7 @@ Each was read for what it does after a later change.
 | | Enrollment, cancellation, approval of a certificate | Name the enrollment's sequence |
 | Approver | Approval | Checked against the policy of the highest link |
 | Administrators | Actions | A change of the administrators voids them. Revocations, retirements and versions are permanent, keys and names are not reused, and moves have a time |
-| Certificate | Reopening | Could cancel a later closing, which is the safe direction |
+| Certificate | Reopening | [Cancels only a closing that was signed before it](bugs/failed-reopening-cancels-next-closing.md) |
 
 `TestNoRemovedKeyRegainsARightInAnyOrderOfSignatures` delivers links, approved requests, enrollments and cancellations
 in seeded orders, through the API and past it.

@@ -35,3 +35,7 @@ These options were rejected:
 ## Cost
 
 After such a rejection, a cancellation takes up to 2 s longer.
+
+## Later fix
+
+The period now doubles with each rejected enrollment, up to 16 s, so a slow client succeeds on its third or fourth attempt. The objection was that a longer period delays the owner's cancellation. A cancellation that has to wait therefore discards the pending enrollment first. `TestSlowEnrollmentSucceedsDuringRepeatedCancellations` is a normal test, and `TestWaitingCancellationDiscardsThePendingEnrollmentAtOnce` covers the objection. A client whose two requests take over 16 s can still be blocked until the revocation: some bound is inherent, as above.

@@ -6,15 +6,19 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-// enrollmentRetryPeriod is how long cancellations wait for the retry of an enrollment whose token they have voided.
-// See journal/bugs/cancellations-block-immediate-enrollment.md.
-const enrollmentRetryPeriod = 2 * time.Second
+// Cancellations wait for the retry of an enrollment whose token they have voided. That period doubles with each such
+// enrollment within maxEnrollmentRetryPeriod of its end. See journal/bugs/cancellations-block-immediate-enrollment.md.
+const (
+	minEnrollmentRetryPeriod = 2 * time.Second
+	maxEnrollmentRetryPeriod = 16 * time.Second
+)
 
 // enrollmentToken lets a cancellation void a tenant's enrollments that are in transit, without a record.
 // See journal/bugs/late-enrollment-follows-cancel.md.
@@ -26,6 +30,15 @@ type enrollmentToken struct {
 	leadership context.Context
 	// retryDeadline is the time until which a new cancellation waits before it voids value.
 	retryDeadline time.Time
+	retryPeriod   time.Duration
+}
+
+func (t *enrollmentToken) startRetryPeriod() {
+	if time.Since(t.retryDeadline) > maxEnrollmentRetryPeriod {
+		t.retryPeriod = 0
+	}
+	t.retryPeriod = eventloop.ComputeBackoff(t.retryPeriod, minEnrollmentRetryPeriod, maxEnrollmentRetryPeriod)
+	t.retryDeadline = time.Now().Add(t.retryPeriod)
 }
 
 func (t *enrollmentToken) isValid() bool { return t.leadership != nil && t.leadership.Err() == nil }
@@ -64,8 +77,9 @@ func (s *server) issueEnrollmentToken(
 	}, serviceClient.GetSpendingKey)
 }
 
-// invalidateEnrollmentToken returns once no enrollment with an earlier token of tenant can be committed.
-func (s *server) invalidateEnrollmentToken(ctx context.Context, tenant string) error {
+// invalidateEnrollmentToken returns once no enrollment with an earlier token of the tenant can be committed.
+func (s *server) invalidateEnrollmentToken(ctx context.Context, cancellation *record.CancelEnrollment) error {
+	tenant := cancellation.ID.Tenant
 	token, err := s.lockEnrollmentToken(ctx, tenant)
 	if err != nil {
 		return err
@@ -73,6 +87,8 @@ func (s *server) invalidateEnrollmentToken(ctx context.Context, tenant string) e
 	value := token.value
 	if delay := time.Until(token.retryDeadline); delay > 0 && token.isValid() {
 		token.releaseLock()
+		// A pending enrollment is discarded even if the caller does not wait. The caller's own submission reports errors.
+		_, _ = s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, cancellation)
 		if !eventloop.SleepUnlessDone(ctx, delay) {
 			return ctx.Err()
 		}
@@ -101,7 +117,7 @@ func (s *server) commitEnrollment(ctx context.Context, body *record.Enroll, toke
 	if !token.isValid() || tokenValue != token.value {
 		command := &state.Command{Record: record.Record{Time: record.NewTimestamp(time.Now()), Body: body}}
 		if !body.IsDelayed && s.Backend.GetView().CheckCommand(command) == nil {
-			token.retryDeadline = time.Now().Add(enrollmentRetryPeriod)
+			token.startRetryPeriod()
 		}
 		return 0, refusal.New(refusal.Rejected,
 			"a cancellation or a change of the leader has voided enrollment_token; repeat the enrollment")

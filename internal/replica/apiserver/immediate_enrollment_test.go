@@ -15,7 +15,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestCancellationVoidsAnImmediateEnrollmentInTransit(t *testing.T) {
@@ -127,5 +126,31 @@ func TestSlowEnrollmentSucceedsDuringRepeatedCancellations(t *testing.T) {
 			failure = fmt.Errorf("the enrollment was rejected after 3 s in transit: %s", body)
 		}
 	})
-	knownissue.Bug{Name: "cancellations-block-immediate-enrollment"}.ExpectFailure(t, func() error { return failure })
+	requireSuccess(t, failure)
+}
+
+// A thief with the certificate and the spending key can start the periods in which cancellations wait.
+func TestWaitingCancellationDiscardsThePendingEnrollmentAtOnce(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+		alice, leakedKey := s.connectClient(t, "alice", s.endpoints[0]), deriveSigner("leaked")
+		protocoltest.Require(alice.EnrollSpendingKey(t.Context(), leakedKey, nil))
+		s.commitDelayedEnrollment("thief")
+		s.fetchEnrollmentToken(t)
+		immediate := ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"), deriveSigner("next"),
+			leakedKey)
+		for range 4 {
+			s.requireEffect(t, keyforgev1.KeyforgeServiceEnrollSpendingKeyProcedure,
+				formatEnrollmentRequest(immediate, "void"), 400, 0)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if _, err := alice.CancelEnrollment(ctx, nil); ctx.Err() == nil {
+			t.Fatalf("the cancellation returned %v, expected that it waits beyond its timeout", err)
+		}
+		if key := protocoltest.Require(alice.GetSpendingKey(t.Context())).GetPendingKey(); key != "" {
+			t.Errorf("key %s is still pending", key)
+		}
+		protocoltest.Require(alice.CancelEnrollment(t.Context(), nil))
+	})
 }

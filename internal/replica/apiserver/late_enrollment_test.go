@@ -25,7 +25,11 @@ func (s *virtualService) connectTenantWithVault(t *testing.T) *client.Client {
 }
 
 func formatEnrollmentRequest(e *record.Enroll, token string) string {
-	return protojson.Format(&keyforgev1.EnrollSpendingKeyRequest{Sequence: e.ID.Sequence,
+	var predecessor *keyforgev1.SpendingSignature
+	if e.Predecessor != nil {
+		predecessor = &keyforgev1.SpendingSignature{Key: e.Predecessor.Key, Value: e.Predecessor.Value}
+	}
+	return protojson.Format(&keyforgev1.EnrollSpendingKeyRequest{Sequence: e.ID.Sequence, Predecessor: predecessor,
 		Identity:    &keyforgev1.SpendingSignature{Key: e.Identity.Key, Value: e.Identity.Value},
 		Credential:  &keyforgev1.SpendingSignature{Key: e.Credential.Key, Value: e.Credential.Value},
 		RecoveryKey: e.RecoveryKey, EnrollmentToken: token})

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"sync"
@@ -15,7 +16,8 @@ import (
 const (
 	callerRetryDelay = 100 * time.Millisecond
 	// unknownKeyRate limits the read barriers per second, and their burst, for keys that the local ledger lacks.
-	unknownKeyRate = 100
+	unknownKeyRate    = 100
+	maxOtherCallCount = 512
 )
 
 // requestClass selects a quota. Each caller has its own for each class, so its watchers cannot delay its creates.
@@ -40,7 +42,7 @@ var requestClasses = [...]struct {
 	classRead:    {"read", 8192},
 	classWatch:   {"watch", 1024},
 	classBulk:    {"bulk", 16},
-	classOther:   {"other", 512},
+	classOther:   {"other", maxOtherCallCount},
 }
 
 func classifyRequest(path string) requestClass {
@@ -82,13 +84,13 @@ type requestQuotas struct {
 	counts map[quotaKey]int
 }
 
-func (q *requestQuotas) acquireSlot(key quotaKey) error {
+func (q *requestQuotas) acquireSlot(key quotaKey, maxCount int) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if class := requestClasses[key.class]; q.counts[key] >= class.maxCount {
+	if q.counts[key] >= maxCount {
 		return &refusal.Error{Reason: refusal.Overloaded, RetryAfter: callerRetryDelay,
 			Message: fmt.Sprintf("%s has %d concurrent requests of class %s on this replica; read their responses first",
-				key.account, class.maxCount, class.name)}
+				key.account, maxCount, requestClasses[key.class].name)}
 	}
 	if q.counts == nil {
 		q.counts = make(map[quotaKey]int)
@@ -106,16 +108,16 @@ func (q *requestQuotas) releaseSlot(key quotaKey) {
 // admitRequest charges the request and its connection to origin. After success, the caller calls release.
 func (s *server) admitRequest(request *http.Request, origin caller) (call *callMemory, release func(), err error) {
 	key := quotaKey{origin.getAccountName(), classifyRequest(request.URL.Path)}
-	owner := key.account
+	var forwarder string
 	if origin.isForwarded {
 		peerKey, _ := identity.GetPeerKey(*request.TLS) // Authentication has checked it.
-		owner = "replica " + peerKey.String()
+		forwarder = "replica " + peerKey.String()
 	}
-	s.connections.recordUse(request.Context(), owner)
+	s.connections.recordUse(request.Context(), cmp.Or(forwarder, key.account))
 	if call, err = s.chargeRequest(request, key); err == nil {
 		return call, func() { s.releaseRequest(call) }, nil
 	}
-	if reserved, release := s.acquireReservedSlot(request, key); reserved != nil {
+	if reserved, release := s.acquireReservedSlot(request, key, forwarder); reserved != nil {
 		reserved.limitError = err
 		return reserved, release, nil
 	}
@@ -123,7 +125,7 @@ func (s *server) admitRequest(request *http.Request, origin caller) (call *callM
 }
 
 func (s *server) chargeRequest(request *http.Request, key quotaKey) (*callMemory, error) {
-	if err := s.quotas.acquireSlot(key); err != nil {
+	if err := s.quotas.acquireSlot(key, requestClasses[key.class].maxCount); err != nil {
 		s.refusals.recordRefusal(requestClasses[key.class].name, key.account)
 		return nil, err
 	}

@@ -4,9 +4,12 @@ import (
 	"context"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -35,24 +38,38 @@ func (s *server) AttestLink(
 	for _, sibling := range result.NonceProof {
 		response.NonceProof = append(response.NonceProof, sibling[:])
 	}
-	var removed []*state.Operator
-	for _, operator := range result.Operators {
-		isInGenesis, attestation := int(operator.ID) < len(view.Genesis.Operators), new(keyforgev1.LinkAttestation)
-		if signed, isAttested := result.Signatures[operator.SigningKey]; isAttested {
-			attestation.Signature = signed[:]
+	return response, addResponseParts(ctx, response, s.iterateAttestations(view, result))
+}
+
+// iterateAttestations yields a response for each attestation, and for each distinct record that has removed an operator
+// of the genesis.
+func (s *server) iterateAttestations(view *ledger.View, result linkattestation.Result) responseParts {
+	return func(yield func(proto.Message, error) bool) {
+		isListed := make(map[protocol.Digest]bool)
+		for _, operator := range result.Operators {
+			isInGenesis, attestation := int(operator.ID) < len(view.Genesis.Operators), new(keyforgev1.LinkAttestation)
+			if signed, isAttested := result.Signatures[operator.SigningKey]; isAttested {
+				attestation.Signature = signed[:]
+			}
+			part := &keyforgev1.AttestLinkResponse{Attestations: []*keyforgev1.LinkAttestation{attestation}}
+			var err error
+			switch isActive := operator.Status == state.StatusActive; {
+			case isInGenesis && !isActive:
+				var removal []byte
+				removal, err = s.retirements.findRemoval(view, operator)
+				if digest := record.ComputeEntryDigest(removal); removal != nil && !isListed[digest] {
+					part.Removals, isListed[digest] = [][]byte{removal}, true
+				}
+			case !isInGenesis && !isActive:
+				continue
+			case !isInGenesis:
+				attestation.Admission = wire.Encode(&operator.Admission)
+			}
+			if !yield(part, err) {
+				return
+			}
 		}
-		switch isActive := operator.Status == state.StatusActive; {
-		case isInGenesis && !isActive:
-			removed = append(removed, operator)
-		case !isInGenesis && !isActive:
-			continue
-		case !isInGenesis:
-			attestation.Admission = wire.Encode(&operator.Admission)
-		}
-		response.Attestations = append(response.Attestations, attestation)
 	}
-	response.Removals, err = s.retirements.listRemovals(view, removed)
-	return response, err
 }
 
 // retirementCache saves reading every administrator action in each call. It is safe for concurrent use.
@@ -62,21 +79,7 @@ type retirementCache struct {
 	records map[string][]byte
 }
 
-// listRemovals returns the distinct encoded records that have retired or ejected operators.
-func (c *retirementCache) listRemovals(view *ledger.View, operators []*state.Operator) (removals [][]byte, _ error) {
-	isListed := make(map[string]bool)
-	for _, operator := range operators {
-		encoded, err := c.findRemoval(view, operator)
-		if err != nil {
-			return nil, err
-		}
-		if encoded != nil && !isListed[string(encoded)] {
-			removals, isListed[string(encoded)] = append(removals, encoded), true
-		}
-	}
-	return removals, nil
-}
-
+// findRemoval returns the encoded record that has retired or ejected operator, or nil.
 func (c *retirementCache) findRemoval(view *ledger.View, operator *state.Operator) ([]byte, error) {
 	if operator.Verdict != nil {
 		conviction, err := view.GetRecord(operator.Verdict.LedgerIndex)

@@ -133,6 +133,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		connect.WithCodec(requestCodec{jsonCodec{"json; charset=utf-8"}}),
 		connect.WithCompression("gzip", nil, nil))
 	routes.Handle(path, service)
+	routes.Handle(keyforgev1.KeyforgeServiceAttestLinkProcedure, s.sendResponseParts(service))
 	local := localClient{s, ctx, service}
 	routeFileStream[keyforgev1.ExportLedgerRequest, keyforgev1.ExportLedgerResponse](routes,
 		keyforgev1.KeyforgeServiceExportLedgerProcedure, local)

@@ -294,7 +294,7 @@ func (s *server) CancelEnrollment(
 			return nil, err
 		}
 		if getCaller(ctx).tenant == tenant { // A revoked certificate must not block enrollments.
-			if err := s.invalidateEnrollmentToken(ctx, tenant); err != nil {
+			if err := s.invalidateEnrollmentToken(ctx, body); err != nil {
 				return nil, err
 			}
 		}

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ const (
 type deadlineWriter struct {
 	http.ResponseWriter
 	timeout time.Duration
+	// deadline, if set, replaces timeout in Write.
+	deadline       time.Time
+	hasErrorStatus bool
 }
 
 func (w *deadlineWriter) setDeadline(deadline time.Time) {
@@ -30,7 +34,7 @@ func (w *deadlineWriter) setDeadline(deadline time.Time) {
 func (w *deadlineWriter) Write(data []byte) (total int, _ error) {
 	defer w.setDeadline(time.Time{})
 	for part := range slices.Chunk(data, maxWriteSize) {
-		w.setDeadline(time.Now().Add(w.timeout))
+		w.setDeadline(cmp.Or(w.deadline, time.Now().Add(w.timeout)))
 		count, err := w.ResponseWriter.Write(part)
 		total += count
 		if err != nil {
@@ -43,6 +47,7 @@ func (w *deadlineWriter) Write(data []byte) (total int, _ error) {
 // WriteHeader sets a field, because an HTTP/2 flush does not wait for a header without one.
 func (w *deadlineWriter) WriteHeader(status int) {
 	w.Header().Set("Date", time.Now().UTC().Format(http.TimeFormat))
+	w.hasErrorStatus = status != http.StatusOK
 	w.ResponseWriter.WriteHeader(status)
 }
 

@@ -93,10 +93,11 @@ func (v *View) GetClosingSequence(vault *Vault) uint64 {
 }
 
 // IsCanceledBy reports whether request reopens the vault during this closing. It follows the closing's request, or was
-// signed for the open vault and has lost its sequence to that request.
-func (r *Closing) IsCanceledBy(request *record.RequestClosing) bool {
-	return r.State == VaultClosing && request.IsReopening &&
-		(request.Sequence == r.Request.Sequence || request.Sequence == r.Request.Sequence+1)
+// signed for the open vault and has lost its sequence to that request. Both have one lifetime, so their expiries show
+// which was signed later.
+func (r *Closing) IsCanceledBy(request *record.RequestClosing, rules *Rules) bool {
+	winsTie := request.Sequence == r.Request.Sequence && (!rules.OrdersTiesByExpiry || request.Expiry >= r.Request.Expiry)
+	return r.State == VaultClosing && request.IsReopening && (winsTie || request.Sequence == r.Request.Sequence+1)
 }
 
 // IsClosingCanceled reports whether the certificate that requested a running closing is revoked. The next step of that
@@ -177,7 +178,7 @@ func prepareRequestClosing(view *View, r *record.RequestClosing, command *Comman
 		err = newRejection(ErrInvalid, "key %s is not a current key of the vault's tenant", r.TenantKey)
 	case !signature.Verify(r.TenantKey, r.ComputeDigest(view.Genesis.ClusterID), r.Signature):
 		err = newRejection(ErrInvalid, "the closing signature of tenant %s is invalid", identity.Name)
-	case r.Sequence != expectedSequence && (!view.Rules.ReopeningWinsTie || !latest.IsCanceledBy(r)):
+	case r.Sequence != expectedSequence && (!view.Rules.ReopeningWinsTie || !latest.IsCanceledBy(r, view.Rules)):
 		err = newRejection(ErrStale, "sequence is %d, expected %d: another request or a disaster recovery has "+
 			"intervened, so repeat the request if it is still intended", r.Sequence, expectedSequence)
 	// From version 5, reopening an open vault uses up the sequence, which a closing request in transit may have.

@@ -98,6 +98,8 @@ type Rules struct {
 
 	// ReopeningWinsTie accepts a reopening with the sequence of the running closing, which had competed with it.
 	ReopeningWinsTie bool
+	// OrdersTiesByExpiry limits that to a reopening that expires no earlier than the closing's request.
+	OrdersTiesByExpiry bool
 	// WitnessesEntries maintains the witness set, accepts a recovery without a loss, and rejects the keys of sessions
 	// from earlier versions.
 	WitnessesEntries bool
@@ -190,6 +192,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			CountsApprovals:       since(protocol.Version6),
 			MarksReturnedLinks:    since(protocol.Version6),
 			OrdersLinksByTime:     since(protocol.Version7),
+			OrdersTiesByExpiry:    since(protocol.Version7),
 			BindsEpochsToRotation: since(protocol.Version6),
 			EncryptsBackups:       since(protocol.Version6),
 			PrunesEntries:         since(protocol.Version6),

@@ -15,5 +15,8 @@ func (v *View) GetRegistry() *Registry { return v.Registry }
 // GetProtocolVersion returns ProtocolVersion.
 func (v *View) GetProtocolVersion() protocol.Version { return v.ProtocolVersion }
 
+// GetRules returns Rules.
+func (v *View) GetRules() *Rules { return v.Rules }
+
 // GetCounters returns Counters.
 func (v *View) GetCounters() Counters { return v.Counters }

@@ -29,7 +29,11 @@ type cluster struct {
 
 // startClosing returns a cluster with one vault, whose closing request expires after lifetime.
 func startClosing(t *testing.T, lifetime time.Duration) cluster {
-	options := refereetest.Options{OperatorCount: 5, Settings: machine.Settings{ClosingDelay: closingDelay}}
+	return startClosingWithDelay(t, lifetime, closingDelay)
+}
+
+func startClosingWithDelay(t *testing.T, lifetime, delay time.Duration) cluster {
+	options := refereetest.Options{OperatorCount: 5, Settings: machine.Settings{ClosingDelay: delay}}
 	c := cluster{Cluster: refereetest.StartCluster(t, options)}
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 	c.key = c.GetKey(c.Leader, "vault")

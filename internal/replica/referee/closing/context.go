@@ -17,6 +17,7 @@ type Ledger interface {
 	GetAuthority() *protocol.Authority
 	GetClosingSequence(vault *state.Vault) uint64
 	GetRegistry() *state.Registry
+	GetRules() *state.Rules
 	GetSize() uint64
 	GetStatementScope() protocol.ClusterID
 	ListPendingClosings() (closings []*state.Closing, err error)

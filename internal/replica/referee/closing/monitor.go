@@ -22,7 +22,7 @@ const (
 
 type pendingStep struct {
 	*state.Closing
-	// dueTime is on the monotonic clock.
+	// dueTime is a reading of the monitor's clock.
 	dueTime time.Duration
 }
 
@@ -33,12 +33,14 @@ type monitor struct {
 	// queues holds the steps that are due at once, and those that wait for an interval. Each is in order of due times.
 	queues     [2][]pendingStep
 	timer      eventloop.Timer
+	clock      *machine.ServiceClock
 	reopenings *reopeningRelay
 }
 
 // StartMonitor starts the machine of every replica.
 func StartMonitor(c *Context) {
 	m := &monitor{Context: c, pending: make(map[string]*state.Closing), reopenings: startReopeningRelay(c)}
+	m.clock = machine.NewServiceClock(c.Scope, func() bool { return len(m.pending) > 0 })
 	machine.HandleEvent(c, m.loadClosings)
 	machine.HandleEvent(c, func(event machine.Committed) {
 		for index := range event.Results {
@@ -80,13 +82,14 @@ func (m *monitor) updateClosing(closing *state.Closing) {
 		delete(m.pending, publicKey)
 		return
 	}
-	step, queue := pendingStep{new(*closing), m.Now()}, &m.queues[0]
+	step, queue := pendingStep{new(*closing), m.clock.GetServiceTime()}, &m.queues[0]
 	step.Request.PublicKey = []byte(publicKey) // A result aliases its Raft entry.
 	if closing.NextStep > 0 && !m.GetView().GetRegistry().IsClosingCanceled(closing) {
 		queue = &m.queues[1]
 		step.dueTime += cmp.Or(m.Settings.ClosingDelay, record.DefaultClosingDelay) / record.LastClosingStep
 	}
 	m.pending[publicKey], *queue = step.Closing, append(*queue, step)
+	m.clock.StartProbes()
 	m.scheduleReports()
 }
 
@@ -95,7 +98,7 @@ func (m *monitor) expediteCanceledClosings() {
 	var waiting []pendingStep
 	for _, step := range m.queues[1] {
 		if m.GetView().GetRegistry().IsClosingCanceled(step.Closing) {
-			m.queues[0] = append(m.queues[0], pendingStep{step.Closing, m.Now()})
+			m.queues[0] = append(m.queues[0], pendingStep{step.Closing, m.clock.GetServiceTime()})
 		} else {
 			waiting = append(waiting, step)
 		}
@@ -108,8 +111,9 @@ func (m *monitor) scheduleReports() {
 		m.timer = m.Schedule(reportInterval, func() {
 			m.timer = nil
 			m.scheduleReports()
-			for index, queue := range m.queues {
-				m.queues[index] = m.reportDueSteps(queue)
+			m.queues[0] = m.reportDueSteps(m.queues[0])
+			if m.clock.AllowsExpiry() {
+				m.queues[1] = m.reportDueSteps(m.queues[1])
 			}
 		})
 	}
@@ -120,7 +124,7 @@ func (m *monitor) reportDueSteps(queue []pendingStep) []pendingStep {
 	var remaining []pendingStep
 	visitedCount, reportCount := 0, 0
 	for _, step := range queue {
-		if step.dueTime > m.Now() || reportCount == maxReportCount {
+		if step.dueTime > m.clock.GetServiceTime() || reportCount == maxReportCount {
 			break
 		}
 		visitedCount++

@@ -116,3 +116,34 @@ func TestReopeningOfAnIsolatedFollowerDoesNotCancelALaterClosing(t *testing.T) {
 	c.Intercept = nil
 	c.waitForState(state.VaultClosed, 2*closingDelay)
 }
+
+func TestFailedReopeningDoesNotCancelAClosingThatIsSignedLater(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	tenant := c.Genesis.Tenants[0].Name
+	c.Leader.SubmitTenantRecord(c.newRequest(tenant, true), func(uint64, error) {})
+	c.waitForState(state.VaultOpen, time.Second)
+	failed := c.newRequest(tenant, true)
+	c.omitReopening(failed)
+	closing := c.newRequest(tenant, false)
+	c.RequireEqual("the sequence of the closing", int(closing.Sequence), int(failed.Sequence))
+	c.Leader.SubmitTenantRecord(closing, func(uint64, error) {})
+	c.waitForState(state.VaultClosing, time.Second)
+	c.Intercept = nil
+	c.Leader.SubmitTenantRecord(failed, func(uint64, error) {})
+	c.waitForState(state.VaultClosed, 2*closingDelay)
+}
+
+func TestEarlierReopeningDoesNotDisplaceOneThatCancelsTheClosing(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	tenant := c.Genesis.Tenants[0].Name
+	c.Leader.SubmitTenantRecord(c.newRequest(tenant, true), func(uint64, error) {})
+	c.waitForState(state.VaultOpen, time.Second)
+	c.omitReopening(c.newRequest(tenant, true))
+	interrupted := c.newRequest(tenant, false)
+	c.omitReopening(c.newRequest(tenant, true))
+	c.Leader.SubmitTenantRecord(interrupted, func(uint64, error) {})
+	c.Loop.Advance(2 * closingDelay)
+	c.waitForState(state.VaultClosing, 0)
+	c.Intercept = nil
+	c.waitForState(state.VaultOpen, 3*time.Second)
+}

@@ -1,6 +1,7 @@
 package closing
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -71,12 +72,13 @@ func startReopeningRelay(c *Context) *reopeningRelay {
 // hasReopening reports whether the tenant has asked to cancel closing.
 func (r *reopeningRelay) hasReopening(closing *state.Closing) bool {
 	request := r.requests[string(closing.Request.PublicKey)]
-	return request != nil && closing.IsCanceledBy(request)
+	return request != nil && closing.IsCanceledBy(request, r.GetView().GetRules())
 }
 
 func (r *reopeningRelay) isKnown(request *record.RequestClosing) bool {
 	known := r.requests[string(request.PublicKey)]
-	return known != nil && known.Sequence >= request.Sequence && !r.isRevoked(known)
+	return known != nil && !r.isRevoked(known) &&
+		cmp.Or(cmp.Compare(known.Sequence, request.Sequence), cmp.Compare(known.Expiry, request.Expiry)) >= 0
 }
 
 func (r *reopeningRelay) isRevoked(request *record.RequestClosing) bool {
@@ -123,7 +125,7 @@ func (r *reopeningRelay) isObsolete(request *record.RequestClosing) bool {
 		return false
 	}
 	return r.isRevoked(request) || vault.CheckNotClosed() != nil ||
-		view.GetClosingSequence(vault) >= request.Sequence && !vault.Closing.IsCanceledBy(request)
+		view.GetClosingSequence(vault) >= request.Sequence && !vault.Closing.IsCanceledBy(request, view.GetRules())
 }
 
 // pruneRequests deletes the obsolete requests, and returns the others.

@@ -18,6 +18,8 @@ const (
 	clockReportInterval = 500 * time.Millisecond
 	// maxClockLead limits how far a reading may be ahead of the leader's clock, and so postpone an enrollment.
 	maxClockLead = 10 * time.Minute
+	// repeatedDelayDivisor bounds the part of an enrollment delay that a replica repeats after its start.
+	repeatedDelayDivisor = 7
 )
 
 // enrollmentMonitor reads its replica's clock for pending enrollments, and tells operators about enrollments.
@@ -28,20 +30,33 @@ type enrollmentMonitor struct {
 	timer           eventloop.Timer
 	// delayStarts is the content of the latest DelayNotice.
 	delayStarts []record.Timestamp
+	clock       *machine.ServiceClock
+	// observations has an entry for the start of each delay in pending.
+	observations map[record.Timestamp]delayObservation
+}
+
+// delayObservation describes the moment at which the replica learned of the start of a delay.
+type delayObservation struct {
+	// outageTime is the result of getOutageTime.
+	outageTime time.Duration
+	// minServiceTime is the reading of the clock before which the delay does not end. It makes up for the time before
+	// the observation, in which the referee may have been down.
+	minServiceTime time.Duration
 }
 
 // StartEnrollmentMonitor makes a replica report its clock for each pending enrollment.
 func StartEnrollmentMonitor(c *Context) {
 	m := &enrollmentMonitor{Context: c}
+	m.clock = machine.NewServiceClock(c.Scope, func() bool { return len(m.pending) > 0 })
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) {
 		m.pending = nil
 		if event.Size > 0 {
-			m.loadEnrollments()
+			m.loadEnrollments(0)
 		}
 	})
 	machine.HandleEvent(c, func(event machine.Committed) {
 		if changesEnrollment(event) {
-			m.loadEnrollments()
+			m.loadEnrollments(event.Results[0].Command.Time)
 		}
 	})
 	machine.HandleEvent(c, func(event machine.Connected) {
@@ -56,7 +71,8 @@ func StartEnrollmentMonitor(c *Context) {
 	machine.HandleEvent(c, m.addProblem)
 }
 
-func (m *enrollmentMonitor) loadEnrollments() {
+// loadEnrollments takes the time of the first record since its last call that can have started a delay, or 0.
+func (m *enrollmentMonitor) loadEnrollments(changeTime record.Timestamp) {
 	enrollments, err := m.GetView().ListEnrollments()
 	if err != nil {
 		m.ReportFailure(err)
@@ -71,7 +87,38 @@ func (m *enrollmentMonitor) loadEnrollments() {
 		m.delayStarts = starts
 		m.notifyOperators(&message.DelayNotice{DelayStarts: starts})
 	}
+	m.observeDelays(changeTime)
+	m.clock.StartProbes()
 	m.scheduleReports()
+}
+
+func (m *enrollmentMonitor) getDelay() time.Duration {
+	return cmp.Or(m.Settings.EnrollmentDelay, protocol.DefaultEnrollmentDelay)
+}
+
+// getOutageTime returns the monotonic time in which the clock has not run.
+func (m *enrollmentMonitor) getOutageTime() time.Duration { return m.Now() - m.clock.GetServiceTime() }
+
+func (m *enrollmentMonitor) observeDelays(changeTime record.Timestamp) {
+	previous := m.observations
+	m.observations = make(map[record.Timestamp]delayObservation)
+	for _, enrollment := range m.pending {
+		start := enrollment.Pending.DelayStart
+		observation, isKnown := previous[start]
+		if !isKnown {
+			missedTime := m.WallClock().Sub(max(start, changeTime).ToTime())
+			observation = delayObservation{m.getOutageTime(),
+				m.clock.GetServiceTime() + min(missedTime, m.getDelay()/repeatedDelayDivisor)}
+		}
+		m.observations[start] = observation
+	}
+}
+
+// hasDelayEnded does not count the time in which the tenant could not cancel the enrollment.
+func (m *enrollmentMonitor) hasDelayEnded(start record.Timestamp) bool {
+	observation := m.observations[start]
+	end := start.ToTime().Add(m.getDelay() + m.getOutageTime() - observation.outageTime)
+	return !m.WallClock().Before(end) && m.clock.GetServiceTime() >= observation.minServiceTime && m.clock.AllowsExpiry()
 }
 
 func (m *enrollmentMonitor) notifyOperators(notice message.Message) {
@@ -81,8 +128,7 @@ func (m *enrollmentMonitor) notifyOperators(notice message.Message) {
 }
 
 func (m *enrollmentMonitor) isDelayRunning(start record.Timestamp) bool {
-	delay := cmp.Or(m.Settings.EnrollmentDelay, protocol.DefaultEnrollmentDelay)
-	return start != 0 && m.WallClock().Before(start.ToTime().Add(delay))
+	return start != 0 && m.WallClock().Before(start.ToTime().Add(m.getDelay()))
 }
 
 // listRunningDelays omits elapsed delays, which a replica that is catching up would restart for new operators.
@@ -108,7 +154,7 @@ func (m *enrollmentMonitor) sendReports() {
 	now := record.NewTimestamp(m.WallClock())
 	for _, enrollment := range m.pending {
 		start := enrollment.Pending.DelayStart
-		if !hasLeader || m.isDelayRunning(start) {
+		if !hasLeader || start != 0 && !m.hasDelayEnded(start) {
 			continue
 		}
 		approval := protocol.Approval{Signer: uint8(m.ReplicaIndex),
