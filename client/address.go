@@ -7,6 +7,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -44,6 +45,16 @@ func (k *Key) DeriveNetworkAddress(chain, network string) (string, error) {
 		return "", newArgumentError(err)
 	}
 	return derived, nil
+}
+
+// CheckSpendable fails with ErrConflict or ErrTenantSuspended while the tenant cannot sign. The methods that derive an
+// address make no request, so call it before you give one out.
+func (c *Client) CheckSpendable(ctx context.Context) error {
+	status, err := c.GetSpendingKey(ctx)
+	if refused := apilink.FindDepositRefusal(status); err == nil && refused != nil {
+		return &Error{Reason: keyforgev1.Reason(refused.Reason), Message: refused.Message}
+	}
+	return err
 }
 
 func (k *Key) hasAddressPayload(payload []byte) bool {

@@ -147,7 +147,8 @@ type KeyforgeServiceClient interface {
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
 	// Returns the ID, public key and state of the caller's vault, by its ID or its public key.
 	GetVault(context.Context, *GetVaultRequest) (*GetVaultResponse, error)
-	// Returns the deposit address of an open vault. A chain on which its key could not spend is refused.
+	// Returns the deposit address of an open vault. A chain on which its key could not spend is refused, and so is a
+	// tenant that cannot sign.
 	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
 	// Starts or cancels the delay after which a key is neither repaired nor signs. A retry of a request that is in
 	// effect returns ledger index 0. Any other request with a recorded sequence is refused.
@@ -757,7 +758,8 @@ type KeyforgeServiceHandler interface {
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
 	// Returns the ID, public key and state of the caller's vault, by its ID or its public key.
 	GetVault(context.Context, *GetVaultRequest) (*GetVaultResponse, error)
-	// Returns the deposit address of an open vault. A chain on which its key could not spend is refused.
+	// Returns the deposit address of an open vault. A chain on which its key could not spend is refused, and so is a
+	// tenant that cannot sign.
 	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
 	// Starts or cancels the delay after which a key is neither repaired nor signs. A retry of a request that is in
 	// effect returns ledger index 0. Any other request with a recorded sequence is refused.

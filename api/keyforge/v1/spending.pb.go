@@ -705,8 +705,10 @@ type GetSpendingKeyResponse struct {
 	// The policy epoch of the next link that states approvers, or none: a Unix time in seconds after the highest link's
 	// record, the selection of protocol version 7 and the latest last resort. 0 before that selection.
 	NextPolicyEpoch uint32 `protobuf:"varint,20,opt,name=next_policy_epoch,json=nextPolicyEpoch,proto3" json:"next_policy_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A disaster recovery suspends the tenant's signatures until AcceptLoss.
+	AwaitsLossAcceptance bool `protobuf:"varint,21,opt,name=awaits_loss_acceptance,json=awaitsLossAcceptance,proto3" json:"awaits_loss_acceptance,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyResponse) Reset() {
@@ -877,6 +879,13 @@ func (x *GetSpendingKeyResponse) GetNextPolicyEpoch() uint32 {
 		return x.NextPolicyEpoch
 	}
 	return 0
+}
+
+func (x *GetSpendingKeyResponse) GetAwaitsLossAcceptance() bool {
+	if x != nil {
+		return x.AwaitsLossAcceptance
+	}
+	return false
 }
 
 type EnrollSpendingKeyRequest struct {
@@ -1458,7 +1467,7 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"z\n" +
 	"\x15GetSpendingKeyRequest\x12-\n" +
 	"\x12include_activation\x18\x01 \x01(\bR\x11includeActivation\x122\n" +
-	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\"\xd5\x06\n" +
+	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\"\x8b\a\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1483,7 +1492,8 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"tenantSalt\x12)\n" +
 	"\x10enrollment_token\x18\x12 \x01(\tR\x0fenrollmentToken\x12D\n" +
 	"\x0fapproval_policy\x18\x13 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\x12*\n" +
-	"\x11next_policy_epoch\x18\x14 \x01(\rR\x0fnextPolicyEpoch\"\xc2\x02\n" +
+	"\x11next_policy_epoch\x18\x14 \x01(\rR\x0fnextPolicyEpoch\x124\n" +
+	"\x16awaits_loss_acceptance\x18\x15 \x01(\bR\x14awaitsLossAcceptance\"\xc2\x02\n" +
 	"\x18EnrollSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bidentity\x12>\n" +

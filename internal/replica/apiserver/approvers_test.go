@@ -251,6 +251,7 @@ func TestAPIDerivesTheAddressesAndTheDescriptorOfTheSDK(t *testing.T) {
 	s := startService(t)
 	s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Secp256k1)
 	s.issueTenantKey("alice", "solana")
+	s.enrollAlice()
 	key := protocoltest.Require(s.openClient(t, "alice", client.Config{}).GetExtendedKey(t.Context(), "v"))
 	const request = `{"vault_id":"v","chain":"bitcoin-taproot","network":"signet","path":"m/0/7"}`
 	s.requireResponse(t, "GetAddress", request,

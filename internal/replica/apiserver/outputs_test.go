@@ -35,6 +35,7 @@ func startServiceWithoutWitnesses(t *testing.T) *service {
 
 func TestVaultReadsWaitOnlyForTheRecordsThatTheyShow(t *testing.T) {
 	s := startServiceWithoutWitnesses(t)
+	s.enrollAlice()
 	s.isPoolUnreachable.Store(true)
 	// No request has a pin, so no response carries a checkpoint.
 	requestVault := func(vaultID string, isCertified bool) {

@@ -109,11 +109,19 @@ func TestOnlyAdministratorsAndAuditorsSeeTenantsAndTheConsole(t *testing.T) {
 	}
 }
 
-func TestClosingVaultHasNoDepositAddress(t *testing.T) {
+// enrollAlice must follow her first vault.
+func (s *service) enrollAlice() {
+	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+	s.endEnrollmentDelay(s.commitDelayedEnrollment("spending"))
+}
+
+func TestOnlyAVaultThatCanSpendHasADepositAddress(t *testing.T) {
 	s := startVersion3Service(t)
 	key := protocoltest.Require(s.openClient(t, "alice", client.Config{}).CreateKey(t.Context(), "v",
 		client.CreateOptions{}))
 	link, request := s.connectAs(t, "alice"), &keyforgev1.GetAddressRequest{VaultId: "v", Chain: client.Solana}
+	requireErrorText(t, selectError(link.GetAddress(t.Context(), request)), "has no active spending key")
+	s.endEnrollmentDelay(s.commitDelayedEnrollment("spending"))
 	protocoltest.Require(link.GetAddress(t.Context(), request))
 	s.fixture.CommitBody(ledgertest.NewClosingRequest(s.fixture.GetView(), key.PublicKey, "alice", false, ledgertest.Now))
 	_, err := link.GetAddress(t.Context(), request)

@@ -83,6 +83,7 @@ func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {
 		return map[string]func() error{
 			"CreateKey":             func() error { return selectError(c.CreateKey(ctx, vaultID, client.CreateOptions{})) },
 			"AcceptLoss":            func() error { return c.AcceptLoss(ctx, recoveryKey) },
+			"CheckSpendable":        func() error { return c.CheckSpendable(ctx) },
 			"GetKey":                func() error { return selectError(c.GetKey(ctx, vaultID)) },
 			"FindKey":               func() error { return selectError(c.FindKey(ctx, lost.PublicKey)) },
 			"FindKeyByAddress":      func() error { return selectError(c.FindKeyByAddress(ctx, address)) },

@@ -217,11 +217,20 @@ func (s *server) GetSpendingKey(
 	if err != nil {
 		return nil, err
 	}
-	enrollment, err := s.Backend.GetView().GetEnrollment(tenant)
-	if err != nil {
+	return s.describeSpendingKey(tenant, request)
+}
+
+// describeSpendingKey needs a preceding read barrier. request may be nil.
+func (s *server) describeSpendingKey(
+	tenant string, request *keyforgev1.GetSpendingKeyRequest,
+) (*keyforgev1.GetSpendingKeyResponse, error) {
+	enrollment, enrollmentErr := s.Backend.GetView().GetEnrollment(tenant)
+	suspension, err := s.Backend.GetView().FindSuspension(tenant)
+	if err := cmp.Or(enrollmentErr, err); err != nil {
 		return nil, err
 	}
-	response := &keyforgev1.GetSpendingKeyResponse{Tenant: tenant, Sequence: enrollment.ID.Sequence}
+	response := &keyforgev1.GetSpendingKeyResponse{Tenant: tenant, Sequence: enrollment.ID.Sequence,
+		AwaitsLossAcceptance: suspension != nil && !suspension.AllowsSpending}
 	if err := s.describeChain(response, enrollment); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -123,7 +124,11 @@ func (s *server) GetAddress(
 	if err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
-	return response, nil
+	status, err := s.describeSpendingKey(vault.Owner.Tenant, nil)
+	if refused := apilink.FindDepositRefusal(status); err == nil && refused != nil {
+		return nil, refused
+	}
+	return response, err
 }
 
 // deriveChildKey also returns the encoding of the parent's extended key.

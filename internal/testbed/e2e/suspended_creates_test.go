@@ -2,11 +2,17 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
+	"net"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/spec/export"
@@ -14,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+	"github.com/fuller-keyforge/keyforge/internal/tools/proxy"
 )
 
 func TestSuspendedTenantNeitherCreatesNorSignsUntilItAcceptsTheLoss(t *testing.T) {
@@ -62,6 +69,7 @@ func TestSuspendedTenantNeitherCreatesNorSignsUntilItAcceptsTheLoss(t *testing.T
 	}
 
 	l.requireExitStatus(command.ExitFailure, "the tenant is suspended", sign...)
+	l.requireDepositAddress(tenant, profile, false)
 
 	acceptance, twinErrors := []string{"key", "reconcile", "--accept-loss", "--profile", profile}, make(chan error, 1)
 	l.requireExitStatus(command.ExitFailure, "pass that key in --recovery-key", acceptance...)
@@ -81,6 +89,7 @@ func TestSuspendedTenantNeitherCreatesNorSignsUntilItAcceptsTheLoss(t *testing.T
 	}
 	l.requireExitStatus(command.ExitSuccess, "new-3", bulkCreate...)
 	l.requireExitStatus(command.ExitSuccess, "", sign...)
+	l.requireDepositAddress(tenant, profile, true)
 	l.requireExitStatus(command.ExitSuccess, "ready", "status", "--profile", profile)
 	requireClientOutput(t, ctx, c, command.ExitFailure, "suspends 2 tenants: admin, tenant-1\n", "status")
 	requireClientOutput(t, ctx, c, command.ExitFailure, "admin resume-tenant admin", "key", "reconcile", "--accept-loss")
@@ -89,6 +98,28 @@ func TestSuspendedTenantNeitherCreatesNorSignsUntilItAcceptsTheLoss(t *testing.T
 	requireClientOutput(t, ctx, c, command.ExitSuccess, "suspends 1 tenant: tenant-1\n", "status")
 	if output := protocoltest.Require(tenant.GetStatus(ctx)).String(); strings.Contains(output, "suspends") {
 		t.Fatalf("the tenant's status is %s, expected no suspension", output)
+	}
+}
+
+// requireDepositAddress checks the proxy and the command for the pinned vault "kept".
+func (l *lifecycle) requireDepositAddress(tenant *client.Client, profile string, isSpendable bool) {
+	l.Helper()
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	listener := protocoltest.Require(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = (&proxy.Proxy{Client: tenant, Timeout: time.Minute}).Serve(ctx, listener) }()
+	response, err := http.Post("http://"+listener.Addr().String()+"/GetAddress", "application/json",
+		strings.NewReader(`{"vault_id": "kept", "chain": "solana"}`))
+	requireNoError(l.T, err)
+	defer response.Body.Close()
+	if body := protocoltest.Require(io.ReadAll(response.Body)); (response.StatusCode == http.StatusOK) != isSpendable ||
+		bytes.Contains(body, []byte("tenant_suspended")) == isSpendable {
+		l.Errorf("the proxy returns %s %s, expected an address: %t", response.Status, body, isSpendable)
+	}
+	output, err := exec.CommandContext(l.ctx, programs.Keyforge, "key", "address", "kept", "--chain", "solana",
+		"--profile", profile).CombinedOutput()
+	if err != nil || bytes.Contains(output, []byte("has suspended tenant acme")) == isSpendable {
+		l.Errorf("`key address` prints %q (%v), expected a warning: %t", output, err, !isSpendable)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -70,15 +71,12 @@ func (f *addressFlags) newDeriver() (addressDeriver, error) {
 func (c *clientInvocation) warnWithoutSpendingKey(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	if status, err := c.client.GetSpendingKey(ctx); err != nil {
+	if err := c.client.CheckSpendable(ctx); errors.Is(err, client.ErrConflict) ||
+		errors.Is(err, client.ErrTenantSuspended) {
+		fmt.Fprintln(c.stderr, "warning:", err)
+	} else if err != nil {
 		fmt.Fprintf(c.stderr, "warning: could not check for an active spending key, without which a deposit cannot be "+
 			"spent: %v\n", err)
-	} else if status.GetActiveKey() == "" {
-		fmt.Fprintf(c.stderr, "warning: tenant %s has no active spending key, so it cannot spend a deposit yet; "+
-			"see `keyforge spending-key status`\n", status.GetTenant())
-	} else if status.GetSuspended() {
-		fmt.Fprintf(c.stderr, "warning: the spending key of tenant %s is suspended, so it cannot spend a deposit yet; "+
-			"see `keyforge spending-key status`\n", status.GetTenant())
 	}
 }
 

@@ -180,6 +180,9 @@ func (c *clientInvocation) printSpendingKeyStatus(status *client.SpendingKeyStat
 		if status.GetSuspended() {
 			text += "         suspended until it is enrolled again with the tenant's new certificate\n"
 		}
+		if status.GetAwaitsLossAcceptance() {
+			text += "         suspended by a disaster recovery; see `keyforge key reconcile`\n"
+		}
 		if key := status.GetApprovedCertificateKey(); key != "" {
 			text += fmt.Sprintf("approved certificate key %s\n", key)
 		}

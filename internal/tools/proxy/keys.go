@@ -95,19 +95,7 @@ type getAddressRequest struct {
 	Path  string `json:"path"`
 }
 
-// checkSpendable refuses an address while nobody could spend a deposit. A program would not read a warning.
-func (c *call) checkSpendable(key *client.Key) error {
-	if key.Pinned {
-		return nil // Its tenant has a recovery key, and therefore a spending key.
-	}
-	status, err := c.Client.GetSpendingKey(c.ctx)
-	if err == nil && (status.GetActiveKey() == "" || status.GetSuspended()) {
-		return &client.Error{Reason: keyforgev1.Reason_REASON_REJECTED, Message: "the tenant has no usable spending " +
-			"key, so it could not spend a deposit; see `keyforge spending-key status`"}
-	}
-	return err
-}
-
+// getAddress fails while nobody could spend a deposit. A program would not read a warning.
 func (c *call) getAddress(r *getAddressRequest) (map[string]string, error) {
 	key, err := c.Client.GetKey(c.ctx, r.VaultID)
 	if err != nil {
@@ -120,7 +108,7 @@ func (c *call) getAddress(r *getAddressRequest) (map[string]string, error) {
 			derived, err = extended.DeriveAddress(r.Path, r.Chain, r.Network)
 		}
 	}
-	return map[string]string{"address": derived}, cmp.Or(err, c.checkSpendable(key))
+	return map[string]string{"address": derived}, cmp.Or(err, c.Client.CheckSpendable(c.ctx))
 }
 
 func (c *call) getDescriptor(r *networkRequest) (*client.Descriptor, error) {
@@ -129,7 +117,7 @@ func (c *call) getDescriptor(r *networkRequest) (*client.Descriptor, error) {
 		return nil, err
 	}
 	descriptor, err := key.GetDescriptor(r.Network)
-	return descriptor, cmp.Or(err, c.checkSpendable(key.Key))
+	return descriptor, cmp.Or(err, c.Client.CheckSpendable(c.ctx))
 }
 
 func (c *call) getSpendingKey(*struct{}) (*client.SpendingKeyStatus, error) {
