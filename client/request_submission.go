@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,7 +47,6 @@ func (c *Client) CreateSignatureRequest(
 		VaultID: vaultID, Message: slices.Concat(content.Message, content.Digest), Path: content.Path,
 		Taproot: content.Taproot, MerkleRoot: bytes.Clone(content.MerkleRoot), Approvals: []fileApproval{},
 		Expiry: time.Now().Add(lifetime).UTC().Truncate(time.Second)}}
-	rand.Read(r.file.Salt[:])
 	var key *ExtendedKey
 	if content.PSBT != nil {
 		var plan *psbtPlan
@@ -65,6 +63,9 @@ func (c *Client) CreateSignatureRequest(
 	if content.PSBT != nil || len(path) > 0 {
 		r.file.ChainCode = key.ChainCode[:]
 	}
+	if r.file.Salt, err = c.deriveRequestSalt(ctx, &r.file); err != nil {
+		return nil, err
+	}
 	if _, err := r.getAnyPlan(); err != nil {
 		return nil, err
 	}
@@ -72,6 +73,13 @@ func (c *Client) CreateSignatureRequest(
 		return nil, err
 	}
 	return r, nil
+}
+
+// deriveRequestSalt depends only on the tenant and the content, so that a request which is created again repeats the
+// records of its request ID. That ID is not known yet, and the approvals cover the salt.
+func (c *Client) deriveRequestSalt(ctx context.Context, f *requestFile) (protocol.Digest, error) {
+	digest := protocol.ComputeDigest("request-content", f.PublicKey, f.Message, []byte(f.PSBT))
+	return c.deriveMessageSalt(ctx, protocol.RequestID(digest[:]))
 }
 
 // updateApprovers returns the tenant's current policy, or nil, and lists its keys in r.

@@ -154,3 +154,23 @@ func TestAccountPathBeforeTheVaultsPathIsIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestDerivationOfTheInternalKeyIsSelectedAmongThoseOfLeaves(t *testing.T) {
+	for _, hasInternalKey := range []bool{false, true} {
+		f := newFixture(t, false, bip32.Path{0, 2})
+		fingerprint, leafKey := f.Key.GetFingerprint(), protocoltest.Require(f.deriveKey(bip32.Path{0, 3}, nil))
+		leaf := field{append([]byte{inputTaprootDerivation}, leafKey.publicKey[1:]...),
+			slices.Concat([]byte{1}, make([]byte, 32), fingerprint[:], encodeUint32(0), encodeUint32(3))}
+		fields := &f.psbt.inputs[0]
+		if hasInternalKey { // The internal key is then in a leaf too.
+			own := &(*fields)[slices.IndexFunc(*fields, func(entry field) bool { return entry.key[0] == leaf.key[0] })]
+			own.value = slices.Concat(leaf.value[:33], own.value[1:])
+		} else {
+			fields.deleteType(inputTaprootInternalKey)
+		}
+		*fields = slices.Insert(*fields, 0, leaf)
+		if review, _, err := f.reviewPSBT(); err != nil || review.Inputs[0].Path != "m/0/2" {
+			t.Errorf("the review is\n%s(%v), expected an input at m/0/2", review, err)
+		}
+	}
+}

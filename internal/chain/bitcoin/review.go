@@ -189,7 +189,7 @@ func (w *Wallet) findInputRequest(fields fieldMap, script []byte) (*InputRequest
 	if w.IsECDSA {
 		merkleRoot = nil
 	}
-	key, found := w.findKey(script, merkleRoot, fields, w.selectType(inputTypes))
+	key, found := w.findKey(script, merkleRoot, fields, inputTypes)
 	if !found || isFinalized(fields) {
 		return nil, nil
 	}
@@ -216,7 +216,7 @@ func (w *Wallet) reviewOutputs(p *PSBT, requests []InputRequest, inputAmount Amo
 		review.Outputs[index] = Output{Amount: Amount(output.Value), Address: formatAddress(output.PkScript, w.Network),
 			Script: hex.EncodeToString(output.PkScript)}
 		// An output with a script tree is never change, since a script could let another party spend it.
-		if key, found := w.findKey(output.PkScript, nil, p.outputs[index], w.selectType(outputTypes)); found {
+		if key, found := w.findKey(output.PkScript, nil, p.outputs[index], outputTypes); found {
 			ownOutputs = append(ownOutputs, ownOutput{&review.Outputs[index], key.path})
 		}
 	}

@@ -67,11 +67,11 @@ func (w *Wallet) hasScriptType(script []byte) bool {
 }
 
 // findKey returns the key whose output script is script: that of the path which fields claim, or the vault's own.
-func (w *Wallet) findKey(script, merkleRoot []byte, fields fieldMap, derivationType byte) (_ walletKey, found bool) {
+func (w *Wallet) findKey(script, merkleRoot []byte, fields fieldMap, types derivationTypes) (_ walletKey, found bool) {
 	if !w.hasScriptType(script) {
 		return walletKey{}, false
 	}
-	for _, path := range []bip32.Path{w.findClaimedPath(fields, derivationType), nil} {
+	for _, path := range []bip32.Path{w.findClaimedPath(fields, types), nil} {
 		if key, err := w.deriveKey(path, merkleRoot); err == nil && bytes.Equal(key.script, script) {
 			return key, true
 		}
@@ -79,28 +79,44 @@ func (w *Wallet) findKey(script, merkleRoot []byte, fields fieldMap, derivationT
 	return walletKey{}, false
 }
 
-// findClaimedPath returns the first path with the vault's fingerprint, or else the last path, without everything up to
-// its last hardened index. A wallet that has imported only the xpub records any fingerprint and account path.
-func (w *Wallet) findClaimedPath(fields fieldMap, derivationType byte) (path bip32.Path) {
-	fingerprint := w.Key.GetFingerprint()
+// findClaimedPath returns the path of the likeliest derivation in fields. Trying all of them would cost minutes in the
+// largest PSBT.
+func (w *Wallet) findClaimedPath(fields fieldMap, types derivationTypes) (path bip32.Path) {
+	const internalKeyRank, fingerprintRank, keySpendRank = 4, 2, 1
+	fingerprint, highestRank := w.Key.GetFingerprint(), -1
+	internalKey, _ := fields.findValue(types.internalKey)
 	for _, f := range fields {
-		if f.key[0] != derivationType {
+		if f.key[0] != w.selectType(types) {
 			continue
 		}
-		origin := bytes.NewBuffer(f.value)
+		origin, rank := f.value, 0
 		if !w.IsECDSA {
-			origin = bytes.NewBuffer(skipLeafHashes(f.value))
+			origin = skipLeafHashes(f.value)
 		}
-		claimedFingerprint := origin.Next(len(fingerprint))
-		for path = nil; origin.Len() >= 4 && len(path) <= bip32.MaxDepth; {
-			if index := binary.LittleEndian.Uint32(origin.Next(4)); index > bip32.MaxIndex {
-				path = nil
-			} else {
-				path = append(path, index)
-			}
+		if bytes.Equal(f.key[1:], internalKey) {
+			rank += internalKeyRank
 		}
-		if bytes.Equal(claimedFingerprint, fingerprint[:]) {
-			break
+		if bytes.HasPrefix(origin, fingerprint[:]) {
+			rank += fingerprintRank
+		}
+		if len(f.value) <= len(origin)+1 { // It names no leaf.
+			rank += keySpendRank
+		}
+		if rank > highestRank {
+			path, highestRank = decodePath(origin[len(fingerprint):]), rank // ParsePSBT has checked the size.
+		}
+	}
+	return path
+}
+
+// decodePath omits everything up to the last hardened index. A wallet that has imported only the xpub records any
+// fingerprint and account path.
+func decodePath(encoded []byte) (path bip32.Path) {
+	for ; len(encoded) >= 4 && len(path) <= bip32.MaxDepth; encoded = encoded[4:] {
+		if index := binary.LittleEndian.Uint32(encoded); index > bip32.MaxIndex {
+			path = nil
+		} else {
+			path = append(path, index)
 		}
 	}
 	return path

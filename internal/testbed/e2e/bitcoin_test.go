@@ -86,6 +86,7 @@ func TestBitcoinVaultSignsClosesAndIsRescued(t *testing.T) {
 	v.key = protocoltest.Require(c.Administrator.GetExtendedKey(ctx, "v"))
 
 	v.checkRequestIDs()
+	v.checkRecreatedRequests()
 	v.checkChangeOfClosingVault()
 	v.runClient("spending-key", "authorize-export", "v", "--recovery-key", v.spendingKeyPath+".recovery")
 	var shares []byte
@@ -121,6 +122,19 @@ func (v *bitcoinVault) checkRequestIDs() {
 	}
 	if ids := listRecordedIDs(); len(ids) != 3 || ids[0] != hex.EncodeToString(requestID) {
 		v.Errorf("the records have request IDs %v, expected %x and two others", ids, requestID)
+	}
+}
+
+func (v *bitcoinVault) checkRecreatedRequests() {
+	spendingKey := protocoltest.Require(identity.ReadSpendingKey(v.spendingKeyPath))
+	for index, content := range []client.RequestContent{{Message: []byte("message")}, {PSBT: v.createPSBT(2, 1e6)}} {
+		options := client.PSBTOptions{RequestID: bytes.Repeat([]byte{byte(index)}, client.RequestIDSize)}
+		for attempt := range 2 {
+			request := protocoltest.Require(v.Administrator.CreateSignatureRequest(v.ctx, "v", content))
+			if _, err := v.Administrator.SubmitSignatureRequest(v.ctx, request, spendingKey, options); err != nil {
+				v.Errorf("attempt %d of request %d: %v", attempt, index, err)
+			}
+		}
 	}
 }
 

@@ -142,9 +142,13 @@ func canBelongToAnotherReshare(share control.Share, key *client.Key) bool {
 		share.LedgerIndex != key.LedgerIndex
 }
 
-var errEmptyFile = errors.New("the file is empty")
+var (
+	errEmptyFile      = errors.New("the file is empty")
+	errMalformedValue = errors.New("is not an output")
+)
 
-// visitJSONValues decodes a file of JSON values, in UTF-8 or with a byte order mark. Errors never quote the content.
+// visitJSONValues decodes a file of JSON values, in UTF-8 or with a byte order mark. It continues after an
+// invalid value unless the JSON is broken, and returns the first error. Errors never quote the content.
 func visitJSONValues[T any](path, producer string, visit func(*T) (isValid bool)) error {
 	file, err := fileio.Open(path)
 	if err != nil {
@@ -152,16 +156,20 @@ func visitJSONValues[T any](path, producer string, visit func(*T) (isValid bool)
 	}
 	defer file.Close()
 	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	var firstErr error
 	for count := 0; ; count++ {
-		value := new(T)
-		err := decoder.Decode(value)
-		switch {
-		case errors.Is(err, io.EOF) && count == 0:
+		var encoded json.RawMessage
+		err := decoder.Decode(&encoded)
+		if errors.Is(err, io.EOF) && count == 0 {
 			return fmt.Errorf("%s: %w, expected an output of %s", path, errEmptyFile, producer)
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil || !visit(value):
-			return fmt.Errorf("%s: value %d is not an output of %s", path, count+1, producer)
+		} else if errors.Is(err, io.EOF) {
+			return firstErr
+		}
+		if value := new(T); err != nil || json.Unmarshal(encoded, value) != nil || !visit(value) {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("%s: value %d %w of %s", path, count+1, errMalformedValue, producer))
+		}
+		if err != nil {
+			return firstErr
 		}
 	}
 }
@@ -177,27 +185,36 @@ func readKeyFile(path string) (key *client.Key, err error) {
 
 // readShares returns the shares of publicKey, or of the only key in the files if publicKey is empty. It skips
 // an empty file with a warning, because an operator that is not a member leaves one when it redirects its export.
+// It also skips malformed values, with which one holder could otherwise stop the rescue.
 func readShares(paths []string, publicKey []byte, warnings io.Writer) (shares []control.Share, err error) {
 	hasSeveralKeys := false
+	var malformedErr error
 	for _, path := range paths {
 		err := visitJSONValues(path, "`keyforge share export --json`", func(share *control.Share) bool {
 			switch {
+			case len(share.PublicKey) == 0 || len(share.Share) == 0:
+				return false
 			case len(publicKey) > 0 && !bytes.Equal(share.PublicKey, publicKey):
 			case len(shares) > 0 && !bytes.Equal(share.PublicKey, shares[0].PublicKey):
 				hasSeveralKeys = true
 			default:
 				shares = slices.Concat(shares, []control.Share{*share}, share.OtherGenerations)
 			}
-			return len(share.PublicKey) > 0 && len(share.Share) > 0
+			return true
 		})
 		if errors.Is(err, errEmptyFile) {
 			fmt.Fprintf(warnings, "warning: %s is empty, and is skipped\n", path)
+		} else if errors.Is(err, errMalformedValue) {
+			fmt.Fprintf(warnings, "warning: %v, and is skipped\n", err)
+			malformedErr = err
 		} else if err != nil {
 			return nil, err
 		}
 	}
 	if hasSeveralKeys {
 		return nil, command.NewUsageError("the files have shares of several keys; select one with --key or --public-key")
+	} else if len(shares) == 0 && malformedErr != nil {
+		return nil, malformedErr
 	} else if len(shares) == 0 {
 		return nil, command.WithExitStatus(command.ExitNotFound, errors.New("the files have no share of the key"))
 	}

@@ -84,6 +84,27 @@ func TestCombineChecksSharesAndWritesThePrivateKey(t *testing.T) {
 	}
 }
 
+func TestCombineSkipsMalformedShares(t *testing.T) {
+	writeSharingFiles(t, group.Ed25519Group)
+	readShare := func(name string) string {
+		return strings.TrimPrefix(string(protocoltest.Require(os.ReadFile(name))), "\uFEFF")
+	}
+	for name, content := range map[string]string{
+		"odd.json":       strings.Replace(readShare("1.json"), `"share":"`, `"share":"a`, 1) + readShare("3.json"),
+		"truncated.json": readShare("3.json") + readShare("1.json")[:40],
+		"other.json":     `{"error": "not a member"}` + readShare("3.json"),
+	} {
+		protocoltest.Require(0, os.WriteFile(name, []byte(content), 0o600))
+		var output strings.Builder
+		status := Run(t.Context(), strings.Fields("share combine "+name+" 4.json 5.json --output private-"+name), &output,
+			&output)
+		if text := output.String(); status != 0 || !strings.Contains(text, "warning: "+name+": value") ||
+			!strings.Contains(text, "3 shares of generation 0") {
+			t.Errorf("%s: status %d, output %q; expected a warning and the private key", name, status, text)
+		}
+	}
+}
+
 func TestCombineSkipsSharesThatNameAnotherKeyOrCurve(t *testing.T) {
 	for g, otherCurve := range map[group.Group]group.ID{
 		group.Ed25519Group: group.Secp256k1, group.Secp256k1Group: group.Ed25519,
