@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -31,6 +32,8 @@ type anchorRequest struct {
 	// nextRequestTime is the earliest at which a piece repeats the request.
 	nextRequestTime time.Duration
 	responses       [protocol.RefereeCount]*message.LedgerSizeResponse
+	// headNonces holds that of each replica's last message.HeadRequest, which the anchored store answers again.
+	headNonces [protocol.RefereeCount]uint64
 }
 
 func (r *anchorRequest) stopRequests() {
@@ -54,8 +57,8 @@ func (w *Witness) repeatAnchorRequest() {
 	}
 }
 
-// requestAnchorEarly repeats the request when a piece shows that the referee runs. Until the stores of a new cluster
-// have anchors, no restore can prove that it is complete.
+// requestAnchorEarly repeats the request when a piece shows that the referee runs. Until the store has an anchor, it
+// neither confirms a ledger nor denies a segment.
 func (w *Witness) requestAnchorEarly() {
 	if now := w.options.Loop.Now(); w.anchors.timer != nil && now >= w.anchors.nextRequestTime {
 		w.anchors.nextRequestTime = now + minAnchorRequestInterval
@@ -75,7 +78,6 @@ func (w *Witness) isCurrentResponse(response *message.LedgerSizeResponse) bool {
 	return response != nil && response.Term >= w.accepted.term
 }
 
-// handleLedgerSize takes the median term and the largest checkpoint, which no replica can inflate.
 func (w *Witness) handleLedgerSize(replica int, received *message.LedgerSizeResponse) {
 	if w.anchors.timer == nil || received.Nonce != w.anchors.nonce {
 		return
@@ -85,20 +87,29 @@ func (w *Witness) handleLedgerSize(replica int, received *message.LedgerSizeResp
 		return
 	}
 	w.anchors.responses[replica] = received
-	var terms []uint64
-	var largest record.Checkpoint
-	for _, response := range w.anchors.responses {
-		if !w.isCurrentResponse(response) {
-			continue
-		}
-		terms = append(terms, response.Term)
-		if response.Checkpoint.Size > largest.Size {
-			largest = response.Checkpoint
+	responses := slices.DeleteFunc(slices.Clone(w.anchors.responses[:]), func(r *message.LedgerSizeResponse) bool {
+		return !w.isCurrentResponse(r)
+	})
+	if len(responses) < anchorResponseCount {
+		return
+	}
+	w.accepted.anchor = chooseAnchor(responses)
+	w.acceptTerm(w.accepted.anchor.term)
+	for replica, nonce := range w.anchors.headNonces {
+		if nonce != 0 {
+			w.reportHead(replica, nonce)
 		}
 	}
-	if len(terms) == anchorResponseCount {
-		slices.Sort(terms)
-		w.accepted.anchor = &anchor{term: terms[anchorResponseCount/2], checkpoint: largest}
-		w.anchors.stopRequests()
-	}
+	w.anchors.stopRequests()
+}
+
+// chooseAnchor takes the median term of anchorResponseCount responses, and the second smallest checkpoint of that term.
+// So one replica can neither lower the anchor, nor raise it with the checkpoint of an abandoned branch.
+func chooseAnchor(responses []*message.LedgerSizeResponse) *anchor {
+	slices.SortFunc(responses, func(a, b *message.LedgerSizeResponse) int {
+		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Checkpoint.Size, b.Checkpoint.Size))
+	})
+	term := responses[anchorResponseCount/2].Term
+	responses = slices.DeleteFunc(responses, func(r *message.LedgerSizeResponse) bool { return r.Term != term })
+	return &anchor{term: term, checkpoint: responses[min(1, len(responses)-1)].Checkpoint}
 }

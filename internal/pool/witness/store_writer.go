@@ -141,6 +141,8 @@ func (w *Witness) handleLoad(loaded *store, err error) {
 	w.writer.copySummary()
 	if w.accepted.anchor == nil {
 		w.startAnchorRequest()
+	} else {
+		w.acceptTerm(w.accepted.anchor.term) // Release 0.5.0 has stored anchors of later terms than the store's.
 	}
 	w.startOperation()
 }

@@ -88,6 +88,7 @@ func (w *Witness) HandleMessage(replica int, received message.Message) bool {
 	case *message.ConsistencyProof:
 		w.handleProof(replica, received)
 	case *message.HeadRequest:
+		w.anchors.headNonces[replica] = received.Nonce
 		w.reportHead(replica, received.Nonce)
 	case *message.LedgerSizeResponse:
 		w.handleLedgerSize(replica, received)
@@ -150,10 +151,19 @@ func (w *Witness) isAwaitingLeases() bool {
 
 // reportHead sends nothing before the store has been read, because too low a head can vouch for a stale replica.
 func (w *Witness) reportHead(replica int, nonce uint64) {
-	if w.writer.hasLoaded {
-		w.sendMessage(replica, &message.HeadReport{Nonce: nonce, WitnessState: w.getState(),
-			RetainedPosition: w.writer.retainedPosition, IsFailing: w.writer.failure != nil})
+	if !w.writer.hasLoaded {
+		return
 	}
+	var ledger message.FenceResponse
+	w.options.DescribeLedger(&ledger)
+	first := w.accepted.anchor
+	report := &message.HeadReport{Nonce: nonce, WitnessState: w.getState(), IsAnchored: first != nil,
+		Pinned: segment.NewBoundary(&ledger.Checkpoint), PinnedTerm: ledger.LedgerTerm,
+		RetainedPosition: w.writer.retainedPosition, IsFailing: w.writer.failure != nil}
+	if first != nil && first.term == report.Term && first.checkpoint.Size > report.Head.Size {
+		report.Head = segment.NewBoundary(&first.checkpoint)
+	}
+	w.sendMessage(replica, report)
 }
 
 func (w *Witness) sendMessage(replica int, m message.Message) {

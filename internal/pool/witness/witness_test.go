@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/pool/witness"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/filedir"
@@ -237,5 +238,23 @@ func TestListingsArePagedAndPiecesArriveInChunks(t *testing.T) {
 		if chunk := takeOnlyMessage[*message.PieceChunk](f, 0); chunk.TotalSize != 0 {
 			t.Errorf("location %#x has a piece of %d bytes", invalid, chunk.TotalSize)
 		}
+	}
+}
+
+// The first response has a certified checkpoint of a branch that a last resort has abandoned.
+func TestAnAnchoredStoreReportsItsFirstPositionAsItsHead(t *testing.T) {
+	f := newFixture(t, witness.DefaultLimits)
+	f.deliverMessage(0, &message.HeadRequest{Nonce: 7})
+	if report := takeOnlyMessage[*message.HeadReport](f, 0); report.IsAnchored {
+		t.Fatalf("the report of an empty store is %+v, expected no anchor", report)
+	}
+	nonce := takeOnlyMessage[*message.LedgerSizeRequest](f, 0).Nonce
+	for replica, checkpoint := range []record.Checkpoint{newBranch(10).certifyCheckpoint(900),
+		mainBranch.certifyCheckpoint(30), mainBranch.certifyCheckpoint(30)} {
+		f.deliverMessage(replica, &message.LedgerSizeResponse{Nonce: nonce, Term: 3, Checkpoint: checkpoint})
+	}
+	if report := takeOnlyMessage[*message.HeadReport](f, 0); !report.IsAnchored || report.Nonce != 7 ||
+		report.Term != 3 || report.Head != mainBranch.getBoundary(30) {
+		t.Fatalf("the second report is %+v, expected an anchor with 30 entries of term 3", report)
 	}
 }

@@ -30,6 +30,8 @@ type WitnessedPrefix struct {
 	End  segment.Boundary
 	// IsCurrent is set once the sender has passed the check after its start.
 	IsCurrent bool
+	// ConfirmedSize is the size at which the sender's process first knew that its ledger was not rolled back, or 0.
+	ConfirmedSize uint64
 	// AwaitsWitnesses is set while the sender has sent a segment that is not witnessed. It affects only diagnoses.
 	AwaitsWitnesses bool
 	// RequiredSize asks the leader to have that many entries witnessed without delay.
@@ -45,6 +47,7 @@ func (m *WitnessedPrefix) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Term)
 	m.End.Transcode(c)
 	c.Bool(&m.IsCurrent)
+	wire.Uint(c, &m.ConfirmedSize)
 	c.Bool(&m.AwaitsWitnesses)
 	wire.Uint(c, &m.RequiredSize)
 	wire.Uint(c, &m.Timestamp)

@@ -79,10 +79,18 @@ type HeadRequest struct{ Nonce uint64 }
 // Transcode implements wire.Value.
 func (m *HeadRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.Nonce) }
 
-// HeadReport responds to a HeadRequest. With a zero Nonce, it refuses a SegmentPiece of an earlier term.
+// HeadReport responds to a HeadRequest, and again once the store has become anchored. With a zero Nonce, it refuses a
+// SegmentPiece of an earlier term.
 type HeadReport struct {
 	Nonce uint64
+	// WitnessState has the checkpoint of the first position as its Head, if that is of Term and exceeds every segment.
 	WitnessState
+	// IsAnchored is set if the store has a first position. Otherwise it is new, emptied or damaged, and the witness may
+	// have acknowledged segments beyond Head.
+	IsAnchored bool
+	// Pinned is the operator's pinned checkpoint, or zero. PinnedTerm is that of the last lossy recovery that it follows.
+	Pinned     segment.Boundary
+	PinnedTerm uint64
 	// RetainedPosition is the earlier of FirstPosition and the start of the oldest stored piece, or nil. It shows how old
 	// a backup the witness can complete, and affects only the status.
 	RetainedPosition *segment.Position
@@ -94,6 +102,9 @@ type HeadReport struct {
 func (m *HeadReport) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	m.WitnessState.Transcode(c)
+	c.Bool(&m.IsAnchored)
+	m.Pinned.Transcode(c)
+	wire.Uint(c, &m.PinnedTerm)
 	wire.Optional(c, &m.RetainedPosition)
 	c.Bool(&m.IsFailing)
 }
@@ -109,7 +120,7 @@ type LedgerSizeResponse struct {
 	Nonce uint64
 	// Term is the RestartTerm of the replica's latest recovery, or 0.
 	Term uint64
-	// Checkpoint is certified, and covers the ledger after a read barrier that began after the request arrived.
+	// Checkpoint is certified, and covers every entry that was witnessed in Term when the request arrived.
 	Checkpoint record.Checkpoint
 }
 

@@ -74,7 +74,8 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 		"pads=%d relayed=%d delegated=%d abbreviated=%d recoveries=%d erasures=%d authority_changes=%d attacks=%d "+
 		"actions=%d retirements=%d outputs=%d lying_replicas=%d lying_witnesses=%d disasters=%d repeated_disasters=%d "+
 		"restores=%d refusals=%d forged_markers=%d returns=%d rollbacks=%d detachments=%d last_resorts=%d "+
-		"rescued_keys=%d forks=%d relayed_outcomes=%d relayed_segments=%d pruned=%d pool_changes=%d max_convergence=%v\n",
+		"rescued_keys=%d forks=%d relayed_outcomes=%d relayed_segments=%d pruned=%d pool_changes=%d "+
+		"emptied_rollbacks=%d upgrade_rollbacks=%d store_returns=%d max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
 		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures,
@@ -85,6 +86,7 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 		summary.Disasters, summary.RepeatedDisasters, summary.Restores, summary.Refusals, summary.ForgedMarkers,
 		summary.Returns, summary.Rollbacks, summary.Detachments, summary.LastResorts, summary.RescuedKeys, summary.Forks,
 		summary.RelayedOutcomes, summary.RelayedSegments, summary.PrunedEntries, summary.PoolChanges,
+		summary.EmptiedRollbacks, summary.UpgradeRollbacks, summary.StoreReturns,
 		summary.MaxConvergenceTime.Round(time.Millisecond))
 	if err != nil {
 		return err

@@ -16,7 +16,6 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
@@ -94,15 +93,11 @@ func TestStoredClusterUpgradesAndSignsAndResharesEveryKey(t *testing.T) {
 	})
 }
 
-// startReadableReferee starts the replicas, and the operators only if the stored ledger has witnesses. It returns the
-// names of the other active nodes.
+// startReadableReferee starts the replicas, and the operators that confirm their ledger. It returns the names of the
+// other active nodes.
 func (f *fixture) startReadableReferee() (remainingNodes []string) {
 	f.Helper()
 	referees, remainingNodes := f.listNames(cluster.RoleReferee), f.listNames(cluster.RoleCoordinator)
-	if f.Genesis.ProtocolVersion < protocol.Version6 {
-		f.startReadyNodes(currentBuild, referees...)
-		return append(remainingNodes, f.stored.operators...)
-	}
 	f.startNodes(currentBuild, f.stored.operators...)
 	f.startReadyNodes(currentBuild, referees...)
 	f.waitForOutput("verdict", "list")

@@ -26,8 +26,8 @@ type disasterPlan struct {
 	allowsWitnessLoss, losesWitnesses bool
 	// isSimple prevents surviving disks, load, faults and further disasters.
 	isSimple bool
-	// rollsBack starts each disaster with rollBackReplicas.
-	rollsBack bool
+	// rollsBack starts each disaster with rollBackReplicas, and emptiesStores always adds hideWitnessStores to that.
+	rollsBack, emptiesStores bool
 }
 
 func (s *simulation) planDisaster() {
@@ -60,7 +60,7 @@ func (s *simulation) runDisaster() {
 		s.advanceBy(propagationDelay)
 	}
 	switch isConverged := !s.isEarly; {
-	case s.rollsBack || !s.isSimple && isConverged && !s.losesWitnesses && s.drawBool(0.3):
+	case s.rollsBack || !s.isSimple && isConverged && !s.losesWitnesses && (s.isUpgraded() || s.drawBool(0.3)):
 		s.rollBackReplicas()
 	case s.isSimple:
 	default:

@@ -46,7 +46,7 @@ var mutants = map[string]mutant{
 	"witness accepts any branch": {witnessDirectory + "segments.go",
 		"return head.Size == 0 ||", "return true ||", "--fork", conflictingOutput},
 	"empty store denies earlier segments": {witnessDirectory + "anchor.go",
-		"checkpoint: largest}", "checkpoint: record.Checkpoint{Size: 1}}", "--disaster", needlessRefusal},
+		"responses[min(1, len(responses)-1)].Checkpoint}", "record.Checkpoint{Size: 1}}", "--disaster", needlessRefusal},
 	"restore needs one denial less": {recoveryDirectory + "choice.go",
 		"return denialCount >= s.DenialCount", "return denialCount >= s.DenialCount-1", "--disaster", lostOutput},
 	"restore ends without covering witnesses": {recoveryDirectory + "choice.go",
@@ -89,7 +89,7 @@ var mutants = map[string]mutant{
 		"--disaster", "a power loss leaves only"},
 	"isolated replica does not repeat its check": {writerDirectory + "isolation.go",
 		"w.Now()-w.lastLeaderTime >= isolationTimeout", "false", "--disaster", staleExport},
-	"follower signs segments before the check of an election": {writerDirectory + "rollback.go",
+	"follower signs segments before the check of an election": {writerDirectory + "confirmation.go",
 		"(w.isRaftTermChecked || w.hasLease())", "true", "--disaster", "sent a segment of a rolled-back ledger"},
 	"witness does not store a fence": {witnessDirectory + "store_writer.go", "err = s.appendBatch(pieces, state)",
 		"if len(pieces) == 0 && s.isPrepared && state.term > s.state.term { s.state = state; return }; " +

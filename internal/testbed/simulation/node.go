@@ -118,7 +118,7 @@ func (p *process) updateKeyFile(update func(*identity.KeyFile) error) (*identity
 	return keys, nil
 }
 
-func (s *simulation) createNodes(hasWorkers bool) {
+func (s *simulation) createNodes(options Options) {
 	faultLimit := 1
 	if s.drawBool(0.125) { // Larger committees allow collusion, but are slower to simulate.
 		faultLimit = 2
@@ -126,6 +126,7 @@ func (s *simulation) createNodes(hasWorkers bool) {
 	s.maxOffloadDelay = drawElement(s, offloadDelays)
 	committeeSize := 3*faultLimit + 1
 	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
+	s.genesis.ProtocolVersion = cmp.Or(options.genesisVersion, protocol.LatestVersion)
 	secret := identity.Secret(protocol.ComputeDigest("simulation-referee-secret", fmt.Append(nil, s.result.Seed)))
 	refereeKeys := &identity.KeyFile{RefereeSecret: &secret}
 	s.genesis.VRFKey = refereeKeys.DeriveVRFKey().GetPublicKey()
@@ -142,7 +143,7 @@ func (s *simulation) createNodes(hasWorkers bool) {
 	for _, party := range s.genesis.Coordinators {
 		s.coordinators = append(s.coordinators, s.addNode(party.Name, roleCoordinator, 0, nil))
 	}
-	if hasWorkers {
+	if options.HasWorkers {
 		s.createWorkers()
 	}
 	for _, admission := range s.genesis.Operators {

@@ -215,7 +215,8 @@ func (s *simulation) replaceSetBesideStaleReplicas() {
 
 // checkWitnessCount requires that as many operators as a committee has witness the entry after index.
 func (s *simulation) checkWitnessCount(view *ledger.View, index uint64) error {
-	if set, _ := view.GetWitnessSetAt(index + 1); len(set.Members) < int(s.genesis.CommitteeSize) {
+	set, _ := view.GetWitnessSetAt(index + 1)
+	if view.Rules.WitnessesEntries && len(set.Members) < int(s.genesis.CommitteeSize) {
 		return fmt.Errorf("ledger index %d has %d witnesses, expected at least %d", index+1, len(set.Members),
 			s.genesis.CommitteeSize)
 	}

@@ -47,6 +47,8 @@ type process struct {
 	storedSetIndex uint64
 	// offloadCount is the number of unfinished Offload calls.
 	offloadCount int
+	// hasConfirmedLedger is set while a replica announces a message.WitnessedPrefix.ConfirmedSize.
+	hasConfirmedLedger bool
 }
 
 func (p *process) isRunning() bool { return p.node.getEndpoint() == p }
@@ -89,6 +91,9 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 	}
 	if _, isFinal := m.(*message.FinalDraft); isFinal {
 		s.result.WorkerDrafts++
+	}
+	if prefix, isPrefix := m.(*message.WitnessedPrefix); isPrefix {
+		p.hasConfirmedLedger = prefix.ConfirmedSize > 0
 	}
 	if report, isReport := m.(*message.HeadReport); isReport && p.isRunning() {
 		p.node.firstPosition = report.FirstPosition

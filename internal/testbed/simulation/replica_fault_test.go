@@ -33,7 +33,14 @@ func TestRolledBackQuorumLosesNoKey(t *testing.T) {
 func TestRestartedQuorumServesWithoutTheDownReplicas(t *testing.T) {
 	s := newHonestSimulation(t)
 	s.copyDisks()
-	s.clock.Schedule(3*time.Second, func() { s.restartQuorum(nil, 20*time.Second) })
+	s.clock.Schedule(3*time.Second, func() {
+		s.restartQuorum(nil, 20*time.Second)
+		for _, l := range s.network.links { // A replica whose link closes late counts as down only after 30 s.
+			if l.ends[0].process == nil || l.ends[1].process == nil {
+				l.closeConnection()
+			}
+		}
+	})
 	s.clock.Schedule(20*time.Second, func() {
 		if len(s.listLeaders()) == 0 {
 			t.Error("no replica leads 7 s after the last restart")

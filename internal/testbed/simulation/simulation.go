@@ -69,6 +69,9 @@ type Counters struct {
 	Restores, Refusals, ForgedMarkers, Returns uint64
 	// Rollbacks counts the disasters that start with three old disks, and Detachments those whose machines keep running.
 	Rollbacks, Detachments uint64
+	// EmptiedRollbacks counts the Rollbacks beside emptied witness stores, and UpgradeRollbacks those to disks from before
+	// an upgrade. StoreReturns counts how often the referee has waited for deleted stores.
+	EmptiedRollbacks, UpgradeRollbacks, StoreReturns uint64
 	// RescuedKeys counts the keys that a last resort has lost, and that exported shares have yielded.
 	LastResorts, RescuedKeys uint64
 	// PrunedEntries counts those that replicas have deleted.
@@ -167,6 +170,8 @@ type Options struct {
 	HasPruning bool
 	// HasPoolChange adds a long outage, a growth or a replacement of the pool, as some seeds do.
 	HasPoolChange bool
+	// genesisVersion defaults to the latest one. An earlier one starts the run with an upgrade.
+	genesisVersion protocol.Version
 }
 
 // RunSeed runs the simulation of seed.
@@ -177,6 +182,7 @@ func RunSeed(seed uint64, options Options) Result {
 	options.HasWorkers = options.HasWorkers || isWorkerSeed(seed)
 	options.HasPruning = options.HasPruning || isPruningSeed(seed)
 	options.HasPoolChange = options.HasPoolChange || isPoolChangeSeed(seed)
+	options.genesisVersion = getGenesisVersion(seed)
 	s := newSimulation(seed, options)
 	s.scheduleFaults()
 	s.scheduleActions()
@@ -194,7 +200,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 	} else if options.HasFork {
 		s.ending = endingFork
 	}
-	s.createNodes(options.HasWorkers)
+	s.createNodes(options)
 	s.drawCheater()
 	if options.HasLyingReplica || s.ending == endingFork || seed%3 == 0 {
 		s.addLyingReplica()
@@ -236,6 +242,8 @@ func (s *simulation) runToCompletion() (result Result) {
 		s.startNode(n)
 	}
 	s.clock.Schedule(faultDuration, s.endFaults)
+	s.clock.Schedule(storeReturnInterval, s.monitorDeletedStores)
+	s.scheduleUpgrade()
 	isEarly := s.isEarly
 	if isEarly {
 		s.advanceBy(s.drawDuration(drawElement(s, []time.Duration{5 * time.Second, faultDuration})))

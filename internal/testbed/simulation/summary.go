@@ -47,6 +47,9 @@ func (s *Summary) AddResult(result Result) {
 	s.Restores += result.Restores
 	s.Returns += result.Returns
 	s.Rollbacks += result.Rollbacks
+	s.EmptiedRollbacks += result.EmptiedRollbacks
+	s.UpgradeRollbacks += result.UpgradeRollbacks
+	s.StoreReturns += result.StoreReturns
 	s.Detachments += result.Detachments
 	s.RescuedKeys += result.RescuedKeys
 	s.Forks += result.Forks

@@ -25,6 +25,8 @@ type witnessState struct {
 	// firstPosition is that of the current store's latest HeadReport, or nil.
 	firstPosition *segment.Position
 	wasWiped      bool
+	// deletedStores holds the stores that wipeWitness has replaced, the latest first.
+	deletedStores []*kvtest.Memory
 }
 
 // witnessLies selects what a witness does beside acknowledging every segment at once, and vouching for every ledger.
@@ -76,6 +78,7 @@ func (s *simulation) mayWipeWitness(n *node) bool {
 
 // wipeWitness empties the store of a stopped operator.
 func (s *simulation) wipeWitness(n *node) {
+	n.deletedStores = slices.Insert(n.deletedStores, 0, n.disk[witnessStoreIndex])
 	n.disk[witnessStoreIndex], n.firstPosition, n.wasWiped = kvtest.NewMemory(), nil, true
 }
 
@@ -127,7 +130,7 @@ func (w *lyingWitness) HandleMessage(from signature.PublicKey, received message.
 			return
 		}
 	case *message.HeadRequest:
-		report := &message.HeadReport{Nonce: m.Nonce}
+		report := &message.HeadReport{Nonce: m.Nonce, IsAnchored: true}
 		if lies == claimsLaterLedger && s.drawBool(0.5) {
 			report.Term = ^uint64(0)
 		}

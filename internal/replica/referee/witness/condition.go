@@ -31,6 +31,8 @@ var (
 		"serves again only as part of that recovery")
 	errUnchecked = refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay, "neither two other replicas nor a "+
 		"quorum of witnesses have confirmed this replica's ledger since its start, or since it lost its leader")
+	errNoWitness = refusal.New(refusal.NoQuorum, "no operator of this replica's ledger can confirm it, because all are "+
+		"removed")
 	errRecoveryUnwitnessed = refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay,
 		"the referee has recovered, and the witnesses have not stored its ledger again yet; they do so from %v after the "+
 			"fence, when no lost machine can serve reads", segment.LeaseWait)
@@ -56,12 +58,15 @@ func (w *writer) getLeaseWait() time.Duration {
 }
 
 func (w *writer) publishCondition() {
-	condition, hadLease := w.computeCondition(), w.hasLease()
+	hadLease, previousSize := w.hasLease(), w.confirmedSize
+	w.updateConfirmation()
+	condition := w.computeCondition()
 	w.leaseExpiry = condition.LeaseExpiry
 	w.Publish(condition)
-	if !hadLease && w.hasLease() { // A peer may depend on it.
+	if !hadLease && w.hasLease() || w.confirmedSize != previousSize { // A peer may depend on it.
 		w.announcePrefix()
 	}
+	w.serveAnchorRequests()
 }
 
 func (w *writer) computeCondition() (condition machine.WitnessCondition) {
@@ -69,10 +74,11 @@ func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 		return machine.WitnessCondition{ReadRefusal: errUnchecked}
 	}
 	sets := w.listSets()
-	if condition.LeaseExpiry = w.computeLeaseExpiry(sets); len(sets) == 0 {
-		return condition
+	if len(sets) == 0 {
+		return machine.WitnessCondition{ReadRefusal: errNoWitness}
 	}
-	condition.Shortage = cmp.Or(w.checkRollback(sets[0]), w.checkQuorum(sets[0]))
+	condition.LeaseExpiry = w.computeLeaseExpiry(sets)
+	condition.Shortage = cmp.Or(w.checkRollback(sets[0]), w.checkQuorum(sets[0]), w.checkAnchors(sets))
 	switch {
 	case w.isFenced(sets):
 		return machine.WitnessCondition{ReadRefusal: errFenced, Shortage: errFenced, WriteRefusal: errFenced}
@@ -118,6 +124,7 @@ func (w *writer) addStatus(report *status.Replica) {
 	_, hasLeader := w.GetLeader()
 	switch condition := w.computeCondition(); {
 	case !hasLeader: // The replica already reports why it cannot serve.
+	case !w.isWitnessing() && !w.isRolledBack(): // The pending upgrade's problem names the missing operators.
 	case condition.ReadRefusal == errFenced:
 		report.AddProblem(status.Blocking, "complete the recovery; see disaster-recovery.md", "%v", errFenced)
 	case condition.ReadRefusal != nil:

@@ -29,6 +29,7 @@ type Ledger interface {
 	ListOriginalWitnessSets(index uint64) []*state.WitnessSet
 	ProvePrefixConsistency(size, oldSize uint64) (record.Proof, error)
 	ReadSegment(start uint64, maxBytes int) (*log.Segment, error)
+	SelectFullWitnessSet() []protocol.OperatorID
 }
 
 // Context holds the dependencies of this package's machines.

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,9 +37,15 @@ type head struct {
 	leaseExpiry time.Duration
 }
 
-// listSets returns the sets from that of the first unwitnessed entry to the latest one.
+// listSets returns the sets from that of the first unwitnessed entry to the latest one. For a ledger without a set, it
+// returns the one that an upgrade starts, if any, because the disk may be a copy from before that upgrade.
 func (w *writer) listSets() (sets []*witnessSet) {
 	view := w.GetView()
+	if !w.isWitnessing() {
+		if members := view.SelectFullWitnessSet(); len(members) > 0 {
+			return []*witnessSet{w.newSet(members, math.MaxUint64)}
+		}
+	}
 	for index := max(w.witnessed.Size, view.GetWitnessBaseSize()); index <= view.GetSize(); {
 		set := w.findSet(index)
 		if set == nil {
@@ -85,14 +92,18 @@ func (w *writer) pollHeads() {
 	}
 }
 
-// handleHeadReport accepts one report per request, which bounds the roots that a witness makes the replica compute. An
-// unsolicited report refuses a piece, and counts only if it raises the witness's term above the ledger's.
+// handleHeadReport accepts one report per request, and a second one if the store has become anchored. That bounds the
+// roots that a witness makes the replica compute. An unsolicited report refuses a piece, and counts only if it raises
+// the witness's term above the ledger's.
 func (w *writer) handleHeadReport(from machine.Peer, report *message.HeadReport) {
 	switch h := w.heads[from.Operator.ID]; {
 	case h == nil:
 		return
 	case report.Nonce != 0 && report.Nonce == h.nonce:
 		h.report, h.nonce, h.leaseExpiry = report, 0, h.firstRequestTime+segment.LeaseDuration
+	case report.Nonce != 0 && h.report != nil && report.Nonce == h.report.Nonce && report.IsAnchored &&
+		!h.report.IsAnchored:
+		h.report = report
 	case report.Term > w.witnessed.Term && (h.report == nil || h.report.Term <= w.witnessed.Term):
 		h.report = report
 	default:
@@ -112,18 +123,6 @@ func (w *writer) countReports(set *witnessSet, isMatch func(*message.HeadReport)
 		}
 	}
 	return count
-}
-
-// hasConsistentHeads reports whether a quorum has shown an earlier term, or a head that the ledger contains. Each
-// acknowledged segment and each fence has reached a correct one among them.
-func (w *writer) hasConsistentHeads() bool {
-	sets := w.listSets()
-	return len(sets) > 0 && !slices.ContainsFunc(sets, func(set *witnessSet) bool {
-		return w.countReports(set, func(report *message.HeadReport) bool {
-			return report.Term < w.witnessed.Term ||
-				report.Term == w.witnessed.Term && (report.Head.Size == 0 || w.containsBoundary(report.Head))
-		}) < set.quorum.AcknowledgementCount
-	})
 }
 
 // isFenced reports whether a correct witness has accepted a later term.

@@ -43,8 +43,7 @@ func (w *writer) hasLease() bool { return w.Now() < w.leaseExpiry }
 
 // computeLeaseExpiry needs a quorum of each of sets, because a restore can end at any unwitnessed entry.
 func (w *writer) computeLeaseExpiry(sets []*witnessSet) time.Duration {
-	w.isRaftTermChecked = w.isRaftTermChecked || w.hasConsistentHeads()
-	if !w.isRaftTermChecked && len(sets) > 0 {
+	if !w.isRaftTermChecked {
 		return w.findPeerLeaseExpiry()
 	}
 	expiry := time.Duration(math.MaxInt64)

@@ -33,7 +33,7 @@ type peerPrefix struct {
 func (w *writer) sendPrefix(replicaIndex int) {
 	if w.isReadable() {
 		prefix := &message.WitnessedPrefix{Term: w.witnessed.Term, End: w.witnessed.Boundary, IsCurrent: w.isCurrent,
-			AwaitsWitnesses: w.awaitsWitnesses(), RequiredSize: w.requiredSize}
+			ConfirmedSize: w.confirmedSize, AwaitsWitnesses: w.awaitsWitnesses(), RequiredSize: w.requiredSize}
 		w.describeLease(prefix, replicaIndex)
 		w.Send(w.Genesis.Referees[replicaIndex].Key, prefix)
 	}

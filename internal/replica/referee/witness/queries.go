@@ -1,10 +1,8 @@
 package witness
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // startQueryServer answers the requests of witnesses. It sends nothing after an error: they retry.
@@ -17,20 +15,6 @@ func startQueryServer(c *Context) {
 		c.ServeQuery(from.Key, func() (message.Message, error) {
 			proof, err := view.ProvePrefixConsistency(request.NewSize, request.OldSize)
 			return &message.ConsistencyProof{ConsistencyRequest: *request, Proof: proof}, err
-		})
-	})
-	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, request *message.LedgerSizeRequest) {
-		c.RequestReadBarrier(func(err error) {
-			if err != nil {
-				return
-			}
-			view := c.GetView()
-			c.RequestCertification(view.GetSize(), record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
-				if err == nil {
-					c.Send(from.Key, &message.LedgerSizeResponse{Nonce: request.Nonce, Term: view.GetTerm(),
-						Checkpoint: *log.GetSigned()})
-				}
-			})
 		})
 	})
 }

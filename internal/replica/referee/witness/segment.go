@@ -43,16 +43,19 @@ func (s *witnessSet) getSegmentSize() int {
 
 // findSet returns the set that witnesses the entry at index, which is at most the ledger size, or nil if it needs none.
 func (c *Context) findSet(index uint64) *witnessSet {
-	view := c.GetView()
-	stored, endIndex := view.GetWitnessSetAt(index)
+	stored, endIndex := c.GetView().GetWitnessSetAt(index)
 	if stored == nil {
 		return nil
 	}
-	set := &witnessSet{members: stored.Members, endIndex: endIndex,
-		keys:   make([]signature.PublicKey, len(stored.Members)),
-		quorum: segment.NewQuorum(len(stored.Members), int(c.Genesis.CommitteeSize-c.Genesis.Threshold))}
+	return c.newSet(stored.Members, endIndex)
+}
+
+func (c *Context) newSet(members []protocol.OperatorID, endIndex uint64) *witnessSet {
+	set := &witnessSet{members: members, endIndex: endIndex, keys: make([]signature.PublicKey, len(members)),
+		quorum: segment.NewQuorum(len(members), int(c.Genesis.CommitteeSize-c.Genesis.Threshold))}
+	registry := c.GetView().GetRegistry()
 	for index, id := range set.members {
-		set.keys[index] = view.GetRegistry().Operators[id].SigningKey
+		set.keys[index] = registry.Operators[id].SigningKey
 	}
 	return set
 }

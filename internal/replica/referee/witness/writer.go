@@ -56,6 +56,8 @@ type writer struct {
 	peerState
 	headState
 	leaseState
+	confirmationState
+	anchorState
 	isolationState
 	storageState
 	conditionState
@@ -101,6 +103,7 @@ func Start(context *Context, stored Prefix) {
 	machine.HandleMessage(w, machine.RoleOperator, w.handleAcknowledgement)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleHeadReport)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleWitnessCheckpoint)
+	machine.HandleMessage(w, machine.RoleOperator, w.handleAnchorRequest)
 	startQueryServer(context)
 	w.publishCondition()
 	w.Schedule(tickInterval, w.handleTick)
@@ -163,7 +166,7 @@ func (w *writer) resetTermState() {
 	}
 	term := w.GetView().GetTerm()
 	if w.witnessed.Term != term || !w.containsBoundary(w.witnessed.Boundary) {
-		w.witnessed = Prefix{Term: term}
+		w.witnessed, w.confirmedSize = Prefix{Term: term}, 0
 	}
 	w.verifyPeerPrefixes()
 }
@@ -307,7 +310,7 @@ func (w *writer) updateStateFrom(minSize uint64) {
 // set may be gone after a restart.
 func (w *writer) publishSignableSize() {
 	var size uint64
-	if w.isReadable() && (w.isCurrent || !w.isWitnessing()) {
+	if w.isReadable() && w.isCurrent {
 		size = min(w.witnessed.Size, w.findStorageLimit())
 	}
 	if size != w.signableSize {
