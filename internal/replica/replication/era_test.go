@@ -224,3 +224,27 @@ func TestSupersededProcessDoesNotStartAgain(t *testing.T) {
 		t.Fatalf("the old process has the error %v, expected %v", old.failure, errSuperseded)
 	}
 }
+
+// A process stores an incarnation without an era if the stored one has the signature of a replaced key.
+func TestDiskFromTheFirstBootWithAReplacedKeyIsNotOfAnOlderBuild(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.commitCommands(ids[0], 5)
+	c.crashReplicas(ids[4])
+	c.startReplicas(ids[4])
+	c.waitForConvergence(ids...)
+	r := c.getReplica(ids[4])
+	c.partitionNetwork(r.id)
+	r.node.startBoot(incarnation{})
+	r.node.storeIncarnations()
+	c.clock.Advance(time.Second)
+	c.crashReplicas(r.id)
+	c.startReplicas(r.id)
+	if r.node.hasEra() || !r.node.needsEra() {
+		t.Fatalf("hasEra is %t and needsEra is %t, expected only the latter", r.node.hasEra(), r.node.needsEra())
+	}
+	c.removePartition()
+	c.waitForConvergence(ids...)
+	if !r.node.hasEra() {
+		t.Fatal("the replica has rejoined without an era")
+	}
+}
