@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
@@ -61,4 +62,21 @@ func TestKnownIssueTwoEmptyDisksRejoinAfterTheLogHasOutgrownTheFreeSpace(t *test
 		}
 		return nil
 	})
+}
+
+// Nothing but a second holder's digest shows that the rows of a state follow from its commands.
+func TestStateOfTheOnlyHolderIsNotCopied(t *testing.T) {
+	c, ids := loseTwoDisksAfterALongOutage(t, 0)
+	forgedKey := []byte("forged")
+	batch := c.getReplica(ids[0]).disk.state.NewBatch()
+	batch.Set(forgedKey, []byte{1})
+	if err := batch.Commit(kv.Sync); err != nil {
+		t.Fatal(err)
+	}
+	c.clock.Advance(time.Minute)
+	for _, id := range ids[1:] {
+		if _, err := c.getReplica(id).disk.state.Get(forgedKey); err == nil {
+			t.Errorf("replica %d has copied the forged row", id)
+		}
+	}
 }
