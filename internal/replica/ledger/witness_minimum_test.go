@@ -141,3 +141,13 @@ func TestLastResortThatLeavesNoQuorumResumesNoTenantUntilTheSetIsFull(t *testing
 	f.requireWitnesses(t, "[2 3 4 5]")
 	f.CommitBody(ledgertest.NewResumption(f.GetView(), f.Genesis.Tenants[0].Name))
 }
+
+func TestRetirementLeavesAQuorumOfWitnessesThatAreNotLost(t *testing.T) {
+	f := newFixtureOfVersion(protocol.Version7, ledgertest.NewCluster(6, 4, 3))
+	f.loseOperators(0, 1, 2)
+	retirement := &record.Retire{Operator: f.Genesis.Operators[3].Name}
+	f.requireRejection(t, f.SignAction(retirement), state.ErrNoCommittee)
+	f.retireOperator(0, false)
+	f.admitWitness("admitted")
+	f.CommitAction(retirement)
+}

@@ -71,6 +71,9 @@ func prepareRetirements(view *View, action record.Action) (mutation, error) {
 				"retiring %s leaves too few to draw from; admit a replacement first (%v)",
 				record.FormatOperators(drawableNames), err)
 		}
+		if err := view.checkRemainingWitnesses(remaining); err != nil {
+			return nil, err
+		}
 	}
 	return func(t *transaction) {
 		for _, updated := range updates {

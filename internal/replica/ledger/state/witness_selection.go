@@ -109,9 +109,25 @@ func (v *View) SelectFullWitnessSet() []protocol.OperatorID {
 	members := registry.fillWitnesses(registry.selectWitnesses(), previous, func(operator *Operator) bool {
 		return !operator.IsRemoved()
 	})
-	quorum := segment.NewQuorum(GetMinWitnessCount(v.Genesis), int(v.Genesis.CommitteeSize-v.Genesis.Threshold))
-	if len(members) < quorum.AcknowledgementCount {
+	if len(members) < v.getMinWitnessQuorum() {
 		return members
 	}
 	return registry.fillWitnesses(members, previous, (*Operator).IsRemoved)
+}
+
+// getMinWitnessQuorum returns the number of acknowledgements that a set of the minimum size needs.
+func (v *View) getMinWitnessQuorum() int {
+	faultCount := int(v.Genesis.CommitteeSize - v.Genesis.Threshold)
+	return segment.NewQuorum(GetMinWitnessCount(v.Genesis), faultCount).AcknowledgementCount
+}
+
+// checkRemainingWitnesses rejects a retirement after which a quorum would need lost operators. Without those, not even
+// an admission could be witnessed.
+func (v *View) checkRemainingWitnesses(remaining *Registry) error {
+	count := len(remaining.selectWitnesses())
+	if v.Rules.FillsWitnessSets && count < v.getMinWitnessQuorum() && count < len(v.Registry.selectWitnesses()) {
+		return newRejection(ErrNoCommittee, "the retirement leaves %d witnesses that are not lost, and the referee needs "+
+			"%d; admit a replacement first", count, v.getMinWitnessQuorum())
+	}
+	return nil
 }
