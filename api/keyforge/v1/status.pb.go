@@ -611,6 +611,8 @@ type GetStatusResponse struct {
 	RecoveryMarker *RecoveryMarker `protobuf:"bytes,35,opt,name=recovery_marker,json=recoveryMarker,proto3" json:"recovery_marker,omitempty"`
 	// The replica has accepted a recovery that its ledger does not record yet.
 	RecoveryPending bool `protobuf:"varint,36,opt,name=recovery_pending,json=recoveryPending,proto3" json:"recovery_pending,omitempty"`
+	// The replica's disk is neither empty, restored nor withdrawn. Three such replicas rejoin without a recovery.
+	HasRaftLog bool `protobuf:"varint,110,opt,name=has_raft_log,json=hasRaftLog,proto3" json:"has_raft_log,omitempty"`
 	// The recovery of restart_term was a last resort.
 	RecoveryAcceptedLoss bool `protobuf:"varint,37,opt,name=recovery_accepted_loss,json=recoveryAcceptedLoss,proto3" json:"recovery_accepted_loss,omitempty"`
 	// This response is from the leader, which serves reads. Not set for a local request.
@@ -879,6 +881,13 @@ func (x *GetStatusResponse) GetRecoveryMarker() *RecoveryMarker {
 func (x *GetStatusResponse) GetRecoveryPending() bool {
 	if x != nil {
 		return x.RecoveryPending
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetHasRaftLog() bool {
+	if x != nil {
+		return x.HasRaftLog
 	}
 	return false
 }
@@ -1771,7 +1780,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\xe0\x0e\n" +
+	"prefixSize\"\x82\x0f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1808,7 +1817,9 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x11consistency_proof\x18  \x01(\fR\x10consistencyProof\x12!\n" +
 	"\frestart_term\x18\" \x01(\x04R\vrestartTerm\x12D\n" +
 	"\x0frecovery_marker\x18# \x01(\v2\x1b.keyforge.v1.RecoveryMarkerR\x0erecoveryMarker\x12)\n" +
-	"\x10recovery_pending\x18$ \x01(\bR\x0frecoveryPending\x124\n" +
+	"\x10recovery_pending\x18$ \x01(\bR\x0frecoveryPending\x12 \n" +
+	"\fhas_raft_log\x18n \x01(\bR\n" +
+	"hasRaftLog\x124\n" +
 	"\x16recovery_accepted_loss\x18% \x01(\bR\x14recoveryAcceptedLoss\x12\x18\n" +
 	"\aserving\x18& \x01(\bR\aserving\x12;\n" +
 	"\fbackup_check\x18' \x01(\v2\x18.keyforge.v1.BackupCheckR\vbackupCheck\x12!\n" +

@@ -97,7 +97,7 @@ func (s *outcomeStream) verifyBatch(
 		if pin.source != nil {
 			source, s.audit.unrelated = *pin.source, nil
 		}
-		if !s.node.lacksRecovery(replica) && !s.node.lacksRecovery(source) {
+		if !s.node.isLossPending() && !s.node.lacksRecovery(replica) && !s.node.lacksRecovery(source) {
 			s.node.recordFork(fork, source)
 		}
 	}

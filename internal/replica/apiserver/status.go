@@ -62,7 +62,7 @@ func (s *server) GetStatus(
 	}
 	response.RestartTerm, response.RecoveryPending = view.GetTerm(), replica.IsRecoveryPending
 	response.Serving = hasLeader && leader == s.ownIndex && !request.GetLocal() && leadershipErr == nil
-	response.RecoveryAcceptedLoss = view.GetLatestRecovery().IsLossy
+	response.RecoveryAcceptedLoss, response.HasRaftLog = view.GetLatestRecovery().IsLossy, replica.HasRaftLog
 	for _, problem := range replica.Problems {
 		response.Problems = append(response.Problems, convertProblem(problem))
 	}

@@ -60,7 +60,13 @@ type Request struct {
 // ChooseLedger returns the recovery for the administrators to sign, without its nonces, and the index in replicas of
 // the one that holds its ledger.
 func ChooseLedger(replicas []Replica, request Request) (action *record.RecoverLedger, sourceIndex int, err error) {
-	if sourceIndex, err = chooseSource(replicas, request.Source); err != nil {
+	name := request.Source
+	if name == "" && !request.AcceptsLoss {
+		if name, err = findRestoredSource(replicas); err != nil {
+			return nil, 0, err
+		}
+	}
+	if sourceIndex, err = chooseSource(replicas, name); err != nil {
 		return nil, 0, err
 	}
 	source := &replicas[sourceIndex]
@@ -90,6 +96,51 @@ func ChooseLedger(replicas []Replica, request Request) (action *record.RecoverLe
 	return action, sourceIndex, nil
 }
 
+// findRestoredSource returns the name of the longest ledger that extends every marker of an unused fence, or "". Those
+// markers cover all acknowledged entries, so the entries of another ledger that contradict it prove no fork.
+func findRestoredSource(replicas []Replica) (name string, _ error) {
+	latest := slices.MaxFunc(replicas, func(a, b Replica) int { return cmp.Compare(a.Term, b.Term) })
+	term := findMarkerTerm(replicas, latest.Term)
+	if term == 0 {
+		return "", nil
+	}
+	for _, candidate := range slices.SortedStableFunc(slices.Values(replicas), func(a, b Replica) int {
+		return compareLedgers(b, a)
+	}) {
+		var err error
+		if !slices.ContainsFunc(replicas, func(restored Replica) (isContradicted bool) {
+			if restored.Marker.Term == term {
+				var isExtended bool
+				isExtended, err = candidate.extendsBoundary(restored.Marker.Ledger)
+				isContradicted = !isExtended
+			}
+			return isContradicted
+		}) {
+			return candidate.Name, nil
+		} else if err != nil {
+			return "", err
+		}
+	}
+	return "", nil
+}
+
+// ListContradicting returns the indices of the replicas whose ledgers that of the source does not extend. They cannot
+// take part in its recovery.
+func ListContradicting(replicas []Replica, sourceIndex int) (indices []int, _ error) {
+	for index, replica := range replicas {
+		if isExtended, err := replicas[sourceIndex].extendsBoundary(replica.Ledger); err != nil {
+			return nil, err
+		} else if !isExtended {
+			indices = append(indices, index)
+		}
+	}
+	return indices, nil
+}
+
+func compareLedgers(a, b Replica) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Ledger.Size, b.Ledger.Size))
+}
+
 // chooseSource returns the index of the replica with name or, if that is empty, of one whose ledger extends all others.
 func chooseSource(replicas []Replica, name string) (int, error) {
 	sourceIndex := 0
@@ -97,34 +148,37 @@ func chooseSource(replicas []Replica, name string) (int, error) {
 		if replica.Name == name {
 			return index, nil
 		}
-		source := replicas[sourceIndex]
-		if cmp.Or(cmp.Compare(replica.Term, source.Term), cmp.Compare(replica.Ledger.Size, source.Ledger.Size)) > 0 {
+		if compareLedgers(replica, replicas[sourceIndex]) > 0 {
 			sourceIndex = index
 		}
 	}
 	if name != "" {
 		return 0, fmt.Errorf("the source is %q, expected the name of a replica", name)
 	}
+	contradicting, err := ListContradicting(replicas, sourceIndex)
+	if len(contradicting) > 0 {
+		err = newConflictError(replicas, replicas[sourceIndex].Name, "the ledger of "+replicas[contradicting[0]].Name)
+	}
+	return sourceIndex, err
+}
+
+// findMarkerTerm returns the highest term above usedTerm that has enough markers, or 0.
+func findMarkerTerm(replicas []Replica, usedTerm uint64) (term uint64) {
 	for _, replica := range replicas {
-		if isExtended, err := replicas[sourceIndex].extendsBoundary(replica.Ledger); !isExtended {
-			return 0, cmp.Or(err, newConflictError(replicas, replicas[sourceIndex].Name, "the ledger of "+replica.Name))
+		others := slices.DeleteFunc(slices.Clone(replicas), func(other Replica) bool {
+			return other.Marker.Term != replica.Marker.Term
+		})
+		if len(others) >= requiredMarkerCount && replica.Marker.Term > usedTerm {
+			term = max(term, replica.Marker.Term)
 		}
 	}
-	return sourceIndex, nil
+	return term
 }
 
 // selectMarkers returns those that the ledger of source extends, of the highest term that has enough of them. Unless
 // the administrators have named the source, it must extend every marker of that term.
 func selectMarkers(replicas []Replica, source *Replica, isNamed bool) (markers []Marker, _ error) {
-	var term uint64
-	for _, replica := range replicas {
-		others := slices.DeleteFunc(slices.Clone(replicas), func(other Replica) bool {
-			return other.Marker.Term != replica.Marker.Term
-		})
-		if len(others) >= requiredMarkerCount && replica.Marker.Term > source.Term {
-			term = max(term, replica.Marker.Term)
-		}
-	}
+	term := findMarkerTerm(replicas, source.Term)
 	for _, replica := range replicas {
 		if term == 0 || replica.Marker.Term != term {
 			continue

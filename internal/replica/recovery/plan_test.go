@@ -45,6 +45,10 @@ func TestChooseLedger(t *testing.T) {
 			"term 7, size 8, certified 3, source 0"},
 		"a forged term among three": {[]Replica{addMarker(short, 9, 3), addMarker(long, 7, 3), addMarker(long, 7, 4)},
 			Request{}, "term 7, size 8"},
+		"a longer disk with unwitnessed entries": {[]Replica{fork, addMarker(short, 7, 3), addMarker(short, 7, 3), long},
+			Request{}, "term 7, size 8, certified 3, source 3"},
+		"a disk of a later recovery than the markers": {
+			[]Replica{addMarker(long, 7, 3), addMarker(long, 7, 3), laterTerm}, Request{}, "r2 does not extend"},
 		"one marker":         {[]Replica{addMarker(long, 7, 4), long, empty}, Request{}, "too few replicas"},
 		"two fences":         {[]Replica{addMarker(long, 7, 4), addMarker(long, 8, 4)}, Request{}, "too few replicas"},
 		"a used fence":       {[]Replica{addMarker(laterTerm, 7, 3), addMarker(laterTerm, 7, 3)}, Request{}, "too few"},

@@ -54,7 +54,9 @@ func (n *Node) GetStatus() *status.Replica {
 			}
 		}
 	}
-	if local := n.replica.GetStatus(); local.HasWithdrawn {
+	local := n.replica.GetStatus()
+	replica.HasRaftLog = local.IsInitialized && !local.HasWithdrawn
+	if local.HasWithdrawn {
 		replica.AddNodeProblem(replica.Name, status.Blocking, certification.ForkRemedy, "%s", local.WaitingFor)
 	} else if waitingFor, remedy := n.describeWait(); waitingFor != "" {
 		replica.AddProblem(status.Blocking, remedy, "%s", waitingFor)

@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -60,13 +62,13 @@ later records, and suspends every tenant. docs/disaster-recovery.md describes bo
 			cmd.Flags().Changed) {
 			return command.NewUsageError("--retire, --term and --accept-erased-secrets need --accept-loss")
 		}
-		statuses, probeErr := probeAllReplicas(ctx, call)
+		statuses, probeErr := waitForReplicas(ctx, call)
 		if isRunning, err := reportRunningReferee(ctx, call, &flags, statuses); isRunning {
 			return err
 		} else if probeErr != nil {
 			return probeErr
 		}
-		action, err := chooseRecovery(ctx, call, statuses, flags.Request)
+		action, contradicting, err := chooseRecovery(ctx, call, statuses, flags.Request)
 		if err == nil {
 			err = applyTermFlag(cmd, *term, &action.RestartTerm)
 		}
@@ -75,6 +77,9 @@ later records, and suspends every tenant. docs/disaster-recovery.md describes bo
 		}
 		signed, err := authorizeRecovery(ctx, call, action, flags.proposalPath)
 		if err == nil {
+			for _, endpoint := range contradicting {
+				statuses[endpoint] = nil
+			}
 			err = sendRecovery(ctx, call, signed, statuses)
 		}
 		if err != nil {
@@ -84,7 +89,40 @@ later records, and suspends every tenant. docs/disaster-recovery.md describes bo
 	})
 }
 
-// probeAllReplicas returns the local status of each endpoint. With an error, some are nil.
+type silenceError struct{ error }
+
+// isSilence reports whether err is that of a replica that does not listen or respond, as opposed to a refusal.
+func isSilence(err error) bool {
+	_, isRefusal := errors.AsType[*client.Error](err)
+	return !isRefusal && apilink.IsConnectionError(err) && !errors.Is(err, apilink.ErrWrongServer)
+}
+
+// waitForReplicas repeats probeAllReplicas while the missing replicas may be starting, and the others have no leader.
+func waitForReplicas(ctx context.Context, call *clientInvocation) ([]*keyforgev1.GetStatusResponse, error) {
+	for isFirst := true; ; isFirst = false {
+		statuses, err := probeAllReplicas(ctx, call)
+		if _, isSilent := errors.AsType[silenceError](err); !isSilent || hasQuorum(statuses, followsLeader) {
+			return statuses, err
+		} else if deadline, isLimited := ctx.Deadline(); ctx.Err() != nil ||
+			isLimited && time.Until(deadline) < replicaProbeTimeout { // A shorter probe could miss a running replica.
+			return statuses, command.WithExitStatus(command.ExitUnavailable, err)
+		} else if isFirst {
+			fmt.Fprintf(call.stderr, "warning: waiting up to %v, because only %v\n", call.timeout, err)
+		}
+	}
+}
+
+func followsLeader(status *keyforgev1.GetStatusResponse) bool { return status.GetLeader() != "" }
+
+// hasQuorum reports whether a majority of the replicas are selected, and have no pending recovery.
+func hasQuorum(statuses []*keyforgev1.GetStatusResponse, isSelected func(*keyforgev1.GetStatusResponse) bool) bool {
+	return len(slices.DeleteFunc(slices.Clone(statuses), func(status *keyforgev1.GetStatusResponse) bool {
+		return !isSelected(status) || status.GetRecoveryPending()
+	})) > protocol.RefereeCount/2
+}
+
+// probeAllReplicas returns the local status of each endpoint. With an error, some are nil. It is a silenceError if
+// all of those may still be starting.
 func probeAllReplicas(ctx context.Context, call *clientInvocation) ([]*keyforgev1.GetStatusResponse, error) {
 	statuses := make([]*keyforgev1.GetStatusResponse, call.client.GetEndpointCount())
 	if len(statuses) != protocol.RefereeCount {
@@ -112,21 +150,24 @@ func probeAllReplicas(ctx context.Context, call *clientInvocation) ([]*keyforgev
 	}
 	probes.Wait()
 	if failed := slices.DeleteFunc(probeErrors, func(err error) bool { return err == nil }); len(failed) > 0 {
-		return statuses, fmt.Errorf("%d of 5 replicas respond; start each, even with an empty disk, correct its address, "+
-			"or replace its key if the current key file is lost\n%w", len(statuses)-len(failed), errors.Join(failed...))
+		err := fmt.Errorf("%d of 5 replicas respond; start each, even with an empty disk, correct its address, or replace "+
+			"its key if the current key file is lost\n%w", len(statuses)-len(failed), errors.Join(failed...))
+		if !slices.ContainsFunc(failed, func(err error) bool { return !isSilence(err) }) {
+			err = silenceError{err}
+		}
+		return statuses, err
 	}
 	return statuses, nil
 }
 
-// reportRunningReferee reports whether a quorum follows a leader, so that no ledger can be replaced. err is nil if the
-// referee serves, and the command needs nothing else or repeats the latest recovery.
+// reportRunningReferee reports whether a quorum follows a leader, or is about to rejoin by itself, so that no ledger can
+// be replaced. err is nil if the referee serves, and the command needs nothing else or repeats the latest recovery.
 func reportRunningReferee(
 	ctx context.Context, call *clientInvocation, flags *recoverFlags, statuses []*keyforgev1.GetStatusResponse,
 ) (isRunning bool, err error) {
-	running := slices.DeleteFunc(slices.Clone(statuses), func(status *keyforgev1.GetStatusResponse) bool {
-		return status.GetLeader() == "" || status.GetRecoveryPending()
-	})
-	if len(running) <= protocol.RefereeCount/2 {
+	hasLeader := hasQuorum(statuses, followsLeader)
+	if !hasLeader && (slices.Contains(statuses, nil) ||
+		!hasQuorum(statuses, (*keyforgev1.GetStatusResponse).GetHasRaftLog)) {
 		return false, nil
 	}
 	waiting, cancel := context.WithTimeout(ctx, 3*replicaProbeTimeout)
@@ -140,14 +181,19 @@ func reportRunningReferee(
 	if status != nil && (!flags.AcceptsLoss || isRepetition) {
 		return true, call.printNote("The referee serves, and needs no recovery.\n")
 	}
-	return true, errors.New("the replicas run with a leader, so this command has changed nothing; `keyforge status` " +
-		"says what they wait for. To recover anyway, stop all five, and start at most two on disks that no restore has " +
-		"written")
+	const result = ", so this command has changed nothing; `keyforge status` says what they wait for. To recover " +
+		"anyway, stop all five, and start at most two on disks that no restore has written"
+	if status == nil && !hasLeader {
+		return true, command.WithExitStatus(command.ExitUnavailable,
+			errors.New("three replicas have the disks to rejoin by themselves"+result))
+	}
+	return true, errors.New("the replicas run with a leader" + result)
 }
 
+// chooseRecovery also returns the endpoints that cannot take part.
 func chooseRecovery(
 	ctx context.Context, call *clientInvocation, statuses []*keyforgev1.GetStatusResponse, request recovery.Request,
-) (*record.RecoverLedger, error) {
+) (_ *record.RecoverLedger, contradicting []int, _ error) {
 	replicas := make([]recovery.Replica, len(statuses))
 	var nonces []uint64
 	for endpoint, status := range statuses {
@@ -157,7 +203,12 @@ func chooseRecovery(
 	request.Pinned.Size, request.Pinned.Root = call.client.GetPinnedCheckpoint()
 	action, sourceIndex, err := recovery.ChooseLedger(replicas, request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	if !action.AcceptsLoss {
+		if contradicting, err = reportContradicting(call, replicas, sourceIndex); err != nil {
+			return nil, nil, err
+		}
 	}
 	action.Nonces = nonces
 	source := statuses[sourceIndex]
@@ -165,13 +216,13 @@ func chooseRecovery(
 		if !slices.ContainsFunc(source.GetOperators(), func(operator *keyforgev1.OperatorStatus) bool {
 			return operator.GetName() == name
 		}) {
-			return nil, command.NewUsageError("--retire names %q, which is no operator in the ledger of %s", name,
+			return nil, nil, command.NewUsageError("--retire names %q, which is no operator in the ledger of %s", name,
 				source.GetReplica())
 		}
 	}
 	if action.AcceptsLoss && !action.AcceptsErasedSecrets {
 		if err := verifyRecordedBackup(ctx, call, sourceIndex, source); err != nil {
-			return nil, fmt.Errorf("the recovery was not started from the %d entries of %s: %w", action.Size,
+			return nil, nil, fmt.Errorf("the recovery was not started from the %d entries of %s: %w", action.Size,
 				source.GetReplica(), err)
 		}
 	}
@@ -179,8 +230,27 @@ func chooseRecovery(
 		fmt.Fprintf(call.stderr, "warning: this profile has seen %d entries, so at least %d are lost\n", request.Pinned.Size,
 			request.Pinned.Size-action.Size)
 	}
-	return action, call.printNote("The ledger of %s has %s and %s.\n", source.GetReplica(),
+	return action, contradicting, call.printNote("The ledger of %s has %s and %s.\n", source.GetReplica(),
 		protocol.FormatCount(action.Size, "entry", "entries"), protocol.FormatCount(source.GetKeyCount(), "key", "keys"))
+}
+
+// reportContradicting names the replicas that cannot take part in a recovery without loss, and fails unless three can.
+func reportContradicting(call *clientInvocation, replicas []recovery.Replica, sourceIndex int) ([]int, error) {
+	indices, err := recovery.ListContradicting(replicas, sourceIndex)
+	if len(indices) == 0 {
+		return nil, err
+	}
+	var names []string
+	for _, index := range indices {
+		names = append(names, replicas[index].Name)
+	}
+	remedy := fmt.Sprintf("unacknowledged entries contradict the restored ledger on %s: stop each such replica, move its "+
+		"data directory away, and start it again", protocol.FormatNames(names))
+	if len(indices) > protocol.RefereeCount/2 {
+		return nil, errors.New("the recovery was not started, because " + remedy)
+	}
+	fmt.Fprintf(call.stderr, "warning: %s, once this command has ended\n", remedy)
+	return indices, nil
 }
 
 // verifyRecordedBackup waits for the operators that dial the source, because outdated ones can report first.
@@ -236,13 +306,16 @@ func parseReplica(
 	return replica
 }
 
-// sendRecovery sends signed to each replica, unless one of them would refuse it.
+// sendRecovery sends signed to each replica whose status is not nil, unless one of them would refuse it.
 func sendRecovery(
 	ctx context.Context, call *clientInvocation, signed *record.SignedAction, statuses []*keyforgev1.GetStatusResponse,
 ) error {
 	request := &keyforgev1.RecoverReplicaRequest{Authorization: wire.Encode(signed)}
 	callReplicas := func(method func(context.Context, int, *keyforgev1.RecoverReplicaRequest) error) (err error) {
 		for endpoint, status := range statuses {
+			if status == nil {
+				continue
+			}
 			if callErr := method(ctx, endpoint, request); callErr != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", status.GetReplica(), callErr))
 			}

@@ -31,10 +31,17 @@ type stubReplica struct {
 	keyforgev1.UnimplementedKeyforgeServiceHandler
 	status          *keyforgev1.GetStatusResponse
 	refusesRecovery atomic.Bool
+	isStarting      atomic.Bool
 	recoveryCount   atomic.Int64
 }
 
-func (r *stubReplica) GetStatus(context.Context, *keyforgev1.GetStatusRequest) (*keyforgev1.GetStatusResponse, error) {
+func (r *stubReplica) GetStatus(
+	ctx context.Context, _ *keyforgev1.GetStatusRequest,
+) (*keyforgev1.GetStatusResponse, error) {
+	if r.isStarting.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return r.status, nil
 }
 
@@ -165,13 +172,16 @@ func TestLastResortWaitsForOperatorsAndRefusesALedgerWithoutTheRecordedBackup(t 
 	statuses := protocoltest.Require(probeAllReplicas(t.Context(), call))
 	statuses[0].BackupCheck = &keyforgev1.BackupCheck{ConfirmingCount: 4, SilentCount: 3} // The outdated ones are first.
 	request := recovery.Request{AcceptsLoss: true}
-	if _, err := chooseRecovery(t.Context(), call, statuses, request); !errors.Is(err, recovery.ErrErasedSecrets) ||
+	if _, _, err := chooseRecovery(t.Context(), call, statuses, request); !errors.Is(err, recovery.ErrErasedSecrets) ||
 		!strings.Contains(err.Error(), "backup of 50 entries, which 3 of 7 operators report") ||
 		!strings.Contains(err.Error(), "--accept-erased-secrets") {
 		t.Errorf("the error is %v, expected the missing backup and the override", err)
 	}
 	request.AcceptsErasedSecrets = true
-	action := protocoltest.Require(chooseRecovery(t.Context(), call, statuses, request))
+	action, _, err := chooseRecovery(t.Context(), call, statuses, request)
+	if err != nil {
+		t.Fatal(err)
+	}
 	withoutOverride := *action
 	withoutOverride.AcceptsErasedSecrets = false
 	if isSameRecovery(&record.SignedAction{Action: &withoutOverride}, *action) {
@@ -191,3 +201,47 @@ func TestTermFlagOnlyRaisesTheTerm(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryWaitsForReplicasThatRejoinByThemselves(t *testing.T) {
+	for logCount, expected := range map[int]bool{2: false, 3: true} {
+		call, replicas := startStubReplicas(t, uint64(time.Now().Unix()), true)
+		for index, replica := range replicas {
+			replica.status.Leader, replica.status.Serving, replica.status.HasRaftLog = "", false, index < logCount
+		}
+		statuses := protocoltest.Require(probeAllReplicas(t.Context(), call))
+		flags := &recoverFlags{Request: recovery.Request{AcceptsLoss: true}}
+		ctx, cancel := context.WithTimeout(t.Context(), recoveryPollInterval)
+		isRunning, err := reportRunningReferee(ctx, call, flags, statuses)
+		cancel()
+		if isRunning != expected || expected && !strings.Contains(fmt.Sprint(err), "rejoin by themselves") {
+			t.Errorf("with %d logs isRunning is %t with error %v, expected %t", logCount, isRunning, err, expected)
+		}
+		serving, _ := startStubReplicas(t, uint64(time.Now().Unix()), true)
+		if isRunning, err := reportRunningReferee(t.Context(), serving, flags, statuses); isRunning != expected || err != nil {
+			t.Errorf("after the election isRunning is %t with error %v, expected %t and none", isRunning, err, expected)
+		}
+	}
+}
+
+func TestRecoveryWaitsForAReplicaThatStartsLate(t *testing.T) {
+	t.Parallel()
+	call, replicas := startStubReplicas(t, 0, false)
+	for _, replica := range replicas {
+		replica.status.Leader = ""
+	}
+	replicas[0].isStarting.Store(true)
+	var warning string
+	call.stderr = writerFunc(func(text []byte) (int, error) {
+		warning = string(text)
+		replicas[0].isStarting.Store(false)
+		return len(text), nil
+	})
+	if statuses, err := waitForReplicas(t.Context(), call); err != nil || statuses[0] == nil ||
+		!strings.Contains(warning, "4 of 5 replicas respond") {
+		t.Errorf("the error is %v after the warning %q, expected every status after a warning", err, warning)
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (w writerFunc) Write(text []byte) (int, error) { return w(text) }

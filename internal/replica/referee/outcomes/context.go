@@ -14,6 +14,7 @@ type Ledger interface {
 	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
 	FindVaultByPublicKey(publicKey []byte) (*state.Vault, error)
 	GetEntry(index uint64) ([]byte, error)
+	GetLatestLoss() state.Recovery
 	GetOutcome(openIndex uint64) (*protocol.Outcome, error)
 	GetRegistry() *state.Registry
 	GetSize() uint64

@@ -72,9 +72,11 @@ type stream struct {
 	pollTimeout time.Duration
 	timer       eventloop.Timer
 	// dueTime is that of the timer, or 0.
-	dueTime       time.Duration
-	isStarted     bool
-	nextBatchTime time.Duration
+	dueTime   time.Duration
+	isStarted bool
+	// provenLossIndex is the ledger index of the last resort that has preceded the batches, or 0.
+	provenLossIndex uint64
+	nextBatchTime   time.Duration
 	// nextNewKeyTime replaces nextBatchTime for a batch with a new key.
 	nextNewKeyTime time.Duration
 	// maxBytes limits a batch. fullBatchTime is when the last one was sent, or 0 unless it was truncated.
@@ -298,10 +300,22 @@ func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
 	s.isStarted, read.maxBytes = true, s.maxBytes
 	var batch message.Message
 	var err error
-	o.Offload(func() { batch, err = read.readBatch() }, func() {
+	// An operator that received the restored ledger before the last resort's record would take it for a fork.
+	var loss *record.CertifiedEntry
+	lossIndex := read.view.GetLatestLoss().Index
+	needsLoss := lossIndex > s.provenLossIndex && lossIndex < read.log.GetSize()
+	o.Offload(func() {
+		if batch, err = read.readBatch(); err == nil && needsLoss {
+			loss, err = read.log.ProveEntry(lossIndex)
+		}
+	}, func() {
 		if err != nil {
 			o.ReportFailure(err)
 		} else if slices.Contains(sub.streams, s) {
+			if needsLoss {
+				o.Send(sub.key, &message.CertifiedAction{CertifiedEntry: *loss})
+				s.provenLossIndex = lossIndex
+			}
 			o.Send(sub.key, batch)
 			o.RecordMetric(sentOutcomesMetric, read.outcomeCount)
 			if read.outcomeCount > 0 && read.isTruncated {

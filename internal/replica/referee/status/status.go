@@ -85,6 +85,8 @@ type Replica struct {
 	Repairs       []Repair
 	// IsRecoveryPending is set from the authorization of a recovery until the ledger records it.
 	IsRecoveryPending bool
+	// HasRaftLog is set if the disk counts toward a rejoin without a recovery.
+	HasRaftLog bool
 }
 
 // AddProblem adds a problem with a formatted description.
