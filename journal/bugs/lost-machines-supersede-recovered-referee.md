@@ -18,7 +18,7 @@ Nodes [prefer the configured address](../addresses-after-a-recovery.md) to one t
 
 ## Test
 
-`TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail` in `internal/testbed/e2e`, and `TestAddressesThatPrecedeARecoveryAreMarked` in `internal/pool/leaderlink`. `TestRecoveryUsesRecordedAddressesIfTheConfiguredOnesFail` guards the recovery in place, which worked before. `TestKnownIssueLostMachineStopsReplicaThatAwaitsItsRecovery` is an expected failure.
+`TestRecoveryUsesConfiguredAddressesIfTheRecordedOnesFail` in `internal/testbed/e2e`, and `TestAddressesThatPrecedeARecoveryAreMarked` in `internal/pool/leaderlink`. `TestRecoveryUsesRecordedAddressesIfTheConfiguredOnesFail` guards the recovery in place, which worked before. A replica that awaits its recovery [was fixed later](lost-machine-stops-waiting-replica.md).
 
 ## Cost
 

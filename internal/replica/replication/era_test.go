@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestOldDiskLearnsLaterEraAfterEmptyDisksStoreItsBoot(t *testing.T) {
@@ -73,8 +72,8 @@ func connectLostMachines(t *testing.T, wiped ...ReplicaID) (recovered, lost *tes
 	return c, lost
 }
 
-// Beside a surviving disk, the restored replicas keep the era of the lost machines until the recovery.
-func TestKnownIssueLostMachineStopsReplicaThatAwaitsItsRecovery(t *testing.T) {
+// Beside running survivors, the restored and the empty replicas keep the era of the lost machines until the recovery.
+func TestLostMachinesDoNotStopReplicasThatAwaitTheirRecovery(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	c.commitCommands(ids[0], 5)
 	c.clock.Advance(time.Second)
@@ -83,17 +82,29 @@ func TestKnownIssueLostMachineStopsReplicaThatAwaitsItsRecovery(t *testing.T) {
 	for _, r := range lost.replicas {
 		r.disk, r.clockOffset = c.getReplica(r.id).disk.clone(), time.Hour
 	}
-	c.keepOneDisk(ids)
+	backup := c.readRows(ids[0])
+	c.crashReplicas(ids[2:]...)
+	c.restoreRows(ids[2], backup)
+	for _, id := range ids[3:] {
+		c.replaceDisk(id, newEmptyDisk())
+		c.startReplicas(id)
+	}
+	c.requireWaiting(ids[3], "only 2 of 5")
 	lost.startReplicas(ids...)
 	lost.clock.Advance(3 * time.Second)
 	lost.waitForLeader(ids...)
-	sender, restored := lost.getReplica(1).node, c.getReplica(2)
-	p := sender.getPeer(restored.id)
-	restored.node.HandleMessage(1, sender.newEnvelope(p.boot, sender.newAnnouncement(p)).encode())
-	c.clock.Advance(time.Second)
-	knownissue.Bug{Name: "lost-machines-supersede-recovered-referee"}.ExpectFailure(t, func() error {
-		return restored.failure
-	})
+	for _, id := range ids[2:4] {
+		sender, waiting := lost.getReplica(ids[4]).node, c.getReplica(id)
+		p, boot := sender.getPeer(id), waiting.node.boot
+		waiting.node.HandleMessage(ids[4], sender.newEnvelope(p.boot, sender.newAnnouncement(p)).encode())
+		c.clock.Advance(3 * time.Second)
+		if waiting.failure != nil || waiting.node.boot == boot {
+			t.Fatalf("replica %d has the failure %v, expected none and a boot after the lost machine's", id, waiting.failure)
+		}
+	}
+	c.recoverReplicas(1000, ids...)
+	c.commitCommands(c.waitForLeader(ids...), 1)
+	c.waitForConvergence(ids...)
 }
 
 func TestLostMachineWithEmptyDiskDoesNotSupersedeRecoveredReplica(t *testing.T) {

@@ -185,7 +185,9 @@ func (n *Node) handleLaterIncarnation(from *peer, e *envelope, m *announcement) 
 			holderCount++
 		}
 	}
-	if n.hasStartedCatchUp || holderCount >= QuorumSize {
+	// A lost machine has a log, so it exits when a process without one, which awaits a recovery, follows its boot.
+	awaitsRecovery := isSameEra && !n.log.initialized && (n.applied == detachedEntryID || n.rejoin.refused)
+	if n.hasStartedCatchUp || holderCount >= QuorumSize && !awaitsRecovery {
 		if isSameEra {
 			n.recordSupersession(from, e, m)
 		} else { // The peers of a lost machine address its boot too.
