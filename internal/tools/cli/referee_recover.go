@@ -160,8 +160,8 @@ func probeAllReplicas(ctx context.Context, call *clientInvocation) ([]*keyforgev
 	return statuses, nil
 }
 
-// reportRunningReferee reports whether a quorum follows a leader, or is about to rejoin by itself, so that no ledger can
-// be replaced. err is nil if the referee serves, and the command needs nothing else or repeats the latest recovery.
+// reportRunningReferee reports whether a quorum follows a leader or can rejoin by itself, so that no ledger can be
+// replaced. err is nil if the referee serves, and the command needs nothing else or repeats the latest recovery.
 func reportRunningReferee(
 	ctx context.Context, call *clientInvocation, flags *recoverFlags, statuses []*keyforgev1.GetStatusResponse,
 ) (isRunning bool, err error) {

@@ -217,7 +217,8 @@ func TestRecoveryWaitsForReplicasThatRejoinByThemselves(t *testing.T) {
 			t.Errorf("with %d logs isRunning is %t with error %v, expected %t", logCount, isRunning, err, expected)
 		}
 		serving, _ := startStubReplicas(t, uint64(time.Now().Unix()), true)
-		if isRunning, err := reportRunningReferee(t.Context(), serving, flags, statuses); isRunning != expected || err != nil {
+		isRunning, err = reportRunningReferee(t.Context(), serving, flags, statuses)
+		if isRunning != expected || err != nil {
 			t.Errorf("after the election isRunning is %t with error %v, expected %t and none", isRunning, err, expected)
 		}
 	}
