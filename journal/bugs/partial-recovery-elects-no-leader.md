@@ -1,6 +1,6 @@
 # A recovery that reaches two of three empty replicas elects no leader
 
-Open if the third has restarted since the recovery was proposed, or gets it only after its expiry.
+The replicas alone cannot end this if the third has restarted since the recovery was proposed. `referee recover` [now does](#the-command-signs-again).
 
 ## Found by
 
@@ -33,3 +33,11 @@ A restarted replica has another nonce. With an empty disk, nothing that it sees 
 ## Cost
 
 A compromised replica can start a signed recovery that the command has only validated, until it expires. It could already make that one pending on all replicas.
+
+## The command signs again
+
+While `referee recover` waits, it checks every 2 s whether a replica refuses the authorization although all others have its ledger and none has a leader. It then repeats all of its steps. With `--proposal`, that ends with the request for a new proposal, instead of a wait of ten minutes.
+
+The first attempt failed on real processes: a repeated last resort chose a new term, which the two rebuilt replicas ignore, so there were three logs and no leader. The repetition now keeps its term if the ledger is the same and at most two replicas have restarted. A separate command cannot know that the term is unused, so after an interrupted one, all five replicas must be stopped and started first.
+
+`TestRecoveryStartsAgainIfARestartedReplicaPreventsTheElection` covers the detection. On real processes, with two running survivors and a replica that was wiped again just after the signature, the referee served with all 60 keys.

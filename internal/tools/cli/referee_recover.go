@@ -62,31 +62,53 @@ later records, and suspends every tenant. docs/disaster-recovery.md describes bo
 			cmd.Flags().Changed) {
 			return command.NewUsageError("--retire, --term and --accept-erased-secrets need --accept-loss")
 		}
-		statuses, probeErr := waitForReplicas(ctx, call)
-		if isRunning, err := reportRunningReferee(ctx, call, &flags, statuses); isRunning {
-			return err
-		} else if probeErr != nil {
-			return probeErr
-		}
-		action, contradicting, err := chooseRecovery(ctx, call, statuses, flags.Request)
-		if err == nil {
-			err = applyTermFlag(cmd, *term, &action.RestartTerm)
-		}
-		if err != nil {
-			return err
-		}
-		signed, err := authorizeRecovery(ctx, call, action, flags.proposalPath)
-		if err == nil {
-			for _, endpoint := range contradicting {
-				statuses[endpoint] = nil
+		var previous record.RecoverLedger
+		applyTerm := func(action *record.RecoverLedger) error {
+			if action.AcceptsLoss && action.Size == previous.Size && action.Root == previous.Root {
+				action.RestartTerm = previous.RestartTerm // The replicas that run in that term join no other.
+				return nil
 			}
-			err = sendRecovery(ctx, call, signed, statuses)
-		}
-		if err != nil {
+			err := applyTermFlag(cmd, *term, &action.RestartTerm)
+			previous = *action
 			return err
 		}
-		return waitForRecovery(ctx, call, record.GetRecovery(signed))
+		for {
+			err := runRecovery(ctx, call, &flags, applyTerm)
+			if !errors.Is(err, errRestartedReplica) {
+				return err
+			}
+			fmt.Fprintf(call.stderr, "warning: %v, so the command starts again\n", err)
+		}
 	})
+}
+
+func runRecovery(
+	ctx context.Context, call *clientInvocation, flags *recoverFlags, applyTerm func(*record.RecoverLedger) error,
+) error {
+	statuses, probeErr := waitForReplicas(ctx, call)
+	if isRunning, err := reportRunningReferee(ctx, call, flags, statuses); isRunning {
+		return err
+	} else if probeErr != nil {
+		return probeErr
+	}
+	action, contradicting, err := chooseRecovery(ctx, call, statuses, flags.Request)
+	if err == nil {
+		err = applyTerm(action)
+	}
+	if err != nil {
+		return err
+	}
+	signed, err := authorizeRecovery(ctx, call, action, flags.proposalPath)
+	if err == nil {
+		for _, endpoint := range contradicting {
+			statuses[endpoint] = nil
+		}
+		err = sendRecovery(ctx, call, signed, statuses)
+	}
+	if err != nil {
+		return err
+	}
+	return superviseRecovery(ctx, call, signed, statuses)
 }
 
 type silenceError struct{ error }

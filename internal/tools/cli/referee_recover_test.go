@@ -32,6 +32,7 @@ type stubReplica struct {
 	status          *keyforgev1.GetStatusResponse
 	refusesRecovery atomic.Bool
 	isStarting      atomic.Bool
+	hasRestarted    atomic.Bool
 	recoveryCount   atomic.Int64
 }
 
@@ -48,6 +49,12 @@ func (r *stubReplica) GetStatus(
 func (r *stubReplica) ValidateRecovery(
 	context.Context, *keyforgev1.ValidateRecoveryRequest,
 ) (*keyforgev1.ValidateRecoveryResponse, error) {
+	if r.hasRestarted.Load() {
+		refused := connect.NewError(connect.CodePermissionDenied, errors.New("it has restarted"))
+		refused.AddDetail(protocoltest.Require(connect.NewErrorDetail(
+			&keyforgev1.ErrorDetail{Reason: keyforgev1.Reason_REASON_PERMISSION_DENIED})))
+		return nil, refused
+	}
 	if r.refusesRecovery.Load() {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("it has another ledger"))
 	}
@@ -240,6 +247,27 @@ func TestRecoveryWaitsForAReplicaThatStartsLate(t *testing.T) {
 	if statuses, err := waitForReplicas(t.Context(), call); err != nil || statuses[0] == nil ||
 		!strings.Contains(warning, "4 of 5 replicas respond") {
 		t.Errorf("the error is %v after the warning %q, expected every status after a warning", err, warning)
+	}
+}
+
+func TestRecoveryStartsAgainIfARestartedReplicaPreventsTheElection(t *testing.T) {
+	t.Parallel()
+	call, replicas := startStubReplicas(t, 0, false)
+	for _, replica := range replicas {
+		replica.status.Leader, replica.status.Serving, replica.status.LedgerSize = "", false, 5
+	}
+	statuses := protocoltest.Require(probeAllReplicas(t.Context(), call))
+	replicas[4].hasRestarted.Store(true)
+	unfinished := &record.SignedAction{Action: &record.RecoverLedger{RestartTerm: 1000, Size: 6}}
+	if name := findBlockingReplica(t.Context(), call, unfinished, statuses); name != "" {
+		t.Errorf("%s blocks a recovery that the others are still copying", name)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := superviseRecovery(ctx, call, &record.SignedAction{Action: &record.RecoverLedger{RestartTerm: 1000, Size: 5}},
+		statuses)
+	if !errors.Is(err, errRestartedReplica) || !strings.HasPrefix(err.Error(), replicas[4].status.GetReplica()) {
+		t.Errorf("the error is %v, expected the restart of the last replica", err)
 	}
 }
 
