@@ -39,7 +39,7 @@ key as the address of its hash. So an address is shown or paid only if it encode
 The first draft called every output change whose script derives from the vault's key. Three cases make that misleading:
 
 - A path such as m/1/2000000000 is spendable, but only by whoever remembers it. Change is therefore limited to the two
-  standard branches, within 100,000 indices of [half of the inputs' amount](bugs/small-deposit-hides-change.md). A fixed bound would not suit a vault with millions of addresses.
+  standard branches, within 100,000 indices of [the inputs that fund it](bugs/split-psbt-shows-distant-output-as-change.md). A fixed bound would not suit a vault with millions of addresses.
 - An output with a script tree has the vault's internal key, and another party's script.
 - An approver without a profile takes the chain code from the request. A forged one yields no valid signature for a real
   child, but it does for the vault's own address. If an input spends from that, no child counts as change.
@@ -51,3 +51,28 @@ a transaction with a higher fee. An ECDSA vault therefore needs the previous tra
 
 No build of Bitcoin Core was available, so no test covers an import of the descriptors into it. Their
 checksum is tested with the vector of BIP 380. `psbt create` exists so that the guide needs no wallet. It selects no coins.
+
+## The review against btcd
+
+`TestReviewDescribesWhatBtcdConfirms` in `interop/chains` draws a transaction from each seed, with inputs of the vault and of
+its author. The author splits it over several PSBTs, falsifies fields, and replaces its own signatures. btcd then decides.
+
+| outcome of 5,000 seeds | count |
+|---|---|
+| Confirmed as every review described it, from one PSBT | 1,730 |
+| The same, from several | 756 |
+| Not final, as the review said | 1,382 |
+| Falsified, and refused by the review | 1,018 |
+| Falsified, signed, and rejected by btcd | 114 |
+
+Its first version failed ten seeds, by its own mistake: it also checked a review whose signatures a later PSBT had replaced.
+The default 300 seeds take four seconds, and detect each of these changes:
+
+| change of the product | failing seeds |
+|---|---|
+| The lock time is always shown | 42 |
+| The ID is that of the unsigned transaction | 19 |
+| The ID is never said to change | 30 |
+| Distant change may be twice the distant inputs | 8 |
+| ECDSA needs no previous transaction | 3 |
+| An account path is kept | 123 |

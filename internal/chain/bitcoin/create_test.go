@@ -74,3 +74,13 @@ func TestFeeRateThatNoNodeRelaysIsRefused(t *testing.T) {
 	withdrawal.FeeRate = 0.1
 	protocoltest.Require(f.CreatePSBT(t.Context(), withdrawal))
 }
+
+// A depositor's large change recurs in each of its transactions, since the file lacks those that spend it.
+func TestOtherPartiesAmountsPreventNoWithdrawal(t *testing.T) {
+	f := newFixture(t, false, nil)
+	deposit := f.newCoinbase(nil, bip32.Path{2, 0}, bip32.Path{2, 1})
+	deposit.TxOut[1].Value, deposit.TxOut[2].Value = maxAmount, maxAmount
+	if p, err := f.CreatePSBT(t.Context(), f.newSweep(deposit)); err != nil || len(p.skipped.Outputs) != 2 {
+		t.Errorf("the PSBT is %v (%v), expected one with two skipped outputs", p, err)
+	}
+}

@@ -89,7 +89,9 @@ func (w *Wallet) addDeposits(
 				concernsVault[outpoint.Hash], err = true, addAmount(&sum, output.Value)
 				embeddedSize += w.addInput(p, outpoint, deposit, key)
 			case !isSpent && w.hasScriptType(output.PkScript):
-				err = addAmount(&skipped.Amount, output.Value)
+				if addAmount(&skipped.Amount, output.Value) != nil { // Unlisted transactions may have spent them.
+					skipped.Amount = maxAmount
+				}
 				skipped.Outputs = append(skipped.Outputs, Input{Outpoint: outpoint.String(), Amount: Amount(output.Value),
 					Address: formatAddress(output.PkScript, w.Network)})
 			}
