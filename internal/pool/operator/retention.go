@@ -101,7 +101,11 @@ func (r *retention) loadPreviousProgress() error {
 }
 
 func (r *retention) buildBackupNotice() *message.BackupNotice {
-	return &message.BackupNotice{Backup: r.backup}
+	notice := &message.BackupNotice{Backup: r.backup}
+	if epochs := r.node.epochs.set; len(epochs) > 0 {
+		notice.OldestEpoch = epochs[0].getNumber()
+	}
+	return notice
 }
 
 // storeProgress commits the progress with the removals that it covers. It syncs at once, because a removal that is

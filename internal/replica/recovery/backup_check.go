@@ -7,8 +7,9 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
@@ -20,23 +21,29 @@ var ErrErasedSecrets = errors.New("operators may have erased secrets that the ke
 type BackupCheck struct {
 	// ConfirmingCount operators report no backup that the ledger lacks, and SilentCount have not reported.
 	ConfirmingCount, SilentCount int
-	// MissingSizes holds the size of each report that the ledger lacks.
+	// MissingSizes holds the size of each report that the ledger lacks. It is 0 for an operator that knows no backup, and
+	// has erased a secret that the ledger needs.
 	MissingSizes []uint64
 }
 
 // CompareBackups takes status.Replica.ReportedBackups.
-func CompareBackups(view *ledger.View, reports map[signature.PublicKey]record.BackupPrefix) (BackupCheck, error) {
+func CompareBackups(view *ledger.View, reports map[signature.PublicKey]message.BackupNotice) (BackupCheck, error) {
 	var check BackupCheck
 	for _, operator := range view.Registry.Operators {
 		if !operator.IsQuorumMember(view.Genesis) {
 			continue
 		}
-		backup, hasReported := reports[operator.SigningKey]
+		report, hasReported := reports[operator.SigningKey]
+		backup := report.Backup
+		neededIndex := slices.IndexFunc(operator.Epochs, (*state.Epoch).IsReferenced)
+		needsKeyFile := backup.Size == 0 && neededIndex >= 0 // The operator may have lost its data directory.
 		switch isContained, err := containsBoundary(view, segment.Boundary(backup)); {
 		case err != nil:
 			return BackupCheck{}, err
-		case !hasReported:
+		case !hasReported || needsKeyFile && report.OldestEpoch == 0:
 			check.SilentCount++
+		case needsKeyFile && report.OldestEpoch > operator.Epochs[neededIndex].Keys.Epoch:
+			check.MissingSizes = append(check.MissingSizes, 0)
 		case isContained || backup.Size == 0:
 			check.ConfirmingCount++
 		default:
@@ -58,9 +65,13 @@ func (c BackupCheck) Verify(maxFaultCount int) error {
 	operatorCount := c.ConfirmingCount + c.SilentCount + missingCount
 	switch {
 	case missingCount > maxFaultCount:
+		size := slices.Sorted(slices.Values(c.MissingSizes))[missingCount-1-maxFaultCount]
+		if size == 0 {
+			return fmt.Errorf("%w: %d of %d operators have erased them or report a later backup; restore the latest recorded "+
+				"backup", ErrErasedSecrets, missingCount, operatorCount)
+		}
 		return fmt.Errorf("%w: it lacks a recorded backup of %s, which %d of %d operators report; restore that backup",
-			ErrErasedSecrets, protocol.FormatCount(slices.Sorted(slices.Values(c.MissingSizes))[missingCount-1-maxFaultCount],
-				"entry", "entries"), missingCount, operatorCount)
+			ErrErasedSecrets, protocol.FormatCount(size, "entry", "entries"), missingCount, operatorCount)
 	case 2*c.ConfirmingCount <= operatorCount:
 		return fmt.Errorf("%w: %d of %d operators confirm that it holds the latest recorded backup, expected %d; start more "+
 			"operators", ErrErasedSecrets, c.ConfirmingCount, operatorCount, operatorCount/2+1)

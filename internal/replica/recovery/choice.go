@@ -111,20 +111,32 @@ func (r *Reader) chooseEntries() (*choice, error) {
 
 // awaitOtherOperators delays the end of the ledger for the operators outside set. If a last resort has replaced the
 // members while they were cut off, they deny every later segment, and only other operators know of that recovery.
+// It has needed a majority of the active ones, so the end needs one too.
 func (r *Reader) awaitOtherOperators(set *setState) error {
-	silentCount := 0
+	silentCount, activeCount, informedCount := 0, 0, 0
 	for _, operator := range r.view.Registry.Operators {
-		if w := r.witnessByKey[operator.SigningKey]; !operator.IsRemoved() && (w == nil || !w.isMember && w.report == nil) {
+		w := r.witnessByKey[operator.SigningKey]
+		if !operator.IsRemoved() && (w == nil || !w.isMember && w.report == nil) {
 			silentCount++
 		}
+		if operator.IsQuorumMember(r.view.Genesis) && operator.IsLiveHolder() {
+			activeCount++
+			if w != nil && w.report != nil && (w.report.Checkpoint.Size > 0 || w.report.Covers(set.position)) {
+				informedCount++
+			}
+		}
 	}
-	if silentCount == 0 || r.options.Loop.Now() >= r.poolChangeTime+gracePeriod {
-		return nil
+	if silentCount > 0 && r.options.Loop.Now() < r.poolChangeTime+gracePeriod {
+		wait := r.newWaitError(set, "the fence has no response from %s outside the witness set",
+			protocol.FormatCount(silentCount, "operator", "operators"))
+		wait.isBounded = true
+		return wait
 	}
-	wait := r.newWaitError(set, "the fence has no response from %s outside the witness set",
-		protocol.FormatCount(silentCount, "operator", "operators"))
-	wait.isBounded = true
-	return wait
+	if activeCount > set.WitnessCount && 2*informedCount <= activeCount {
+		return r.newWaitError(set, "%d of %d active operators can show that no last resort has replaced these witnesses, "+
+			"expected %d", informedCount, activeCount, activeCount/2+1)
+	}
+	return nil
 }
 
 // findCandidates returns the decoded segments of the highest term that continue the ledger and are not denied.

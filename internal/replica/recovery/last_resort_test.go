@@ -34,7 +34,7 @@ func (c *cluster) changeBackupNotices(operatorCount int, backup *record.BackupPr
 		if notice, isNotice := m.Content.(*message.BackupNotice); isNotice {
 			*changeCount++
 			if m.IsDropped = backup == nil; backup != nil {
-				notice.Backup = *backup
+				*notice = message.BackupNotice{Backup: *backup, OldestEpoch: 1}
 			}
 		}
 	})
@@ -60,6 +60,25 @@ func TestLastResortRefusesALedgerWhoseSecretsAreErased(t *testing.T) {
 	c.RestoreBackup(latest)
 	c.Recover(recovery.Request{AcceptsLoss: true})
 	c.ResetOperators()
+	c.AcceptLossAsTenant()
+	c.requireService()
+}
+
+// Only the key files show that a later backup was recorded.
+func TestOperatorsWithoutDataDirectoriesConfirmOnlyALedgerWhoseSecretsTheyHave(t *testing.T) {
+	c := startCluster(t)
+	c.RequireSuccess(c.SubmitAction(new(record.RotatePool)))
+	c.Loop.Advance(30 * time.Second)
+	latest := c.TakeBackup()
+	c.WaitUntil("epoch 1 is erased", 2*time.Minute, func() bool { return c.HasEpochs(2) })
+	c.RestoreBackup(c.backup)
+	for id := range c.Operators {
+		c.EmptyDataDirectory(protocol.OperatorID(id))
+	}
+	c.Loop.Advance(time.Second)
+	c.requireErasedSecrets("7 of 7 operators have erased them")
+	c.RestoreBackup(latest)
+	c.Recover(recovery.Request{AcceptsLoss: true})
 	c.AcceptLossAsTenant()
 	c.requireService()
 }
@@ -125,6 +144,35 @@ func TestRestoreRefusesABackupFromBeforeALastResortThatReplacedEveryWitness(t *t
 	marker, err := c.restoreBackup()
 	c.requireRefusal(marker, err, "lacks the recovery of term")
 	c.backup = later
+	c.requireMarker(c.restoreBackup())
+}
+
+// The witnesses are a minority of the pool, so a last resort can have replaced them without their knowledge.
+func TestRestoreNeedsAMajorityOfThePoolToRuleOutALastResort(t *testing.T) {
+	c := &cluster{Cluster: refereetest.StartCluster(t, refereetest.Options{OperatorCount: 70})}
+	c.Loop.Advance(5 * time.Second)
+	c.backup = c.TakeBackup()
+	view := c.Leader.GetView()
+	members := view.GetWitnessSet().Members
+	cutOff := members[:segment.NewQuorum(len(members), 1).DenialCount]
+	isCutOff := func(key signature.PublicKey) bool {
+		return c.findOperator(key) >= 0 && slices.Contains(cutOff, protocol.OperatorID(c.findOperator(key)))
+	}
+	request := recovery.Request{AcceptsLoss: true}
+	for _, id := range cutOff {
+		request.RetiredOperators = append(request.RetiredOperators, c.Genesis.Operators[id].Name)
+	}
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = isCutOff(m.From) || isCutOff(m.To) }
+	c.RestoreBackup(c.backup)
+	c.Recover(request)
+	c.ResetOperators()
+	later := c.TakeBackup()
+	c.certifyLedger()
+	c.DestroyReplicas()
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = c.findOperator(m.From) >= 0 && !isCutOff(m.From) }
+	marker, err := c.restoreBackup()
+	c.requireRefusal(marker, err, fmt.Sprintf("%d of 70 active operators can show", len(cutOff)), "expected 36")
+	c.Intercept, c.backup = nil, later
 	c.requireMarker(c.restoreBackup())
 }
 

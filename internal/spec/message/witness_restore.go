@@ -133,7 +133,14 @@ func (m *PieceChunk) Transcode(c *wire.Codec) {
 
 // BackupNotice tells a replica the entries of the largest recorded backup that an operator has seen certified. It is
 // zero for none. The last resort compares it with the ledger that it would continue.
-type BackupNotice struct{ Backup record.BackupPrefix }
+type BackupNotice struct {
+	Backup record.BackupPrefix
+	// OldestEpoch is that of the oldest secret in the key file, or 0. It outlives the operator's data directory.
+	OldestEpoch uint32
+}
 
 // Transcode implements wire.Value.
-func (m *BackupNotice) Transcode(c *wire.Codec) { m.Backup.Transcode(c) }
+func (m *BackupNotice) Transcode(c *wire.Codec) {
+	m.Backup.Transcode(c)
+	wire.Uint(c, &m.OldestEpoch)
+}

@@ -63,13 +63,13 @@ type restorer struct {
 	// noticedTerms holds the restart term of each replica's latest valid RecoveryNotice since a recovery last ended.
 	noticedTerms [protocol.RefereeCount]uint64
 	// backups holds each operator's latest message.BackupNotice, by its key, which a state transfer does not change.
-	backups map[signature.PublicKey]record.BackupPrefix
+	backups map[signature.PublicKey]message.BackupNotice
 }
 
 // Start starts the machine of every replica, because any can become the leader.
 func Start(scope *machine.Scope, authority *protocol.AuthorityTracker) {
 	r := &restorer{Scope: scope, Reader: machine.NewReader(scope, func(view *ledger.View) Ledger { return view }),
-		authority: authority, backups: make(map[signature.PublicKey]record.BackupPrefix)}
+		authority: authority, backups: make(map[signature.PublicKey]message.BackupNotice)}
 	machine.HandleEvent(scope, func(event RecoveryAuthorized) {
 		if record.GetRecovery(event.Authorization).RestartTerm >= r.findValidPendingTerm() {
 			r.setPending(event.Authorization)
@@ -94,7 +94,7 @@ func Start(scope *machine.Scope, authority *protocol.AuthorityTracker) {
 	})
 	machine.HandleMessage(scope, machine.RoleReplica, r.handleNotice)
 	machine.HandleMessage(scope, machine.RoleOperator, func(from machine.Peer, notice *message.BackupNotice) {
-		r.backups[from.Key] = notice.Backup
+		r.backups[from.Key] = *notice
 	})
 }
 

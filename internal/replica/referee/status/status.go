@@ -9,8 +9,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
@@ -74,7 +74,7 @@ type Replica struct {
 	// WitnessShortage is set while too few witnesses store the ledger.
 	WitnessShortage *refusal.Error
 	// ReportedBackups holds the largest recorded backup that each operator has reported since the replica's start.
-	ReportedBackups map[signature.PublicKey]record.BackupPrefix
+	ReportedBackups map[signature.PublicKey]message.BackupNotice
 	// UncertifiedCount is the number of local entries beyond the largest checkpoint that three replicas have signed.
 	UncertifiedCount uint64
 	// The remaining fields are set only on the leader.
