@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
+	replicawitness "github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
@@ -43,6 +44,7 @@ func CopyDisk(
 
 // FindKeptSize follows a refused restore of rebuilt. It returns the size of the ledger on disk if the last resort
 // should continue from that, because it has a later term, or the same term and at least as many entries, or else 0.
+// Entries that contradict rebuilt count only if the replica knows that they were witnessed.
 func FindKeptSize(disk replication.Storage, rebuilt *ledger.View) (uint64, error) {
 	if isPartial, err := disk.HasPartialState(); isPartial || err != nil {
 		return 0, err
@@ -54,7 +56,32 @@ func FindKeptSize(disk replication.Storage, rebuilt *ledger.View) (uint64, error
 	if cmp.Or(cmp.Compare(view.GetTerm(), rebuilt.GetTerm()), cmp.Compare(view.Size, rebuilt.Size)) < 0 {
 		return 0, nil
 	}
+	isExtension, err := containsBoundary(view, segment.NewBoundary(rebuilt.ComputeCheckpoint()))
+	if isExtension || view.GetTerm() > rebuilt.GetTerm() || err != nil {
+		return view.Size, err
+	}
+	if hasOwnBranch, err := hasOtherTrustedEntries(disk, view, rebuilt); !hasOwnBranch {
+		return 0, err
+	}
 	return view.Size, nil
+}
+
+// hasOtherTrustedEntries reports whether rebuilt lacks any entry of the disk's view that is known to be witnessed.
+func hasOtherTrustedEntries(disk replication.Storage, view, rebuilt *ledger.View) (bool, error) {
+	witnessed, err := replicawitness.ReadStoredPrefix(disk.Log)
+	if err != nil {
+		return false, err
+	}
+	size, err := findTrustedSize(disk, view, witnessed.Boundary)
+	if err != nil {
+		return false, err
+	}
+	trusted, err := view.ComputePrefixCheckpoint(size)
+	if err != nil {
+		return false, err
+	}
+	isContained, err := containsBoundary(rebuilt, segment.NewBoundary(trusted))
+	return !isContained && err == nil, err
 }
 
 // findTrustedSize returns the largest prefix of view that the replica or an earlier restore has found to be witnessed.

@@ -31,7 +31,8 @@ type Replica struct {
 	ProveConsistency func(prefixSize uint64) (record.Proof, error)
 }
 
-func (r *Replica) extendsBoundary(prefix segment.Boundary) (bool, error) {
+// ExtendsBoundary reports whether the replica proves that its ledger contains prefix.
+func (r *Replica) ExtendsBoundary(prefix segment.Boundary) (bool, error) {
 	if prefix.Size == 0 || prefix.Size >= r.Ledger.Size {
 		return prefix == r.Ledger, nil
 	}
@@ -88,7 +89,7 @@ func ChooseLedger(replicas []Replica, request Request) (action *record.RecoverLe
 	// A forged marker can neither exempt entries from being witnessed again nor, among three, require too many.
 	slices.SortFunc(markers, func(a, b Marker) int { return cmp.Compare(b.CertifiedSize, a.CertifiedSize) })
 	action.RestartTerm, action.CertifiedSize = markers[0].Term, markers[requiredMarkerCount-1].CertifiedSize
-	if isPinned, err := source.extendsBoundary(request.Pinned); request.Pinned.Size > 0 && !isPinned {
+	if isPinned, err := source.ExtendsBoundary(request.Pinned); request.Pinned.Size > 0 && !isPinned {
 		return nil, 0, cmp.Or(err, fmt.Errorf("the %d entries of %s do not extend the profile's checkpoint of size %d: "+
 			"either entries are lost, or an earlier last resort has abandoned that checkpoint, and the profile must name "+
 			"a new checkpoint_file", source.Ledger.Size, source.Name, request.Pinned.Size))
@@ -111,7 +112,7 @@ func findRestoredSource(replicas []Replica) (name string, _ error) {
 		if !slices.ContainsFunc(replicas, func(restored Replica) (isContradicted bool) {
 			if restored.Marker.Term == term {
 				var isExtended bool
-				isExtended, err = candidate.extendsBoundary(restored.Marker.Ledger)
+				isExtended, err = candidate.ExtendsBoundary(restored.Marker.Ledger)
 				isContradicted = !isExtended
 			}
 			return isContradicted
@@ -128,7 +129,7 @@ func findRestoredSource(replicas []Replica) (name string, _ error) {
 // take part in its recovery.
 func ListContradicting(replicas []Replica, sourceIndex int) (indices []int, _ error) {
 	for index, replica := range replicas {
-		if isExtended, err := replicas[sourceIndex].extendsBoundary(replica.Ledger); err != nil {
+		if isExtended, err := replicas[sourceIndex].ExtendsBoundary(replica.Ledger); err != nil {
 			return nil, err
 		} else if !isExtended {
 			indices = append(indices, index)
@@ -183,7 +184,7 @@ func selectMarkers(replicas []Replica, source *Replica, isNamed bool) (markers [
 		if term == 0 || replica.Marker.Term != term {
 			continue
 		}
-		switch isExtended, err := source.extendsBoundary(replica.Marker.Ledger); {
+		switch isExtended, err := source.ExtendsBoundary(replica.Marker.Ledger); {
 		case err != nil:
 			return nil, err
 		case isExtended:

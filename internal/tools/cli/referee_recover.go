@@ -251,6 +251,13 @@ func chooseRecovery(
 	if action.AcceptsLoss && request.Pinned.Size > action.Size {
 		fmt.Fprintf(call.stderr, "warning: this profile has seen %d entries, so at least %d are lost\n", request.Pinned.Size,
 			request.Pinned.Size-action.Size)
+	} else if action.AcceptsLoss && request.Pinned.Size > 0 {
+		if isPinned, err := replicas[sourceIndex].ExtendsBoundary(request.Pinned); err != nil {
+			return nil, nil, err
+		} else if !isPinned {
+			fmt.Fprintf(call.stderr, "warning: this profile has seen %d entries, which the ledger contradicts, so some "+
+				"are lost\n", request.Pinned.Size)
+		}
 	}
 	return action, contradicting, call.printNote("The ledger of %s has %s and %s.\n", source.GetReplica(),
 		protocol.FormatCount(action.Size, "entry", "entries"), protocol.FormatCount(source.GetKeyCount(), "key", "keys"))
